@@ -1,0 +1,110 @@
+//! A block: the inputs of one or more ticks, and a header that commits to what they did.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::*;
+
+/// A group that is behind catches up this many ticks at a time.
+pub const BLOCK_TICKS_MAX: u32 = 40;
+/// The most that a block's batches and commands may take together, encoded.
+pub const BLOCK_INPUT_BYTES_MAX: usize = 12 << 20;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    pub region: RegionId,
+    pub height: Height,
+    /// The previous header's hash; zero at height 1.
+    pub parent: Hash,
+    /// Who built the block, and so who leads the next height.
+    pub leader: Seat,
+    pub first_tick: Tick,
+    pub last_tick: Tick,
+    /// [`Inputs::hash`].
+    pub inputs: Hash,
+    /// The hash of the encoded [`Changes`].
+    pub changes: Hash,
+    /// The hash of the [`StreamHeads`] after the block.
+    pub streams: Hash,
+    /// The newest checkpoint that the group vouches for.
+    pub checkpoint: CheckpointId,
+}
+
+impl Hashable for Header {
+    const DOMAIN: Domain = Domain::Header;
+}
+
+/// What enters a region from outside in one tick, in the order in which it is applied.
+///
+/// The proofs are not part of the block. A replica votes only for inputs whose proofs it has
+/// checked itself, so a commit vouches for them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TickInputs {
+    /// Neighbours that are proven to have forked.
+    pub forks: Vec<RegionId>,
+    /// Each continues the stream from its neighbour.
+    pub batches: Vec<(RegionId, Hashed<Batch>)>,
+    pub commands: Vec<Hashed<Commands>>,
+}
+
+/// A fresh number from a replica that has forgotten its votes. It may vote again above the
+/// height that holds it, since it cannot have voted there before it drew the number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Rejoin {
+    pub seat: Seat,
+    pub nonce: Hash,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Inputs {
+    pub ticks: Vec<TickInputs>,
+    pub rejoins: Vec<Rejoin>,
+}
+
+impl Inputs {
+    /// Built on the parts' own hashes, so a stampede's bytes are hashed once.
+    pub fn hash(&self) -> Hash {
+        let outline = self.ticks.iter().map(|tick| {
+            let batches: Vec<_> =
+                tick.batches.iter().map(|(from, batch)| (*from, batch.hash())).collect();
+            (&tick.forks, batches, tick.commands.iter().map(Hashed::hash).collect::<Vec<_>>())
+        });
+        Hash::of(Domain::Inputs, &(outline.collect::<Vec<_>>(), &self.rejoins))
+    }
+}
+
+/// A block as replicas see it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Block {
+    pub header: Hashed<Header>,
+    pub inputs: Inputs,
+}
+
+/// The events of each of a block's ticks, in order.
+pub type Changes = Vec<Vec<Event>>;
+
+/// A block as clients see it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CertifiedBlock {
+    pub commit: Arc<Commit>,
+    /// Encoded [`Changes`].
+    pub changes: Bytes,
+}
+
+impl CertifiedBlock {
+    pub fn header(&self) -> &Hashed<Header> {
+        &self.commit.header
+    }
+
+    /// Each tick with its events. Fails unless there is one list for each tick of the header.
+    pub fn ticks(&self) -> Result<Vec<(Tick, Vec<Event>)>, DecodeError> {
+        let changes: Changes = decode(&self.changes)?;
+        let ticks = self.header().first_tick.0..=self.header().last_tick.0;
+        if ticks.size_hint().0 != changes.len() {
+            return Err(std::io::Error::other("the changes do not match the header's ticks").into());
+        }
+        Ok(ticks.map(Tick).zip(changes).collect())
+    }
+}

@@ -1,0 +1,116 @@
+//! The stream across a border: numbered batches of releases and verdicts, chained by hash.
+//!
+//! Every header commits to the head of each of its region's streams. So *any* later commit proves
+//! every batch before it, and a replica needs no old proofs in order to send again what is open.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+
+use crate::*;
+
+/// A batch takes no more releases once it has this many, or they take this many bytes.
+pub const BATCH_RELEASES_MAX: usize = 8_192;
+pub const BATCH_BYTES_FULL: usize = 2 << 20;
+// At 20 ticks a second a border must drain faster than a stampede fills it.
+const _: () = assert!(BATCH_RELEASES_MAX * 20 > 2 * 60_000);
+
+/// An entity with all that travels with it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Resident {
+    pub entity: Entity,
+    pub marks: Vec<Mark>,
+}
+
+/// H1: a frozen entity, with its riders in order of id.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Release {
+    pub traveller: Resident,
+    pub riders: Vec<Resident>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Refusal {
+    Closed,
+    Full,
+    Invalid,
+}
+
+/// H2: the destination's word on one release.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Accept,
+    Refuse(Refusal),
+}
+
+/// All that one region says to one neighbour in one tick. Never empty.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Batch {
+    pub tick: Tick,
+    /// How many of the neighbour's batches the sender has consumed: it may forget those.
+    pub consumed: u64,
+    /// On the neighbour's releases, in order, continuing from the previous batch's.
+    pub verdicts: Vec<Verdict>,
+    /// Numbered from 0 along the stream, continuing from the previous batch's.
+    pub releases: Vec<Release>,
+}
+
+impl Hashable for Batch {
+    const DOMAIN: Domain = Domain::Batch;
+}
+
+/// A place in a stream: how many batches precede it, and the hash of them all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cursor {
+    pub count: u64,
+    pub chain: Hash,
+}
+
+impl Cursor {
+    pub fn after(self, batch: Hash) -> Self {
+        Self {
+            count: self.count.saturating_add(1),
+            chain: Hash::of_pair(Domain::Stream, &self.chain, &batch),
+        }
+    }
+}
+
+/// The end of the stream to each neighbour, in order of neighbour.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StreamHeads(pub Vec<(RegionId, Cursor)>);
+
+impl Hashable for StreamHeads {
+    const DOMAIN: Domain = Domain::StreamHeads;
+}
+
+/// A stretch of one stream, with its proof.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Parcel {
+    pub commit: Arc<Commit>,
+    pub heads: Hashed<StreamHeads>,
+    pub to: RegionId,
+    pub start: Cursor,
+    pub batches: Vec<Hashed<Batch>>,
+    /// The hashes of the batches between these and the head, when they would not all fit.
+    pub rest: Vec<Hash>,
+}
+
+impl Parcel {
+    pub fn source(&self) -> RegionId {
+        self.commit.header.region
+    }
+
+    /// The count of batches up to and including the last one here.
+    pub fn end(&self) -> u64 {
+        self.start.count.saturating_add(self.batches.len() as u64)
+    }
+
+    pub(crate) fn matches_header(&self) -> bool {
+        let hashes = self.batches.iter().map(Hashed::hash).chain(self.rest.iter().copied());
+        let head = hashes.fold(self.start, Cursor::after);
+        self.heads.hash() == self.commit.header.streams && self.heads.0.contains(&(self.to, head))
+    }
+}

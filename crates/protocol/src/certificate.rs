@@ -1,0 +1,79 @@
+//! What replicas sign, and the quorums made of it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Domain, Hash, Hashable, Hashed, Header, Height, RegionId, Round, Seal, Seat};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum ClaimKind {
+    /// `polka` is the earlier round in which a quorum prevoted this block, if it is not new.
+    Proposal {
+        polka: Option<Round>,
+    },
+    Prevote,
+    Precommit,
+    /// "I executed this proposal, and its header is false."
+    Accusation,
+}
+
+/// A replica's statement about a block. `value` is the header's hash, or `None` for "no block".
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Claim {
+    pub region: RegionId,
+    pub height: Height,
+    pub round: Round,
+    pub kind: ClaimKind,
+    pub value: Option<Hash>,
+}
+
+impl Hashable for Claim {
+    const DOMAIN: Domain = Domain::Claim;
+}
+
+impl Claim {
+    /// Whether an honest replica makes at most one of the two.
+    pub fn shares_slot_with(&self, other: &Claim) -> bool {
+        use ClaimKind::{Precommit, Prevote, Proposal};
+        let same_step = matches!(
+            (self.kind, other.kind),
+            (Proposal { .. }, Proposal { .. }) | (Prevote, Prevote) | (Precommit, Precommit)
+        );
+        same_step
+            && (self.region, self.height, self.round) == (other.region, other.height, other.round)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedClaim {
+    pub claim: Claim,
+    pub seat: Seat,
+    pub seal: Seal,
+}
+
+/// The seals of distinct seats, in rising order, on one claim of one round.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Certificate {
+    pub round: Round,
+    pub seals: Vec<(Seat, Seal)>,
+}
+
+/// A header with 2f+1 precommits. It is the certificate of every release, verdict and answer in
+/// the block. Replicas may hold different certificates for one header: compare headers.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Commit {
+    pub header: Hashed<Header>,
+    pub certificate: Certificate,
+}
+
+impl Commit {
+    /// What each seal of the certificate signs.
+    pub fn claim(&self) -> Claim {
+        Claim {
+            region: self.header.region,
+            height: self.header.height,
+            round: self.certificate.round,
+            kind: ClaimKind::Precommit,
+            value: Some(self.header.hash()),
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! A region's whole state after one block. Genesis is the checkpoint at height 0.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::*;
+
+/// Names the bytes of one encoded [`Checkpoint`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CheckpointId {
+    pub height: Height,
+    pub tick: Tick,
+    pub size: u64,
+    pub hash: Hash,
+}
+
+impl CheckpointId {
+    pub fn of(height: Height, tick: Tick, bytes: &[u8]) -> Self {
+        Self {
+            height,
+            tick,
+            size: bytes.len() as u64,
+            hash: Hash::of_bytes(Domain::Checkpoint, bytes),
+        }
+    }
+
+    pub fn names(&self, bytes: &[u8]) -> bool {
+        *self == Self::of(self.height, self.tick, bytes)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Checkpoint {
+    pub region: RegionId,
+    /// The block that it follows; `None` at genesis.
+    pub header: Option<Hashed<Header>>,
+    /// The serial number of the next entity to be born here.
+    pub next_serial: u32,
+    pub closed: Kinds,
+    /// In order of neighbour. A border on which nothing has happened may be left out.
+    pub borders: Vec<BorderState>,
+    /// Spawns and closures that were answered for good, in order, each until it expires.
+    pub answered: Vec<(CommandId, Tick)>,
+    /// Entities retired here lately, in order, each with the tick at which it is forgotten.
+    pub retired: Vec<(EntityId, Tick)>,
+    /// The live entities, in order of id.
+    pub residents: Vec<Resident>,
+}
+
+impl Checkpoint {
+    /// A region's first state. Its entities take the ids that the region would have given them.
+    pub fn genesis(region: RegionId, entities: impl IntoIterator<Item = Entity>) -> Self {
+        let born_here = |(entity, serial)| Resident {
+            entity: Entity { id: EntityId::new(region, serial), ..entity },
+            marks: Vec::new(),
+        };
+        let residents: Vec<_> = entities.into_iter().zip(0..).map(born_here).collect();
+        Self {
+            region,
+            header: None,
+            next_serial: residents.len() as u32,
+            closed: Kinds::default(),
+            borders: Vec::new(),
+            answered: Vec::new(),
+            retired: Vec::new(),
+            residents,
+        }
+    }
+}
+
+/// Both streams between a region and one neighbour.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BorderState {
+    pub neighbour: RegionId,
+    pub frozen: bool,
+    /// How far the neighbour's stream has been consumed.
+    pub consumed: Cursor,
+    /// How many of the neighbour's releases have had their verdict.
+    pub judged: u64,
+    /// How many of our releases are settled.
+    pub settled: u64,
+    /// Where `outbox` starts in our stream, and the number of its first release.
+    pub outbox_start: Cursor,
+    pub outbox_first_release: u64,
+    /// Our batches that the neighbour may still need. Every open release is in one of them.
+    pub outbox: Vec<Hashed<Batch>>,
+}
+
+impl BorderState {
+    /// The frozen copies: each release that is not settled, with its number and its tick.
+    pub fn open(&self) -> impl Iterator<Item = (u64, Tick, &Release)> {
+        let releases =
+            self.outbox.iter().flat_map(|batch| batch.releases.iter().map(|r| (batch.tick, r)));
+        let numbered =
+            releases.zip(self.outbox_first_release..).map(|((tick, r), number)| (number, tick, r));
+        numbered.filter(|(number, ..)| *number >= self.settled)
+    }
+}

@@ -1,0 +1,173 @@
+//! What agencies tell a region to do, and what it answers. `docs/region.md` has the rules.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+
+use crate::*;
+
+/// The longest that a command may stay valid, and so the longest that anything remembers it.
+pub const COMMAND_LIFE_TICKS_MAX: u32 = 12_000;
+/// How long signed [`Commands`] may wait for a block. Short, so that replaying them soon fails.
+pub const COMMANDS_LIFE_TICKS: u32 = 100;
+/// The most that one [`Commands`] may take, encoded.
+pub const COMMANDS_BYTES_MAX: usize = 256 << 10;
+
+/// A command's identity. However often it is sent, it takes effect at most once.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+)]
+pub struct CommandId {
+    pub agency: AgencyId,
+    pub client: ClientId,
+    /// Rises with each command of the client, from 1.
+    pub number: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Command {
+    pub number: u64,
+    /// The client's previous command for the same target, while it is still unanswered. This is
+    /// the only field that may differ when a command is sent again.
+    pub after: Option<u64>,
+    /// It may take effect from tick `valid_from` to tick `valid_until`, both included.
+    pub valid_from: Tick,
+    pub valid_until: Tick,
+    pub order: Order,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Order {
+    Spawn(Box<Spawn>),
+    /// Refuse entry to exactly these kinds from now on. An empty set opens the region.
+    Close {
+        region: RegionId,
+        kinds: Kinds,
+    },
+    Entity(EntityId, Action),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Spawn {
+    pub kind: Kind,
+    pub at: Point,
+    pub speed: u32,
+    pub plan: Plan,
+    pub attributes: Attributes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Action {
+    /// A new heading (only its direction counts) at the same speed, until the next turn.
+    Steer(Velocity),
+    /// A new speed and plan, starting now.
+    Drive {
+        speed: u32,
+        plan: Plan,
+    },
+    Set(Attributes),
+    Retire,
+    Board {
+        vehicle: EntityId,
+    },
+    Alight,
+}
+
+/// One client's commands for one region, applied in order.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Commands {
+    pub region: RegionId,
+    pub agency: AgencyId,
+    pub client: ClientId,
+    /// The first tick that may hold them; the last is [`COMMANDS_LIFE_TICKS`] later.
+    pub tick: Tick,
+    pub list: Vec<Command>,
+}
+
+impl Hashable for Commands {
+    const DOMAIN: Domain = Domain::Commands;
+}
+
+impl Commands {
+    pub fn last_tick(&self) -> Tick {
+        self.tick.plus(COMMANDS_LIFE_TICKS)
+    }
+
+    pub fn id_of(&self, command: &Command) -> CommandId {
+        CommandId { agency: self.agency, client: self.client, number: command.number }
+    }
+}
+
+/// An agency seals all that it sends in one tick, to any regions, with one signature.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedCommands {
+    pub commands: Hashed<Commands>,
+    pub seal: Seal,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// It took effect, on this entity (for a spawn, the new one).
+    Applied(Option<EntityId>),
+    /// Nothing happened, and it may still take effect.
+    TryAgain(Obstacle),
+    /// This copy had no effect, and no later copy will.
+    Rejected(Rejection),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Obstacle {
+    NotHere,
+    /// Released to this neighbour, and not yet settled.
+    Crossing(RegionId),
+    OutOfOrder,
+    /// `valid_from` is still to come.
+    Early,
+    /// Too many other clients have commanded the entity lately.
+    Busy,
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, thiserror::Error,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Rejection {
+    #[error("this command, or a later one of its client, has been answered already")]
+    Replayed,
+    #[error("the command's last valid tick has passed")]
+    Expired,
+    #[error("another agency commands that entity, or is that region's steward")]
+    WrongAgency,
+    #[error("no such entity existed when the command was made")]
+    UnknownEntity,
+    #[error("the entity has been retired")]
+    Retired,
+    #[error("a value in the command is out of range")]
+    Malformed,
+    #[error("the agency has as many entities in that region as its quota allows")]
+    OverQuota,
+    #[error("the entity cannot do that now: check who is aboard what, and where")]
+    Impossible,
+}
+
+/// What an entity remembers of one client. It travels with the entity, which is what makes a
+/// command take effect once and in order even across a border.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Mark {
+    pub client: ClientId,
+    /// The highest number answered for good.
+    pub number: u64,
+    /// The latest `valid_until` among those commands. After it, the mark can be forgotten.
+    pub expires: Tick,
+}

@@ -1,0 +1,183 @@
+//! What lives in the world. An entity stores how it moves, so a tick costs only what changed.
+
+use std::{io, ops::Deref, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{AgencyId, EntityId, Point, RegionId, Tick, Velocity};
+
+pub const ATTRIBUTE_BYTES_MAX: usize = 4_096;
+pub const WAYPOINTS_MAX: usize = 1_024;
+pub const RIDERS_MAX: usize = 128;
+/// Millimetres a second.
+pub const SPEED_MAX: u32 = 10_000_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Entity {
+    pub id: EntityId,
+    pub kind: Kind,
+    /// Who commands it. That never changes, whichever region owns it.
+    pub agency: AgencyId,
+    pub born: Tick,
+    /// Handoffs so far. It tells a newer copy from an older, frozen one.
+    pub hops: u32,
+    /// Millimetres a second, whenever it moves.
+    pub speed: u32,
+    pub plan: Plan,
+    pub motion: Motion,
+    pub status: Status,
+    pub attributes: Attributes,
+}
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    Person,
+    Vehicle,
+    Aircraft,
+    Fire,
+}
+
+/// A set of kinds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Kinds(u8);
+
+impl Kind {
+    pub const ALL: [Kind; 4] = [Kind::Person, Kind::Vehicle, Kind::Aircraft, Kind::Fire];
+}
+
+impl Kinds {
+    pub fn contains(self, kind: Kind) -> bool {
+        self.0 & (1 << kind as u8) != 0
+    }
+}
+
+impl FromIterator<Kind> for Kinds {
+    fn from_iter<I: IntoIterator<Item = Kind>>(kinds: I) -> Self {
+        Self(kinds.into_iter().fold(0, |bits, kind| bits | 1 << kind as u8))
+    }
+}
+
+/// What an entity does next when its motion runs out.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Plan {
+    Stop,
+    /// Straight on in this direction, for good.
+    Coast(Velocity),
+    /// Straight lines, with a new heading every `turn_ticks` on average.
+    Wander {
+        turn_ticks: u32,
+    },
+    /// To the point, then stop.
+    Goto(Point),
+    /// Through each waypoint, then stop.
+    Route(Arc<Vec<Point>>),
+    /// To and fro between two points.
+    Patrol(Point, Point),
+    Orbit {
+        centre: Point,
+        radius: u32,
+    },
+}
+
+/// One straight leg: at `from` until `since`, moving until `until`, when the entity turns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Motion {
+    pub from: Point,
+    pub velocity: Velocity,
+    pub since: Tick,
+    pub until: Tick,
+    /// How far through its plan the entity is, such as the waypoint that it is heading for.
+    pub leg: u16,
+}
+
+impl Motion {
+    pub fn still(at: Point, since: Tick) -> Self {
+        Self { from: at, velocity: Velocity::default(), since, until: Tick::NEVER, leg: 0 }
+    }
+
+    pub fn position(&self, tick: Tick, tick_hz: u32) -> Point {
+        let ticks = i64::from(tick.min(self.until).since(self.since));
+        let along = |from: i32, speed: i32| {
+            let moved = i64::from(speed) * ticks / i64::from(tick_hz);
+            moved.saturating_add(from.into()).clamp(i32::MIN.into(), i32::MAX.into()) as i32
+        };
+        Point { x: along(self.from.x, self.velocity.x), y: along(self.from.y, self.velocity.y) }
+    }
+
+    /// The same path, travelled `ticks` later.
+    pub fn delayed(self, ticks: u32) -> Self {
+        Self { since: self.since.plus(ticks), until: self.until.plus(ticks), ..self }
+    }
+}
+
+/// An entity that is held or refused stands at the point of its region nearest `motion.from`,
+/// live and commandable, with its motion paused at `motion.since`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Status {
+    Free,
+    /// H5: it reached the border at tick `reached`, and the border has no room.
+    Held {
+        to: RegionId,
+        reached: Tick,
+    },
+    /// The neighbour refused it, and it tries again at tick `retry`.
+    Refused {
+        to: RegionId,
+        retry: Tick,
+    },
+    /// It is wherever this vehicle is.
+    Aboard(EntityId),
+}
+
+/// Opaque bytes that an entity carries. Short ones need no allocation.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Attributes(SmallVec<[u8; 16]>);
+
+impl From<&[u8]> for Attributes {
+    fn from(bytes: &[u8]) -> Self {
+        Self(SmallVec::from_slice(bytes))
+    }
+}
+
+impl Deref for Attributes {
+    type Target = [u8];
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl BorshSerialize for Attributes {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&self.0[..], writer)
+    }
+}
+
+impl BorshDeserialize for Attributes {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        // Longer than the limit must still decode, so that its command alone is rejected.
+        const DECODED_MAX: usize = 1 << 20;
+        let len = u32::deserialize_reader(reader)? as usize;
+        if len > DECODED_MAX {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "attributes are over 1 MiB"));
+        }
+        let mut bytes = SmallVec::from_elem(0, len);
+        reader.read_exact(&mut bytes)?;
+        Ok(Self(bytes))
+    }
+}

@@ -1,0 +1,64 @@
+//! What a tick did. Applied in order to a region's entities, events give its entities after the
+//! tick, exactly. `docs/region.md` says when each happens.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::*;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Event {
+    /// A new motion; its status is now `Free`. If it was held, it has turned away.
+    Moved {
+        id: EntityId,
+        motion: Motion,
+    },
+    /// It stands at a border, held or refused.
+    Waiting {
+        id: EntityId,
+        motion: Motion,
+        status: Status,
+    },
+    /// A command changed more than its motion. This is all of it now.
+    Changed(Box<Entity>),
+    Spawned(Box<Entity>),
+    Retired(EntityId),
+    /// H1: frozen with this motion and the status `Free`, and its riders with it.
+    /// `reached` is the tick at which this attempt first reached the border.
+    Released {
+        to: RegionId,
+        number: u64,
+        id: EntityId,
+        reached: Tick,
+        motion: Motion,
+    },
+    /// H2: accepted, and owned here from this tick on.
+    Arrived {
+        from: RegionId,
+        number: u64,
+        entity: Box<Entity>,
+        riders: Vec<Entity>,
+    },
+    /// H2: refused.
+    Refused {
+        from: RegionId,
+        number: u64,
+        id: EntityId,
+        reason: Refusal,
+    },
+    /// H3: accepted is forgotten. Refused is live again with its riders, and `Waiting` follows.
+    Settled {
+        to: RegionId,
+        number: u64,
+        id: EntityId,
+        verdict: Verdict,
+    },
+    /// The events that the command caused, if any, come directly after this one.
+    Answered {
+        command: CommandId,
+        outcome: Outcome,
+    },
+    /// The kinds that the region refuses from now on.
+    Closed(Kinds),
+    /// This neighbour has forked. Nothing crosses that border again.
+    BorderFrozen(RegionId),
+}

@@ -1,0 +1,78 @@
+//! Proof of misbehaviour that anyone can check with the world file alone.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::*;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Evidence {
+    /// One seat said two things where it may say one.
+    Equivocation(Box<[SignedClaim; 2]>),
+    /// f+1 seats, so at least one honest, executed a proposal and found its header false.
+    FalseBlock { proposal: Box<SignedClaim>, accusers: Vec<(Seat, Seal)> },
+    /// Two certified headers for one height: more than f of the group collude.
+    Fork([Arc<Commit>; 2]),
+}
+
+impl Evidence {
+    pub fn region(&self) -> RegionId {
+        match self {
+            Self::Equivocation(pair) => pair[0].claim.region,
+            Self::FalseBlock { proposal, .. } => proposal.claim.region,
+            Self::Fork(pair) => pair[0].header.region,
+        }
+    }
+
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Equivocation(_) => "equivocation",
+            Self::FalseBlock { .. } => "false block",
+            Self::Fork(_) => "fork",
+        }
+    }
+
+    /// Checks the proof, and names the servers that it convicts.
+    pub fn verify(&self, verifier: &mut Verifier) -> Result<Vec<ServerId>, ProofError> {
+        let holds = |condition: bool| condition.then_some(()).ok_or(ProofError::WrongContent);
+        let seats = match self {
+            Self::Equivocation(pair) => {
+                let [a, b] = &**pair;
+                holds(
+                    a.seat == b.seat && a.claim.shares_slot_with(&b.claim) && a.claim != b.claim,
+                )?;
+                verifier.claim(a).and(verifier.claim(b))?;
+                vec![a.seat]
+            }
+            Self::FalseBlock { proposal, accusers } => {
+                holds(matches!(proposal.claim.kind, ClaimKind::Proposal { .. }))?;
+                verifier.claim(proposal)?;
+                let accusation = Claim { kind: ClaimKind::Accusation, ..proposal.claim };
+                verifier.seals(&accusation, accusers, verifier.world().f() + 1)?;
+                vec![proposal.seat]
+            }
+            Self::Fork([a, b]) => {
+                let same_place =
+                    (a.header.region, a.header.height) == (b.header.region, b.header.height);
+                holds(same_place && a.header != b.header)?;
+                verifier.commit(a).and(verifier.commit(b))?;
+                // An honest seat may precommit different blocks in different rounds. Such a fork
+                // is proven all the same, but these two certificates do not say by whom.
+                let same_round = a.certificate.round == b.certificate.round;
+                let signed_b =
+                    |seat: &Seat| b.certificate.seals.iter().any(|(other, _)| other == seat);
+                a.certificate
+                    .seals
+                    .iter()
+                    .map(|(seat, _)| *seat)
+                    .filter(|s| same_round && signed_b(s))
+                    .collect()
+            }
+        };
+        Ok(seats
+            .into_iter()
+            .filter_map(|seat| verifier.world().server_at(self.region(), seat))
+            .collect())
+    }
+}

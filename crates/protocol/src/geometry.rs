@@ -1,0 +1,86 @@
+//! Places, in whole millimetres east and north of the world's south-west corner.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct Point {
+    pub x: i32,
+    pub y: i32,
+}
+
+/// Millimetres a second.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct Velocity {
+    pub x: i32,
+    pub y: i32,
+}
+
+/// Half-open: it holds `min` and not `max`.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Rect {
+    pub min: Point,
+    pub max: Point,
+}
+
+impl Rect {
+    pub fn contains(&self, point: Point) -> bool {
+        (self.min.x..self.max.x).contains(&point.x) && (self.min.y..self.max.y).contains(&point.y)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.min.x >= self.max.x || self.min.y >= self.max.y
+    }
+
+    /// The nearest point inside.
+    pub fn clamp(&self, point: Point) -> Point {
+        Point {
+            x: point.x.min(self.max.x - 1).max(self.min.x),
+            y: point.y.min(self.max.y - 1).max(self.min.y),
+        }
+    }
+
+    /// One millimetre larger on every side.
+    pub fn widened(&self) -> Rect {
+        Rect {
+            min: Point { x: self.min.x - 1, y: self.min.y - 1 },
+            max: Point { x: self.max.x + 1, y: self.max.y + 1 },
+        }
+    }
+
+    pub fn overlaps(&self, other: &Rect) -> bool {
+        self.min.x < other.max.x
+            && other.min.x < self.max.x
+            && self.min.y < other.max.y
+            && other.min.y < self.max.y
+    }
+
+    pub fn area(&self) -> i64 {
+        (i64::from(self.max.x) - i64::from(self.min.x))
+            * (i64::from(self.max.y) - i64::from(self.min.y))
+    }
+}

@@ -1,0 +1,44 @@
+//! The words that servers, clients and the audit share: ids, the map, signed formats, certificates.
+//!
+//! Nothing here does IO, reads a clock or decides who owns an entity.
+
+mod block;
+mod border;
+mod certificate;
+mod checkpoint;
+mod codec;
+mod command;
+mod entity;
+mod event;
+mod evidence;
+mod geometry;
+mod hash;
+mod ids;
+mod keys;
+mod link;
+mod seal;
+mod service;
+pub mod testing;
+mod time;
+mod verifier;
+mod world;
+
+pub use block::*;
+pub use border::*;
+pub use certificate::*;
+pub use checkpoint::*;
+pub use codec::*;
+pub use command::*;
+pub use entity::*;
+pub use event::*;
+pub use evidence::*;
+pub use geometry::*;
+pub use hash::*;
+pub use ids::*;
+pub use keys::*;
+pub use link::*;
+pub use seal::*;
+pub use service::*;
+pub use time::*;
+pub use verifier::*;
+pub use world::*;

@@ -1,0 +1,36 @@
+//! How a state machine meets the network. Sockets and the simulator both stand behind this.
+
+use bytes::Bytes;
+
+use crate::{AgencyId, ServerId};
+
+/// The longest frame that a server may send, and that a client may.
+pub const SERVER_FRAME_BYTES_MAX: usize = 64 << 20;
+pub const CLIENT_FRAME_BYTES_MAX: usize = 1 << 20;
+
+/// The other end of a connection, as proven by its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Link {
+    Server(ServerId),
+    /// `connection` is never used twice by one process.
+    Client {
+        agency: AgencyId,
+        connection: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum LinkEvent {
+    Up(Link),
+    /// Closed, or an attempt to connect was refused. What was sent lately may not have arrived.
+    Down(Link),
+    Frame(Link, Bytes),
+}
+
+pub trait Outlet {
+    /// Queues a frame. It is dropped if the link is down or its queue is full.
+    fn send(&mut self, to: Link, frame: &[u8]);
+
+    /// Bytes queued for `to` and not yet taken by the network.
+    fn backlog(&self, to: Link) -> usize;
+}

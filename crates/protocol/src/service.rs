@@ -1,0 +1,148 @@
+//! What a client asks a server, and what comes back: one encoded value in each frame.
+//!
+//! Only blocks, checkpoints and evidence carry proof. The rest is one server's word.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::*;
+
+/// The most that one [`Chunk`] holds, so that bulk never sits long ahead of a vote or a tick.
+pub const CHUNK_BYTES_MAX: usize = 512 << 10;
+/// The most ids in one [`Request::Locate`].
+pub const LOCATE_IDS_MAX: usize = 4_096;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// Send every block from the one that holds tick `from` (or from the newest), in place of
+    /// any earlier request for the region. A slow reader falls behind and misses nothing.
+    Follow {
+        region: RegionId,
+        from: Option<Tick>,
+    },
+    Unfollow {
+        region: RegionId,
+    },
+    /// Send these to every replica of their regions. The answers are events in the blocks.
+    Commands(Vec<SignedCommands>),
+    /// Which is the newest certified checkpoint at or before this tick?
+    FindCheckpoint {
+        region: RegionId,
+        at_most: Tick,
+    },
+    Chunk(ChunkRequest),
+    /// Where, among this server's regions, are these entities?
+    Locate {
+        query: u64,
+        ids: Vec<EntityId>,
+    },
+    Status,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Response {
+    Block(CertifiedBlock),
+    /// The checkpoint is `proof.header.checkpoint`, or genesis if there is no proof.
+    Checkpoint {
+        region: RegionId,
+        proof: Option<Arc<Commit>>,
+    },
+    Chunk(Chunk),
+    /// Entities that were not found are left out.
+    Located {
+        query: u64,
+        found: Vec<(EntityId, Sighting)>,
+    },
+    Status(Box<ServerStatus>),
+    /// Ends a `Follow`, or answers a `FindCheckpoint` or a `Chunk`. Another replica may do better.
+    Unavailable {
+        region: RegionId,
+        topic: Topic,
+        why: Unavailable,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Topic {
+    Blocks,
+    Checkpoint,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Unavailable {
+    #[error("the server does not host that region")]
+    NotHosted,
+    #[error("the replica is catching up")]
+    CatchingUp,
+    #[error("the replica keeps nothing from before tick {oldest}")]
+    Trimmed { oldest: Tick },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChunkRequest {
+    pub region: RegionId,
+    pub height: Height,
+    pub offset: u64,
+}
+
+/// Part of an encoded checkpoint. It can be checked only once it is whole.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Chunk {
+    pub request: ChunkRequest,
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Sighting {
+    pub region: RegionId,
+    pub tick: Tick,
+    pub presence: Presence,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Presence {
+    Live { hops: u32 },
+    Released { hops: u32, to: RegionId },
+    Retired,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ServerStatus {
+    pub server: ServerId,
+    pub replicas: Vec<ReplicaStatus>,
+    pub evidence: Vec<Evidence>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReplicaStatus {
+    pub region: RegionId,
+    pub standing: Standing,
+    pub height: Height,
+    pub tick: Tick,
+    pub leader: Seat,
+    /// Since this server started.
+    pub leader_changes: u64,
+    pub entities: u64,
+    pub borders: Vec<BorderStatus>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// It has yet to learn where its group is, or to get there.
+    CatchingUp,
+    /// It has forgotten its votes, and waits for the others to commit its nonce.
+    Rejoining,
+    Voting,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
+pub struct BorderStatus {
+    pub neighbour: RegionId,
+    /// Releases that are not settled, and entities that wait for room.
+    pub open: u64,
+    pub held: u64,
+    pub frozen: bool,
+}

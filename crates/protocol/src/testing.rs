@@ -1,0 +1,93 @@
+//! A small world with all its keys, for tests. The keys are not secret.
+
+use std::sync::Arc;
+
+use crate::*;
+
+pub struct Fixture {
+    pub world: Arc<World>,
+    pub server_keys: Vec<SecretKey>,
+    pub agency_keys: Vec<SecretKey>,
+    /// Each region's encoded genesis.
+    pub genesis: Vec<Vec<u8>>,
+}
+
+impl Fixture {
+    pub const REGION_SIDE_MM: i32 = 100_000;
+
+    /// An empty grid, numbered by rows, all on the same 3f+1 servers; server n is agency n's.
+    pub fn grid(columns: u16, rows: u16, f: u8) -> Self {
+        Self::with(columns, rows, f, |_, _| Vec::new(), |_| {})
+    }
+
+    /// The same, with each region's first entities and any changes to the charter.
+    pub fn with(
+        columns: u16,
+        rows: u16,
+        f: u8,
+        mut populate: impl FnMut(RegionId, Rect) -> Vec<Entity>,
+        adjust: impl FnOnce(&mut Charter),
+    ) -> Self {
+        let size = 3 * f + 1;
+        let keys = |first: u8| {
+            (0..size).map(|n| SecretKey::from_seed([first + n; 32])).collect::<Vec<_>>()
+        };
+        let (server_keys, agency_keys) = (keys(0), keys(100));
+        let mut genesis = Vec::new();
+        let plan = |n: u16| {
+            let corner = |step: u16| Point {
+                x: i32::from(n % columns + step) * Self::REGION_SIDE_MM,
+                y: i32::from(n / columns + step) * Self::REGION_SIDE_MM,
+            };
+            let bounds = Rect { min: corner(0), max: corner(1) };
+            let bytes = encode(&Checkpoint::genesis(RegionId(n), populate(RegionId(n), bounds)));
+            let id = CheckpointId::of(Height(0), Tick(0), &bytes);
+            genesis.push(bytes);
+            let servers = (0..size.into()).map(ServerId).collect();
+            let first_leader = Seat((n % u16::from(size)) as u8);
+            RegionPlan { bounds, servers, first_leader, steward: AgencyId(0), genesis: id }
+        };
+        let agency = |(key, n): (&SecretKey, u16)| Agency {
+            name: format!("agency-{n}"),
+            key: key.public(),
+            entities_max: 1_000_000,
+            commands_max: 10_000,
+        };
+        let server = |(key, n): (&SecretKey, u16)| Server {
+            agency: AgencyId(n),
+            key: key.public(),
+            address: format!("127.0.0.1:{}", 7_400 + n),
+        };
+        let mut charter = Charter {
+            name: "fixture".into(),
+            start_unix_ms: 1_000_000,
+            tick_hz: 20,
+            f,
+            origin: [0.0, 0.0],
+            limits: Limits::default(),
+            agencies: agency_keys.iter().zip(0..).map(agency).collect(),
+            servers: server_keys.iter().zip(0..).map(server).collect(),
+            regions: (0..columns * rows).map(plan).collect(),
+        };
+        adjust(&mut charter);
+        let world = Arc::new(World::new(charter).expect("the fixture's charter is sound"));
+        Self { world, server_keys, agency_keys, genesis }
+    }
+
+    pub fn sign(&self, seat: Seat, claim: Claim) -> SignedClaim {
+        let server = self.world.server_at(claim.region, seat).expect("a seat of the region");
+        let mut seals =
+            Seal::all(&self.server_keys[server.index()], self.world.id(), 1, &[claim.hash()]);
+        SignedClaim { claim, seat, seal: seals.remove(0) }
+    }
+
+    /// Has the first 2f+1 seats precommit a header in round 0.
+    pub fn certify(&self, header: Header) -> Commit {
+        let certificate = Certificate { round: Round(0), seals: Vec::new() };
+        let mut commit = Commit { header: Hashed::new(header), certificate };
+        let seats = (0..self.world.quorum() as u8).map(Seat);
+        commit.certificate.seals =
+            seats.map(|seat| (seat, self.sign(seat, commit.claim()).seal)).collect();
+        commit
+    }
+}

@@ -1,0 +1,210 @@
+//! The one place where signatures and quorums are checked.
+
+use std::{mem, ops::Deref, sync::Arc};
+
+use rustc_hash::FxHashSet;
+
+use crate::{seal::signed_bytes, *};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProofError {
+    #[error("the world has no such region, seat or agency")]
+    Stranger,
+    #[error("a signature is false")]
+    BadSignature,
+    #[error("{got} signers where {needed} are needed")]
+    TooFewSigners { got: usize, needed: usize },
+    #[error("a signer is repeated or out of order")]
+    RepeatedSigner,
+    #[error("the content is not what was signed")]
+    WrongContent,
+}
+
+/// A value whose proof has been checked. Only a [`Verifier`] makes one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Verified<T>(T);
+
+impl<T> Verified<T> {
+    pub fn into_inner(self) -> T {
+        self.0
+    }
+}
+
+impl<T> Deref for Verified<T> {
+    type Target = T;
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+/// Checks proofs against one world. It remembers recent stamps, so the many statements under one
+/// signature cost one curve operation between them.
+pub struct Verifier {
+    world: Arc<World>,
+    recent: FxHashSet<(Party, Stamp)>,
+    older: FxHashSet<(Party, Stamp)>,
+}
+
+impl Verifier {
+    /// Two generations of this many stamps take under 1 MB, and span many ticks of any server.
+    const GENERATION: usize = 1_792;
+
+    pub fn new(world: Arc<World>) -> Self {
+        Self { world, recent: FxHashSet::default(), older: FxHashSet::default() }
+    }
+
+    pub fn world(&self) -> &Arc<World> {
+        &self.world
+    }
+
+    pub fn stamp(&mut self, signer: Party, stamp: Stamp) -> Result<(), ProofError> {
+        if self.recent.contains(&(signer, stamp)) || self.older.contains(&(signer, stamp)) {
+            return Ok(());
+        }
+        let key = self.world.checking_key(signer).ok_or(ProofError::Stranger)?;
+        if !key
+            .accepts(&signed_bytes(self.world.id(), stamp.serial, &stamp.root).0, &stamp.signature)
+        {
+            return Err(ProofError::BadSignature);
+        }
+        self.remember(signer, stamp);
+        Ok(())
+    }
+
+    /// Takes a stamp as good without checking it: for a signer's own.
+    pub fn remember(&mut self, signer: Party, stamp: Stamp) {
+        if self.recent.len() >= Self::GENERATION {
+            mem::swap(&mut self.recent, &mut self.older);
+            self.recent.clear();
+        }
+        self.recent.insert((signer, stamp));
+    }
+
+    fn seal(&mut self, signer: Party, leaf: Hash, seal: &Seal) -> Result<(), ProofError> {
+        if seal.path.len() > Seal::PATH_MAX {
+            return Err(ProofError::BadSignature);
+        }
+        self.stamp(signer, seal.stamp(leaf))
+    }
+
+    fn seated(&self, region: RegionId, seat: Seat) -> Result<Party, ProofError> {
+        self.world.server_at(region, seat).map(Party::Server).ok_or(ProofError::Stranger)
+    }
+
+    pub fn claim(&mut self, signed: &SignedClaim) -> Result<(), ProofError> {
+        let signer = self.seated(signed.claim.region, signed.seat)?;
+        self.seal(signer, signed.claim.hash(), &signed.seal)
+    }
+
+    /// Checks that at least `needed` distinct seats sealed `claim`, and that *every* seal is good.
+    pub fn seals(
+        &mut self,
+        claim: &Claim,
+        seals: &[(Seat, Seal)],
+        needed: usize,
+    ) -> Result<(), ProofError> {
+        if seals.len() < needed {
+            return Err(ProofError::TooFewSigners { got: seals.len(), needed });
+        }
+        if !seals.is_sorted_by(|a, b| a.0 < b.0) {
+            return Err(ProofError::RepeatedSigner);
+        }
+        let leaf = claim.hash();
+        seals
+            .iter()
+            .try_for_each(|(seat, seal)| self.seal(self.seated(claim.region, *seat)?, leaf, seal))
+    }
+
+    pub fn commit(&mut self, commit: &Commit) -> Result<(), ProofError> {
+        self.seals(&commit.claim(), &commit.certificate.seals, self.world.quorum())
+    }
+
+    pub fn block(&mut self, block: CertifiedBlock) -> Result<Verified<CertifiedBlock>, ProofError> {
+        if Hash::of_bytes(Domain::Changes, &block.changes) != block.commit.header.changes {
+            return Err(ProofError::WrongContent);
+        }
+        self.commit(&block.commit)?;
+        Ok(Verified(block))
+    }
+
+    pub fn parcel(&mut self, parcel: Parcel) -> Result<Verified<Parcel>, ProofError> {
+        if !parcel.matches_header() {
+            return Err(ProofError::WrongContent);
+        }
+        self.commit(&parcel.commit)?;
+        Ok(Verified(parcel))
+    }
+
+    pub fn commands(
+        &mut self,
+        signed: SignedCommands,
+    ) -> Result<Verified<SignedCommands>, ProofError> {
+        self.seal(Party::Agency(signed.commands.agency), signed.commands.hash(), &signed.seal)?;
+        Ok(Verified(signed))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::Fixture;
+
+    fn commit() -> (Fixture, Verifier, Commit) {
+        let fixture = Fixture::grid(2, 1, 1);
+        let verifier = Verifier::new(fixture.world.clone());
+        let commit = fixture.certify(Header { height: Height(1), ..Header::default() });
+        (fixture, verifier, commit)
+    }
+
+    #[test]
+    fn every_leaf_of_any_tree_verifies_and_no_other_does() {
+        let (fixture, mut verifier, _) = commit();
+        let signer = Party::Server(ServerId(0));
+        for count in 1..20u8 {
+            let leaves: Vec<_> = (0..count).map(|n| Hash([n; 32])).collect();
+            let seals = Seal::all(&fixture.server_keys[0], fixture.world.id(), 7, &leaves);
+            for (leaf, seal) in leaves.iter().zip(&seals) {
+                assert_eq!(verifier.seal(signer, *leaf, seal), Ok(()));
+                assert!(verifier.seal(signer, Hash([99; 32]), seal).is_err());
+            }
+        }
+    }
+
+    #[test]
+    fn a_certificate_needs_a_quorum_of_distinct_seats() {
+        let (_, mut verifier, mut commit) = commit();
+        assert_eq!(verifier.commit(&commit), Ok(()));
+        commit.certificate.seals.pop();
+        assert_eq!(verifier.commit(&commit), Err(ProofError::TooFewSigners { got: 2, needed: 3 }));
+        commit.certificate.seals.push(commit.certificate.seals[1].clone());
+        assert_eq!(verifier.commit(&commit), Err(ProofError::RepeatedSigner));
+    }
+
+    #[test]
+    fn a_remembered_root_does_not_excuse_a_false_signature() {
+        let (_, mut verifier, mut commit) = commit();
+        assert_eq!(verifier.commit(&commit), Ok(()));
+        commit.certificate.seals[0].1.signature.0[3] ^= 1;
+        assert_eq!(verifier.commit(&commit), Err(ProofError::BadSignature));
+    }
+
+    #[test]
+    fn a_seal_is_bound_to_every_part_of_its_claim() {
+        let (_, mut verifier, commit) = commit();
+        let claim = commit.claim();
+        for other in [
+            Claim { region: RegionId(1), ..claim },
+            Claim { height: Height(2), ..claim },
+            Claim { round: Round(1), ..claim },
+            Claim { kind: ClaimKind::Prevote, ..claim },
+            Claim { value: None, ..claim },
+        ] {
+            assert_eq!(
+                verifier.seals(&other, &commit.certificate.seals, 3),
+                Err(ProofError::BadSignature)
+            );
+        }
+        let mut elsewhere = Verifier::new(Fixture::grid(3, 1, 1).world);
+        assert_eq!(elsewhere.commit(&commit), Err(ProofError::BadSignature));
+    }
+}

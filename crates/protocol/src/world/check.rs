@@ -1,0 +1,160 @@
+//! What makes a charter a world.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{keys::CheckingKey, *};
+
+fn require(holds: bool, key: impl ToString, problem: impl ToString) -> Result<(), CharterError> {
+    holds
+        .then_some(())
+        .ok_or_else(|| CharterError { key: key.to_string(), problem: problem.to_string() })
+}
+
+pub(super) fn settings(charter: &Charter) -> Result<(), CharterError> {
+    require((1..=1_000).contains(&charter.tick_hz), "tick_hz", "must be from 1 to 1000")?;
+    require((1..=F_MAX).contains(&charter.f), "f", format_args!("must be from 1 to {F_MAX}"))?;
+    require(charter.start_unix_ms < 1 << 48, "start_unix_ms", "is too far in the future")?;
+    let [longitude, latitude] = charter.origin;
+    let on_earth = longitude.abs() <= 180.0 && latitude.abs() <= 85.0;
+    require(on_earth, "origin", "must be a longitude within 180 and a latitude within 85 degrees")?;
+    let counts = [
+        ("agency", charter.agencies.len()),
+        ("server", charter.servers.len()),
+        ("region", charter.regions.len()),
+    ];
+    for (key, count) in counts {
+        require(
+            (1..=usize::from(u16::MAX)).contains(&count),
+            key,
+            "there must be from 1 to 65535",
+        )?;
+    }
+    let limits = charter.limits;
+    require(limits.open_releases > 0, "limits.open_releases", "must be at least 1")?;
+    require(limits.open_ticks > 0, "limits.open_ticks", "must be at least 1")?;
+    require(
+        limits.checkpoint_delay_ticks > 0,
+        "limits.checkpoint_delay_ticks",
+        "must be at least 1",
+    )?;
+    let spaced = limits.checkpoint_ticks > limits.checkpoint_delay_ticks;
+    require(spaced, "limits.checkpoint_ticks", "must be more than checkpoint_delay_ticks")
+}
+
+type Keys = (BTreeMap<PublicKey, Party>, BTreeMap<Party, CheckingKey>);
+
+pub(super) fn keys(charter: &Charter) -> Result<Keys, CharterError> {
+    let (mut parties, mut checking) = Keys::default();
+    let mut admit = |party, key: PublicKey, path: String| {
+        require(parties.insert(key, party).is_none(), &path, "is another member's key too")?;
+        let key = CheckingKey::new(key);
+        require(key.is_some(), &path, "is not an Ed25519 public key")?;
+        checking.extend(key.map(|key| (party, key)));
+        Ok(())
+    };
+    let mut names = BTreeSet::new();
+    for (agency, n) in charter.agencies.iter().zip(0..) {
+        require(
+            names.insert(&agency.name),
+            format_args!("agency.{n}.name"),
+            "is another agency's name too",
+        )?;
+        admit(Party::Agency(AgencyId(n)), agency.key, format!("agency.{n}.key"))?;
+    }
+    for (server, n) in charter.servers.iter().zip(0..) {
+        let known = server.agency.index() < charter.agencies.len();
+        require(known, format_args!("server.{n}.agency"), "names no agency")?;
+        admit(Party::Server(ServerId(n)), server.key, format!("server.{n}.key"))?;
+    }
+    Ok((parties, checking))
+}
+
+pub(super) fn groups(charter: &Charter) -> Result<(), CharterError> {
+    let size = 3 * usize::from(charter.f) + 1;
+    for (n, region) in charter.regions.iter().enumerate() {
+        let key = format!("region.{n}.servers");
+        require(
+            region.servers.len() == size,
+            &key,
+            format_args!("f = {} needs {size} servers", charter.f),
+        )?;
+        require(region.servers.is_sorted(), &key, "must be in rising order")?;
+        require(
+            region.servers.iter().all(|s| s.index() < charter.servers.len()),
+            &key,
+            "names no server",
+        )?;
+        let agencies: BTreeSet<_> =
+            region.servers.iter().map(|s| charter.servers[s.index()].agency).collect();
+        require(agencies.len() == size, &key, "gives one agency two seats")?;
+        require(
+            region.first_leader.index() < size,
+            format_args!("region.{n}.first_leader"),
+            "names no seat",
+        )?;
+        let known = region.steward.index() < charter.agencies.len();
+        require(known, format_args!("region.{n}.steward"), "names no agency")?;
+    }
+    Ok(())
+}
+
+/// The world's bounds and each region's neighbours, if the regions tile a rectangle from (0, 0).
+pub(super) fn tiling(charter: &Charter) -> Result<(Rect, Vec<Vec<RegionId>>), CharterError> {
+    let rects: Vec<Rect> = charter.regions.iter().map(|region| region.bounds).collect();
+    let mut world = Rect { min: Point::default(), max: Point::default() };
+    for (n, rect) in rects.iter().enumerate() {
+        let inside =
+            rect.min.x.min(rect.min.y) >= 0 && rect.max.x.max(rect.max.y) <= WORLD_SIDE_MM_MAX;
+        let problem = "must be a rectangle with some area, between 0 and 2,000 km";
+        require(inside && !rect.is_empty(), format_args!("region.{n}.bounds"), problem)?;
+        world.max = Point { x: world.max.x.max(rect.max.x), y: world.max.y.max(rect.max.y) };
+    }
+    // A sweep from west to east, so that each region meets only those in its own columns.
+    let mut by_west: Vec<usize> = (0..rects.len()).collect();
+    by_west.sort_by_key(|n| rects[*n].min.x);
+    let mut neighbours = vec![Vec::new(); rects.len()];
+    for (rank, &a) in by_west.iter().enumerate() {
+        for &b in by_west[rank + 1..].iter().take_while(|b| rects[**b].min.x <= rects[a].max.x) {
+            let apart = !rects[a].overlaps(&rects[b]);
+            require(apart, format_args!("region.{b}.bounds"), format_args!("overlaps region {a}"))?;
+            if rects[a].widened().overlaps(&rects[b]) {
+                neighbours[a].push(RegionId(b as u16));
+                neighbours[b].push(RegionId(a as u16));
+            }
+        }
+    }
+    neighbours.iter_mut().for_each(|list| list.sort());
+    let covered = rects.iter().map(Rect::area).sum::<i64>() == world.area();
+    require(
+        covered,
+        "region",
+        "the regions leave a gap: they must tile a rectangle that starts at (0, 0)",
+    )?;
+    Ok((world, neighbours))
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{testing::Fixture, *};
+
+    fn error_after(change: impl FnOnce(&mut Charter)) -> String {
+        let mut charter = Charter::clone(&Fixture::grid(2, 2, 1).world);
+        change(&mut charter);
+        World::new(charter).unwrap_err().to_string()
+    }
+
+    #[test]
+    fn regions_that_touch_at_a_corner_are_neighbours() {
+        let world = Fixture::grid(3, 3, 1).world;
+        assert_eq!(world.neighbours(RegionId(0)), [RegionId(1), RegionId(3), RegionId(4)]);
+        assert_eq!(world.neighbours(RegionId(4)).len(), 8);
+    }
+
+    #[test]
+    fn a_bad_charter_names_its_key() {
+        assert!(error_after(|c| c.regions[0].bounds.max.x += 1).contains("overlaps region 0"));
+        assert!(error_after(|c| c.regions[0].bounds.max.x -= 1).contains("gap"));
+        assert!(error_after(|c| c.servers[1].agency = AgencyId(0)).contains("two seats"));
+        assert!(error_after(|c| c.servers[1].key = c.servers[0].key).starts_with("server.1.key"));
+    }
+}
