@@ -1,0 +1,91 @@
+//! When and where to dial one server next.
+
+use std::{
+    io,
+    net::{SocketAddr, ToSocketAddrs},
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use baton_protocol::Moment;
+use mio::Token;
+
+use crate::{bounds, connection::Ending};
+
+const LOOKUP_CHECK: Duration = Duration::from_millis(5);
+/// A server that cannot be reached may have moved, so its name is looked up again this often.
+const LOOKUP_AGAIN: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Attempt {
+    At(Moment),
+    Made(Token),
+}
+
+pub struct Dial {
+    pub attempt: Attempt,
+    pub patience_sweeps: u32,
+    /// Whether `Down` has been reported since the link was last up.
+    pub reported: bool,
+    name: String,
+    /// Tried in turn.
+    addresses: Vec<SocketAddr>,
+    lookup: Option<JoinHandle<io::Result<Vec<SocketAddr>>>>,
+    next_lookup: Moment,
+}
+
+impl Dial {
+    pub fn new(name: &str) -> Self {
+        let literal = name.parse().ok();
+        Self {
+            attempt: Attempt::At(Moment(0)),
+            patience_sweeps: bounds::HANDSHAKE_SWEEPS,
+            reported: false,
+            name: name.to_owned(),
+            addresses: Vec::from_iter(literal),
+            lookup: None,
+            next_lookup: if literal.is_some() { Moment::NEVER } else { Moment(0) },
+        }
+    }
+
+    /// Where to dial now; or nowhere, with the attempt put off, while the name is looked up.
+    pub fn next_address(&mut self, now: Moment) -> io::Result<Option<SocketAddr>> {
+        let looked_up = self.look_up(now);
+        if self.addresses.is_empty() {
+            self.attempt = Attempt::At(now + LOOKUP_CHECK);
+            return looked_up.map(|()| None);
+        }
+        let address = self.addresses[0];
+        self.addresses.rotate_left(1);
+        Ok(Some(address))
+    }
+
+    /// The system's resolver can block for seconds, so it runs on a thread of its own.
+    fn look_up(&mut self, now: Moment) -> io::Result<()> {
+        if let Some(lookup) = self.lookup.take_if(|lookup| lookup.is_finished()) {
+            self.addresses = lookup.join().expect("a lookup does not panic")?;
+            self.next_lookup = now + LOOKUP_AGAIN;
+        }
+        if self.lookup.is_none() && now >= self.next_lookup {
+            self.next_lookup = now + bounds::REDIAL_MISTAKEN;
+            let name = self.name.clone();
+            let resolve = move || name.to_socket_addrs().map(Vec::from_iter);
+            self.lookup = Some(thread::Builder::new().name("lookup".into()).spawn(resolve)?);
+        }
+        Ok(())
+    }
+
+    pub fn succeeded(&mut self) {
+        self.patience_sweeps = bounds::HANDSHAKE_SWEEPS;
+        self.reported = false;
+    }
+
+    pub fn failed(&mut self, now: Moment, ending: &Ending) {
+        if matches!(ending, Ending::SlowHandshake) {
+            self.patience_sweeps = (2 * self.patience_sweeps).min(bounds::HANDSHAKE_SWEEPS_MAX);
+        }
+        let mistaken = matches!(ending, Ending::Tls(_)) || self.addresses.is_empty();
+        let wait = if mistaken { bounds::REDIAL_MISTAKEN } else { bounds::REDIAL };
+        self.attempt = Attempt::At(now + wait);
+    }
+}

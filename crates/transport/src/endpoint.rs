@@ -1,0 +1,332 @@
+//! One member's end of all its links, and the loop that moves their bytes.
+
+mod links;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::{self, ErrorKind},
+    mem,
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
+
+use baton_protocol::{
+    Link, LinkEvent, Moment, Outlet, Party, PublicKey, SecretKey, ServerId, World,
+};
+use mio::{Events, Interest, Poll, Token, net::TcpListener};
+use rustc_hash::FxHashMap;
+
+use crate::{
+    alarm::Alarm,
+    bounds,
+    clock::steady,
+    connection::{Connection, Ending, Stage},
+    dial::{Attempt, Dial},
+    tls::Tls,
+};
+
+const LISTENER: Token = Token(0);
+const WAKER: Token = Token(1);
+const ALARM: Token = Token(2);
+
+#[derive(Debug, thiserror::Error)]
+pub enum EndpointError {
+    #[error("the key {key} is not a server's or an agency's in the world \"{world}\"")]
+    NotAMember { key: PublicKey, world: String },
+    #[error("cannot listen on {0}: the port is already in use")]
+    PortInUse(SocketAddr),
+    #[error("cannot listen on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    #[error("cannot set up TLS: {0}")]
+    Tls(String),
+    #[error("cannot set up the sockets: {0}")]
+    Sockets(io::Error),
+}
+
+/// Makes [`Endpoint::poll`] return, from any thread: now, or at its next call.
+#[derive(Clone, Debug)]
+pub struct Waker(Arc<mio::Waker>);
+
+impl Waker {
+    pub fn wake(&self) {
+        self.0.wake().expect("a waker owns what it writes to");
+    }
+}
+
+pub struct Endpoint {
+    world: Arc<World>,
+    me: Party,
+    tls: Tls,
+    poll: Poll,
+    readiness: Events,
+    alarm: Alarm,
+    waker: Waker,
+    listener: Option<TcpListener>,
+    may_accept: bool,
+
+    /// Tokens rise and are never used again.
+    connections: FxHashMap<Token, Connection>,
+    last_token: Token,
+    links: FxHashMap<Link, Token>,
+    strangers: BTreeSet<Token>,
+    agency_connections: Vec<usize>,
+    dials: BTreeMap<ServerId, Dial>,
+
+    read_line: Vec<Token>,
+    write_line: Vec<Token>,
+    /// What has happened since `poll` last returned.
+    events: Vec<LinkEvent>,
+    scratch: Vec<u8>,
+
+    next_sweep: Moment,
+    /// No dial is due before this.
+    next_dial: Moment,
+    /// Strangers must not be able to fill the log.
+    next_complaint: Moment,
+}
+
+impl Endpoint {
+    /// A server listens; a client does not.
+    pub fn new(
+        world: Arc<World>,
+        key: &SecretKey,
+        listen: Option<SocketAddr>,
+    ) -> Result<Self, EndpointError> {
+        let me = world.party_with(&key.public()).ok_or_else(|| EndpointError::NotAMember {
+            key: key.public(),
+            world: world.name.clone(),
+        })?;
+        let tls = Tls::new(world.clone(), key).map_err(|e| EndpointError::Tls(e.to_string()))?;
+        let poll = Poll::new().map_err(EndpointError::Sockets)?;
+        let waker = mio::Waker::new(poll.registry(), WAKER).map_err(EndpointError::Sockets)?;
+        Ok(Self {
+            me,
+            tls,
+            readiness: Events::with_capacity(1_024),
+            alarm: Alarm::new(poll.registry(), ALARM).map_err(EndpointError::Sockets)?,
+            waker: Waker(Arc::new(waker)),
+            listener: listen.map(|address| bind(&poll, address)).transpose()?,
+            may_accept: false,
+            poll,
+            connections: FxHashMap::default(),
+            last_token: ALARM,
+            links: FxHashMap::default(),
+            strangers: BTreeSet::new(),
+            agency_connections: vec![0; world.agencies.len()],
+            dials: BTreeMap::new(),
+            read_line: Vec::new(),
+            write_line: Vec::new(),
+            events: Vec::new(),
+            scratch: vec![0; bounds::SERVER.poll_bytes],
+            next_sweep: steady() + bounds::SWEEP,
+            next_dial: Moment::NEVER,
+            next_complaint: Moment(0),
+            world,
+        })
+    }
+
+    /// Where it listens, which is news when it was given port 0.
+    pub fn address(&self) -> Option<SocketAddr> {
+        self.listener.as_ref()?.local_addr().ok()
+    }
+
+    pub fn waker(&self) -> Waker {
+        self.waker.clone()
+    }
+
+    /// Keeps a link to this server up from now on. Two servers share one connection, which the
+    /// lower id dials, so both must ask.
+    pub fn keep_connected(&mut self, server: ServerId) {
+        if !matches!(self.me, Party::Server(me) if me >= server) {
+            let address = &self.world.servers[server.index()].address;
+            self.dials.entry(server).or_insert_with(|| Dial::new(address));
+            self.next_dial = Moment(0);
+        }
+    }
+
+    /// Undoes [`Self::keep_connected`]. A link that was up goes `Down`.
+    pub fn disconnect(&mut self, server: ServerId) {
+        if let Some(Dial { attempt: Attempt::Made(token), .. }) = self.dials.remove(&server) {
+            self.close(token, Ending::Unwanted);
+        }
+        if let Some(&token) = self.links.get(&Link::Server(server)) {
+            self.close(token, Ending::Unwanted);
+        }
+    }
+
+    /// Flushes, and then waits until there are events to append, the deadline has passed, or a
+    /// [`Waker`] or a signal interrupts. It looks at the sockets at least once.
+    ///
+    /// Heartbeats are sent from here, so peers drop an endpoint that goes unpolled for two seconds.
+    pub fn poll(&mut self, deadline: Moment, events: &mut Vec<LinkEvent>) {
+        self.flush();
+        loop {
+            let interrupted = self.wait(deadline);
+            self.accept();
+            self.read();
+            let now = steady();
+            if now >= self.next_sweep {
+                self.sweep(now);
+            }
+            if now >= self.next_dial {
+                self.dial(now);
+            }
+            self.flush();
+            if interrupted || now >= deadline || !self.events.is_empty() {
+                return events.append(&mut self.events);
+            }
+        }
+    }
+
+    /// Sends what is queued: for each link, one pass of encryption and one system call.
+    pub fn flush(&mut self) {
+        let mut line = mem::take(&mut self.write_line);
+        for token in line.drain(..) {
+            let Some(connection) = self.connections.get_mut(&token) else { continue };
+            connection.in_write_line = false;
+            if let Err(ending) = connection.write() {
+                self.close(token, ending);
+            }
+        }
+        self.write_line = line;
+    }
+
+    /// Returns whether it was interrupted.
+    fn wait(&mut self, deadline: Moment) -> bool {
+        let (now, until) = (steady(), deadline.min(self.next_sweep).min(self.next_dial));
+        let busy = self.may_accept || !self.read_line.is_empty() || !self.events.is_empty();
+        let timeout = if busy || until <= now {
+            Some(Duration::ZERO)
+        } else {
+            self.alarm.timeout(now, until)
+        };
+        if let Err(error) = self.poll.poll(&mut self.readiness, timeout) {
+            assert_eq!(error.kind(), ErrorKind::Interrupted, "cannot wait on sockets: {error}");
+            return true;
+        }
+        let mut woken = false;
+        for event in &self.readiness {
+            let token = event.token();
+            woken |= token == WAKER;
+            self.may_accept |= token == LISTENER;
+            if let Some(connection) = self.connections.get_mut(&token) {
+                connection.note(event);
+                line_up(token, connection, &mut self.read_line, &mut self.write_line);
+            }
+        }
+        woken
+    }
+
+    /// Gives each connection in line one read. Clients whose turn did not come keep their places.
+    fn read(&mut self) {
+        let mut scratch = mem::take(&mut self.scratch);
+        let mut client_budget = bounds::CLIENT_BYTES_PER_POLL;
+        let (waiting, mut passed_over) = (self.read_line.len(), 0);
+        for place in 0..waiting {
+            let token = self.read_line[place];
+            let Some(connection) = self.connections.get_mut(&token) else { continue };
+            let is_server = connection.is_server();
+            if !is_server && client_budget == 0 {
+                self.read_line[passed_over] = token;
+                passed_over += 1;
+                continue;
+            }
+            connection.in_read_line = false;
+            let taken = connection.read(&mut scratch).and_then(|wire| {
+                if !is_server {
+                    client_budget = client_budget.saturating_sub(wire.len());
+                }
+                self.take_in(token, wire)
+            });
+            if let Err(ending) = taken {
+                self.close(token, ending);
+            }
+        }
+        self.read_line.drain(passed_over..waiting);
+        self.scratch = scratch;
+    }
+
+    fn take_in(&mut self, token: Token, mut wire: &[u8]) -> Result<(), Ending> {
+        let mut connection = self.connections.get_mut(&token).expect("it was just read");
+        while !wire.is_empty() {
+            let spoke = connection.decrypt(&mut wire)?;
+            let proven = match connection.stage {
+                Stage::Stranger => !connection.session.is_handshaking(),
+                Stage::Dialled { .. } => spoke,
+                Stage::Up(_) => false,
+            };
+            if proven {
+                self.admit(token)?;
+                connection = self.connections.get_mut(&token).expect("it was just admitted");
+            }
+            if let (Stage::Up(link), true) = (connection.stage, spoke) {
+                connection.deliver(link, &mut self.events)?;
+            }
+        }
+        line_up(token, connection, &mut self.read_line, &mut self.write_line);
+        Ok(())
+    }
+
+    fn sweep(&mut self, now: Moment) {
+        self.next_sweep = now + bounds::SWEEP;
+        // No event follows an `accept` that failed for want of file descriptors.
+        self.may_accept = self.listener.is_some();
+        let mut ended = Vec::new();
+        for (&token, connection) in &mut self.connections {
+            match connection.sweep() {
+                Ok(()) => line_up(token, connection, &mut self.read_line, &mut self.write_line),
+                Err(ending) => ended.push((token, ending)),
+            }
+        }
+        for (token, ending) in ended {
+            self.close(token, ending);
+        }
+        self.events.shrink_to(1_024);
+    }
+}
+
+impl Outlet for Endpoint {
+    fn send(&mut self, to: Link, frame: &[u8]) {
+        let ours = match self.me {
+            Party::Server(_) => bounds::SERVER,
+            Party::Agency(_) => bounds::CLIENT,
+        };
+        if frame.len() > ours.frame_bytes {
+            return tracing::error!(?to, bytes = frame.len(), "dropped a frame that is too long");
+        }
+        let Some(&token) = self.links.get(&to) else { return };
+        let connection = self.connections.get_mut(&token).expect("a link has its connection");
+        connection.queue(frame);
+        line_up(token, connection, &mut self.read_line, &mut self.write_line);
+    }
+
+    fn backlog(&self, to: Link) -> usize {
+        self.links.get(&to).map_or(0, |token| self.connections[token].backlog())
+    }
+}
+
+fn bind(poll: &Poll, address: SocketAddr) -> Result<TcpListener, EndpointError> {
+    // mio sets SO_REUSEADDR, so a restart need not wait for its old connections to time out.
+    let mut listener = TcpListener::bind(address).map_err(|error| match error.kind() {
+        ErrorKind::AddrInUse => EndpointError::PortInUse(address),
+        _ => EndpointError::Listen(address, error),
+    })?;
+    let registered = poll.registry().register(&mut listener, LISTENER, Interest::READABLE);
+    registered.map(|()| listener).map_err(EndpointError::Sockets)
+}
+
+/// Puts a connection in each line that it has business in, once.
+fn line_up(
+    token: Token,
+    connection: &mut Connection,
+    read: &mut Vec<Token>,
+    write: &mut Vec<Token>,
+) {
+    if connection.wants_read() && !mem::replace(&mut connection.in_read_line, true) {
+        read.push(token);
+    }
+    if connection.wants_write() && !mem::replace(&mut connection.in_write_line, true) {
+        write.push(token);
+    }
+}

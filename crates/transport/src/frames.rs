@@ -1,0 +1,156 @@
+//! Frames in a stream of bytes: each is its length, as a little-endian `u32`, and then itself.
+
+use std::{collections::VecDeque, io::IoSlice, mem};
+
+use bytes::Bytes;
+
+const PREFIX_BYTES: usize = 4;
+/// A length with no frame behind it, which only shows that the link is alive.
+const HEARTBEAT: u32 = u32::MAX;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("it sent a frame of {length} bytes, and the limit is {limit}")]
+pub struct Oversize {
+    length: usize,
+    limit: usize,
+}
+
+/// The frame that is arriving. It takes memory as its bytes come, whatever length it claims, and
+/// leaves with all of it: an inbox keeps no buffer, and a frame pins no other frame's.
+#[derive(Default)]
+pub struct Inbox {
+    prefix: [u8; PREFIX_BYTES],
+    prefix_filled: usize,
+    body: Vec<u8>,
+}
+
+impl Inbox {
+    pub fn take_in(
+        &mut self,
+        mut bytes: &[u8],
+        limit: usize,
+        mut deliver: impl FnMut(Bytes),
+    ) -> Result<(), Oversize> {
+        loop {
+            let part = take(&mut bytes, PREFIX_BYTES - self.prefix_filled);
+            self.prefix[self.prefix_filled..][..part.len()].copy_from_slice(part);
+            self.prefix_filled += part.len();
+            if self.prefix_filled < PREFIX_BYTES {
+                return Ok(());
+            }
+            let length = u32::from_le_bytes(self.prefix);
+            if length != HEARTBEAT {
+                let length = length as usize;
+                if length > limit {
+                    return Err(Oversize { length, limit });
+                }
+                self.grow(take(&mut bytes, length - self.body.len()), length);
+                if self.body.len() < length {
+                    return Ok(());
+                }
+                deliver(mem::take(&mut self.body).into());
+            }
+            self.prefix_filled = 0;
+        }
+    }
+
+    fn grow(&mut self, part: &[u8], length: usize) {
+        let filled = self.body.len() + part.len();
+        if filled > self.body.capacity() {
+            self.body.reserve_exact(length.min(4 * filled) - self.body.len());
+        }
+        self.body.extend_from_slice(part);
+    }
+}
+
+fn take<'a>(bytes: &mut &'a [u8], at_most: usize) -> &'a [u8] {
+    let (taken, rest) = bytes.split_at(at_most.min(bytes.len()));
+    *bytes = rest;
+    taken
+}
+
+/// Frames that wait to be encrypted.
+#[derive(Default)]
+pub struct Outbox {
+    bytes: VecDeque<u8>,
+    /// The most that it has held since it was last trimmed.
+    peak: usize,
+}
+
+impl Outbox {
+    pub fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn push(&mut self, frame: &[u8]) {
+        self.bytes.reserve(PREFIX_BYTES + frame.len());
+        self.bytes.extend(&(frame.len() as u32).to_le_bytes());
+        self.bytes.extend(frame);
+        self.peak = self.peak.max(self.len());
+    }
+
+    pub fn push_heartbeat(&mut self) {
+        self.bytes.extend(&HEARTBEAT.to_le_bytes());
+    }
+
+    pub fn front(&self, at_most: usize) -> [IoSlice<'_>; 2] {
+        let (mut first, mut second) = self.bytes.as_slices();
+        let first = take(&mut first, at_most);
+        [first, take(&mut second, at_most - first.len())].map(IoSlice::new)
+    }
+
+    pub fn advance(&mut self, count: usize) {
+        self.bytes.drain(..count);
+    }
+
+    /// Gives back the room that a burst took, once the burst is over.
+    pub fn trim(&mut self) {
+        let needed = mem::replace(&mut self.peak, self.bytes.len()).max(4 << 10);
+        if self.bytes.capacity() > 4 * needed {
+            self.bytes.shrink_to(needed);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frames_survive_being_cut_anywhere() {
+        let frames = [vec![], vec![1], vec![2; 300], vec![], vec![255; 4]];
+        for piece in 1..400 {
+            let (mut outbox, mut inbox) = (Outbox::default(), Inbox::default());
+            let mut arrived = Vec::new();
+            for frame in &frames {
+                outbox.push(frame);
+                outbox.push_heartbeat();
+            }
+            while outbox.len() > 0 {
+                for part in outbox.front(piece) {
+                    inbox.take_in(&part, 300, |frame| arrived.push(frame)).unwrap();
+                }
+                outbox.advance(piece.min(outbox.len()));
+            }
+            assert_eq!(arrived, frames, "in pieces of {piece}");
+        }
+    }
+
+    #[test]
+    fn a_claimed_length_takes_no_memory() {
+        let mut inbox = Inbox::default();
+        inbox.take_in(&[0, 0, 0, 1, 7, 7], 1 << 24, |_| panic!("not whole")).unwrap();
+        assert!(inbox.body.capacity() <= 8);
+    }
+
+    #[test]
+    fn an_outbox_shrinks_after_a_burst() {
+        let mut outbox = Outbox::default();
+        outbox.push(&vec![0; 1 << 20]);
+        outbox.advance(outbox.len());
+        outbox.trim();
+        assert!(outbox.bytes.capacity() > 1 << 20, "the burst may not be over");
+        outbox.trim();
+        assert!(outbox.bytes.capacity() <= 4 << 10);
+    }
+}

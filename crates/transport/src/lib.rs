@@ -1,0 +1,33 @@
+//! Authenticated, framed links between a world's members: TCP and mutual TLS 1.3, on one thread.
+//!
+//! An [`Endpoint`] is driven by a plain loop:
+//!
+//! ```no_run
+//! # use baton_protocol::{LinkEvent, Moment, Outlet};
+//! # fn echo(mut endpoint: baton_transport::Endpoint) {
+//! let mut events = Vec::new();
+//! loop {
+//!     endpoint.poll(Moment::NEVER, &mut events);
+//!     for event in events.drain(..) {
+//!         if let LinkEvent::Frame(link, frame) = event {
+//!             endpoint.send(link, &frame);
+//!         }
+//!     }
+//!     endpoint.flush();
+//! }
+//! # }
+//! ```
+//!
+//! Between an `Up` and its `Down`, frames arrive whole, in order and at most once.
+
+mod alarm;
+mod bounds;
+mod clock;
+mod connection;
+mod dial;
+mod endpoint;
+mod frames;
+mod tls;
+
+pub use clock::now;
+pub use endpoint::{Endpoint, EndpointError, Waker};

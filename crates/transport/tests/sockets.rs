@@ -1,0 +1,248 @@
+//! Endpoints on real sockets.
+
+mod support;
+
+use std::{
+    io::{Read, Write},
+    net::TcpStream,
+    thread,
+    time::Duration,
+};
+
+use baton_protocol::{LinkEvent::*, *};
+use baton_transport::{Endpoint, EndpointError, now};
+use support::{Member, Stage, until};
+
+const S0: Link = Link::Server(ServerId(0));
+const S1: Link = Link::Server(ServerId(1));
+
+#[test]
+fn frames_of_every_size_arrive_in_order_both_ways() {
+    let (_, mut low, mut high) = Stage::linked_servers();
+    let sizes = [0, 1, 200, 16_380, 16_384, 400_000, 3, 20 << 20, 0, 70];
+    let frames: Vec<Vec<u8>> = sizes
+        .iter()
+        .map(|size| (0..*size).map(|n: u32| (n % 251 + size) as u8).collect())
+        .collect();
+    for frame in &frames {
+        low.endpoint.send(S1, frame);
+        high.endpoint.send(S0, frame);
+    }
+    assert!(low.endpoint.backlog(S1) > 20 << 20);
+    until(&mut [&mut low, &mut high], |all| all.iter().all(|m| m.frames().len() == frames.len()));
+    assert!(low.frames() == frames && high.frames() == frames);
+    assert_eq!(low.endpoint.backlog(S1), 0);
+}
+
+#[test]
+fn a_client_is_known_by_its_agency_and_each_connection_is_new() {
+    let (stage, mut server) = Stage::listening(1);
+    let mut links = Vec::new();
+    for _ in 0..2 {
+        let (mut client, link) = stage.client_of(&mut server, 2);
+        assert!(matches!(link, Link::Client { agency: AgencyId(2), .. }));
+        server.endpoint.send(link, b"hello");
+        until(&mut [&mut client, &mut server], |all| all[0].frames() == [b"hello"]);
+        client.endpoint.disconnect(ServerId(1));
+        until(&mut [&mut client, &mut server], |all| {
+            all[0].saw(&Down(S1)) && all[1].saw(&Down(link))
+        });
+        links.push(link);
+    }
+    assert_ne!(links[0], links[1]);
+}
+
+#[test]
+fn a_frame_sent_just_before_closing_arrives_and_so_does_the_close() {
+    let (stage, mut server) = Stage::listening(1);
+    let (mut client, link) = stage.client_of(&mut server, 0);
+    client.endpoint.send(S1, b"goodbye");
+    client.endpoint.flush();
+    drop(client);
+    until(&mut [&mut server], |all| all[0].saw(&Down(link)));
+    assert_eq!(server.frames(), [b"goodbye"]);
+}
+
+#[test]
+fn a_refused_dial_is_reported_once_and_a_restarted_server_is_found_again() {
+    let (stage, mut low, high) = Stage::linked_servers();
+    drop(high);
+    let enough = now().steady + Duration::from_millis(500);
+    until(&mut [&mut low], |all| all[0].saw(&Down(S1)) && now().steady > enough);
+    let mut late = stage.member(&stage.fixture.agency_keys[0]);
+    late.endpoint.keep_connected(ServerId(1));
+    until(&mut [&mut late, &mut low], |all| all[0].saw(&Down(S1)));
+
+    let mut high = stage.restart(1);
+    until(&mut [&mut low, &mut late, &mut high], |all| all[..2].iter().all(|m| m.saw(&Up(S1))));
+    assert_eq!(low.events, [Down(S1), Up(S1)]);
+    assert_eq!(late.events, [Down(S1), Up(S1)]);
+}
+
+#[test]
+fn a_new_connection_replaces_the_old() {
+    let (stage, _old, mut high) = Stage::linked_servers();
+    let mut new = stage.member(&stage.fixture.server_keys[0]);
+    new.endpoint.keep_connected(ServerId(1));
+    until(&mut [&mut new, &mut high], |all| all[0].saw(&Up(S1)));
+    assert_eq!(high.events, [Down(S0), Up(S0)]);
+    high.endpoint.send(S0, b"to the new one");
+    until(&mut [&mut new, &mut high], |all| all[0].frames().len() == 1);
+}
+
+#[test]
+fn heartbeats_keep_an_idle_link_and_silence_ends_it() {
+    let (_, mut low, mut high) = Stage::linked_servers();
+    let long = now().steady + Duration::from_secs(3);
+    until(&mut [&mut low, &mut high], |_| now().steady > long);
+    assert!(low.events.is_empty() && high.events.is_empty());
+    until(&mut [&mut low], |all| all[0].saw(&Down(S1)));
+    until(&mut [&mut low, &mut high], |all| all[0].saw(&Up(S1)));
+}
+
+#[test]
+fn a_pause_of_our_own_is_not_blamed_on_the_peer() {
+    let (_, mut low, mut high) = Stage::linked_servers();
+    thread::sleep(Duration::from_secs(3));
+    low.poll();
+    high.endpoint.send(S0, b"still here");
+    until(&mut [&mut low, &mut high], |all| !all[0].events.is_empty());
+    assert_eq!(low.frames(), [b"still here"]);
+}
+
+#[test]
+fn strangers_impostors_and_other_worlds_never_get_a_link() {
+    let (stage, mut server) = Stage::listening(1);
+    let outsider = SecretKey::from_seed([200; 32]);
+    let error = Endpoint::new(stage.fixture.world.clone(), &outsider, None).err().unwrap();
+    assert!(matches!(error, EndpointError::NotAMember { .. }));
+
+    // A member of both worlds.
+    let other = stage.changed(|charter| charter.name = "another".into());
+    let mut traveller = other.member(&stage.fixture.agency_keys[0]);
+    traveller.endpoint.keep_connected(ServerId(1));
+    // Server 1 answers where server 2 should.
+    let moved = stage.changed(|charter| charter.servers[2].address = stage.address.to_string());
+    let mut misled = moved.member(&stage.fixture.agency_keys[0]);
+    misled.endpoint.keep_connected(ServerId(2));
+    until(&mut [&mut traveller, &mut misled, &mut server], |all| {
+        all[..2].iter().all(|member| !member.events.is_empty())
+    });
+    assert_eq!(traveller.events, [Down(S1)]);
+    assert_eq!(misled.events, [Down(Link::Server(ServerId(2)))]);
+
+    // The right world's id, with an outsider's key; and with a member's key that it does not hold.
+    for shown in [outsider.public(), stage.fixture.agency_keys[0].public()] {
+        let heard = stage.by_hand(&mut server, &outsider, shown, b"\x02\0\0\0hi");
+        assert_eq!(heard, b"");
+    }
+    assert_eq!(server.events, []);
+}
+
+#[test]
+fn an_oversize_frame_closes_only_its_own_link() {
+    let (stage, mut server) = Stage::listening(1);
+    let (mut honest, honest_link) = stage.client_of(&mut server, 0);
+    let key = &stage.fixture.agency_keys[1];
+    let too_long = (CLIENT_FRAME_BYTES_MAX as u32 + 1).to_le_bytes();
+    stage.by_hand(&mut server, key, key.public(), &[b"\x02\0\0\0hi", &too_long[..]].concat());
+    let [Up(link), Frame(_, frame), Down(closed)] = &server.events[..] else {
+        panic!("{:?}", server.events)
+    };
+    assert_eq!((link, &frame[..]), (closed, &b"hi"[..]));
+
+    honest.endpoint.send(S1, &vec![7; CLIENT_FRAME_BYTES_MAX]);
+    until(&mut [&mut honest, &mut server], |all| all[1].frames().len() == 2);
+    assert!(!server.saw(&Down(honest_link)));
+}
+
+#[test]
+fn garbage_and_idle_sockets_are_dropped_and_members_still_get_in() {
+    let (stage, mut server) = Stage::listening(1);
+    let mut sockets = Vec::new();
+    for junk in [&b"GET / HTTP/1.1\r\n\r\n"[..], &[0x16, 3, 1, 255, 255, 1], &[0; 9_000], b""] {
+        let mut socket = TcpStream::connect(stage.address).unwrap();
+        socket.write_all(junk).unwrap();
+        sockets.push(socket);
+    }
+    let all_closed = thread::spawn(move || {
+        sockets.iter().for_each(|mut socket| _ = socket.read_to_end(&mut Vec::new()));
+    });
+    until(&mut [&mut server], |_| all_closed.is_finished());
+    assert_eq!(server.events, []);
+    stage.client_of(&mut server, 0);
+}
+
+#[test]
+fn a_reader_that_stalls_costs_a_bounded_queue_of_whole_frames() {
+    let (stage, mut server) = Stage::listening(1);
+    let (mut client, link) = stage.client_of(&mut server, 0);
+    for n in 0..=255 {
+        server.endpoint.send(link, &vec![n; 500_000]);
+        server.endpoint.flush();
+        assert!(server.endpoint.backlog(link) < 17 << 20);
+    }
+    until(&mut [&mut server, &mut client], |all| all[0].endpoint.backlog(link) == 0);
+    server.endpoint.send(link, b"end");
+    until(&mut [&mut client, &mut server], |all| all[0].frames().last() == Some(&&b"end"[..]));
+    let frames = client.frames();
+    assert!((30..200).contains(&frames.len()), "{}", frames.len());
+    assert!(frames[..frames.len() - 1].iter().all(|frame| **frame == [frame[0]; 500_000]));
+}
+
+#[test]
+fn a_flood_is_read_a_little_at_a_time_and_others_are_heard_through_it() {
+    let (stage, mut server) = Stage::listening(1);
+    let (mut flooder, _) = stage.client_of(&mut server, 0);
+    let (mut quiet, quiet_link) = stage.client_of(&mut server, 1);
+    (0..15_000).for_each(|_| flooder.endpoint.send(S1, &[0; 1_000]));
+    flooder.endpoint.flush();
+    quiet.endpoint.send(S1, b"me too");
+    quiet.endpoint.flush();
+    let mut counted = 0;
+    until(&mut [&mut server, &mut flooder, &mut quiet], |all| {
+        let before = std::mem::replace(&mut counted, all[0].events.len());
+        assert!(counted - before < 200, "one poll read {} frames", counted - before);
+        counted == 15_001
+    });
+    let heard = Frame(quiet_link, b"me too"[..].into());
+    assert!(server.events[..5_000].contains(&heard));
+}
+
+#[test]
+fn a_host_name_is_looked_up() {
+    let (stage, mut server) = Stage::listening(1);
+    let named = stage.changed(|charter| {
+        charter.servers[1].address = format!("localhost:{}", stage.address.port());
+        charter.servers[2].address = "not an address".into();
+    });
+    let mut client = named.member(&stage.fixture.agency_keys[0]);
+    client.endpoint.keep_connected(ServerId(1));
+    client.endpoint.keep_connected(ServerId(2));
+    until(&mut [&mut client, &mut server], |all| {
+        all[0].saw(&Up(S1)) && all[0].saw(&Down(Link::Server(ServerId(2))))
+    });
+}
+
+#[test]
+fn a_port_in_use_is_said_plainly() {
+    let (stage, _server) = Stage::listening(1);
+    let Stage { fixture, address } = stage;
+    let error = Endpoint::new(fixture.world, &fixture.server_keys[1], Some(address)).err().unwrap();
+    assert_eq!(
+        error.to_string(),
+        format!("cannot listen on {address}: the port is already in use")
+    );
+}
+
+#[test]
+fn a_poll_lasts_until_its_deadline_or_its_waker() {
+    let (_, Member { mut endpoint, mut events }) = Stage::listening(1);
+    let deadline = now().steady + Duration::from_millis(600);
+    endpoint.poll(deadline, &mut events);
+    assert!(now().steady >= deadline);
+    let waker = endpoint.waker();
+    thread::spawn(move || waker.wake());
+    endpoint.poll(Moment::NEVER, &mut events);
+    assert_eq!(events, []);
+}
