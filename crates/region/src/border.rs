@@ -1,0 +1,270 @@
+//! The two streams between a region and each neighbour.
+//!
+//! A staged block never touches the committed [`BorderState`], which the group must be able to
+//! send from at any time. It works on a copy of the few numbers that move.
+
+use std::mem;
+
+use baton_protocol::*;
+
+/// How far both streams have come.
+#[derive(Clone, Copy)]
+struct Progress {
+    frozen: bool,
+    consumed: Cursor,
+    judged: u64,
+    /// The end of our stream, and the number of our next release.
+    head: Cursor,
+    released: u64,
+    settled: u64,
+    /// Our batch that holds the oldest open release (the head, if none), and where in it.
+    open_batch: u64,
+    open_offset: usize,
+    /// Our first batch that the neighbour may still need.
+    keep_from: u64,
+}
+
+/// A frozen copy, where it lies in our stream.
+pub(crate) struct Frozen {
+    pub number: u64,
+    batch: Hashed<Batch>,
+    offset: usize,
+}
+
+impl Frozen {
+    pub fn tick(&self) -> Tick {
+        self.batch.tick
+    }
+
+    pub fn release(&self) -> &Release {
+        &self.batch.releases[self.offset]
+    }
+}
+
+pub(crate) struct Border {
+    state: BorderState,
+    committed: Progress,
+    staged: Progress,
+    /// The staged block's batches, which continue `state.outbox`.
+    sent: Vec<Hashed<Batch>>,
+    /// This tick's batch so far.
+    verdicts: Vec<Verdict>,
+    releases: Vec<Release>,
+    release_bytes: usize,
+}
+
+impl Border {
+    /// `None` if its numbers contradict each other, or are too large to count on from.
+    pub fn restore(state: BorderState) -> Option<Self> {
+        let counts =
+            [state.judged, state.settled, state.outbox_start.count, state.outbox_first_release];
+        if counts.iter().any(|count| *count > u64::MAX / 2) {
+            return None;
+        }
+        let in_outbox: usize = state.outbox.iter().map(|batch| batch.releases.len()).sum();
+        let released = state.outbox_first_release + in_outbox as u64;
+        if !(state.outbox_first_release..=released).contains(&state.settled) {
+            return None;
+        }
+        let progress = Progress {
+            frozen: state.frozen,
+            consumed: state.consumed,
+            judged: state.judged,
+            head: state.outbox.iter().map(Hashed::hash).fold(state.outbox_start, Cursor::after),
+            released,
+            settled: state.settled,
+            open_batch: state.outbox_start.count,
+            open_offset: (state.settled - state.outbox_first_release) as usize,
+            keep_from: state.outbox_start.count,
+        };
+        let mut border = Self {
+            state,
+            committed: progress,
+            staged: progress,
+            sent: Vec::new(),
+            verdicts: Vec::new(),
+            releases: Vec::new(),
+            release_bytes: 0,
+        };
+        border.skip_settled_batches();
+        border.committed = border.staged;
+        Some(border)
+    }
+
+    /// As committed.
+    pub fn state(&self) -> &BorderState {
+        &self.state
+    }
+
+    /// The tick of the oldest open release, as committed.
+    pub fn oldest_open(&self) -> Option<Tick> {
+        let index = self.committed.open_batch - self.state.outbox_start.count;
+        self.state.outbox.get(index as usize).map(|batch| batch.tick)
+    }
+
+    pub fn open_count(&self) -> u64 {
+        self.staged.released - self.staged.settled
+    }
+
+    pub fn freeze(&mut self) {
+        self.staged.frozen = true;
+    }
+
+    /// H5.
+    pub fn has_room(&self, limits: &Limits, now: Tick) -> bool {
+        let overdue = |oldest: &Hashed<Batch>| now.since(oldest.tick) >= limits.open_ticks;
+        !self.staged.frozen
+            && self.open_count() < limits.open_releases.into()
+            && !self.batch(self.staged.open_batch).is_some_and(overdue)
+            && self.releases.len() < BATCH_RELEASES_MAX
+            && self.release_bytes < BATCH_BYTES_FULL
+    }
+
+    /// The number that our next release will have.
+    pub fn next_release(&self) -> u64 {
+        self.staged.released
+    }
+
+    /// H1: appends a release to our stream.
+    pub fn release(&mut self, release: Release) {
+        self.release_bytes += encoded_len(&release);
+        self.releases.push(release);
+        self.staged.released += 1;
+    }
+
+    /// H2: appends the verdict on the neighbour's next release, and gives that release's number.
+    pub fn judge(&mut self, verdict: Verdict) -> u64 {
+        self.verdicts.push(verdict);
+        self.staged.judged += 1;
+        self.staged.judged - 1
+    }
+
+    /// H3: closes the oldest open release, if there is one.
+    pub fn settle(&mut self) -> Option<Frozen> {
+        let Progress { settled: number, open_batch, open_offset: offset, .. } = self.staged;
+        let batch = self.batch(open_batch)?.clone();
+        self.staged.settled += 1;
+        self.staged.open_offset += 1;
+        self.skip_settled_batches();
+        Some(Frozen { number, batch, offset })
+    }
+
+    /// Moves past one of the neighbour's batches, once its verdicts have been applied.
+    pub fn consume(&mut self, batch: &Hashed<Batch>) {
+        let staged = &mut self.staged;
+        staged.consumed = staged.consumed.after(batch.hash());
+        staged.keep_from = staged.keep_from.max(batch.consumed.min(staged.open_batch));
+    }
+
+    fn end_tick(&mut self, tick: Tick) {
+        if self.verdicts.is_empty() && self.releases.is_empty() {
+            return;
+        }
+        let batch = Hashed::new(Batch {
+            tick,
+            consumed: self.staged.consumed.count,
+            verdicts: mem::take(&mut self.verdicts),
+            releases: mem::take(&mut self.releases),
+        });
+        self.release_bytes = 0;
+        self.staged.head = self.staged.head.after(batch.hash());
+        self.sent.push(batch);
+        self.skip_settled_batches();
+    }
+
+    /// One of our batches, by its place in the stream.
+    fn batch(&self, place: u64) -> Option<&Hashed<Batch>> {
+        let index = (place - self.state.outbox_start.count) as usize;
+        self.state.outbox.get(index).or_else(|| self.sent.get(index - self.state.outbox.len()))
+    }
+
+    fn skip_settled_batches(&mut self) {
+        while let Some(batch) = self.batch(self.staged.open_batch)
+            && let Some(offset) = self.staged.open_offset.checked_sub(batch.releases.len())
+        {
+            self.staged.open_batch += 1;
+            self.staged.open_offset = offset;
+        }
+    }
+
+    /// Gives where our stream ended before, and what has been added to it.
+    fn commit(&mut self) -> (Cursor, Vec<Hashed<Batch>>) {
+        let before = mem::replace(&mut self.committed, self.staged).head;
+        let (state, staged) = (&mut self.state, &self.staged);
+        (state.frozen, state.consumed) = (staged.frozen, staged.consumed);
+        (state.judged, state.settled) = (staged.judged, staged.settled);
+        state.outbox.extend_from_slice(&self.sent);
+        for batch in state.outbox.drain(..(staged.keep_from - state.outbox_start.count) as usize) {
+            state.outbox_start = state.outbox_start.after(batch.hash());
+            state.outbox_first_release += batch.releases.len() as u64;
+        }
+        (before, mem::take(&mut self.sent))
+    }
+}
+
+/// What a block added to one stream: the neighbour, the stream's end before, and the batches.
+pub(crate) type Sent = (RegionId, Cursor, Vec<Hashed<Batch>>);
+
+/// All of a region's borders. Those that a block leaves alone cost it nothing.
+pub(crate) struct Borders {
+    neighbours: Vec<RegionId>,
+    borders: Vec<Border>,
+    /// The indexes, in order, of those that the staged block may have changed.
+    touched: Vec<usize>,
+}
+
+impl Borders {
+    /// In order of neighbour.
+    pub fn new(borders: Vec<Border>) -> Self {
+        let neighbours = borders.iter().map(|border| border.state.neighbour).collect();
+        Self { neighbours, borders, touched: Vec::new() }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Border> {
+        self.borders.iter()
+    }
+
+    pub fn get(&self, neighbour: RegionId) -> Option<&Border> {
+        self.neighbours.binary_search(&neighbour).ok().map(|index| &self.borders[index])
+    }
+
+    /// For a region that is known to be a neighbour.
+    pub fn with(&mut self, neighbour: RegionId) -> &mut Border {
+        let index = self.neighbours.binary_search(&neighbour).expect("it is a neighbour");
+        if let Err(place) = self.touched.binary_search(&index) {
+            self.touched.insert(place, index);
+        }
+        &mut self.borders[index]
+    }
+
+    /// H1: makes one batch of all that was said on each border in this tick.
+    pub fn end_tick(&mut self, tick: Tick) {
+        self.touched.iter().for_each(|index| self.borders[*index].end_tick(tick));
+    }
+
+    pub fn any_sent(&self) -> bool {
+        self.touched.iter().any(|index| !self.borders[*index].sent.is_empty())
+    }
+
+    /// As staged.
+    pub fn heads(&self) -> Hashed<StreamHeads> {
+        let head = |border: &Border| (border.state.neighbour, border.staged.head);
+        Hashed::new(StreamHeads(self.iter().map(head).collect()))
+    }
+
+    pub fn commit(&mut self) -> Vec<Sent> {
+        let commit = |index: usize| {
+            let (before, batches) = self.borders[index].commit();
+            (!batches.is_empty()).then_some((self.neighbours[index], before, batches))
+        };
+        self.touched.drain(..).filter_map(commit).collect()
+    }
+
+    pub fn undo(&mut self) {
+        for index in self.touched.drain(..) {
+            let border = &mut self.borders[index];
+            border.staged = border.committed;
+            border.sent.clear();
+        }
+    }
+}

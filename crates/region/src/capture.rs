@@ -1,0 +1,124 @@
+//! Checkpoints: when they are taken, and the frozen state that is encoded off the tick's path.
+
+use std::{
+    fmt,
+    sync::{Arc, OnceLock},
+};
+
+use baton_protocol::*;
+use smallvec::SmallVec;
+
+use crate::{population::SharedPage, state::State};
+
+/// Whether the block holds one of its region's checkpoint ticks.
+pub(crate) fn is_due(limits: &Limits, header: &Header) -> bool {
+    let period = u64::from(limits.checkpoint_ticks);
+    // Multiples of the golden ratio spread any run of regions evenly over the period.
+    let stagger = (u64::from(u32::from(header.region.0).wrapping_mul(0x9e37_79b9)) * period) >> 32;
+    let periods = |tick: Tick| (u64::from(tick.0) + stagger) / period;
+    periods(header.last_tick) > periods(header.first_tick.minus(1))
+}
+
+/// A region's state after one block, frozen. Drop it once it is written: until then the region
+/// keeps a second copy of each entity that changes.
+pub struct Capture {
+    height: Height,
+    tick: Tick,
+    /// All but the residents, who are in `pages`.
+    outline: Checkpoint,
+    pages: Vec<SharedPage>,
+    id: OnceLock<CheckpointId>,
+}
+
+impl Capture {
+    /// Of a state that has just been committed.
+    pub(crate) fn of(state: &mut State, header: &Hashed<Header>) -> Self {
+        let tick = header.last_tick;
+        let outline = Checkpoint {
+            region: header.region,
+            header: Some(header.clone()),
+            next_serial: state.registry.next_serial,
+            closed: state.registry.closed,
+            borders: state.borders.iter().map(|border| border.state().clone()).collect(),
+            answered: state.answered.sweep(tick),
+            retired: state.retired.sweep(tick),
+            residents: Vec::new(),
+        };
+        let pages = state.population.share();
+        Self { height: header.height, tick, outline, pages, id: OnceLock::new() }
+    }
+
+    pub fn region(&self) -> RegionId {
+        self.outline.region
+    }
+
+    pub fn height(&self) -> Height {
+        self.height
+    }
+
+    pub fn tick(&self) -> Tick {
+        self.tick
+    }
+
+    /// Encodes the state to learn it, unless another thread has done so or is doing so.
+    pub fn id(&self) -> CheckpointId {
+        *self.id.get_or_init(|| CheckpointId::of(self.height, self.tick, &self.bytes()))
+    }
+
+    /// The encoded [`Checkpoint`], with its id.
+    pub fn encode(&self) -> (CheckpointId, Vec<u8>) {
+        let mut bytes = None;
+        let id = *self
+            .id
+            .get_or_init(|| CheckpointId::of(self.height, self.tick, bytes.insert(self.bytes())));
+        (id, bytes.unwrap_or_else(|| self.bytes()))
+    }
+
+    fn bytes(&self) -> Vec<u8> {
+        let records = self.pages.iter().flat_map(SharedPage::records);
+        let mut records: Vec<_> = records.map(|record| (record.entity.id, record)).collect();
+        records.sort_unstable_by_key(|(id, _)| *id);
+        // The residents come last, so they can take the place of the outline's empty list without
+        // being copied into one first.
+        let mut bytes = encode(&self.outline);
+        bytes.truncate(bytes.len() - size_of::<u32>());
+        encode_into(&(records.len() as u32), &mut bytes);
+        for (_, record) in records {
+            let marks: SmallVec<[Mark; 4]> = record.marks(self.tick).collect();
+            encode_into(&(&record.entity, &marks[..]), &mut bytes);
+        }
+        bytes
+    }
+}
+
+impl fmt::Debug for Capture {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Capture(region {}, height {})", self.region(), self.height)
+    }
+}
+
+/// The checkpoint that headers have yet to vouch for.
+pub(crate) enum Unvouched {
+    Captured(Arc<Capture>),
+    Known(CheckpointId),
+}
+
+impl Unvouched {
+    /// Its id, if a block that ends at `last_tick` must name it.
+    pub fn due_by(&self, limits: &Limits, last_tick: Tick) -> Option<CheckpointId> {
+        let due = |taken: Tick| last_tick.since(taken) >= limits.checkpoint_delay_ticks;
+        match self {
+            Self::Captured(capture) => due(capture.tick).then(|| capture.id()),
+            Self::Known(id) => due(id.tick).then_some(*id),
+        }
+    }
+
+    /// Lets go of the frozen state as soon as someone has worked out its id.
+    pub fn lighten(&mut self) {
+        if let Self::Captured(capture) = self
+            && let Some(id) = capture.id.get()
+        {
+            *self = Self::Known(*id);
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Which inputs may make a block. All is checked before anything runs, so a tick cannot fail.
+//!
+//! Proofs, and that a batch is the next of its stream, are for the group to check.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_protocol::*;
+
+use crate::border::Borders;
+
+/// Why no honest leader can have proposed a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InvalidBlock {
+    #[error("a block holds from 1 to {BLOCK_TICKS_MAX} ticks, and ends before time does")]
+    Ticks,
+    #[error("the block's batches and commands take more than {BLOCK_INPUT_BYTES_MAX} bytes")]
+    TooLarge,
+    #[error("the group has no seat {0}")]
+    NoSuchSeat(Seat),
+    #[error("the block holds more rejoins than the group has seats")]
+    TooManyRejoins,
+    #[error("region {0} is not a neighbour")]
+    NotANeighbour(RegionId),
+    #[error("the border with region {0} is frozen")]
+    Frozen(RegionId),
+    #[error("a batch from region {0} is not from an earlier tick")]
+    BatchTooEarly(RegionId),
+    #[error("the block holds commands for region {0}")]
+    CommandsElsewhere(RegionId),
+    #[error("the world has no agency {0}")]
+    NoSuchAgency(AgencyId),
+    #[error("commands of agency {0} are not valid at their tick")]
+    CommandsOutOfTime(AgencyId),
+    #[error("commands of agency {0} are empty, or take more than {COMMANDS_BYTES_MAX} bytes")]
+    CommandsSize(AgencyId),
+    #[error("agency {0} has more commands in one tick than its quota allows")]
+    CommandsOverQuota(AgencyId),
+}
+
+fn require(holds: bool, otherwise: InvalidBlock) -> Result<(), InvalidBlock> {
+    if holds { Ok(()) } else { Err(otherwise) }
+}
+
+/// A region as committed after `tick`.
+pub(crate) struct Check<'a> {
+    pub world: &'a World,
+    pub region: RegionId,
+    pub borders: &'a Borders,
+    pub tick: Tick,
+}
+
+impl Check<'_> {
+    pub fn block(&self, leader: Seat, inputs: &Inputs) -> Result<(), InvalidBlock> {
+        let ticks = u32::try_from(inputs.ticks.len()).unwrap_or(u32::MAX);
+        let in_time = self.tick.plus(ticks) < Tick::NEVER;
+        require((1..=BLOCK_TICKS_MAX).contains(&ticks) && in_time, InvalidBlock::Ticks)?;
+
+        let seats = self.world.group_size();
+        require(inputs.rejoins.len() <= seats, InvalidBlock::TooManyRejoins)?;
+        for seat in inputs.rejoins.iter().map(|rejoin| rejoin.seat).chain([leader]) {
+            require(seat.index() < seats, InvalidBlock::NoSuchSeat(seat))?;
+        }
+
+        let (mut forked, mut bytes, mut now) = (BTreeSet::new(), 0, self.tick);
+        for tick in &inputs.ticks {
+            now = now.next();
+            for neighbour in &tick.forks {
+                self.open_border(*neighbour, &forked)?;
+                forked.insert(*neighbour);
+            }
+            for (from, batch) in &tick.batches {
+                self.open_border(*from, &forked)?;
+                // H2, and H3 for its verdicts.
+                require(batch.tick < now, InvalidBlock::BatchTooEarly(*from))?;
+                bytes += batch.size();
+            }
+            self.commands(&tick.commands, now)?;
+            bytes += tick.commands.iter().map(Hashed::size).sum::<usize>();
+        }
+        require(bytes <= BLOCK_INPUT_BYTES_MAX, InvalidBlock::TooLarge)
+    }
+
+    fn open_border(&self, with: RegionId, forked: &BTreeSet<RegionId>) -> Result<(), InvalidBlock> {
+        let border = self.borders.get(with).ok_or(InvalidBlock::NotANeighbour(with))?;
+        require(!border.state().frozen && !forked.contains(&with), InvalidBlock::Frozen(with))
+    }
+
+    fn commands(&self, all: &[Hashed<Commands>], now: Tick) -> Result<(), InvalidBlock> {
+        let mut counts = BTreeMap::<AgencyId, usize>::new();
+        for commands in all {
+            let Commands { region, agency, tick, .. } = **commands;
+            require(region == self.region, InvalidBlock::CommandsElsewhere(region))?;
+            let known = self.world.agencies.get(agency.index());
+            let quota = known.ok_or(InvalidBlock::NoSuchAgency(agency))?.commands_max;
+            let in_time = (tick..=commands.last_tick()).contains(&now);
+            require(in_time, InvalidBlock::CommandsOutOfTime(agency))?;
+            let sized = !commands.list.is_empty() && commands.size() <= COMMANDS_BYTES_MAX;
+            require(sized, InvalidBlock::CommandsSize(agency))?;
+            let count = counts.entry(agency).or_default();
+            *count += commands.list.len();
+            require(*count <= quota as usize, InvalidBlock::CommandsOverQuota(agency))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,59 @@
+//! An ordered map whose changes since the last commit can be undone.
+
+use std::{collections::BTreeMap, ops::Deref};
+
+use baton_protocol::Tick;
+
+pub(crate) struct Ledger<K, V> {
+    entries: BTreeMap<K, V>,
+    undo: Vec<(K, Option<V>)>,
+}
+
+impl<K: Ord, V> FromIterator<(K, V)> for Ledger<K, V> {
+    fn from_iter<I: IntoIterator<Item = (K, V)>>(entries: I) -> Self {
+        Self { entries: entries.into_iter().collect(), undo: Vec::new() }
+    }
+}
+
+impl<K, V> Deref for Ledger<K, V> {
+    type Target = BTreeMap<K, V>;
+    fn deref(&self) -> &Self::Target {
+        &self.entries
+    }
+}
+
+impl<K: Ord + Copy, V> Ledger<K, V> {
+    pub fn insert(&mut self, key: K, value: V) {
+        self.undo.push((key, self.entries.insert(key, value)));
+    }
+
+    pub fn remove(&mut self, key: K) {
+        self.undo.push((key, self.entries.remove(&key)));
+    }
+
+    pub fn commit(&mut self) {
+        self.undo.clear();
+    }
+
+    pub fn undo(&mut self) {
+        while let Some((key, before)) = self.undo.pop() {
+            match before {
+                Some(value) => self.entries.insert(key, value),
+                None => self.entries.remove(&key),
+            };
+        }
+    }
+}
+
+/// Keys that are each remembered up to and including a tick.
+impl<K: Ord + Copy> Ledger<K, Tick> {
+    pub fn remembers(&self, key: K, now: Tick) -> bool {
+        self.entries.get(&key).is_some_and(|expires| now <= *expires)
+    }
+
+    /// Frees what has expired, which changes no answer, and lists the rest.
+    pub fn sweep(&mut self, now: Tick) -> Vec<(K, Tick)> {
+        self.entries.retain(|_, expires| now <= *expires);
+        self.entries.iter().map(|(key, expires)| (*key, *expires)).collect()
+    }
+}

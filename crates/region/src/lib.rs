@@ -1,0 +1,25 @@
+//! The deterministic execution of one region, as `docs/region.md` specifies it.
+//!
+//! A [`Region`] stages a block, which gives its header and its events, and then commits it or
+//! stages another. There is no IO, clock or ambient randomness here, and a tick costs only what
+//! changed in it. To follow one crossing from release to settlement, read `tick/handoff.rs`.
+
+mod border;
+mod capture;
+mod dice;
+mod inputs;
+mod ledger;
+mod motion;
+mod population;
+mod ranges;
+mod region;
+mod restore;
+mod rules;
+mod state;
+mod tick;
+
+pub use capture::Capture;
+pub use inputs::InvalidBlock;
+pub use region::{Committed, Region, Staged, Tip};
+pub use restore::RestoreError;
+pub use rules::{Gate, Rules, StandardRules};

@@ -1,0 +1,277 @@
+//! A region's live entities, and every way of finding them: by id, by when they are due, by the
+//! border that holds them and by the vehicle that they ride.
+//!
+//! All of those follow from the records, and are kept in step here and nowhere else. So undoing a
+//! block, or restoring a checkpoint, is only a matter of putting records back.
+
+mod index;
+mod slab;
+mod wheel;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
+
+use baton_protocol::*;
+pub(crate) use slab::{SharedPage, Slot};
+use smallvec::SmallVec;
+
+use self::{index::Index, slab::Slab, wheel::Wheel};
+use crate::motion::next_turn;
+
+/// In order of client. Boxed, because most entities have none.
+type Marks = Option<Box<SmallVec<[Mark; 1]>>>;
+
+/// A [`Resident`] as it is kept in memory.
+#[derive(Clone)]
+pub(crate) struct Record {
+    pub entity: Entity,
+    marks: Marks,
+}
+
+// Records are nearly all of a server's memory.
+const _: () = assert!(size_of::<Option<Record>>() <= 128);
+
+fn pack(marks: &[Mark]) -> Marks {
+    (!marks.is_empty()).then(|| Box::new(SmallVec::from_slice(marks)))
+}
+
+impl Record {
+    pub fn new(entity: Entity, marks: &[Mark]) -> Self {
+        Self { entity, marks: pack(marks) }
+    }
+
+    /// The marks that have not expired. The others may linger, but nothing can see them.
+    pub fn marks(&self, now: Tick) -> impl Iterator<Item = Mark> {
+        let all = self.marks.as_ref().map_or(&[][..], |marks| marks);
+        all.iter().copied().filter(move |mark| now <= mark.expires)
+    }
+
+    pub fn to_resident(&self, now: Tick) -> Resident {
+        Resident { entity: self.entity.clone(), marks: self.marks(now).collect() }
+    }
+}
+
+/// How to take back one change.
+enum Undo {
+    Added(EntityId),
+    Removed(Box<Record>),
+    Moved(EntityId, Motion, Status),
+    Marked(EntityId, Marks),
+}
+
+pub(crate) struct Population {
+    bounds: Rect,
+    tick_hz: u32,
+    slab: Slab,
+    index: Index,
+    wheel: Wheel,
+    /// The first tick whose wakes are still to come.
+    next_wakes: Tick,
+    by_agency: Vec<u64>,
+    /// By neighbour: when each reached the border, and who.
+    held: BTreeMap<RegionId, BTreeSet<(Tick, EntityId)>>,
+    /// Vehicle, then rider.
+    riders: BTreeSet<(EntityId, EntityId)>,
+    undo: Vec<Undo>,
+}
+
+impl Population {
+    /// The residents, whose ids must differ, as they are after `tick`.
+    pub fn new(world: &World, region: RegionId, tick: Tick, residents: Vec<Resident>) -> Self {
+        let mut population = Self {
+            bounds: world.region(region).bounds,
+            tick_hz: world.tick_hz,
+            slab: Slab::default(),
+            index: Index::default(),
+            wheel: Wheel::default(),
+            next_wakes: tick.next(),
+            by_agency: vec![0; world.agencies.len()],
+            held: BTreeMap::new(),
+            riders: BTreeSet::new(),
+            undo: Vec::new(),
+        };
+        for Resident { entity, marks } in residents {
+            population.put(Record::new(entity, &marks));
+        }
+        population
+    }
+
+    pub fn count(&self) -> u64 {
+        self.by_agency.iter().sum()
+    }
+
+    pub fn count_of(&self, agency: AgencyId) -> u64 {
+        self.by_agency[agency.index()]
+    }
+
+    pub fn find(&self, id: EntityId) -> Option<Slot> {
+        self.index.find(id, &self.slab)
+    }
+
+    /// For an id that our own state names as live.
+    pub fn slot_of(&self, id: EntityId) -> Slot {
+        self.find(id).expect("the entity is live")
+    }
+
+    pub fn record(&self, slot: Slot) -> &Record {
+        self.slab.at(slot)
+    }
+
+    pub fn entity(&self, slot: Slot) -> &Entity {
+        &self.record(slot).entity
+    }
+
+    /// In order of id.
+    pub fn riders(&self, vehicle: EntityId) -> impl Iterator<Item = EntityId> {
+        let all = (vehicle, EntityId(0))..=(vehicle, EntityId(u64::MAX));
+        self.riders.range(all).map(|(_, rider)| *rider)
+    }
+
+    /// The neighbours at whose borders anyone is held, in order.
+    pub fn holding_borders(&self) -> impl Iterator<Item = RegionId> {
+        self.held.keys().copied()
+    }
+
+    pub fn held_count(&self, to: RegionId) -> u64 {
+        self.held.get(&to).map_or(0, |queue| queue.len() as u64)
+    }
+
+    pub fn longest_held(&self, to: RegionId) -> Option<(Tick, EntityId)> {
+        self.held.get(&to)?.first().copied()
+    }
+
+    /// Who must wake at `now`, in order of id. Each must then be moved or removed.
+    pub fn take_due(&mut self, now: Tick) -> Vec<(EntityId, Slot)> {
+        assert_eq!(now, self.next_wakes, "every tick has its wakes, once");
+        let hints = self.wheel.take(now);
+        let mut waking = Vec::with_capacity(hints.len());
+        for slot in hints {
+            let Some(Record { entity, .. }) = self.slab.get(slot) else { continue };
+            match self.due(entity) {
+                due if due == now => waking.push((entity.id, slot)),
+                due => self.wheel.put_back(now, due, slot),
+            }
+        }
+        self.next_wakes = now.next();
+        waking.sort_unstable();
+        waking
+    }
+
+    /// Its id must not be live.
+    pub fn add(&mut self, record: Record) {
+        self.undo.push(Undo::Added(record.entity.id));
+        self.put(record);
+    }
+
+    pub fn remove(&mut self, slot: Slot) {
+        let record = self.take(slot);
+        self.undo.push(Undo::Removed(Box::new(record)));
+    }
+
+    /// Keeps its marks, but not its slot.
+    pub fn replace(&mut self, slot: Slot, entity: Entity) {
+        let marks = self.record(slot).marks.clone();
+        self.remove(slot);
+        self.add(Record { entity, marks });
+    }
+
+    pub fn set_motion(&mut self, slot: Slot, motion: Motion, status: Status) {
+        let undo = self.swap_motion(slot, motion, status);
+        self.undo.push(undo);
+    }
+
+    pub fn set_marks(&mut self, slot: Slot, marks: &[Mark]) {
+        let record = self.slab.at_mut(slot);
+        let before = mem::replace(&mut record.marks, pack(marks));
+        self.undo.push(Undo::Marked(record.entity.id, before));
+    }
+
+    pub fn commit(&mut self) {
+        self.undo.clear();
+    }
+
+    /// Back to the last commit, which was after `tick`.
+    pub fn undo(&mut self, tick: Tick) {
+        self.next_wakes = tick.next();
+        while let Some(undo) = self.undo.pop() {
+            match undo {
+                Undo::Added(id) => drop(self.take(self.slot_of(id))),
+                Undo::Removed(record) => self.put(*record),
+                Undo::Moved(id, motion, status) => {
+                    self.swap_motion(self.slot_of(id), motion, status);
+                }
+                Undo::Marked(id, marks) => self.slab.at_mut(self.slot_of(id)).marks = marks,
+            }
+        }
+    }
+
+    pub fn share(&mut self) -> Vec<SharedPage> {
+        self.slab.share()
+    }
+
+    fn due(&self, entity: &Entity) -> Tick {
+        match entity.status {
+            Status::Free => next_turn(&entity.motion, self.bounds, self.next_wakes, self.tick_hz),
+            Status::Refused { retry, .. } => retry.max(self.next_wakes),
+            Status::Held { .. } | Status::Aboard(_) => Tick::NEVER,
+        }
+    }
+
+    fn put(&mut self, record: Record) {
+        let Entity { id, agency, status, .. } = record.entity;
+        let due = self.due(&record.entity);
+        let slot = self.slab.insert(record);
+        self.index.insert(id, slot, &self.slab);
+        self.wheel.add(due, slot);
+        self.by_agency[agency.index()] += 1;
+        self.list(id, status);
+    }
+
+    fn take(&mut self, slot: Slot) -> Record {
+        let record = self.slab.remove(slot);
+        let Entity { id, agency, status, .. } = record.entity;
+        self.index.remove(id, slot);
+        self.by_agency[agency.index()] -= 1;
+        self.unlist(id, status);
+        record
+    }
+
+    fn swap_motion(&mut self, slot: Slot, motion: Motion, status: Status) -> Undo {
+        let entity = &mut self.slab.at_mut(slot).entity;
+        let id = entity.id;
+        let motion_before = mem::replace(&mut entity.motion, motion);
+        let status_before = mem::replace(&mut entity.status, status);
+        self.wheel.add(self.due(self.entity(slot)), slot);
+        if status != status_before {
+            self.unlist(id, status_before);
+            self.list(id, status);
+        }
+        Undo::Moved(id, motion_before, status_before)
+    }
+
+    fn list(&mut self, id: EntityId, status: Status) {
+        match status {
+            Status::Held { to, reached } => self.held.entry(to).or_default().insert((reached, id)),
+            Status::Aboard(vehicle) => self.riders.insert((vehicle, id)),
+            Status::Free | Status::Refused { .. } => return,
+        };
+    }
+
+    fn unlist(&mut self, id: EntityId, status: Status) {
+        match status {
+            Status::Held { to, reached } => {
+                let queue = self.held.get_mut(&to).expect("a held entity is in a queue");
+                queue.remove(&(reached, id));
+                if queue.is_empty() {
+                    self.held.remove(&to);
+                }
+            }
+            Status::Aboard(vehicle) => {
+                self.riders.remove(&(vehicle, id));
+            }
+            Status::Free | Status::Refused { .. } => {}
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! From id to slot, in about eight bytes an entity: the ids themselves stay in the slab.
+//!
+//! One table would stop a tick for tens of milliseconds when it doubled under a stampede. So there
+//! are many, and they take unequal shares of the ids, so that they do not all double at once.
+
+use baton_protocol::EntityId;
+use hashbrown::HashTable;
+
+use super::slab::{Slab, Slot};
+use crate::dice::scatter;
+
+const TABLES: u64 = 256;
+
+pub(super) struct Index(Vec<HashTable<Slot>>);
+
+impl Default for Index {
+    fn default() -> Self {
+        Self(vec![HashTable::new(); TABLES as usize])
+    }
+}
+
+/// The table and the hash. For a uniform u in [0, 1), (2u + u²) / 3 is twice as dense at 0 as at 1.
+fn place(id: EntityId) -> (usize, u64) {
+    let hash = scatter(id.0);
+    // A table uses the lowest bits of the hash and the highest seven.
+    let uniform = (hash >> 32) & 0xffff;
+    let skewed = (2 * uniform + ((uniform * uniform) >> 16)) / 3;
+    (((skewed * TABLES) >> 16) as usize, hash)
+}
+
+impl Index {
+    pub fn find(&self, id: EntityId, slab: &Slab) -> Option<Slot> {
+        let (table, hash) = place(id);
+        self.0[table].find(hash, |slot| slab.at(*slot).entity.id == id).copied()
+    }
+
+    pub fn insert(&mut self, id: EntityId, slot: Slot, slab: &Slab) {
+        let (table, hash) = place(id);
+        self.0[table].insert_unique(hash, slot, |slot| place(slab.at(*slot).entity.id).1);
+    }
+
+    pub fn remove(&mut self, id: EntityId, slot: Slot) {
+        let (table, hash) = place(id);
+        self.0[table].find_entry(hash, |other| *other == slot).expect("it is indexed").remove();
+    }
+}

@@ -1,0 +1,157 @@
+//! Records in pages, which a checkpoint can share without copying them.
+//!
+//! Changes are scattered, so copying a page on its first write would copy nearly every page
+//! within a few ticks of a checkpoint. Instead a shared page takes writes as patches, a record at
+//! a time, and folds them in once the checkpoint has let go of it.
+
+use std::{mem, sync::Arc};
+
+use super::Record;
+
+const PAGE_RECORDS: usize = u128::BITS as usize;
+
+type Records = Box<[Option<Record>]>;
+
+/// Where a record is kept. Replicas may differ in this, so nothing that they agree on shows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Slot(u32);
+
+impl Slot {
+    fn page(self) -> usize {
+        self.0 as usize / PAGE_RECORDS
+    }
+
+    fn line(self) -> usize {
+        self.0 as usize % PAGE_RECORDS
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct SharedPage {
+    base: Arc<Records>,
+    patches: Vec<(usize, Option<Record>)>,
+}
+
+impl SharedPage {
+    fn get(&self, line: usize) -> Option<&Record> {
+        let patch = self.patches.iter().find(|patch| patch.0 == line);
+        patch.map_or_else(|| self.base[line].as_ref(), |patch| patch.1.as_ref())
+    }
+
+    fn patch(&mut self, line: usize) -> &mut Option<Record> {
+        let found = self.patches.iter().position(|patch| patch.0 == line);
+        let index = found.unwrap_or_else(|| {
+            self.patches.push((line, self.base[line].clone()));
+            self.patches.len() - 1
+        });
+        &mut self.patches[index].1
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = &Record> {
+        (0..PAGE_RECORDS).filter_map(|line| self.get(line))
+    }
+}
+
+enum Page {
+    /// Its memory has been given back, as after a stampede has left.
+    Empty,
+    Own(Records),
+    Shared(Box<SharedPage>),
+}
+
+impl Page {
+    fn reclaim(&mut self) {
+        let Page::Shared(shared) = self else { return };
+        let Some(base) = Arc::get_mut(&mut shared.base) else { return };
+        let mut records = mem::take(base);
+        for (line, record) in shared.patches.drain(..) {
+            records[line] = record;
+        }
+        *self = Page::Own(records);
+    }
+
+    fn line_mut(&mut self, line: usize) -> &mut Option<Record> {
+        self.reclaim();
+        match self {
+            Page::Own(records) => &mut records[line],
+            Page::Shared(shared) => shared.patch(line),
+            Page::Empty => {
+                *self = Page::Own(vec![None; PAGE_RECORDS].into());
+                self.line_mut(line)
+            }
+        }
+    }
+
+    fn share(&mut self) -> Option<SharedPage> {
+        self.reclaim();
+        let shared = match self {
+            Page::Empty => return None,
+            Page::Shared(shared) => return Some(SharedPage::clone(shared)),
+            Page::Own(records) => {
+                SharedPage { base: Arc::new(mem::take(records)), patches: Vec::new() }
+            }
+        };
+        *self = Page::Shared(Box::new(shared.clone()));
+        Some(shared)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Slab {
+    pages: Vec<Page>,
+    /// For each page, a bit for each line in use.
+    used: Vec<u128>,
+    /// The pages that are not full.
+    roomy: Vec<usize>,
+}
+
+impl Slab {
+    pub fn get(&self, slot: Slot) -> Option<&Record> {
+        match &self.pages[slot.page()] {
+            Page::Empty => None,
+            Page::Own(records) => records[slot.line()].as_ref(),
+            Page::Shared(shared) => shared.get(slot.line()),
+        }
+    }
+
+    pub fn at(&self, slot: Slot) -> &Record {
+        self.get(slot).expect("the slot is in use")
+    }
+
+    pub fn at_mut(&mut self, slot: Slot) -> &mut Record {
+        self.pages[slot.page()].line_mut(slot.line()).as_mut().expect("the slot is in use")
+    }
+
+    pub fn insert(&mut self, record: Record) -> Slot {
+        let page = self.roomy.pop().unwrap_or_else(|| {
+            self.pages.push(Page::Empty);
+            self.used.push(0);
+            self.pages.len() - 1
+        });
+        let line = self.used[page].trailing_ones() as usize;
+        self.used[page] |= 1 << line;
+        if self.used[page] != u128::MAX {
+            self.roomy.push(page);
+        }
+        *self.pages[page].line_mut(line) = Some(record);
+        Slot((page * PAGE_RECORDS + line).try_into().expect("fewer than 2^32 records"))
+    }
+
+    pub fn remove(&mut self, slot: Slot) -> Record {
+        let page = slot.page();
+        let record = self.pages[page].line_mut(slot.line()).take().expect("the slot is in use");
+        if self.used[page] == u128::MAX {
+            self.roomy.push(page);
+        }
+        self.used[page] &= !(1 << slot.line());
+        if self.used[page] == 0 {
+            self.pages[page] = Page::Empty;
+        }
+        record
+    }
+
+    /// All the records as they are now, whatever happens to them later.
+    pub fn share(&mut self) -> Vec<SharedPage> {
+        self.pages.iter_mut().filter_map(Page::share).collect()
+    }
+}

@@ -1,0 +1,48 @@
+//! Whom to look at in each tick: a timing wheel of slots.
+//!
+//! It holds hints. Nothing is ever taken out early, since the record itself says when it is due: a
+//! hint that has gone stale is dropped when its turn comes. That also makes undoing a block easy.
+
+use std::mem;
+
+use baton_protocol::Tick;
+
+use super::Slot;
+
+/// A hint for further ahead than this is looked at once a revolution.
+const SPOKES: u32 = 1_024;
+
+pub(super) struct Wheel(Vec<Vec<Slot>>);
+
+impl Default for Wheel {
+    fn default() -> Self {
+        Self(vec![Vec::new(); SPOKES as usize])
+    }
+}
+
+fn spoke(tick: Tick) -> usize {
+    (tick.0 % SPOKES) as usize
+}
+
+impl Wheel {
+    pub fn add(&mut self, due: Tick, slot: Slot) {
+        if due != Tick::NEVER {
+            self.0[spoke(due)].push(slot);
+        }
+    }
+
+    /// The hints on this tick's spoke, each once.
+    pub fn take(&mut self, now: Tick) -> Vec<Slot> {
+        let mut slots = mem::take(&mut self.0[spoke(now)]);
+        slots.sort_unstable();
+        slots.dedup();
+        slots
+    }
+
+    /// Puts back a hint taken at `now` if it is for a later revolution. Otherwise it was stale.
+    pub fn put_back(&mut self, now: Tick, due: Tick, slot: Slot) {
+        if spoke(due) == spoke(now) {
+            self.add(due, slot);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Which values are in range. Commands, releases and checkpoints all pass through here, so the
+//! rest of the crate can do arithmetic on what it holds.
+
+use baton_protocol::*;
+
+use crate::motion::{Offset, SPEED_SLACK};
+
+/// The most clients that one entity remembers.
+pub(crate) const MARKS_MAX: usize = 64;
+
+pub(crate) fn spawn(world: &World, spawn: &Spawn) -> bool {
+    course(world, spawn.speed, &spawn.plan) && attributes(&spawn.attributes)
+}
+
+pub(crate) fn action(world: &World, action: &Action) -> bool {
+    match action {
+        Action::Steer(direction) => heading(*direction),
+        Action::Drive { speed, plan } => course(world, *speed, plan),
+        Action::Set(bytes) => attributes(bytes),
+        Action::Retire | Action::Board { .. } | Action::Alight => true,
+    }
+}
+
+fn course(world: &World, speed: u32, plan: &Plan) -> bool {
+    let point = |point: &Point| world.bounds().contains(*point);
+    let plan = match plan {
+        Plan::Stop => true,
+        Plan::Coast(direction) => heading(*direction),
+        Plan::Wander { turn_ticks } => *turn_ticks > 0,
+        Plan::Goto(goal) => point(goal),
+        Plan::Route(points) => {
+            (1..=WAYPOINTS_MAX).contains(&points.len()) && points.iter().all(point)
+        }
+        Plan::Patrol(first, second) => point(first) && point(second),
+        Plan::Orbit { centre, radius } => point(centre) && *radius <= WORLD_SIDE_MM_MAX as u32,
+    };
+    plan && speed <= SPEED_MAX
+}
+
+fn heading(heading: Velocity) -> bool {
+    heading != Velocity::default()
+}
+
+fn attributes(attributes: &Attributes) -> bool {
+    attributes.len() <= ATTRIBUTE_BYTES_MAX
+}
+
+/// Everything but its status, which depends on who else is there.
+pub(crate) fn resident(world: &World, Resident { entity, marks }: &Resident) -> bool {
+    entity.agency.index() < world.agencies.len()
+        && course(world, entity.speed, &entity.plan)
+        && attributes(&entity.attributes)
+        && world.bounds().contains(entity.motion.from)
+        && Offset::from(entity.motion.velocity).is_within(SPEED_MAX + SPEED_SLACK)
+        && marks.len() <= MARKS_MAX
+        && marks.is_sorted_by(|a, b| a.client < b.client)
+}
+
+pub(crate) fn can_ride(rider: &Entity, vehicle: &Entity) -> bool {
+    rider.kind == Kind::Person && matches!(vehicle.kind, Kind::Vehicle | Kind::Aircraft)
+}
+
+/// No id in it can be repeated: riders rise by id, and none has the traveller's.
+pub(crate) fn release(world: &World, release: &Release) -> bool {
+    let traveller = &release.traveller.entity;
+    let aboard = |Resident { entity, .. }: &Resident| {
+        entity.status == Status::Aboard(traveller.id)
+            && entity.id != traveller.id
+            && can_ride(entity, traveller)
+    };
+    traveller.status == Status::Free
+        && release.riders.len() <= RIDERS_MAX
+        && release.riders.is_sorted_by(|a, b| a.entity.id < b.entity.id)
+        && release.riders.iter().all(aboard)
+        && party(release).all(|member| resident(world, member))
+}
+
+/// The traveller, then its riders.
+pub(crate) fn party(release: &Release) -> impl Iterator<Item = &Resident> + Clone {
+    std::iter::once(&release.traveller).chain(&release.riders)
+}

@@ -1,0 +1,187 @@
+//! A region's chain of blocks: stage one, then commit it or stage another in its place.
+
+use std::sync::Arc;
+
+use baton_protocol::*;
+use bytes::Bytes;
+
+use crate::{
+    Capture, InvalidBlock, RestoreError, Rules,
+    border::Border,
+    capture::{self, Unvouched},
+    inputs::Check,
+    restore::restore,
+    state::State,
+    tick::{Events, Execution},
+};
+
+/// The newest committed block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tip {
+    pub height: Height,
+    pub tick: Tick,
+    /// Its header's hash; zero at genesis.
+    pub hash: Hash,
+    /// Who built it; the region's first leader at genesis.
+    pub leader: Seat,
+    /// The newest checkpoint that the group vouches for; genesis at first.
+    pub checkpoint: CheckpointId,
+}
+
+impl Tip {
+    pub(crate) fn after(header: &Hashed<Header>) -> Self {
+        let Header { height, last_tick: tick, leader, checkpoint, .. } = **header;
+        Self { height, tick, hash: header.hash(), leader, checkpoint }
+    }
+}
+
+/// What a block would do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Staged {
+    pub header: Hashed<Header>,
+    /// Encoded [`Changes`].
+    pub changes: Bytes,
+}
+
+/// What a committed block leaves for the server to do.
+#[derive(Debug)]
+pub struct Committed {
+    /// For each neighbour that it spoke to: where that stream ended before, and the new batches.
+    pub sent: Vec<(RegionId, Cursor, Vec<Hashed<Batch>>)>,
+    /// A checkpoint to encode and write, on another thread.
+    pub checkpoint: Option<Arc<Capture>>,
+}
+
+pub struct Region {
+    world: Arc<World>,
+    rules: Arc<dyn Rules>,
+    id: RegionId,
+    state: State,
+    tip: Tip,
+    heads: Hashed<StreamHeads>,
+    unvouched: Option<Unvouched>,
+    /// The staged block's header, and the stream heads after it.
+    staged: Option<(Hashed<Header>, Hashed<StreamHeads>)>,
+    events: Events,
+}
+
+impl Region {
+    /// From an encoded [`Checkpoint`]. Genesis is checked against the world. Any other is checked
+    /// only for sense: the caller must know that the group took it.
+    pub fn restore(
+        world: Arc<World>,
+        rules: Arc<dyn Rules>,
+        region: RegionId,
+        checkpoint: &[u8],
+    ) -> Result<Self, RestoreError> {
+        let (state, tip, id) = restore(&world, region, checkpoint)?;
+        Ok(Self {
+            world,
+            rules,
+            id: region,
+            heads: state.borders.heads(),
+            state,
+            tip,
+            unvouched: (tip.height > Height(0)).then_some(Unvouched::Known(id)),
+            staged: None,
+            events: Events::default(),
+        })
+    }
+
+    pub fn tip(&self) -> Tip {
+        self.tip
+    }
+
+    /// Executes the block after the tip, in place of any that is staged. An invalid block changes
+    /// nothing: even a block that was staged stays so.
+    pub fn stage(&mut self, leader: Seat, inputs: &Inputs) -> Result<Staged, InvalidBlock> {
+        let (world, region, tip) = (&*self.world, self.id, self.tip);
+        Check { world, region, borders: &self.state.borders, tick: tip.tick }
+            .block(leader, inputs)?;
+        if self.staged.take().is_some() {
+            self.state.undo(tip.tick);
+        }
+
+        let mut now = tip.tick;
+        self.events.begin_block(inputs.ticks.len());
+        for tick in &inputs.ticks {
+            now = now.next();
+            let (rules, bounds) = (&*self.rules, world.region(region).bounds);
+            let (state, events) = (&mut self.state, &mut self.events);
+            Execution { world, rules, region, bounds, now, state, events }.run(tick);
+        }
+        let changes = self.events.end_block();
+
+        let borders = &self.state.borders;
+        let heads = if borders.any_sent() { borders.heads() } else { self.heads.clone() };
+        let vouched = self.unvouched.as_ref().and_then(|next| next.due_by(&world.limits, now));
+        let header = Hashed::new(Header {
+            region,
+            height: tip.height.next(),
+            parent: tip.hash,
+            leader,
+            first_tick: tip.tick.next(),
+            last_tick: now,
+            inputs: inputs.hash(),
+            changes: Hash::of_bytes(Domain::Changes, &changes),
+            streams: heads.hash(),
+            checkpoint: vouched.unwrap_or(tip.checkpoint),
+        });
+        self.staged = Some((header.clone(), heads));
+        Ok(Staged { header, changes })
+    }
+
+    /// Makes the staged block final. Panics if there is none.
+    pub fn commit(&mut self) -> Committed {
+        let (header, heads) = self.staged.take().expect("a block is staged");
+        let sent = self.state.commit();
+        if header.checkpoint != self.tip.checkpoint {
+            self.unvouched = None;
+        }
+        (self.tip, self.heads) = (Tip::after(&header), heads);
+
+        let mut checkpoint = None;
+        if let Some(unvouched) = &mut self.unvouched {
+            unvouched.lighten();
+        } else if capture::is_due(&self.world.limits, &header) {
+            checkpoint = Some(Arc::new(Capture::of(&mut self.state, &header)));
+            self.unvouched = checkpoint.clone().map(Unvouched::Captured);
+        }
+        Committed { sent, checkpoint }
+    }
+
+    /// The committed end of the stream to every neighbour.
+    pub fn heads(&self) -> &Hashed<StreamHeads> {
+        &self.heads
+    }
+
+    /// As committed. `None` for a region that is not a neighbour.
+    pub fn border(&self, neighbour: RegionId) -> Option<&BorderState> {
+        self.state.borders.get(neighbour).map(Border::state)
+    }
+
+    /// The tick of the oldest release to this neighbour that is not settled, as committed.
+    pub fn oldest_open(&self, neighbour: RegionId) -> Option<Tick> {
+        self.state.borders.get(neighbour)?.oldest_open()
+    }
+
+    /// A hint: it may reflect a staged block.
+    pub fn locate(&self, id: EntityId) -> Option<Presence> {
+        self.state.locate(id, self.tip.tick)
+    }
+
+    /// Live entities, riders included. A hint: it may reflect a staged block.
+    pub fn entity_count(&self) -> u64 {
+        self.state.population.count()
+    }
+
+    /// In order of neighbour. A hint: it may reflect a staged block.
+    pub fn border_statuses(&self) -> Vec<BorderStatus> {
+        let status = |border: &Border| {
+            let BorderState { neighbour, frozen, .. } = *border.state();
+            let held = self.state.population.held_count(neighbour);
+            BorderStatus { neighbour, open: border.open_count(), held, frozen }
+        };
+        self.state.borders.iter().map(status).collect()
+    }
+}

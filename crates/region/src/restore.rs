@@ -1,0 +1,133 @@
+//! From a checkpoint's bytes to a state that ticks can trust.
+
+use baton_protocol::*;
+
+use crate::{
+    Tip,
+    border::{Border, Borders},
+    population::Population,
+    ranges,
+    state::{Crossing, Registry, State},
+};
+
+#[derive(Debug, thiserror::Error)]
+pub enum RestoreError {
+    #[error(transparent)]
+    Undecodable(#[from] DecodeError),
+    #[error("the world has no region {0}")]
+    NoSuchRegion(RegionId),
+    #[error("the checkpoint is of another region")]
+    OtherRegion,
+    #[error("the checkpoint is not the genesis that the world names for the region")]
+    OtherGenesis,
+    #[error("the checkpoint's header is one that no block can have")]
+    Header,
+    #[error("the checkpoint's border with region {0} is out of place or contradicts itself")]
+    Border(RegionId),
+    #[error("the checkpoint's entity {0} is out of place or has a value out of range")]
+    Entity(EntityId),
+}
+
+/// The state, the block that it follows, and the id of the bytes.
+pub(crate) fn restore(
+    world: &World,
+    region: RegionId,
+    bytes: &[u8],
+) -> Result<(State, Tip, CheckpointId), RestoreError> {
+    if !world.has_region(region) {
+        return Err(RestoreError::NoSuchRegion(region));
+    }
+    let checkpoint: Checkpoint = decode(bytes)?;
+    let tip = tip(world, region, &checkpoint)?;
+    let id = CheckpointId::of(tip.height, tip.tick, bytes);
+    if checkpoint.header.is_none() && id != world.region(region).genesis {
+        return Err(RestoreError::OtherGenesis);
+    }
+    let registry = Registry { next_serial: checkpoint.next_serial, closed: checkpoint.closed };
+    let issued = |member: &Resident| !registry.is_unissued(world, region, member.entity.id);
+    check_residents(world, region, &checkpoint.residents, issued)?;
+    let borders = borders(world, region, checkpoint.borders)?;
+    let mut crossings = Vec::new();
+    for border in borders.iter().map(Border::state) {
+        for (number, tick, release) in border.open() {
+            let frozen_at = release.traveller.entity.motion.position(tick, world.tick_hz);
+            let sound = ranges::release(world, release) && world.bounds().contains(frozen_at);
+            if !sound || !ranges::party(release).all(issued) {
+                return Err(RestoreError::Entity(release.traveller.entity.id));
+            }
+            crossings.extend(Crossing::all_in(release, border.neighbour, number));
+        }
+    }
+    let state = State {
+        population: Population::new(world, region, tip.tick, checkpoint.residents),
+        borders,
+        crossings: crossings.into_iter().map(|crossing| (crossing, ())).collect(),
+        answered: checkpoint.answered.into_iter().collect(),
+        retired: checkpoint.retired.into_iter().collect(),
+        registry,
+        committed_registry: registry,
+    };
+    Ok((state, tip, id))
+}
+
+fn tip(world: &World, region: RegionId, checkpoint: &Checkpoint) -> Result<Tip, RestoreError> {
+    let header = checkpoint.header.as_ref();
+    if checkpoint.region != region || header.is_some_and(|header| header.region != region) {
+        return Err(RestoreError::OtherRegion);
+    }
+    let Some(header) = header else {
+        let RegionPlan { first_leader: leader, genesis: checkpoint, .. } = *world.region(region);
+        return Ok(Tip { height: Height(0), tick: Tick(0), hash: Hash::ZERO, leader, checkpoint });
+    };
+    let possible = (1..=header.last_tick.0).contains(&header.height.0)
+        && header.leader.index() < world.group_size();
+    possible.then(|| Tip::after(header)).ok_or(RestoreError::Header)
+}
+
+fn check_residents(
+    world: &World,
+    region: RegionId,
+    residents: &[Resident],
+    issued: impl Fn(&Resident) -> bool,
+) -> Result<(), RestoreError> {
+    let mut riders = vec![0_u8; residents.len()];
+    let mut previous = None;
+    for resident @ Resident { entity, .. } in residents {
+        let placed = match entity.status {
+            Status::Free => true,
+            Status::Held { to, .. } | Status::Refused { to, .. } => {
+                world.neighbours(region).contains(&to)
+            }
+            Status::Aboard(vehicle) => {
+                residents.binary_search_by_key(&vehicle, |other| other.entity.id).is_ok_and(|at| {
+                    riders[at] += 1;
+                    usize::from(riders[at]) <= RIDERS_MAX
+                        && ranges::can_ride(entity, &residents[at].entity)
+                })
+            }
+        };
+        let in_order = previous.replace(entity.id) < Some(entity.id);
+        if !(placed && in_order && issued(resident) && ranges::resident(world, resident)) {
+            return Err(RestoreError::Entity(entity.id));
+        }
+    }
+    Ok(())
+}
+
+fn borders(
+    world: &World,
+    region: RegionId,
+    states: Vec<BorderState>,
+) -> Result<Borders, RestoreError> {
+    let mut states = states.into_iter().peekable();
+    let border = |&neighbour: &RegionId| {
+        let state = states.next_if(|state| state.neighbour == neighbour);
+        Border::restore(state.unwrap_or(BorderState { neighbour, ..BorderState::default() }))
+            .ok_or(RestoreError::Border(neighbour))
+    };
+    let borders = world.neighbours(region).iter().map(border).collect::<Result<_, _>>()?;
+    match states.next() {
+        Some(stray) => Err(RestoreError::Border(stray.neighbour)),
+        None => Ok(Borders::new(borders)),
+    }
+}

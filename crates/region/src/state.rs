@@ -1,0 +1,94 @@
+//! Everything that ticks change. All changes since the last commit can be undone together.
+
+use baton_protocol::*;
+
+use crate::{
+    border::{Borders, Sent},
+    ledger::Ledger,
+    population::Population,
+    ranges,
+};
+
+/// One entity in one open release. An entity can be in several (A→B→C→A), and sorts newest last.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Crossing {
+    id: EntityId,
+    hops: u32,
+    to: RegionId,
+    number: u64,
+}
+
+impl Crossing {
+    /// One for the traveller and one for each rider.
+    pub fn all_in(release: &Release, to: RegionId, number: u64) -> impl Iterator<Item = Self> {
+        ranges::party(release).map(move |member| Self {
+            id: member.entity.id,
+            hops: member.entity.hops,
+            to,
+            number,
+        })
+    }
+}
+
+/// The values that are small enough to undo by keeping a copy.
+#[derive(Clone, Copy)]
+pub(crate) struct Registry {
+    pub next_serial: u32,
+    pub closed: Kinds,
+}
+
+impl Registry {
+    /// Whether no region can have issued this id yet, as far as `region` can tell.
+    pub fn is_unissued(&self, world: &World, region: RegionId, id: EntityId) -> bool {
+        match id.birth() {
+            Some(birth) if birth == region => id.serial() >= self.next_serial,
+            birth => !birth.is_some_and(|birth| world.has_region(birth)),
+        }
+    }
+}
+
+pub(crate) struct State {
+    pub population: Population,
+    pub borders: Borders,
+    /// An index of the borders' open releases.
+    pub crossings: Ledger<Crossing, ()>,
+    /// Spawns and closures that were answered for good.
+    pub answered: Ledger<CommandId, Tick>,
+    pub retired: Ledger<EntityId, Tick>,
+    pub registry: Registry,
+    pub committed_registry: Registry,
+}
+
+impl State {
+    pub fn locate(&self, id: EntityId, now: Tick) -> Option<Presence> {
+        if let Some(slot) = self.population.find(id) {
+            return Some(Presence::Live { hops: self.population.entity(slot).hops });
+        }
+        let last = Crossing { id, hops: u32::MAX, to: RegionId(u16::MAX), number: u64::MAX };
+        match self.crossings.range(..=last).next_back() {
+            Some((newest, ())) if newest.id == id => {
+                Some(Presence::Released { hops: newest.hops, to: newest.to })
+            }
+            _ => self.retired.remembers(id, now).then_some(Presence::Retired),
+        }
+    }
+
+    pub fn commit(&mut self) -> Vec<Sent> {
+        self.population.commit();
+        self.crossings.commit();
+        self.answered.commit();
+        self.retired.commit();
+        self.committed_registry = self.registry;
+        self.borders.commit()
+    }
+
+    /// Back to the last commit, which was after `tick`.
+    pub fn undo(&mut self, tick: Tick) {
+        self.population.undo(tick);
+        self.crossings.undo();
+        self.answered.undo();
+        self.retired.undo();
+        self.registry = self.committed_registry;
+        self.borders.undo();
+    }
+}

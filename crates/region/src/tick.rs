@@ -1,0 +1,84 @@
+//! One tick: forks, batches, commands, wakes. Its inputs have been checked, so it cannot fail.
+
+mod actions;
+mod commands;
+mod events;
+mod handoff;
+mod wakes;
+
+use baton_protocol::*;
+pub(crate) use events::Events;
+
+use crate::{Rules, population::Slot, rules::lawful_motion, state::State};
+
+pub(crate) struct Execution<'a> {
+    pub world: &'a World,
+    pub rules: &'a dyn Rules,
+    pub region: RegionId,
+    pub bounds: Rect,
+    pub now: Tick,
+    pub state: &'a mut State,
+    pub events: &'a mut Events,
+}
+
+impl Execution<'_> {
+    pub fn run(mut self, inputs: &TickInputs) {
+        self.events.begin_tick();
+        for neighbour in &inputs.forks {
+            self.state.borders.with(*neighbour).freeze();
+            self.events.push(&Event::BorderFrozen(*neighbour));
+        }
+        for (from, batch) in &inputs.batches {
+            self.consume(*from, batch);
+        }
+        for commands in &inputs.commands {
+            for command in &commands.list {
+                self.answer(commands.id_of(command), command);
+            }
+        }
+        self.release_held();
+        for (_, slot) in self.state.population.take_due(self.now) {
+            self.wake(slot);
+        }
+        self.state.borders.end_tick(self.now);
+        self.events.end_tick();
+    }
+
+    fn entity(&self, slot: Slot) -> &Entity {
+        self.state.population.entity(slot)
+    }
+
+    /// Until this tick's wakes, a free entity may be outside the region.
+    fn position(&self, entity: &Entity) -> Point {
+        match entity.status {
+            Status::Free => entity.motion.position(self.now, self.world.tick_hz),
+            Status::Held { .. } | Status::Refused { .. } => self.bounds.clamp(entity.motion.from),
+            Status::Aboard(vehicle) => {
+                self.position(self.entity(self.state.population.slot_of(vehicle)))
+            }
+        }
+    }
+
+    fn next_motion(&self, entity: &Entity, at: Point) -> Motion {
+        lawful_motion(self.rules, entity, at, self.now, self.world.tick_hz)
+    }
+
+    fn is_unissued(&self, id: EntityId) -> bool {
+        self.state.registry.is_unissued(self.world, self.region, id)
+    }
+
+    fn exceeds_quota(&self, agency: AgencyId, more: usize) -> bool {
+        let quota = self.world.agencies[agency.index()].entities_max;
+        self.state.population.count_of(agency) + more as u64 > quota.into()
+    }
+
+    fn set_moving(&mut self, slot: Slot, motion: Motion) {
+        self.state.population.set_motion(slot, motion, Status::Free);
+        self.events.push(&Event::Moved { id: self.entity(slot).id, motion });
+    }
+
+    fn set_waiting(&mut self, slot: Slot, motion: Motion, status: Status) {
+        self.state.population.set_motion(slot, motion, status);
+        self.events.push(&Event::Waiting { id: self.entity(slot).id, motion, status });
+    }
+}

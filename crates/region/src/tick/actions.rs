@@ -1,0 +1,115 @@
+//! What commands do to entities.
+
+use baton_protocol::*;
+
+use super::Execution;
+use crate::{
+    motion::{Offset, heads_out},
+    population::{Record, Slot},
+    ranges,
+};
+
+const BOARDING_REACH_MM: u32 = 100_000;
+
+impl Execution<'_> {
+    pub(super) fn spawn(&mut self, id: EntityId, agency: AgencyId, spawn: &Spawn) {
+        let entity = self.start_plan(Entity {
+            id,
+            kind: spawn.kind,
+            agency,
+            born: self.now,
+            hops: 0,
+            speed: spawn.speed,
+            plan: spawn.plan.clone(),
+            motion: Motion::still(spawn.at, self.now),
+            status: Status::Free,
+            attributes: spawn.attributes.clone(),
+        });
+        self.state.population.add(Record::new(entity.clone(), &[]));
+        self.events.push(&Event::Spawned(Box::new(entity)));
+    }
+
+    pub(super) fn is_possible(&self, slot: Slot, action: &Action) -> bool {
+        let entity = self.entity(slot);
+        let aboard = matches!(entity.status, Status::Aboard(_));
+        match action {
+            Action::Set(_) | Action::Retire => true,
+            Action::Alight => aboard,
+            Action::Steer(_) | Action::Drive { .. } => !aboard,
+            Action::Board { vehicle } => !aboard && self.can_board(entity, *vehicle),
+        }
+    }
+
+    fn can_board(&self, rider: &Entity, vehicle: EntityId) -> bool {
+        let Some(slot) = self.state.population.find(vehicle) else { return false };
+        let vehicle = self.entity(slot);
+        let gap = Offset::between(self.position(rider), self.position(vehicle));
+        ranges::can_ride(rider, vehicle)
+            && gap.is_within(BOARDING_REACH_MM)
+            && self.state.population.riders(vehicle.id).count() < RIDERS_MAX
+    }
+
+    /// For an action that is in range and possible.
+    pub(super) fn act(&mut self, slot: Slot, action: &Action) {
+        let entity = self.entity(slot);
+        let changed = match action {
+            Action::Steer(heading) => return self.steer(slot, *heading),
+            Action::Retire => return self.retire(slot),
+            Action::Set(attributes) => Entity { attributes: attributes.clone(), ..entity.clone() },
+            Action::Drive { speed, plan } => {
+                self.start_plan(Entity { speed: *speed, plan: plan.clone(), ..self.halted(entity) })
+            }
+            Action::Alight => self.halted(entity),
+            Action::Board { vehicle } => Entity {
+                motion: Motion::still(self.bounds.clamp(self.position(entity)), self.now),
+                status: Status::Aboard(*vehicle),
+                ..entity.clone()
+            },
+        };
+        self.change(slot, changed);
+    }
+
+    fn change(&mut self, slot: Slot, entity: Entity) {
+        self.state.population.replace(slot, entity.clone());
+        self.events.push(&Event::Changed(Box::new(entity)));
+    }
+
+    /// The entity free and still where it is now, with nothing to do.
+    fn halted(&self, entity: &Entity) -> Entity {
+        let motion = Motion::still(self.position(entity), self.now);
+        Entity { plan: Plan::Stop, motion, status: Status::Free, ..entity.clone() }
+    }
+
+    fn start_plan(&self, still: Entity) -> Entity {
+        Entity { motion: self.next_motion(&still, still.motion.from), ..still }
+    }
+
+    fn steer(&mut self, slot: Slot, heading: Velocity) {
+        let entity = self.entity(slot);
+        let Entity { mut motion, status, speed, .. } = *entity;
+        if motion.velocity != Velocity::default() {
+            motion.velocity = Offset::from(heading).at_speed(speed);
+        }
+        if status != Status::Free && heads_out(motion.velocity, motion.from, self.bounds) {
+            return self.set_waiting(slot, motion, status);
+        }
+        let (from, since) = (self.position(entity), motion.since.max(self.now));
+        self.set_moving(slot, Motion { from, since, ..motion });
+    }
+
+    fn retire(&mut self, slot: Slot) {
+        let id = self.entity(slot).id;
+        for rider in self.rider_slots(id) {
+            self.change(rider, self.halted(self.entity(rider)));
+        }
+        self.state.population.remove(slot);
+        self.state.retired.insert(id, self.now.plus(COMMAND_LIFE_TICKS_MAX));
+        self.events.push(&Event::Retired(id));
+    }
+
+    /// In order of id.
+    pub(super) fn rider_slots(&self, vehicle: EntityId) -> Vec<Slot> {
+        let population = &self.state.population;
+        population.riders(vehicle).map(|rider| population.slot_of(rider)).collect()
+    }
+}

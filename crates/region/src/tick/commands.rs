@@ -1,0 +1,117 @@
+//! Whether a command may take effect: in its time, for its agency, once, and in its client's order.
+
+use baton_protocol::*;
+use smallvec::SmallVec;
+
+use super::Execution;
+use crate::{
+    population::Slot,
+    ranges::{self, MARKS_MAX},
+};
+
+/// An error is the answer to a command that has had no effect.
+type Attempt<T = ()> = Result<T, Outcome>;
+
+fn reject_if(fits: bool, rejection: Rejection) -> Attempt {
+    if fits { Err(Outcome::Rejected(rejection)) } else { Ok(()) }
+}
+
+fn defer_if(fits: bool, obstacle: Obstacle) -> Attempt {
+    if fits { Err(Outcome::TryAgain(obstacle)) } else { Ok(()) }
+}
+
+impl Execution<'_> {
+    pub(super) fn answer(&mut self, id: CommandId, command: &Command) {
+        if let Err(outcome) = self.attempt(id, command) {
+            self.events.push(&Event::Answered { command: id, outcome });
+        }
+    }
+
+    fn attempt(&mut self, id: CommandId, command: &Command) -> Attempt {
+        let too_long = command.valid_until.since(command.valid_from) > COMMAND_LIFE_TICKS_MAX;
+        reject_if(too_long || command.after >= Some(command.number), Rejection::Malformed)?;
+        reject_if(self.now > command.valid_until, Rejection::Expired)?;
+        defer_if(self.now < command.valid_from, Obstacle::Early)?;
+        match &command.order {
+            Order::Entity(target, action) => {
+                let slot = self.find_target(*target, id, command)?;
+                self.raise_mark(slot, id, command)?;
+                reject_if(!ranges::action(self.world, action), Rejection::Malformed)?;
+                reject_if(!self.is_possible(slot, action), Rejection::Impossible)?;
+                self.acknowledge(id, Some(*target));
+                self.act(slot, action);
+            }
+            Order::Spawn(spawn) => {
+                reject_if(!self.bounds.contains(spawn.at), Rejection::Malformed)?;
+                self.remember(id, command)?;
+                reject_if(!ranges::spawn(self.world, spawn), Rejection::Malformed)?;
+                let serial = self.state.registry.next_serial;
+                let full = serial == u32::MAX || self.exceeds_quota(id.agency, 1);
+                reject_if(full, Rejection::OverQuota)?;
+                self.state.registry.next_serial += 1;
+                let born = EntityId::new(self.region, serial);
+                self.acknowledge(id, Some(born));
+                self.spawn(born, id.agency, spawn);
+            }
+            Order::Close { region, kinds } => {
+                reject_if(*region != self.region, Rejection::Malformed)?;
+                let steward = self.world.region(self.region).steward;
+                reject_if(id.agency != steward, Rejection::WrongAgency)?;
+                self.remember(id, command)?;
+                self.acknowledge(id, None);
+                self.state.registry.closed = *kinds;
+                self.events.push(&Event::Closed(*kinds));
+            }
+        }
+        Ok(())
+    }
+
+    fn acknowledge(&mut self, command: CommandId, entity: Option<EntityId>) {
+        self.events.push(&Event::Answered { command, outcome: Outcome::Applied(entity) });
+    }
+
+    fn find_target(&self, target: EntityId, id: CommandId, command: &Command) -> Attempt<Slot> {
+        let slot = self.state.population.find(target).ok_or_else(|| self.absence(target))?;
+        let entity = self.entity(slot);
+        // Else a command once rejected for an id not yet issued could apply to a later spawn.
+        reject_if(entity.born >= command.valid_from, Rejection::UnknownEntity)?;
+        reject_if(entity.agency != id.agency, Rejection::WrongAgency)?;
+        Ok(slot)
+    }
+
+    fn absence(&self, target: EntityId) -> Outcome {
+        match self.state.locate(target, self.now) {
+            Some(Presence::Released { to, .. }) => Outcome::TryAgain(Obstacle::Crossing(to)),
+            Some(Presence::Retired) => Outcome::Rejected(Rejection::Retired),
+            _ if self.is_unissued(target) => Outcome::Rejected(Rejection::UnknownEntity),
+            _ => Outcome::TryAgain(Obstacle::NotHere),
+        }
+    }
+
+    /// Makes a command for an entity count as answered, wherever the entity goes.
+    fn raise_mark(&mut self, slot: Slot, id: CommandId, command: &Command) -> Attempt {
+        let record = self.state.population.record(slot);
+        let mut marks: SmallVec<[Mark; 4]> = record.marks(self.now).collect();
+        let place = marks.binary_search_by_key(&id.client, |mark| mark.client);
+        let highest = place.map_or(0, |place| marks[place].number);
+        reject_if(id.number <= highest, Rejection::Replayed)?;
+        defer_if(command.after > Some(highest), Obstacle::OutOfOrder)?;
+        defer_if(place.is_err() && marks.len() >= MARKS_MAX, Obstacle::Busy)?;
+        let mark = Mark { client: id.client, number: id.number, expires: command.valid_until };
+        match place {
+            Ok(at) => marks[at] = Mark { expires: mark.expires.max(marks[at].expires), ..mark },
+            Err(at) => marks.insert(at, mark),
+        }
+        self.state.population.set_marks(slot, &marks);
+        Ok(())
+    }
+
+    /// The same for a spawn or a closure, which only this region can apply.
+    fn remember(&mut self, id: CommandId, command: &Command) -> Attempt {
+        let answered = |number| self.state.answered.remembers(CommandId { number, ..id }, self.now);
+        reject_if(answered(id.number), Rejection::Replayed)?;
+        defer_if(command.after.is_some_and(|after| !answered(after)), Obstacle::OutOfOrder)?;
+        self.state.answered.insert(id, command.valid_until);
+        Ok(())
+    }
+}

@@ -1,0 +1,38 @@
+//! A block's [`Changes`](baton_protocol::Changes), encoded as they happen.
+
+use baton_protocol::{Event, encode_into};
+use bytes::Bytes;
+
+#[derive(Default)]
+pub(crate) struct Events {
+    bytes: Vec<u8>,
+    /// Where this tick's count of events goes, and that count so far.
+    count_at: usize,
+    count: u32,
+}
+
+impl Events {
+    pub fn begin_block(&mut self, ticks: usize) {
+        self.bytes.clear();
+        encode_into(&(ticks as u32), &mut self.bytes);
+    }
+
+    pub(super) fn begin_tick(&mut self) {
+        (self.count_at, self.count) = (self.bytes.len(), 0);
+        encode_into(&self.count, &mut self.bytes);
+    }
+
+    pub(super) fn push(&mut self, event: &Event) {
+        self.count += 1;
+        encode_into(event, &mut self.bytes);
+    }
+
+    pub(super) fn end_tick(&mut self) {
+        self.bytes[self.count_at..][..size_of::<u32>()].copy_from_slice(&self.count.to_le_bytes());
+    }
+
+    /// A copy with no spare capacity, since servers keep blocks for minutes.
+    pub fn end_block(&mut self) -> Bytes {
+        Bytes::copy_from_slice(&self.bytes)
+    }
+}

@@ -1,0 +1,151 @@
+//! The handoff, in the order in which one crossing meets it.
+//!
+//! ```text
+//! source       reach_border ─► release (H1) ─┐            ┌─► settle (H3)
+//!                  └─► held (H5) ─┘          ▼            │
+//! destination                           judge (H2) ─► arrive
+//! ```
+//!
+//! H4: nothing here looks at how long a release has been open in order to take it back.
+
+use baton_protocol::*;
+
+use super::Execution;
+use crate::{
+    Gate,
+    border::Frozen,
+    motion::rest_from,
+    population::{Record, Slot},
+    ranges::{self, party},
+    state::Crossing,
+};
+
+impl Execution<'_> {
+    pub(super) fn reach_border(&mut self, slot: Slot, to: RegionId) {
+        if self.has_room(to) {
+            return self.release(slot, to, self.now);
+        }
+        let entity = self.entity(slot);
+        let paused = match entity.status {
+            Status::Free => rest_from(entity.motion, self.now, self.world.tick_hz),
+            _ => entity.motion,
+        };
+        self.set_waiting(slot, paused, Status::Held { to, reached: self.now });
+    }
+
+    /// H5: those who have waited go first.
+    pub(super) fn release_held(&mut self) {
+        for to in self.state.population.holding_borders().collect::<Vec<_>>() {
+            while self.has_room(to)
+                && let Some((reached, id)) = self.state.population.longest_held(to)
+            {
+                self.release(self.state.population.slot_of(id), to, reached);
+            }
+        }
+    }
+
+    fn has_room(&self, to: RegionId) -> bool {
+        self.state.borders.get(to).is_some_and(|it| it.has_room(&self.world.limits, self.now))
+    }
+
+    /// H1.
+    fn release(&mut self, slot: Slot, to: RegionId, reached: Tick) {
+        let mut traveller = self.freeze(slot);
+        let entity = &mut traveller.entity;
+        if entity.status != Status::Free {
+            entity.motion = entity.motion.delayed(self.now.since(entity.motion.since));
+            entity.status = Status::Free;
+        }
+        let Entity { id, motion, .. } = *entity;
+        let riders = self.rider_slots(id).into_iter().map(|rider| self.freeze(rider)).collect();
+        let release = Release { traveller, riders };
+
+        let border = self.state.borders.with(to);
+        let number = border.next_release();
+        for crossing in Crossing::all_in(&release, to, number) {
+            self.state.crossings.insert(crossing, ());
+        }
+        border.release(release);
+        self.events.push(&Event::Released { to, number, id, reached, motion });
+    }
+
+    fn freeze(&mut self, slot: Slot) -> Resident {
+        let resident = self.state.population.record(slot).to_resident(self.now);
+        self.state.population.remove(slot);
+        resident
+    }
+
+    pub(super) fn consume(&mut self, from: RegionId, batch: &Hashed<Batch>) {
+        for verdict in &batch.verdicts {
+            let Some(frozen) = self.state.borders.with(from).settle() else { break };
+            self.settle(from, &frozen, *verdict);
+        }
+        for release in &batch.releases {
+            let verdict = self.judge(release);
+            let number = self.state.borders.with(from).judge(verdict);
+            match verdict {
+                Verdict::Accept => self.arrive(from, number, release, batch.tick),
+                Verdict::Refuse(reason) => {
+                    let id = release.traveller.entity.id;
+                    self.events.push(&Event::Refused { from, number, id, reason });
+                }
+            }
+        }
+        self.state.borders.with(from).consume(batch);
+    }
+
+    /// H2.
+    fn judge(&self, release: &Release) -> Verdict {
+        let members = party(release).map(|member| &member.entity);
+        // An id that this region has yet to issue would collide with a later spawn.
+        let possible = |entity: &Entity| entity.hops < u32::MAX && !self.is_unissued(entity.id);
+        if !ranges::release(self.world, release)
+            || !members.clone().all(possible)
+            || self.any_live(release)
+        {
+            return Verdict::Refuse(Refusal::Invalid);
+        }
+        let agencies = members.map(|entity| entity.agency);
+        let over_quota = agencies.clone().any(|agency| {
+            self.exceeds_quota(agency, agencies.clone().filter(|other| *other == agency).count())
+        });
+        self.rules.admit(release, Gate { closed: self.state.registry.closed, over_quota })
+    }
+
+    fn any_live(&self, release: &Release) -> bool {
+        party(release).any(|member| self.state.population.find(member.entity.id).is_some())
+    }
+
+    fn arrive(&mut self, from: RegionId, number: u64, release: &Release, released: Tick) {
+        let passed = self.now.since(released);
+        let delay = if passed > self.world.limits.prompt_ticks { passed } else { 0 };
+        let mut admit = |Resident { entity, marks }: &Resident, delay: u32| {
+            let motion = entity.motion.delayed(delay);
+            let entity = Entity { hops: entity.hops + 1, motion, ..entity.clone() };
+            self.state.population.add(Record::new(entity.clone(), marks));
+            entity
+        };
+        let entity = Box::new(admit(&release.traveller, delay));
+        let riders = release.riders.iter().map(|rider| admit(rider, 0)).collect();
+        self.events.push(&Event::Arrived { from, number, entity, riders });
+    }
+
+    /// H3.
+    fn settle(&mut self, to: RegionId, frozen: &Frozen, verdict: Verdict) {
+        let (number, release) = (frozen.number, frozen.release());
+        let Resident { entity, marks } = &release.traveller;
+        Crossing::all_in(release, to, number).for_each(|it| self.state.crossings.remove(it));
+        self.events.push(&Event::Settled { to, number, id: entity.id, verdict });
+        // Only a neighbour that lies can refuse what it has passed on. The live copy stands.
+        if verdict == Verdict::Accept || self.any_live(release) {
+            return;
+        }
+        let motion = rest_from(entity.motion, frozen.tick(), self.world.tick_hz);
+        let status = Status::Refused { to, retry: self.now.plus(self.world.tick_hz) };
+        self.state.population.add(Record::new(Entity { motion, status, ..entity.clone() }, marks));
+        for Resident { entity, marks } in &release.riders {
+            self.state.population.add(Record::new(entity.clone(), marks));
+        }
+        self.events.push(&Event::Waiting { id: entity.id, motion, status });
+    }
+}
