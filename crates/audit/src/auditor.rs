@@ -1,0 +1,328 @@
+//! Takes entries as they come, and works through them a few ticks' worth at a time.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use baton_protocol::*;
+use rayon::prelude::*;
+
+use crate::{
+    Breach, Conviction, Coverage, Entry, Findings, HandoffCounts,
+    commands::Ledger,
+    crossings::Span,
+    evidence::FORK,
+    log::{Log, Site},
+    region::{Input, Region},
+    watchers::Delivery,
+};
+
+/// Work is measured in bytes of events. Each entry counts for this much more, for its certificate.
+const ENTRY_WEIGHT: usize = 2 << 10;
+/// Less than this is not worth waking other threads for, so a small world stays on its own core.
+const PARALLEL_WEIGHT: usize = 512 << 10;
+const BACKLOG_WEIGHT_MAX: usize = 64 << 20;
+const LANES_MAX: usize = 64;
+/// How long after servers have dropped a tick a client may still report what it was given.
+const LATENESS_SECONDS: u32 = 60;
+
+/// Checks the proofs of some regions. Regions on the same servers share signatures, and so a lane.
+struct Lane {
+    verifier: Verifier,
+    inputs: Vec<(RegionId, Input, Result<(), ProofError>)>,
+}
+
+/// The findings depend on the entries and their order alone, never on threads or timing.
+pub struct Auditor {
+    world: Arc<World>,
+    coverage: Coverage,
+    regions: Vec<Region>,
+    lanes: Vec<Lane>,
+    lane_of: Vec<usize>,
+    ledger: Ledger,
+    convictions: BTreeSet<Conviction>,
+    false_evidence: u64,
+    /// Entries that have not been worked through, and their weight.
+    backlog: usize,
+    backlog_weight: usize,
+    /// The ticks that every region has, from the census on.
+    checked: Option<Span>,
+    /// No region is replayed past this tick.
+    horizon: Tick,
+    log: Log,
+}
+
+impl Auditor {
+    /// For entries that hold every command that was sent.
+    pub fn new(world: Arc<World>) -> Self {
+        Self::with_coverage(world, Coverage::Complete)
+    }
+
+    pub fn with_coverage(world: Arc<World>, coverage: Coverage) -> Self {
+        let mut groups: Vec<_> = world.regions.iter().map(|plan| &plan.servers).collect();
+        groups.sort_unstable();
+        groups.dedup();
+        let lanes = groups.len().min(LANES_MAX);
+        let lane_of = |plan: &RegionPlan| {
+            groups.partition_point(|group| **group < plan.servers) * lanes / groups.len()
+        };
+        let lane = |_| Lane { verifier: Verifier::new(world.clone()), inputs: Vec::new() };
+        Self {
+            coverage,
+            regions: world.region_ids().map(|id| Region { id, ..Region::default() }).collect(),
+            lanes: (0..lanes).map(lane).collect(),
+            lane_of: world.regions.iter().map(lane_of).collect(),
+            ledger: Ledger::default(),
+            convictions: BTreeSet::new(),
+            false_evidence: 0,
+            backlog: 0,
+            backlog_weight: 0,
+            checked: None,
+            horizon: Tick::NEVER,
+            log: Log::default(),
+            world,
+        }
+    }
+
+    pub fn feed(&mut self, entry: Entry) {
+        match entry {
+            Entry::Genesis { region, bytes } => {
+                self.queue(region, bytes.len(), Input::Genesis(bytes));
+            }
+            Entry::Block(block) => {
+                self.queue(block.header().region, block.changes.len(), Input::Block(block));
+            }
+            Entry::Checkpoint { proof, bytes } => {
+                self.queue(proof.header.region, bytes.len(), Input::Checkpoint(proof, bytes));
+            }
+            Entry::Snapshot { tick, regions } => {
+                for (region, entities) in regions {
+                    self.backlog_weight += size_of_val(entities.as_slice());
+                    if let Some(region) = self.region(region) {
+                        region.served.snapshot(tick, entities);
+                    }
+                }
+            }
+            Entry::Offered { id, command, intent } => self.ledger.offered(id, command, intent),
+            Entry::Told { id, fate } => self.ledger.told(id, fate),
+            Entry::Delivered { watcher, region, first_tick, last_tick, header } => {
+                if let Some(Region { watchers, log, .. }) = self.region(region) {
+                    let delivery = Delivery { watcher, first_tick, last_tick, header };
+                    watchers.delivered(region, delivery, log);
+                }
+            }
+            Entry::Trimmed { watcher, region } => {
+                if let Some(region) = self.region(region) {
+                    region.watchers.trimmed(watcher);
+                }
+            }
+            Entry::Evidence(evidence) => self.weigh(&evidence),
+        }
+        if self.backlog >= 2 * self.regions.len() || self.backlog_weight >= BACKLOG_WEIGHT_MAX {
+            self.work();
+        }
+    }
+
+    /// So far. It trails what has been fed by a few blocks of each region.
+    pub fn ticks_checked(&self) -> u32 {
+        self.checked.map_or(0, |span| span.end.since(span.start))
+    }
+
+    pub fn finish(mut self) -> Findings {
+        self.work();
+        let ticks_checked = self.ticks_checked();
+        if ticks_checked == 0 {
+            let region = self.regions.iter().min_by_key(|region| region.span().map(|s| s.end));
+            let site = Site { region: region.map(|region| region.id), ..Site::default() };
+            self.log.report(Breach::Uncheckable, site, "no tick is there in every region");
+        }
+        let checked = self.checked.unwrap_or_default();
+        let handoffs = self.finish_regions();
+        let (commands, ledger_log) = self.ledger.finish(self.coverage);
+        let (mut entities, mut logs) = (0, vec![self.log, ledger_log]);
+        let [mut checkpoints, mut snapshots, mut deliveries] = Default::default();
+        for region in self.regions {
+            let [served_checkpoints, served_snapshots] = region.served.tallies();
+            checkpoints += served_checkpoints;
+            snapshots += served_snapshots;
+            deliveries += region.watchers.tally();
+            logs.push(region.log);
+            if let Some(begun) = region.begun {
+                let owned = begun.history.owned_at(checked.end, &region.crossings);
+                entities = owned.map_or(0, |owned| owned.count()).saturating_add(entities);
+                logs.push(begun.replay.log);
+            }
+        }
+        let (violations, violation_count) = Log::merge(logs);
+        Findings {
+            ok: violation_count == 0,
+            violations,
+            violation_count,
+            coverage: self.coverage,
+            start_tick: checked.start,
+            ticks_checked,
+            entities,
+            handoffs,
+            commands,
+            checkpoints,
+            snapshots,
+            deliveries,
+            evidence: self.convictions.into_iter().collect(),
+            false_evidence: self.false_evidence,
+        }
+    }
+
+    fn region(&mut self, id: RegionId) -> Option<&mut Region> {
+        if !self.world.has_region(id) {
+            let message = format_args!("an entry is of region {id}, which the world does not have");
+            self.log.report(Breach::Uncheckable, Site::default(), message);
+        }
+        self.regions.get_mut(id.index())
+    }
+
+    fn queue(&mut self, region: RegionId, bytes: usize, input: Input) {
+        if self.region(region).is_some() {
+            let unchecked = Err(ProofError::BadSignature);
+            self.lanes[self.lane_of[region.index()]].inputs.push((region, input, unchecked));
+            self.backlog += 1;
+            self.backlog_weight += ENTRY_WEIGHT + bytes;
+        }
+    }
+
+    fn weigh(&mut self, evidence: &Evidence) {
+        let Ok(servers) = evidence.verify(&mut self.lanes[0].verifier) else {
+            return self.false_evidence += 1;
+        };
+        let conviction = Conviction::new(&self.world, evidence.name(), evidence.region(), servers);
+        if let (Evidence::Fork([commit, _]), false) =
+            (evidence, self.convictions.contains(&conviction))
+        {
+            conviction.report_fork(&commit.header, &mut self.log);
+        }
+        self.convictions.insert(conviction);
+    }
+
+    fn work(&mut self) {
+        let parallel = self.backlog_weight >= PARALLEL_WEIGHT;
+        (self.backlog, self.backlog_weight) = (0, 0);
+        each(&mut self.lanes, parallel, |Lane { verifier, inputs }| {
+            for (region, input, proof) in inputs {
+                *proof = input.verify(*region, verifier);
+            }
+        });
+        for (region, input, proof) in self.lanes.iter_mut().flat_map(|lane| lane.inputs.drain(..)) {
+            self.regions[region.index()].inbox.push((input, proof));
+        }
+        each(&mut self.regions, parallel, |region| region.read_inbox(&self.world));
+        if self.checked.is_none() {
+            // Every region stops at the first tick that all have, for the census.
+            let Some(start) = self.spans().map(|spans| shared(&spans).start) else { return };
+            if self.replay_to(start, parallel).end < start {
+                return;
+            }
+            self.take_census(start, parallel);
+        }
+        self.checked = Some(self.replay_to(self.horizon, parallel));
+    }
+
+    /// `None` until every region has begun.
+    fn spans(&self) -> Option<Vec<Span>> {
+        self.regions.iter().map(Region::span).collect()
+    }
+
+    /// Returns the ticks that every region has now been replayed through.
+    fn replay_to(&mut self, last: Tick, parallel: bool) -> Span {
+        each(&mut self.regions, parallel, |region| region.replay_to(last));
+        for index in 0..self.regions.len() {
+            let Some(begun) = &mut self.regions[index].begun else { continue };
+            let facts = &mut begun.replay.facts;
+            facts.answers.drain(..).for_each(|answer| self.ledger.answered(answer));
+            for judgement in std::mem::take(&mut facts.judgements) {
+                self.regions[judgement.from.index()].verdicts.push(judgement);
+            }
+        }
+        let spans = self.spans().expect("the replay waits for every region to begin");
+        let checked = shared(&spans);
+        let Limits { keep_ticks, checkpoint_ticks, checkpoint_delay_ticks, .. } = self.world.limits;
+        let kept = [keep_ticks, checkpoint_ticks, checkpoint_delay_ticks];
+        let oldest = kept.into_iter().fold(checked.end, Tick::minus);
+        let oldest = oldest.minus(self.world.tick_hz.saturating_mul(LATENESS_SECONDS));
+        each(&mut self.regions, parallel, |region| region.reconcile(&self.world, &spans, oldest));
+        self.ledger.advance(checked.end, self.coverage);
+        checked
+    }
+
+    /// P1 at the first tick: no entity is in two regions, or has an id that is still to be issued.
+    fn take_census(&mut self, tick: Tick, parallel: bool) {
+        let mut owners: Vec<_> =
+            self.owned().map(|(region, entity, _)| (entity.id, region)).collect();
+        if parallel {
+            owners.par_sort_unstable();
+        } else {
+            owners.sort_unstable();
+        }
+        let next_serial = |id: EntityId| {
+            let birth = self.regions.get(id.birth()?.index())?.begun.as_ref()?;
+            Some(birth.history.at(tick)?.next_serial)
+        };
+        for copies in owners.chunk_by(|a, b| a.0 == b.0) {
+            let (id, region) = copies[0];
+            let site = Site::at(region, tick).of(id);
+            if let Some((_, other)) = copies.get(1) {
+                self.log.report(
+                    Breach::Duplicate,
+                    site,
+                    format_args!("region {other} owns it too"),
+                );
+            }
+            if next_serial(id).is_none_or(|next| id.serial() >= next) {
+                self.log.report(Breach::WrongId, site, "no region has issued its id");
+            }
+        }
+    }
+
+    /// Every entity with its owner and its place. All regions must stand at the same tick.
+    fn owned(&self) -> impl Iterator<Item = (RegionId, &Entity, Point)> {
+        self.regions.iter().flat_map(|region| {
+            region.owned(self.world.tick_hz).map(|(entity, place)| (region.id, entity, place))
+        })
+    }
+
+    fn finish_regions(&mut self) -> HandoffCounts {
+        let mut total = HandoffCounts::default();
+        for begun in self.regions.iter_mut().filter_map(|region| region.begun.as_mut()) {
+            self.convictions.extend(begun.chain.forks.drain(..));
+        }
+        let Some(spans) = self.spans() else { return total };
+        let has_forked = |region: RegionId| {
+            self.convictions.iter().any(|proven| (proven.offence, proven.region) == (FORK, region))
+        };
+        for Region { id, begun, crossings, log, .. } in &mut self.regions {
+            let Some(begun) = begun else { continue };
+            let counts = begun.replay.finish();
+            total.done += counts.done;
+            total.refused += counts.refused;
+            total.abandoned += counts.abandoned;
+            total.held_at_end += counts.held_at_end;
+            total.open_at_end += crossings.finish(*id, &spans, log);
+            // One who only watches may have missed the evidence.
+            let complete = self.coverage == Coverage::Complete;
+            for near in begun.replay.frozen_borders().filter(|near| complete && !has_forked(*near))
+            {
+                let message = format_args!("nothing shows that region {near} forked");
+                log.report(Breach::FrozenBorder, Site::at(*id, begun.replay.now()), message);
+            }
+        }
+        total
+    }
+}
+
+fn shared(spans: &[Span]) -> Span {
+    spans.iter().copied().reduce(Span::shared_with).unwrap_or_default()
+}
+
+fn each<T: Send>(items: &mut [T], parallel: bool, work: impl Fn(&mut T) + Send + Sync) {
+    if parallel {
+        items.par_iter_mut().for_each(work);
+    } else {
+        items.iter_mut().for_each(work);
+    }
+}

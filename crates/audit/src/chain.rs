@@ -1,0 +1,162 @@
+//! One region's certified headers: each under a quorum, each on its parent, every tick once (P4).
+
+use std::collections::VecDeque;
+
+use baton_protocol::*;
+
+use crate::{
+    Breach, Conviction,
+    evidence::FORK,
+    log::{Log, Site},
+};
+
+/// What is remembered of a block.
+#[derive(Clone, Copy, Default)]
+pub struct Link {
+    pub hash: Hash,
+    pub height: Height,
+    pub first_tick: Tick,
+    pub last_tick: Tick,
+    round: Round,
+    /// A bit for each seat that certified it.
+    signers: u32,
+}
+
+const _: () = assert!(3 * (F_MAX as u32) < u32::BITS);
+
+impl Link {
+    fn unsigned(header: &Hashed<Header>) -> Self {
+        let Header { height, first_tick, last_tick, .. } = **header;
+        Self { hash: header.hash(), height, first_tick, last_tick, ..Self::default() }
+    }
+
+    /// The commit must have been verified.
+    fn signed(commit: &Commit) -> Self {
+        let Certificate { round, seals } = &commit.certificate;
+        let signers = seals.iter().fold(0, |bits, (seat, _)| bits | 1 << seat.0);
+        Self { round: *round, signers, ..Self::unsigned(&commit.header) }
+    }
+}
+
+pub struct Chain {
+    /// The recent blocks, oldest first. Never empty.
+    links: VecDeque<Link>,
+    /// Past a hole the region's entities are unknown. Its headers are still checked.
+    broken: bool,
+    pub forks: Vec<Conviction>,
+}
+
+impl Chain {
+    /// Starts after this block, or at genesis.
+    pub fn new(header: Option<&Hashed<Header>>) -> Self {
+        let links = [header.map_or_else(Link::default, Link::unsigned)].into();
+        Self { links, broken: false, forks: Vec::new() }
+    }
+
+    pub fn head(&self) -> Link {
+        *self.links.back().expect("a chain keeps its head")
+    }
+
+    pub fn at_height(&self, height: Height) -> Option<&Link> {
+        self.links.get(self.links.binary_search_by_key(&height, |link| link.height).ok()?)
+    }
+
+    pub fn at_tick(&self, tick: Tick) -> Option<&Link> {
+        let link = self.links.get(self.links.partition_point(|link| link.last_tick < tick));
+        link.filter(|link| link.first_tick <= tick)
+    }
+
+    /// Takes the next block's commit, and says whether its changes are to be replayed.
+    pub fn extend(
+        &mut self,
+        world: &World,
+        commit: &Commit,
+        proof: Result<(), ProofError>,
+        log: &mut Log,
+    ) -> bool {
+        let (header, head) = (&commit.header, self.head());
+        let site = Site::at(header.region, header.first_tick);
+        if let Err(error) = proof {
+            report_unproven(commit, error, log);
+            if header.height == head.height.next() {
+                self.broken = true;
+                self.links.push_back(Link::unsigned(header));
+            }
+            return false;
+        }
+        if header.height <= head.height {
+            if !self.is_forked_by(world, commit, log) {
+                let message = format_args!("height {} comes after {}", header.height, head.height);
+                log.report(Breach::Rewind, site, message);
+            }
+            return false;
+        }
+        if let Some(kind) = misfit(header, &head) {
+            let message = format_args!(
+                "height {} (ticks {} to {}, parent {:?}) does not continue height {} (to tick {}, {:?})",
+                header.height,
+                header.first_tick,
+                header.last_tick,
+                header.parent,
+                head.height,
+                head.last_tick,
+                head.hash,
+            );
+            log.report(kind, site, message);
+            self.broken = true;
+        }
+        self.links.push_back(Link::signed(commit));
+        !self.broken
+    }
+
+    /// Holds a verified commit against the header that the chain has at its height.
+    pub fn is_forked_by(&mut self, world: &World, commit: &Commit, log: &mut Log) -> bool {
+        let (header, theirs) = (&commit.header, Link::signed(commit));
+        let Some(ours) = self.at_height(theirs.height).filter(|ours| ours.hash != theirs.hash)
+        else {
+            return false;
+        };
+        let both = if ours.round == theirs.round { ours.signers & theirs.signers } else { 0 };
+        let seats = world.region(header.region).servers.iter().enumerate();
+        let servers = seats.filter(|(seat, _)| both >> seat & 1 == 1).map(|(_, server)| *server);
+        let conviction = Conviction::new(world, FORK, header.region, servers.collect());
+        conviction.report_fork(header, log);
+        if !self.forks.contains(&conviction) {
+            self.forks.push(conviction);
+        }
+        true
+    }
+
+    pub fn forget_before(&mut self, tick: Tick) {
+        while self.links.len() > 1 && self.links[0].last_tick < tick {
+            self.links.pop_front();
+        }
+    }
+}
+
+fn misfit(header: &Header, head: &Link) -> Option<Breach> {
+    if header.height > head.height.next() || header.first_tick > head.last_tick.next() {
+        Some(Breach::TickGap)
+    } else if header.first_tick <= head.last_tick {
+        Some(Breach::Rewind)
+    } else if header.parent != head.hash {
+        Some(Breach::BrokenParent)
+    } else if !(header.first_tick..header.first_tick.plus(BLOCK_TICKS_MAX))
+        .contains(&header.last_tick)
+    {
+        Some(Breach::MalformedBlock)
+    } else {
+        None
+    }
+}
+
+pub fn report_unproven(commit: &Commit, error: ProofError, log: &mut Log) {
+    let kind = match error {
+        ProofError::TooFewSigners { got: 0, .. } => Breach::MissingCertificate,
+        ProofError::TooFewSigners { .. } | ProofError::RepeatedSigner => Breach::ShortCertificate,
+        _ => Breach::FalseCertificate,
+    };
+    let Header { region, first_tick, height, .. } = *commit.header;
+    let message = format_args!("height {height} is not certified: {error}");
+    log.report(kind, Site::at(region, first_tick), message);
+}

@@ -1,0 +1,236 @@
+//! Holds each command's three records against each other: what was offered, what history answered
+//! and what the user was told (P3, P6).
+//!
+//! A command can be answered in several regions as its entity travels, so answers are taken in
+//! order of tick, once every region has been replayed that far. A command is forgotten when all
+//! three records are in, except for two bits that outlast any replay.
+
+use std::collections::{BTreeMap, hash_map};
+
+use baton_protocol::*;
+use rustc_hash::FxHashMap;
+
+use crate::{
+    Breach, CommandCounts, Coverage, Fate, Flaw, Intent,
+    effect::{Answer, Effect},
+    log::{Log, Site},
+};
+
+#[derive(Default)]
+struct Records {
+    offer: Option<(Command, Intent)>,
+    /// The first answer for good. Later ones answer copies that were sent again.
+    answer: Option<Answer>,
+    told: Option<Fate>,
+}
+
+/// A set of commands, 64 to a word, since a client numbers its own in a row.
+#[derive(Default)]
+struct CommandSet(FxHashMap<CommandId, u64>);
+
+impl CommandSet {
+    fn place(id: CommandId) -> (CommandId, u64) {
+        (CommandId { number: id.number / 64, ..id }, 1 << (id.number % 64))
+    }
+
+    /// Says whether it is new.
+    fn insert(&mut self, id: CommandId) -> bool {
+        let (word, bit) = Self::place(id);
+        let word = self.0.entry(word).or_default();
+        std::mem::replace(word, *word | bit) & bit == 0
+    }
+
+    fn contains(&self, id: CommandId) -> bool {
+        let (word, bit) = Self::place(id);
+        self.0.get(&word).is_some_and(|word| word & bit != 0)
+    }
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    incomplete: FxHashMap<CommandId, Records>,
+    /// Answers that are ahead of the slowest region.
+    ahead: BTreeMap<Tick, Vec<Answer>>,
+    answered: CommandSet,
+    applied: CommandSet,
+    /// The number of each client's last command that was applied to each entity.
+    latest: FxHashMap<(ClientId, EntityId), u64>,
+    /// Deliberate replays whose sender has been told nothing yet,
+    replays: FxHashMap<CommandId, u32>,
+    /// and those whose sender was told that the command had been applied.
+    replays_acknowledged: Vec<(CommandId, Site)>,
+    counts: CommandCounts,
+    log: Log,
+}
+
+impl Ledger {
+    pub fn offered(&mut self, id: CommandId, command: Command, intent: Intent) {
+        self.counts.offered += 1;
+        if intent == Intent::Bad(Flaw::Replay) {
+            *self.replays.entry(id).or_default() += 1;
+        } else {
+            self.update(id, |records| records.offer = Some((command, intent)));
+        }
+    }
+
+    pub fn told(&mut self, id: CommandId, fate: Fate) {
+        match fate {
+            Fate::Applied { .. } => self.counts.acknowledged += 1,
+            Fate::Rejected(_) => self.counts.rejected += 1,
+        }
+        if let hash_map::Entry::Occupied(mut replays) = self.replays.entry(id)
+            && (fate == Fate::Rejected(Rejection::Replayed)
+                || self.incomplete.get(&id).is_none_or(|first| first.told.is_some()))
+        {
+            *replays.get_mut() -= 1;
+            if *replays.get() == 0 {
+                replays.remove();
+            }
+            if let Fate::Applied { region, tick } = fate {
+                self.replays_acknowledged.push((id, Site::at(region, tick)));
+            }
+            return;
+        }
+        let mut earlier = None;
+        self.update(id, |records| earlier = records.told.replace(fate));
+        if let Some(earlier) = earlier {
+            let message = format_args!("the user was told of {} twice: {earlier:?}", name(id));
+            self.log.report(Breach::Uncheckable, Site::default(), message);
+        }
+    }
+
+    pub fn answered(&mut self, answer: Answer) {
+        self.ahead.entry(answer.tick).or_default().push(answer);
+    }
+
+    /// Every region has been replayed through `tick`.
+    pub fn advance(&mut self, tick: Tick, coverage: Coverage) {
+        while let Some(oldest) = self.ahead.first_entry().filter(|entry| *entry.key() <= tick) {
+            oldest.remove().into_iter().for_each(|answer| self.take(answer, coverage));
+        }
+    }
+
+    pub fn finish(mut self, coverage: Coverage) -> (CommandCounts, Log) {
+        // Past the slowest region, a rejection may answer a copy of what was applied out of sight.
+        self.ahead.values_mut().for_each(|answers| answers.retain(|answer| answer.result.is_ok()));
+        self.advance(Tick::NEVER, coverage);
+        let mut rest: Vec<_> = self.incomplete.drain().collect();
+        rest.sort_unstable_by_key(|(id, _)| *id);
+        for (id, records) in rest {
+            self.counts.unanswered += u64::from(records.offer.is_some() && records.told.is_none());
+            self.judge(id, &records);
+        }
+        self.counts.unanswered += self.replays.values().map(|n| u64::from(*n)).sum::<u64>();
+        for (id, site) in std::mem::take(&mut self.replays_acknowledged) {
+            if !self.applied.contains(id) {
+                self.report_lost(id, site);
+            }
+        }
+        (self.counts, self.log)
+    }
+
+    fn take(&mut self, answer: Answer, coverage: Coverage) {
+        let id = answer.id;
+        let is_first = self.answered.insert(id);
+        if let Ok(effect) = &answer.result {
+            self.counts.applied += 1;
+            self.check_once_and_in_order(&answer, effect, is_first);
+        }
+        if is_first && coverage == Coverage::Complete {
+            self.update(id, |records| records.answer = Some(answer));
+        }
+    }
+
+    fn check_once_and_in_order(&mut self, answer: &Answer, effect: &Effect, is_first: bool) {
+        let id = answer.id;
+        let site = Site::at(answer.region, answer.tick).of(effect.entity());
+        let mut report = |kind, what: &str| {
+            self.log.report(kind, site, format_args!("{} {what}", name(id)));
+        };
+        if !self.applied.insert(id) {
+            return report(Breach::AppliedTwice, "had been applied already");
+        }
+        if !is_first {
+            report(Breach::RejectedButApplied, "had been rejected for good");
+        }
+        let previous = match (effect, effect.entity()) {
+            (Effect::Spawned(_), _) | (_, None) => None,
+            (Effect::Retired(_), Some(entity)) => self.latest.remove(&(id.client, entity)),
+            (_, Some(entity)) => self.latest.insert((id.client, entity), id.number),
+        };
+        if let Some(later) = previous.filter(|previous| *previous > id.number) {
+            report(Breach::AppliedOutOfOrder, &format!("was applied after number {later}"));
+        }
+    }
+
+    fn update(&mut self, id: CommandId, change: impl FnOnce(&mut Records)) {
+        let mut entry = match self.incomplete.entry(id) {
+            hash_map::Entry::Occupied(entry) => entry,
+            hash_map::Entry::Vacant(entry) => entry.insert_entry(Records::default()),
+        };
+        change(entry.get_mut());
+        if let Records { offer: Some(_), answer: Some(_), told: Some(_) } = entry.get() {
+            let records = entry.remove();
+            self.judge(id, &records);
+        }
+    }
+
+    fn judge(&mut self, id: CommandId, Records { offer, answer, told }: &Records) {
+        let result = answer.as_ref().map(|answer| answer.result.as_ref());
+        let target = match offer {
+            Some((Command { order: Order::Entity(entity, _), .. }, _)) => Some(*entity),
+            _ => result.and_then(|result| result.ok()?.entity()),
+        };
+        let site = answer.as_ref().map_or_else(Site::default, |a| Site::at(a.region, a.tick));
+        let site = site.of(target);
+        let mut report = |kind, what: std::fmt::Arguments| {
+            self.log.report(kind, site, format_args!("{} {what}", name(id)));
+        };
+        let applied = answer.as_ref().zip(result.and_then(Result::ok));
+        match (offer, applied) {
+            (Some((command, intent)), Some((answer, effect))) => {
+                if let Intent::Bad(flaw) = intent {
+                    report(Breach::BadCommandApplied, format_args!("was bad: {flaw:?}"));
+                } else if !(command.valid_from..=command.valid_until).contains(&answer.tick) {
+                    report(Breach::RejectedButApplied, format_args!("was not valid at that tick"));
+                } else if !effect.obeys(&command.order, answer.region) {
+                    let order = &command.order;
+                    report(Breach::WrongEffect, format_args!("was {order:?}, not {effect:?}"));
+                }
+            }
+            (None, Some(_)) => report(Breach::AppliedUnoffered, format_args!("was never offered")),
+            (None, None) if told.is_some() => {
+                report(Breach::Uncheckable, format_args!("was answered more often than offered"));
+            }
+            (_, None) => {}
+        }
+        let rejection = match (result, told) {
+            (Some(Err(why)), _) | (_, Some(Fate::Rejected(why))) => Some(why),
+            _ => None,
+        };
+        match (rejection, offer) {
+            (Some(why), _) if applied.is_some() => {
+                report(Breach::RejectedButApplied, format_args!("was said to have failed: {why}"));
+            }
+            (Some(why), Some((_, Intent::Good))) => {
+                report(Breach::GoodCommandRejected, format_args!("was rejected: {why}"));
+            }
+            _ => {}
+        }
+        if let Some(Fate::Applied { region, tick }) = *told
+            && applied.is_none_or(|(answer, _)| (answer.region, answer.tick) != (region, tick))
+        {
+            self.report_lost(id, Site::at(region, tick).of(target));
+        }
+    }
+
+    fn report_lost(&mut self, id: CommandId, site: Site) {
+        self.counts.lost += 1;
+        let message = format_args!("{} was acknowledged there, and is not in that tick", name(id));
+        self.log.report(Breach::LostCommand, site, message);
+    }
+}
+
+pub fn name(CommandId { agency, client, number }: CommandId) -> String {
+    format!("command {number} of client {client} of agency {agency}")
+}

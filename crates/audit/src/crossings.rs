@@ -1,0 +1,273 @@
+//! Matches each of a region's releases with the neighbour's verdict and its own settlement (H2-H4).
+//!
+//! Regions are replayed at their own pace, so the three come in any order. Each pair is checked
+//! when its second half comes, and a crossing is forgotten once it is whole. What never becomes
+//! whole is judged at the end, by how far the other region's history reaches.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use baton_protocol::*;
+
+use crate::{
+    Breach,
+    digest::Digest,
+    log::{Log, Site},
+};
+
+/// A release, as the source's replay knows it.
+pub struct Frozen {
+    pub to: RegionId,
+    pub number: u64,
+    pub tick: Tick,
+    pub id: EntityId,
+    /// The entity, then its riders. Empty if the source released what it did not own.
+    pub party: Vec<Entity>,
+    pub digest: Digest,
+}
+
+/// A verdict, as the destination's replay knows it.
+pub struct Judgement {
+    pub from: RegionId,
+    pub to: RegionId,
+    pub number: u64,
+    pub tick: Tick,
+    pub verdict: Verdict,
+    pub grounds: Grounds,
+}
+
+pub enum Grounds {
+    /// The entity and its riders, as they arrived.
+    Arrived(Vec<Entity>),
+    /// The destination's state when it refused, with each agency's live entities.
+    Refused { id: EntityId, closed: Kinds, live: Vec<u32> },
+    /// It is from before the checkpoint at which the destination's replay began.
+    Unknown,
+}
+
+pub struct Settlement {
+    pub to: RegionId,
+    pub number: u64,
+    pub tick: Tick,
+    pub verdict: Verdict,
+}
+
+pub enum Step {
+    Released(Arc<Frozen>),
+    Judged(Judgement),
+    Settled(Settlement),
+}
+
+#[derive(Default)]
+struct Crossing {
+    release: Option<Arc<Frozen>>,
+    judgement: Option<Judgement>,
+    settlement: Option<Settlement>,
+}
+
+/// The ticks that a region's replay covers: those after `start`, through `end`.
+#[derive(Clone, Copy, Default)]
+pub struct Span {
+    pub start: Tick,
+    pub end: Tick,
+}
+
+impl Span {
+    pub fn shared_with(self, other: Self) -> Self {
+        Self { start: self.start.max(other.start), end: self.end.min(other.end) }
+    }
+}
+
+/// The crossings out of one region.
+#[derive(Default)]
+pub struct Crossings {
+    incomplete: BTreeMap<(RegionId, u64), Crossing>,
+    /// H6: a frozen copy stops being the source's at its accept, and stops being at all at its
+    /// settlement. The sum up to a tick is the copies that are there and are not the source's.
+    departed: BTreeMap<Tick, Digest>,
+}
+
+impl Crossings {
+    pub fn take(&mut self, world: &World, step: Step, log: &mut Log) {
+        let key = match &step {
+            Step::Released(release) => (release.to, release.number),
+            Step::Judged(judgement) => (judgement.to, judgement.number),
+            Step::Settled(settlement) => (settlement.to, settlement.number),
+        };
+        let crossing = self.incomplete.entry(key).or_default();
+        let was_judged = crossing.release.is_some() && crossing.judgement.is_some();
+        match step {
+            Step::Released(release) => crossing.release = Some(release),
+            Step::Judged(judgement) => crossing.judgement = Some(judgement),
+            Step::Settled(settlement) => crossing.settlement = Some(settlement),
+        }
+        let (Some(release), Some(judgement)) = (&crossing.release, &crossing.judgement) else {
+            return;
+        };
+        let accepted = judgement.verdict == Verdict::Accept;
+        if !was_judged {
+            check_verdict(world, release, judgement, log);
+            if accepted {
+                *self.departed.entry(judgement.tick).or_default() += release.digest;
+            }
+        }
+        if let Some(settlement) = &crossing.settlement {
+            check_settlement(release, judgement, settlement, log);
+            if accepted {
+                *self.departed.entry(settlement.tick).or_default() -= release.digest;
+            }
+            self.incomplete.remove(&key);
+        }
+    }
+
+    /// The frozen copies at `tick` whose entities the neighbours have accepted.
+    pub fn departed_at(&self, tick: Tick) -> Digest {
+        self.departed.range(..=tick).map(|(_, change)| *change).sum()
+    }
+
+    /// The frozen entities that no neighbour has accepted, in the ticks replayed so far.
+    pub fn unaccepted(&self) -> impl Iterator<Item = &Frozen> {
+        let accepted = |judgement: &Judgement| judgement.verdict == Verdict::Accept;
+        self.incomplete
+            .values()
+            .filter(move |c| c.settlement.is_none() && !c.judgement.as_ref().is_some_and(accepted))
+            .filter_map(|crossing| crossing.release.as_deref())
+    }
+
+    pub fn forget_before(&mut self, tick: Tick) {
+        while let Some(oldest) = self.departed.first_entry().filter(|entry| *entry.key() < tick) {
+            let change = oldest.remove();
+            *self.departed.entry(tick).or_default() += change;
+        }
+    }
+
+    /// Reports what is missing from histories that should hold it. Returns the releases left open.
+    pub fn finish(&self, region: RegionId, spans: &[Span], log: &mut Log) -> u64 {
+        // A cause lies at least a tick before its effect.
+        let holds_cause = |span: Span, tick: Tick| span.start < tick && tick.minus(1) <= span.end;
+        let mut open = 0;
+        for ((to, _), crossing) in &self.incomplete {
+            match (&crossing.release, &crossing.judgement, &crossing.settlement) {
+                (Some(_), None, None) => open += 1,
+                (None, Some(judgement), _)
+                    if holds_cause(spans[region.index()], judgement.tick) =>
+                {
+                    report_unreleased(judgement, log);
+                }
+                (Some(release), None, Some(end)) if holds_cause(spans[to.index()], end.tick) => {
+                    let site = Site::at(region, end.tick).of(release.id);
+                    let message = format_args!("region {to} gave no verdict on its release");
+                    log.report(Breach::SettledWithoutVerdict, site, message);
+                    if end.verdict == Verdict::Accept {
+                        log.report(Breach::Vanished, site, "it was forgotten, and never accepted");
+                    }
+                }
+                _ => {}
+            }
+        }
+        open
+    }
+}
+
+fn report_unreleased(judgement: &Judgement, log: &mut Log) {
+    let (kind, id) = match &judgement.grounds {
+        Grounds::Arrived(party) => (Breach::Seizure, party.first().map(|entity| entity.id)),
+        Grounds::Refused { id, .. } => (Breach::ConsumedOutOfOrder, Some(*id)),
+        Grounds::Unknown => (Breach::ConsumedOutOfOrder, None),
+    };
+    let Judgement { from, to, number, tick, .. } = *judgement;
+    let message = format_args!("region {from} never released it as number {number}");
+    log.report(kind, Site::at(to, tick).of(id), message);
+}
+
+fn check_verdict(world: &World, release: &Frozen, judgement: &Judgement, log: &mut Log) {
+    let site = Site::at(judgement.to, judgement.tick).of(release.id);
+    match &judgement.grounds {
+        Grounds::Arrived(party) if party[0].id != release.id => {
+            log.report(Breach::Vanished, site, "another entity was accepted in its place");
+            return report_unreleased(judgement, log);
+        }
+        Grounds::Refused { id, .. } if *id != release.id => {
+            return report_unreleased(judgement, log);
+        }
+        Grounds::Arrived(_) if release.party.is_empty() => {
+            let message = format_args!("it is a copy that region {} did not own", judgement.from);
+            log.report(Breach::Duplicate, site, message);
+        }
+        Grounds::Arrived(party) => check_arrival(world, release, judgement, party, log),
+        Grounds::Refused { closed, live, .. } => {
+            let due = verdict_due(world, &release.party, *closed, live);
+            if !release.party.is_empty() && judgement.verdict != due {
+                let given = judgement.verdict;
+                let message = format_args!("{given:?}, where closures and quotas call for {due:?}");
+                log.report(Breach::UnexplainedRefusal, site, message);
+            }
+        }
+        Grounds::Unknown => {}
+    }
+    if judgement.tick <= release.tick {
+        let message = format_args!("its release was not until tick {}", release.tick);
+        log.report(Breach::EarlyVerdict, site, message);
+    }
+}
+
+/// Never `Invalid`: what a sound region releases is in range, and is live nowhere else.
+pub fn verdict_due(world: &World, party: &[Entity], closed: Kinds, live: &[u32]) -> Verdict {
+    let over_quota = |entity: &Entity| {
+        let agency = entity.agency.index();
+        let coming = party.iter().filter(|other| other.agency == entity.agency).count();
+        let quota = world.agencies.get(agency).zip(live.get(agency));
+        quota.is_none_or(|(quota, live)| *live as usize + coming > quota.entities_max as usize)
+    };
+    if party.first().is_some_and(|traveller| closed.contains(traveller.kind)) {
+        Verdict::Refuse(Refusal::Closed)
+    } else if party.iter().any(over_quota) {
+        Verdict::Refuse(Refusal::Full)
+    } else {
+        Verdict::Accept
+    }
+}
+
+fn check_arrival(
+    world: &World,
+    release: &Frozen,
+    judgement: &Judgement,
+    arrived: &[Entity],
+    log: &mut Log,
+) {
+    let site = Site::at(judgement.to, judgement.tick);
+    let lacks = |party: &[Entity], rider: &Entity| party.iter().all(|other| other.id != rider.id);
+    if arrived.len() != release.party.len() || release.party.iter().any(|r| lacks(arrived, r)) {
+        let lost = release.party.iter().find(|rider| lacks(arrived, rider));
+        let rider = lost.or_else(|| arrived.iter().find(|rider| lacks(&release.party, rider)));
+        let (id, left, came) = (release.id, release.party.len() - 1, arrived.len() - 1);
+        let message = format_args!("vehicle {id} left with {left} riders, and {came} others came");
+        return log.report(Breach::RiderUnaccounted, site.of(rider.map(|r| r.id)), message);
+    }
+    let passed = judgement.tick.since(release.tick);
+    for (sent, came) in release.party.iter().zip(arrived) {
+        let late = sent.id == release.id && passed > world.limits.prompt_ticks;
+        let motion = if late { sent.motion.delayed(passed) } else { sent.motion };
+        if *came != (Entity { hops: sent.hops.saturating_add(1), motion, ..sent.clone() }) {
+            let message = format_args!("it is not as region {} released it", judgement.from);
+            log.report(Breach::AlteredInTransit, site.of(sent.id), message);
+        }
+    }
+}
+
+fn check_settlement(release: &Frozen, judgement: &Judgement, end: &Settlement, log: &mut Log) {
+    let site = Site::at(judgement.from, end.tick).of(release.id);
+    let Judgement { to, tick, verdict, .. } = *judgement;
+    let truth = format_args!("region {to} said {verdict:?} at tick {tick}");
+    if end.tick <= tick {
+        log.report(Breach::EarlySettlement, site, format_args!("settled before {truth}"));
+    }
+    if end.verdict != verdict {
+        let message = format_args!("settled as {:?}, but {truth}", end.verdict);
+        log.report(Breach::WrongSettlement, site, message);
+        if verdict == Verdict::Accept {
+            log.report(Breach::Duplicate, site, format_args!("it is live again, but {truth}"));
+        } else if end.verdict == Verdict::Accept {
+            log.report(Breach::Vanished, site, format_args!("it was forgotten, but {truth}"));
+        }
+    }
+}

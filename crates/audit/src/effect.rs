@@ -1,0 +1,103 @@
+//! What an applied command was seen to do, and whether that is what was ordered.
+//!
+//! The replay has already held the events to the rules that bind every command, such as that
+//! nothing jumps. It cannot do more, since blocks do not say what was ordered.
+
+use baton_protocol::*;
+
+/// A command's answer for good, as history has it.
+pub struct Answer {
+    pub id: CommandId,
+    pub region: RegionId,
+    pub tick: Tick,
+    pub result: Result<Effect, Rejection>,
+}
+
+#[derive(Debug)]
+pub enum Effect {
+    Nothing,
+    Closed(Kinds),
+    Spawned(Box<Entity>),
+    Steered {
+        id: EntityId,
+        speed: u32,
+        was_moving: bool,
+        velocity: Velocity,
+    },
+    /// Before and after.
+    Changed(Box<[Entity; 2]>),
+    Retired(EntityId),
+}
+
+impl Effect {
+    pub fn entity(&self) -> Option<EntityId> {
+        match self {
+            Self::Nothing | Self::Closed(_) => None,
+            Self::Spawned(entity) => Some(entity.id),
+            Self::Changed(pair) => Some(pair[0].id),
+            Self::Steered { id, .. } | Self::Retired(id) => Some(*id),
+        }
+    }
+
+    pub fn obeys(&self, order: &Order, applied_in: RegionId) -> bool {
+        match (order, self) {
+            (Order::Close { region, kinds }, Self::Closed(closed)) => {
+                (*region, kinds) == (applied_in, closed)
+            }
+            (Order::Spawn(spawn), Self::Spawned(entity)) => {
+                let Entity { kind, speed, plan, motion, attributes, .. } = (**entity).clone();
+                **spawn == Spawn { kind, at: motion.from, speed, plan, attributes }
+            }
+            (Order::Entity(id, action), _) => self.entity() == Some(*id) && self.is(action),
+            _ => false,
+        }
+    }
+
+    fn is(&self, action: &Action) -> bool {
+        match (action, self) {
+            (Action::Retire, Self::Retired(_)) => true,
+            (Action::Steer(heading), Self::Steered { speed, was_moving, velocity, .. }) => {
+                follows(*velocity, *heading, if *was_moving { *speed } else { 0 })
+            }
+            (_, Self::Changed(pair)) => ordered(action, pair).is_some_and(|due| due == pair[1]),
+            _ => false,
+        }
+    }
+}
+
+/// What the action makes of the entity. Where the rules leave a choice, it is taken from `after`.
+fn ordered(action: &Action, [before, after]: &[Entity; 2]) -> Option<Entity> {
+    let riding = matches!(before.status, Status::Aboard(_));
+    let (before, motion, status) = (before.clone(), after.motion, Status::Free);
+    match action.clone() {
+        Action::Set(attributes) => Some(Entity { attributes, ..before }),
+        Action::Drive { speed, plan } if !riding => {
+            Some(Entity { speed, plan, motion, status, ..before })
+        }
+        Action::Board { vehicle } if !riding => {
+            let plan = if after.plan == Plan::Stop { Plan::Stop } else { before.plan.clone() };
+            Some(Entity { plan, motion, status: Status::Aboard(vehicle), ..before })
+        }
+        Action::Alight if riding && motion.velocity == Velocity::default() => {
+            Some(Entity { plan: Plan::Stop, motion, status, ..before })
+        }
+        _ => None,
+    }
+}
+
+/// Velocities are whole millimetres a second on each axis, so they miss a speed by up to this.
+const ROUNDING: f64 = 2.0;
+
+fn length(x: f64, y: f64) -> f64 {
+    (x * x + y * y).sqrt()
+}
+
+pub fn within_speed(velocity: Velocity, speed: u32) -> bool {
+    length(velocity.x.into(), velocity.y.into()) <= f64::from(speed) + ROUNDING
+}
+
+fn follows(velocity: Velocity, heading: Velocity, speed: u32) -> bool {
+    let scale = f64::from(speed) / length(heading.x.into(), heading.y.into());
+    let error = |is: i32, heading: i32| f64::from(is) - f64::from(heading) * scale;
+    length(error(velocity.x, heading.x), error(velocity.y, heading.y)) <= ROUNDING
+}

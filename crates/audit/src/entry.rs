@@ -1,0 +1,95 @@
+//! What clients sent and received: all that the audit knows, apart from the world file.
+
+use std::sync::Arc;
+
+use baton_protocol::*;
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use serde::Serialize;
+
+/// Whether the entries hold every command that was sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Coverage {
+    /// They do, so a command that took effect and was never offered is a forgery.
+    Complete,
+    /// They were made by watching a world that others command.
+    Passive,
+}
+
+/// A region's entries begin with its `Genesis` or a `Checkpoint`, and its blocks come once each,
+/// in order, as do one watcher's deliveries. Any other interleaving will do.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Entry {
+    Genesis {
+        region: RegionId,
+        bytes: Bytes,
+    },
+    Block(CertifiedBlock),
+    /// A checkpoint that a client accepted: the one that `proof.header.checkpoint` names.
+    Checkpoint {
+        proof: Arc<Commit>,
+        bytes: Bytes,
+    },
+    /// A snapshot of some regions that a client gave its user: each entity under its owner by H6,
+    /// riders too, in any order. One that is frozen is listed as it was released.
+    Snapshot {
+        tick: Tick,
+        regions: Vec<(RegionId, Vec<Entity>)>,
+    },
+    /// A user gave a client this command. The client's own resending is not recorded.
+    Offered {
+        id: CommandId,
+        command: Command,
+        intent: Intent,
+    },
+    /// What the client told its user in the end: at most once for each `Offered`.
+    Told {
+        id: CommandId,
+        fate: Fate,
+    },
+    /// A watcher was given these ticks, all from the block with this header.
+    Delivered {
+        watcher: WatcherId,
+        region: RegionId,
+        first_tick: Tick,
+        last_tick: Tick,
+        header: Hash,
+    },
+    /// A watcher was told that the ticks it needs are no longer kept. It may start again later on.
+    Trimmed {
+        watcher: WatcherId,
+        region: RegionId,
+    },
+    /// As a server gave it: the audit checks it.
+    Evidence(Evidence),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct WatcherId(pub u32);
+
+/// What the sender of a command meant it to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Intent {
+    /// It must never be rejected.
+    Good,
+    /// It hangs on what its sender cannot know, such as a quota or where a bus will be.
+    Doubtful,
+    /// It must never take effect.
+    Bad(Flaw),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Flaw {
+    WrongAgency,
+    UnknownEntity,
+    Malformed,
+    /// Its id has been offered before. That first offer may still take effect, once.
+    Replay,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Fate {
+    Applied { region: RegionId, tick: Tick },
+    Rejected(Rejection),
+}

@@ -1,0 +1,36 @@
+//! Who is proven to have lied.
+
+use baton_protocol::*;
+
+use crate::{
+    Breach, Conviction,
+    log::{Log, Site},
+};
+
+pub const FORK: &str = "fork";
+
+impl Conviction {
+    pub(crate) fn new(
+        world: &World,
+        offence: &'static str,
+        region: RegionId,
+        servers: Vec<ServerId>,
+    ) -> Self {
+        let agency = |server: &ServerId| world.servers[server.index()].agency;
+        let agencies = servers.iter().map(|s| world.agencies[agency(s).index()].name.clone());
+        Self { offence, region, agencies: agencies.collect(), servers }
+    }
+
+    /// Other lies are within what a group tolerates. A fork means that it has failed.
+    pub(crate) fn report_fork(&self, header: &Header, log: &mut Log) {
+        let culprits = self.servers.iter().zip(&self.agencies);
+        let culprits: Vec<_> = culprits.map(|(id, of)| format!("server {id} of {of}")).collect();
+        let signers = match culprits.as_slice() {
+            [] => "they are of different rounds, so their signers are not proven guilty".into(),
+            culprits => format!("both are signed by {}", culprits.join(", ")),
+        };
+        let message = format_args!("two headers are certified at height {}", header.height);
+        let site = Site::at(header.region, header.first_tick);
+        log.report(Breach::Fork, site, format_args!("{message}: {signers}"));
+    }
+}

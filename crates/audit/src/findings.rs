@@ -1,0 +1,208 @@
+//! What the audit concludes.
+
+use std::{fmt, ops::AddAssign};
+
+use baton_protocol::*;
+use serde::Serialize;
+
+use crate::Coverage;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Findings {
+    /// Whether every promise held. Checking nothing is itself a violation.
+    pub ok: bool,
+    /// The earliest few of each kind, in order of tick.
+    pub violations: Vec<Violation>,
+    /// How many there were in all.
+    pub violation_count: u64,
+    pub coverage: Coverage,
+    /// The first tick that every region has: 0, unless some began from a checkpoint.
+    pub start_tick: Tick,
+    /// The world ticks after `start_tick` for which every entity's owner was established.
+    pub ticks_checked: u32,
+    /// At the last of those ticks.
+    pub entities: u64,
+    pub handoffs: HandoffCounts,
+    pub commands: CommandCounts,
+    pub checkpoints: Tally,
+    /// Counted by region.
+    pub snapshots: Tally,
+    pub deliveries: Tally,
+    pub evidence: Vec<Conviction>,
+    /// Evidence that proved nothing. A liar may serve it, so it breaks no promise.
+    pub false_evidence: u64,
+}
+
+impl Findings {
+    pub fn has(&self, kind: Breach) -> bool {
+        self.violations.iter().any(|violation| violation.kind == kind)
+    }
+}
+
+/// A vehicle with its riders counts once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct HandoffCounts {
+    pub done: u64,
+    pub refused: u64,
+    /// Turned away while held.
+    pub abandoned: u64,
+    /// Released, with no verdict among the entries.
+    pub open_at_end: u64,
+    pub held_at_end: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct CommandCounts {
+    pub offered: u64,
+    /// These three go by what the client told its user.
+    pub acknowledged: u64,
+    pub rejected: u64,
+    pub unanswered: u64,
+    /// Acknowledged, but absent from history.
+    pub lost: u64,
+    /// In history, whoever sent them.
+    pub applied: u64,
+}
+
+/// Things that were served to clients.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Tally {
+    pub checked: u64,
+    /// Their tick was not replayed, or they were recorded minutes after it.
+    pub unchecked: u64,
+}
+
+impl Tally {
+    pub(crate) fn with_unchecked(self, more: usize) -> Self {
+        Self { unchecked: self.unchecked + more as u64, ..self }
+    }
+}
+
+impl AddAssign for Tally {
+    fn add_assign(&mut self, other: Self) {
+        self.checked += other.checked;
+        self.unchecked += other.unchecked;
+    }
+}
+
+/// Misbehaviour that is proven.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct Conviction {
+    /// [`Evidence::name`].
+    pub offence: &'static str,
+    pub region: RegionId,
+    /// Empty for a fork across two rounds, where an honest seat may have signed both sides.
+    pub servers: Vec<ServerId>,
+    /// The name of each server's agency.
+    pub agencies: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Violation {
+    pub kind: Breach,
+    /// Such as `P1` or `H3`.
+    pub promise: &'static str,
+    pub entity: Option<EntityId>,
+    pub region: Option<RegionId>,
+    pub tick: Option<Tick>,
+    pub message: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {:?}", self.promise, self.kind)?;
+        self.entity.map_or(Ok(()), |entity| write!(f, ", entity {entity}"))?;
+        self.region.map_or(Ok(()), |region| write!(f, ", region {region}"))?;
+        self.tick.map_or(Ok(()), |tick| write!(f, ", tick {tick}"))?;
+        write!(f, ": {}", self.message)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Breach {
+    Duplicate,
+    Vanished,
+    /// A spawn with an id that is not its region's next.
+    WrongId,
+    RiderUnaccounted,
+    /// A `Free` entity ends a tick outside its region.
+    Astray,
+    FalseCheckpoint,
+    FalseSnapshot,
+    /// Something is missing from the entries, or is not of this world.
+    Uncheckable,
+
+    MissingCertificate,
+    ShortCertificate,
+    FalseCertificate,
+
+    Fork,
+    LostCommand,
+
+    TickGap,
+    Rewind,
+    BrokenParent,
+    /// Certified changes that do not decode, or do not fit their header.
+    MalformedBlock,
+    /// A watcher was given a header that is not in the chain.
+    FalseDelivery,
+
+    /// A crossing of a frozen border, or a border frozen with no fork.
+    FrozenBorder,
+
+    /// An arrival with no release, or a change with no cause.
+    Seizure,
+    AlteredInTransit,
+    /// A jump, or more than the entity's speed.
+    Teleport,
+    AppliedTwice,
+    AppliedOutOfOrder,
+    AppliedUnoffered,
+    WrongAgency,
+    WrongEffect,
+    BadCommandApplied,
+    GoodCommandRejected,
+    /// Rejected for good, or out of date, and applied all the same.
+    RejectedButApplied,
+
+    /// A release that is misnumbered, or not of an entity at that border.
+    WrongRelease,
+    ConsumedTwice,
+    ConsumedOutOfOrder,
+    EarlyVerdict,
+    UnexplainedRefusal,
+    /// Accepted against the region's closure or an agency's quota.
+    WrongAdmission,
+    /// A settlement that contradicts its verdict, or is not of the oldest open release.
+    WrongSettlement,
+    EarlySettlement,
+    SettledWithoutVerdict,
+    /// Released with no room, or held with room.
+    WrongHold,
+}
+
+impl Breach {
+    pub fn promise(self) -> &'static str {
+        use Breach::*;
+        match self {
+            Duplicate | Vanished | WrongId | RiderUnaccounted | FalseCheckpoint | Uncheckable => {
+                "P1"
+            }
+            MissingCertificate | ShortCertificate | FalseCertificate => "P2",
+            Fork | LostCommand => "P3",
+            TickGap | Rewind | BrokenParent | MalformedBlock | FalseDelivery => "P4",
+            FrozenBorder => "P5",
+            Seizure | AlteredInTransit | Teleport | AppliedTwice | AppliedOutOfOrder
+            | AppliedUnoffered | WrongAgency | WrongEffect | BadCommandApplied
+            | GoodCommandRejected | RejectedButApplied => "P6",
+            Astray | WrongRelease => "H1",
+            ConsumedTwice | ConsumedOutOfOrder | EarlyVerdict | UnexplainedRefusal
+            | WrongAdmission => "H2",
+            WrongSettlement | EarlySettlement => "H3",
+            SettledWithoutVerdict => "H4",
+            WrongHold => "H5",
+            FalseSnapshot => "H6",
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! The checker that watches from outside. From what clients sent and received, and the world file
+//! alone, it establishes every entity's owner at every tick, and checks P1-P6 and H1-H6.
+//!
+//! It is written to `docs/region.md`, and shares no logic with the servers.
+//!
+//! P1 is shown by induction, so a tick costs what changed in it. A census finds each entity in one
+//! region at the first tick. After that a region's entities change only by its certified events
+//! (`chain`, `replay`), a new id is always its region's next, and every arrival and every
+//! settlement is matched with its release and its verdict (`crossings`).
+//!
+//! ```no_run
+//! # fn demo(world: std::sync::Arc<baton_protocol::World>, entries: Vec<baton_audit::Entry>) {
+//! let mut auditor = baton_audit::Auditor::new(world);
+//! for entry in entries {
+//!     auditor.feed(entry);
+//! }
+//! assert!(auditor.finish().ok);
+//! # }
+//! ```
+
+mod auditor;
+mod chain;
+mod commands;
+mod crossings;
+mod digest;
+mod effect;
+mod entry;
+mod evidence;
+mod findings;
+mod log;
+mod recording;
+mod region;
+mod replay;
+mod served;
+mod watchers;
+
+pub use auditor::Auditor;
+pub use entry::*;
+pub use findings::*;
+pub use recording::*;

@@ -1,0 +1,61 @@
+//! Collects violations. One forgery can cause millions, so only the first few of a kind are kept.
+
+use std::{collections::BTreeMap, fmt::Display};
+
+use baton_protocol::{EntityId, RegionId, Tick};
+
+use crate::{Breach, Violation};
+
+const KEPT_PER_KIND: u64 = 16;
+
+/// Where a violation was found.
+#[derive(Clone, Copy, Default)]
+pub struct Site {
+    pub entity: Option<EntityId>,
+    pub region: Option<RegionId>,
+    pub tick: Option<Tick>,
+}
+
+impl Site {
+    pub fn at(region: RegionId, tick: Tick) -> Self {
+        Self { entity: None, region: Some(region), tick: Some(tick) }
+    }
+
+    pub fn of(self, entity: impl Into<Option<EntityId>>) -> Self {
+        Self { entity: entity.into(), ..self }
+    }
+}
+
+#[derive(Default)]
+pub struct Log {
+    kept: Vec<Violation>,
+    counts: BTreeMap<Breach, u64>,
+}
+
+impl Log {
+    #[cold]
+    pub fn report(&mut self, kind: Breach, site: Site, message: impl Display) {
+        if count_one(&mut self.counts, kind) {
+            let Site { entity, region, tick } = site;
+            let (promise, message) = (kind.promise(), message.to_string());
+            self.kept.push(Violation { kind, promise, entity, region, tick, message });
+        }
+    }
+
+    /// The earliest violations of each kind, and how many there were in all.
+    pub fn merge(logs: Vec<Log>) -> (Vec<Violation>, u64) {
+        let total = logs.iter().flat_map(|log| log.counts.values()).sum();
+        let mut kept: Vec<_> = logs.into_iter().flat_map(|log| log.kept).collect();
+        kept.sort_by_key(|violation| violation.tick.unwrap_or(Tick::NEVER));
+        let mut counts = BTreeMap::new();
+        kept.retain(|violation| count_one(&mut counts, violation.kind));
+        (kept, total)
+    }
+}
+
+/// Says whether the one counted is to be kept.
+fn count_one(counts: &mut BTreeMap<Breach, u64>, kind: Breach) -> bool {
+    let count = counts.entry(kind).or_default();
+    *count += 1;
+    *count <= KEPT_PER_KIND
+}

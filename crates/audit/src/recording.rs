@@ -1,0 +1,167 @@
+//! Entries on disk, so that anyone can check a run again.
+//!
+//! One file: a magic line, the world's id and the coverage; then each entry as its length, its
+//! CRC-32 and its bytes; then a frame of length zero. Without that last frame, a file cut between
+//! two entries would pass for a shorter run.
+
+use std::{
+    fs::{self, File},
+    io::{self, BufReader, BufWriter, Read, Take, Write},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use baton_protocol::*;
+use borsh::BorshDeserialize;
+
+use crate::{Auditor, Coverage, Entry, Findings};
+
+/// The file's name within a recording's folder.
+pub const ENTRIES_FILE: &str = "entries.bin";
+const MAGIC: [u8; 18] = *b"baton recording 1\n";
+const BUFFER_BYTES: usize = 1 << 20;
+
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {problem}", path.display())]
+pub struct RecordingError {
+    pub path: PathBuf,
+    pub problem: RecordingProblem,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum RecordingProblem {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("this is not a recording, or is of another version")]
+    NotARecording,
+    #[error("this was recorded in another world, {0}")]
+    OtherWorld(Hash),
+    #[error("the recording is cut short after {0} entries")]
+    Truncated(u64),
+    #[error("the recording is damaged after {0} entries")]
+    Damaged(u64),
+}
+
+fn at<T>(
+    path: &Path,
+    work: impl FnOnce() -> Result<T, RecordingProblem>,
+) -> Result<T, RecordingError> {
+    work().map_err(|problem| RecordingError { path: path.into(), problem })
+}
+
+/// Appends entries to a new recording, which is whole only after [`Recorder::finish`].
+pub struct Recorder {
+    path: PathBuf,
+    file: BufWriter<File>,
+    scratch: Vec<u8>,
+}
+
+impl Recorder {
+    /// Makes the folder if need be. It never overwrites a recording.
+    pub fn create(world: &World, dir: &Path, coverage: Coverage) -> Result<Self, RecordingError> {
+        let path = dir.join(ENTRIES_FILE);
+        at(&path, || {
+            fs::create_dir_all(dir)?;
+            let mut file = BufWriter::with_capacity(BUFFER_BYTES, File::create_new(&path)?);
+            file.write_all(&encode(&(MAGIC, world.id(), coverage)))?;
+            Ok(Self { path: path.clone(), file, scratch: Vec::new() })
+        })
+    }
+
+    pub fn append(&mut self, entry: &Entry) -> Result<(), RecordingError> {
+        self.scratch.clear();
+        encode_into(entry, &mut self.scratch);
+        at(&self.path, || Ok(write_frame(&mut self.file, &self.scratch)?))
+    }
+
+    pub fn finish(mut self) -> Result<(), RecordingError> {
+        at(&self.path, || {
+            write_frame(&mut self.file, &[])?;
+            self.file.flush()?;
+            Ok(self.file.get_ref().sync_all()?)
+        })
+    }
+}
+
+fn write_frame(file: &mut impl Write, bytes: &[u8]) -> io::Result<()> {
+    borsh::to_writer(&mut *file, &(bytes.len() as u64, crc32fast::hash(bytes)))?;
+    file.write_all(bytes)
+}
+
+/// A recording's entries, in order. It ends after the first error.
+pub struct Recording {
+    path: PathBuf,
+    /// Limited to the file's size, so that a damaged length cannot ask for more memory than that.
+    file: Take<BufReader<File>>,
+    coverage: Coverage,
+    entries_read: u64,
+    ended: bool,
+}
+
+impl Recording {
+    pub fn open(world: &World, dir: &Path) -> Result<Self, RecordingError> {
+        let path = dir.join(ENTRIES_FILE);
+        at(&path, || {
+            let file = File::open(&path)?;
+            let size = file.metadata()?.len();
+            let mut file = BufReader::with_capacity(BUFFER_BYTES, file).take(size);
+            let Ok((MAGIC, id, coverage)) = BorshDeserialize::deserialize_reader(&mut file) else {
+                return Err(RecordingProblem::NotARecording);
+            };
+            if world.id() != id {
+                return Err(RecordingProblem::OtherWorld(id));
+            }
+            Ok(Self { path: path.clone(), file, coverage, entries_read: 0, ended: false })
+        })
+    }
+
+    pub fn coverage(&self) -> Coverage {
+        self.coverage
+    }
+
+    fn read_entry(&mut self) -> Result<Option<Entry>, RecordingProblem> {
+        let head = self.read_bytes(12)?;
+        let damaged = RecordingProblem::Damaged(self.entries_read);
+        let Ok((length, sum)) = decode::<(u64, u32)>(&head) else { return Err(damaged) };
+        let bytes = self.read_bytes(length)?;
+        if crc32fast::hash(&bytes) != sum {
+            return Err(damaged);
+        }
+        if length == 0 && self.file.limit() == 0 {
+            return Ok(None);
+        }
+        self.entries_read += 1;
+        decode(&bytes).map(Some).map_err(|_| damaged)
+    }
+
+    fn read_bytes(&mut self, length: u64) -> Result<Vec<u8>, RecordingProblem> {
+        if length > self.file.limit() {
+            return Err(RecordingProblem::Truncated(self.entries_read));
+        }
+        let mut bytes = vec![0; length as usize];
+        self.file.read_exact(&mut bytes)?;
+        Ok(bytes)
+    }
+}
+
+impl Iterator for Recording {
+    type Item = Result<Entry, RecordingError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        if self.ended {
+            return None;
+        }
+        let entry = self.read_entry();
+        self.ended = !matches!(entry, Ok(Some(_)));
+        at(&self.path, || entry).transpose()
+    }
+}
+
+pub fn audit_recording(world: Arc<World>, dir: &Path) -> Result<Findings, RecordingError> {
+    let recording = Recording::open(&world, dir)?;
+    let mut auditor = Auditor::with_coverage(world, recording.coverage());
+    for entry in recording {
+        auditor.feed(entry?);
+    }
+    Ok(auditor.finish())
+}

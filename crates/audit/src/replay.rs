@@ -1,0 +1,199 @@
+//! One region's entities, rebuilt from its certified events. Each event is held to what
+//! `docs/region.md` allows, as far as that region's own history can tell. What takes a neighbour's
+//! history or a client's word goes out as [`Facts`].
+//!
+//! An event that breaks a rule is reported and then applied all the same, where it can be, so that
+//! one forgery does not hide the next.
+
+mod answers;
+mod borders;
+mod motion;
+mod population;
+
+use std::{
+    fmt::Display,
+    hash::{Hash as _, Hasher},
+    iter::Peekable,
+    sync::Arc,
+    vec,
+};
+
+use baton_protocol::*;
+use rustc_hash::FxHasher;
+
+use self::{borders::Border, population::Population};
+use crate::{
+    Breach, HandoffCounts,
+    crossings::{Judgement, Step},
+    digest::Digest,
+    effect::Answer,
+    log::{Log, Site},
+};
+
+/// The rest of a tick's events.
+type Events = Peekable<vec::IntoIter<Event>>;
+
+#[derive(Default)]
+pub struct Facts {
+    /// The region's own releases and settlements.
+    pub steps: Vec<Step>,
+    pub judgements: Vec<Judgement>,
+    pub answers: Vec<Answer>,
+}
+
+/// A region's state after a tick, small enough to keep for every recent one.
+#[derive(Clone, Copy)]
+pub struct Summary {
+    pub live: Digest,
+    pub frozen: Digest,
+    pub closed: Kinds,
+    pub next_serial: u32,
+    /// A hash of where each border's streams stand.
+    pub borders: u64,
+}
+
+pub struct Replay {
+    world: Arc<World>,
+    region: RegionId,
+    bounds: Rect,
+    now: Tick,
+    live: Population,
+    frozen: Digest,
+    closed: Kinds,
+    next_serial: u32,
+    /// In order of neighbour.
+    borders: Vec<Border>,
+    handoffs: HandoffCounts,
+    pub facts: Facts,
+    pub log: Log,
+}
+
+impl Replay {
+    /// The checkpoint's region must be one of the world's.
+    pub fn new(world: Arc<World>, checkpoint: Checkpoint) -> Self {
+        let region = checkpoint.region;
+        let mut replay = Self {
+            region,
+            bounds: world.region(region).bounds,
+            now: checkpoint.header.map_or(Tick(0), |header| header.last_tick),
+            live: Population::new(world.agencies.len(), checkpoint.residents.len()),
+            frozen: Digest::default(),
+            closed: checkpoint.closed,
+            next_serial: checkpoint.next_serial,
+            borders: world.neighbours(region).iter().copied().map(Border::new).collect(),
+            handoffs: HandoffCounts::default(),
+            facts: Facts::default(),
+            log: Log::default(),
+            world,
+        };
+        checkpoint.residents.into_iter().for_each(|resident| replay.admit(resident.entity));
+        checkpoint.borders.iter().for_each(|border| replay.restore_border(border));
+        replay
+    }
+
+    pub fn now(&self) -> Tick {
+        self.now
+    }
+
+    pub fn live(&self) -> impl Iterator<Item = &Entity> {
+        self.live.slots().map(|slot| &slot.entity)
+    }
+
+    pub fn summary(&self) -> Summary {
+        let mut hasher = FxHasher::default();
+        self.borders.iter().for_each(|border| border.standing().hash(&mut hasher));
+        Summary {
+            live: self.live.digest(),
+            frozen: self.frozen,
+            closed: self.closed,
+            next_serial: self.next_serial,
+            borders: hasher.finish(),
+        }
+    }
+
+    pub fn tick(&mut self, events: Vec<Event>) {
+        self.now = self.now.next();
+        let mut events = events.into_iter().peekable();
+        while let Some(event) = events.next() {
+            self.apply(event, &mut events);
+        }
+        self.end_tick_at_borders();
+    }
+
+    /// Makes the checks that wait for an entity's next event.
+    pub fn finish(&mut self) -> HandoffCounts {
+        for slot in self.live.slots() {
+            if let Some(tick) = self.strayed(slot, self.now) {
+                motion::report_astray(&mut self.log, self.region, slot.entity.id, tick);
+            }
+        }
+        HandoffCounts { held_at_end: self.live.held_in_all(), ..self.handoffs }
+    }
+
+    /// An event that no command caused. Those that one did are taken with its `Answered`.
+    fn apply(&mut self, event: Event, rest: &mut Events) {
+        match event {
+            Event::Moved { id, motion } => self.woke(id, motion),
+            Event::Waiting { id, motion, status } => self.held(id, motion, status),
+            Event::Released { to, number, id, reached, motion } => {
+                self.released(to, number, id, reached, motion);
+            }
+            Event::Arrived { from, number, entity, riders } => {
+                self.arrived(from, number, *entity, riders);
+            }
+            Event::Refused { from, number, id, reason } => self.refused(from, number, id, reason),
+            Event::Settled { to, number, id, verdict } => {
+                self.settled(to, number, id, verdict, rest);
+            }
+            Event::Answered { command, outcome } => self.answered(command, outcome, rest),
+            Event::BorderFrozen(neighbour) => self.freeze_border(neighbour),
+            Event::Changed(entity) => {
+                self.report(Breach::Seizure, entity.id, "it was changed with no command");
+                self.put(*entity);
+            }
+            Event::Spawned(entity) => {
+                self.report(Breach::Seizure, entity.id, "it was spawned with no command");
+                self.spawn(*entity);
+            }
+            Event::Retired(id) => {
+                self.report(Breach::Vanished, id, "it was retired with no command");
+                self.take(id);
+            }
+            Event::Closed(kinds) => {
+                self.report(Breach::Seizure, None, "the closure was changed with no command");
+                self.closed = kinds;
+            }
+        }
+    }
+
+    /// The live entity that an event names.
+    fn subject(&mut self, id: EntityId) -> Option<Entity> {
+        let entity = self.live.get(id).cloned();
+        if entity.is_none() {
+            self.report(Breach::Seizure, id, "the region acts on it, and it is not live there");
+        }
+        entity
+    }
+
+    /// Puts an entity in that was not here.
+    fn admit(&mut self, entity: Entity) {
+        let id = entity.id;
+        if self.put(entity) {
+            self.report(Breach::Duplicate, id, "it was live in that region already");
+        }
+    }
+
+    /// Says whether it took the place of an earlier state.
+    fn put(&mut self, entity: Entity) -> bool {
+        let earlier = self.live.put(entity, self.now);
+        earlier.inspect(|slot| self.check_stayed(slot)).is_some()
+    }
+
+    fn take(&mut self, id: EntityId) -> Option<Entity> {
+        self.live.take(id).inspect(|slot| self.check_stayed(slot)).map(|slot| slot.entity)
+    }
+
+    fn report(&mut self, kind: Breach, id: impl Into<Option<EntityId>>, message: impl Display) {
+        self.log.report(kind, Site::at(self.region, self.now).of(id), message);
+    }
+}

@@ -1,0 +1,179 @@
+//! An `Answered`, with the events that its command caused.
+
+use baton_protocol::*;
+
+use super::{Events, Replay};
+use crate::{
+    Breach,
+    commands::name,
+    crossings::verdict_due,
+    effect::{Answer, Effect},
+};
+
+const BOARDING_REACH_MM: i128 = 100_000;
+
+impl Replay {
+    pub(super) fn answered(&mut self, id: CommandId, outcome: Outcome, rest: &mut Events) {
+        let result = match outcome {
+            Outcome::TryAgain(_) => return,
+            Outcome::Rejected(why) => Err(why),
+            Outcome::Applied(target) => {
+                let effect = match target {
+                    Some(target) => self.commanded(id, target, rest),
+                    None => self.closure(id, rest),
+                };
+                if effect.is_none() {
+                    let message = format_args!("{} was applied, and did nothing", name(id));
+                    self.report(Breach::WrongEffect, target, message);
+                }
+                Ok(effect.unwrap_or(Effect::Nothing))
+            }
+        };
+        self.facts.answers.push(Answer { id, region: self.region, tick: self.now, result });
+    }
+
+    fn closure(&mut self, command: CommandId, rest: &mut Events) -> Option<Effect> {
+        let &Event::Closed(kinds) = rest.peek()? else { return None };
+        rest.next();
+        self.check_agency(command, self.world.region(self.region).steward, None);
+        self.closed = kinds;
+        Some(Effect::Closed(kinds))
+    }
+
+    fn check_agency(&mut self, command: CommandId, agency: AgencyId, target: Option<EntityId>) {
+        if command.agency != agency {
+            let message = format_args!("{} did what only agency {agency} may", name(command));
+            self.report(Breach::WrongAgency, target, message);
+        }
+    }
+
+    fn commanded(&mut self, command: CommandId, id: EntityId, rest: &mut Events) -> Option<Effect> {
+        let is_birth = |event: &Event| matches!(event, Event::Spawned(new) if new.id == id);
+        if let Some(Event::Spawned(entity)) = rest.next_if(is_birth) {
+            self.check_agency(command, entity.agency, Some(id));
+            self.spawn((*entity).clone());
+            return Some(Effect::Spawned(entity));
+        }
+        let before = self.subject(id)?;
+        self.check_agency(command, before.agency, Some(id));
+        let was_held = matches!(before.status, Status::Held { .. });
+        self.unload(&before, rest);
+        let caused = rest.next_if(|event| match event {
+            Event::Moved { id: it, .. } | Event::Waiting { id: it, .. } | Event::Retired(it) => {
+                *it == id
+            }
+            Event::Changed(after) => after.id == id,
+            _ => false,
+        });
+        let effect = match caused? {
+            Event::Moved { motion, .. } => self.steered(before, motion, Status::Free),
+            Event::Waiting { motion, status, .. } => self.steered(before, motion, status),
+            Event::Changed(after) => self.changed(before, *after),
+            _ => self.retired(id),
+        };
+        let is_held = |entity: &Entity| matches!(entity.status, Status::Held { .. });
+        self.handoffs.abandoned += u64::from(was_held && !self.live.get(id).is_some_and(is_held));
+        Some(effect)
+    }
+
+    pub(super) fn spawn(&mut self, entity: Entity) {
+        let (id, due) = (entity.id, EntityId::new(self.region, self.next_serial));
+        if id == due {
+            self.next_serial = self.next_serial.saturating_add(1);
+        } else {
+            self.report(Breach::WrongId, id, format_args!("the region's next id is {due}"));
+        }
+        let party = std::slice::from_ref(&entity);
+        if verdict_due(&self.world, party, Kinds::default(), self.live.by_agency())
+            != Verdict::Accept
+        {
+            self.report(Breach::WrongAdmission, id, "it was spawned beyond its agency's quota");
+        }
+        let at = entity.motion.from;
+        if (entity.born, entity.hops, entity.status) != (self.now, 0, Status::Free)
+            || !self.bounds.contains(at)
+        {
+            self.report(Breach::WrongEffect, id, "it was not spawned new, free and in the region");
+        }
+        if self.live.get(id).is_some() {
+            self.report(Breach::Duplicate, id, "it was spawned where it is live already");
+        }
+        self.set_off(entity, at);
+    }
+
+    fn steered(&mut self, before: Entity, motion: Motion, status: Status) -> Effect {
+        let Entity { id, speed, motion: old, .. } = before;
+        let place = self.place(&before);
+        let keeps_leg =
+            motion.leg == old.leg && (motion.until == old.until || before.status != Status::Free);
+        let may_stand = status == Status::Free || status == before.status;
+        if matches!(before.status, Status::Aboard(_)) || !keeps_leg || !may_stand {
+            self.report(Breach::WrongEffect, id, "steering changed more than its heading");
+        }
+        self.set_off(Entity { motion, status, ..before }, place);
+        let was_moving = old.velocity != Velocity::default();
+        Effect::Steered { id, speed, was_moving, velocity: motion.velocity }
+    }
+
+    fn changed(&mut self, before: Entity, after: Entity) -> Effect {
+        let identity = |entity: &Entity| (entity.kind, entity.agency, entity.born, entity.hops);
+        if identity(&before) != identity(&after) {
+            let message = "its kind, agency, birth or hops were changed, which no command can do";
+            self.report(Breach::Seizure, after.id, message);
+        }
+        let course = |entity: &Entity| (entity.motion, entity.status);
+        match after.status {
+            _ if course(&before) == course(&after) => _ = self.put(after.clone()),
+            Status::Aboard(vehicle) => {
+                if !self.may_board(&before, vehicle) {
+                    let message = format_args!("it cannot board {vehicle}");
+                    self.report(Breach::RiderUnaccounted, after.id, message);
+                }
+                self.put(after.clone());
+            }
+            _ => self.set_off(after.clone(), self.place(&before)),
+        }
+        Effect::Changed(Box::new([before, after]))
+    }
+
+    fn may_board(&self, rider: &Entity, vehicle: EntityId) -> bool {
+        let Some(vehicle) = self.live.get(vehicle) else { return false };
+        let (here, there) = (self.place(rider), self.place(vehicle));
+        let square = |a: i32, b: i32| (i128::from(a) - i128::from(b)).pow(2);
+        rider.kind == Kind::Person
+            && matches!(vehicle.kind, Kind::Vehicle | Kind::Aircraft)
+            && square(here.x, there.x) + square(here.y, there.y) <= BOARDING_REACH_MM.pow(2)
+            && self.live.riders(vehicle.id).count() < RIDERS_MAX
+    }
+
+    /// Takes the events by which a vehicle's riders are set down, if it is being retired.
+    fn unload(&mut self, vehicle: &Entity, rest: &mut Events) {
+        let mut unloaded = None;
+        while let Some(Event::Changed(after)) = rest.peek()
+            && let Some(rider) = self.live.get(after.id)
+            && rider.status == Status::Aboard(vehicle.id)
+        {
+            let (id, motion) = (rider.id, after.motion);
+            let plan = if after.plan == Plan::Stop { Plan::Stop } else { rider.plan.clone() };
+            if **after != (Entity { motion, plan, status: Status::Free, ..rider.clone() }) {
+                self.report(Breach::Seizure, id, "it was altered as its vehicle was retired");
+            }
+            self.set_off((**after).clone(), self.place(vehicle));
+            unloaded = Some(id);
+            rest.next();
+        }
+        if unloaded.is_some() && rest.peek() != Some(&Event::Retired(vehicle.id)) {
+            self.report(Breach::Seizure, unloaded, "it was put off a vehicle that goes on");
+        }
+    }
+
+    fn retired(&mut self, id: EntityId) -> Effect {
+        let rider = self.live.riders(id).next();
+        if rider.is_some() {
+            let message = format_args!("it is still aboard {id}, which was retired");
+            self.report(Breach::RiderUnaccounted, rider, message);
+        }
+        self.take(id);
+        Effect::Retired(id)
+    }
+}

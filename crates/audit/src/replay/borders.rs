@@ -1,0 +1,318 @@
+//! A region's own side of each handoff: releases, holds, verdicts and settlements (H1-H5).
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    iter,
+    sync::Arc,
+};
+
+use baton_protocol::*;
+
+use super::{Events, Replay};
+use crate::{
+    Breach,
+    crossings::{Frozen, Grounds, Judgement, Settlement, Step, verdict_due},
+    digest::Digest,
+};
+
+/// The most that an entity's marks, which events do not show, add to a batch.
+const MARKS_BYTES_MAX: usize = 8 + 64 * 20;
+
+#[derive(Default)]
+pub struct Border {
+    neighbour: RegionId,
+    frozen: bool,
+    /// How many of our releases there have been, and those that are not settled.
+    released: u64,
+    open: VecDeque<Arc<Frozen>>,
+    /// How many of the neighbour's releases have had their verdict, and any that jumped the queue.
+    judged: u64,
+    judged_early: BTreeSet<u64>,
+    /// This tick's releases, and the most that they can take, encoded.
+    batch_releases: usize,
+    batch_bytes_max: usize,
+}
+
+impl Border {
+    pub fn new(neighbour: RegionId) -> Self {
+        Self { neighbour, ..Self::default() }
+    }
+
+    /// What a checkpoint must agree on, apart from the frozen entities themselves.
+    pub fn standing(&self) -> impl std::hash::Hash {
+        let ends = [self.open.front(), self.open.back()];
+        let ends = ends.map(|end| end.map(|release| (release.number, release.tick, release.id)));
+        (self.frozen, self.judged, self.released, ends)
+    }
+
+    fn is_surely_full(&self, limits: &Limits, now: Tick) -> bool {
+        self.frozen
+            || self.open.len() >= limits.open_releases as usize
+            || self.open.front().is_some_and(|oldest| now.since(oldest.tick) >= limits.open_ticks)
+            || self.batch_releases >= BATCH_RELEASES_MAX
+    }
+}
+
+impl Replay {
+    /// The neighbours whose borders are frozen.
+    pub fn frozen_borders(&self) -> impl Iterator<Item = RegionId> {
+        self.borders.iter().filter(|border| border.frozen).map(|border| border.neighbour)
+    }
+
+    /// Finds the border that an event names. If there is none, the event is a breach of this kind.
+    fn border(&mut self, with: RegionId, kind: Breach, id: Option<EntityId>) -> Option<usize> {
+        let found = self.borders.binary_search_by_key(&with, |border| border.neighbour).ok();
+        if found.is_none() {
+            self.report(kind, id, format_args!("region {with} is not a neighbour"));
+        }
+        found
+    }
+
+    pub(super) fn restore_border(&mut self, state: &BorderState) {
+        let (from, to) = (state.neighbour, self.region);
+        let Some(index) = self.border(from, Breach::FalseCheckpoint, None) else { return };
+        let border = &mut self.borders[index];
+        (border.frozen, border.judged) = (state.frozen, state.judged);
+        border.released = state.settled;
+        for (number, tick, Release { traveller, riders }) in state.open() {
+            let party = iter::once(traveller).chain(riders).map(|one| one.entity.clone());
+            self.freeze(index, number, tick, traveller.entity.id, party.collect());
+        }
+        // Every verdict that the neighbour has yet to settle is still in the outbox.
+        let verdicts = state.outbox.iter().flat_map(|b| b.verdicts.iter().map(|v| (b.tick, *v)));
+        for ((tick, verdict), number) in verdicts.rev().zip((0..state.judged).rev()) {
+            let grounds = Grounds::Unknown;
+            self.facts.judgements.push(Judgement { from, to, number, tick, verdict, grounds });
+        }
+    }
+
+    pub(super) fn freeze_border(&mut self, neighbour: RegionId) {
+        if let Some(index) = self.border(neighbour, Breach::FrozenBorder, None) {
+            self.borders[index].frozen = true;
+        }
+    }
+
+    pub(super) fn end_tick_at_borders(&mut self) {
+        for index in 0..self.borders.len() {
+            let border = &mut self.borders[index];
+            let (to, bytes) = (border.neighbour, border.batch_bytes_max);
+            let full =
+                bytes >= BATCH_BYTES_FULL || border.is_surely_full(&self.world.limits, self.now);
+            (border.batch_releases, border.batch_bytes_max) = (0, 0);
+            if !full && self.live.holds_any_for(to) {
+                let message =
+                    format_args!("the border to region {to} holds entities, and has room");
+                self.report(Breach::WrongHold, None, message);
+            }
+        }
+    }
+
+    /// If the entity is at the border with `to`, the tick at which this attempt reached it.
+    fn reached(&self, entity: &Entity, to: RegionId) -> Option<Tick> {
+        match entity.status {
+            Status::Held { to: border, reached } => (border == to).then_some(reached),
+            Status::Refused { to: border, retry } => {
+                (border == to && retry <= self.now).then_some(self.now)
+            }
+            Status::Free if self.world.has_region(to) && to != self.region => {
+                let place = self.position(&entity.motion);
+                let beyond =
+                    self.world.region(to).bounds.contains(self.bounds.widened().clamp(place));
+                (beyond && self.world.bounds().contains(place)).then_some(self.now)
+            }
+            Status::Free | Status::Aboard(_) => None,
+        }
+    }
+
+    /// A `Waiting` with no command and no refusal before it.
+    pub(super) fn held(&mut self, id: EntityId, motion: Motion, status: Status) {
+        let Some(entity) = self.subject(id) else { return };
+        if !matches!(status, Status::Held { to, reached } if self.reached(&entity, to) == Some(reached))
+        {
+            self.report(Breach::Seizure, id, "it was stopped, and had not reached that border");
+        }
+        let stopped = if entity.status == Status::Free { self.now } else { entity.motion.since };
+        self.pause(entity, stopped, motion, status);
+    }
+
+    fn pause(&mut self, entity: Entity, at: Tick, motion: Motion, status: Status) {
+        let due = (entity.motion.position(at, self.world.tick_hz), entity.motion.velocity);
+        if (motion.from, motion.velocity) != due {
+            self.report(Breach::Teleport, entity.id, "it does not wait where, and as, it stopped");
+        }
+        self.put(Entity { motion, status, ..entity });
+    }
+
+    pub(super) fn released(
+        &mut self,
+        to: RegionId,
+        number: u64,
+        id: EntityId,
+        reached: Tick,
+        motion: Motion,
+    ) {
+        let Some(index) = self.border(to, Breach::WrongRelease, Some(id)) else { return };
+        let border = &self.borders[index];
+        let (due, frozen) = (border.released, border.frozen);
+        if border.is_surely_full(&self.world.limits, self.now) {
+            let kind = if frozen { Breach::FrozenBorder } else { Breach::WrongHold };
+            self.report(kind, id, format_args!("it was released to region {to} with no room"));
+        }
+        if number != due {
+            let message = format_args!("it is number {number} to region {to}, where {due} is next");
+            self.report(Breach::WrongRelease, id, message);
+        }
+        let party = self.take_party(id, to, reached, motion);
+        let border = &mut self.borders[index];
+        border.batch_releases += 1;
+        border.batch_bytes_max += encoded_len(&party) + party.len() * MARKS_BYTES_MAX;
+        self.freeze(index, number, self.now, id, party);
+    }
+
+    /// Takes out an entity that is being released, and its riders.
+    fn take_party(
+        &mut self,
+        id: EntityId,
+        to: RegionId,
+        reached: Tick,
+        motion: Motion,
+    ) -> Vec<Entity> {
+        let Some(entity) = self.take(id) else {
+            self.report(Breach::WrongRelease, id, "it was released, and is not live there");
+            return Vec::new();
+        };
+        if self.reached(&entity, to) != Some(reached) {
+            let message = format_args!("it did not reach region {to}'s border at tick {reached}");
+            self.report(Breach::WrongRelease, id, message);
+        }
+        let waited = match entity.status {
+            Status::Free => 0,
+            _ => self.now.since(entity.motion.since),
+        };
+        if motion != entity.motion.delayed(waited) {
+            self.report(Breach::Teleport, id, "it was released with a motion that is not its own");
+        }
+        let riders: Vec<_> = self.live.riders(id).collect();
+        let riders = riders.into_iter().filter_map(|rider| self.take(rider));
+        iter::once(Entity { motion, status: Status::Free, ..entity }).chain(riders).collect()
+    }
+
+    fn freeze(&mut self, index: usize, number: u64, tick: Tick, id: EntityId, party: Vec<Entity>) {
+        let border = &mut self.borders[index];
+        let digest = Digest::of(&party);
+        let release = Arc::new(Frozen { to: border.neighbour, number, tick, id, party, digest });
+        self.frozen += digest;
+        border.released = number.saturating_add(1);
+        border.open.push_back(release.clone());
+        self.facts.steps.push(Step::Released(release));
+    }
+
+    pub(super) fn arrived(
+        &mut self,
+        from: RegionId,
+        number: u64,
+        entity: Entity,
+        riders: Vec<Entity>,
+    ) {
+        let id = entity.id;
+        let party: Vec<_> = iter::once(entity).chain(riders).collect();
+        let due = verdict_due(&self.world, &party, self.closed, self.live.by_agency());
+        if due != Verdict::Accept {
+            let message = format_args!("it was accepted, where the rules call for {due:?}");
+            self.report(Breach::WrongAdmission, id, message);
+        }
+        party.iter().for_each(|entity| self.admit(entity.clone()));
+        self.handoffs.done += 1;
+        self.judge(from, number, id, Verdict::Accept, Grounds::Arrived(party));
+    }
+
+    pub(super) fn refused(&mut self, from: RegionId, number: u64, id: EntityId, reason: Refusal) {
+        let live = self.live.by_agency().to_vec();
+        self.handoffs.refused += 1;
+        let grounds = Grounds::Refused { id, closed: self.closed, live };
+        self.judge(from, number, id, Verdict::Refuse(reason), grounds);
+    }
+
+    fn judge(
+        &mut self,
+        from: RegionId,
+        number: u64,
+        id: EntityId,
+        verdict: Verdict,
+        grounds: Grounds,
+    ) {
+        let Some(index) = self.border(from, Breach::Seizure, Some(id)) else { return };
+        let release = format_args!("release {number} of region {from}");
+        let border = &mut self.borders[index];
+        let (due, frozen) = (border.judged, border.frozen);
+        if number < due || (number > due && !border.judged_early.insert(number)) {
+            self.report(Breach::ConsumedTwice, id, format_args!("{release} has had its verdict"));
+            if verdict == Verdict::Accept {
+                self.report(Breach::Duplicate, id, format_args!("it was made anew from {release}"));
+            }
+            return;
+        }
+        if number == due {
+            border.judged = due.saturating_add(1);
+            while border.judged_early.remove(&border.judged) {
+                border.judged = border.judged.saturating_add(1);
+            }
+        } else {
+            self.report(
+                Breach::ConsumedOutOfOrder,
+                id,
+                format_args!("{release} came before {due}"),
+            );
+        }
+        if frozen {
+            self.report(
+                Breach::FrozenBorder,
+                id,
+                format_args!("{release} crossed a frozen border"),
+            );
+        }
+        let (to, tick) = (self.region, self.now);
+        self.facts.judgements.push(Judgement { from, to, number, tick, verdict, grounds });
+    }
+
+    pub(super) fn settled(
+        &mut self,
+        to: RegionId,
+        number: u64,
+        id: EntityId,
+        verdict: Verdict,
+        rest: &mut Events,
+    ) {
+        let Some(index) = self.border(to, Breach::WrongSettlement, Some(id)) else { return };
+        let border = &mut self.borders[index];
+        let place = border.open.iter().position(|open| (open.number, open.id) == (number, id));
+        let (release, frozen) = (place.and_then(|place| border.open.remove(place)), border.frozen);
+        if place != Some(0) {
+            let message = format_args!("it is not number {number}, the oldest open to region {to}");
+            self.report(Breach::WrongSettlement, id, message);
+        }
+        if frozen {
+            self.report(Breach::FrozenBorder, id, "it was settled over a frozen border");
+        }
+        let Some(release) = release else { return };
+        self.frozen -= release.digest;
+        self.facts.steps.push(Step::Settled(Settlement { to, number, tick: self.now, verdict }));
+        if verdict != Verdict::Accept {
+            self.thaw(&release, rest);
+        }
+    }
+
+    fn thaw(&mut self, release: &Frozen, rest: &mut Events) {
+        release.party.iter().for_each(|entity| self.admit(entity.clone()));
+        let due = Status::Refused { to: release.to, retry: self.now.plus(self.world.tick_hz) };
+        match (rest.peek(), release.party.first()) {
+            (Some(&Event::Waiting { id, motion, status }), Some(entity))
+                if (id, status) == (entity.id, due) =>
+            {
+                rest.next();
+                self.pause(entity.clone(), release.tick, motion, status);
+            }
+            _ => self.report(Breach::WrongSettlement, release.id, "refused, it does not wait"),
+        }
+    }
+}

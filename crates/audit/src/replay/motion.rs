@@ -1,0 +1,91 @@
+//! Where entities are. Where they go is the `Rules`' business, so long as they do not jump, speed
+//! or leave their region other than by a release.
+
+use baton_protocol::*;
+
+use super::{Replay, population::Slot};
+use crate::{
+    Breach,
+    effect::within_speed,
+    log::{Log, Site},
+};
+
+impl Replay {
+    /// Where a live entity is now.
+    pub fn place(&self, entity: &Entity) -> Point {
+        let carrier = match entity.status {
+            Status::Aboard(vehicle) => self.live.get(vehicle).unwrap_or(entity),
+            _ => entity,
+        };
+        match carrier.status {
+            Status::Held { .. } | Status::Refused { .. } => self.bounds.clamp(carrier.motion.from),
+            Status::Free | Status::Aboard(_) => self.position(&carrier.motion),
+        }
+    }
+
+    pub(super) fn position(&self, motion: &Motion) -> Point {
+        motion.position(self.now, self.world.tick_hz)
+    }
+
+    /// A `Moved` with no command.
+    pub(super) fn woke(&mut self, id: EntityId, motion: Motion) {
+        let Some(entity) = self.subject(id) else { return };
+        let mut place = self.place(&entity);
+        let ran_out = entity.motion.until <= self.now && self.bounds.contains(place);
+        if !self.world.bounds().contains(place) {
+            place = self.bounds.clamp(place);
+        } else if !ran_out || entity.status != Status::Free {
+            self.report(Breach::Seizure, id, "it was turned with no command, and no cause to wake");
+        }
+        self.set_off(Entity { motion, status: Status::Free, ..entity }, place);
+    }
+
+    /// Puts in an entity that has a new motion, and must go on from `place`.
+    pub(super) fn set_off(&mut self, entity: Entity, place: Point) {
+        let Entity { id, speed, motion: Motion { velocity, .. }, .. } = entity;
+        let start = self.place(&entity);
+        if start != place {
+            self.report(Breach::Teleport, id, format_args!("it jumps from {place:?} to {start:?}"));
+        }
+        if !within_speed(velocity, speed) {
+            let message = format_args!("{velocity:?} is beyond its speed of {speed}");
+            self.report(Breach::Teleport, id, message);
+        }
+        self.put(entity);
+    }
+
+    /// An entity's state has just been replaced, having lasted through the previous tick.
+    pub(super) fn check_stayed(&mut self, slot: &Slot) {
+        if slot.written < self.now
+            && let Some(tick) = self.strayed(slot, self.now.minus(1))
+        {
+            report_astray(&mut self.log, self.region, slot.entity.id, tick);
+        }
+    }
+
+    /// The first tick, up to `last`, that a free entity ended outside the region. A leg is straight
+    /// and a region is convex, so the two ends speak for all the ticks between, and no entity needs
+    /// looking at between its events.
+    pub(super) fn strayed(&self, slot: &Slot, last: Tick) -> Option<Tick> {
+        let Entity { motion, status, .. } = slot.entity;
+        let outside = |tick| !self.bounds.contains(motion.position(tick, self.world.tick_hz));
+        let (mut inside, mut beyond) = (slot.written, last);
+        if status != Status::Free {
+            return None;
+        } else if outside(inside) {
+            return Some(inside);
+        } else if !outside(beyond) {
+            return None;
+        }
+        while inside.next() < beyond {
+            let middle = Tick(inside.0.midpoint(beyond.0));
+            *(if outside(middle) { &mut beyond } else { &mut inside }) = middle;
+        }
+        Some(beyond)
+    }
+}
+
+pub fn report_astray(log: &mut Log, region: RegionId, id: EntityId, tick: Tick) {
+    let message = "it is outside its region, and was neither released nor held";
+    log.report(Breach::Astray, Site::at(region, tick).of(id), message);
+}

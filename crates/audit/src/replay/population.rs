@@ -1,0 +1,98 @@
+//! A region's live entities, with the running totals that the checks ask for.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_protocol::*;
+use rustc_hash::FxHashMap;
+
+use crate::digest::{Digest, fingerprint};
+
+pub struct Slot {
+    pub entity: Entity,
+    /// The tick of its last event.
+    pub written: Tick,
+    fingerprint: u64,
+}
+
+pub struct Population {
+    slots: FxHashMap<EntityId, Slot>,
+    digest: Digest,
+    by_agency: Vec<u32>,
+    held: BTreeMap<RegionId, i64>,
+    /// Vehicle and rider.
+    aboard: BTreeSet<(EntityId, EntityId)>,
+}
+
+impl Population {
+    pub fn new(agencies: usize, entities: usize) -> Self {
+        Self {
+            slots: FxHashMap::with_capacity_and_hasher(entities, Default::default()),
+            digest: Digest::default(),
+            by_agency: vec![0; agencies],
+            held: BTreeMap::new(),
+            aboard: BTreeSet::new(),
+        }
+    }
+
+    pub fn get(&self, id: EntityId) -> Option<&Entity> {
+        self.slots.get(&id).map(|slot| &slot.entity)
+    }
+
+    pub fn slots(&self) -> impl Iterator<Item = &Slot> {
+        self.slots.values()
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    pub fn by_agency(&self) -> &[u32] {
+        &self.by_agency
+    }
+
+    pub fn holds_any_for(&self, neighbour: RegionId) -> bool {
+        self.held.get(&neighbour).is_some_and(|count| *count > 0)
+    }
+
+    pub fn held_in_all(&self) -> u64 {
+        self.held.values().map(|count| count.unsigned_abs()).sum()
+    }
+
+    /// In order of id.
+    pub fn riders(&self, vehicle: EntityId) -> impl Iterator<Item = EntityId> {
+        let everyone = (vehicle, EntityId(0))..=(vehicle, EntityId(u64::MAX));
+        self.aboard.range(everyone).map(|(_, rider)| *rider)
+    }
+
+    /// Returns what it replaces.
+    pub fn put(&mut self, entity: Entity, now: Tick) -> Option<Slot> {
+        let slot = Slot { fingerprint: fingerprint(&entity), written: now, entity };
+        let Entity { id, agency, status, .. } = slot.entity;
+        self.digest += Digest::new(id, slot.fingerprint);
+        let earlier = self.slots.insert(id, slot).inspect(|earlier| self.discount(earlier));
+        self.count(id, agency, status, 1);
+        earlier
+    }
+
+    pub fn take(&mut self, id: EntityId) -> Option<Slot> {
+        self.slots.remove(&id).inspect(|slot| self.discount(slot))
+    }
+
+    fn discount(&mut self, slot: &Slot) {
+        let Entity { id, agency, status, .. } = slot.entity;
+        self.digest -= Digest::new(id, slot.fingerprint);
+        self.count(id, agency, status, -1);
+    }
+
+    fn count(&mut self, id: EntityId, agency: AgencyId, status: Status, step: i32) {
+        if let Some(count) = self.by_agency.get_mut(agency.index()) {
+            *count = count.strict_add_signed(step);
+        }
+        match status {
+            Status::Held { to, .. } => *self.held.entry(to).or_default() += i64::from(step),
+            Status::Aboard(vehicle) if step > 0 => _ = self.aboard.insert((vehicle, id)),
+            Status::Aboard(vehicle) => _ = self.aboard.remove(&(vehicle, id)),
+            Status::Free | Status::Refused { .. } => {}
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Holds the checkpoints and snapshots that clients were served against one region's replay.
+
+use std::{collections::VecDeque, iter, sync::Arc};
+
+use baton_protocol::*;
+
+use crate::{
+    Breach, Tally,
+    chain::Chain,
+    crossings::Crossings,
+    digest::Digest,
+    log::{Log, Site},
+    replay::{Replay, Summary},
+};
+
+/// The region's state after each recent tick.
+pub struct History {
+    oldest: Tick,
+    summaries: VecDeque<Summary>,
+}
+
+impl History {
+    pub fn new(replay: &Replay) -> Self {
+        Self { oldest: replay.now(), summaries: [replay.summary()].into() }
+    }
+
+    pub fn push(&mut self, summary: Summary) {
+        self.summaries.push_back(summary);
+    }
+
+    pub fn at(&self, tick: Tick) -> Option<&Summary> {
+        self.summaries.get(tick.0.checked_sub(self.oldest.0)? as usize)
+    }
+
+    /// H6. The neighbours must have been replayed through `tick` too.
+    pub fn owned_at(&self, tick: Tick, crossings: &Crossings) -> Option<Digest> {
+        self.at(tick).map(|state| state.live + state.frozen - crossings.departed_at(tick))
+    }
+
+    pub fn forget_before(&mut self, tick: Tick) {
+        while self.oldest < tick && self.summaries.pop_front().is_some() {
+            self.oldest = self.oldest.next();
+        }
+    }
+}
+
+/// What was served, until the replay has reached its tick.
+#[derive(Default)]
+pub struct Served {
+    checkpoints: Vec<(Arc<Commit>, Checkpoint)>,
+    snapshots: Vec<(Tick, Vec<Entity>)>,
+    checkpoint_tally: Tally,
+    snapshot_tally: Tally,
+}
+
+impl Served {
+    pub fn checkpoint(&mut self, proof: Arc<Commit>, checkpoint: Checkpoint) {
+        self.checkpoints.push((proof, checkpoint));
+    }
+
+    pub fn snapshot(&mut self, tick: Tick, entities: Vec<Entity>) {
+        self.snapshots.push((tick, entities));
+    }
+
+    /// Of checkpoints, and of snapshots.
+    pub fn tallies(&self) -> [Tally; 2] {
+        [
+            self.checkpoint_tally.with_unchecked(self.checkpoints.len()),
+            self.snapshot_tally.with_unchecked(self.snapshots.len()),
+        ]
+    }
+
+    /// Checks those up to tick `known`.
+    pub fn check_checkpoints(
+        &mut self,
+        world: &Arc<World>,
+        known: Tick,
+        (history, chain): (&History, &mut Chain),
+        log: &mut Log,
+    ) {
+        let is_due = |(proof, _): &mut (Arc<Commit>, _)| proof.header.checkpoint.tick <= known;
+        for (proof, checkpoint) in self.checkpoints.extract_if(.., is_due) {
+            chain.is_forked_by(world, &proof, log);
+            let CheckpointId { height, tick, .. } = proof.header.checkpoint;
+            let Some(truth) = history.at(tick) else {
+                self.checkpoint_tally.unchecked += 1;
+                continue;
+            };
+            self.checkpoint_tally.checked += 1;
+            let site = Site::at(checkpoint.region, tick);
+            let follows = checkpoint.header.as_ref().map_or(Hash::ZERO, Hashed::hash);
+            if chain.at_height(height).is_none_or(|link| link.hash != follows) {
+                let message = "the checkpoint follows a block that is not in the chain";
+                log.report(Breach::FalseCheckpoint, site, message);
+            }
+            for (entity, fault) in checkpoint_faults(world, checkpoint, truth) {
+                let message = format_args!("the checkpoint {fault}");
+                log.report(Breach::FalseCheckpoint, site.of(entity), message);
+            }
+        }
+    }
+
+    /// Checks those up to tick `known`, against the entities that the region owned at each tick.
+    pub fn check_snapshots(
+        &mut self,
+        region: RegionId,
+        known: Tick,
+        owned_at: impl Fn(Tick) -> Option<Digest>,
+        log: &mut Log,
+    ) {
+        for (tick, entities) in self.snapshots.extract_if(.., |(tick, _)| *tick <= known) {
+            let Some(truth) = owned_at(tick) else {
+                self.snapshot_tally.unchecked += 1;
+                continue;
+            };
+            self.snapshot_tally.checked += 1;
+            let ids = entities.iter().map(|entity| entity.id);
+            if let Some((entity, fault)) = Digest::of(&entities).fault(truth, ids) {
+                let site = Site::at(region, tick).of(entity);
+                log.report(Breach::FalseSnapshot, site, format_args!("the snapshot {fault}"));
+            }
+        }
+    }
+}
+
+fn checkpoint_faults(
+    world: &Arc<World>,
+    checkpoint: Checkpoint,
+    truth: &Summary,
+) -> impl Iterator<Item = (Option<EntityId>, String)> + use<> {
+    let residents = || checkpoint.residents.iter().map(|resident| &resident.entity);
+    let live = Digest::of(residents()).fault(truth.live, residents().map(|entity| entity.id));
+    let open = checkpoint.borders.iter().flat_map(BorderState::open);
+    let frozen_ids: Vec<_> = open
+        .flat_map(|(.., release)| iter::once(&release.traveller).chain(&release.riders))
+        .map(|resident| resident.entity.id)
+        .collect();
+    let rest = Checkpoint { residents: Vec::new(), ..checkpoint };
+    let served = Replay::new(world.clone(), rest).summary();
+    let frozen = served.frozen.fault(truth.frozen, frozen_ids.into_iter());
+    let wrong =
+        |differs: bool, what: &str| differs.then(|| (None, format!("has the wrong {what}")));
+    [
+        live,
+        frozen.map(|(entity, fault)| (entity, format!("{fault}, among its frozen copies"))),
+        wrong(served.closed != truth.closed, "closure"),
+        wrong(served.next_serial != truth.next_serial, "next id"),
+        wrong(served.borders != truth.borders, "place in a border's stream"),
+    ]
+    .into_iter()
+    .flatten()
+}
