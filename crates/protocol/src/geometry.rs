@@ -84,3 +84,16 @@ impl Rect {
             * (i64::from(self.max.y) - i64::from(self.min.y))
     }
 }
+
+/// The places in the list of each two rectangles that touch, at a corner too, or overlap.
+pub fn touching_pairs(rects: &[Rect]) -> impl Iterator<Item = (usize, usize)> {
+    // A sweep from west to east, so that each rectangle meets only those in its own columns.
+    let mut by_west: Vec<usize> = (0..rects.len()).collect();
+    by_west.sort_by_key(|n| rects[*n].min.x);
+    (0..rects.len()).flat_map(move |rank| {
+        let a = by_west[rank];
+        let near = by_west[rank + 1..].iter().take_while(|b| rects[**b].min.x <= rects[a].max.x);
+        let touching = near.filter(|b| rects[a].widened().overlaps(&rects[**b]));
+        touching.map(|b| (a, *b)).collect::<Vec<_>>()
+    })
+}

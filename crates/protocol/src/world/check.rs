@@ -109,19 +109,12 @@ pub(super) fn tiling(charter: &Charter) -> Result<(Rect, Vec<Vec<RegionId>>), Ch
         require(inside && !rect.is_empty(), format_args!("region.{n}.bounds"), problem)?;
         world.max = Point { x: world.max.x.max(rect.max.x), y: world.max.y.max(rect.max.y) };
     }
-    // A sweep from west to east, so that each region meets only those in its own columns.
-    let mut by_west: Vec<usize> = (0..rects.len()).collect();
-    by_west.sort_by_key(|n| rects[*n].min.x);
     let mut neighbours = vec![Vec::new(); rects.len()];
-    for (rank, &a) in by_west.iter().enumerate() {
-        for &b in by_west[rank + 1..].iter().take_while(|b| rects[**b].min.x <= rects[a].max.x) {
-            let apart = !rects[a].overlaps(&rects[b]);
-            require(apart, format_args!("region.{b}.bounds"), format_args!("overlaps region {a}"))?;
-            if rects[a].widened().overlaps(&rects[b]) {
-                neighbours[a].push(RegionId(b as u16));
-                neighbours[b].push(RegionId(a as u16));
-            }
-        }
+    for (a, b) in touching_pairs(&rects) {
+        let apart = !rects[a].overlaps(&rects[b]);
+        require(apart, format_args!("region.{b}.bounds"), format_args!("overlaps region {a}"))?;
+        neighbours[a].push(RegionId(b as u16));
+        neighbours[b].push(RegionId(a as u16));
     }
     neighbours.iter_mut().for_each(|list| list.sort());
     let covered = rects.iter().map(Rect::area).sum::<i64>() == world.area();

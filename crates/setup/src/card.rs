@@ -1,0 +1,169 @@
+//! An agency's card: all that it tells the others in order to join a world, and nothing secret.
+
+use std::{fmt, ops::Deref, path::Path, str::FromStr};
+
+use baton_protocol::{Agency, AgencyId, PublicKey, Server, World};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    FileError, TomlFile, WorldFolder,
+    file::{self, Readers},
+    new_key, write_key,
+};
+
+macro_rules! checked_text {
+    ($(#[$doc:meta])* $name:ident, $is_valid:expr, $problem:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+        #[serde(try_from = "String")]
+        pub struct $name(String);
+
+        impl TryFrom<String> for $name {
+            type Error = &'static str;
+            fn try_from(text: String) -> Result<Self, Self::Error> {
+                $is_valid(&text).then_some(Self(text)).ok_or($problem)
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = &'static str;
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                text.to_owned().try_into()
+            }
+        }
+
+        impl From<$name> for String {
+            fn from(text: $name) -> Self {
+                text.0
+            }
+        }
+
+        impl Deref for $name {
+            type Target = str;
+            fn deref(&self) -> &str {
+                &self.0
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.pad(self)
+            }
+        }
+    };
+}
+
+checked_text!(
+    /// Others choose it, and it ends up in our file names and on our terminal.
+    AgencyName,
+    is_agency_name,
+    "must be 1 to 64 letters, digits, hyphens and underscores"
+);
+checked_text!(
+    /// Where a server is reached.
+    Address,
+    is_address,
+    "must be host:port, such as baton.example.org:7400"
+);
+
+fn is_agency_name(text: &str) -> bool {
+    (1..=64).contains(&text.len())
+        && text.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c))
+}
+
+fn is_address(text: &str) -> bool {
+    text.rsplit_once(':').is_some_and(|(host, port)| {
+        let plain = !host.is_empty() && host.chars().all(|c| c.is_ascii_graphic());
+        plain && port.parse::<u16>().is_ok_and(|port| port != 0)
+    })
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Card {
+    pub name: AgencyName,
+    pub key: PublicKey,
+    /// An agency that only commands and watches has none.
+    #[serde(default, rename = "server", skip_serializing_if = "Vec::is_empty")]
+    pub servers: Vec<CardServer>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CardServer {
+    pub key: PublicKey,
+    pub address: Address,
+}
+
+/// Every agency's quotas in any one region.
+#[derive(Clone, Copy, Debug)]
+pub struct Quotas {
+    pub entities_max: u32,
+    pub commands_max: u32,
+}
+
+impl Card {
+    /// Makes an agency's keys in its folder.
+    pub fn enrol(
+        folder: &WorldFolder,
+        name: AgencyName,
+        addresses: impl IntoIterator<Item = Address>,
+    ) -> Result<Self, FileError> {
+        let make_key = |path: &Path| {
+            let key = new_key();
+            write_key(path, &key).map(|()| key.public())
+        };
+        let key = make_key(&folder.agency_key_file(&name))?;
+        let servers = addresses.into_iter().enumerate().map(|(place, address)| {
+            Ok(CardServer { key: make_key(&folder.server_key_file(&name, place))?, address })
+        });
+        Ok(Self { key, servers: servers.collect::<Result<_, _>>()?, name })
+    }
+
+    pub fn read(path: &Path) -> Result<Self, FileError> {
+        TomlFile::read(path)?.parse()
+    }
+
+    pub fn write(&self, path: &Path) -> Result<(), FileError> {
+        let body = toml::to_string(self).expect("a card is only text");
+        let text = format!("# An agency's card for a Baton world. It is public.\n\n{body}");
+        file::create_synced(path, Readers::Anyone, &text)
+    }
+
+    /// Whether the world has this agency exactly as the card says: no server more, and none less.
+    pub fn check_against(&self, world: &World) -> Result<(), &'static str> {
+        let agency = world.agencies.iter().position(|agency| agency.name == *self.name);
+        let agency = agency.ok_or("the world has no agency of this name")?;
+        if world.agencies[agency].key != self.key {
+            return Err("the world gives this agency another key");
+        }
+        let theirs = world.servers.iter().filter(|server| server.agency.index() == agency);
+        if !theirs.clone().map(|s| s.key).eq(self.servers.iter().map(|s| s.key)) {
+            return Err("the world gives this agency other servers");
+        }
+        if !theirs.map(|s| &*s.address).eq(self.servers.iter().map(|s| &*s.address)) {
+            return Err("the world gives this agency's servers other addresses");
+        }
+        Ok(())
+    }
+}
+
+/// A charter's agencies and servers. Agencies keep the cards' order, and take turns in the list
+/// of servers: each one's first, then each one's second.
+pub fn members(cards: &[Card], quotas: Quotas) -> (Vec<Agency>, Vec<Server>) {
+    let Quotas { entities_max, commands_max } = quotas;
+    let agencies = cards.iter().map(|card| Agency {
+        name: card.name.to_string(),
+        key: card.key,
+        entities_max,
+        commands_max,
+    });
+    let most = cards.iter().map(|card| card.servers.len()).max().unwrap_or(0);
+    let servers = (0..most).flat_map(|place| {
+        cards.iter().zip(0..=u16::MAX).filter_map(move |(card, agency)| {
+            let CardServer { key, address } = card.servers.get(place)?.clone();
+            Some(Server { agency: AgencyId(agency), key, address: address.into() })
+        })
+    });
+    (agencies.collect(), servers.collect())
+}

@@ -1,0 +1,134 @@
+//! The folder in which a world is kept.
+//!
+//! ```text
+//! world.toml                  public
+//! genesis/12.bin              public: region 12's first state; an empty region needs none
+//! fire.card.toml              public: the agency's card
+//! keys/fire.key               private: the agency's key
+//! keys/fire.server-0.key      private: the key of the first of its servers
+//! data/server-7/              the disk of the world's server 7
+//! logs/server-7.log
+//! ```
+//!
+//! A world on one machine has everyone's keys in its folder. An agency's folder has only its own.
+//! Keys are named by agency because they are made before there is a world to number the servers.
+
+use std::{fs, io::ErrorKind, path::PathBuf};
+
+use baton_protocol::*;
+
+use crate::{
+    FileError,
+    file::{self, Readers},
+    read_key, read_world, write_key, write_world,
+};
+
+#[derive(Clone, Debug)]
+pub struct WorldFolder {
+    root: PathBuf,
+}
+
+impl WorldFolder {
+    pub fn new(root: impl Into<PathBuf>) -> Self {
+        Self { root: root.into() }
+    }
+
+    pub fn world_file(&self) -> PathBuf {
+        self.root.join("world.toml")
+    }
+
+    pub fn card_file(&self, agency: &str) -> PathBuf {
+        self.root.join(format!("{agency}.card.toml"))
+    }
+
+    pub fn agency_key_file(&self, agency: &str) -> PathBuf {
+        self.root.join(format!("keys/{agency}.key"))
+    }
+
+    /// `place` counts among the agency's own servers.
+    pub fn server_key_file(&self, agency: &str, place: usize) -> PathBuf {
+        self.root.join(format!("keys/{agency}.server-{place}.key"))
+    }
+
+    pub fn key_file(&self, world: &Charter, party: Party) -> PathBuf {
+        match party {
+            Party::Agency(agency) => self.agency_key_file(&world.agencies[agency.index()].name),
+            Party::Server(server) => {
+                let agency = world.servers[server.index()].agency;
+                let earlier = world.servers[..server.index()].iter().filter(|s| s.agency == agency);
+                self.server_key_file(&world.agencies[agency.index()].name, earlier.count())
+            }
+        }
+    }
+
+    pub fn genesis_file(&self, region: RegionId) -> PathBuf {
+        self.root.join(format!("genesis/{region}.bin"))
+    }
+
+    pub fn data_folder(&self, server: ServerId) -> PathBuf {
+        self.root.join(format!("data/server-{server}"))
+    }
+
+    pub fn log_file(&self, server: ServerId) -> PathBuf {
+        self.root.join(format!("logs/server-{server}.log"))
+    }
+
+    pub fn read_world(&self) -> Result<World, FileError> {
+        read_world(&self.world_file())
+    }
+
+    pub fn write_world(&self, world: &World) -> Result<(), FileError> {
+        write_world(&self.world_file(), world)
+    }
+
+    pub fn read_key(&self, world: &World, party: Party) -> Result<SecretKey, FileError> {
+        let path = self.key_file(world, party);
+        let key = read_key(&path)?;
+        if world.party_with(&key.public()) != Some(party) {
+            return Err(FileError::new(&path, "the world file lists another key in its place"));
+        }
+        Ok(key)
+    }
+
+    pub fn write_key(
+        &self,
+        world: &Charter,
+        party: Party,
+        key: &SecretKey,
+    ) -> Result<(), FileError> {
+        write_key(&self.key_file(world, party), key)
+    }
+
+    /// The agencies whose keys are here.
+    pub fn own_agencies(&self, world: &World) -> Vec<AgencyId> {
+        let agencies = (0..world.agencies.len() as u16).map(AgencyId);
+        agencies.filter(|agency| self.key_file(world, Party::Agency(*agency)).exists()).collect()
+    }
+
+    /// The servers whose keys are here.
+    pub fn own_servers(&self, world: &World) -> Vec<ServerId> {
+        let is_here = |server: &ServerId| self.key_file(world, Party::Server(*server)).exists();
+        world.server_ids().filter(is_here).collect()
+    }
+
+    /// The encoded checkpoint that the world file names.
+    pub fn read_genesis(&self, world: &World, region: RegionId) -> Result<Vec<u8>, FileError> {
+        let (path, id) = (self.genesis_file(region), world.region(region).genesis);
+        let empty = encode(&Checkpoint::genesis(region, []));
+        match fs::read(&path) {
+            Ok(bytes) if id.names(&bytes) => Ok(bytes),
+            Ok(_) => Err(FileError::new(&path, "is not the genesis that the world file names")),
+            Err(error) if error.kind() == ErrorKind::NotFound && id.names(&empty) => Ok(empty),
+            Err(error) => Err(FileError::new(&path, error)),
+        }
+    }
+
+    /// Writes a region's first state, and returns its name for the world file.
+    pub fn write_genesis(&self, genesis: &Checkpoint) -> Result<CheckpointId, FileError> {
+        let bytes = encode(genesis);
+        if !genesis.residents.is_empty() {
+            file::create(&self.genesis_file(genesis.region), Readers::Anyone, &bytes)?;
+        }
+        Ok(CheckpointId::of(Height(0), Tick(0), &bytes))
+    }
+}

@@ -1,0 +1,26 @@
+//! Making a world, and keeping it in files: the map, the placement of groups on servers, the world
+//! file, keys, and the cards that agencies exchange.
+
+mod card;
+mod file;
+mod folder;
+mod key_file;
+mod map;
+mod placement;
+mod population;
+mod ports;
+mod projection;
+mod toml_file;
+mod world_file;
+
+pub use card::*;
+pub use file::FileError;
+pub use folder::*;
+pub use key_file::*;
+pub use map::*;
+pub use placement::*;
+pub use population::*;
+pub use ports::*;
+pub use projection::*;
+pub use toml_file::*;
+pub use world_file::*;

@@ -1,0 +1,73 @@
+//! Which servers host which regions.
+//!
+//! A *patch* of adjacent regions shares one *crew* of 3f+1 servers, each from a different agency.
+//! So a server's regions share its signatures, syncs and packets, most crossings stay among the
+//! same servers, and its peers are its own crews and those next door, however large the world.
+
+mod crews;
+mod leaders;
+mod patches;
+
+use baton_protocol::{AgencyId, CheckpointId, Rect, RegionPlan, Seat, ServerId};
+
+/// A region's consensus costs about as much as this many entities.
+pub const REGION_COST_IN_ENTITIES: u64 = 15_000;
+
+/// A region that is to be placed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Site {
+    pub bounds: Rect,
+    /// How many it is expected to hold.
+    pub entities: u64,
+}
+
+impl Site {
+    pub fn load(&self) -> u64 {
+        REGION_COST_IN_ENTITIES + self.entities
+    }
+}
+
+/// One region's servers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Group {
+    pub servers: Vec<ServerId>,
+    pub first_leader: Seat,
+}
+
+impl Group {
+    pub fn into_plan(self, bounds: Rect, steward: AgencyId, genesis: CheckpointId) -> RegionPlan {
+        let Self { servers, first_leader } = self;
+        RegionPlan { bounds, servers, first_leader, steward, genesis }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "f = {f} needs servers from {} different agencies, so that none has two seats in a group; \
+     there are servers from only {agencies}",
+    3 * usize::from(*f) + 1
+)]
+pub struct TooFewAgencies {
+    pub f: u8,
+    pub agencies: usize,
+}
+
+/// Each site's group. `agencies` has each server's agency, by server id.
+///
+/// By default there are as few patches as use all servers evenly. More `patches_per_server`
+/// spread a hot spot over more servers, and make more borders cross between servers.
+pub fn place(
+    sites: &[Site],
+    agencies: &[AgencyId],
+    f: u8,
+    patches_per_server: Option<u16>,
+) -> Result<Vec<Group>, TooFewAgencies> {
+    let crews = crews::for_patches(agencies, f, patches_per_server, sites.len())?;
+    let patch_of = patches::divide(sites, crews.len());
+    let leaders = leaders::choose(sites, &patch_of, &crews);
+    let group = |(patch, first_leader): (usize, Seat)| Group {
+        servers: crews[patch].clone(),
+        first_leader,
+    };
+    Ok(patch_of.into_iter().zip(leaders).map(group).collect())
+}

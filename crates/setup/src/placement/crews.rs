@@ -1,0 +1,74 @@
+//! How many patches there are, and the servers of each.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use baton_protocol::{AgencyId, ServerId};
+
+use super::TooFewAgencies;
+
+/// Servers of different agencies, in rising order.
+pub type Crew = Vec<ServerId>;
+
+/// One crew for each patch, and no more patches than regions.
+pub fn for_patches(
+    agencies: &[AgencyId],
+    f: u8,
+    patches_per_server: Option<u16>,
+    regions: usize,
+) -> Result<Vec<Crew>, TooFewAgencies> {
+    let size = 3 * usize::from(f) + 1;
+    let mut fleets = BTreeMap::<AgencyId, Vec<ServerId>>::new();
+    for (agency, server) in agencies.iter().zip(0..=u16::MAX) {
+        fleets.entry(*agency).or_default().push(ServerId(server));
+    }
+    let fleets = Vec::from_iter(fleets.into_values());
+    if fleets.len() < size {
+        return Err(TooFewAgencies { f, agencies: fleets.len() });
+    }
+    let servers = agencies.len();
+    let even = (1..size).find(|each| (each * servers).is_multiple_of(size)).unwrap_or(size);
+    let wanted = patches_per_server.map_or(even, |each| each.max(1).into());
+    // Where it is as even, the same crews take several patches each, and so share more work.
+    let (each, turns) =
+        if wanted.is_multiple_of(even) { (even, wanted / even) } else { (wanted, 1) };
+    let largest_fleet = fleets.iter().map(Vec::len).max().unwrap_or(0);
+    let count = (each * servers).div_ceil(size).max(largest_fleet).min(regions);
+    let crews = form(&fleets, size, count);
+    Ok(crews.iter().cycle().take((count * turns).min(regions)).cloned().collect())
+}
+
+/// Each crew takes the agencies that have the most seats left to fill, which never strands an
+/// agency with two seats for one crew. An agency's servers take its seats in turn.
+fn form(fleets: &[Vec<ServerId>], size: usize, count: usize) -> Vec<Crew> {
+    let seats = share_seats(fleets, size, count);
+    let mut filled = vec![0; fleets.len()];
+    let mut order = Vec::from_iter(0..fleets.len());
+    let next_crew = |_| {
+        order.sort_by_key(|&agency| (Reverse(seats[agency] - filled[agency]), agency));
+        let mut crew = Crew::new();
+        for &agency in &order[..size] {
+            crew.push(fleets[agency][filled[agency] % fleets[agency].len()]);
+            filled[agency] += 1;
+        }
+        crew.sort();
+        crew
+    };
+    (0..count).map(next_crew).collect()
+}
+
+/// Each agency's seats: dealt to all servers in turn, but at most one in each crew to an agency.
+fn share_seats(fleets: &[Vec<ServerId>], size: usize, count: usize) -> Vec<usize> {
+    let owners =
+        fleets.iter().enumerate().flat_map(|(n, fleet)| fleet.iter().map(move |s| (*s, n)));
+    let mut in_turn = Vec::from_iter(BTreeMap::from_iter(owners).into_values());
+    let (mut seats, mut left) = (vec![0; fleets.len()], size * count);
+    while left > 0 {
+        in_turn.retain(|&agency| {
+            let takes = left > 0 && seats[agency] < count;
+            seats[agency] += usize::from(takes);
+            left -= usize::from(takes);
+            takes
+        });
+    }
+    seats
+}

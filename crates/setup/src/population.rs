@@ -1,0 +1,52 @@
+//! Where people live, from a CSV file.
+
+use std::path::Path;
+
+use baton_protocol::Point;
+
+use crate::{FileError, Projection, millimetres};
+
+/// Some people at one place: a house, a census block, a cell of a raster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Settlement {
+    pub at: Point,
+    pub people: u32,
+}
+
+/// Reads the columns `x_m` and `y_m`, or `lon` and `lat`; and `people`, if there is one.
+pub fn read_population(path: &Path, projection: &Projection) -> Result<Vec<Settlement>, FileError> {
+    let unreadable = |error: csv::Error| FileError::new(path, error);
+    let mut reader =
+        csv::ReaderBuilder::new().trim(csv::Trim::All).from_path(path).map_err(unreadable)?;
+    let names = reader.headers().map_err(unreadable)?.clone();
+    let column = |name: &str| names.iter().position(|other| other == name);
+    let degrees = column("lon").zip(column("lat"));
+    let Some((east, north)) = degrees.or(column("x_m").zip(column("y_m"))) else {
+        let problem = "the first line must name the columns x_m and y_m, or lon and lat";
+        return Err(FileError { line: Some(1), ..FileError::new(path, problem) });
+    };
+    let people = column("people");
+
+    let settlement = |row: csv::Result<csv::StringRecord>| {
+        let row = row.map_err(unreadable)?;
+        let wrong = |key: &str, problem: &str| FileError {
+            line: row.position().map(|position| position.line() as usize),
+            key: Some(key.to_owned()),
+            ..FileError::new(path, problem)
+        };
+        let number = |n: usize| row[n].parse().map_err(|_| wrong(&names[n], "must be a number"));
+        let count =
+            |n: usize| row[n].parse().map_err(|_| wrong("people", "must be a whole number"));
+        let place = [number(east)?, number(north)?];
+        let at = match (degrees, place.map(millimetres)) {
+            (Some(_), _) => projection.point(place),
+            (None, [x, y]) => x.zip(y).map(|(x, y)| Point { x, y }),
+        };
+        let at = at.filter(|at| at.x >= 0 && at.y >= 0).ok_or_else(|| {
+            let both = format!("{}, {}", &names[east], &names[north]);
+            wrong(&both, "must be north-east of the world's origin, and within 2,000 km of it")
+        })?;
+        Ok(Settlement { at, people: people.map_or(Ok(1), count)? })
+    };
+    reader.records().map(settlement).collect()
+}

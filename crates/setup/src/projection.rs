@@ -1,0 +1,53 @@
+//! Between the world's millimetres, people's metres, and longitude and latitude.
+
+use baton_protocol::{Point, WORLD_SIDE_MM_MAX};
+
+pub fn metres(millimetres: i32) -> f64 {
+    f64::from(millimetres) / 1e3
+}
+
+/// `None` for a length that no world has room for.
+pub fn millimetres(metres: f64) -> Option<i32> {
+    let length = (metres * 1e3).round();
+    (length.abs() <= WORLD_SIDE_MM_MAX.into()).then_some(length as i32)
+}
+
+/// Equirectangular on WGS 84, true to scale at the world's origin. A region is then a rectangle
+/// on a web map too. East-west lengths are off by about 1% at 64 km from an origin at 45 degrees.
+#[derive(Clone, Copy, Debug)]
+pub struct Projection {
+    origin: [f64; 2],
+    metres_per_degree: [f64; 2],
+}
+
+impl Projection {
+    /// `origin` is the longitude and latitude of the south-west corner.
+    pub fn new(origin: [f64; 2]) -> Self {
+        const EQUATOR_RADIUS_M: f64 = 6_378_137.0;
+        const ECCENTRICITY_SQUARED: f64 = 0.006_694_379_990_14;
+        let (sin, cos) = origin[1].to_radians().sin_cos();
+        let w_squared = 1.0 - ECCENTRICITY_SQUARED * sin * sin;
+        let across = EQUATOR_RADIUS_M / w_squared.sqrt();
+        let along = across * (1.0 - ECCENTRICITY_SQUARED) / w_squared;
+        Self { origin, metres_per_degree: [across * cos, along].map(f64::to_radians) }
+    }
+
+    pub fn lon_lat(&self, point: Point) -> [f64; 2] {
+        let [east, north] = self.metres_per_degree;
+        [wrapped(self.origin[0] + metres(point.x) / east), self.origin[1] + metres(point.y) / north]
+    }
+
+    /// `None` if it is further from the origin than any world reaches.
+    pub fn point(&self, [longitude, latitude]: [f64; 2]) -> Option<Point> {
+        let [east, north] = self.metres_per_degree;
+        Some(Point {
+            x: millimetres(wrapped(longitude - self.origin[0]) * east)?,
+            y: millimetres((latitude - self.origin[1]) * north)?,
+        })
+    }
+}
+
+/// A world may lie across the date line.
+fn wrapped(longitude: f64) -> f64 {
+    longitude - 360.0 * (longitude / 360.0).round()
+}
