@@ -1,6 +1,6 @@
 //! A block: the inputs of one or more ticks, and a header that commits to what they did.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -9,6 +9,9 @@ use crate::*;
 
 /// A group that is behind catches up this many ticks at a time.
 pub const BLOCK_TICKS_MAX: u32 = 40;
+/// A leader proposes a tick this long before it is due, so that its group has executed the block
+/// by the time that it may vote. Commands must reach the leader before then.
+pub const PROPOSAL_LEAD: Duration = Duration::from_millis(6);
 /// The most that a block's batches and commands may take together, encoded.
 pub const BLOCK_INPUT_BYTES_MAX: usize = 12 << 20;
 

@@ -2,7 +2,7 @@
 
 use std::{mem, ops::Deref, sync::Arc};
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{seal::signed_bytes, *};
 
@@ -43,6 +43,8 @@ pub struct Verifier {
     world: Arc<World>,
     recent: FxHashSet<(Party, Stamp)>,
     older: FxHashSet<(Party, Stamp)>,
+    highest: FxHashMap<Party, Stamp>,
+    checks: u64,
 }
 
 impl Verifier {
@@ -50,11 +52,22 @@ impl Verifier {
     const GENERATION: usize = 1_792;
 
     pub fn new(world: Arc<World>) -> Self {
-        Self { world, recent: FxHashSet::default(), older: FxHashSet::default() }
+        let (recent, older, highest) = Default::default();
+        Self { world, recent, older, highest, checks: 0 }
     }
 
     pub fn world(&self) -> &Arc<World> {
         &self.world
+    }
+
+    /// The good stamp with the highest serial that `signer` has been seen to make.
+    pub fn highest(&self, signer: Party) -> Option<Stamp> {
+        self.highest.get(&signer).copied()
+    }
+
+    /// How many signatures have really been checked, which is most of what verifying costs.
+    pub fn checks(&self) -> u64 {
+        self.checks
     }
 
     pub fn stamp(&mut self, signer: Party, stamp: Stamp) -> Result<(), ProofError> {
@@ -78,6 +91,10 @@ impl Verifier {
             self.recent.clear();
         }
         self.recent.insert((signer, stamp));
+        let highest = self.highest.entry(signer).or_insert(stamp);
+        if stamp.serial > highest.serial {
+            *highest = stamp;
+        }
     }
 
     fn seal(&mut self, signer: Party, leaf: Hash, seal: &Seal) -> Result<(), ProofError> {
