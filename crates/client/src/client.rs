@@ -1,0 +1,180 @@
+//! The shell: a [`Session`] on a thread of its own, over real sockets.
+
+mod reply;
+mod trace;
+mod worker;
+
+use std::{
+    sync::{Arc, Mutex, MutexGuard},
+    thread::JoinHandle,
+    time::Duration,
+};
+
+use baton_protocol::*;
+use baton_transport::{Endpoint, Waker, now};
+pub use reply::{Blocks, Reply};
+pub use trace::{Found, Handoff};
+use worker::Shared;
+
+use crate::*;
+
+/// One agency's client. Share it between threads or tasks; dropping it closes its links.
+///
+/// Most requests return a [`Reply`], to wait for or to await. Those that return their result
+/// outright block the thread.
+pub struct Client {
+    world: Arc<World>,
+    agency: AgencyId,
+    shared: Arc<Mutex<Shared>>,
+    waker: Waker,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Client {
+    /// Returns at once: links are made when a request needs them.
+    pub fn connect(world: Arc<World>, key: &SecretKey) -> Result<Self, Error> {
+        Self::connect_with(world, key, Options::new(ClientId(rand::random())))
+    }
+
+    pub fn connect_with(
+        world: Arc<World>,
+        key: &SecretKey,
+        options: Options,
+    ) -> Result<Self, Error> {
+        let Some(Party::Agency(agency)) = world.party_with(&key.public()) else {
+            return Err(Error::NotAnAgency);
+        };
+        let session = Session::new(world.clone(), std::slice::from_ref(key), options)?;
+        let endpoint = Endpoint::new(world.clone(), key, None)
+            .map_err(|error| Error::Network(error.to_string()))?;
+        let waker = endpoint.waker();
+        let shared = Arc::new(Mutex::new(Shared::new(session)));
+        let for_thread = shared.clone();
+        let thread = std::thread::Builder::new()
+            .name("baton-client".into())
+            .spawn(move || worker::run(&for_thread, endpoint))
+            .map_err(|error| Error::Network(error.to_string()))?;
+        Ok(Self { world, agency, shared, waker, thread: Some(thread) })
+    }
+
+    pub fn world(&self) -> &Arc<World> {
+        &self.world
+    }
+
+    pub fn agency(&self) -> AgencyId {
+        self.agency
+    }
+
+    /// See [`Session::follow`]. A reader that falls behind holds up no other, and misses nothing.
+    pub fn follow(&self, region: RegionId, from: Option<Tick>) -> Result<Blocks, Error> {
+        self.request(|shared| {
+            let ticket = shared.session.follow(region, from)?;
+            Ok(Blocks::new(region, shared.listen(ticket)))
+        })
+    }
+
+    /// See [`Session::send`]. The command stays in force if the reply is dropped or times out.
+    pub fn send(&self, order: Order) -> Result<(Issued, Reply<Answer>), Error> {
+        self.request(|shared| {
+            let issued = shared.session.send(now(), self.agency, order)?;
+            let news = shared.await_answer(issued.id);
+            let answer = |news| if let News::Answer(answer) = news { Some(answer) } else { None };
+            Ok((issued, Reply::new(Ok(news), answer)))
+        })
+    }
+
+    /// See [`Session::hint`].
+    pub fn hint(&self, id: EntityId, region: RegionId, tick: Tick) -> Result<(), Error> {
+        self.request(|shared| shared.session.hint(id, region, tick))
+    }
+
+    /// See [`Session::checkpoint`].
+    pub fn checkpoint(
+        &self,
+        region: RegionId,
+        at_most: Tick,
+        timeout: Duration,
+    ) -> Reply<VerifiedCheckpoint> {
+        self.ask(
+            |session| session.checkpoint(now(), region, at_most, timeout),
+            |news| if let News::Checkpoint(_, found) = news { Some(*found) } else { None },
+        )
+    }
+
+    /// A region as of its newest checkpoint, and the blocks that bring it up to date.
+    pub fn mirror(&self, region: RegionId, timeout: Duration) -> Result<(Mirror, Blocks), Error> {
+        let checkpoint = self.checkpoint(region, Tick::NEVER, timeout).wait()?;
+        let mirror = Mirror::new(&self.world, checkpoint);
+        let blocks = self.follow(region, Some(mirror.tick().next()))?;
+        Ok((mirror, blocks))
+    }
+
+    /// See [`Session::snapshot`].
+    pub fn snapshot(
+        &self,
+        regions: &[RegionId],
+        tick: Option<Tick>,
+        timeout: Duration,
+    ) -> Reply<Snapshot> {
+        self.ask(
+            |session| session.snapshot(now(), regions, tick, timeout),
+            |news| if let News::Snapshot(_, snapshot) = news { Some(snapshot) } else { None },
+        )
+    }
+
+    /// See [`Session::locate`]. [`Client::find`] proves it, too.
+    pub fn locate(&self, id: EntityId) -> Reply<Sighting> {
+        self.ask(
+            |session| Ok(session.locate(id)),
+            |news| if let News::Located(_, sighting) = news { Some(sighting) } else { None },
+        )
+    }
+
+    /// See [`Session::status`].
+    pub fn status(
+        &self,
+        servers: &[ServerId],
+        timeout: Duration,
+    ) -> Reply<Vec<(ServerId, Option<Report>)>> {
+        self.ask(
+            |session| session.status(now(), servers, timeout),
+            |news| if let News::Status(_, reports) = news { Some(reports) } else { None },
+        )
+    }
+
+    /// The forks that this client has seen, at most one for each region.
+    pub fn forks(&self) -> Vec<Evidence> {
+        lock(&self.shared).forks.clone()
+    }
+
+    fn ask<T>(
+        &self,
+        request: impl FnOnce(&mut Session) -> Result<Ticket, Error>,
+        pick: fn(News) -> Option<T>,
+    ) -> Reply<T> {
+        let news = self.request(|shared| request(&mut shared.session).map(|t| shared.listen(t)));
+        Reply::new(news, pick)
+    }
+
+    fn request<T>(&self, request: impl FnOnce(&mut Shared) -> T) -> T {
+        let result = request(&mut lock(&self.shared));
+        self.waker.wake();
+        result
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        if let Ok(mut shared) = self.shared.lock() {
+            shared.stopped = true;
+        }
+        self.waker.wake();
+        if self.thread.take().is_some_and(|thread| thread.join().is_err()) {
+            tracing::error!("the client's thread panicked");
+        }
+    }
+}
+
+fn lock(shared: &Mutex<Shared>) -> MutexGuard<'_, Shared> {
+    shared.lock().expect("the client's thread has not panicked")
+}

@@ -1,0 +1,81 @@
+//! The caller's ends of the client's requests. Each serves threads and async tasks alike.
+
+use std::{pin::Pin, sync::Arc, time::Duration};
+
+use baton_protocol::RegionId;
+use flume::{Receiver, RecvTimeoutError};
+
+use crate::{Error, News, VerifiedBlock};
+
+/// One result to come: [`wait`](Self::wait) for it, or `.await` it.
+#[must_use]
+pub struct Reply<T> {
+    news: Result<Receiver<News>, Error>,
+    pick: fn(News) -> Option<T>,
+}
+
+impl<T> Reply<T> {
+    pub(super) fn new(news: Result<Receiver<News>, Error>, pick: fn(News) -> Option<T>) -> Self {
+        Self { news, pick }
+    }
+
+    /// Blocks until the request ends, which one that was given a timeout is sure to.
+    pub fn wait(self) -> Result<T, Error> {
+        open(self.news?.recv().map_err(|_| Error::Stopped)?, self.pick)
+    }
+
+    /// Blocks for at most `timeout`. The request itself goes on, so this can be tried again.
+    pub fn wait_for(&self, timeout: Duration) -> Result<T, Error> {
+        let news = self.news.as_ref().map_err(Error::clone)?;
+        open(receive(news, timeout, &[])?, self.pick)
+    }
+}
+
+impl<T: 'static> IntoFuture for Reply<T> {
+    type Output = Result<T, Error>;
+    type IntoFuture = Pin<Box<dyn Future<Output = Self::Output> + Send>>;
+
+    fn into_future(self) -> Self::IntoFuture {
+        let Self { news, pick } = self;
+        Box::pin(async move { open(news?.recv_async().await.map_err(|_| Error::Stopped)?, pick) })
+    }
+}
+
+/// A region's blocks, in order and with no gaps. Dropping it ends the stream.
+pub struct Blocks {
+    region: RegionId,
+    news: Receiver<News>,
+}
+
+impl Blocks {
+    pub(super) fn new(region: RegionId, news: Receiver<News>) -> Self {
+        Self { region, news }
+    }
+
+    /// The stream goes on after [`Error::TimedOut`], and after no other error.
+    pub fn next(&self, timeout: Duration) -> Result<Arc<VerifiedBlock>, Error> {
+        open(receive(&self.news, timeout, &[self.region])?, block_in)
+    }
+
+    pub async fn next_async(&self) -> Result<Arc<VerifiedBlock>, Error> {
+        open(self.news.recv_async().await.map_err(|_| Error::Stopped)?, block_in)
+    }
+}
+
+fn block_in(news: News) -> Option<Arc<VerifiedBlock>> {
+    if let News::Block(_, block) = news { Some(block) } else { None }
+}
+
+fn receive(news: &Receiver<News>, timeout: Duration, from: &[RegionId]) -> Result<News, Error> {
+    news.recv_timeout(timeout).map_err(|error| match error {
+        RecvTimeoutError::Timeout => Error::TimedOut(from.to_vec()),
+        RecvTimeoutError::Disconnected => Error::Stopped,
+    })
+}
+
+fn open<T>(news: News, pick: fn(News) -> Option<T>) -> Result<T, Error> {
+    match news {
+        News::Failed(_, error) | News::Unknown(_, error) => Err(error),
+        news => Ok(pick(news).expect("a request gets news of its own kind")),
+    }
+}

@@ -1,0 +1,173 @@
+//! Where an entity is and how it got there, with proof.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use baton_protocol::*;
+use baton_transport::now;
+
+use crate::*;
+
+/// An entity under its owner at one tick, from a snapshot.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Found {
+    pub region: RegionId,
+    pub tick: Tick,
+    pub listed: Listed,
+}
+
+/// P2: a handoff that was done, with both its certificates.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Handoff {
+    /// The entity that crossed: for a rider, its vehicle.
+    pub traveller: EntityId,
+    /// The release's number on its border.
+    pub number: u64,
+    pub released_at: Tick,
+    pub accepted_at: Tick,
+    /// The source's block with the `Released` event.
+    pub release: Arc<VerifiedBlock>,
+    /// The destination's block with the `Arrived` event.
+    pub accept: Arc<VerifiedBlock>,
+}
+
+impl Client {
+    /// Asks where an entity is, then proves it with a snapshot. [`Error::NotFound`] and
+    /// [`Error::Retired`] rest on the servers' word.
+    pub fn find(&self, id: EntityId, timeout: Duration) -> Result<Found, Error> {
+        let deadline = now().steady + timeout;
+        let mut has_slipped = false;
+        loop {
+            let sighting = self.locate(id).wait_for(deadline - now().steady)?;
+            let mut regions = vec![sighting.region];
+            match sighting.presence {
+                Presence::Retired => return Err(Error::Retired { id, region: sighting.region }),
+                _ if has_slipped => regions.extend(self.world.neighbours(sighting.region)),
+                Presence::Released { to, .. } => regions.push(to),
+                Presence::Live { .. } => {}
+            }
+            let snapshot = self.snapshot(&regions, None, deadline - now().steady).wait()?;
+            if let Some((region, listed)) = snapshot.find(id) {
+                return Ok(Found { region, tick: snapshot.tick, listed: listed.clone() });
+            }
+            has_slipped = true;
+        }
+    }
+
+    /// The handoffs that brought an entity to where it was found, newest first: at most `limit`,
+    /// and as far back as servers keep blocks.
+    pub fn handoffs(
+        &self,
+        found: &Found,
+        limit: usize,
+        timeout: Duration,
+    ) -> Result<Vec<Handoff>, Error> {
+        let entity = &found.listed.entity;
+        let mut history = History {
+            client: self,
+            since: found.tick.minus(self.world.limits.keep_ticks).max(entity.born).max(Tick(1)),
+            deadline: now().steady + timeout,
+            read: BTreeMap::new(),
+        };
+        let mut handoffs = Vec::new();
+        let (mut region, mut until) = (found.region, found.tick);
+        while handoffs.len() < limit.min(entity.hops as usize) {
+            let Some(handoff) = history.last_handoff(entity.id, region, until)? else { break };
+            (region, until) = (handoff.release.region(), handoff.released_at);
+            handoffs.push(handoff);
+        }
+        Ok(handoffs)
+    }
+}
+
+/// Reads the past, newest handoff first, so the first reading of a region covers the later ones.
+struct History<'a> {
+    client: &'a Client,
+    since: Tick,
+    deadline: Moment,
+    /// The blocks of a region in which an entity arrives or is released.
+    read: BTreeMap<(RegionId, EntityId), Vec<Arc<VerifiedBlock>>>,
+}
+
+impl History<'_> {
+    fn last_handoff(
+        &mut self,
+        id: EntityId,
+        to: RegionId,
+        until: Tick,
+    ) -> Result<Option<Handoff>, Error> {
+        let arrival = |block: &Arc<VerifiedBlock>| {
+            let arrivals = block.events().filter_map(|(tick, event)| match event {
+                Event::Arrived { from, number, entity, .. }
+                    if tick <= until && moves(event, id) =>
+                {
+                    Some((block.clone(), tick, *from, *number, entity.id))
+                }
+                _ => None,
+            });
+            arrivals.last()
+        };
+        let blocks = self.blocks(to, id, until, |_| false)?;
+        let Some((accept, accepted_at, from, number, traveller)) =
+            blocks.iter().rev().find_map(arrival)
+        else {
+            return Ok(None);
+        };
+        let released_in = |block: &VerifiedBlock| {
+            let is_ours = |event: &Event| match event {
+                Event::Released { to: there, number: n, .. } => (*there, *n) == (to, number),
+                _ => false,
+            };
+            block.events().find(|(_, event)| is_ours(event)).map(|(tick, _)| tick)
+        };
+        // Stop at the release: the source may have stalled right after it.
+        let blocks =
+            self.blocks(from, traveller, accepted_at.minus(1), |b| released_in(b).is_some())?;
+        Ok(blocks.iter().find_map(|release| {
+            let released_at = released_in(release)?;
+            let (release, accept) = (release.clone(), accept.clone());
+            Some(Handoff { traveller, number, released_at, accepted_at, release, accept })
+        }))
+    }
+
+    fn blocks(
+        &mut self,
+        region: RegionId,
+        id: EntityId,
+        until: Tick,
+        is_last: impl Fn(&VerifiedBlock) -> bool,
+    ) -> Result<&[Arc<VerifiedBlock>], Error> {
+        if !self.read.contains_key(&(region, id)) {
+            let mut kept = Vec::new();
+            let mut next = self.since;
+            let mut blocks = self.client.follow(region, Some(next))?;
+            while next <= until && !kept.last().is_some_and(|block: &Arc<_>| is_last(block)) {
+                match blocks.next(self.deadline - now().steady) {
+                    Ok(block) => {
+                        next = block.header().last_tick.next();
+                        let matters = block.events().any(|(_, event)| moves(event, id));
+                        kept.extend(matters.then_some(block));
+                    }
+                    // What came before a gap cannot be joined to what comes after it.
+                    Err(Error::Trimmed { oldest, .. }) => {
+                        kept.clear();
+                        next = oldest;
+                        blocks = self.client.follow(region, Some(next))?;
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+            self.read.insert((region, id), kept);
+        }
+        Ok(&self.read[&(region, id)])
+    }
+}
+
+fn moves(event: &Event, id: EntityId) -> bool {
+    match event {
+        Event::Released { id: released, .. } => *released == id,
+        Event::Arrived { entity, riders, .. } => {
+            entity.id == id || riders.iter().any(|rider| rider.id == id)
+        }
+        _ => false,
+    }
+}

@@ -1,0 +1,147 @@
+//! The loop that joins a session to the network, and hands each update to whoever waits for it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Mutex,
+    time::Duration,
+};
+
+use baton_protocol::*;
+use baton_transport::{Endpoint, now};
+use flume::{Receiver, Sender};
+
+use super::lock;
+use crate::{News, Session, Ticket};
+
+/// A stream pauses with this many blocks unread, and goes on when half are read.
+const UNREAD_MAX: usize = 256;
+const PAUSE_CHECK: Duration = Duration::from_millis(10);
+
+impl Session {
+    /// One turn of the loop over a real network: does what is due, waits for the network or the
+    /// endpoint's waker until `until` at the latest, and handles what came. Take the updates and
+    /// make requests between turns.
+    pub fn turn(&mut self, endpoint: &mut Endpoint, until: Moment) {
+        let wake = self.act(endpoint);
+        let mut events = Vec::new();
+        // Stepping can finish a request, and its update must not wait for the network.
+        endpoint.poll(if self.has_updates() { Moment(0) } else { wake.min(until) }, &mut events);
+        self.receive(endpoint, &mut events);
+    }
+
+    fn act(&mut self, endpoint: &mut Endpoint) -> Moment {
+        let wake = self.step(now(), endpoint);
+        while let Some(server) = self.next_link() {
+            endpoint.keep_connected(server);
+        }
+        endpoint.flush();
+        wake
+    }
+
+    fn receive(&mut self, endpoint: &mut Endpoint, events: &mut Vec<LinkEvent>) {
+        for event in events.drain(..) {
+            self.handle(now(), event, endpoint);
+        }
+    }
+}
+
+pub(super) struct Shared {
+    pub session: Session,
+    pub forks: Vec<Evidence>,
+    pub stopped: bool,
+    listeners: BTreeMap<Ticket, Sender<News>>,
+    answers: BTreeMap<CommandId, Sender<News>>,
+    paused: BTreeSet<Ticket>,
+}
+
+impl Shared {
+    pub fn new(session: Session) -> Self {
+        Self {
+            session,
+            forks: Vec::new(),
+            stopped: false,
+            listeners: BTreeMap::new(),
+            answers: BTreeMap::new(),
+            paused: BTreeSet::new(),
+        }
+    }
+
+    pub fn listen(&mut self, ticket: Ticket) -> Receiver<News> {
+        let (sender, receiver) = flume::unbounded();
+        self.listeners.insert(ticket, sender);
+        receiver
+    }
+
+    pub fn await_answer(&mut self, id: CommandId) -> Receiver<News> {
+        let (sender, receiver) = flume::bounded(1);
+        self.answers.insert(id, sender);
+        receiver
+    }
+
+    fn dispatch(&mut self) {
+        while let Some(update) = self.session.next_update() {
+            let last_word_to = match &update.news {
+                News::Block(ticket, _) => {
+                    self.pass_block(*ticket, update.news);
+                    continue;
+                }
+                News::Fork(evidence) => {
+                    tracing::error!(region = %evidence.region(), "the region has forked");
+                    self.forks.push(evidence.clone());
+                    continue;
+                }
+                News::Answer(answer) => self.answers.remove(&answer.id),
+                News::Unknown(id, _) => self.answers.remove(id),
+                News::Checkpoint(ticket, _)
+                | News::Snapshot(ticket, _)
+                | News::Located(ticket, _)
+                | News::Status(ticket, _)
+                | News::Failed(ticket, _) => self.listeners.remove(ticket),
+            };
+            if let Some(sender) = last_word_to {
+                // Whoever asked may have stopped waiting.
+                sender.send(update.news).ok();
+            }
+        }
+    }
+
+    fn pass_block(&mut self, ticket: Ticket, block: News) {
+        let Some(sender) = self.listeners.get(&ticket) else { return };
+        if sender.send(block).is_err() {
+            self.listeners.remove(&ticket);
+            self.session.unfollow(ticket);
+        } else if sender.len() >= UNREAD_MAX && self.paused.insert(ticket) {
+            self.session.pause(ticket, true);
+        }
+    }
+
+    fn resume_streams(&mut self) {
+        self.paused.retain(|ticket| {
+            let is_full = |s: &Sender<News>| s.len() > UNREAD_MAX / 2 && !s.is_disconnected();
+            let stays = self.listeners.get(ticket).is_some_and(is_full);
+            self.session.pause(*ticket, stays);
+            stays
+        });
+    }
+}
+
+/// [`Session::turn`], without holding the lock while it waits.
+pub(super) fn run(shared: &Mutex<Shared>, mut endpoint: Endpoint) {
+    let mut events = Vec::new();
+    loop {
+        let mut shared = lock(shared);
+        if shared.stopped {
+            return;
+        }
+        shared.session.receive(&mut endpoint, &mut events);
+        shared.dispatch();
+        shared.resume_streams();
+        let mut wake = shared.session.act(&mut endpoint);
+        shared.dispatch();
+        if !shared.paused.is_empty() {
+            wake = wake.min(now().steady + PAUSE_CHECK);
+        }
+        drop(shared);
+        endpoint.poll(wake, &mut events);
+    }
+}

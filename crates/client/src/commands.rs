@@ -1,0 +1,328 @@
+//! Getting each command applied once, in order, wherever its entity has gone.
+//!
+//! The regions' marks make a second copy harmless, so the client may resend freely. What it must
+//! get right is the last word. `Applied` is final at once. `Replayed`, `Retired` and `Expired` may
+//! each answer a second copy of a command that another region applied, in a block that has yet to
+//! come; so they are in doubt until every region that had a copy has been read that far.
+
+mod flush;
+mod pace;
+mod places;
+mod queue;
+mod watch;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use baton_protocol::*;
+use pace::Pace;
+use places::{Place, Places};
+use queue::{Copies, Queue};
+use rustc_hash::FxHashMap;
+use watch::Watches;
+
+use crate::{error::check_region, feed::Feeds, update::Updates, *};
+
+/// More than the fields of a [`Commands`] around its list take, and an `after` that is added later.
+const ENVELOPE_BYTES: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Target {
+    Entity(EntityId),
+    /// Of spawns and closures.
+    Region(RegionId),
+}
+
+/// Commands with one key take effect in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Key {
+    target: Target,
+    agency: AgencyId,
+    /// A replayed command travels alone, by its number, so that no other waits for it.
+    replay: Option<u64>,
+}
+
+struct Signer {
+    key: SecretKey,
+    /// The number of the agency's last command.
+    issued: u64,
+}
+
+/// A rejection that an earlier copy may yet overturn.
+struct Doubt {
+    answer: Answer,
+    copies: Copies,
+}
+
+pub(crate) struct Commander {
+    world: Arc<World>,
+    client: ClientId,
+    validity_ticks: u32,
+    signers: BTreeMap<AgencyId, Signer>,
+    queues: BTreeMap<Key, Queue>,
+    queued: FxHashMap<CommandId, Key>,
+    doubts: BTreeMap<CommandId, Doubt>,
+    places: Places,
+    watches: Watches,
+    pace: Pace,
+}
+
+impl Commander {
+    pub fn new(world: Arc<World>, keys: &[SecretKey], options: &Options) -> Result<Self, Error> {
+        let signer = |key: &SecretKey| match world.party_with(&key.public()) {
+            Some(Party::Agency(agency)) => Ok((agency, Signer { key: key.clone(), issued: 0 })),
+            _ => Err(Error::NotAnAgency),
+        };
+        Ok(Self {
+            signers: keys.iter().map(signer).collect::<Result<_, _>>()?,
+            client: options.client,
+            validity_ticks: options.validity_ticks.clamp(1, COMMAND_LIFE_TICKS_MAX),
+            queues: BTreeMap::new(),
+            queued: FxHashMap::default(),
+            doubts: BTreeMap::new(),
+            places: Places::new(options.places_max),
+            watches: Watches::default(),
+            pace: Pace::new(world.clone()),
+            world,
+        })
+    }
+
+    pub fn unresolved(&self) -> usize {
+        self.queued.len() + self.doubts.len()
+    }
+
+    pub fn issue(&mut self, now: Now, agency: AgencyId, order: Order) -> Result<Issued, Error> {
+        let key = Key { target: self.target_of(&order)?, agency, replay: None };
+        // A command is for an entity born before it is valid, and it was born by any tick at
+        // which it was seen, whatever this machine's clock says.
+        let seen_at = self.places.of(key.target, &self.world).tick;
+        let valid_from = self.pace.present(now, seen_at).next();
+        let signer = self.signers.get_mut(&agency).ok_or(Error::NoKey(agency))?;
+        let command = Command {
+            number: signer.issued + 1,
+            after: self.queues.get(&key).and_then(Queue::last_number),
+            valid_from,
+            valid_until: valid_from.plus(self.validity_ticks - 1),
+            order,
+        };
+        check_size(&command)?;
+        signer.issued += 1;
+        let id = CommandId { agency, client: self.client, number: command.number };
+        self.enqueue(now, id, key, command.clone());
+        Ok(Issued { id, command })
+    }
+
+    pub fn replay(&mut self, now: Now, Issued { id, command }: Issued) -> Result<(), Error> {
+        let signer = self.signers.get(&id.agency).ok_or(Error::NoKey(id.agency))?;
+        let is_ours = id.client == self.client && id.number <= signer.issued;
+        let is_open = self.queued.contains_key(&id) || self.doubts.contains_key(&id);
+        if !is_ours || is_open || command.number != id.number {
+            return Err(Error::NotAnswered);
+        }
+        check_size(&command)?;
+        let target = self.target_of(&command.order)?;
+        self.enqueue(now, id, Key { target, agency: id.agency, replay: Some(id.number) }, command);
+        Ok(())
+    }
+
+    /// What is wrong with a command is for a region to say, so even a bad one must go somewhere.
+    fn target_of(&self, order: &Order) -> Result<Target, Error> {
+        Ok(match order {
+            Order::Entity(id, _) => Target::Entity(*id),
+            Order::Close { region, .. } => {
+                check_region(&self.world, *region)?;
+                Target::Region(*region)
+            }
+            Order::Spawn(spawn) => {
+                let region = self.world.region_at(self.world.bounds().clamp(spawn.at));
+                Target::Region(region.expect("the regions tile the world"))
+            }
+        })
+    }
+
+    fn enqueue(&mut self, now: Now, id: CommandId, key: Key, command: Command) {
+        if self.queues.is_empty() {
+            self.pace.resume(now);
+        }
+        let place = self.places.of(key.target, &self.world);
+        self.queues.entry(key).or_insert_with(|| Queue::new(place)).push(command);
+        self.queued.insert(id, key);
+        if let Target::Entity(entity) = key.target {
+            self.remember(entity, place);
+        }
+    }
+
+    pub fn hint(&mut self, id: EntityId, region: RegionId, tick: Tick) {
+        // An event of the same tick says more: the entity may have been released in it.
+        if self.places.get(id).is_none_or(|known| known.is_guess() || known.tick < tick) {
+            self.settle_on(id, Place::live(region, tick));
+        }
+    }
+
+    pub fn on_sighting(&mut self, id: EntityId, sighting: Sighting) {
+        let Some(known) = self.places.get(id) else { return };
+        let place = match sighting.presence {
+            Presence::Released { to, .. } => Place::crossing(sighting.region, to, known.tick),
+            _ => Place::live(sighting.region, sighting.tick),
+        };
+        if self.world.has_region(place.region) && self.queues_of(id).any(|q| q.is_searching()) {
+            self.redirect(id, place);
+        }
+    }
+
+    /// Every block helps to track entities, but only the commands' own reader is sure to see every
+    /// answer, once and in order.
+    pub fn on_block(
+        &mut self,
+        now: Now,
+        block: &Arc<VerifiedBlock>,
+        is_own: bool,
+        feeds: &mut Feeds,
+        updates: &mut Updates,
+    ) {
+        if self.signers.is_empty() {
+            return;
+        }
+        let region = block.region();
+        self.pace.on_tick(now, block.header().last_tick);
+        let doubted = if is_own { self.watches.on_block(block.header(), feeds) } else { vec![] };
+        for (tick, event) in block.events() {
+            match *event {
+                Event::Answered { command: id, outcome } if is_own && id.client == self.client => {
+                    let answer = |result| Answer { id, result, tick, block: block.clone() };
+                    match outcome {
+                        Outcome::Applied(on) => self.on_applied(now, answer(Ok(on)), updates),
+                        Outcome::Rejected(why) => self.on_rejected(now, answer(Err(why)), updates),
+                        Outcome::TryAgain(obstacle) => self.on_obstacle(id, region, tick, obstacle),
+                    }
+                }
+                _ => places::moves_in(event, region, tick, |id, place| self.track(id, place)),
+            }
+        }
+        doubted.into_iter().for_each(|id| self.review(now, id, updates));
+    }
+
+    fn on_applied(&mut self, now: Now, answer: Answer, updates: &mut Updates) {
+        if self.dequeue(&answer).is_none() && self.doubts.remove(&answer.id).is_none() {
+            return;
+        }
+        if let Ok(Some(entity)) = answer.result {
+            let place = Place::live(answer.block.region(), answer.tick);
+            if self.places.get(entity).is_none_or(|known| known.tick <= place.tick) {
+                self.settle_on(entity, place);
+            }
+        }
+        updates.push(now, News::Answer(answer));
+    }
+
+    fn on_rejected(&mut self, now: Now, answer: Answer, updates: &mut Updates) {
+        let Some(copies) = self.dequeue(&answer) else { return };
+        let id = answer.id;
+        self.doubts.insert(id, Doubt { answer, copies });
+        self.review(now, id, updates);
+    }
+
+    /// Reports a rejection if nothing can overturn it any more, or waits for a region that can.
+    fn review(&mut self, now: Now, id: CommandId, updates: &mut Updates) {
+        use Rejection::{Expired, Replayed, Retired};
+        let Some(Doubt { answer, copies }) = self.doubts.get(&id) else { return };
+        let may_hide_success = matches!(answer.result, Err(Replayed | Retired | Expired));
+        // A copy that was turned away can still be included again, as long as it lives.
+        let unread = (copies.last_ticks().map(|(region, last)| (region, last.min(answer.tick))))
+            .find(|(region, last)| may_hide_success && self.watches.seen(*region) < *last);
+        match unread {
+            Some((region, last)) => self.watches.remind(region, last, id),
+            None => {
+                let doubt = self.doubts.remove(&id).expect("it was there a moment ago");
+                updates.push(now, News::Answer(doubt.answer));
+            }
+        }
+    }
+
+    fn on_obstacle(&mut self, id: CommandId, region: RegionId, tick: Tick, obstacle: Obstacle) {
+        let Some(key) = self.queued.get(&id).copied() else { return };
+        let queue = self.queues.get_mut(&key).expect("a queued command has its queue");
+        if queue.on_obstacle(id.number, region, tick, obstacle)
+            && let (Target::Entity(entity), Obstacle::Crossing(to)) = (key.target, obstacle)
+            && self.world.has_region(to)
+        {
+            // The release may be much older than this answer, so the place keeps its date.
+            let known = self.places.of(key.target, &self.world);
+            self.redirect(entity, Place::crossing(region, to, known.tick));
+        }
+    }
+
+    fn dequeue(&mut self, answer: &Answer) -> Option<Copies> {
+        let copies = self.withdraw(answer.id)?;
+        if let Some(aim) = copies.only_aim() {
+            self.pace.on_answer(aim, answer.tick);
+        }
+        Some(copies)
+    }
+
+    fn withdraw(&mut self, id: CommandId) -> Option<Copies> {
+        let key = self.queued.remove(&id)?;
+        let queue = self.queues.get_mut(&key).expect("a queued command has its queue");
+        let copies = queue.remove(id.number);
+        if queue.last_number().is_none() {
+            self.queues.remove(&key);
+        }
+        Some(copies)
+    }
+
+    /// The blocks that would say what became of the commands sent there are gone.
+    pub fn on_trimmed(&mut self, now: Now, region: RegionId, error: &Error, updates: &mut Updates) {
+        let seen = self.watches.seen(region);
+        let is_lost =
+            |copies: &Copies| copies.last_ticks().any(|(r, last)| r == region && seen < last);
+        let mut lost = Vec::new();
+        for (key, queue) in &self.queues {
+            let numbers = queue.copies().filter(|(_, copies)| is_lost(copies)).map(|(n, _)| n);
+            let (agency, client) = (key.agency, self.client);
+            lost.extend(numbers.map(|number| CommandId { agency, client, number }));
+        }
+        lost.extend(self.doubts.extract_if(.., |_, d| is_lost(&d.copies)).map(|(id, _)| id));
+        for id in lost {
+            self.withdraw(id);
+            updates.push(now, News::Unknown(id, error.clone()));
+        }
+        self.watches.on_ended(region);
+    }
+
+    /// Regions' blocks come in any order, so the later tick wins, not the later block.
+    fn track(&mut self, id: EntityId, place: Place) {
+        let is_news = self.places.get(id).is_some_and(|known| known.tick <= place.tick);
+        if is_news && self.world.has_region(place.region) {
+            self.settle_on(id, place);
+        }
+    }
+
+    /// Takes a place as true, which ends any search.
+    fn settle_on(&mut self, id: EntityId, place: Place) {
+        self.redirect(id, place);
+        self.queues_of(id).for_each(Queue::reassure);
+    }
+
+    fn redirect(&mut self, id: EntityId, place: Place) {
+        self.remember(id, place);
+        self.queues_of(id).for_each(|queue| queue.redirect(place));
+    }
+
+    fn remember(&mut self, id: EntityId, place: Place) {
+        let queues = &self.queues;
+        self.places.insert(id, place, |id| queues.range(keys_of(id)).next().is_some());
+    }
+
+    fn queues_of(&mut self, id: EntityId) -> impl Iterator<Item = &mut Queue> {
+        self.queues.range_mut(keys_of(id)).map(|(_, queue)| queue)
+    }
+}
+
+fn keys_of(id: EntityId) -> std::ops::RangeInclusive<Key> {
+    let key = |agency, replay| Key { target: Target::Entity(id), agency: AgencyId(agency), replay };
+    key(0, None)..=key(u16::MAX, Some(u64::MAX))
+}
+
+fn check_size(command: &Command) -> Result<(), Error> {
+    let bytes = encoded_len(command);
+    (bytes + ENVELOPE_BYTES <= COMMANDS_BYTES_MAX).then_some(()).ok_or(Error::TooLarge { bytes })
+}

@@ -1,0 +1,122 @@
+//! One tick's commands on the wire: one signature for each agency, one frame for each server.
+
+use std::{collections::BTreeMap, mem};
+
+use baton_protocol::*;
+
+use super::{Commander, ENVELOPE_BYTES, Target};
+use crate::{
+    feed::Feeds,
+    locate::{Locator, Seeker},
+    peers::Peers,
+};
+
+/// What one agency sends to one region.
+#[derive(Default)]
+struct Load {
+    list: Vec<Command>,
+    bytes: usize,
+}
+
+type Loads = BTreeMap<(AgencyId, RegionId), Load>;
+
+impl Commander {
+    pub fn step(
+        &mut self,
+        now: Now,
+        peers: &mut Peers,
+        feeds: &mut Feeds,
+        locator: &mut Locator,
+    ) -> Moment {
+        if self.queues.is_empty() {
+            return Moment::NEVER;
+        }
+        if let Some(aim) = self.pace.take_flush(now) {
+            self.review_queues(aim, feeds, locator);
+            let loads = self.load(now, aim, peers);
+            let sealed = self.seal(aim, loads, feeds);
+            send(sealed, peers);
+        }
+        self.pace.next_flush(now)
+    }
+
+    fn review_queues(&mut self, aim: Tick, feeds: &mut Feeds, locator: &mut Locator) {
+        for (key, queue) in &mut self.queues {
+            queue.check_silence(self.watches.seen(queue.place.region), aim);
+            if let (Some(reach), Target::Entity(id)) = (queue.take_search(), key.target) {
+                locator.ask(Seeker::Commands, id, reach);
+            }
+            if let Some(source) = queue.awaited_source() {
+                self.watches.cover(source, aim, feeds);
+            }
+        }
+    }
+
+    /// Takes what fits the agencies' quotas, the queue that has waited longest first.
+    fn load(&mut self, now: Now, aim: Tick, peers: &mut Peers) -> Loads {
+        let ready = self.queues.iter_mut().filter_map(|(k, q)| Some((q.next(aim)?.number, k, q)));
+        let mut ready: Vec<_> = ready.collect();
+        ready.sort_by_key(|(number, ..)| *number);
+        let mut loads = Loads::new();
+        for (_, key, queue) in ready {
+            peers.want_group(now, queue.place.region);
+            if !peers.reaches_group(now, queue.place.region) {
+                continue;
+            }
+            let quota = self.world.agencies[key.agency.index()].commands_max as usize;
+            let load = loads.entry((key.agency, queue.place.region)).or_default();
+            while let Some(command) = queue.next(aim).filter(|_| load.list.len() < quota) {
+                if load.bytes + encoded_len(command) + ENVELOPE_BYTES > COMMANDS_BYTES_MAX {
+                    break;
+                }
+                let mut command = command.clone();
+                let before = queue.advance(aim);
+                if key.replay.is_none() {
+                    command.after = before;
+                }
+                load.bytes += encoded_len(&command);
+                load.list.push(command);
+            }
+        }
+        loads.retain(|_, load| !load.list.is_empty());
+        loads
+    }
+
+    fn seal(&mut self, tick: Tick, loads: Loads, feeds: &mut Feeds) -> Vec<SignedCommands> {
+        let client = self.client;
+        let commands = loads.into_iter().map(|((agency, region), Load { list, .. })| {
+            self.watches.cover(region, tick, feeds);
+            Hashed::new(Commands { region, agency, client, tick, list })
+        });
+        let mut sealed = Vec::new();
+        for all in commands.collect::<Vec<_>>().chunk_by(|a, b| a.agency == b.agency) {
+            let leaves: Vec<_> = all.iter().map(Hashed::hash).collect();
+            let key = &self.signers[&all[0].agency].key;
+            let seals = Seal::all(key, self.world.id(), tick.0.into(), &leaves);
+            let pairs = all.iter().cloned().zip(seals);
+            sealed.extend(pairs.map(|(commands, seal)| SignedCommands { commands, seal }));
+        }
+        sealed
+    }
+}
+
+/// To every replica, so that no leader can claim not to have had them.
+fn send(sealed: Vec<SignedCommands>, peers: &mut Peers) {
+    let world = peers.world().clone();
+    let mut frames = BTreeMap::<ServerId, (Vec<SignedCommands>, usize)>::new();
+    for signed in sealed {
+        let size = signed.commands.size() + encoded_len(&signed.seal);
+        for server in &world.region(signed.commands.region).servers {
+            let (list, bytes) = frames.entry(*server).or_default();
+            if *bytes + size + ENVELOPE_BYTES > CLIENT_FRAME_BYTES_MAX {
+                peers.send(*server, &Request::Commands(mem::take(list)));
+                *bytes = 0;
+            }
+            list.push(signed.clone());
+            *bytes += size;
+        }
+    }
+    for (server, (list, _)) in frames {
+        peers.send(server, &Request::Commands(list));
+    }
+}

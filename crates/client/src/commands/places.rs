@@ -1,0 +1,96 @@
+//! Where entities were last known to be.
+
+use baton_protocol::*;
+use rustc_hash::FxHashMap;
+
+use super::Target;
+
+/// Where to send an entity's commands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Place {
+    pub region: RegionId,
+    /// When that was so.
+    pub tick: Tick,
+    pub basis: Basis,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Basis {
+    /// Nothing is known but where it was born.
+    Guess,
+    Live,
+    /// It was released by this region. Batches come before commands in a tick, so a command that
+    /// goes straight to the destination usually finds it there.
+    CrossingFrom(RegionId),
+}
+
+impl Place {
+    pub fn live(region: RegionId, tick: Tick) -> Self {
+        Self { region, tick, basis: Basis::Live }
+    }
+
+    pub fn crossing(from: RegionId, to: RegionId, tick: Tick) -> Self {
+        Self { region: to, tick, basis: Basis::CrossingFrom(from) }
+    }
+
+    pub fn is_guess(&self) -> bool {
+        self.basis == Basis::Guess
+    }
+}
+
+pub(super) struct Places {
+    known: FxHashMap<EntityId, Place>,
+    /// How many may be added before all that are not needed are forgotten.
+    room: usize,
+    max: usize,
+}
+
+impl Places {
+    pub fn new(max: usize) -> Self {
+        Self { known: FxHashMap::default(), room: max, max }
+    }
+
+    pub fn get(&self, id: EntityId) -> Option<Place> {
+        self.known.get(&id).copied()
+    }
+
+    pub fn of(&self, target: Target, world: &World) -> Place {
+        match target {
+            Target::Region(region) => Place::live(region, Tick(0)),
+            Target::Entity(id) => self.get(id).unwrap_or_else(|| {
+                // Any region will say that an id with no birth region is unknown.
+                let anywhere = RegionId((id.0 % world.regions.len() as u64) as u16);
+                let region = id.birth().filter(|birth| world.has_region(*birth));
+                Place { region: region.unwrap_or(anywhere), tick: Tick(0), basis: Basis::Guess }
+            }),
+        }
+    }
+
+    /// A forgotten place costs one search, so the full table is simply cleared.
+    pub fn insert(&mut self, id: EntityId, place: Place, is_needed: impl Fn(EntityId) -> bool) {
+        if self.known.insert(id, place).is_none() {
+            self.room = self.room.checked_sub(1).unwrap_or_else(|| {
+                self.known.retain(|other, _| *other == id || is_needed(*other));
+                self.max
+            });
+        }
+    }
+}
+
+/// Tells `note` of each entity whose place an event of `region` changes.
+pub(super) fn moves_in(
+    event: &Event,
+    region: RegionId,
+    tick: Tick,
+    mut note: impl FnMut(EntityId, Place),
+) {
+    let here = Place::live(region, tick);
+    match event {
+        Event::Released { to, id, .. } => note(*id, Place::crossing(region, *to, tick)),
+        Event::Arrived { entity, riders, .. } => {
+            riders.iter().chain([&**entity]).for_each(|entity| note(entity.id, here));
+        }
+        Event::Settled { id, verdict: Verdict::Refuse(_), .. } => note(*id, here),
+        _ => {}
+    }
+}

@@ -1,0 +1,208 @@
+//! One target's unanswered commands, and how many of them to send when.
+//!
+//! They are sent in order, each naming the one before. When one is turned away, so are all behind
+//! it, so the queue starts again from its head. The less sure it is of the place the fewer it
+//! risks, down to one probe a second: an entity can be frozen with thousands waiting.
+
+use std::{collections::VecDeque, mem};
+
+use baton_protocol::*;
+use smallvec::SmallVec;
+
+use super::places::{Basis, Place};
+use crate::locate::Reach;
+
+/// Commands in flight to a place that is not certain: a few ticks of a busy entity's.
+const TRIAL_WINDOW: usize = 128;
+/// A handoff normally takes this few ticks, so these first tries follow each other at once.
+const PROMPT_TRIES: u32 = 3;
+const PROBE_TICKS: u32 = 20;
+/// A search is given this long to correct the place before the old one is tried again.
+const SEARCH_TICKS: u32 = 4;
+/// The region's ticks, not the clock's, after which an unanswered command counts as lost. It
+/// doubles each time, but stays below the life of the copy, so the region is still followed.
+const SILENCE_TICKS: u32 = 4;
+const SILENCE_DOUBLINGS_MAX: u32 = 4;
+const _: () = assert!(SILENCE_TICKS << SILENCE_DOUBLINGS_MAX < COMMANDS_LIFE_TICKS);
+
+/// The regions that a command was sent to, each with the tick that its newest copy aimed at.
+#[derive(Default)]
+pub(super) struct Copies {
+    aims: SmallVec<[(RegionId, Tick); 2]>,
+    count: u32,
+}
+
+impl Copies {
+    /// The last tick at which each region could include a copy.
+    pub fn last_ticks(&self) -> impl Iterator<Item = (RegionId, Tick)> {
+        self.aims.iter().map(|(region, aim)| (*region, aim.plus(COMMANDS_LIFE_TICKS)))
+    }
+
+    /// If it was sent only once, so that an answer shows whether it made its tick.
+    pub fn only_aim(&self) -> Option<Tick> {
+        self.newest_aim().filter(|_| self.count == 1)
+    }
+
+    fn newest_aim(&self) -> Option<Tick> {
+        self.aims.last().map(|(_, aim)| *aim)
+    }
+
+    fn add(&mut self, region: RegionId, aim: Tick) {
+        self.aims.retain(|(other, _)| *other != region);
+        self.aims.push((region, aim));
+        self.count = self.count.saturating_add(1);
+    }
+}
+
+struct Pending {
+    command: Command,
+    copies: Copies,
+}
+
+pub(super) struct Queue {
+    /// In order of number.
+    pending: VecDeque<Pending>,
+    /// How many of the first have been sent to the present place, and not turned away.
+    in_flight: usize,
+    pub place: Place,
+    /// Times in a row that the queue was turned away, and that it went unanswered.
+    misses: u32,
+    silences: u32,
+    not_before: Tick,
+    is_searching: bool,
+    next_search: Option<Reach>,
+}
+
+impl Queue {
+    pub fn new(place: Place) -> Self {
+        Self {
+            pending: VecDeque::with_capacity(1),
+            in_flight: 0,
+            place,
+            misses: 0,
+            silences: 0,
+            not_before: Tick(0),
+            is_searching: false,
+            next_search: None,
+        }
+    }
+
+    pub fn push(&mut self, command: Command) {
+        self.pending.push_back(Pending { command, copies: Copies::default() });
+    }
+
+    pub fn last_number(&self) -> Option<u64> {
+        self.pending.back().map(|pending| pending.command.number)
+    }
+
+    pub fn copies(&self) -> impl Iterator<Item = (u64, &Copies)> {
+        self.pending.iter().map(|pending| (pending.command.number, &pending.copies))
+    }
+
+    fn index_of(&self, number: u64) -> usize {
+        let found = self.pending.binary_search_by_key(&number, |pending| pending.command.number);
+        found.expect("a queued command is in its queue")
+    }
+
+    /// For a command that has been answered for good.
+    pub fn remove(&mut self, number: u64) -> Copies {
+        let index = self.index_of(number);
+        self.in_flight -= usize::from(index < self.in_flight);
+        (self.misses, self.silences) = (0, 0);
+        self.pending.remove(index).expect("it was found").copies
+    }
+
+    pub fn redirect(&mut self, place: Place) {
+        if place.region != self.place.region {
+            (self.in_flight, self.silences, self.not_before) = (0, 0, Tick(0));
+        }
+        self.place = place;
+    }
+
+    /// The place is right after all, or now: send at full speed.
+    pub fn reassure(&mut self) {
+        (self.misses, self.not_before) = (0, Tick(0));
+        (self.is_searching, self.next_search) = (false, None);
+    }
+
+    pub fn is_searching(&self) -> bool {
+        self.is_searching
+    }
+
+    /// The region that a crossing entity may yet be returned to, once it is slow to arrive.
+    pub fn awaited_source(&self) -> Option<RegionId> {
+        match self.place.basis {
+            Basis::CrossingFrom(source) if self.misses > 0 => Some(source),
+            _ => None,
+        }
+    }
+
+    /// False if the answer is to a copy that has been given up already.
+    pub fn on_obstacle(
+        &mut self,
+        number: u64,
+        region: RegionId,
+        tick: Tick,
+        why: Obstacle,
+    ) -> bool {
+        let index = self.index_of(number);
+        let is_sent = index < self.in_flight && region == self.place.region;
+        if !is_sent || self.pending[index].copies.newest_aim() > Some(tick) {
+            return false;
+        }
+        self.in_flight = 0;
+        self.misses = self.misses.saturating_add(1);
+        let mut pause = if self.misses <= PROMPT_TRIES { 0 } else { PROBE_TICKS };
+        if why == Obstacle::NotHere {
+            // One that is crossing is expected here, unless it has come and gone unseen.
+            let tries_per_search =
+                if self.awaited_source().is_some() { PROMPT_TRIES + 1 } else { 1 };
+            if self.misses.is_multiple_of(tries_per_search) {
+                let is_first = self.misses == tries_per_search;
+                self.next_search =
+                    Some(if is_first { Reach::Around(region) } else { Reach::Everywhere });
+                pause = pause.max(SEARCH_TICKS);
+            }
+        }
+        self.not_before = tick.plus(pause);
+        true
+    }
+
+    /// Gives up copies that the region has gone past without a word. `seen` is its newest tick.
+    /// One that has stalled still has them, but it may not have the entity: ask, once.
+    pub fn check_silence(&mut self, seen: Tick, present: Tick) {
+        let head = self.pending.front().filter(|_| self.in_flight > 0);
+        let Some(aim) = head.and_then(|head| head.copies.newest_aim()) else { return };
+        if seen >= aim.plus(SILENCE_TICKS << self.silences.min(SILENCE_DOUBLINGS_MAX)) {
+            self.in_flight = 0;
+            self.silences += 1;
+        } else if seen < aim && present >= aim.plus(PROBE_TICKS) && !self.is_searching {
+            self.next_search = Some(Reach::Around(self.place.region));
+        }
+    }
+
+    pub fn take_search(&mut self) -> Option<Reach> {
+        self.is_searching |= self.next_search.is_some();
+        mem::take(&mut self.next_search)
+    }
+
+    /// The next command that may be aimed at this tick.
+    pub fn next(&self, aim: Tick) -> Option<&Command> {
+        let window = match (self.misses, self.place.basis) {
+            (0, Basis::Live) => usize::MAX,
+            (..=PROMPT_TRIES, _) => TRIAL_WINDOW,
+            _ => 1,
+        };
+        let command = &self.pending.get(self.in_flight)?.command;
+        (self.in_flight < window && aim >= self.not_before.max(command.valid_from))
+            .then_some(command)
+    }
+
+    /// Marks [`Queue::next`] as sent, and gives the number of the unanswered command before it.
+    pub fn advance(&mut self, aim: Tick) -> Option<u64> {
+        let before = self.in_flight.checked_sub(1).map(|index| self.pending[index].command.number);
+        self.pending[self.in_flight].copies.add(self.place.region, aim);
+        self.in_flight += 1;
+        before
+    }
+}

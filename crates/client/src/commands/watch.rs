@@ -1,0 +1,56 @@
+//! Following each region for as long as a copy of a command could turn up in it.
+
+use std::collections::BTreeMap;
+
+use baton_protocol::*;
+
+use crate::feed::{Feeds, Owner};
+
+#[derive(Default)]
+struct Watch {
+    /// No answer at or before this tick is still to come.
+    seen: Tick,
+    /// While the region is followed, the tick at which to stop.
+    until: Option<Tick>,
+    reminders: Vec<(Tick, CommandId)>,
+}
+
+#[derive(Default)]
+pub(super) struct Watches(BTreeMap<RegionId, Watch>);
+
+impl Watches {
+    pub fn seen(&self, region: RegionId) -> Tick {
+        self.0.get(&region).map_or(Tick(0), |watch| watch.seen)
+    }
+
+    /// Follows the region through the life of commands that are aimed at `aim`.
+    pub fn cover(&mut self, region: RegionId, aim: Tick, feeds: &mut Feeds) {
+        let watch = self.0.entry(region).or_default();
+        if watch.until.is_none() {
+            watch.seen = watch.seen.max(aim.minus(1));
+            feeds.add(region, Owner::Commands, Some(watch.seen.next()));
+        }
+        watch.until = watch.until.max(Some(aim.plus(COMMANDS_LIFE_TICKS)));
+    }
+
+    /// Has [`Watches::on_block`] name a command once the region has been read to `tick`.
+    pub fn remind(&mut self, region: RegionId, tick: Tick, id: CommandId) {
+        self.0.entry(region).or_default().reminders.push((tick, id));
+    }
+
+    pub fn on_block(&mut self, header: &Header, feeds: &mut Feeds) -> Vec<CommandId> {
+        let watch = self.0.entry(header.region).or_default();
+        watch.seen = header.last_tick;
+        if watch.until.take_if(|until| *until <= header.last_tick).is_some() {
+            feeds.remove(header.region, Owner::Commands);
+        }
+        let due = watch.reminders.extract_if(.., |(tick, _)| *tick <= header.last_tick);
+        due.map(|(_, id)| id).collect()
+    }
+
+    pub fn on_ended(&mut self, region: RegionId) {
+        let watch = self.0.entry(region).or_default();
+        watch.until = None;
+        watch.reminders.clear();
+    }
+}

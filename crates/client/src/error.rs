@@ -1,0 +1,50 @@
+//! Why a request was refused, or could not be finished.
+
+use baton_protocol::*;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("that key is not the key of any agency in this world")]
+    NotAnAgency,
+    #[error("this client does not hold the key of agency {0}")]
+    NoKey(AgencyId),
+    #[error("the world has no region {0}")]
+    NoSuchRegion(RegionId),
+    #[error("the world has no server {0}")]
+    NoSuchServer(ServerId),
+    #[error("too many commands are unanswered: wait for some, then try again")]
+    Backlog,
+    #[error("the command takes {bytes} bytes, which is more than can be sent")]
+    TooLarge { bytes: usize },
+    #[error("only a command of this client that has been answered can be sent again")]
+    NotAnswered,
+    #[error("region {region} keeps nothing from before tick {oldest}")]
+    Trimmed { region: RegionId, oldest: Tick },
+    /// The regions whose ticks or checkpoints were still missing.
+    #[error("timed out{}", waiting_for(.0))]
+    TimedOut(Vec<RegionId>),
+    #[error("no region is known to hold entity {0}")]
+    NotFound(EntityId),
+    #[error("entity {id} was retired in region {region}")]
+    Retired { id: EntityId, region: RegionId },
+    /// More than f replicas of the region are faulty.
+    #[error("what region {region} certified for tick {tick} does not fit its own past")]
+    Inconsistent { region: RegionId, tick: Tick },
+    #[error("the network failed: {0}")]
+    Network(String),
+    #[error("the client has stopped")]
+    Stopped,
+}
+
+fn waiting_for(regions: &[RegionId]) -> String {
+    let names: Vec<_> = regions.iter().map(RegionId::to_string).collect();
+    match names.as_slice() {
+        [] => String::new(),
+        [name] => format!(" waiting for region {name}"),
+        _ => format!(" waiting for regions {}", names.join(", ")),
+    }
+}
+
+pub(crate) fn check_region(world: &World, region: RegionId) -> Result<(), Error> {
+    world.has_region(region).then_some(()).ok_or(Error::NoSuchRegion(region))
+}

@@ -1,0 +1,117 @@
+//! Following regions: any number of readers, each at its own place, fed by as few replicas as
+//! will keep them punctual.
+//!
+//! A connection carries one stream for a region, and blocks do not say which request they answer.
+//! So a block, whoever sent it, goes to every reader for which it is the next (P4), and any other
+//! is dropped unchecked. A replica that sends nothing useful then simply looks late.
+//!
+//! The foremost readers are fed by the [`Front`], which hedges. Readers that are behind it take
+//! turns on one other replica until they have caught up, so history never holds up the present.
+
+mod front;
+mod region;
+mod source;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use baton_protocol::*;
+use front::Front;
+use region::Feed;
+
+use crate::{News, Ticket, VerifiedBlock, peers::Peers, snapshot::Part, update::Updates};
+
+/// Who reads a region. Each has at most one place in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Owner {
+    Stream(Ticket),
+    Commands,
+    Snapshot(Part),
+}
+
+/// A place in a region's chain.
+#[derive(Clone, Copy, Debug)]
+struct Position {
+    /// `None` until the newest block, whichever that is, has come.
+    next: Option<Tick>,
+    /// The header before, once one has been seen.
+    parent: Option<Hash>,
+}
+
+impl Position {
+    fn after(header: &Hashed<Header>) -> Self {
+        Self { next: Some(header.last_tick.next()), parent: Some(header.hash()) }
+    }
+
+    fn is_within(&self, header: &Header) -> bool {
+        self.next.is_some_and(|next| (header.first_tick..=header.last_tick).contains(&next))
+    }
+
+    /// P4: no gap, no rewind and no change of branch.
+    fn leads_to(&self, header: &Header) -> bool {
+        let joins = |parent| parent == header.parent && self.next == Some(header.first_tick);
+        self.is_within(header) && self.parent.is_none_or(joins)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Feeds {
+    feeds: BTreeMap<RegionId, Feed>,
+    /// [`Peers::changes`] at the last step.
+    peer_changes: u64,
+}
+
+impl Feeds {
+    pub fn add(&mut self, region: RegionId, owner: Owner, from: Option<Tick>) {
+        // Genesis is no block: the first one starts at tick 1.
+        let from = from.map(|tick| tick.max(Tick(1)));
+        self.feeds.entry(region).or_insert_with(|| Feed::new(region)).add(owner, from);
+    }
+
+    pub fn remove(&mut self, region: RegionId, owner: Owner) {
+        if let Some(feed) = self.feeds.get_mut(&region) {
+            feed.remove(owner);
+        }
+    }
+
+    pub fn pause(&mut self, region: RegionId, owner: Owner, paused: bool) {
+        if let Some(feed) = self.feeds.get_mut(&region) {
+            feed.pause(owner, paused);
+        }
+    }
+
+    /// The block, if it is good, and the readers for which it is the next.
+    pub fn on_block(
+        &mut self,
+        now: Now,
+        server: ServerId,
+        block: CertifiedBlock,
+        peers: &mut Peers,
+        updates: &mut Updates,
+    ) -> Option<(Arc<VerifiedBlock>, Vec<Owner>)> {
+        let feed = self.feeds.get_mut(&block.header().region)?;
+        if let Some(evidence) = feed.check_for_fork(now, server, &block.commit, peers) {
+            updates.push(now, News::Fork(evidence));
+        }
+        feed.on_block(now, server, block, peers)
+    }
+
+    /// The readers that this ends, each with the oldest tick that can still be had.
+    pub fn on_unavailable(
+        &mut self,
+        now: Now,
+        server: ServerId,
+        region: RegionId,
+        why: Unavailable,
+        peers: &mut Peers,
+    ) -> Vec<(Owner, Tick)> {
+        let feed = self.feeds.get_mut(&region);
+        feed.map_or_else(Vec::new, |feed| feed.on_unavailable(now, server, why, peers))
+    }
+
+    pub fn step(&mut self, now: Now, peers: &mut Peers) -> Moment {
+        let peers_changed = self.peer_changes != peers.changes();
+        self.peer_changes = peers.changes();
+        let wakes = self.feeds.values_mut().map(|feed| feed.step(now, peers_changed, peers));
+        wakes.fold(Moment::NEVER, Moment::min)
+    }
+}

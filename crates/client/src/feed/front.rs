@@ -1,0 +1,243 @@
+//! Hedging: one replica feeds the foremost readers until a block is late, then several race.
+//!
+//! Late means later than this client usually gets the region's ticks, by a margin. The usual lag
+//! falls with any block but rises only in a race, so a lone replica cannot teach the client to be
+//! patient with it, and a slow group or a wrong clock does not keep the race going for ever.
+
+use std::time::Duration;
+
+use baton_protocol::*;
+
+use super::{Position, source::Source};
+use crate::peers::{CONNECT_PATIENCE, Peers};
+
+/// The least by which a block must be later than usual to start a race.
+const MARGIN: Duration = Duration::from_millis(20);
+/// A race ends after this many punctual blocks.
+const RACE_BLOCKS: u32 = 4;
+/// Over a race, a replica this close to the fastest is as good, so follows stay spread out.
+const DEAD_HEAT: Duration = Duration::from_millis(12);
+/// A stream that is behind must gain on the clock: this many ticks in the time of one.
+const CATCH_UP_PACE: u32 = 4;
+/// The most time that a replica gets to answer, however large the usual lag.
+const PATIENCE_MAX: Duration = Duration::from_millis(500);
+/// In a stall the requests are sent again this often, in case a full queue dropped one.
+const RENEWAL: Duration = Duration::from_secs(2);
+
+struct Runner {
+    source: Source,
+    has_last_block: bool,
+    /// How long after the first copy of each block its own came, in all, during this race.
+    delay: Duration,
+}
+
+pub(super) struct Front {
+    region: RegionId,
+    pub position: Position,
+    /// The block before `position`, and when its first copy came.
+    last: Option<(CertifiedBlock, Moment)>,
+    /// In order of joining.
+    runners: Vec<Runner>,
+    /// From a tick's due time until its block comes, in microseconds. A wrong clock is part of it.
+    usual_lag_us: i64,
+    /// No block is late before this: a replica needs time to answer, and to catch up.
+    grace: Moment,
+    chosen_at: Moment,
+    /// Blocks since the last hedge; `None` if there has been no hedge since the last race.
+    since_hedge: Option<u32>,
+}
+
+impl Front {
+    pub fn new(region: RegionId) -> Self {
+        Self {
+            region,
+            position: Position { next: None, parent: None },
+            last: None,
+            runners: Vec::new(),
+            usual_lag_us: 0,
+            grace: Moment(0),
+            chosen_at: Moment(0),
+            since_hedge: None,
+        }
+    }
+
+    /// Whether a block has come since it was last moved.
+    pub fn has_advanced(&self) -> bool {
+        self.last.is_some()
+    }
+
+    pub fn follows(&self, server: ServerId) -> bool {
+        self.runners.iter().any(|runner| runner.source.server == server)
+    }
+
+    pub fn wants(&self, server: ServerId, header: &Header) -> bool {
+        self.position.leads_to(header) || (self.position.next.is_none() && self.follows(server))
+    }
+
+    /// Drops every replica, and starts again from `position` at the next step.
+    pub fn move_to(&mut self, position: Position, peers: &mut Peers) {
+        self.drop_where(peers, |_, _| true);
+        (self.position, self.last, self.since_hedge) = (position, None, None);
+    }
+
+    pub fn drop_server(&mut self, server: ServerId, peers: &mut Peers) {
+        self.drop_where(peers, |other, _| other == server);
+    }
+
+    fn drop_where(&mut self, peers: &mut Peers, unwanted: impl Fn(ServerId, &Peers) -> bool) {
+        self.runners.retain(|Runner { source, .. }| {
+            let goes = unwanted(source.server, peers);
+            if goes {
+                source.close(peers);
+            }
+            !goes
+        });
+    }
+
+    /// Notes how a slower replica is doing. Only the whole block counts: a header is cheap.
+    pub fn on_copy(&mut self, now: Now, server: ServerId, block: &CertifiedBlock) {
+        let Some((last, first_at)) = &self.last else { return };
+        let runner = self.runners.iter_mut().find(|runner| runner.source.server == server);
+        if let Some(runner) = runner.filter(|runner| !runner.has_last_block)
+            && last.header().hash() == block.header().hash()
+            && last.changes == block.changes
+        {
+            runner.has_last_block = true;
+            runner.delay += now.steady - *first_at;
+        }
+    }
+
+    pub fn advance(&mut self, now: Now, from: ServerId, block: CertifiedBlock, peers: &mut Peers) {
+        let (world, header) = (peers.world(), block.header());
+        let ticks = header.last_tick.since(header.first_tick).saturating_add(1);
+        let span = Duration::from_secs(ticks.into()) / world.tick_hz;
+        let gap = self.last.as_ref().map_or(Duration::ZERO, |(_, at)| now.steady - *at);
+        // Blocks that come in a burst are a backlog, and say nothing about the usual lag.
+        let may_rise = self.runners.len() > 1 && gap >= span / 2;
+        self.learn(now.unix_us.saturating_sub(world.due_us(header.first_tick)), may_rise);
+        self.grace = (self.grace + span / CATCH_UP_PACE).min(now.steady + self.patience());
+        for runner in &mut self.runners {
+            if !runner.has_last_block {
+                runner.delay += gap;
+            }
+            runner.has_last_block = runner.source.server == from;
+        }
+        self.position = Position::after(header);
+        self.last = Some((block, now.steady));
+        self.since_hedge = self.since_hedge.map(|blocks| blocks + 1);
+        let is_punctual = now.steady < self.due_by(now, world);
+        if is_punctual && self.since_hedge.is_some_and(|blocks| blocks > RACE_BLOCKS) {
+            self.end_race(now, peers);
+        }
+    }
+
+    fn learn(&mut self, lag_us: i64, may_rise: bool) {
+        let excess = lag_us.saturating_sub(self.usual_lag_us);
+        if excess < 0 {
+            self.usual_lag_us += excess / 8;
+        } else if may_rise {
+            // Capped, so that one stall is soon forgotten.
+            self.usual_lag_us += excess.min(2 * self.margin().as_micros() as i64) / 2;
+        }
+    }
+
+    fn usual_lag(&self) -> Duration {
+        Duration::from_micros(self.usual_lag_us.max(0) as u64)
+    }
+
+    fn margin(&self) -> Duration {
+        MARGIN + self.usual_lag() / 4
+    }
+
+    /// The usual lag includes a round trip, so it is time enough for an answer.
+    fn patience(&self) -> Duration {
+        (self.usual_lag() + self.margin()).min(PATIENCE_MAX)
+    }
+
+    /// When the next block is late by the clock.
+    fn due_by(&self, now: Now, world: &World) -> Moment {
+        self.position.next.map_or(Moment(0), |next| {
+            now.moment_of(world.due_us(next).saturating_add(self.usual_lag_us)) + self.margin()
+        })
+    }
+
+    fn end_race(&mut self, now: Now, peers: &mut Peers) {
+        let best = self.runners.iter().map(|runner| runner.delay).min().unwrap_or_default();
+        for runner in self.runners.iter().filter(|runner| runner.delay > best + 4 * self.margin()) {
+            peers.suspect(now, runner.source.server);
+        }
+        let close = self.runners.iter().filter(|runner| runner.delay <= best + DEAD_HEAT);
+        let winner = close.map(|r| r.source.server).min_by_key(|s| peers.is_suspect(now, *s));
+        self.drop_where(peers, |server, _| Some(server) != winner);
+        (self.since_hedge, self.chosen_at) = (None, now.steady);
+    }
+
+    /// `allowed` says which replicas may be turned to.
+    pub fn step(
+        &mut self,
+        now: Now,
+        peers: &mut Peers,
+        allowed: impl Fn(ServerId) -> bool,
+    ) -> Moment {
+        self.drop_where(peers, |server, peers| peers.is_lost(now, server));
+        let is_late = now.steady >= self.due_by(now, peers.world()).max(self.grace);
+        let distrusts = |runner: &Runner| {
+            peers.suspected_at(runner.source.server).is_some_and(|at| at > self.chosen_at)
+        };
+        if self.runners.is_empty() {
+            self.enlist(now, 1, peers, &allowed);
+        } else if is_late || (self.since_hedge.is_none() && self.runners.iter().any(distrusts)) {
+            self.hedge(now);
+            let wanted = self.runners_wanted(peers);
+            self.enlist(now, wanted, peers, &allowed);
+            self.since_hedge = Some(0);
+        }
+        for runner in &mut self.runners {
+            runner.source.follow(self.position.next, peers);
+        }
+        self.due_by(now, peers.world()).max(self.grace)
+    }
+
+    fn hedge(&mut self, now: Now) {
+        let quiet_since = self.last.as_ref().map_or(self.chosen_at, |last| last.1);
+        let renews = now.steady - quiet_since.max(self.chosen_at) >= RENEWAL;
+        for runner in &mut self.runners {
+            runner.delay = Duration::ZERO;
+            if renews {
+                runner.source.renew();
+                self.chosen_at = now.steady;
+            }
+        }
+    }
+
+    /// f+1 replicas include an honest one. Only if none of those has anything are all followed,
+    /// for then the group has stalled, and any of them may be the first to know when it resumes.
+    fn runners_wanted(&self, peers: &Peers) -> usize {
+        let world = peers.world();
+        if self.since_hedge == Some(0) { world.group_size() } else { world.f() + 1 }
+    }
+
+    fn enlist(
+        &mut self,
+        now: Now,
+        wanted: usize,
+        peers: &mut Peers,
+        allowed: &impl Fn(ServerId) -> bool,
+    ) {
+        self.grace = now.steady + self.patience();
+        let urgent = self.has_advanced() || !self.runners.is_empty();
+        while self.runners.len() < wanted
+            && let Some(server) =
+                peers.choose(now, self.region, urgent, |s| allowed(s) && !self.follows(s))
+        {
+            if !urgent && peers.connection(server).is_none() {
+                self.grace = self.grace + CONNECT_PATIENCE;
+            }
+            if self.runners.is_empty() {
+                self.chosen_at = now.steady;
+            }
+            let source = Source::open(server, self.region, peers);
+            self.runners.push(Runner { source, has_last_block: true, delay: Duration::ZERO });
+        }
+    }
+}

@@ -1,0 +1,283 @@
+//! One region's readers, and which replicas feed which of them.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use baton_protocol::*;
+
+use super::{Front, Owner, Position, source::Source};
+use crate::{VerifiedBlock, peers::Peers};
+
+/// A fork is noticed if the other header comes within this many heights.
+const RECENT_COMMITS: usize = 64;
+/// How long a replica that said `Unavailable` is left alone.
+const REST: Duration = Duration::from_millis(500);
+/// How long the readers that are behind wait for a replica, and the time that it earns with each
+/// tick. Their pace matters less than the load that they cause.
+const BACK_PATIENCE: Duration = Duration::from_millis(400);
+const BACK_TICK_TIME: Duration = Duration::from_millis(10);
+/// A front that is this close to the clock is as good as the newest block.
+const RECENT_TICKS: u32 = 10;
+
+struct Reader {
+    owner: Owner,
+    position: Position,
+    paused: bool,
+}
+
+/// The one replica that feeds the readers behind the front, from where `owner` is.
+struct Back {
+    owner: Owner,
+    source: Source,
+    deadline: Moment,
+}
+
+/// What a replica has said that it cannot do. It is only its word.
+#[derive(Default)]
+struct Excuse {
+    rest_until: Moment,
+    oldest: Tick,
+}
+
+pub(super) struct Feed {
+    region: RegionId,
+    /// In order of arrival.
+    readers: Vec<Reader>,
+    front: Front,
+    back: Option<Back>,
+    excuses: BTreeMap<ServerId, Excuse>,
+    recent: BTreeMap<Height, Arc<Commit>>,
+    has_forked: bool,
+    wake: Moment,
+}
+
+impl Feed {
+    pub fn new(region: RegionId) -> Self {
+        Self {
+            region,
+            readers: Vec::new(),
+            front: Front::new(region),
+            back: None,
+            excuses: BTreeMap::new(),
+            recent: BTreeMap::new(),
+            has_forked: false,
+            wake: Moment(0),
+        }
+    }
+
+    pub fn add(&mut self, owner: Owner, next: Option<Tick>) {
+        self.readers.push(Reader {
+            owner,
+            position: Position { next, parent: None },
+            paused: false,
+        });
+        self.wake = Moment(0);
+    }
+
+    pub fn remove(&mut self, owner: Owner) {
+        self.readers.retain(|reader| reader.owner != owner);
+        self.wake = Moment(0);
+    }
+
+    pub fn pause(&mut self, owner: Owner, paused: bool) {
+        if let Some(reader) = self.readers.iter_mut().find(|reader| reader.owner == owner) {
+            reader.paused = paused;
+            self.wake = Moment(0);
+        }
+    }
+
+    fn active(&self) -> impl Iterator<Item = &Reader> + Clone {
+        self.readers.iter().filter(|reader| !reader.paused)
+    }
+
+    /// Evidence, the first time that this commit and an earlier one make a fork.
+    pub fn check_for_fork(
+        &mut self,
+        now: Now,
+        server: ServerId,
+        commit: &Arc<Commit>,
+        peers: &mut Peers,
+    ) -> Option<Evidence> {
+        if self.has_forked {
+            return None;
+        }
+        let header = &commit.header;
+        let known = self.recent.get(&header.height);
+        let rival = known.filter(|known| known.header.hash() != header.hash());
+        let parent = self.recent.get(&header.height.minus(1));
+        let disowned = parent.filter(|parent| parent.header.hash() != header.parent);
+        if rival.is_none() && disowned.is_none() {
+            return None;
+        }
+        if let Err(error) = peers.verifier().commit(commit) {
+            peers.shun(now, server, &error);
+        } else if let Some(rival) = rival {
+            self.has_forked = true;
+            return Some(Evidence::Fork([rival.clone(), commit.clone()]));
+        } else if let Some(parent) = disowned {
+            // The fork is further back. This replica's own block for that height will prove it.
+            let from = Some(parent.header.first_tick);
+            peers.send(server, &Request::Follow { region: self.region, from });
+        }
+        None
+    }
+
+    pub fn on_block(
+        &mut self,
+        now: Now,
+        server: ServerId,
+        block: CertifiedBlock,
+        peers: &mut Peers,
+    ) -> Option<(Arc<VerifiedBlock>, Vec<Owner>)> {
+        let header = block.header().clone();
+        let is_front = self.front.wants(server, &header);
+        let is_newest = is_front && self.front.position.next.is_none();
+        let wants = |reader: &Reader| {
+            let position = reader.position;
+            !reader.paused && (position.leads_to(&header) || (is_newest && position.next.is_none()))
+        };
+        if !is_front && !self.readers.iter().any(wants) {
+            self.front.on_copy(now, server, &block);
+            return None;
+        }
+        let block = verify(now, server, block, peers)?;
+        self.recent.entry(header.height).or_insert_with(|| block.certified.commit.clone());
+        if self.recent.len() > RECENT_COMMITS {
+            self.recent.pop_first();
+        }
+        if is_front {
+            self.front.advance(now, server, (*block.certified).clone(), peers);
+        }
+        let mut owners = Vec::new();
+        for reader in self.readers.iter_mut().filter(|reader| wants(reader)) {
+            reader.position = Position::after(&header);
+            owners.push(reader.owner);
+        }
+        if let Some(back) = self.back.as_mut().filter(|back| owners.contains(&back.owner)) {
+            let earned = BACK_TICK_TIME * block.ticks.len() as u32;
+            back.deadline = (back.deadline + earned).min(now.steady + BACK_PATIENCE);
+        }
+        self.wake = Moment(0);
+        Some((block, owners))
+    }
+
+    pub fn on_unavailable(
+        &mut self,
+        now: Now,
+        server: ServerId,
+        why: Unavailable,
+        peers: &mut Peers,
+    ) -> Vec<(Owner, Tick)> {
+        if peers.world().seat_of(self.region, server).is_none() {
+            return Vec::new();
+        }
+        let oldest = if let Unavailable::Trimmed { oldest } = why { oldest } else { Tick(0) };
+        self.excuses.insert(server, Excuse { rest_until: now.steady + REST, oldest });
+        self.front.drop_server(server, peers);
+        if let Some(back) = self.back.take_if(|back| back.source.server == server) {
+            back.source.close(peers);
+        }
+        self.wake = Moment(0);
+
+        // 2f+1 can always be had, and f liars among them cannot hide what f+1 honest ones keep.
+        let mut oldest: Vec<_> = self.excuses.values().map(|excuse| excuse.oldest).collect();
+        oldest.sort_unstable_by(|a, b| b.cmp(a));
+        let Some(&oldest) = oldest.get(peers.world().quorum() - 1) else { return Vec::new() };
+        let is_cut_off = |r: &mut Reader| r.position.next.is_some_and(|next| next < oldest);
+        let ended: Vec<_> = self.readers.extract_if(.., is_cut_off).collect();
+        if !ended.is_empty() {
+            // They were right to refuse, and the readers that are left need them.
+            self.excuses.values_mut().for_each(|excuse| excuse.rest_until = Moment(0));
+        }
+        ended.into_iter().map(|reader| (reader.owner, oldest)).collect()
+    }
+
+    pub fn step(&mut self, now: Now, peers_changed: bool, peers: &mut Peers) -> Moment {
+        if now.steady < self.wake && !peers_changed {
+            return self.wake;
+        }
+        self.place_front(now, peers);
+        self.wake = self.step_back(now, peers);
+        if self.active().next().is_some() {
+            peers.want_group(now, self.region);
+            let taken = self.back.as_ref().map(|back| back.source.server);
+            let allowed = |s| Some(s) != taken && is_rested(&self.excuses, now, s);
+            self.wake = self.wake.min(self.front.step(now, peers, allowed));
+        }
+        self.wake
+    }
+
+    /// Moves the front if it feeds nobody, or if it has yet to start and could feed more.
+    fn place_front(&mut self, now: Now, peers: &mut Peers) {
+        let front = self.front.position;
+        let clock = peers.world().tick_at(now.unix_us);
+        if self.front.has_advanced() && front.next >= Some(clock.minus(RECENT_TICKS)) {
+            let unplaced =
+                self.readers.iter_mut().filter(|r| !r.paused && r.position.next.is_none());
+            unplaced.for_each(|reader| reader.position = front);
+        }
+        let positions = self.active().map(|reader| reader.position);
+        let earliest = positions.clone().min_by_key(|position| position.next);
+        let latest = positions.max_by_key(|position| position.next);
+        let target = match (earliest, latest) {
+            (Some(newest), _) if newest.next.is_none() => newest,
+            (Some(earliest), _) if !self.front.has_advanced() => earliest,
+            (_, Some(latest)) if latest.next < front.next => latest,
+            (_, Some(_)) => front,
+            (_, None) => return self.front.move_to(Position { next: None, parent: None }, peers),
+        };
+        if target.next != front.next {
+            self.front.move_to(target, peers);
+        }
+    }
+
+    fn step_back(&mut self, now: Now, peers: &mut Peers) -> Moment {
+        let is_behind = |reader: &&Reader| reader.position.next < self.front.position.next;
+        let first = self.active().find(is_behind).map(|r| (r.owner, r.position.next));
+        let is_spent = |back: &mut Back| {
+            first.is_none_or(|(owner, _)| owner != back.owner)
+                || now.steady >= back.deadline
+                || peers.is_lost(now, back.source.server)
+        };
+        if let Some(back) = self.back.take_if(is_spent) {
+            back.source.close(peers);
+            if now.steady >= back.deadline {
+                // For long enough that every other seat gets its turn.
+                let rest = BACK_PATIENCE * peers.world().f() as u32 + REST;
+                self.excuses.entry(back.source.server).or_default().rest_until = now.steady + rest;
+            }
+        }
+        let Some((owner, next)) = first else { return Moment::NEVER };
+        if self.back.is_none() {
+            let allowed = |server| is_rested(&self.excuses, now, server);
+            let spare =
+                peers.choose(now, self.region, true, |s| allowed(s) && !self.front.follows(s));
+            let Some(server) = spare.or_else(|| peers.choose(now, self.region, true, allowed))
+            else {
+                return now.steady + BACK_PATIENCE;
+            };
+            self.front.drop_server(server, peers);
+            let source = Source::open(server, self.region, peers);
+            self.back = Some(Back { owner, source, deadline: now.steady + BACK_PATIENCE });
+        }
+        self.back.as_mut().map_or(Moment::NEVER, |back| {
+            back.source.follow(next, peers);
+            back.deadline
+        })
+    }
+}
+
+fn is_rested(excuses: &BTreeMap<ServerId, Excuse>, now: Now, server: ServerId) -> bool {
+    excuses.get(&server).is_none_or(|excuse| now.steady >= excuse.rest_until)
+}
+
+fn verify(
+    now: Now,
+    server: ServerId,
+    block: CertifiedBlock,
+    peers: &mut Peers,
+) -> Option<Arc<VerifiedBlock>> {
+    let verified = peers.verifier().block(block);
+    let certified = verified.inspect_err(|error| peers.shun(now, server, error)).ok()?;
+    let ticks = certified.ticks().inspect_err(|error| peers.shun(now, server, error)).ok()?;
+    Some(Arc::new(VerifiedBlock { certified, ticks }))
+}

@@ -1,0 +1,54 @@
+//! The verifying client. It trusts no server: it checks every certificate and the chain of
+//! headers, and turns to another replica on silence, slowness or nonsense.
+//!
+//! - [`Session`] is the client itself: a state machine with no IO, clock or randomness.
+//! - [`Client`] runs one on a thread. Its answers can be waited for, or awaited.
+//! - [`Mirror`] keeps a region's entities up to date from its blocks.
+//!
+//! ```no_run
+//! use std::{sync::Arc, time::Duration};
+//!
+//! use baton_client::{Client, Error};
+//! use baton_protocol::{Action, Order, RegionId, SecretKey, Velocity, World};
+//!
+//! fn send_someone_north(world: Arc<World>, key: &SecretKey) -> Result<(), Error> {
+//!     let patience = Duration::from_secs(5);
+//!     let client = Client::connect(world, key)?;
+//!     let (mut mirror, blocks) = client.mirror(RegionId(0), patience)?;
+//!     let ours = mirror.entities().find(|entity| entity.agency == client.agency());
+//!     let Some(id) = ours.map(|entity| entity.id) else { return Ok(()) };
+//!
+//!     let north = Action::Steer(Velocity { x: 0, y: 1 });
+//!     let (_, answer) = client.send(Order::Entity(id, north))?;
+//!     let answer = answer.wait_for(patience)?;
+//!     println!("{:?} at tick {}", answer.result, answer.tick);
+//!
+//!     while let Some(at) = mirror.get(id).map(|entity| mirror.position(entity)) {
+//!         println!("tick {}: {at:?}", mirror.tick());
+//!         mirror.apply(&*blocks.next(patience)?)?;
+//!     }
+//!     Ok(())
+//! }
+//! ```
+
+mod client;
+mod commands;
+mod error;
+mod feed;
+mod fetch;
+mod locate;
+mod mirror;
+mod peers;
+mod session;
+mod snapshot;
+mod status;
+mod update;
+
+pub use client::{Blocks, Client, Found, Handoff, Reply};
+pub use error::Error;
+pub use fetch::VerifiedCheckpoint;
+pub use mirror::{Frozen, Mirror};
+pub use session::{Options, Session};
+pub use snapshot::{Listed, Snapshot};
+pub use status::{Conviction, Report};
+pub use update::{Answer, Issued, News, Ticket, Update, VerifiedBlock};

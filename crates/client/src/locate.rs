@@ -1,0 +1,175 @@
+//! Asking servers where entities are.
+//!
+//! A sighting counts once f+1 replicas of its region agree on it, so it is true or was lately,
+//! and liars can neither invent one nor outbid one. Among those, the most hops is the newest.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    time::Duration,
+};
+
+use baton_protocol::*;
+
+use crate::{
+    Ticket,
+    peers::{Connection, Peers},
+};
+
+/// How long to wait for silent servers: while nothing is found, and once something is.
+const SEARCH_TIME: Duration = Duration::from_secs(2);
+const LINGER: Duration = Duration::from_millis(250);
+/// More than one server could have for one entity, without trying to fill the client's memory.
+const SIGHTINGS_PER_ID_MAX: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Seeker {
+    /// Hears of each better sighting as it comes.
+    Commands,
+    /// Hears once, of the best.
+    Caller(Ticket),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Reach {
+    /// The servers of this region and of its neighbours.
+    Around(RegionId),
+    Everywhere,
+}
+
+pub(crate) struct Finding {
+    pub seeker: Seeker,
+    pub id: EntityId,
+    pub sighting: Option<Sighting>,
+}
+
+#[derive(Default)]
+struct Trail {
+    claims: Vec<(ServerId, Sighting)>,
+    best: Option<Sighting>,
+}
+
+impl Trail {
+    /// Whether this makes a better sighting.
+    fn add(&mut self, server: ServerId, sighting: Sighting, world: &World) -> bool {
+        let agrees = |s: &Sighting| (s.region, s.presence) == (sighting.region, sighting.presence);
+        let own = self.claims.iter().filter(|(by, _)| *by == server);
+        if world.seat_of(sighting.region, server).is_none()
+            || own.clone().count() >= SIGHTINGS_PER_ID_MAX
+            || own.clone().any(|(_, claim)| agrees(claim))
+        {
+            return false;
+        }
+        self.claims.push((server, sighting));
+        let ticks = self.claims.iter().filter(|(_, claim)| agrees(claim)).map(|(_, s)| s.tick);
+        let is_better = ticks.clone().count() > world.f()
+            && self.best.is_none_or(|best| age(best.presence) < age(sighting.presence));
+        if is_better {
+            self.best = ticks.min().map(|tick| Sighting { tick, ..sighting });
+        }
+        is_better
+    }
+}
+
+/// Rises through an entity's life.
+fn age(presence: Presence) -> (u32, u8) {
+    match presence {
+        Presence::Live { hops } => (hops, 0),
+        Presence::Released { hops, .. } => (hops, 1),
+        Presence::Retired => (u32::MAX, 2),
+    }
+}
+
+struct Query {
+    seeker: Seeker,
+    deadline: Moment,
+    trails: BTreeMap<EntityId, Trail>,
+    /// The servers that have yet to answer.
+    awaited: BTreeMap<ServerId, Option<Connection>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Locator {
+    /// Gathered until the next step, so that they share their frames.
+    asked: BTreeMap<Seeker, BTreeMap<EntityId, Reach>>,
+    queries: BTreeMap<u64, Query>,
+    count: u64,
+    findings: Vec<Finding>,
+}
+
+impl Locator {
+    pub fn ask(&mut self, seeker: Seeker, id: EntityId, reach: Reach) {
+        self.asked.entry(seeker).or_default().insert(id, reach);
+    }
+
+    pub fn on_located(
+        &mut self,
+        server: ServerId,
+        query: u64,
+        found: Vec<(EntityId, Sighting)>,
+        world: &World,
+    ) {
+        let Some(query) = self.queries.get_mut(&query) else { return };
+        if query.awaited.remove(&server).is_none() {
+            return;
+        }
+        for (id, sighting) in found {
+            if let Some(trail) = query.trails.get_mut(&id)
+                && trail.add(server, sighting, world)
+                && query.seeker == Seeker::Commands
+            {
+                self.findings.push(Finding { seeker: query.seeker, id, sighting: trail.best });
+            }
+        }
+    }
+
+    pub fn findings(&mut self, now: Now, peers: &Peers) -> Vec<Finding> {
+        let is_over = |_: &u64, query: &mut Query| {
+            if query.trails.values().all(|trail| trail.best.is_some()) {
+                query.deadline = query.deadline.min(now.steady + LINGER);
+            }
+            now.steady >= query.deadline || query.awaited.keys().all(|s| peers.is_lost(now, *s))
+        };
+        for (_, Query { seeker, trails, .. }) in self.queries.extract_if(.., is_over) {
+            if seeker != Seeker::Commands {
+                let finding =
+                    |(id, trail): (_, Trail)| Finding { seeker, id, sighting: trail.best };
+                self.findings.extend(trails.into_iter().map(finding));
+            }
+        }
+        mem::take(&mut self.findings)
+    }
+
+    pub fn step(&mut self, now: Now, peers: &mut Peers) -> Moment {
+        for (seeker, asked) in mem::take(&mut self.asked) {
+            for part in Vec::from_iter(asked).chunks(LOCATE_IDS_MAX) {
+                let servers = servers_for(part, peers.world());
+                servers.iter().for_each(|server| peers.want(now, *server));
+                self.count += 1;
+                let query = Query {
+                    seeker,
+                    deadline: now.steady + SEARCH_TIME,
+                    trails: part.iter().map(|(id, _)| (*id, Trail::default())).collect(),
+                    awaited: servers.into_iter().map(|server| (server, None)).collect(),
+                };
+                self.queries.insert(self.count, query);
+            }
+        }
+        for (number, query) in &mut self.queries {
+            let ids = || query.trails.keys().copied().collect();
+            for (server, asked) in &mut query.awaited {
+                peers.ask_once(*server, asked, || Request::Locate { query: *number, ids: ids() });
+            }
+        }
+        self.queries.values().map(|query| query.deadline).fold(Moment::NEVER, Moment::min)
+    }
+}
+
+fn servers_for(asked: &[(EntityId, Reach)], world: &World) -> BTreeSet<ServerId> {
+    let mut regions = BTreeSet::new();
+    for (_, reach) in asked {
+        let Reach::Around(region) = reach else { return world.server_ids().collect() };
+        regions.extend(world.neighbours(*region).iter().chain([region]));
+    }
+    regions.into_iter().flat_map(|region| &world.region(region).servers).copied().collect()
+}

@@ -1,0 +1,184 @@
+//! A region's entities, built from a checkpoint and kept current by events.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_protocol::*;
+
+use crate::{Error, VerifiedBlock, VerifiedCheckpoint};
+
+/// H1: a release that is not settled. The neighbour may or may not have accepted it yet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Frozen {
+    pub to: RegionId,
+    pub number: u64,
+    pub released_at: Tick,
+    /// Where it stands: the point of the region nearest to where it was released.
+    pub position: Point,
+    pub entity: Entity,
+    pub riders: Vec<Entity>,
+}
+
+/// One region as it sees itself. A [`Snapshot`](crate::Snapshot) also says who owns the frozen.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Mirror {
+    region: RegionId,
+    bounds: Rect,
+    tick_hz: u32,
+    tick: Tick,
+    closed: Kinds,
+    live: BTreeMap<EntityId, Entity>,
+    /// Pairs of a vehicle and a rider.
+    aboard: BTreeSet<(EntityId, EntityId)>,
+    /// By border and number: an entity can be back, and even released again, before it is settled.
+    frozen: BTreeMap<(RegionId, u64), Frozen>,
+}
+
+impl Mirror {
+    pub fn new(world: &World, checkpoint: VerifiedCheckpoint) -> Self {
+        let tick = checkpoint.id().tick;
+        let state = checkpoint.into_state();
+        let mut mirror = Self {
+            region: state.region,
+            bounds: world.region(state.region).bounds,
+            tick_hz: world.tick_hz,
+            tick,
+            closed: state.closed,
+            live: BTreeMap::new(),
+            aboard: BTreeSet::new(),
+            frozen: BTreeMap::new(),
+        };
+        for border in &state.borders {
+            for (number, released_at, release) in border.open() {
+                let entity = release.traveller.entity.clone();
+                let riders = release.riders.iter().map(|rider| rider.entity.clone()).collect();
+                mirror.freeze((border.neighbour, number), released_at, entity, riders);
+            }
+        }
+        state.residents.into_iter().for_each(|resident| mirror.put(resident.entity));
+        mirror
+    }
+
+    pub fn region(&self) -> RegionId {
+        self.region
+    }
+
+    /// The last tick applied.
+    pub fn tick(&self) -> Tick {
+        self.tick
+    }
+
+    pub fn closed(&self) -> Kinds {
+        self.closed
+    }
+
+    /// The live entities, in order of id.
+    pub fn entities(&self) -> impl ExactSizeIterator<Item = &Entity> {
+        self.live.values()
+    }
+
+    pub fn get(&self, id: EntityId) -> Option<&Entity> {
+        self.live.get(&id)
+    }
+
+    /// In order of neighbour and number.
+    pub fn frozen(&self) -> impl ExactSizeIterator<Item = &Frozen> {
+        self.frozen.values()
+    }
+
+    /// Where a live entity is at the mirror's tick.
+    pub fn position(&self, entity: &Entity) -> Point {
+        self.position_at(entity, self.tick)
+    }
+
+    /// Where it will be at a later tick, if nothing happens to it before.
+    pub fn position_at(&self, entity: &Entity, tick: Tick) -> Point {
+        let carrier = match entity.status {
+            Status::Aboard(vehicle) => self.get(vehicle).unwrap_or(entity),
+            _ => entity,
+        };
+        match carrier.status {
+            Status::Free => carrier.motion.position(tick, self.tick_hz),
+            _ => self.bounds.clamp(carrier.motion.from),
+        }
+    }
+
+    /// Applies those of a block's ticks that are new. After an error the mirror is of no use.
+    pub fn apply(&mut self, block: &VerifiedBlock) -> Result<(), Error> {
+        self.apply_until(block, Tick::NEVER)
+    }
+
+    /// The same, but none later than `last`.
+    pub fn apply_until(&mut self, block: &VerifiedBlock, last: Tick) -> Result<(), Error> {
+        let known = self.tick;
+        for (tick, events) in block.ticks.iter().filter(|(tick, _)| known < *tick && *tick <= last)
+        {
+            let follows = block.region() == self.region && *tick == self.tick.next();
+            self.tick = *tick;
+            if !follows || events.iter().try_for_each(|event| self.on_event(event)).is_none() {
+                return Err(Error::Inconsistent { region: self.region, tick: *tick });
+            }
+        }
+        Ok(())
+    }
+
+    /// `None` if the event is about something that is not here.
+    fn on_event(&mut self, event: &Event) -> Option<()> {
+        match event {
+            Event::Moved { id, motion } => self.set_motion(*id, *motion, Status::Free)?,
+            Event::Waiting { id, motion, status } => self.set_motion(*id, *motion, *status)?,
+            Event::Changed(entity) => {
+                self.take(entity.id)?;
+                self.put(Entity::clone(entity));
+            }
+            Event::Spawned(entity) => self.put(Entity::clone(entity)),
+            Event::Retired(id) => drop(self.take(*id)?),
+            Event::Released { to, number, id, motion, .. } => {
+                let entity = Entity { motion: *motion, status: Status::Free, ..self.take(*id)? };
+                let pairs = self.aboard.range((*id, EntityId(0))..=(*id, EntityId(u64::MAX)));
+                let riders: Vec<_> = pairs.map(|(_, rider)| *rider).collect();
+                let riders = riders.into_iter().filter_map(|rider| self.take(rider)).collect();
+                self.freeze((*to, *number), self.tick, entity, riders);
+            }
+            Event::Arrived { entity, riders, .. } => {
+                self.put(Entity::clone(entity));
+                riders.iter().for_each(|rider| self.put(rider.clone()));
+            }
+            Event::Settled { to, number, verdict, .. } => {
+                let Frozen { entity, riders, .. } = self.frozen.remove(&(*to, *number))?;
+                if *verdict != Verdict::Accept {
+                    riders.into_iter().chain([entity]).for_each(|entity| self.put(entity));
+                }
+            }
+            Event::Closed(kinds) => self.closed = *kinds,
+            Event::Refused { .. } | Event::Answered { .. } | Event::BorderFrozen(_) => {}
+        }
+        Some(())
+    }
+
+    fn set_motion(&mut self, id: EntityId, motion: Motion, status: Status) -> Option<()> {
+        let entity = self.live.get_mut(&id)?;
+        (entity.motion, entity.status) = (motion, status);
+        Some(())
+    }
+
+    fn put(&mut self, entity: Entity) {
+        if let Status::Aboard(vehicle) = entity.status {
+            self.aboard.insert((vehicle, entity.id));
+        }
+        self.live.insert(entity.id, entity);
+    }
+
+    fn take(&mut self, id: EntityId) -> Option<Entity> {
+        let entity = self.live.remove(&id)?;
+        if let Status::Aboard(vehicle) = entity.status {
+            self.aboard.remove(&(vehicle, id));
+        }
+        Some(entity)
+    }
+
+    fn freeze(&mut self, key: (RegionId, u64), at: Tick, entity: Entity, riders: Vec<Entity>) {
+        let (to, number) = key;
+        let position = self.bounds.clamp(entity.motion.position(at, self.tick_hz));
+        self.frozen.insert(key, Frozen { to, number, released_at: at, position, entity, riders });
+    }
+}

@@ -1,0 +1,206 @@
+//! The servers as this client knows them. What one region teaches about a server holds for all.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use baton_protocol::*;
+
+use crate::Options;
+
+/// A server that sent what no honest one would is not listened to for this long,
+const SHUN: Duration = Duration::from_secs(5);
+/// and one that lied or lagged is chosen last for this long.
+const SUSPECT: Duration = Duration::from_secs(30);
+/// How long a new link is waited for, before making do without it.
+pub(crate) const CONNECT_PATIENCE: Duration = Duration::from_millis(200);
+
+/// Tells one connection to a server from the next: what was asked on an old one is forgotten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Connection(u64);
+
+#[derive(Clone, Copy, Default)]
+enum State {
+    #[default]
+    Unwanted,
+    Connecting(Moment),
+    Up(Connection),
+    Down,
+}
+
+#[derive(Clone, Default)]
+struct Peer {
+    state: State,
+    preferred: bool,
+    shunned_until: Moment,
+    suspected_at: Option<Moment>,
+    /// Regions that are followed there.
+    load: u32,
+}
+
+pub(crate) struct Peers {
+    verifier: Verifier,
+    peers: Vec<Peer>,
+    /// Makes different clients start from different seats.
+    salt: usize,
+    changes: u64,
+    wanted: VecDeque<ServerId>,
+    outbox: Vec<(ServerId, Vec<u8>)>,
+}
+
+impl Peers {
+    pub fn new(world: Arc<World>, options: &Options) -> Self {
+        let peer = |id| Peer { preferred: options.prefer.contains(&id), ..Peer::default() };
+        Self {
+            peers: world.server_ids().map(peer).collect(),
+            salt: (options.client.0 % world.group_size() as u64) as usize,
+            verifier: Verifier::new(world),
+            changes: 0,
+            wanted: VecDeque::new(),
+            outbox: Vec::new(),
+        }
+    }
+
+    pub fn world(&self) -> &Arc<World> {
+        self.verifier.world()
+    }
+
+    pub fn verifier(&mut self) -> &mut Verifier {
+        &mut self.verifier
+    }
+
+    /// Rises whenever a link comes or goes, or a server falls under suspicion.
+    pub fn changes(&self) -> u64 {
+        self.changes
+    }
+
+    pub fn on_event(&mut self, now: Now, event: LinkEvent) -> Option<(ServerId, Response)> {
+        let (LinkEvent::Up(link) | LinkEvent::Down(link) | LinkEvent::Frame(link, _)) = event;
+        let Link::Server(server) = link else { return None };
+        let peer = self.peers.get_mut(server.index())?;
+        match event {
+            LinkEvent::Down(_) if matches!(peer.state, State::Down) => return None,
+            LinkEvent::Down(_) => peer.state = State::Down,
+            LinkEvent::Up(_) => peer.state = State::Up(Connection(self.changes)),
+            LinkEvent::Frame(..) if now.steady < peer.shunned_until => return None,
+            LinkEvent::Frame(_, frame) => match decode(&frame) {
+                Ok(response) => return Some((server, response)),
+                Err(error) => self.shun(now, server, &error),
+            },
+        }
+        self.changes += 1;
+        None
+    }
+
+    pub fn want(&mut self, now: Now, server: ServerId) {
+        let peer = &mut self.peers[server.index()];
+        if matches!(peer.state, State::Unwanted) {
+            peer.state = State::Connecting(now.steady);
+            self.wanted.push_back(server);
+        }
+    }
+
+    /// All of them, so that turning to another replica never waits for a handshake.
+    pub fn want_group(&mut self, now: Now, region: RegionId) {
+        for server in self.world().clone().region(region).servers.iter() {
+            self.want(now, *server);
+        }
+    }
+
+    pub fn next_wanted(&mut self) -> Option<ServerId> {
+        self.wanted.pop_front()
+    }
+
+    pub fn connection(&self, server: ServerId) -> Option<Connection> {
+        match self.peers[server.index()].state {
+            State::Up(connection) => Some(connection),
+            _ => None,
+        }
+    }
+
+    /// Whether it is pointless to wait for an answer from this server.
+    pub fn is_lost(&self, now: Now, server: ServerId) -> bool {
+        let peer = &self.peers[server.index()];
+        matches!(peer.state, State::Down) || now.steady < peer.shunned_until
+    }
+
+    /// Whether a frame to each of the group would now reach all that it can be expected to.
+    pub fn reaches_group(&self, now: Now, region: RegionId) -> bool {
+        let servers = &self.world().region(region).servers;
+        let is_coming = |server: &ServerId| match self.peers[server.index()].state {
+            State::Connecting(since) => now.steady - since < CONNECT_PATIENCE,
+            _ => false,
+        };
+        servers.iter().any(|s| self.connection(*s).is_some()) && !servers.iter().any(is_coming)
+    }
+
+    /// For a server that sent what no honest one would.
+    pub fn shun(&mut self, now: Now, server: ServerId, why: &dyn std::fmt::Display) {
+        tracing::debug!(%server, %why, "not listening to a server for a while");
+        self.peers[server.index()].shunned_until = now.steady + SHUN;
+        self.suspect(now, server);
+    }
+
+    pub fn suspect(&mut self, now: Now, server: ServerId) {
+        if !self.is_suspect(now, server) {
+            self.peers[server.index()].suspected_at = Some(now.steady);
+        }
+        self.changes += 1;
+    }
+
+    pub fn suspected_at(&self, server: ServerId) -> Option<Moment> {
+        self.peers[server.index()].suspected_at
+    }
+
+    pub fn is_suspect(&self, now: Now, server: ServerId) -> bool {
+        self.suspected_at(server).is_some_and(|since| now.steady - since < SUSPECT)
+    }
+
+    /// The best of a region's servers that `allowed` lets through. With `urgent`, a link that is
+    /// up beats one that is still being made.
+    pub fn choose(
+        &self,
+        now: Now,
+        region: RegionId,
+        urgent: bool,
+        allowed: impl Fn(ServerId) -> bool,
+    ) -> Option<ServerId> {
+        let servers = &self.world().region(region).servers;
+        let in_turn = servers.iter().cycle().skip((self.salt + region.index()) % servers.len());
+        let usable =
+            in_turn.take(servers.len()).filter(|s| allowed(**s) && !self.is_lost(now, **s));
+        usable.copied().min_by_key(|server| {
+            let peer = &self.peers[server.index()];
+            let must_wait = urgent && self.connection(*server).is_none();
+            (must_wait, self.is_suspect(now, *server), !peer.preferred, peer.load)
+        })
+    }
+
+    pub fn add_load(&mut self, server: ServerId, regions: i32) {
+        let load = &mut self.peers[server.index()].load;
+        *load = load.checked_add_signed(regions).expect("only what was followed is dropped");
+    }
+
+    /// Queues a request, and says on which connection; `None` if the link is not up.
+    pub fn send(&mut self, server: ServerId, request: &Request) -> Option<Connection> {
+        let connection = self.connection(server)?;
+        self.outbox.push((server, encode(request)));
+        Some(connection)
+    }
+
+    /// Sends a request unless `asked` says that the present connection has carried it already.
+    pub fn ask_once(
+        &mut self,
+        server: ServerId,
+        asked: &mut Option<Connection>,
+        request: impl FnOnce() -> Request,
+    ) {
+        if self.connection(server).is_some_and(|connection| *asked != Some(connection)) {
+            *asked = self.send(server, &request());
+        }
+    }
+
+    pub fn drain_into(&mut self, out: &mut dyn Outlet) {
+        for (server, frame) in self.outbox.drain(..) {
+            out.send(Link::Server(server), &frame);
+        }
+    }
+}

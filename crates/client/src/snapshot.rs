@@ -1,0 +1,259 @@
+//! Any regions at one tick, each entity under its owner.
+//!
+//! H6: a released entity is the destination's if the destination accepted it at or before that
+//! tick, and otherwise the source's. The first case is in the destination's own state. For the
+//! second, each border with frozen copies is read at its far side, until they all have their
+//! verdicts or the tick is reached. Nothing else is waited for, and nothing is guessed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_protocol::*;
+
+use crate::{
+    feed::{Feeds, Owner},
+    fetch::{Fetches, Orderer},
+    update::Updates,
+    *,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Snapshot {
+    pub tick: Tick,
+    /// What each region owns, in order of id.
+    pub regions: BTreeMap<RegionId, Vec<Listed>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listed {
+    pub entity: Entity,
+    pub position: Point,
+    /// It is frozen: released to this neighbour, which has not accepted it.
+    pub crossing_to: Option<RegionId>,
+}
+
+impl Snapshot {
+    pub fn find(&self, id: EntityId) -> Option<(RegionId, &Listed)> {
+        self.regions.iter().find_map(|(region, listed)| {
+            let index = listed.binary_search_by_key(&id, |listed| listed.entity.id).ok()?;
+            Some((*region, &listed[index]))
+        })
+    }
+}
+
+/// One thing that a snapshot reads from `region`: its state, or its verdicts on a neighbour's
+/// releases.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Part {
+    ticket: Ticket,
+    region: RegionId,
+    verdicts_for: Option<RegionId>,
+}
+
+/// The verdicts on one border's frozen copies.
+#[derive(Default)]
+struct Verdicts {
+    awaited: BTreeSet<u64>,
+    accepted: BTreeSet<u64>,
+    has_checkpoint: bool,
+}
+
+impl Verdicts {
+    fn note(&mut self, number: u64, verdict: Verdict) {
+        if self.awaited.remove(&number) && verdict == Verdict::Accept {
+            self.accepted.insert(number);
+        }
+    }
+}
+
+struct Job {
+    ticket: Ticket,
+    tick: Tick,
+    deadline: Moment,
+    open: BTreeSet<Part>,
+    mirrors: BTreeMap<RegionId, Mirror>,
+    /// By source and destination.
+    borders: BTreeMap<(RegionId, RegionId), Verdicts>,
+    failure: Option<Error>,
+}
+
+#[derive(Default)]
+pub(crate) struct Snapshots(BTreeMap<Ticket, Job>);
+
+impl Snapshots {
+    pub fn add(
+        &mut self,
+        ticket: Ticket,
+        regions: &[RegionId],
+        tick: Tick,
+        deadline: Moment,
+        fetches: &mut Fetches,
+    ) {
+        let state_of = |region: &RegionId| Part { ticket, region: *region, verdicts_for: None };
+        let open: BTreeSet<_> = regions.iter().map(state_of).collect();
+        for part in &open {
+            fetches.add(part.region, Orderer::Snapshot(*part), tick, Moment::NEVER);
+        }
+        let (mirrors, borders) = Default::default();
+        self.0
+            .insert(ticket, Job { ticket, tick, deadline, open, mirrors, borders, failure: None });
+    }
+
+    pub fn on_checkpoint(
+        &mut self,
+        part: Part,
+        result: Result<VerifiedCheckpoint, Error>,
+        world: &World,
+        feeds: &mut Feeds,
+    ) {
+        let Some(job) = self.0.get_mut(&part.ticket) else { return };
+        let checkpoint = match result {
+            Ok(checkpoint) => checkpoint,
+            Err(error) => return job.failure = Some(error),
+        };
+        let tick = checkpoint.id().tick;
+        if let Some(verdicts) = job.verdicts(part) {
+            // A verdict stays in the outbox until the source has settled it and said so.
+            let is_ours = |border: &&BorderState| Some(border.neighbour) == part.verdicts_for;
+            if let Some(border) = checkpoint.borders.iter().find(is_ours) {
+                let newest_first = border.outbox.iter().flat_map(|batch| &batch.verdicts).rev();
+                (0..border.judged).rev().zip(newest_first).for_each(|(n, v)| verdicts.note(n, *v));
+            }
+        } else {
+            job.mirrors.insert(part.region, Mirror::new(world, checkpoint));
+        }
+        feeds.add(part.region, Owner::Snapshot(part), Some(tick.next()));
+        job.on_progress(part, tick, world, feeds);
+    }
+
+    pub fn on_block(
+        &mut self,
+        part: Part,
+        block: &VerifiedBlock,
+        world: &World,
+        feeds: &mut Feeds,
+    ) {
+        let Some(job) = self.0.get_mut(&part.ticket) else { return };
+        let last = job.tick;
+        if let Some(verdicts) = job.verdicts(part) {
+            for (_, event) in block.events().take_while(|(tick, _)| *tick <= last) {
+                let (from, number, verdict) = match *event {
+                    Event::Arrived { from, number, .. } => (from, number, Verdict::Accept),
+                    Event::Refused { from, number, reason, .. } => {
+                        (from, number, Verdict::Refuse(reason))
+                    }
+                    _ => continue,
+                };
+                if Some(from) == part.verdicts_for {
+                    verdicts.note(number, verdict);
+                }
+            }
+        } else if let Some(mirror) = job.mirrors.get_mut(&part.region)
+            && let Err(error) = mirror.apply_until(block, last)
+        {
+            return job.failure = Some(error);
+        }
+        job.on_progress(part, block.header().last_tick, world, feeds);
+    }
+
+    pub fn on_trimmed(&mut self, part: Part, error: Error, fetches: &mut Fetches) {
+        let Some(job) = self.0.get_mut(&part.ticket) else { return };
+        match job.verdicts(part).filter(|verdicts| !verdicts.has_checkpoint) {
+            // The border has been cut for longer than blocks are kept.
+            Some(verdicts) => {
+                verdicts.has_checkpoint = true;
+                fetches.add(part.region, Orderer::Snapshot(part), job.tick, Moment::NEVER);
+            }
+            None => job.failure = Some(error),
+        }
+    }
+
+    pub fn step(
+        &mut self,
+        now: Now,
+        feeds: &mut Feeds,
+        fetches: &mut Fetches,
+        updates: &mut Updates,
+    ) -> Moment {
+        let is_over = |_: &Ticket, job: &mut Job| {
+            job.open.is_empty() || job.failure.is_some() || now.steady >= job.deadline
+        };
+        for (ticket, job) in self.0.extract_if(.., is_over) {
+            for part in &job.open {
+                feeds.remove(part.region, Owner::Snapshot(*part));
+                fetches.remove(part.region, Orderer::Snapshot(*part));
+            }
+            let news = match job.finish() {
+                Ok(snapshot) => News::Snapshot(ticket, snapshot),
+                Err(error) => News::Failed(ticket, error),
+            };
+            updates.push(now, news);
+        }
+        self.0.values().map(|job| job.deadline).fold(Moment::NEVER, Moment::min)
+    }
+}
+
+impl Job {
+    fn verdicts(&mut self, part: Part) -> Option<&mut Verdicts> {
+        self.borders.get_mut(&(part.verdicts_for?, part.region))
+    }
+
+    fn on_progress(&mut self, part: Part, read_to: Tick, world: &World, feeds: &mut Feeds) {
+        let has_all = self.verdicts(part).is_some_and(|verdicts| verdicts.awaited.is_empty());
+        if read_to < self.tick && !has_all {
+            return;
+        }
+        self.open.remove(&part);
+        feeds.remove(part.region, Owner::Snapshot(part));
+        if part.verdicts_for.is_none() {
+            self.ask_neighbours(part.region, world, feeds);
+        }
+    }
+
+    fn ask_neighbours(&mut self, source: RegionId, world: &World, feeds: &mut Feeds) {
+        // H2: a verdict comes at a later tick than its release, so this tick's have none.
+        for frozen in self.mirrors[&source].frozen().filter(|f| f.released_at < self.tick) {
+            if !world.neighbours(source).contains(&frozen.to) {
+                let tick = frozen.released_at;
+                return self.failure = Some(Error::Inconsistent { region: source, tick });
+            }
+            let part = Part { ticket: self.ticket, region: frozen.to, verdicts_for: Some(source) };
+            if self.open.insert(part) {
+                feeds.add(frozen.to, Owner::Snapshot(part), Some(frozen.released_at.next()));
+            }
+            self.borders.entry((source, frozen.to)).or_default().awaited.insert(frozen.number);
+        }
+    }
+
+    fn finish(self) -> Result<Snapshot, Error> {
+        if let Some(error) = self.failure {
+            return Err(error);
+        }
+        if !self.open.is_empty() {
+            let regions: BTreeSet<_> = self.open.iter().map(|part| part.region).collect();
+            return Err(Error::TimedOut(regions.into_iter().collect()));
+        }
+        let regions = self.mirrors.iter().map(|(region, mirror)| (*region, self.owned_by(mirror)));
+        Ok(Snapshot { tick: self.tick, regions: regions.collect() })
+    }
+
+    fn owned_by(&self, mirror: &Mirror) -> Vec<Listed> {
+        let live = |entity: &Entity| Listed {
+            entity: entity.clone(),
+            position: mirror.position(entity),
+            crossing_to: None,
+        };
+        let mut owned: Vec<_> = mirror.entities().map(live).collect();
+        for frozen in mirror.frozen() {
+            let verdicts = self.borders.get(&(mirror.region(), frozen.to));
+            if !verdicts.is_some_and(|verdicts| verdicts.accepted.contains(&frozen.number)) {
+                owned.extend(frozen.riders.iter().chain([&frozen.entity]).map(|entity| Listed {
+                    entity: entity.clone(),
+                    position: frozen.position,
+                    crossing_to: Some(frozen.to),
+                }));
+            }
+        }
+        owned.sort_by_key(|listed| listed.entity.id);
+        owned
+    }
+}

@@ -1,0 +1,115 @@
+//! What a [`Session`](crate::Session) hands back.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use baton_protocol::*;
+
+use crate::{Error, Report, Snapshot, VerifiedCheckpoint};
+
+/// Names one request, and so the updates that answer it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub(crate) u64);
+
+#[derive(Debug)]
+pub struct Update {
+    /// When the frame that completed it was received.
+    pub at: Now,
+    pub news: News,
+}
+
+#[derive(Debug)]
+pub enum News {
+    /// A stream's next block. Its first block may begin before the tick that was asked for.
+    Block(Ticket, Arc<VerifiedBlock>),
+    /// The last word on a command.
+    Answer(Answer),
+    /// The command may or may not have taken effect: the client was away for so long that the
+    /// blocks which would say are gone.
+    Unknown(CommandId, Error),
+    Checkpoint(Ticket, Box<VerifiedCheckpoint>),
+    Snapshot(Ticket, Snapshot),
+    /// Where f+1 replicas of a region say that the entity is. It is a hint, not a proof.
+    Located(Ticket, Sighting),
+    /// Each server that was asked, in order, with its report if it gave one in time.
+    Status(Ticket, Vec<(ServerId, Option<Report>)>),
+    /// Ends the request.
+    Failed(Ticket, Error),
+    /// A region has certified two headers for one height. Streams keep to the branch they are on.
+    Fork(Evidence),
+}
+
+/// A block whose certificate has been checked, with its events decoded.
+#[derive(Debug, PartialEq, Eq)]
+pub struct VerifiedBlock {
+    pub certified: Verified<CertifiedBlock>,
+    pub ticks: Vec<(Tick, Vec<Event>)>,
+}
+
+impl VerifiedBlock {
+    pub fn header(&self) -> &Hashed<Header> {
+        self.certified.header()
+    }
+
+    pub fn region(&self) -> RegionId {
+        self.header().region
+    }
+
+    /// Every event in order, with its tick.
+    pub fn events(&self) -> impl Iterator<Item = (Tick, &Event)> {
+        self.ticks.iter().flat_map(|(tick, events)| events.iter().map(|event| (*tick, event)))
+    }
+
+    /// Roughly the memory that it holds: the bytes, the events made of them, and the commit.
+    pub(crate) fn weight(&self) -> usize {
+        3 * self.certified.changes.len() + 2_048
+    }
+}
+
+/// A command as it was issued, for the record and for [`Session::replay`](crate::Session::replay).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Issued {
+    pub id: CommandId,
+    pub command: Command,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Answer {
+    pub id: CommandId,
+    /// It took effect, on this entity (for a spawn, the new one); or it never did and never will.
+    pub result: Result<Option<EntityId>, Rejection>,
+    pub tick: Tick,
+    /// The acknowledgement: this block holds the `Answered` event, at `tick`.
+    pub block: Arc<VerifiedBlock>,
+}
+
+/// The updates that the caller has yet to take.
+#[derive(Default)]
+pub(crate) struct Updates {
+    queue: VecDeque<Update>,
+    block_bytes: usize,
+}
+
+impl Updates {
+    pub fn push(&mut self, at: Now, news: News) {
+        if let News::Block(_, block) = &news {
+            self.block_bytes += block.weight();
+        }
+        self.queue.push_back(Update { at, news });
+    }
+
+    pub fn pop(&mut self) -> Option<Update> {
+        let update = self.queue.pop_front()?;
+        if let News::Block(_, block) = &update.news {
+            self.block_bytes -= block.weight();
+        }
+        Some(update)
+    }
+
+    pub fn len(&self) -> usize {
+        self.queue.len()
+    }
+
+    pub fn block_bytes(&self) -> usize {
+        self.block_bytes
+    }
+}
