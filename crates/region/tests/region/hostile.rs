@@ -1,0 +1,216 @@
+//! A certified neighbour or a signed command can hold anything. The region must tick on, and its
+//! state must stay one that it would itself accept from a checkpoint.
+
+use std::sync::Arc;
+
+use baton_protocol::{testing::Fixture, *};
+use baton_region::*;
+use proptest::{collection::vec, option, prelude::*, sample::select};
+
+use crate::land::*;
+
+const SIDE: i32 = WORLD_SIDE_MM_MAX;
+
+/// Mostly `usual`, so that one wild value at a time gets past the checks on the others.
+fn mostly<T: Clone + std::fmt::Debug + 'static>(
+    usual: &[T],
+    wild: &[T],
+) -> impl Strategy<Value = T> + use<T> {
+    prop_oneof![24 => select(usual.to_vec()), 1 => select(wild.to_vec())]
+}
+
+fn point() -> impl Strategy<Value = Point> {
+    let side = || mostly(&[0, 1, 99_999, 100_000, SIDE - 1], &[i32::MIN, -1, SIDE, i32::MAX]);
+    (side(), side()).prop_map(|(x, y)| Point { x, y })
+}
+
+fn velocity() -> impl Strategy<Value = Velocity> {
+    let side = || mostly(&[0, 1, -1, 30_000, -7_000_000, 7_000_000], &[i32::MIN, i32::MAX]);
+    (side(), side()).prop_map(|(x, y)| Velocity { x, y })
+}
+
+fn tick() -> impl Strategy<Value = Tick> {
+    select(&[0, 1, 5, 20, u32::MAX - 1, u32::MAX][..]).prop_map(Tick)
+}
+
+fn id() -> impl Strategy<Value = EntityId> {
+    let foreign = 1 << 32;
+    mostly(&[0, 1, 2, foreign, foreign + 1, foreign + 2], &[3, 9 << 32, u64::MAX])
+        .prop_map(EntityId)
+}
+
+fn course() -> impl Strategy<Value = (u32, Plan)> {
+    let size = || mostly(&[1, 2, 50_000, SIDE as u32], &[0, u32::MAX]);
+    let plan = prop_oneof![
+        velocity().prop_map(Plan::Coast),
+        size().prop_map(|turn_ticks| Plan::Wander { turn_ticks }),
+        point().prop_map(Plan::Goto),
+        vec(point(), 0..4).prop_map(|points| Plan::Route(points.into())),
+        (point(), point()).prop_map(|(a, b)| Plan::Patrol(a, b)),
+        (point(), size()).prop_map(|(centre, radius)| Plan::Orbit { centre, radius }),
+    ];
+    (mostly(&[0, 1, 20_000, SPEED_MAX], &[SPEED_MAX + 1, u32::MAX]), plan)
+}
+
+fn resident() -> impl Strategy<Value = Resident> {
+    let motion = (point(), velocity(), tick(), tick(), select(&[0, 1, u16::MAX][..])).prop_map(
+        |(from, velocity, since, until, leg)| Motion { from, velocity, since, until, leg },
+    );
+    let mark = (1..3_u64, any::<u64>(), tick()).prop_map(|(client, number, expires)| Mark {
+        client: ClientId(client),
+        number,
+        expires,
+    });
+    let statuses = [Status::Aboard(FIRST), Status::Held { to: RegionId(77), reached: Tick::NEVER }];
+    let who = (id(), select(&Kind::ALL[..2]), mostly(&[0], &[1, u16::MAX]));
+    let hops = mostly(&[0, u32::MAX - 1], &[u32::MAX]);
+    (who, hops, course(), motion, mostly(&[Status::Free], &statuses), vec(mark, 0..3)).prop_map(
+        |((id, kind, agency), hops, (speed, plan), motion, status, marks)| {
+            let (agency, born, attributes) = (AgencyId(agency), Tick(0), Attributes::default());
+            let entity =
+                Entity { id, kind, agency, born, hops, speed, plan, motion, status, attributes };
+            Resident { entity, marks }
+        },
+    )
+}
+
+fn batch() -> impl Strategy<Value = (RegionId, Hashed<Batch>)> {
+    let release = (resident(), vec((resident(), mostly(&[true], &[false])), 0..2)).prop_map(
+        |(traveller, riders)| {
+            let seat = |(mut rider, aboard): (Resident, bool)| {
+                if aboard {
+                    rider.entity.status = Status::Aboard(traveller.entity.id);
+                }
+                rider
+            };
+            Release { riders: riders.into_iter().map(seat).collect(), traveller }
+        },
+    );
+    let verdicts = vec(select(&[Verdict::Accept, Verdict::Refuse(Refusal::Full)][..]), 0..3);
+    (select(&[B, C, D][..]), select(&[0, 1, u64::MAX][..]), verdicts, vec(release, 0..3)).prop_map(
+        |(from, consumed, verdicts, releases)| {
+            (from, Hashed::new(Batch { tick: Tick(0), consumed, verdicts, releases }))
+        },
+    )
+}
+
+fn commands() -> impl Strategy<Value = Hashed<Commands>> {
+    let action = prop_oneof![
+        velocity().prop_map(Action::Steer),
+        course().prop_map(|(speed, plan)| Action::Drive { speed, plan }),
+        id().prop_map(|vehicle| Action::Board { vehicle }),
+        select(&[Action::Alight, Action::Retire][..]),
+    ];
+    let order = prop_oneof![
+        4 => (id(), action).prop_map(|(id, action)| Order::Entity(id, action)),
+        1 => (point(), course()).prop_map(|(at, (speed, plan))| {
+            let attributes = Attributes::default();
+            Order::Spawn(Box::new(Spawn { kind: Kind::Vehicle, at, speed, plan, attributes }))
+        }),
+    ];
+    let valid = mostly(&[(1, 100)], &[(u32::MAX, 0), (0, u32::MAX), (u32::MAX, u32::MAX)]);
+    let numbers = (mostly(&[1], &[0, u64::MAX]), option::weighted(0.1, any::<u64>()));
+    (0..1_000_u64, numbers, valid, order).prop_map(|(client, (number, after), valid, order)| {
+        let (valid_from, valid_until) = (Tick(valid.0), Tick(valid.1));
+        let list = vec![Command { number, after, valid_from, valid_until, order }];
+        let (agency, client) = (AgencyId(0), ClientId(client));
+        Hashed::new(Commands { region: A, agency, client, tick: Tick(0), list })
+    })
+}
+
+fn ticks() -> impl Strategy<Value = Vec<TickInputs>> {
+    let tick = (vec(batch(), 0..3), vec(commands(), 0..4))
+        .prop_map(|(batches, commands)| TickInputs { forks: Vec::new(), batches, commands });
+    vec(tick, 7..40)
+}
+
+/// As large as a world can be, with A still 100 m square.
+fn vast(tick_hz: u32) -> Fixture {
+    fixture(
+        &[Kind::Person, Kind::Vehicle, Kind::Person].map(|kind| eastbound(kind, 5)),
+        |charter| {
+            (charter.tick_hz, charter.limits.open_releases) = (tick_hz, 2);
+            for Rect { max, .. } in charter.regions.iter_mut().map(|region| &mut region.bounds) {
+                for side in [&mut max.x, &mut max.y].into_iter().filter(|side| **side > 100_000) {
+                    *side = SIDE;
+                }
+            }
+        },
+    )
+}
+
+/// Gives the last checkpoint, having restored each.
+fn endure(fixture: &Fixture, ticks: &[TickInputs]) -> Vec<u8> {
+    let (mut region, mut last) = (restore(fixture, A, &fixture.genesis[0]), Vec::new());
+    for tick in ticks {
+        let inputs = block([tick.clone()]);
+        let staged = region.stage(Seat(0), &inputs).unwrap();
+        assert_eq!(region.stage(Seat(0), &inputs), Ok(staged));
+        if let Some(capture) = region.commit().checkpoint {
+            last = capture.encode().1;
+            assert_eq!(restore(fixture, A, &last).tip(), region.tip());
+        }
+    }
+    last
+}
+
+proptest! {
+    #[test]
+    fn no_input_stops_a_region(ticks in ticks(), tick_hz in select(&[1, HZ, 1_000][..])) {
+        endure(&vast(tick_hz), &ticks);
+    }
+
+    #[test]
+    fn a_damaged_checkpoint_is_refused_or_runs(
+        ticks in ticks(),
+        damage in vec(any::<(prop::sample::Index, u8)>(), 50),
+    ) {
+        let fixture = vast(HZ);
+        let sound = endure(&fixture, &ticks);
+        for (place, byte) in damage {
+            let (mut bytes, rules) = (sound.clone(), Arc::new(StandardRules));
+            *place.get_mut(&mut bytes) = byte;
+            let Ok(mut region) = Region::restore(fixture.world.clone(), rules, A, &bytes) else {
+                continue;
+            };
+            for tick in &ticks {
+                let inputs = block([TickInputs { commands: Vec::new(), ..tick.clone() }]);
+                if region.stage(Seat(0), &inputs).is_ok() {
+                    region.commit();
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_forged_release_is_refused_and_its_neighbour_in_the_batch_is_not() {
+    let resident = |id, kind| {
+        let entity = Entity { id, ..entity(kind, metres(50, 50), Plan::Stop) };
+        Resident { entity, marks: Vec::new() }
+    };
+    let (bus, rider) = (EntityId::new(B, 0), EntityId::new(B, 1));
+    let mut sound = Release { traveller: resident(bus, Kind::Vehicle), riders: Vec::new() };
+    sound.riders.push(resident(rider, Kind::Person));
+    sound.riders[0].entity.status = Status::Aboard(bus);
+    let forgeries: [fn(&mut Release); 7] = [
+        |it| it.riders[0].entity.id = FIRST,
+        |it| it.riders[0].entity.id = SECOND,
+        |it| it.riders[0].entity.id = it.traveller.entity.id,
+        |it| it.riders.push(it.riders[0].clone()),
+        |it| it.riders[0].entity.status = Status::Free,
+        |it| it.traveller.entity.agency = AgencyId(4),
+        |it| it.traveller.entity.motion.velocity.x = i32::MIN,
+    ];
+    let mut releases = vec![sound; forgeries.len() + 2];
+    forgeries.iter().zip(&mut releases).for_each(|(forge, release)| forge(release));
+    let batch = Hashed::new(Batch { tick: Tick(0), consumed: 0, verdicts: Vec::new(), releases });
+
+    let Land { mut regions, .. } = Land::new(&[eastbound(Kind::Person, 50)]);
+    let inputs = TickInputs { batches: vec![(B, batch)], ..TickInputs::default() };
+    regions[0].stage(Seat(0), &block([inputs])).unwrap();
+    let mut expected = vec![Verdict::Refuse(Refusal::Invalid); forgeries.len() + 2];
+    expected[forgeries.len()] = Verdict::Accept;
+    assert_eq!(regions[0].commit().sent[0].2[0].verdicts, expected);
+    assert_eq!(regions[0].entity_count(), 3);
+}

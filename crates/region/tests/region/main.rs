@@ -1,0 +1,10 @@
+//! Regions driven through their public interface, with no consensus in between.
+
+mod blocks;
+mod commands;
+mod handoff;
+mod hostile;
+mod land;
+mod motion;
+mod properties;
+mod view;

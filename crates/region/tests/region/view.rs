@@ -1,0 +1,55 @@
+//! A region as a client sees it: nothing but its genesis and its events.
+
+use std::collections::BTreeMap;
+
+use baton_protocol::*;
+
+#[derive(Default)]
+pub struct View {
+    pub live: BTreeMap<EntityId, Entity>,
+    /// Each open release's traveller and riders, by neighbour and number.
+    pub frozen: BTreeMap<(RegionId, u64), Vec<Entity>>,
+}
+
+impl View {
+    pub fn add(&mut self, entity: &Entity) {
+        assert!(self.live.insert(entity.id, entity.clone()).is_none(), "{entity:?} is here twice");
+    }
+
+    fn set(&mut self, id: EntityId, motion: Motion, status: Status) {
+        let entity = self.live.get_mut(&id).expect("it is live");
+        (entity.motion, entity.status) = (motion, status);
+    }
+
+    pub fn apply(&mut self, event: &Event) {
+        match *event {
+            Event::Moved { id, motion } => self.set(id, motion, Status::Free),
+            Event::Waiting { id, motion, status } => self.set(id, motion, status),
+            Event::Changed(ref entity) => {
+                *self.live.get_mut(&entity.id).expect("it is live") = Entity::clone(entity);
+            }
+            Event::Spawned(ref entity) => self.add(entity),
+            Event::Retired(id) => assert!(self.live.remove(&id).is_some()),
+            Event::Released { to, number, id, motion, .. } => {
+                self.set(id, motion, Status::Free);
+                let leaves =
+                    |_: &_, it: &mut Entity| it.id == id || it.status == Status::Aboard(id);
+                let party = self.live.extract_if(.., leaves).map(|(_, entity)| entity).collect();
+                self.frozen.insert((to, number), party);
+            }
+            Event::Arrived { ref entity, ref riders, .. } => {
+                riders.iter().chain([&**entity]).for_each(|entity| self.add(entity));
+            }
+            Event::Settled { to, number, verdict, .. } => {
+                let party = self.frozen.remove(&(to, number)).expect("it is open");
+                if verdict != Verdict::Accept {
+                    party.iter().for_each(|entity| self.add(entity));
+                }
+            }
+            Event::Refused { .. }
+            | Event::Answered { .. }
+            | Event::Closed(_)
+            | Event::BorderFrozen(_) => {}
+        }
+    }
+}
