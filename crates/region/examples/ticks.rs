@@ -1,0 +1,217 @@
+//! What a region's ticks cost, on one core: `cargo run --release -p baton-region --example ticks`.
+//!
+//! Name parts to run only those: `memory`, `idle`, `server`, `checkpoint`, `stampede`, `shares`.
+
+#![expect(clippy::disallowed_methods, reason = "a benchmark reads the clock")]
+
+use std::{mem, sync::Arc, time::Instant};
+
+use baton_protocol::{testing::Fixture, *};
+use baton_region::*;
+
+const HZ: u32 = 20;
+/// Each region's side, so that about as many walkers cross as in the evacuation.
+const SIDE: i32 = 1_000_000;
+
+fn main() {
+    let parts: [(&str, fn()); 6] = [
+        ("memory", memory),
+        ("idle", idle),
+        ("server", server),
+        ("checkpoint", checkpoint),
+        ("stampede", stampede),
+        ("shares", shares),
+    ];
+    let wanted: Vec<_> = std::env::args().skip(1).collect();
+    for (name, part) in parts {
+        if wanted.is_empty() || wanted.iter().any(|it| it == name) {
+            part();
+        }
+    }
+}
+
+/// Regions that tick in turn, as on one server, and pass each other's batches on.
+struct Bench {
+    regions: Vec<Region>,
+    inboxes: Vec<TickInputs>,
+    /// Kept until cleared, as by a worker that is slow to write them.
+    captures: Vec<Arc<Capture>>,
+    events: u64,
+}
+
+impl Bench {
+    fn new(columns: u16, rows: u16, populate: impl Fn(RegionId, Point) -> Vec<Entity>) -> Self {
+        let grow = |point: Point| {
+            let factor = SIDE / Fixture::REGION_SIDE_MM;
+            Point { x: point.x * factor, y: point.y * factor }
+        };
+        let populate = |region, bounds: Rect| populate(region, grow(bounds.min));
+        let fixture = Fixture::with(columns, rows, 1, populate, |charter| {
+            for RegionPlan { bounds, .. } in &mut charter.regions {
+                *bounds = Rect { min: grow(bounds.min), max: grow(bounds.max) };
+            }
+        });
+        let restore = |(bytes, id): (&Vec<u8>, RegionId)| {
+            Region::restore(fixture.world.clone(), Arc::new(StandardRules), id, bytes).unwrap()
+        };
+        let ids = fixture.world.region_ids();
+        let regions: Vec<_> = fixture.genesis.iter().zip(ids).map(restore).collect();
+        let inboxes = vec![TickInputs::default(); regions.len()];
+        Self { regions, inboxes, captures: Vec::new(), events: 0 }
+    }
+
+    /// The microseconds that each region took.
+    fn tick(&mut self) -> Vec<f64> {
+        let inputs: Vec<_> = self.inboxes.iter_mut().map(mem::take).collect();
+        let mut times = Vec::with_capacity(inputs.len());
+        for (region, tick) in self.regions.iter_mut().zip(inputs) {
+            let inputs = Inputs { ticks: vec![tick], rejoins: Vec::new() };
+            let start = Instant::now();
+            let staged = region.stage(Seat(0), &inputs).unwrap();
+            let committed = region.commit();
+            times.push(micros_since(start));
+            self.events += u64::from(decode::<u32>(&staged.changes[4..8]).unwrap());
+            for (to, _, batches) in committed.sent {
+                let from = staged.header.region;
+                self.inboxes[to.index()].batches.extend(batches.into_iter().map(|it| (from, it)));
+            }
+            // The work of a worker thread, so not timed.
+            self.captures.extend(committed.checkpoint.inspect(|capture| _ = capture.id()));
+        }
+        times
+    }
+
+    /// Every region's every tick, with checkpoints let go of at once.
+    fn run(&mut self, ticks: u32) -> Vec<f64> {
+        self.events = 0;
+        let tick = |_| {
+            self.captures.clear();
+            self.tick()
+        };
+        (0..ticks).flat_map(tick).collect()
+    }
+}
+
+fn micros_since(start: Instant) -> f64 {
+    start.elapsed().as_secs_f64() * 1e6
+}
+
+fn summary(mut times: Vec<f64>) -> String {
+    times.sort_by(f64::total_cmp);
+    let at = |share: f64| times[((times.len() - 1) as f64 * share) as usize];
+    let mean = times.iter().sum::<f64>() / times.len() as f64;
+    format!("mean {mean:.1}, p50 {:.1}, p99 {:.1}, max {:.1} µs", at(0.5), at(0.99), at(1.0))
+}
+
+fn person(serial: u32, at: Point, plan: Plan, start: Tick) -> Entity {
+    let entity = Entity {
+        id: EntityId(serial.into()),
+        kind: Kind::Person,
+        agency: AgencyId(serial as u16 % 4),
+        born: Tick(0),
+        hops: 0,
+        speed: 1_500,
+        plan,
+        motion: Motion::still(at, Tick(0)),
+        status: Status::Free,
+        attributes: [0; 16][..].into(),
+    };
+    Entity { motion: StandardRules::first_motion(&entity, at, start, HZ), ..entity }
+}
+
+/// An even spread over a region's side.
+fn spread(serial: u32, step: u32) -> i32 {
+    ((u64::from(serial.wrapping_mul(step)) * SIDE as u64) >> 32) as i32
+}
+
+fn walkers(count: u32, turn_ticks: u32) -> impl Fn(RegionId, Point) -> Vec<Entity> {
+    move |_, corner| {
+        let walker = |n| {
+            let at = Point {
+                x: corner.x + spread(n, 0xc13f_a9a9),
+                y: corner.y + spread(n, 0x91e1_0da5),
+            };
+            person(n, at, Plan::Wander { turn_ticks }, Tick(0))
+        };
+        (0..count).map(walker).collect()
+    }
+}
+
+/// Linux only. The second world's cost is measured, once the first has warmed the allocator.
+fn memory() {
+    let resident_bytes = || {
+        let status = std::fs::read_to_string("/proc/self/status").ok()?;
+        let line = status.lines().find(|line| line.starts_with("VmRSS:"))?;
+        line.split_whitespace().nth(1)?.parse::<f64>().ok().map(|kb| kb * 1_024.0)
+    };
+    let world = || {
+        let mut bench = Bench::new(10, 10, walkers(10_000, 200));
+        bench.run(1_200);
+        (bench, resident_bytes())
+    };
+    if let ((_first, Some(before)), (_second, Some(after))) = (world(), world()) {
+        println!("memory, 100 regions of 10,000: {:.0} bytes an entity", (after - before) / 1e6);
+    }
+}
+
+fn idle() {
+    println!(
+        "idle, 3 x 3 empty regions: {}",
+        summary(Bench::new(3, 3, |_, _| Vec::new()).run(20_000))
+    );
+}
+
+fn server() {
+    let mut bench = Bench::new(5, 4, walkers(10_000, 200));
+    let times = bench.run(2_400);
+    let each = times.iter().sum::<f64>() * 1e3 / bench.events as f64;
+    println!(
+        "server, 20 regions of 10,000, 0.5% turning: {}; {each:.0} ns an event",
+        summary(times)
+    );
+}
+
+fn checkpoint() {
+    let mut bench = Bench::new(1, 1, walkers(900_000, 200));
+    println!("checkpoint, 900,000, 0.5% turning: before: {}", summary(bench.run(1_199)));
+    println!("  the tick that takes it: {:.1} µs", bench.tick()[0]);
+    println!(
+        "  10 ticks while it is kept: {}",
+        summary((0..10).flat_map(|_| bench.tick()).collect())
+    );
+    let start = Instant::now();
+    let (_, bytes) = bench.captures[0].encode();
+    println!("  encoding {} MB: {:.0} ms", bytes.len() >> 20, micros_since(start) / 1e3);
+    println!("  10 ticks after: {}", summary(bench.run(10)));
+}
+
+/// 3,000 a tick for 12 seconds, from region 0 to region 1.
+fn stampede() {
+    const COUNT: u32 = 720_000;
+    let runner = |n: u32| {
+        let y = spread(n, 0x91e1_0da5);
+        let start = Tick(spread(n, 0xc13f_a9a9) as u32 * 240 / SIDE as u32);
+        person(n, Point { x: SIDE - 1, y }, Plan::Goto(Point { x: SIDE + 1_499, y }), start)
+    };
+    let crowd = |region| if region == RegionId(0) { 0..COUNT } else { 0..0 };
+    let mut bench = Bench::new(2, 1, |region, _| crowd(region).map(runner).collect());
+    let times = bench.run(241);
+    assert_eq!(bench.regions[1].entity_count(), COUNT.into());
+    for (n, side) in ["source", "destination"].into_iter().enumerate() {
+        println!(
+            "stampede, {side}: {}",
+            summary(times.iter().copied().skip(n).step_by(2).collect())
+        );
+    }
+}
+
+/// From none to all of the entities changing in each tick.
+fn shares() {
+    for turn_ticks in [u32::MAX, 1_000, 200, 25, 10, 5, 3, 2, 1] {
+        let mut bench = Bench::new(5, 4, walkers(10_000, turn_ticks));
+        let ticks = turn_ticks.clamp(2, 20) * 20;
+        let times = bench.run(ticks);
+        let share = bench.events as f64 / f64::from(ticks) / 2_000.0;
+        println!("shares, 20 regions of 10,000, {share:.2}% changing: {}", summary(times));
+    }
+}
