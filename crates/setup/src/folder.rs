@@ -13,7 +13,11 @@
 //! A world on one machine has everyone's keys in its folder. An agency's folder has only its own.
 //! Keys are named by agency because they are made before there is a world to number the servers.
 
-use std::{fs, io::ErrorKind, path::PathBuf};
+use std::{
+    fs,
+    io::{self, ErrorKind},
+    path::PathBuf,
+};
 
 use baton_protocol::*;
 
@@ -22,6 +26,8 @@ use crate::{
     file::{self, Readers},
     read_key, read_world, write_key, write_world,
 };
+
+const CARD_SUFFIX: &str = ".card.toml";
 
 #[derive(Clone, Debug)]
 pub struct WorldFolder {
@@ -38,7 +44,17 @@ impl WorldFolder {
     }
 
     pub fn card_file(&self, agency: &str) -> PathBuf {
-        self.root.join(format!("{agency}.card.toml"))
+        self.root.join(format!("{agency}{CARD_SUFFIX}"))
+    }
+
+    /// Our own card, and any others that have been put beside it.
+    pub fn card_files(&self) -> Result<Vec<PathBuf>, FileError> {
+        let list = || fs::read_dir(self.root.join("."))?.map(|entry| Ok(entry?.path())).collect();
+        let listed: io::Result<Vec<PathBuf>> = list();
+        let mut paths = listed.map_err(|error| FileError::new(&self.root, error))?;
+        paths.retain(|path| path.to_string_lossy().ends_with(CARD_SUFFIX));
+        paths.sort();
+        Ok(paths)
     }
 
     pub fn agency_key_file(&self, agency: &str) -> PathBuf {

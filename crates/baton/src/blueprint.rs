@@ -1,0 +1,164 @@
+//! The choices that make a world, whether on one machine or among agencies.
+
+mod people;
+
+use std::{
+    path::PathBuf,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use anyhow::{Context, Result, ensure};
+use baton_protocol::*;
+use baton_setup::*;
+use clap::value_parser;
+
+use crate::parse;
+
+const KILOMETRE: i32 = 1_000_000;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "The world")]
+pub struct Blueprint {
+    /// What the world is called
+    #[arg(long, default_value = "baton")]
+    name: String,
+    /// How many of each region's 3f+1 servers may fail or lie
+    #[arg(long, short, default_value_t = 1, value_parser = value_parser!(u8).range(1..=i64::from(F_MAX)))]
+    f: u8,
+    /// Ticks a second
+    #[arg(long, default_value_t = 20, value_parser = value_parser!(u32).range(1..=1_000))]
+    tick_hz: u32,
+    /// When the clock starts, such as 2027-03-01T09:00:00Z; servers that start later first catch
+    /// up with it [default: now]
+    #[arg(long, value_name = "UTC", value_parser = humantime::parse_rfc3339_weak)]
+    start: Option<SystemTime>,
+    /// Each agency's most live entities in one region
+    #[arg(long, default_value_t = 10_000_000, value_name = "N")]
+    entities_max: u32,
+    /// Each agency's most commands in one region and tick
+    #[arg(long, default_value_t = 10_000, value_name = "N")]
+    commands_max: u32,
+    /// More, smaller patches spread a hot spot over more servers [default: as few as are even]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    patches_per_server: Option<u16>,
+    #[command(flatten)]
+    map: Map,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "The map")]
+struct Map {
+    /// Equal regions, numbered by rows from the south-west
+    #[arg(long, default_value = "2x2", value_name = "COLUMNSxROWS", value_parser = parse::grid)]
+    grid: [u16; 2],
+    /// Or this many unequal regions, cut so that towns get small ones
+    #[arg(long, conflicts_with = "grid", value_name = "REGIONS", value_parser = value_parser!(u16).range(1..))]
+    cut: Option<u16>,
+    /// Where people live: columns x_m and y_m, or lon and lat, and optionally people
+    #[arg(long, value_name = "CSV")]
+    population_file: Option<PathBuf>,
+    /// In metres [default: enough for the population file, or a square kilometre a region]
+    #[arg(long, value_name = "WIDTHxHEIGHT", value_parser = parse::size)]
+    size: Option<Point>,
+    /// The south-west corner
+    #[arg(long, default_value = "0,0", value_name = "LON,LAT", allow_hyphen_values = true, value_parser = parse::lon_lat)]
+    origin: [f64; 2],
+}
+
+/// A map with its groups. Nothing has been written yet.
+pub struct Draft<'a> {
+    blueprint: &'a Blueprint,
+    population: Vec<Settlement>,
+    regions: Vec<(Site, Group)>,
+}
+
+impl Blueprint {
+    pub fn group_size(&self) -> u16 {
+        3 * u16::from(self.f) + 1
+    }
+
+    /// `agencies` has each server's. Without a population file, `invented` people are made up.
+    pub fn draft(&self, agencies: &[AgencyId], invented: u32) -> Result<Draft<'_>> {
+        let (sites, population) = self.map.draw(invented)?;
+        let groups = place(&sites, agencies, self.f, self.patches_per_server)?;
+        Ok(Draft { blueprint: self, population, regions: sites.into_iter().zip(groups).collect() })
+    }
+
+    pub fn members(&self, cards: &[Card]) -> (Vec<Agency>, Vec<Server>) {
+        members(cards, Quotas { entities_max: self.entities_max, commands_max: self.commands_max })
+    }
+}
+
+impl Map {
+    fn draw(&self, invented: u32) -> Result<(Vec<Site>, Vec<Settlement>)> {
+        let [columns, rows] = self.grid;
+        let (size, population) = match &self.population_file {
+            Some(path) => {
+                let population = read_population(path, &Projection::new(self.origin))?;
+                let size = self.size.unwrap_or_else(|| room_for(&population));
+                let bounds = Rect { min: Point::default(), max: size };
+                let outside = population.iter().filter(|s| !bounds.contains(s.at)).count();
+                ensure!(outside == 0, "{}: {outside} rows are beyond --size", path.display());
+                (size, population)
+            }
+            None => {
+                let [x, y] = self.cut.map_or(self.grid, |count| [count.isqrt(); 2]).map(kilometres);
+                let size = self.size.unwrap_or(Point { x, y });
+                (size, people::invent(size, invented))
+            }
+        };
+        let sites = match self.cut {
+            Some(count) => cut(size, count, &population),
+            None => grid(size, columns, rows, &population),
+        };
+        ensure!(sites.iter().all(|site| !site.bounds.is_empty()), "--size is too small for --grid");
+        Ok((sites, population))
+    }
+}
+
+fn kilometres(count: impl Into<i32>) -> i32 {
+    count.into().saturating_mul(KILOMETRE).min(WORLD_SIDE_MM_MAX)
+}
+
+fn room_for(population: &[Settlement]) -> Point {
+    let past = |along: fn(&Settlement) -> i32| {
+        kilometres(population.iter().map(along).max().unwrap_or(0) / KILOMETRE + 1)
+    };
+    Point { x: past(|settlement| settlement.at.x), y: past(|settlement| settlement.at.y) }
+}
+
+impl Draft<'_> {
+    /// The population served only to cut the map and to balance the load.
+    pub fn without_people(self) -> Self {
+        Self { population: Vec::new(), ..self }
+    }
+
+    /// Writes the genesis files and the world file.
+    pub fn write(self, folder: &WorldFolder, cards: &[Card]) -> Result<World> {
+        let Self { blueprint, population, regions } = self;
+        let (agencies, servers) = blueprint.members(cards);
+        let mut plans = Vec::new();
+        for ((site, group), region) in regions.into_iter().zip((0..=u16::MAX).map(RegionId)) {
+            let here = population.iter().filter(|s| site.bounds.contains(s.at));
+            let entities = people::residents(region, here, agencies.len(), blueprint.tick_hz);
+            let genesis = folder.write_genesis(&Checkpoint::genesis(region, entities))?;
+            let steward = servers[group.servers[group.first_leader.index()].index()].agency;
+            plans.push(group.into_plan(site.bounds, steward, genesis));
+        }
+        let start = blueprint.start.unwrap_or_else(SystemTime::now).duration_since(UNIX_EPOCH)?;
+        let charter = Charter {
+            name: blueprint.name.clone(),
+            start_unix_ms: start.as_millis() as u64,
+            tick_hz: blueprint.tick_hz,
+            f: blueprint.f,
+            origin: blueprint.map.origin,
+            limits: Limits::default(),
+            agencies,
+            servers,
+            regions: plans,
+        };
+        let world = World::new(charter).context("that does not make a world")?;
+        folder.write_world(&world)?;
+        Ok(world)
+    }
+}

@@ -1,0 +1,93 @@
+//! `baton check`.
+
+use std::{
+    fmt,
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
+
+use anyhow::{Result, anyhow};
+use baton_protocol::{Party, World};
+use baton_setup::{Card, WorldFolder};
+use serde::Serialize;
+
+use crate::{
+    output::{Output, listed},
+    view::WorldView,
+    world_path::open_world,
+};
+
+/// Joining, step 3, by each agency: check the world file, and show the world's id
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  baton check ours --card police.card.toml --card health.card.toml --card roads.card.toml
+
+The world must be sound, and must agree with every key, card and genesis file in its folder. Then
+compare the id with the other agencies, over a channel that you trust: if it is the same, you all
+have the same world. Make sure that you know every agency in the list.")]
+pub struct Check {
+    /// The agency's folder with world.toml in it, or a world file
+    #[arg(default_value = ".")]
+    world: PathBuf,
+    /// Another card that the world must agree with
+    #[arg(long = "card", value_name = "FILE")]
+    cards: Vec<PathBuf>,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(Serialize)]
+struct Checked {
+    #[serde(flatten)]
+    world: WorldView,
+    /// The agencies for which we have neither a card nor the key.
+    unconfirmed: Vec<String>,
+}
+
+impl Check {
+    pub fn run(self) -> Result<ExitCode> {
+        let (world, folder) = open_world(&self.world)?;
+        let mut confirmed = Vec::new();
+        for path in folder.card_files()?.iter().chain(&self.cards) {
+            confirmed.push(check_card(&world, path)?);
+        }
+        confirmed.extend(check_own_files(&world, &folder)?);
+        let names = world.agencies.iter().map(|agency| agency.name.clone());
+        let unconfirmed = names.filter(|name| !confirmed.contains(name)).collect();
+        self.output.show(&Checked { world: WorldView::new(&world), unconfirmed })?;
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// Returns the agency's name.
+fn check_card(world: &World, path: &Path) -> Result<String> {
+    let card = Card::read(path)?;
+    card.check_against(world).map_err(|problem| anyhow!("{}: {problem}", path.display()))?;
+    Ok(card.name.into())
+}
+
+/// Returns the names of the agencies whose keys are here.
+fn check_own_files(world: &World, folder: &WorldFolder) -> Result<Vec<String>> {
+    for server in folder.own_servers(world) {
+        folder.read_key(world, Party::Server(server))?;
+    }
+    for region in world.region_ids() {
+        folder.read_genesis(world, region)?;
+    }
+    let check_key = |agency| {
+        folder.read_key(world, Party::Agency(agency))?;
+        Ok(world.agencies[agency.index()].name.clone())
+    };
+    folder.own_agencies(world).into_iter().map(check_key).collect()
+}
+
+impl fmt::Display for Checked {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}", self.world)?;
+        if self.unconfirmed.is_empty() {
+            return writeln!(f, "Every agency is as its card or its key says.");
+        }
+        writeln!(f, "Not held against any card: {}", listed(&self.unconfirmed))
+    }
+}

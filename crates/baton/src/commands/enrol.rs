@@ -1,0 +1,36 @@
+//! `baton enrol`.
+
+use std::{path::PathBuf, process::ExitCode};
+
+use anyhow::Result;
+use baton_setup::{Address, AgencyName, Card, WorldFolder};
+
+/// Joining, step 1, by each agency: make its private keys and its public card
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  baton enrol ours --name fire --server a.fire.example:7400 --server b.fire.example:7400
+
+Send ours/fire.card.toml to the other agencies. Nothing in ours/keys leaves the agency.")]
+pub struct Enrol {
+    /// The agency's own folder
+    folder: PathBuf,
+    /// The agency's name
+    #[arg(long)]
+    name: AgencyName,
+    /// Where the others reach a server; once for each server that the agency runs
+    #[arg(long = "server", value_name = "HOST:PORT")]
+    servers: Vec<Address>,
+}
+
+impl Enrol {
+    pub fn run(self) -> Result<ExitCode> {
+        let folder = WorldFolder::new(self.folder);
+        let path = folder.card_file(&self.name);
+        let card = Card::enrol(&folder, self.name, self.servers)?;
+        card.write(&path)?;
+        println!("{} has the key {}", card.name, card.key);
+        println!("Send {} to the other agencies, and nothing else.", path.display());
+        Ok(ExitCode::SUCCESS)
+    }
+}

@@ -1,0 +1,67 @@
+//! `baton snapshot`.
+
+use std::{fmt, process::ExitCode};
+
+use anyhow::Result;
+use baton_protocol::{Kind, RegionId, Tick};
+use serde::Serialize;
+
+use crate::{connection::Connection, output::Output, parse, view::EntityView};
+
+/// List the entities of some regions at one tick, each under its one owner
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  baton snapshot --world town
+  baton snapshot 0 1 --world town --tick 1200 --kind vehicle --json
+
+If an owner hangs on a neighbour that cannot be reached, it fails and names the neighbour.")]
+pub struct Snapshot {
+    /// The regions' numbers [default: all]
+    regions: Vec<RegionId>,
+    /// The tick [default: the newest]
+    #[arg(long)]
+    tick: Option<Tick>,
+    /// List only this kind: person, vehicle, aircraft or fire
+    #[arg(long, value_parser = parse::kind)]
+    kind: Option<Kind>,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Serialize)]
+struct Listing {
+    tick: Tick,
+    regions: Vec<RegionId>,
+    entities: Vec<EntityView>,
+}
+
+impl Snapshot {
+    pub fn run(mut self) -> Result<ExitCode> {
+        let client = self.connection.open()?;
+        if self.regions.is_empty() {
+            self.regions.extend(client.world().region_ids());
+        }
+        let snapshot = client.snapshot(&self.regions, self.tick, self.connection.timeout).wait()?;
+        let mut entities = Vec::new();
+        for (region, owned) in &snapshot.regions {
+            let wanted =
+                owned.iter().filter(|it| self.kind.is_none_or(|kind| kind == it.entity.kind));
+            entities.extend(wanted.map(|listed| EntityView::new(client.world(), *region, listed)));
+        }
+        let regions = snapshot.regions.into_keys().collect();
+        self.output.show(&Listing { tick: snapshot.tick, regions, entities })?;
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+impl fmt::Display for Listing {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { tick, regions, entities } = self;
+        writeln!(f, "{}", EntityView::HEADING)?;
+        entities.iter().try_for_each(|entity| writeln!(f, "{entity}"))?;
+        writeln!(f, "\n{} entities in {} regions at tick {tick}", entities.len(), regions.len())
+    }
+}

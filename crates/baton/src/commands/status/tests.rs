@@ -1,0 +1,48 @@
+use baton_client::Conviction;
+use baton_protocol::testing::Fixture;
+
+use super::*;
+
+fn report(standing: Standing, tick: u32, held: u64) -> Report {
+    let replica = ReplicaStatus {
+        region: RegionId(0),
+        standing,
+        height: Height(tick),
+        tick: Tick(tick),
+        leader: Seat(1),
+        leader_changes: 0,
+        entities: 5,
+        borders: vec![BorderStatus { neighbour: RegionId(1), open: 0, held, frozen: false }],
+    };
+    Report { replicas: vec![replica], convictions: Vec::new(), false_evidence: 0 }
+}
+
+#[test]
+fn one_boaster_does_not_hide_a_lag_and_a_liar_is_named_once() {
+    let fixture = Fixture::grid(2, 1, 1);
+    let vote = |value| {
+        let (region, height, round) = (RegionId(0), Height(1), Round(0));
+        fixture.sign(Seat(2), Claim { region, height, round, kind: ClaimKind::Prevote, value })
+    };
+    let evidence = Evidence::Equivocation(Box::new([vote(None), vote(Some(Hash::ZERO))]));
+    let convictions = vec![Conviction { evidence, servers: vec![ServerId(2)] }];
+    let reports = [
+        Some(Report { convictions: convictions.clone(), ..report(Standing::Voting, 60, 3) }),
+        Some(Report { convictions, ..report(Standing::Rejoining, 10, 0) }),
+        Some(report(Standing::Voting, 100, 0)),
+        None,
+    ];
+    let reports = Vec::from_iter(fixture.world.server_ids().zip(reports));
+    let survey = Survey::new(&fixture.world, Tick(100), &reports);
+    assert!(!survey.ok);
+    assert_eq!(survey.regions[0].progress.as_ref().unwrap().lag_ticks, 40);
+    let text = survey.to_string();
+    for expected in [
+        "NO QUORUM; 3 held at the border with 1; server 1 (agency-1) is rejoining",
+        "no replica answers",
+        "unreachable: server 3 (agency-3)",
+        "PROVEN: equivocation in region 0, by server 2 (agency-2)",
+    ] {
+        assert_eq!(text.matches(expected).count(), 1, "{expected} in {text}");
+    }
+}

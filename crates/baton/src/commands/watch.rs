@@ -1,0 +1,74 @@
+//! `baton watch`.
+
+use std::{fmt, process::ExitCode};
+
+use anyhow::Result;
+use baton_protocol::{Hash, Height, RegionId, Tick};
+use serde::Serialize;
+
+use crate::{connection::Connection, output::Output, view::EventView};
+
+/// Follow a region's certified ticks, in order and with no gaps
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  baton watch 3 --world town
+  baton watch 3 --world town --from 1200 --ticks 100 --json
+
+JSON has a line for every tick; text, for every event. It fails if the region commits nothing for
+as long as --timeout.")]
+pub struct Watch {
+    /// The region's number
+    region: RegionId,
+    /// The first tick [default: the newest]
+    #[arg(long, value_name = "TICK")]
+    from: Option<Tick>,
+    /// Stop after this many ticks
+    #[arg(long, value_name = "N")]
+    ticks: Option<u64>,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Serialize)]
+struct TickView {
+    region: RegionId,
+    tick: Tick,
+    height: Height,
+    header: Hash,
+    events: Vec<EventView>,
+}
+
+impl Watch {
+    pub fn run(self) -> Result<ExitCode> {
+        let client = self.connection.open()?;
+        let blocks = client.follow(self.region, self.from)?;
+        let mut left = self.ticks.unwrap_or(u64::MAX);
+        while left > 0 {
+            let block = blocks.next(self.connection.timeout)?;
+            let wanted = block.ticks.iter().filter(|(tick, _)| Some(*tick) >= self.from);
+            for (tick, events) in wanted.take(left.try_into().unwrap_or(usize::MAX)) {
+                self.output.show(&TickView {
+                    region: self.region,
+                    tick: *tick,
+                    height: block.header().height,
+                    header: block.header().hash(),
+                    events: events
+                        .iter()
+                        .map(|event| EventView::new(client.world(), event))
+                        .collect(),
+                })?;
+                left -= 1;
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+impl fmt::Display for TickView {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.events.iter().try_for_each(|event| writeln!(f, "tick {}: {event}", self.tick))
+    }
+}

@@ -1,0 +1,79 @@
+//! `baton where`.
+
+use std::{fmt, process::ExitCode};
+
+use anyhow::Result;
+use baton_client::Handoff;
+use baton_protocol::{EntityId, Tick};
+use serde::Serialize;
+
+use crate::{
+    connection::Connection,
+    output::Output,
+    view::{CertificateView, EntityView},
+};
+
+/// Find an entity, and show both certificates of each of its last handoffs
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  baton where 4294967303 --world town
+
+Handoffs go back as far as the servers keep ticks, which is minutes.")]
+pub struct Where {
+    /// The entity's id
+    id: EntityId,
+    /// How many handoffs to show, newest first
+    #[arg(long, default_value_t = 5, value_name = "N")]
+    handoffs: usize,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Serialize)]
+struct Whereabouts {
+    tick: Tick,
+    entity: EntityView,
+    handoffs: Vec<HandoffView>,
+}
+
+#[derive(Serialize)]
+struct HandoffView {
+    /// The entity itself, or the vehicle that it rode.
+    traveller: EntityId,
+    number: u64,
+    release: CertificateView,
+    accept: CertificateView,
+}
+
+impl Where {
+    pub fn run(self) -> Result<ExitCode> {
+        let client = self.connection.open()?;
+        let (world, timeout) = (client.world(), self.connection.timeout);
+        let found = client.find(self.id, timeout)?;
+        let view = |handoff: &Handoff| HandoffView {
+            traveller: handoff.traveller,
+            number: handoff.number,
+            release: CertificateView::new(world, &handoff.release, handoff.released_at),
+            accept: CertificateView::new(world, &handoff.accept, handoff.accepted_at),
+        };
+        self.output.show(&Whereabouts {
+            tick: found.tick,
+            entity: EntityView::new(world, found.region, &found.listed),
+            handoffs: client.handoffs(&found, self.handoffs, timeout)?.iter().map(view).collect(),
+        })?;
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+impl fmt::Display for Whereabouts {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "tick\t{}\n{}\t{}", EntityView::HEADING, self.tick, self.entity)?;
+        self.handoffs.iter().try_for_each(|HandoffView { traveller, number, release, accept }| {
+            writeln!(f, "\nhandoff #{number}, of {traveller}")?;
+            writeln!(f, "  released: {release}\n  accepted: {accept}")
+        })
+    }
+}

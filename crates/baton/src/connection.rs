@@ -1,0 +1,52 @@
+//! How the commands that talk to a running world get their client.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result};
+use baton_client::Client;
+use baton_protocol::{AgencyId, Party, SecretKey, World};
+use baton_setup::{WorldFolder, read_key};
+
+use crate::{output::listed, parse, world_path::WorldPath};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connecting")]
+pub struct Connection {
+    #[command(flatten)]
+    world: WorldPath,
+    /// The agency to act as [default: the first whose key is in the world's folder]
+    #[arg(long, global = true, value_name = "NAME")]
+    agency: Option<String>,
+    /// An agency's private key, if it is kept elsewhere
+    #[arg(long, global = true, value_name = "FILE", conflicts_with = "agency")]
+    key: Option<PathBuf>,
+    /// How long to wait for the servers
+    #[arg(long, global = true, default_value = "10", value_name = "SECONDS", value_parser = parse::seconds)]
+    pub timeout: Duration,
+}
+
+impl Connection {
+    pub fn open(&self) -> Result<Client> {
+        let (world, folder) = self.world.open()?;
+        let Some(path) = &self.key else {
+            let key = self.key_in(&folder, &world)?;
+            return Ok(Client::connect(world, &key)?);
+        };
+        Client::connect(world, &read_key(path)?).with_context(|| path.display().to_string())
+    }
+
+    fn key_in(&self, folder: &WorldFolder, world: &World) -> Result<SecretKey> {
+        let agency = match &self.agency {
+            Some(name) => {
+                let names = world.agencies.iter().map(|agency| &agency.name);
+                let place = names.clone().position(|other| other == name);
+                let problem = || format!("there is no agency {name}: there are {}", listed(names));
+                AgencyId(place.with_context(problem)? as u16)
+            }
+            None => *folder.own_agencies(world).first().context(
+                "the world's folder has no key of any of its agencies: give one with --key",
+            )?,
+        };
+        Ok(folder.read_key(world, Party::Agency(agency))?)
+    }
+}

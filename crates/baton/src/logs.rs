@@ -1,0 +1,26 @@
+//! Logs, on standard error.
+
+use std::io;
+
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::{filter::Targets, fmt, prelude::*};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Logs")]
+pub struct Logs {
+    /// What to log: a level, or a list such as `info,baton_transport=debug`
+    #[arg(long, global = true, env = "BATON_LOG", value_name = "FILTER")]
+    log: Option<Targets>,
+    /// Log one JSON object on each line
+    #[arg(long, global = true, env = "BATON_LOG_JSON")]
+    log_json: bool,
+}
+
+impl Logs {
+    pub fn start(self) {
+        let filter = self.log.unwrap_or_else(|| Targets::new().with_default(LevelFilter::WARN));
+        let lines = fmt::layer().with_writer(io::stderr);
+        let lines = if self.log_json { lines.json().boxed() } else { lines.boxed() };
+        tracing_subscriber::registry().with(lines).with(filter).init();
+    }
+}

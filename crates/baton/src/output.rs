@@ -1,0 +1,48 @@
+//! Each result is one value, shown as JSON for programs or as text for people.
+
+use std::{
+    fmt::Display,
+    io::{self, BufWriter, Write},
+    process::ExitCode,
+};
+
+use serde::Serialize;
+use tabwriter::TabWriter;
+
+#[derive(clap::Args)]
+pub struct Output {
+    /// Print JSON, one value on each line
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+impl Output {
+    /// In text, tabs line up as columns.
+    pub fn show(&self, result: &(impl Serialize + Display)) -> io::Result<()> {
+        let mut out = BufWriter::new(io::stdout().lock());
+        if self.json {
+            serde_json::to_writer(&mut out, result)?;
+            writeln!(out)?;
+            return out.flush();
+        }
+        let mut columns = TabWriter::new(out).minwidth(0).padding(2);
+        write!(columns, "{result}")?;
+        columns.flush()
+    }
+}
+
+pub fn exit_code(yes: bool) -> ExitCode {
+    if yes { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+pub fn listed(items: impl IntoIterator<Item = impl Display>) -> String {
+    Vec::from_iter(items.into_iter().map(|item| item.to_string())).join(", ")
+}
+
+/// The word that JSON has for a plain enum's value, so that text uses the same one.
+pub fn word(value: impl Serialize) -> String {
+    match serde_json::to_value(value).expect("an enum is valid JSON") {
+        serde_json::Value::String(word) => word,
+        other => other.to_string(),
+    }
+}

@@ -1,0 +1,62 @@
+//! Values as they are typed on the command line.
+
+use std::{str::FromStr, time::Duration};
+
+use baton_protocol::{Kind, Point, SPEED_MAX, Velocity};
+use baton_setup::millimetres;
+
+use crate::output::{listed, word};
+
+fn pair<T: FromStr>(text: &str, between: char) -> Option<[T; 2]> {
+    let (first, second) = text.split_once(between)?;
+    Some([first.trim().parse().ok()?, second.trim().parse().ok()?])
+}
+
+fn metres(text: &str, between: char) -> Option<Point> {
+    let [x, y] = pair(text, between)?.map(millimetres);
+    Some(Point { x: x?, y: y? })
+}
+
+pub fn point(text: &str) -> Result<Point, &'static str> {
+    metres(text, ',').ok_or("expected metres east and north, such as 250,80.5")
+}
+
+pub fn size(text: &str) -> Result<Point, &'static str> {
+    let size = metres(text, 'x').filter(|size| size.x > 0 && size.y > 0);
+    size.ok_or("expected a width and a height in metres, up to 2,000 km, such as 8000x6000")
+}
+
+pub fn grid(text: &str) -> Result<[u16; 2], &'static str> {
+    let fits = |[columns, rows]: &[u16; 2]| columns.checked_mul(*rows).is_some_and(|all| all > 0);
+    pair(text, 'x')
+        .filter(fits)
+        .ok_or("expected columns and rows, such as 4x3; 65,535 regions at most")
+}
+
+pub fn lon_lat(text: &str) -> Result<[f64; 2], &'static str> {
+    pair(text, ',').ok_or("expected a longitude and a latitude, such as 150.1,-33.5")
+}
+
+pub fn seconds(text: &str) -> Result<Duration, &'static str> {
+    let seconds = text.parse().ok().filter(|seconds| (0.0..=1e9).contains(seconds));
+    seconds.map(Duration::from_secs_f64).ok_or("expected a number of seconds")
+}
+
+/// From metres a second to millimetres a second.
+pub fn speed(text: &str) -> Result<u32, String> {
+    let speed = text.parse().ok().and_then(millimetres).and_then(|speed| speed.try_into().ok());
+    let problem = || format!("expected metres a second, from 0 to {}", SPEED_MAX / 1_000);
+    speed.filter(|speed| *speed <= SPEED_MAX).ok_or_else(problem)
+}
+
+pub fn heading(text: &str) -> Result<Velocity, &'static str> {
+    let degrees = text.parse().ok().filter(|degrees: &f64| degrees.is_finite());
+    let (east, north) =
+        degrees.ok_or("expected degrees clockwise from north")?.to_radians().sin_cos();
+    Ok(Velocity { x: (east * 1e6).round() as i32, y: (north * 1e6).round() as i32 })
+}
+
+pub fn kind(text: &str) -> Result<Kind, String> {
+    let kind = Kind::ALL.into_iter().find(|kind| word(kind) == text);
+    kind.ok_or_else(|| format!("expected one of {}", listed(Kind::ALL.map(word))))
+}

@@ -1,0 +1,39 @@
+//! The protocol's values as people and their scripts want them: in metres, and with names.
+
+mod certificate;
+mod entity;
+mod event;
+mod world;
+
+use std::fmt;
+
+use baton_protocol::{AgencyId, ServerId, World};
+pub use certificate::CertificateView;
+pub use entity::EntityView;
+pub use event::EventView;
+use serde::Serialize;
+pub use world::WorldView;
+
+/// A server is always named with its agency, since that is who answers for it.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct ServerView {
+    server: ServerId,
+    agency: String,
+}
+
+impl ServerView {
+    pub fn new(world: &World, server: ServerId) -> Self {
+        Self { server, agency: agency_name(world, world.servers[server.index()].agency) }
+    }
+}
+
+impl fmt::Display for ServerView {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "server {} ({})", self.server, self.agency)
+    }
+}
+
+/// More than f colluders can certify an agency that does not exist.
+fn agency_name(world: &World, agency: AgencyId) -> String {
+    world.agencies.get(agency.index()).map_or_else(|| format!("#{agency}"), |a| a.name.clone())
+}

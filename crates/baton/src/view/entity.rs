@@ -1,0 +1,89 @@
+//! An entity, under its owner at one tick.
+
+use std::fmt;
+
+use baton_client::Listed;
+use baton_protocol::*;
+use baton_setup::{Projection, metres};
+use serde::Serialize;
+
+use super::agency_name;
+use crate::output::word;
+
+#[derive(Serialize)]
+pub struct EntityView {
+    id: EntityId,
+    kind: Kind,
+    agency: String,
+    region: RegionId,
+    at_m: [f64; 2],
+    lon_lat: [f64; 2],
+    speed_mps: f64,
+    hops: u32,
+    #[serde(flatten)]
+    status: StatusView,
+    /// In hex.
+    attributes: String,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "status", rename_all = "snake_case")]
+pub enum StatusView {
+    Free,
+    Crossing { to: RegionId },
+    Held { to: RegionId },
+    Refused { to: RegionId },
+    Aboard { vehicle: EntityId },
+}
+
+impl EntityView {
+    /// The names of the columns of its text.
+    pub const HEADING: &str = "id\tkind\tagency\tregion\teast m\tnorth m\tm/s\thops\tstatus";
+
+    pub fn new(world: &World, region: RegionId, listed: &Listed) -> Self {
+        let Listed { entity, position, crossing_to } = listed;
+        Self {
+            id: entity.id,
+            kind: entity.kind,
+            agency: agency_name(world, entity.agency),
+            region,
+            at_m: [position.x, position.y].map(metres),
+            lon_lat: Projection::new(world.origin).lon_lat(*position),
+            speed_mps: f64::from(entity.speed) / 1e3,
+            hops: entity.hops,
+            status: crossing_to.map_or(entity.status.into(), |to| StatusView::Crossing { to }),
+            attributes: hex::encode(&*entity.attributes),
+        }
+    }
+}
+
+impl From<Status> for StatusView {
+    fn from(status: Status) -> Self {
+        match status {
+            Status::Free => Self::Free,
+            Status::Held { to, .. } => Self::Held { to },
+            Status::Refused { to, .. } => Self::Refused { to },
+            Status::Aboard(vehicle) => Self::Aboard { vehicle },
+        }
+    }
+}
+
+impl fmt::Display for EntityView {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { id, kind, agency, region, at_m: [x, y], speed_mps, hops, status, .. } = self;
+        let kind = word(kind);
+        write!(f, "{id}\t{kind}\t{agency}\t{region}\t{x:.1}\t{y:.1}\t{speed_mps}\t{hops}\t{status}")
+    }
+}
+
+impl fmt::Display for StatusView {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Free => write!(f, "free"),
+            Self::Crossing { to } => write!(f, "crossing to region {to}"),
+            Self::Held { to } => write!(f, "held at the border with region {to}"),
+            Self::Refused { to } => write!(f, "refused by region {to}"),
+            Self::Aboard { vehicle } => write!(f, "aboard {vehicle}"),
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! One thing that a tick did.
+
+use std::fmt;
+
+use baton_protocol::*;
+use baton_setup::metres;
+use serde::Serialize;
+
+use super::{agency_name, entity::StatusView};
+use crate::output::{listed, word};
+
+#[derive(Serialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum EventView {
+    Moved {
+        id: EntityId,
+        from_m: [f64; 2],
+        velocity_mps: [f64; 2],
+    },
+    Waiting {
+        id: EntityId,
+        #[serde(flatten)]
+        status: StatusView,
+    },
+    Changed {
+        id: EntityId,
+    },
+    Spawned {
+        id: EntityId,
+        kind: Kind,
+        agency: String,
+    },
+    Retired {
+        id: EntityId,
+    },
+    Released {
+        id: EntityId,
+        to: RegionId,
+        number: u64,
+    },
+    Arrived {
+        id: EntityId,
+        from: RegionId,
+        number: u64,
+        riders: Vec<EntityId>,
+    },
+    Refused {
+        id: EntityId,
+        from: RegionId,
+        number: u64,
+        reason: Refusal,
+    },
+    Settled {
+        id: EntityId,
+        to: RegionId,
+        number: u64,
+        accepted: bool,
+    },
+    Answered {
+        agency: String,
+        client: String,
+        number: u64,
+        outcome: Outcome,
+    },
+    Closed {
+        kinds: Vec<Kind>,
+    },
+    BorderFrozen {
+        neighbour: RegionId,
+    },
+}
+
+impl EventView {
+    pub fn new(world: &World, event: &Event) -> Self {
+        match *event {
+            Event::Moved { id, motion: Motion { from, velocity, .. } } => Self::Moved {
+                id,
+                from_m: [from.x, from.y].map(metres),
+                velocity_mps: [velocity.x, velocity.y].map(metres),
+            },
+            Event::Waiting { id, status, .. } => Self::Waiting { id, status: status.into() },
+            Event::Changed(ref entity) => Self::Changed { id: entity.id },
+            Event::Spawned(ref entity) => {
+                let agency = agency_name(world, entity.agency);
+                Self::Spawned { id: entity.id, kind: entity.kind, agency }
+            }
+            Event::Retired(id) => Self::Retired { id },
+            Event::Released { id, to, number, .. } => Self::Released { id, to, number },
+            Event::Arrived { from, number, ref entity, ref riders } => {
+                let riders = riders.iter().map(|rider| rider.id).collect();
+                Self::Arrived { id: entity.id, from, number, riders }
+            }
+            Event::Refused { id, from, number, reason } => {
+                Self::Refused { id, from, number, reason }
+            }
+            Event::Settled { id, to, number, verdict } => {
+                Self::Settled { id, to, number, accepted: verdict == Verdict::Accept }
+            }
+            Event::Answered { command: CommandId { agency, client, number }, outcome } => {
+                // As text, because many JSON readers round a 64-bit number.
+                let client = client.to_string();
+                Self::Answered { agency: agency_name(world, agency), client, number, outcome }
+            }
+            Event::Closed(kinds) => Self::Closed {
+                kinds: Kind::ALL.into_iter().filter(|k| kinds.contains(*k)).collect(),
+            },
+            Event::BorderFrozen(neighbour) => Self::BorderFrozen { neighbour },
+        }
+    }
+}
+
+impl fmt::Display for EventView {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Moved { id, from_m: [x, y], velocity_mps: [east, north] } => {
+                write!(f, "{id} moves from {x:.1},{y:.1} at {east:.1},{north:.1} m/s")
+            }
+            Self::Waiting { id, status } => write!(f, "{id} waits, {status}"),
+            Self::Changed { id } => write!(f, "{id} is changed"),
+            Self::Spawned { id, kind, agency } => {
+                write!(f, "{id} is {agency}'s new {}", word(kind))
+            }
+            Self::Retired { id } => write!(f, "{id} is retired"),
+            Self::Released { id, to, number } => {
+                write!(f, "{id} is released to region {to} as #{number}")
+            }
+            Self::Arrived { id, from, number, riders } => {
+                write!(f, "{id} arrives from region {from} as #{number}")?;
+                if riders.is_empty() { Ok(()) } else { write!(f, ", with {}", listed(riders)) }
+            }
+            Self::Refused { id, from, number, reason } => {
+                write!(f, "{id}, #{number} from region {from}, is refused: {}", word(reason))
+            }
+            Self::Settled { id, to, number, accepted } => {
+                let verdict = if *accepted { "accepted" } else { "refused" };
+                write!(f, "{id}, #{number} to region {to}, is settled: {verdict}")
+            }
+            Self::Answered { agency, number, outcome, .. } => match outcome {
+                Outcome::Applied(_) => write!(f, "{agency}'s command {number} is applied"),
+                Outcome::TryAgain(why) => {
+                    write!(f, "{agency}'s command {number} must try again: {}", word(why))
+                }
+                Outcome::Rejected(why) => {
+                    write!(f, "{agency}'s command {number} is rejected: {why}")
+                }
+            },
+            Self::Closed { kinds } if kinds.is_empty() => write!(f, "the region is open to all"),
+            Self::Closed { kinds } => {
+                write!(f, "the region is closed to: {}", listed(kinds.iter().map(word)))
+            }
+            Self::BorderFrozen { neighbour } => {
+                write!(f, "region {neighbour} has forked, and its border is frozen")
+            }
+        }
+    }
+}

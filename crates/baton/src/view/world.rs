@@ -1,0 +1,82 @@
+//! What an agency should know of a world before it joins.
+
+use std::{
+    fmt,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use baton_protocol::{Hash, PublicKey, World};
+use baton_setup::metres;
+use serde::Serialize;
+
+#[derive(Serialize)]
+pub struct WorldView {
+    id: Hash,
+    name: String,
+    start: String,
+    tick_hz: u32,
+    f: usize,
+    regions: usize,
+    size_m: [f64; 2],
+    agencies: Vec<AgencyView>,
+}
+
+#[derive(Serialize)]
+struct AgencyView {
+    name: String,
+    key: PublicKey,
+    servers: usize,
+    seats: usize,
+    steward_of: usize,
+    entities_max: u32,
+    commands_max: u32,
+}
+
+impl WorldView {
+    pub fn new(world: &World) -> Self {
+        let mut agencies = Vec::from_iter(world.agencies.iter().map(|agency| AgencyView {
+            name: agency.name.clone(),
+            key: agency.key,
+            servers: 0,
+            seats: 0,
+            steward_of: 0,
+            entities_max: agency.entities_max,
+            commands_max: agency.commands_max,
+        }));
+        world.servers.iter().for_each(|server| agencies[server.agency.index()].servers += 1);
+        for region in &world.regions {
+            agencies[region.steward.index()].steward_of += 1;
+            for server in &region.servers {
+                agencies[world.servers[server.index()].agency.index()].seats += 1;
+            }
+        }
+        // RFC 3339 ends with the year 9999, and a world file need not.
+        const LAST_MS: u64 = 253_402_300_799_000;
+        let start = UNIX_EPOCH + Duration::from_millis(world.start_unix_ms.min(LAST_MS));
+        Self {
+            id: world.id(),
+            name: world.name.clone(),
+            start: humantime::format_rfc3339_seconds(start).to_string(),
+            tick_hz: world.tick_hz,
+            f: world.f(),
+            regions: world.regions.len(),
+            size_m: [world.bounds().max.x, world.bounds().max.y].map(metres),
+            agencies,
+        }
+    }
+}
+
+impl fmt::Display for WorldView {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { id, name, start, tick_hz, f, regions, size_m: [width, height], .. } = self;
+        writeln!(out, "world\t{name:?}\nid\t{id}")?;
+        writeln!(out, "map\t{regions} regions on {width} m by {height} m, with f = {f}")?;
+        writeln!(out, "clock\t{tick_hz} ticks a second from {start}\n")?;
+        writeln!(out, "agency\tkey\tservers\tseats\tsteward of\tentities max\tcommands max")?;
+        self.agencies.iter().try_for_each(|agency| {
+            let AgencyView { name, key, servers, seats, steward_of, .. } = agency;
+            write!(out, "{name}\t{key:.16}\t{servers}\t{seats}\t{steward_of}")?;
+            writeln!(out, "\t{}\t{}", agency.entities_max, agency.commands_max)
+        })
+    }
+}
