@@ -20,6 +20,13 @@ impl Add<Duration> for Moment {
     }
 }
 
+impl Sub<Duration> for Moment {
+    type Output = Self;
+    fn sub(self, wait: Duration) -> Self {
+        Self(self.0.saturating_sub(wait.as_micros() as u64))
+    }
+}
+
 /// Zero if `earlier` is not earlier.
 impl Sub for Moment {
     type Output = Duration;

@@ -1,0 +1,94 @@
+//! When a replica that has just started may answer clients, and when it may vote.
+//!
+//! It first hears from 2f mates and catches up with them. If it has forgotten its votes, it also
+//! waits for the group to commit a fresh nonce of its own. `spec/` checks these rules.
+
+use std::collections::BTreeSet;
+
+use baton_protocol::*;
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{turn::Turn, *};
+
+/// Whether the disk holds every vote that could still matter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Fence {
+    /// It holds every vote that this replica ever cast above this height.
+    Above(Height),
+    Forgotten,
+}
+
+pub(crate) struct Admission {
+    fence: Fence,
+    nonce: Hash,
+    replied: BTreeSet<ServerId>,
+    /// The highest proven height among the first 2f replies.
+    target: Height,
+    caught_up: bool,
+    next_try: Moment,
+}
+
+impl Admission {
+    /// `nonce` must never have been used before.
+    pub fn new(fence: Fence, nonce: Hash) -> Self {
+        Self {
+            fence,
+            nonce,
+            replied: BTreeSet::new(),
+            target: Height(0),
+            caught_up: false,
+            next_try: Moment(0),
+        }
+    }
+
+    pub fn fence(&self) -> Fence {
+        self.fence
+    }
+
+    pub fn standing(&self) -> Standing {
+        match self.fence {
+            _ if !self.caught_up => Standing::CatchingUp,
+            Fence::Forgotten => Standing::Rejoining,
+            Fence::Above(_) => Standing::Voting,
+        }
+    }
+
+    pub fn may_vote_at(&self, height: Height) -> bool {
+        self.caught_up && matches!(self.fence, Fence::Above(fence) if height > fence)
+    }
+
+    pub fn forget(&mut self, turn: &mut Turn, nonce: Hash) {
+        *self = Self::new(Fence::Forgotten, nonce);
+        turn.emit(Effect::Log(Record::Fence(self.fence)));
+        turn.took(Path::VotesForgotten);
+    }
+
+    /// A mate has said where it is. `proven` is the highest height that any mate has proven.
+    pub fn on_reply(&mut self, turn: &Turn, from: ServerId, proven: Height) {
+        if self.replied.len() < 2 * turn.me.world.f() && turn.peers.has_greeted(from) {
+            self.replied.insert(from);
+            self.target = proven;
+        }
+    }
+
+    pub fn on_commit(&mut self, turn: &mut Turn, height: Height, inputs: &Inputs) {
+        let ours = Rejoin { seat: turn.me.seat, nonce: self.nonce };
+        if self.fence == Fence::Forgotten && inputs.rejoins.contains(&ours) {
+            self.fence = Fence::Above(height);
+            turn.emit(Effect::Log(Record::Fence(self.fence)));
+            turn.took(Path::Rejoined);
+        }
+    }
+
+    /// `height` is the replica's own, if it has a state at all.
+    pub fn advance(&mut self, turn: &mut Turn, height: Option<Height>) {
+        let heard_enough = self.replied.len() >= 2 * turn.me.world.f();
+        self.caught_up |= heard_enough && height.is_some_and(|height| height >= self.target);
+        if !heard_enough && turn.retry_due(&mut self.next_try) {
+            turn.tell_group(Message::Head { commit: None, ask: true });
+        }
+        if self.standing() == Standing::Rejoining && turn.retry_due(&mut self.next_try) {
+            turn.tell_group(Message::Rejoin(self.nonce));
+        }
+    }
+}

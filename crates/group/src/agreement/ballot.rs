@@ -1,0 +1,210 @@
+//! Everything verified that a replica has heard at one height. What a liar can add is bounded.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use baton_protocol::*;
+
+use crate::turn::Turn;
+
+/// Claims are kept for this many rounds past the highest that an honest member is known to be in.
+const ROUNDS_AHEAD: u32 = 2;
+
+pub(crate) struct Ballot {
+    pub height: Height,
+    pub leader: Seat,
+    /// Some honest member has reached this round.
+    pub round: Round,
+    /// At most one for each seat, round and kind, in order of arrival.
+    pub claims: Vec<SignedClaim>,
+    pub polkas: Vec<(Hash, Certificate)>,
+    blocks: Vec<(Arc<Block>, Moment)>,
+    /// For seats that say that they are further ahead than we keep claims for.
+    far: BTreeMap<Seat, Round>,
+}
+
+impl Ballot {
+    pub fn new(height: Height, leader: Seat) -> Self {
+        let (claims, polkas, blocks, far) =
+            (Vec::with_capacity(10), Vec::new(), Vec::new(), BTreeMap::new());
+        Self { height, leader, round: Round(0), claims, polkas, blocks, far }
+    }
+
+    /// Adds a claim of this height, or returns the evidence that it completes.
+    pub fn add(
+        &mut self,
+        turn: &mut Turn,
+        signed: SignedClaim,
+    ) -> Result<Option<Evidence>, ProofError> {
+        if self.in_slot_of(&signed).is_some() {
+            return self.conflict(turn, signed);
+        }
+        let claim = signed.claim;
+        if let ClaimKind::Proposal { polka } = claim.kind {
+            let sound = claim.value.is_some() && polka.is_none_or(|polka| polka < claim.round);
+            if !sound || signed.seat != turn.me.proposer(self.leader, claim.round) {
+                return Ok(None);
+            }
+        }
+        // A vote beyond the quorum changes nothing, and is not worth a signature check.
+        if self.count(&claim) >= turn.me.world.quorum() {
+            return Ok(None);
+        }
+        turn.verifier.claim(&signed)?;
+        if claim.round > self.round {
+            self.note_round(turn, signed.seat, claim.round);
+        }
+        if claim.round <= self.round.plus(ROUNDS_AHEAD) {
+            self.claims.push(signed);
+        }
+        Ok(self.false_block(turn, claim))
+    }
+
+    fn in_slot_of(&self, signed: &SignedClaim) -> Option<&SignedClaim> {
+        let same_slot = |claim: &Claim| {
+            claim.shares_slot_with(&signed.claim)
+                || (claim.kind, claim.round) == (signed.claim.kind, signed.claim.round)
+        };
+        self.claims.iter().find(|held| held.seat == signed.seat && same_slot(&held.claim))
+    }
+
+    /// The evidence, if the claim contradicts one that we hold.
+    pub fn conflict(
+        &self,
+        turn: &mut Turn,
+        signed: SignedClaim,
+    ) -> Result<Option<Evidence>, ProofError> {
+        let contradicted = |held: &&SignedClaim| {
+            held.claim != signed.claim && held.claim.shares_slot_with(&signed.claim)
+        };
+        let Some(held) = self.in_slot_of(&signed).filter(contradicted) else { return Ok(None) };
+        turn.verifier.claim(&signed)?;
+        Ok(Some(Evidence::Equivocation(Box::new([held.clone(), signed]))))
+    }
+
+    fn note_round(&mut self, turn: &Turn, seat: Seat, round: Round) {
+        let highest = self.far.entry(seat).or_default();
+        *highest = round.max(*highest);
+        let mut rounds: Vec<_> = self.far.values().copied().collect();
+        rounds.sort_by(|a, b| b.cmp(a));
+        self.round =
+            rounds.get(turn.me.world.f()).map_or(self.round, |round| self.round.max(*round));
+    }
+
+    fn false_block(&self, turn: &Turn, claim: Claim) -> Option<Evidence> {
+        if claim.kind != ClaimKind::Accusation || self.count(&claim) <= turn.me.world.f() {
+            return None;
+        }
+        let proposal =
+            self.proposal(claim.round).filter(|proposal| proposal.claim.value == claim.value)?;
+        Some(Evidence::FalseBlock {
+            proposal: Box::new(proposal.clone()),
+            accusers: self.seals(&claim),
+        })
+    }
+
+    pub fn add_polka(
+        &mut self,
+        turn: &mut Turn,
+        value: Hash,
+        certificate: Certificate,
+    ) -> Result<(), ProofError> {
+        if self.polkas.iter().all(|(_, held)| held.round != certificate.round) {
+            let claim = self.claim(turn, certificate.round, ClaimKind::Prevote, Some(value));
+            turn.verifier.seals(&claim, &certificate.seals, turn.me.world.quorum())?;
+            self.round = self.round.max(certificate.round);
+            self.polkas.push((value, certificate));
+        }
+        Ok(())
+    }
+
+    /// Keeps a block if it is whole, and a proposal or a quorum names it.
+    pub fn add_block(
+        &mut self,
+        turn: &Turn,
+        block: Arc<Block>,
+        arrived: Moment,
+    ) -> Result<(), ProofError> {
+        let value = block.header.hash();
+        let proposed =
+            |held: &SignedClaim| is_proposal(&held.claim) && held.claim.value == Some(value);
+        let named = self.claims.iter().any(proposed)
+            || self.has_polka_for(turn, value)
+            || self.decision(turn).is_some_and(|claim| claim.value == Some(value));
+        if named && self.block(value).is_none() {
+            if block.inputs.hash() != block.header.inputs {
+                return Err(ProofError::WrongContent);
+            }
+            self.keep_block(block, arrived);
+        }
+        Ok(())
+    }
+
+    pub fn keep_block(&mut self, block: Arc<Block>, arrived: Moment) {
+        self.blocks.push((block, arrived));
+    }
+
+    pub fn block(&self, value: Hash) -> Option<&(Arc<Block>, Moment)> {
+        self.blocks.iter().find(|(block, _)| block.header.hash() == value)
+    }
+
+    pub fn proposal(&self, round: Round) -> Option<&SignedClaim> {
+        self.claims.iter().find(|held| is_proposal(&held.claim) && held.claim.round == round)
+    }
+
+    pub fn claim(&self, turn: &Turn, round: Round, kind: ClaimKind, value: Option<Hash>) -> Claim {
+        Claim { region: turn.me.region, height: self.height, round, kind, value }
+    }
+
+    pub fn count(&self, claim: &Claim) -> usize {
+        self.claims.iter().filter(|held| held.claim == *claim).count()
+    }
+
+    pub fn seals(&self, claim: &Claim) -> Vec<(Seat, Seal)> {
+        let signers = self.claims.iter().filter(|held| held.claim == *claim);
+        let mut seals: Vec<_> = signers.map(|held| (held.seat, held.seal.clone())).collect();
+        seals.sort_by_key(|(seat, _)| *seat);
+        seals
+    }
+
+    pub fn polka(&self, turn: &Turn, round: Round, value: Hash) -> Option<Certificate> {
+        let seals = self.seals(&self.claim(turn, round, ClaimKind::Prevote, Some(value)));
+        if seals.len() >= turn.me.world.quorum() {
+            return Some(Certificate { round, seals });
+        }
+        let whole = self
+            .polkas
+            .iter()
+            .find(|(held, certificate)| *held == value && certificate.round == round);
+        whole.map(|(_, certificate)| certificate.clone())
+    }
+
+    /// Whether a quorum prevoted the block in any round, so that honest members have checked it.
+    pub fn has_polka_for(&self, turn: &Turn, value: Hash) -> bool {
+        self.polkas.iter().any(|(held, _)| *held == value)
+            || self.quorums(turn, ClaimKind::Prevote).any(|claim| claim.value == Some(value))
+    }
+
+    /// The precommit that a quorum has made, if there is one for a block.
+    pub fn decision(&self, turn: &Turn) -> Option<Claim> {
+        self.quorums(turn, ClaimKind::Precommit).next()
+    }
+
+    fn quorums(&self, turn: &Turn, kind: ClaimKind) -> impl Iterator<Item = Claim> {
+        let quorum = turn.me.world.quorum();
+        let for_blocks = self
+            .claims
+            .iter()
+            .map(|held| held.claim)
+            .filter(move |c| c.kind == kind && c.value.is_some());
+        for_blocks.filter(move |claim| self.count(claim) >= quorum)
+    }
+
+    /// What took us to `round`, and all that has been said in it.
+    pub fn around(&self, round: Round) -> impl Iterator<Item = &SignedClaim> {
+        self.claims.iter().filter(move |held| (round.minus(1)..=round).contains(&held.claim.round))
+    }
+}
+
+pub(crate) fn is_proposal(claim: &Claim) -> bool {
+    matches!(claim.kind, ClaimKind::Proposal { .. })
+}

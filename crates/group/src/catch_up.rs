@@ -1,0 +1,183 @@
+//! Fetching what the group decided without us: its blocks if a mate still has them, and otherwise
+//! a checkpoint. Nothing is believed without a certificate, and a mate that stalls is passed over.
+
+use std::sync::Arc;
+
+use baton_protocol::*;
+
+use crate::{turn::Turn, *};
+
+/// One answer's worth. Small enough that neither side neglects its other regions for long.
+const FETCH_BLOCKS: u32 = 32;
+const FETCH_BYTES: usize = 1 << 20;
+
+struct Download {
+    proof: Option<Arc<Commit>>,
+    id: CheckpointId,
+    bytes: Vec<u8>,
+}
+
+#[derive(Default)]
+pub(crate) struct CatchUp {
+    /// The highest commit that a mate has shown, if it was above our own then.
+    best: Option<Arc<Commit>>,
+    /// Someone seems to have committed this height, and has seemed to since then. It may be a lie.
+    rumour: Option<(Height, Moment)>,
+    /// Counts through the mates.
+    source: usize,
+    /// When to give up on the answer that we are waiting for.
+    deadline: Option<Moment>,
+    download: Option<Download>,
+}
+
+impl CatchUp {
+    pub fn proven_height(&self) -> Height {
+        self.best.as_ref().map_or(Height(0), |best| best.header.height)
+    }
+
+    pub fn on_head(
+        &mut self,
+        turn: &mut Turn,
+        ours: Height,
+        head: Arc<Commit>,
+    ) -> Result<(), ProofError> {
+        let height = head.header.height;
+        if head.header.region == turn.me.region && height > ours.max(self.proven_height()) {
+            turn.verifier.commit(&head)?;
+            self.best = Some(head);
+            self.on_rumour(turn.now, height);
+        }
+        Ok(())
+    }
+
+    pub fn on_rumour(&mut self, now: Moment, committed: Height) {
+        self.rumour.get_or_insert((committed, now));
+    }
+
+    fn source(&self, turn: &Turn) -> ServerId {
+        // Regions start from different mates, to share out the work.
+        turn.me.mates[(self.source + turn.me.region.index()) % turn.me.mates.len()]
+    }
+
+    pub fn awaits(&self, turn: &Turn, from: ServerId) -> bool {
+        self.deadline.is_some() && from == self.source(turn)
+    }
+
+    /// `height` is the replica's own, if it has a state at all.
+    pub fn advance(&mut self, turn: &mut Turn, height: Option<Height>) {
+        self.rumour.take_if(|(rumoured, _)| height.is_some_and(|height| height >= *rumoured));
+        if self
+            .download
+            .as_ref()
+            .is_some_and(|download| height.is_some_and(|height| height >= download.id.height))
+        {
+            (self.download, self.deadline) = (None, None);
+        }
+        if let Some(deadline) = self.deadline {
+            if !turn.reached(deadline) {
+                return;
+            }
+            self.pass_over();
+        }
+        // A mate is often a moment ahead, and the votes that it saw are on their way to us.
+        let behind = match (height, self.rumour) {
+            (None, _) => true,
+            (Some(height), _) if self.proven_height() > height.next() => true,
+            (Some(_), Some((_, since))) => turn.reached(since + turn.allowance() / 2),
+            (Some(height), None) => self.proven_height() > height,
+        };
+        if !behind {
+            return;
+        }
+        let mates = turn.me.mates.len();
+        for _ in 0..mates {
+            self.source += usize::from(!turn.peers.is_reachable(self.source(turn), turn.now));
+        }
+        self.rumour = None;
+        self.ask(turn, Message::Fetch { from: height.map_or(Height(0), Height::next) });
+    }
+
+    fn ask(&mut self, turn: &mut Turn, request: Message) {
+        let bulk = if self.download.is_some() { 4 } else { 2 };
+        self.deadline = Some(turn.now + bulk * turn.patience());
+        turn.reached(turn.now + bulk * turn.patience());
+        turn.tell(self.source(turn), request);
+    }
+
+    /// One source gives a whole checkpoint, so that a bad hash says who lied.
+    fn pass_over(&mut self) {
+        (self.source, self.deadline, self.download) = (self.source + 1, None, None);
+    }
+
+    /// The source has answered with blocks that took us `gained` further, to `height`.
+    pub fn on_fetched(&mut self, turn: &mut Turn, height: Option<Height>, gained: u32) {
+        if self.download.is_some() {
+            return;
+        }
+        let id = self
+            .best
+            .as_ref()
+            .map_or(turn.me.world.region(turn.me.region).genesis, |best| best.header.checkpoint);
+        if gained == 0 && height.is_none_or(|height| id.height > height) {
+            self.download = Some(Download { proof: self.best.clone(), id, bytes: Vec::new() });
+            self.ask(
+                turn,
+                Message::FetchChunk(ChunkRequest {
+                    region: turn.me.region,
+                    height: id.height,
+                    offset: 0,
+                }),
+            );
+        } else if gained == 0 {
+            // Not at once, or two replicas could keep each other busy with empty answers.
+            self.deadline = Some(turn.now + turn.allowance());
+        } else if gained < FETCH_BLOCKS
+            && height.is_some_and(|height| height < self.proven_height())
+        {
+            self.pass_over();
+        } else {
+            self.deadline = None;
+        }
+    }
+
+    /// Returns the checkpoint, with its proof, once it is whole and true.
+    pub fn on_chunk(
+        &mut self,
+        turn: &mut Turn,
+        chunk: Chunk,
+    ) -> Option<(Option<Arc<Commit>>, Vec<u8>)> {
+        let Download { id, bytes, .. } = self.download.as_mut()?;
+        let request =
+            ChunkRequest { region: turn.me.region, height: id.height, offset: bytes.len() as u64 };
+        if chunk.request != request
+            || chunk.bytes.len() as u64 != (id.size - request.offset).min(CHUNK_BYTES_MAX as u64)
+        {
+            return None;
+        }
+        bytes.extend_from_slice(&chunk.bytes);
+        let offset = bytes.len() as u64;
+        if offset < id.size {
+            self.ask(turn, Message::FetchChunk(ChunkRequest { offset, ..request }));
+            return None;
+        }
+        if !id.names(bytes) {
+            turn.took(Path::CheckpointRejected);
+            self.pass_over();
+            return None;
+        }
+        self.deadline = None;
+        self.download.take().map(|download| (download.proof, download.bytes))
+    }
+}
+
+pub(crate) fn answer_fetch(turn: &mut Turn, to: ServerId, from: Height, head: Option<Arc<Commit>>) {
+    let mut bytes = 0;
+    let kept = (0..FETCH_BLOCKS).map_while(|step| {
+        let decided = (bytes < FETCH_BYTES)
+            .then(|| turn.history.decided(turn.me.region, from.plus(step)))??;
+        bytes += encoded_len(&decided.inputs);
+        Some(decided)
+    });
+    let blocks = kept.collect();
+    turn.tell(to, Message::Fetched { blocks, head });
+}

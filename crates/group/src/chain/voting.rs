@@ -1,0 +1,158 @@
+//! A voter's part in one height: propose when it is our round, check the proposal, and vote.
+
+use std::sync::Arc;
+
+use baton_protocol::*;
+
+use super::Chain;
+use crate::{
+    agreement::{Pledges, Voter},
+    turn::Turn,
+    *,
+};
+
+pub(super) struct Voting {
+    voter: Voter,
+    /// The round whose proposal we have executed and found true, and hold until it is due.
+    checked: Option<Round>,
+    /// We gave up on the leader before its block came.
+    pub missed_leader: bool,
+}
+
+impl Chain {
+    /// Returns what we lack in order to vote.
+    pub(super) fn vote(&mut self, turn: &mut Turn, pledges: &mut Pledges) -> Option<Want> {
+        let mut voting = self.voting.take().unwrap_or_else(|| self.start_voting(turn, pledges));
+        let want = loop {
+            voting.voter.advance(turn, &self.ballot);
+            self.ballot.round = self.ballot.round.max(voting.voter.round);
+            let round = voting.voter.round;
+            self.propose(turn, &mut voting.voter);
+            let want = self.examine(turn, &mut voting);
+            self.time_proposer(turn, &mut voting);
+            if !voting.voter.pledge(turn, &self.ballot, pledges) && voting.voter.round == round {
+                break want;
+            }
+        };
+        self.voting = Some(voting);
+        want
+    }
+
+    fn start_voting(&mut self, turn: &mut Turn, pledges: &Pledges) -> Voting {
+        if pledges.height == self.ballot.height {
+            if let Some((block, polka)) = &pledges.lock {
+                self.ballot.polkas.push((block.header.hash(), polka.clone()));
+                self.ballot.keep_block(block.clone(), turn.now);
+            }
+            self.ballot.round =
+                pledges.claims.iter().map(|claim| claim.round).fold(self.ballot.round, Round::max);
+            for signed in &pledges.heard {
+                self.ballot.add(turn, signed.clone()).ok();
+            }
+        }
+        Voting {
+            voter: Voter::start(turn, &self.ballot, pledges),
+            checked: None,
+            missed_leader: false,
+        }
+    }
+
+    fn propose(&mut self, turn: &mut Turn, voter: &mut Voter) {
+        let first = self.region.tip().tick.next();
+        let one_way = turn.pace.round_trip / 2;
+        if !voter.wants_block || !turn.reached(turn.due(first) - (PROPOSAL_LEAD + one_way)) {
+            return;
+        }
+        // Every tick that will be due when the block arrives, and no more, or its first would be late.
+        let last = turn.tick_at(turn.now + one_way).clamp(first, first.plus(BLOCK_TICKS_MAX - 1));
+        let inputs = self.supply.build(&turn.me.world, first, last);
+        self.staged = self
+            .region
+            .stage(turn.me.seat, &inputs)
+            .inspect_err(|why| tracing::error!(%why, "our own block is invalid"))
+            .ok();
+        let Some(staged) = &self.staged else {
+            return voter.give_up_on_proposal(turn, &self.ballot);
+        };
+        self.ballot.keep_block(Arc::new(Block { header: staged.header.clone(), inputs }), turn.now);
+        voter.propose(turn, &self.ballot, staged.header.hash());
+    }
+
+    /// Takes this round's proposal as far as it can go, and returns what it lacks to go further.
+    fn examine(&mut self, turn: &mut Turn, voting: &mut Voting) -> Option<Want> {
+        let round = voting.voter.round;
+        let signed = self.ballot.proposal(round).filter(|_| !voting.voter.judged)?;
+        let (claim, proposer, value) = (signed.claim, signed.seat, signed.claim.value?);
+        let Some((block, arrived)) = self.ballot.block(value).cloned() else {
+            return Some(Want { block: Some(value), ..Want::default() });
+        };
+        // With a polka, honest members have seen the proofs and the time come.
+        let vouched = self.ballot.has_polka_for(turn, value);
+        if voting.checked != Some(round) {
+            if !vouched && let Some(want) = self.supply.unproven(&block.inputs) {
+                return Some(want);
+            }
+            let fresh = claim.kind == ClaimKind::Proposal { polka: None };
+            if (fresh && block.header.leader != proposer)
+                || !self.execute(&block.header, &block.inputs)
+            {
+                self.accuse(turn, claim, &block);
+                voting.voter.judge(turn, &self.ballot, &claim, false);
+                return None;
+            }
+            voting.checked = Some(round);
+            if round == Round(0) && proposer != turn.me.seat {
+                self.review(turn, voting, &block, arrived);
+            }
+        }
+        if vouched || turn.reached(turn.due(block.header.last_tick)) {
+            voting.voter.judge(turn, &self.ballot, &claim, true);
+        }
+        None
+    }
+
+    fn accuse(&self, turn: &mut Turn, proposal: Claim, block: &Block) {
+        turn.took(Path::FalseBlock);
+        // On another parent it may be an honest block on the other side of a fork.
+        if block.header.parent == self.region.tip().hash {
+            turn.emit(Effect::Sign(Claim { kind: ClaimKind::Accusation, ..proposal }));
+        }
+    }
+
+    /// Holds the leader's true block against what it should have been. An unfair block is still
+    /// valid: we withhold our prevote, and go along if a quorum takes it all the same.
+    fn review(&mut self, turn: &mut Turn, voting: &mut Voting, block: &Block, arrived: Moment) {
+        let Header { first_tick, last_tick, .. } = *block.header;
+        let mut delay = turn.now - self.expected(turn, voting.voter.round_began, first_tick);
+        if last_tick.since(first_tick) + 1 < BLOCK_TICKS_MAX {
+            // Leaving out ticks that are due is a way of being late while answering promptly.
+            delay = delay.max(arrived - turn.due(last_tick.next()));
+        }
+        self.watch.book(turn, delay);
+        voting.missed_leader = false;
+        let censored = self.supply.is_censored(turn, block, arrived);
+        if voting.voter.awaits_proposal() && (censored || self.watch.has_had_enough(turn, delay)) {
+            turn.took(if censored { Path::LeaderCensored } else { Path::LeaderLate });
+            voting.voter.give_up_on_proposal(turn, &self.ballot);
+        }
+    }
+
+    fn time_proposer(&mut self, turn: &mut Turn, voting: &mut Voting) {
+        let voter = &mut voting.voter;
+        if !voter.awaits_proposal() {
+            return;
+        }
+        let proposer = turn.me.proposer(self.ballot.leader, voter.round);
+        let gone = proposer != turn.me.seat
+            && !turn.peers.is_reachable(turn.me.server_at(proposer), turn.now);
+        let expected = self.expected(turn, voter.round_began, self.region.tip().tick.next());
+        // Before the world starts, a server that is missing may only be slow to boot.
+        let hopeless =
+            gone && self.height() > Height(0) && self.ballot.proposal(voter.round).is_none();
+        if hopeless || turn.reached(self.watch.deadline(turn, voter.round, expected)) {
+            voting.missed_leader |= voter.round == Round(0) && voting.checked.is_none();
+            turn.took(Path::LeaderLate);
+            voter.give_up_on_proposal(turn, &self.ballot);
+        }
+    }
+}

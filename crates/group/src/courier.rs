@@ -1,0 +1,97 @@
+//! Carries a region's streams to its neighbours. Every replica does so; no leader is trusted to.
+//!
+//! Each batch is sent once, when it commits. If a release then stays open too long, either it or
+//! its verdict was lost, and one nudge in each direction finds out which.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_protocol::*;
+use baton_region::Region;
+
+use crate::{
+    supply::{Supply, split_for_parcel},
+    turn::Turn,
+    *,
+};
+
+#[derive(Default)]
+pub(crate) struct Courier {
+    next_nudge: Moment,
+    /// Whether any border may need a nudge. It saves looking at them all on every turn.
+    uneasy: bool,
+}
+
+/// Our stream to a neighbour from batch `from` on, proven by `commit`, the region's newest.
+pub(crate) fn parcel(
+    region: &Region,
+    commit: &Arc<Commit>,
+    to: RegionId,
+    from: u64,
+) -> Option<Parcel> {
+    let border = region.border(to)?;
+    let skipped = usize::try_from(from.checked_sub(border.outbox_start.count)?).ok()?;
+    let (old, new) = border.outbox.split_at_checked(skipped).filter(|(_, new)| !new.is_empty())?;
+    let start = old.iter().map(Hashed::hash).fold(border.outbox_start, Cursor::after);
+    let (batches, rest) = split_for_parcel(new.iter());
+    Some(Parcel { commit: commit.clone(), heads: region.heads().clone(), to, start, batches, rest })
+}
+
+impl Courier {
+    /// Something has happened that could leave a border waiting.
+    pub fn check_borders(&mut self) {
+        self.uneasy = true;
+    }
+
+    pub fn advance(&mut self, turn: &mut Turn, region: &Region, supply: &Supply) {
+        if !self.uneasy || !turn.reached(self.next_nudge) {
+            return;
+        }
+        // A release is settled two commits after its own, and each waits for a tick.
+        let tick = Duration::from_secs(1) / turn.me.world.tick_hz;
+        let overdue =
+            turn.tick_at(turn.now - (3 * tick + 6 * turn.pace.round_trip + turn.allowance()));
+        let overdue = overdue.min(region.tip().tick.minus(3));
+        self.uneasy = false;
+        for inbox in &supply.inboxes {
+            if inbox.lacks_more
+                || region.oldest_open(inbox.neighbour).is_some_and(|released| released < overdue)
+            {
+                let nudge = nudge(turn, region, inbox.neighbour, inbox.received());
+                turn.send(turn.me.couriers_to(inbox.neighbour), inbox.neighbour, nudge);
+                self.next_nudge = turn.now + turn.patience();
+            }
+        }
+    }
+}
+
+pub(crate) fn answer(
+    turn: &mut Turn,
+    region: &Region,
+    head: Option<&Arc<Commit>>,
+    supply: &mut Supply,
+    from: ServerId,
+    theirs: Nudge,
+) {
+    let Some(inbox) = supply.inbox(theirs.from) else { return };
+    let reply =
+        |turn: &mut Turn, message| turn.send([from].into_iter().collect(), theirs.from, message);
+    if let Some(parcel) =
+        head.and_then(|commit| parcel(region, commit, theirs.from, theirs.received))
+    {
+        turn.took(Path::StreamResent);
+        reply(turn, Message::Parcel(parcel));
+    }
+    if theirs.sent.is_some_and(|sent| sent > inbox.received()) {
+        reply(
+            turn,
+            Message::Nudge(Nudge { from: turn.me.region, received: inbox.received(), sent: None }),
+        );
+    }
+}
+
+fn nudge(turn: &Turn, region: &Region, neighbour: RegionId, received: u64) -> Message {
+    let sent = region
+        .border(neighbour)
+        .map(|border| border.outbox_start.count + border.outbox.len() as u64);
+    Message::Nudge(Nudge { from: turn.me.region, received, sent })
+}

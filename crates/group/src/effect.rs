@@ -1,0 +1,80 @@
+//! What a replica asks of its server.
+
+use std::sync::Arc;
+
+use baton_protocol::*;
+use baton_region::Capture;
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+use crate::{Decided, Envelope, Fence};
+
+pub type Recipients = SmallVec<[ServerId; 8]>;
+
+pub enum Effect {
+    /// Our own server may be among the recipients, when it hosts a neighbour too.
+    Send(Recipients, Envelope),
+    /// Append to the log. It must be on disk before any later `Sign` is answered.
+    Log(Record),
+    /// Once all that was logged so far is on disk, seal this and give it to `Replica::on_sealed`.
+    /// A replica never holds a key, so it cannot send a vote that it might forget.
+    Sign(Claim),
+    /// Write this checkpoint to disk, off the tick's path.
+    Capture(Arc<Capture>),
+    /// The replica now stands on this checkpoint from a peer. Keep it.
+    Install {
+        proof: Option<Arc<Commit>>,
+        bytes: Vec<u8>,
+    },
+    Convict(Evidence, Vec<ServerId>),
+    /// The replica took one of its rarer paths.
+    Took(Path),
+}
+
+/// What a replica writes down about its region.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Record {
+    /// A proposal or a vote that we are about to sign.
+    Pledge(Claim),
+    /// The block that we are about to precommit, and why. This is what makes a commit durable (P3).
+    Lock {
+        block: Arc<Block>,
+        polka: Certificate,
+    },
+    /// The votes that took us to a later round, in case we are the only one to have them.
+    Heard(Vec<SignedClaim>),
+    Commit {
+        decided: Decided,
+        changes: Bytes,
+    },
+    Fence(Fence),
+}
+
+/// The server's store, for answering peers.
+pub trait History {
+    fn decided(&self, region: RegionId, height: Height) -> Option<Decided>;
+    fn chunk(&self, request: ChunkRequest) -> Option<Chunk>;
+}
+
+/// Counted, so that operators can see trouble, and tests can show that they reached it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Path {
+    LeaderChanged,
+    LeaderLate,
+    LeaderCensored,
+    FalseBlock,
+    ProposedAgain,
+    LockRestored,
+    RoundsSkipped,
+    Rebroadcast,
+    InputWanted,
+    InputRelayed,
+    StreamResent,
+    BlocksFetched,
+    CheckpointInstalled,
+    CheckpointRejected,
+    VotesForgotten,
+    Rejoined,
+    ForkFound,
+}

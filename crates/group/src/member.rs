@@ -1,0 +1,57 @@
+//! Who a replica is, and whom it talks to.
+
+use std::sync::Arc;
+
+use baton_protocol::*;
+use baton_region::Rules;
+
+use crate::Recipients;
+
+pub struct Member {
+    pub(crate) world: Arc<World>,
+    pub(crate) rules: Arc<dyn Rules>,
+    pub(crate) region: RegionId,
+    pub(crate) server: ServerId,
+    pub(crate) seat: Seat,
+    /// The rest of the group.
+    pub(crate) mates: Recipients,
+}
+
+impl Member {
+    /// `None` if the server has no seat in the region.
+    pub fn new(
+        world: Arc<World>,
+        rules: Arc<dyn Rules>,
+        region: RegionId,
+        server: ServerId,
+    ) -> Option<Self> {
+        let seat = world.seat_of(region, server)?;
+        let mates = world.region(region).servers.iter().copied().filter(|s| *s != server).collect();
+        Some(Self { world, rules, region, server, seat, mates })
+    }
+
+    pub(crate) fn server_at(&self, seat: Seat) -> ServerId {
+        self.world.region(self.region).servers[seat.index()]
+    }
+
+    pub(crate) fn neighbours(&self) -> &[RegionId] {
+        self.world.neighbours(self.region)
+    }
+
+    /// The leader keeps round 0 of every height. Each later round tries the next seat.
+    pub(crate) fn proposer(&self, leader: Seat, round: Round) -> Seat {
+        Seat(((u64::from(leader.0) + u64::from(round.0)) % self.world.group_size() as u64) as u8)
+    }
+
+    /// The servers of a neighbour to which this replica delivers.
+    ///
+    /// Each of the neighbour's replicas hears from f+1 of ours, so from an honest one, whoever
+    /// leads either group. One on a server that hosts this region too hears it from there.
+    pub(crate) fn couriers_to(&self, neighbour: RegionId) -> Recipients {
+        let theirs = &self.world.region(neighbour).servers;
+        let paired =
+            (0..=self.world.f()).map(|step| theirs[(self.seat.index() + step) % theirs.len()]);
+        let remote = paired.filter(|server| self.world.seat_of(self.region, *server).is_none());
+        remote.chain(theirs.contains(&self.server).then_some(self.server)).collect()
+    }
+}

@@ -1,0 +1,159 @@
+//! What a server has measured of the servers that it shares groups with, and of itself.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use baton_protocol::*;
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::Member;
+
+/// A server's regular word to each of its mates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Pulse {
+    /// The sender's two clocks.
+    pub steady_us: u64,
+    pub unix_us: i64,
+    /// The `steady_us` of the receiver's last pulse, plus the time that the sender has held it.
+    pub echo_us: Option<u64>,
+    /// The receiver's highest stamp that the sender knows. It exposes an old disk.
+    pub highest: Option<Stamp>,
+}
+
+#[derive(Default)]
+struct Peer {
+    heard: Option<Moment>,
+    last_pulse: Option<(u64, Moment)>,
+    round_trips: VecDeque<Duration>,
+    /// Its wall clock when our steady clock was at zero, less the time that each pulse travelled.
+    epochs_us: VecDeque<i64>,
+}
+
+impl Peer {
+    // Queues only ever add delay, so the fastest recent sample is the truest.
+    fn round_trip(&self) -> Option<Duration> {
+        self.round_trips.iter().min().copied()
+    }
+
+    fn epoch_us(&self) -> Option<i64> {
+        Some(self.epochs_us.iter().max()?.saturating_add(self.round_trip()?.as_micros() as i64 / 2))
+    }
+}
+
+/// A group's time and distance, as one replica sees them.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Pace {
+    /// The group's wall clock when our steady clock was at zero.
+    epoch_us: i64,
+    pub round_trip: Duration,
+}
+
+impl Pace {
+    pub fn due(&self, world: &World, tick: Tick) -> Moment {
+        Moment(world.due_us(tick).saturating_sub(self.epoch_us).max(0) as u64)
+    }
+
+    pub fn tick_at(&self, world: &World, moment: Moment) -> Tick {
+        world.tick_at(self.epoch_us.saturating_add_unsigned(moment.0))
+    }
+}
+
+#[derive(Default)]
+pub struct Peers {
+    peers: BTreeMap<ServerId, Peer>,
+    lag: Duration,
+    lag_noted: Moment,
+}
+
+impl Peers {
+    pub const PULSE_EVERY: Duration = Duration::from_millis(200);
+    const SAMPLES: usize = 8;
+    const LAG_MAX: Duration = Duration::from_millis(500);
+    const LAG_FADES_IN: Duration = Duration::from_millis(400);
+    /// Clocks that agree this well are left alone: our estimates are no better.
+    const CLOCK_SLACK_US: i64 = 2_000;
+
+    pub fn new(mates: impl IntoIterator<Item = ServerId>) -> Self {
+        Self {
+            peers: mates.into_iter().map(|mate| (mate, Peer::default())).collect(),
+            ..Self::default()
+        }
+    }
+
+    pub fn mates(&self) -> impl Iterator<Item = ServerId> {
+        self.peers.keys().copied()
+    }
+
+    pub fn on_frame(&mut self, from: ServerId, now: Moment) {
+        self.peers.entry(from).and_modify(|peer| peer.heard = Some(now));
+    }
+
+    pub fn on_down(&mut self, server: ServerId) {
+        self.peers.entry(server).and_modify(|peer| peer.heard = None);
+    }
+
+    pub fn on_pulse(&mut self, from: ServerId, now: Moment, pulse: &Pulse) {
+        fn keep<T>(samples: &mut VecDeque<T>, sample: T) {
+            samples.truncate(Peers::SAMPLES - 1);
+            samples.push_front(sample);
+        }
+        let Some(peer) = self.peers.get_mut(&from) else { return };
+        peer.last_pulse = Some((pulse.steady_us, now));
+        keep(&mut peer.epochs_us, pulse.unix_us.saturating_sub_unsigned(now.0));
+        if let Some(echo) = pulse.echo_us.filter(|echo| *echo <= now.0) {
+            keep(&mut peer.round_trips, now - Moment(echo));
+        }
+    }
+
+    pub fn pulse(&self, to: ServerId, now: Now, highest: Option<Stamp>) -> Pulse {
+        let last = self.peers.get(&to).and_then(|peer| peer.last_pulse);
+        let echo_us = last.map(|(theirs, at)| (Moment(theirs) + (now.steady - at)).0);
+        Pulse { steady_us: now.steady.0, unix_us: now.unix_us, echo_us, highest }
+    }
+
+    /// Notes how long this server was busy, or not running, when it had work to do. A leader does
+    /// the same work on the same kind of machine, and we cannot time it while we are held up.
+    pub fn note_lag(&mut self, now: Moment, lag: Duration) {
+        let faded = (now - self.lag_noted).as_micros().min(Self::LAG_FADES_IN.as_micros());
+        let fall = self.lag.as_micros() * faded / Self::LAG_FADES_IN.as_micros();
+        self.lag = (self.lag - Duration::from_micros(fall as u64)).max(lag.min(Self::LAG_MAX));
+        self.lag_noted = now;
+    }
+
+    pub(crate) fn lag(&self) -> Duration {
+        self.lag
+    }
+
+    /// Whether it has had the chance to show us that our disk is old.
+    pub(crate) fn has_greeted(&self, server: ServerId) -> bool {
+        self.peers.get(&server).is_some_and(|peer| peer.last_pulse.is_some())
+    }
+
+    pub(crate) fn is_reachable(&self, server: ServerId, now: Moment) -> bool {
+        let heard = self.peers.get(&server).and_then(|peer| peer.heard);
+        heard.is_some_and(|heard| now - heard < 4 * Self::PULSE_EVERY + 2 * self.lag)
+    }
+
+    /// Both figures leave out the f most extreme, so no liar or broken clock can move them
+    /// outside what honest members report.
+    pub(crate) fn pace(&self, me: &Member, now: Now) -> Pace {
+        let f = me.world.f();
+        let mates = || me.mates.iter().map(|mate| self.peers.get(mate));
+        let mut trips: Vec<_> =
+            mates().map(|peer| peer.and_then(Peer::round_trip).unwrap_or_default()).collect();
+        trips.sort();
+        let own = now.unix_us.saturating_sub_unsigned(now.steady.0);
+        let mut epochs: Vec<_> =
+            mates().map(|peer| peer.and_then(Peer::epoch_us).unwrap_or(own)).collect();
+        epochs.push(own);
+        epochs.sort();
+        let earliest = epochs[f].saturating_sub(Self::CLOCK_SLACK_US);
+        let latest = epochs[2 * f].saturating_add(Self::CLOCK_SLACK_US);
+        Pace {
+            epoch_us: own.clamp(earliest, latest),
+            round_trip: trips[2 * f - 1].min(Duration::from_secs(2)),
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! Signed commands that wait for a block, in order of arrival.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_protocol::*;
+use rustc_hash::FxHashSet;
+
+use super::Wait;
+use crate::turn::Turn;
+
+/// For each agency and each way in, so that a flood through one cannot crowd out another.
+const BYTES_MAX: usize = 4 << 20;
+/// What an entry costs in memory beyond its commands.
+const ENTRY_BYTES: usize = 512;
+
+pub(crate) struct Entry {
+    pub signed: SignedCommands,
+    pub wait: Wait,
+    /// The mate that passed it on, if it did not come from its client.
+    via: Option<ServerId>,
+}
+
+#[derive(Default)]
+pub(crate) struct Pool {
+    pub entries: Vec<Entry>,
+    bytes: BTreeMap<(AgencyId, Option<ServerId>), usize>,
+    /// What is waiting, or is in a block and has yet to expire. All of it was proven.
+    known: FxHashSet<Hash>,
+    included: BTreeSet<(Tick, Hash)>,
+}
+
+impl Pool {
+    pub fn knows(&self, commands: &Hashed<Commands>) -> bool {
+        self.known.contains(&commands.hash())
+    }
+
+    /// Drops whatever no block could ever hold, so that nobody blames a leader for leaving it out.
+    pub fn add(
+        &mut self,
+        turn: &mut Turn,
+        tip: Tick,
+        via: Option<ServerId>,
+        signed: SignedCommands,
+    ) -> Result<(), ProofError> {
+        let commands = &signed.commands;
+        let quota = turn
+            .me
+            .world
+            .agencies
+            .get(commands.agency.index())
+            .ok_or(ProofError::Stranger)?
+            .commands_max;
+        let sound = commands.region == turn.me.region
+            && (1..=quota as usize).contains(&commands.list.len())
+            && commands.size() <= COMMANDS_BYTES_MAX;
+        let timely = commands.last_tick() > tip
+            && commands.tick <= turn.tick_at(turn.now).plus(COMMANDS_LIFE_TICKS);
+        if !sound || !timely || self.knows(commands) {
+            return Ok(());
+        }
+        let bytes = self.bytes.entry((commands.agency, via)).or_default();
+        if *bytes < BYTES_MAX {
+            let signed = turn.verifier.commands(signed)?.into_inner();
+            *bytes += signed.commands.size() + ENTRY_BYTES;
+            self.known.insert(signed.commands.hash());
+            self.entries.push(Entry { signed, wait: Wait::from(turn.now), via });
+        }
+        Ok(())
+    }
+
+    pub fn on_commit(&mut self, tip: Tick, inputs: &Inputs) {
+        for commands in inputs.ticks.iter().flat_map(|tick| &tick.commands) {
+            self.known.insert(commands.hash());
+            self.included.insert((commands.last_tick(), commands.hash()));
+        }
+        self.entries.retain(|Entry { signed: SignedCommands { commands, .. }, via, .. }| {
+            let expired = commands.last_tick() <= tip;
+            if expired {
+                self.known.remove(&commands.hash());
+            }
+            let done = expired || self.included.contains(&(commands.last_tick(), commands.hash()));
+            if done {
+                *self.bytes.entry((commands.agency, *via)).or_default() -=
+                    commands.size() + ENTRY_BYTES;
+            }
+            !done
+        });
+        while let Some((_, hash)) = self.included.first().filter(|(last_tick, _)| *last_tick <= tip)
+        {
+            self.known.remove(hash);
+            self.included.pop_first();
+        }
+    }
+}

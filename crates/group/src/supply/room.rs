@@ -1,0 +1,54 @@
+//! How much of a block is used. The leader fills by these rules and its mates check by them, so
+//! "there was no room" means the same to both.
+
+use std::collections::BTreeMap;
+
+use baton_protocol::*;
+
+#[derive(Default)]
+pub(super) struct Room {
+    bytes: usize,
+    agency_bytes: BTreeMap<AgencyId, usize>,
+    agency_commands: BTreeMap<(AgencyId, Tick), usize>,
+}
+
+impl Room {
+    pub fn fits_batch(&self, tick: Tick, batch: &Hashed<Batch>) -> bool {
+        batch.tick < tick && self.bytes + batch.size() <= BLOCK_INPUT_BYTES_MAX
+    }
+
+    pub fn take_batch(&mut self, batch: &Hashed<Batch>) {
+        self.bytes += batch.size();
+    }
+
+    /// Agencies share a third of a block equally, so none can fill it to excuse censorship.
+    pub fn fits_commands(&self, world: &World, tick: Tick, commands: &Hashed<Commands>) -> bool {
+        let Some(agency) = world.agencies.get(commands.agency.index()) else { return false };
+        let count = self.agency_commands.get(&(commands.agency, tick)).copied().unwrap_or(0);
+        let share = BLOCK_INPUT_BYTES_MAX / 3 / world.agencies.len();
+        (commands.tick..=commands.last_tick()).contains(&tick)
+            && count + commands.list.len() <= agency.commands_max as usize
+            && self.agency_bytes.get(&commands.agency).is_none_or(|bytes| *bytes < share)
+            && self.bytes + commands.size() <= BLOCK_INPUT_BYTES_MAX
+    }
+
+    pub fn take_commands(&mut self, tick: Tick, commands: &Hashed<Commands>) {
+        self.bytes += commands.size();
+        *self.agency_bytes.entry(commands.agency).or_default() += commands.size();
+        *self.agency_commands.entry((commands.agency, tick)).or_default() += commands.list.len();
+    }
+
+    /// What a block uses, or `None` if some agency has more than its share of it.
+    pub fn used_by(world: &World, block: &Block) -> Option<Self> {
+        let mut room = Self::default();
+        for (inputs, step) in block.inputs.ticks.iter().zip(0..) {
+            let tick = block.header.first_tick.plus(step);
+            for commands in &inputs.commands {
+                room.fits_commands(world, tick, commands)
+                    .then(|| room.take_commands(tick, commands))?;
+            }
+            inputs.batches.iter().for_each(|(_, batch)| room.take_batch(batch));
+        }
+        Some(room)
+    }
+}

@@ -1,0 +1,98 @@
+//! What a replica has to hand while it takes one turn.
+
+use std::time::Duration;
+
+use baton_protocol::*;
+
+use crate::{peers::Pace, *};
+
+/// What the server lends a replica for one call.
+pub struct Context<'a> {
+    pub now: Moment,
+    pub verifier: &'a mut Verifier,
+    pub peers: &'a Peers,
+    pub history: &'a dyn History,
+    pub effects: &'a mut Vec<Effect>,
+}
+
+pub(crate) struct Turn<'a> {
+    pub me: &'a Member,
+    pub pace: Pace,
+    pub now: Moment,
+    pub verifier: &'a mut Verifier,
+    pub peers: &'a Peers,
+    pub history: &'a dyn History,
+    effects: &'a mut Vec<Effect>,
+    /// The earliest moment that anything was found to be waiting for.
+    pub alarm: Moment,
+}
+
+impl<'a> Turn<'a> {
+    pub fn new(me: &'a Member, pace: Pace, context: Context<'a>) -> Self {
+        let Context { now, verifier, peers, history, effects } = context;
+        Self { me, pace, now, verifier, peers, history, effects, alarm: Moment::NEVER }
+    }
+
+    /// Whether `moment` has come. If not, the replica gets another turn when it does.
+    pub fn reached(&mut self, moment: Moment) -> bool {
+        if moment > self.now {
+            self.alarm = self.alarm.min(moment);
+        }
+        moment <= self.now
+    }
+
+    /// Whether it is time to try something again. If so, the next try is booked.
+    pub fn retry_due(&mut self, next: &mut Moment) -> bool {
+        let due = self.reached(*next);
+        if due {
+            *next = self.now + self.patience();
+            self.reached(*next);
+        }
+        due
+    }
+
+    pub fn due(&self, tick: Tick) -> Moment {
+        self.pace.due(&self.me.world, tick)
+    }
+
+    pub fn tick_at(&self, moment: Moment) -> Tick {
+        self.pace.tick_at(&self.me.world, moment)
+    }
+
+    /// How long one honest step of another replica can take, here and now.
+    pub fn allowance(&self) -> Duration {
+        Duration::from_millis(15) + self.pace.round_trip * 3 / 2 + 2 * self.peers.lag()
+    }
+
+    /// How long to wait for an answer before asking again.
+    pub fn patience(&self) -> Duration {
+        Duration::from_millis(70) + 2 * self.allowance()
+    }
+
+    pub fn emit(&mut self, effect: Effect) {
+        self.effects.push(effect);
+    }
+
+    pub fn took(&mut self, path: Path) {
+        self.emit(Effect::Took(path));
+    }
+
+    pub fn send(&mut self, to: Recipients, region: RegionId, message: Message) {
+        self.emit(Effect::Send(to, Envelope { region, message }));
+    }
+
+    pub fn tell(&mut self, mate: ServerId, message: Message) {
+        self.send([mate].into_iter().collect(), self.me.region, message);
+    }
+
+    pub fn tell_group(&mut self, message: Message) {
+        self.send(self.me.mates.clone(), self.me.region, message);
+    }
+
+    pub fn tell_neighbours(&mut self, message: &Message) {
+        for neighbour in self.me.neighbours() {
+            let servers = self.me.world.region(*neighbour).servers.iter().copied().collect();
+            self.send(servers, *neighbour, message.clone());
+        }
+    }
+}
