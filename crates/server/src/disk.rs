@@ -1,0 +1,132 @@
+//! A flat folder of named files: all that a server knows of storage.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::{self, File, TryLockError},
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+pub trait Disk: Send + Sync {
+    fn list(&self) -> io::Result<Vec<String>>;
+
+    /// At most `len` bytes: fewer only where the file ends.
+    fn read_at(&self, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>>;
+
+    /// Creates the file if need be. Until `sync`, a power loss may keep any part of the write.
+    fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Makes the file, and all that was written to it, durable.
+    fn sync(&self, name: &str) -> io::Result<()>;
+
+    /// Atomic and durable. It replaces any file of the new name.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    fn remove(&self, name: &str) -> io::Result<()>;
+}
+
+/// A real folder, locked against a second server.
+pub struct Folder {
+    path: PathBuf,
+    directory: File,
+    files: Mutex<Files>,
+}
+
+#[derive(Default)]
+struct Files {
+    open: BTreeMap<String, Arc<File>>,
+    /// Created here, and not yet in a synced directory.
+    new: BTreeSet<String>,
+}
+
+impl Folder {
+    const OPEN_MAX: usize = 64;
+
+    /// Creates the folder if need be.
+    pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
+        let path = path.as_ref();
+        if !path.is_dir() {
+            fs::create_dir_all(path)?;
+            File::open(path.join(".."))?.sync_all()?;
+        }
+        let directory = File::open(path)?;
+        directory.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => io::Error::other("another server is using the data folder"),
+            TryLockError::Error(error) => error,
+        })?;
+        // A process that was killed may have left names that a power loss could still take back.
+        directory.sync_all()?;
+        Ok(Self { path: path.into(), directory, files: Mutex::default() })
+    }
+
+    fn files(&self) -> MutexGuard<'_, Files> {
+        self.files.lock().expect("nothing panics while holding the lock")
+    }
+
+    fn file(&self, name: &str, create: bool) -> io::Result<Arc<File>> {
+        if let Some(file) = self.files().open.get(name) {
+            return Ok(file.clone());
+        }
+        // Outside the lock: the log must not wait while a checkpoint's file is created.
+        let path = self.path.join(name);
+        let new = create && !path.exists();
+        let file = Arc::new(
+            File::options().read(true).write(true).create(create).truncate(false).open(path)?,
+        );
+        let mut files = self.files();
+        if files.open.len() >= Self::OPEN_MAX {
+            files.open.clear();
+        }
+        files.open.insert(name.into(), file.clone());
+        files.new.extend(new.then(|| name.into()));
+        Ok(file)
+    }
+
+    fn close(&self, name: &str) {
+        let mut files = self.files();
+        files.new.remove(name);
+        files.open.remove(name);
+    }
+}
+
+impl Disk for Folder {
+    fn list(&self) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.path)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect()
+    }
+
+    fn read_at(&self, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        let file = self.file(name, false)?;
+        let mut bytes =
+            vec![0; file.metadata()?.len().saturating_sub(offset).min(len as u64) as usize];
+        if !bytes.is_empty() {
+            file.read_exact_at(&mut bytes, offset)?;
+        }
+        Ok(bytes)
+    }
+
+    fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file(name, true)?.write_all_at(bytes, offset)
+    }
+
+    fn sync(&self, name: &str) -> io::Result<()> {
+        self.file(name, false)?.sync_data()?;
+        let new = self.files().new.remove(name);
+        if new { self.directory.sync_all() } else { Ok(()) }
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))?;
+        self.close(from);
+        self.close(to);
+        self.directory.sync_all()
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.close(name);
+        fs::remove_file(self.path.join(name))
+    }
+}

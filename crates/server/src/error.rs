@@ -1,0 +1,24 @@
+//! Why a server will not start, or must stop.
+
+use std::io;
+
+use baton_protocol::{Hash, PublicKey, RegionId, ServerId};
+
+#[derive(Debug, thiserror::Error)]
+pub enum ServerError {
+    #[error("no server of this world has the key {0}")]
+    WrongKey(PublicKey),
+    #[error("the data folder belongs to another world, whose id is {0:.16}")]
+    AnotherWorld(Hash),
+    #[error("the data folder belongs to server {0}")]
+    AnotherServer(ServerId),
+    #[error(
+        "the data folder has been initialised already; a server that has lost its disk starts on an empty one"
+    )]
+    Initialised,
+    #[error("the genesis of region {0} is not the one that the world file names")]
+    WrongGenesis(RegionId),
+    /// After a failed write or sync nothing is known of what the disk holds, so there is no retry.
+    #[error("the disk failed, so the server stops rather than promise what it cannot keep: {0}")]
+    Disk(#[from] io::Error),
+}

@@ -1,0 +1,20 @@
+//! A server: all its replicas in one state machine, [`Node`], inside a thin shell, [`serve`].
+//!
+//! The node meets the world only through values, an [`Outlet`](baton_protocol::Outlet) and a
+//! [`Disk`], so the seeded simulator runs the very same code.
+
+mod budget;
+mod disk;
+mod error;
+mod followers;
+mod node;
+mod post;
+mod shell;
+mod store;
+
+pub use disk::{Disk, Folder};
+pub use error::ServerError;
+pub use node::{Config, Node};
+pub use post::PeerFrame;
+pub use shell::{Machine, serve};
+pub use store::{Job, SEGMENT_BYTES, init, trust_disk};

@@ -1,0 +1,100 @@
+//! What a server does with clients' requests.
+
+use baton_group::{History, Replica};
+use baton_protocol::*;
+
+use super::Node;
+use crate::{budget::Work, followers::BACKLOG_BYTES_MAX};
+
+impl Node {
+    pub(super) fn on_request(
+        &mut self,
+        now: Moment,
+        link: Link,
+        frame: &[u8],
+        out: &mut dyn Outlet,
+    ) {
+        self.budgets.charge(link, now, Work::of(5, 2 * frame.len(), 0));
+        let Ok(request) = decode(frame) else {
+            return self.penalise(link, now, &"an undecodable request");
+        };
+        let response = match request {
+            Request::Commands(all) => return self.on_commands(now, link, all, out),
+            Request::Unfollow { region } => return self.followers.unfollow(link, region),
+            // One that does not read its answers gets no more.
+            _ if out.backlog(link) > 8 * BACKLOG_BYTES_MAX => return,
+            Request::Follow { region, from } => match self.serving(region) {
+                Ok(replica) => {
+                    let from = from.or(replica.tip().map(|tip| tip.tick)).unwrap_or_default();
+                    return self.followers.follow(link, region, from);
+                }
+                Err(why) => Response::Unavailable { region, topic: Topic::Blocks, why },
+            },
+            Request::FindCheckpoint { region, at_most } => {
+                match self.serving(region).and_then(|_| self.store.find_checkpoint(region, at_most))
+                {
+                    Ok(vouched) => Response::Checkpoint { region, proof: vouched.proof.clone() },
+                    Err(why) => Response::Unavailable { region, topic: Topic::Checkpoint, why },
+                }
+            }
+            Request::Chunk(request) => {
+                let region = request.region;
+                let chunk = self
+                    .serving(region)
+                    .and_then(|_| self.store.chunk(request).ok_or(Unavailable::CatchingUp));
+                chunk.map_or_else(
+                    |why| Response::Unavailable { region, topic: Topic::Checkpoint, why },
+                    Response::Chunk,
+                )
+            }
+            Request::Locate { query, mut ids } => {
+                ids.truncate(LOCATE_IDS_MAX);
+                self.budgets.charge(
+                    link,
+                    now,
+                    Work::of(ids.len() * self.replicas.len() / 10, 0, 0),
+                );
+                let sightings = |id| {
+                    self.replicas
+                        .values()
+                        .filter_map(move |hosted| Some((id, hosted.replica.locate(id)?)))
+                };
+                Response::Located { query, found: ids.into_iter().flat_map(sightings).collect() }
+            }
+            Request::Status => Response::Status(Box::new(self.status())),
+        };
+        let frame = encode(&response);
+        self.budgets.charge(link, now, Work::of(5, frame.len(), 0));
+        out.send(link, &frame);
+    }
+
+    /// The replica of a region, if it has caught up and so may answer.
+    fn serving(&self, region: RegionId) -> Result<&Replica, Unavailable> {
+        let replica = &self.replicas.get(&region).ok_or(Unavailable::NotHosted)?.replica;
+        (replica.standing() != Standing::CatchingUp)
+            .then_some(replica)
+            .ok_or(Unavailable::CatchingUp)
+    }
+
+    fn on_commands(
+        &mut self,
+        now: Moment,
+        link: Link,
+        all: Vec<SignedCommands>,
+        out: &mut dyn Outlet,
+    ) {
+        for signed in all {
+            let (checks, region) = (self.verifier.checks(), signed.commands.region);
+            let result = self.with_replica(region, now, out, |replica, context| {
+                replica.on_commands(context, signed)
+            });
+            self.budgets.charge(link, now, Work::of(2, 0, self.verifier.checks() - checks));
+            if let Some((Err(why), _)) = result {
+                return self.penalise(link, now, &why);
+            }
+            if !self.budgets.allows(link, now) {
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,336 @@
+//! The server's state machine. Its rhythm is the flush: let every replica have its turn, then make
+//! all their votes durable with one sync, seal them with one signature, and send one frame to each peer.
+
+mod clients;
+mod peers;
+mod serials;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    mem,
+    sync::Arc,
+};
+
+use baton_group::{Context, Effect, Envelope, Fence, Member, Path, Peers, Record, Replica};
+use baton_protocol::*;
+use baton_region::Rules;
+use serials::Serials;
+
+use crate::{
+    Disk, Job, Machine, ServerError,
+    budget::Budgets,
+    followers::Followers,
+    post::Post,
+    store::{Store, server_with},
+};
+
+/// What is logged without a vote to hurry it is flushed when there is this much, or with a pulse.
+const UNFLUSHED_BYTES_MAX: usize = 4 << 20;
+
+pub struct Config {
+    pub world: Arc<World>,
+    pub key: SecretKey,
+    pub rules: Arc<dyn Rules>,
+    pub disk: Arc<dyn Disk>,
+    /// Random, and never the same for two starts.
+    pub entropy: [u8; 32],
+    /// Usually [`SEGMENT_BYTES`](crate::SEGMENT_BYTES).
+    pub segment_bytes: u64,
+}
+
+struct Hosted {
+    replica: Replica,
+    /// When it next needs a turn.
+    alarm: Moment,
+}
+
+pub struct Node {
+    world: Arc<World>,
+    me: ServerId,
+    key: SecretKey,
+    replicas: BTreeMap<RegionId, Hosted>,
+    store: Store,
+    serials: Serials,
+    verifier: Verifier,
+    peers: Peers,
+    post: Post,
+    followers: Followers,
+    budgets: Budgets,
+    effects: Vec<Effect>,
+    /// From one of our replicas to another.
+    local: VecDeque<Envelope>,
+    /// Claims that are logged, and wait for the flush.
+    unsealed: Vec<Claim>,
+    /// The shell has had its chance to send what need not wait for the coming sync.
+    yielded: bool,
+    next_pulse: Moment,
+    serial_at_pulse: u64,
+    /// Since when we have had work to do, or from when we will.
+    needed: Moment,
+    entropy: Hash,
+    paths: BTreeMap<Path, u64>,
+}
+
+/// For the replay of our own log, when nobody is listening.
+struct Nowhere;
+
+impl Outlet for Nowhere {
+    fn send(&mut self, _: Link, _: &[u8]) {}
+    fn backlog(&self, _: Link) -> usize {
+        0
+    }
+}
+
+impl Node {
+    /// Reads the disk, and brings every replica back to where the log left it.
+    pub fn start(config: Config, now: Now) -> Result<Self, ServerError> {
+        let Config { world, key, rules, disk, entropy, segment_bytes } = config;
+        let me = server_with(&world, &key)?;
+        let (store, mut pledges) = Store::open(world.clone(), &key, disk, segment_bytes)?;
+        let regions: Vec<_> = world.hosted_by(me).collect();
+        let mates = regions
+            .iter()
+            .flat_map(|region| &world.region(*region).servers)
+            .copied()
+            .filter(|server| *server != me);
+        let blank = regions.iter().all(|region| store.fence(*region) == Fence::Forgotten);
+        let mut node = Self {
+            replicas: BTreeMap::new(),
+            serials: Serials::new(store.serial(), blank, now),
+            serial_at_pulse: 0,
+            store,
+            verifier: Verifier::new(world.clone()),
+            peers: Peers::new(mates),
+            post: Post::default(),
+            followers: Followers::default(),
+            budgets: Budgets::default(),
+            effects: Vec::new(),
+            local: VecDeque::new(),
+            unsealed: Vec::new(),
+            yielded: false,
+            next_pulse: now.steady,
+            needed: Moment::NEVER,
+            entropy: Hash(entropy),
+            paths: BTreeMap::new(),
+            world: world.clone(),
+            me,
+            key,
+        };
+        for region in regions {
+            let member =
+                Member::new(world.clone(), rules.clone(), region, me).expect("we host the region");
+            let (fence, pledges) =
+                (node.store.fence(region), pledges.remove(&region).unwrap_or_default());
+            let replica = Replica::new(member, now, fence, pledges, node.fresh_nonce());
+            node.replicas.insert(region, Hosted { replica, alarm: now.steady });
+            if let Some(checkpoint) = node.store.load_checkpoint(region) {
+                let restored =
+                    node.with_replica(region, now.steady, &mut Nowhere, |replica, context| {
+                        replica.restore(context, &checkpoint)
+                    });
+                if let Some((Err(why), _)) = restored {
+                    tracing::error!(%region, %why, "a checkpoint is unsound");
+                }
+            }
+        }
+        node.paths.clear();
+        Ok(node)
+    }
+
+    fn fresh_nonce(&mut self) -> Hash {
+        self.entropy = Hash(*blake3::hash(&self.entropy.0).as_bytes());
+        Hash(blake3::derive_key("baton rejoin nonce, version 1", &self.entropy.0))
+    }
+
+    pub fn status(&self) -> ServerStatus {
+        ServerStatus {
+            server: self.me,
+            replicas: self.replicas.values().map(|hosted| hosted.replica.status()).collect(),
+            evidence: self.store.evidence().cloned().collect(),
+        }
+    }
+
+    /// How often each of the rarer paths has been taken since the start.
+    pub fn paths(&self) -> &BTreeMap<Path, u64> {
+        &self.paths
+    }
+
+    /// Calls one replica, gives it a turn in the next step, and carries out its effects. Returns
+    /// the result and the bytes that it sent, or `None` if we do not host the region.
+    fn with_replica<T>(
+        &mut self,
+        region: RegionId,
+        now: Moment,
+        out: &mut dyn Outlet,
+        call: impl FnOnce(&mut Replica, Context) -> T,
+    ) -> Option<(T, usize)> {
+        let hosted = self.replicas.get_mut(&region)?;
+        let mut effects = mem::take(&mut self.effects);
+        let context = Context {
+            now,
+            verifier: &mut self.verifier,
+            peers: &self.peers,
+            history: &self.store,
+            effects: &mut effects,
+        };
+        let result = call(&mut hosted.replica, context);
+        hosted.alarm = Moment(0);
+        let sent = effects.drain(..).map(|effect| self.carry_out(region, now, effect, out)).sum();
+        self.effects = effects;
+        Some((result, sent))
+    }
+
+    /// Returns the bytes that it sent to peers.
+    fn carry_out(
+        &mut self,
+        region: RegionId,
+        now: Moment,
+        effect: Effect,
+        out: &mut dyn Outlet,
+    ) -> usize {
+        match effect {
+            Effect::Send(to, envelope) => {
+                let sent = self.post.add(
+                    to.iter().copied().filter(|server| *server != self.me),
+                    &envelope,
+                    out,
+                );
+                self.local.extend(to.contains(&self.me).then_some(envelope));
+                return sent;
+            }
+            Effect::Log(record) => {
+                self.store.append(region, &record);
+                // A certificate needs no sync of ours: the locks behind it are on a quorum's disks.
+                if let Record::Commit { decided, changes } = record {
+                    self.followers.on_block(
+                        now,
+                        CertifiedBlock { commit: decided.commit, changes },
+                        &mut self.budgets,
+                        out,
+                    );
+                }
+            }
+            Effect::Sign(claim) => self.unsealed.push(claim),
+            Effect::Capture(capture) => self.store.capture(capture),
+            Effect::Install { proof, bytes } => self.store.install(region, proof, bytes),
+            Effect::Convict(evidence, servers) => {
+                let (offence, region) = (evidence.name(), evidence.region());
+                if self.store.add_evidence(evidence, servers.clone()) {
+                    tracing::warn!(%region, offence, ?servers, "misbehaviour is proven");
+                }
+            }
+            Effect::Took(path) => {
+                tracing::debug!(%region, ?path);
+                *self.paths.entry(path).or_default() += 1;
+            }
+        }
+        0
+    }
+
+    /// Gives a turn to each replica that needs one, until none does. Returns the next alarm.
+    fn take_turns(&mut self, now: Moment, out: &mut dyn Outlet) -> Moment {
+        loop {
+            while let Some(Envelope { region, message }) = self.local.pop_front() {
+                let me = self.me;
+                self.with_replica(region, now, out, |replica, context| {
+                    replica.on_message(context, me, message).ok()
+                });
+            }
+            let due: Vec<_> = self
+                .replicas
+                .iter()
+                .filter(|(_, hosted)| hosted.alarm <= now)
+                .map(|(region, _)| *region)
+                .collect();
+            if due.is_empty() {
+                return self
+                    .replicas
+                    .values()
+                    .map(|hosted| hosted.alarm)
+                    .min()
+                    .unwrap_or(Moment::NEVER);
+            }
+            for region in due {
+                let alarm = self
+                    .with_replica(region, now, out, Replica::advance)
+                    .map_or(Moment::NEVER, |(alarm, _)| alarm);
+                self.replicas.entry(region).and_modify(|hosted| hosted.alarm = alarm);
+            }
+        }
+    }
+
+    /// The only place where the server signs, and it syncs first.
+    fn flush(&mut self, now: Moment, out: &mut dyn Outlet) -> Result<(), ServerError> {
+        let (serial, claims) = (self.serials.next(), mem::take(&mut self.unsealed));
+        self.store.flush(serial)?;
+        let leaves: Vec<_> = claims.iter().map(Hashable::hash).collect();
+        let seals = Seal::all(&self.key, self.world.id(), serial, &leaves);
+        if let Some((seal, leaf)) = seals.first().zip(leaves.first()) {
+            self.verifier.remember(Party::Server(self.me), seal.stamp(*leaf));
+        }
+        for (claim, seal) in claims.into_iter().zip(seals) {
+            self.with_replica(claim.region, now, out, |replica, context| {
+                replica.on_sealed(context, claim, seal)
+            });
+        }
+        Ok(())
+    }
+}
+
+impl Machine for Node {
+    fn peers(&self) -> Vec<ServerId> {
+        let regions = self
+            .replicas
+            .keys()
+            .flat_map(|region| self.world.neighbours(*region).iter().chain([region]));
+        let servers: BTreeSet<_> =
+            regions.flat_map(|region| &self.world.region(*region).servers).copied().collect();
+        servers.into_iter().filter(|server| *server != self.me).collect()
+    }
+
+    fn handle(&mut self, now: Now, event: LinkEvent, out: &mut dyn Outlet) {
+        self.needed = self.needed.min(now.steady);
+        match event {
+            LinkEvent::Frame(link, _) if !self.budgets.allows(link, now.steady) => {}
+            LinkEvent::Frame(Link::Server(from), frame) => {
+                self.on_peer_frame(now, from, &frame, out)
+            }
+            LinkEvent::Frame(client, frame) => self.on_request(now.steady, client, &frame, out),
+            LinkEvent::Up(Link::Server(server)) => self.pulse(now, server),
+            LinkEvent::Up(Link::Client { .. }) => {}
+            LinkEvent::Down(Link::Server(server)) => self.on_peer_down(server),
+            LinkEvent::Down(client) => self.followers.forget(client),
+        }
+    }
+
+    fn step(&mut self, now: Now, out: &mut dyn Outlet) -> Result<Moment, ServerError> {
+        self.peers.note_lag(now.steady, now.steady - self.needed);
+        let mut must_flush = self.store.unflushed_bytes() >= UNFLUSHED_BYTES_MAX;
+        if now.steady >= self.next_pulse {
+            self.store.collect_jobs()?;
+            self.pulse_all(now);
+            let idle =
+                mem::replace(&mut self.serial_at_pulse, self.store.serial()) == self.store.serial();
+            must_flush |= idle && self.store.unflushed_bytes() > 0;
+        }
+        let alarm = self.take_turns(now.steady, out);
+        let tip = |region| self.replicas[&region].replica.tip().map_or(Tick(0), |tip| tip.tick);
+        let spurt = self.followers.advance(now.steady, tip, &self.store, &mut self.budgets, out);
+        self.needed = alarm.min(spurt).min(self.next_pulse);
+        if must_flush || !self.unsealed.is_empty() {
+            // One more look at the sockets first: what needs no sync leaves before it, and votes
+            // that have come meanwhile share it.
+            self.yielded = !self.yielded && !must_flush;
+            if !self.yielded {
+                self.flush(now.steady, out)?;
+            }
+            self.needed = now.steady;
+        }
+        self.post.send(out);
+        Ok(self.needed)
+    }
+
+    fn take_job(&mut self) -> Option<Job> {
+        self.store.take_job()
+    }
+}

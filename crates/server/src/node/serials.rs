@@ -1,0 +1,40 @@
+//! The numbers on what a server signs, by which a peer can show it that its disk is old.
+
+use std::ops::RangeInclusive;
+
+use baton_protocol::Now;
+
+/// Further than any forgotten life can have counted past what a peer has shown of it.
+const LEAP: u64 = 1 << 32;
+
+pub(super) struct Serials {
+    /// The disk knows of every vote signed with a serial up to this one.
+    accounted: u64,
+    /// The serials used since the start.
+    this_life: RangeInclusive<u64>,
+}
+
+impl Serials {
+    /// Each life counts on from the wall clock, so that no two share a serial, whatever the disk
+    /// has lost. `blank` says that every replica already knows that it has forgotten its votes.
+    pub fn new(on_disk: u64, blank: bool, now: Now) -> Self {
+        let last = on_disk.max(now.unix_us.try_into().unwrap_or(0));
+        Self { accounted: if blank { last } else { on_disk }, this_life: last + 1..=last }
+    }
+
+    pub fn next(&mut self) -> u64 {
+        self.this_life = *self.this_life.start()..=self.this_life.end() + 1;
+        *self.this_life.end()
+    }
+
+    /// Whether a true stamp of ours with this serial comes from a life that the disk has lost.
+    pub fn is_forgotten(&self, serial: u64) -> bool {
+        serial > self.accounted && !self.this_life.contains(&serial)
+    }
+
+    /// Every replica has been told to forget, because of a stamp with this serial.
+    pub fn account_for(&mut self, serial: u64) {
+        let last = serial.max(*self.this_life.end()).saturating_add(LEAP).min(u64::MAX / 2);
+        *self = Self { accounted: last, this_life: last + 1..=last };
+    }
+}

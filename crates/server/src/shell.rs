@@ -1,0 +1,56 @@
+//! The thin shell: it owns the sockets, the clock and a second thread, and decides nothing.
+
+use std::{
+    sync::{
+        atomic::{AtomicBool, Ordering},
+        mpsc,
+    },
+    thread,
+    time::Duration,
+};
+
+use baton_protocol::{LinkEvent, Moment, Now, Outlet, ServerId};
+use baton_transport::{Endpoint, now};
+
+use crate::{Job, ServerError};
+
+/// How long the disk is left to the log between pieces of bulk.
+const REST: Duration = Duration::from_millis(5);
+
+/// A server's state machine, as its shell sees it.
+pub trait Machine {
+    /// The servers to stay connected to.
+    fn peers(&self) -> Vec<ServerId>;
+
+    fn handle(&mut self, now: Now, event: LinkEvent, out: &mut dyn Outlet);
+
+    /// Acts on all that was handled, and on the time. Call it after each run of events, and at
+    /// the moment that it returns, which may be now. After an error the machine must be dropped.
+    fn step(&mut self, now: Now, out: &mut dyn Outlet) -> Result<Moment, ServerError>;
+
+    fn take_job(&mut self) -> Option<Job>;
+}
+
+/// Runs a machine until `stop` is set. Stopping needs no ceremony: what was promised is on disk.
+pub fn serve(
+    mut machine: impl Machine,
+    mut endpoint: Endpoint,
+    stop: &AtomicBool,
+) -> Result<(), ServerError> {
+    let (jobs, queue) = mpsc::channel::<Job>();
+    let worker = move || queue.into_iter().for_each(|job| job.run(&mut || thread::sleep(REST)));
+    thread::Builder::new().name("disk".into()).spawn(worker)?;
+    machine.peers().into_iter().for_each(|peer| endpoint.keep_connected(peer));
+    let (mut events, mut next_step) = (Vec::new(), Moment(0));
+    while !stop.load(Ordering::Relaxed) {
+        endpoint.poll(next_step, &mut events);
+        let arrived = now();
+        events.drain(..).for_each(|event| machine.handle(arrived, event, &mut endpoint));
+        next_step = machine.step(now(), &mut endpoint)?;
+        endpoint.flush();
+        while let Some(job) = machine.take_job() {
+            jobs.send(job).expect("the disk thread runs for as long as the server does");
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,91 @@
+//! Whose disk this is, and the two things that an operator can do to a disk by hand.
+
+use std::{io, sync::Arc};
+
+use baton_group::{Fence, Record};
+use baton_protocol::*;
+
+use super::{SEGMENT_BYTES, Store, jobs::write_whole, shelf::checkpoint_name};
+use crate::{Disk, ServerError};
+
+const IDENTITY: &str = "identity";
+
+pub(crate) fn server_with(world: &World, key: &SecretKey) -> Result<ServerId, ServerError> {
+    match world.party_with(&key.public()) {
+        Some(Party::Server(server)) => Ok(server),
+        _ => Err(ServerError::WrongKey(key.public())),
+    }
+}
+
+/// Refuses another's disk, and marks as ours one that is blank or whose mark is damaged.
+pub(super) fn claim(disk: &dyn Disk, world: &World, me: ServerId) -> Result<(), ServerError> {
+    let check = |identity: &(Hash, ServerId)| crc32fast::hash(&encode(identity));
+    let bytes = match disk.read_at(IDENTITY, 0, 1 << 10) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        other => other?,
+    };
+    match decode::<((Hash, ServerId), u32)>(&bytes)
+        .ok()
+        .filter(|(identity, crc)| check(identity) == *crc)
+    {
+        Some(((id, _), _)) if id != world.id() => Err(ServerError::AnotherWorld(id)),
+        Some(((_, server), _)) if server != me => Err(ServerError::AnotherServer(server)),
+        Some(_) => Ok(()),
+        None => {
+            let identity = (world.id(), me);
+            Ok(write_whole(
+                disk,
+                IDENTITY,
+                [&encode(&(identity, check(&identity)))[..]].into_iter(),
+                &mut || {},
+            )?)
+        }
+    }
+}
+
+/// Makes a disk that may vote from the start. Do it once, before the server has ever run.
+pub fn init(
+    world: &Arc<World>,
+    key: &SecretKey,
+    disk: Arc<dyn Disk>,
+    mut genesis: impl FnMut(RegionId) -> io::Result<Vec<u8>>,
+) -> Result<(), ServerError> {
+    let (mut store, _) = Store::open(world.clone(), key, disk.clone(), SEGMENT_BYTES)?;
+    if store.serial() > 0 {
+        return Err(ServerError::Initialised);
+    }
+    for region in world.hosted_by(server_with(world, key)?) {
+        let bytes = genesis(region)?;
+        if !world.region(region).genesis.names(&bytes) {
+            return Err(ServerError::WrongGenesis(region));
+        }
+        write_whole(
+            &*disk,
+            &checkpoint_name(region, Height(0)),
+            [&bytes[..]].into_iter(),
+            &mut || {},
+        )?;
+        store.append(region, &Record::Fence(Fence::Above(Height(0))));
+    }
+    Ok(store.flush(1)?)
+}
+
+/// Lets a stopped server vote again in groups that lost more than f disks, and so can never commit
+/// its nonce. It may contradict a vote that it has forgotten: `docs/operating.md` says when that
+/// is safe. Returns each region that this changed, with the height above which it will vote.
+pub fn trust_disk(
+    world: &Arc<World>,
+    key: &SecretKey,
+    disk: Arc<dyn Disk>,
+) -> Result<Vec<(RegionId, Height)>, ServerError> {
+    let (mut store, _) = Store::open(world.clone(), key, disk, SEGMENT_BYTES)?;
+    let forgotten = store.shelves.iter().filter(|(_, shelf)| shelf.fence == Fence::Forgotten);
+    let trusted: Vec<_> = forgotten
+        .map(|(region, shelf)| (*region, shelf.blocks.keys().max().copied().unwrap_or_default()))
+        .collect();
+    for (region, height) in &trusted {
+        store.append(*region, &Record::Fence(Fence::Above(*height)));
+    }
+    store.flush(store.serial() + 1)?;
+    Ok(trusted)
+}

@@ -1,0 +1,110 @@
+//! Disk work that must stay off the tick's path. The shell runs it on another thread.
+
+use std::{
+    io,
+    sync::{Arc, Mutex},
+};
+
+use baton_protocol::{Height, RegionId};
+use baton_region::Capture;
+
+use super::{log::segment_name, shelf::checkpoint_name};
+use crate::Disk;
+
+/// Bulk is written and synced in pieces this small, so that the log's syncs never queue behind much.
+const PIECE_BYTES: usize = 256 << 10;
+const UNFINISHED: &str = "unfinished";
+
+pub(super) enum Task {
+    Capture(Arc<Capture>),
+    Keep {
+        region: RegionId,
+        height: Height,
+        bytes: Vec<u8>,
+    },
+    /// Makes a log segment whose blocks are all allocated, which makes syncing it far cheaper.
+    Prepare {
+        segment: u64,
+        bytes: u64,
+        recycle: Option<u64>,
+    },
+    Remove(String),
+}
+
+pub(super) enum Done {
+    Checkpoint(RegionId, Height),
+    Segment(u64),
+    Removal,
+}
+
+pub(super) type Results = Arc<Mutex<Vec<io::Result<Done>>>>;
+
+/// Jobs must be run one at a time, in the order in which they were taken.
+pub struct Job {
+    pub(super) task: Task,
+    pub(super) disk: Arc<dyn Disk>,
+    pub(super) results: Results,
+}
+
+impl Job {
+    /// `rest` is called between pieces of bulk, to leave the disk to others for a moment.
+    pub fn run(self, rest: &mut dyn FnMut()) {
+        let result = self.task.run(&*self.disk, rest);
+        self.results.lock().expect("nothing panics while holding the lock").push(result);
+    }
+}
+
+impl Task {
+    fn run(self, disk: &dyn Disk, rest: &mut dyn FnMut()) -> io::Result<Done> {
+        match self {
+            Self::Capture(capture) => {
+                let (region, height, (_, bytes)) =
+                    (capture.region(), capture.height(), capture.encode());
+                drop(capture);
+                Self::Keep { region, height, bytes }.run(disk, rest)
+            }
+            Self::Keep { region, height, bytes } => {
+                write_whole(
+                    disk,
+                    &checkpoint_name(region, height),
+                    bytes.chunks(PIECE_BYTES),
+                    rest,
+                )?;
+                Ok(Done::Checkpoint(region, height))
+            }
+            Self::Prepare { segment, bytes, recycle } => {
+                let zeros = vec![0; PIECE_BYTES.min(bytes as usize)];
+                let pieces = std::iter::repeat_n(&zeros[..], bytes as usize / zeros.len());
+                match recycle {
+                    Some(old) => disk.rename(&segment_name(old), &segment_name(segment))?,
+                    None => write_whole(disk, &segment_name(segment), pieces, rest)?,
+                }
+                Ok(Done::Segment(segment))
+            }
+            Self::Remove(name) => remove_if_there(disk, &name).map(|()| Done::Removal),
+        }
+    }
+}
+
+fn remove_if_there(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    disk.remove(name)
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+/// Writes a file so that it has its name only once it is whole and durable.
+pub(super) fn write_whole<'a>(
+    disk: &dyn Disk,
+    name: &str,
+    pieces: impl Iterator<Item = &'a [u8]>,
+    rest: &mut dyn FnMut(),
+) -> io::Result<()> {
+    remove_if_there(disk, UNFINISHED)?;
+    let mut offset = 0;
+    for piece in pieces {
+        disk.write_at(UNFINISHED, offset, piece)?;
+        disk.sync(UNFINISHED)?;
+        offset += piece.len() as u64;
+        rest();
+    }
+    disk.rename(UNFINISHED, name)
+}

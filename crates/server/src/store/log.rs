@@ -1,0 +1,232 @@
+//! The one log that all of a server's replicas share: numbered segments, written a flush at a time.
+//!
+//! A flush is written only after the one before it is synced, and names that one's serial. So a
+//! bad flush at the very end is a torn write, which promised nothing; one with a good flush after
+//! it is damage. Checks are keyed with a secret, so that bytes which a client chose, left over in a
+//! torn flush or a recycled segment, can never pass for a flush.
+
+use std::{io, sync::Arc};
+
+use baton_protocol::{decode, encode, encode_into};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::Disk;
+
+/// Flushes start on a sector, so that writing one cannot tear the one before.
+const SECTOR: usize = 512;
+const CHECK_BYTES: usize = 16;
+const HEAD_BYTES: usize = CHECK_BYTES + 4 * 8;
+/// Each entry has its length and a CRC, for when it is read back alone.
+const ENTRY_HEAD_BYTES: usize = 8;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct FlushHead {
+    segment: u64,
+    len: u64,
+    previous: u64,
+    serial: u64,
+}
+
+/// Where an entry, or a flush, starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(super) struct Place {
+    pub segment: u64,
+    pub offset: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Extent {
+    pub place: Place,
+    len: usize,
+}
+
+pub(super) fn segment_name(segment: u64) -> String {
+    format!("log-{segment:08}")
+}
+
+pub(super) fn segment_number(name: &str) -> Option<u64> {
+    name.strip_prefix("log-")?.parse().ok()
+}
+
+pub(super) struct Log {
+    disk: Arc<dyn Disk>,
+    secret: [u8; 32],
+    /// Where the next flush goes.
+    pub end: Place,
+    /// The serial of the last flush on disk.
+    pub serial: u64,
+    /// The next flush, with room for its head.
+    pending: Vec<u8>,
+}
+
+impl Log {
+    /// Gives `visit` every sound entry in order. Also returns the flushes that come after damage.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        secret: [u8; 32],
+        segments: &[u64],
+        mut visit: impl FnMut(Extent, &[u8]),
+    ) -> io::Result<(Self, Vec<Place>)> {
+        let end = Place { segment: segments.first().copied().unwrap_or(0), offset: 0 };
+        let mut log = Self { disk, secret, end, serial: 0, pending: vec![0; HEAD_BYTES] };
+        let (first, mut damage) = (log.end, Vec::new());
+        for &segment in segments {
+            let bytes = log.disk.read_at(&segment_name(segment), 0, usize::MAX)?;
+            let mut offset = 0;
+            while offset < bytes.len() {
+                let Some((head, body)) = log.parse_flush(segment, &bytes[offset..]) else {
+                    offset += SECTOR;
+                    continue;
+                };
+                let place = Place { segment, offset: offset as u64 };
+                // What came before the oldest segment was trimmed, not lost.
+                if head.previous != log.serial && place != first {
+                    damage.push(place);
+                }
+                let mut at = 0;
+                while let Some(entry) = parse_entry(&body[at..]) {
+                    let place = Place { segment, offset: (offset + HEAD_BYTES + at) as u64 };
+                    visit(Extent { place, len: ENTRY_HEAD_BYTES + entry.len() }, entry);
+                    at += ENTRY_HEAD_BYTES + entry.len();
+                }
+                offset += (HEAD_BYTES + body.len()).next_multiple_of(SECTOR);
+                (log.serial, log.end) = (head.serial, Place { segment, offset: offset as u64 });
+            }
+        }
+        // We may have read a flush that a killed process wrote and never synced.
+        if !segments.is_empty() {
+            log.disk.sync(&segment_name(log.end.segment))?;
+        }
+        Ok((log, damage))
+    }
+
+    fn check(&self, bytes: &[u8]) -> [u8; CHECK_BYTES] {
+        *blake3::keyed_hash(&self.secret, bytes)
+            .as_bytes()
+            .first_chunk()
+            .expect("a hash is longer than a check")
+    }
+
+    fn parse_flush<'a>(&self, segment: u64, bytes: &'a [u8]) -> Option<(FlushHead, &'a [u8])> {
+        let head: FlushHead = decode(bytes.get(CHECK_BYTES..HEAD_BYTES)?).ok()?;
+        let whole = bytes.get(..HEAD_BYTES.checked_add(head.len.try_into().ok()?)?)?;
+        let sound = head.segment == segment
+            && head.serial > 0
+            && self.check(&whole[CHECK_BYTES..]) == whole[..CHECK_BYTES];
+        sound.then_some((head, &whole[HEAD_BYTES..]))
+    }
+
+    pub fn pending_bytes(&self) -> usize {
+        self.pending.len() - HEAD_BYTES
+    }
+
+    pub fn append(&mut self, entry: &impl BorshSerialize) -> Extent {
+        let start = self.pending.len();
+        self.pending.extend([0; ENTRY_HEAD_BYTES]);
+        encode_into(entry, &mut self.pending);
+        let (head, body) = self.pending[start..].split_at_mut(ENTRY_HEAD_BYTES);
+        head.copy_from_slice(
+            [(body.len() as u32).to_le_bytes(), crc32fast::hash(body).to_le_bytes()].as_flattened(),
+        );
+        Extent {
+            place: Place { offset: self.end.offset + start as u64, ..self.end },
+            len: self.pending.len() - start,
+        }
+    }
+
+    /// Writes and syncs all that was appended, under a serial higher than any before.
+    pub fn flush(&mut self, serial: u64) -> io::Result<()> {
+        assert!(serial > self.serial, "serials must rise");
+        let head = FlushHead {
+            segment: self.end.segment,
+            len: self.pending_bytes() as u64,
+            previous: self.serial,
+            serial,
+        };
+        self.pending[CHECK_BYTES..HEAD_BYTES].copy_from_slice(&encode(&head));
+        let check = self.check(&self.pending[CHECK_BYTES..]);
+        self.pending[..CHECK_BYTES].copy_from_slice(&check);
+        self.pending.resize(self.pending.len().next_multiple_of(SECTOR), 0);
+        let name = segment_name(self.end.segment);
+        self.disk.write_at(&name, self.end.offset, &self.pending)?;
+        self.disk.sync(&name)?;
+        self.end.offset += self.pending.len() as u64;
+        self.serial = serial;
+        self.pending.truncate(HEAD_BYTES);
+        self.pending.shrink_to(2 << 20);
+        Ok(())
+    }
+
+    pub fn start_segment(&mut self, segment: u64) {
+        assert_eq!(self.pending_bytes(), 0, "appended entries already have their place");
+        self.end = Place { segment, offset: 0 };
+    }
+
+    /// `None` if it has rotted since it was written.
+    pub fn read<T: BorshDeserialize>(&self, Extent { place, len }: Extent) -> Option<T> {
+        if place >= self.end {
+            return decode(parse_entry(
+                &self.pending[(place.offset - self.end.offset) as usize..],
+            )?)
+            .ok();
+        }
+        let bytes = self.disk.read_at(&segment_name(place.segment), place.offset, len).ok()?;
+        decode(parse_entry(&bytes)?).ok()
+    }
+}
+
+fn parse_entry(bytes: &[u8]) -> Option<&[u8]> {
+    let (len, rest) = bytes.split_first_chunk()?;
+    let (crc, rest) = rest.split_first_chunk()?;
+    rest.get(..u32::from_le_bytes(*len) as usize)
+        .filter(|entry| crc32fast::hash(entry) == u32::from_le_bytes(*crc))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Folder;
+
+    fn reopen(disk: &Arc<dyn Disk>) -> (Log, Vec<u32>, usize) {
+        let segments: Vec<_> =
+            disk.list().unwrap().iter().filter_map(|name| segment_number(name)).collect();
+        let mut entries = Vec::new();
+        let (log, damage) = Log::open(disk.clone(), [7; 32], &segments, |_, entry| {
+            entries.push(decode(entry).unwrap())
+        })
+        .unwrap();
+        (log, entries, damage.len())
+    }
+
+    /// Three flushes of one entry each, with one byte flipped in flush `flipped`.
+    fn after_flipping(flipped: u64) -> (Vec<u32>, usize) {
+        let folder = tempfile::tempdir().unwrap();
+        let disk: Arc<dyn Disk> = Arc::new(Folder::open(folder.path()).unwrap());
+        let (mut log, ..) = reopen(&disk);
+        for n in 1..=3u32 {
+            let extent = log.append(&n);
+            assert_eq!(log.read(extent), Some(n));
+            log.flush(n.into()).unwrap();
+            assert_eq!(log.read(extent), Some(n));
+        }
+        disk.write_at(
+            &segment_name(0),
+            (flipped - 1) * SECTOR as u64 + HEAD_BYTES as u64 + 9,
+            &[0xff],
+        )
+        .unwrap();
+        let (_, entries, damage) = reopen(&disk);
+        (entries, damage)
+    }
+
+    #[test]
+    fn a_torn_tail_is_not_damage() {
+        assert_eq!(after_flipping(3), (vec![1, 2], 0));
+    }
+
+    #[test]
+    fn a_bad_flush_before_a_good_one_is_damage_and_the_rest_is_kept() {
+        assert_eq!(after_flipping(1), (vec![2, 3], 1));
+        assert_eq!(after_flipping(2), (vec![1, 3], 1));
+    }
+}

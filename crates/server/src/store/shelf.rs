@@ -1,0 +1,101 @@
+//! What the disk holds of one region: its checkpoints, and where in the log its blocks are.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use baton_group::Fence;
+use baton_protocol::*;
+
+use super::log::Extent;
+
+pub(super) fn checkpoint_name(region: RegionId, height: Height) -> String {
+    format!("checkpoint-{region}-{height}")
+}
+
+pub(super) fn checkpoint_named(name: &str) -> Option<(RegionId, Height)> {
+    let (region, height) = name.strip_prefix("checkpoint-")?.split_once('-')?;
+    Some((region.parse().ok()?, height.parse().ok()?))
+}
+
+/// A checkpoint, and the commit that vouches for it. Genesis needs none.
+#[derive(Clone)]
+pub(crate) struct Vouched {
+    pub id: CheckpointId,
+    pub proof: Option<Arc<Commit>>,
+}
+
+pub(super) struct Shelf {
+    pub fence: Fence,
+    pub blocks: BTreeMap<Height, Extent>,
+    /// By each block's last tick: its first tick and its height.
+    ticks: BTreeMap<Tick, (Tick, Height)>,
+    pub written: BTreeSet<Height>,
+    vouched: BTreeMap<Height, Vouched>,
+    /// The oldest checkpoint that is kept. Nothing in the log up to this height is needed.
+    pub floor: Height,
+}
+
+impl Shelf {
+    pub fn new(genesis: CheckpointId) -> Self {
+        Self {
+            fence: Fence::Forgotten,
+            blocks: BTreeMap::new(),
+            ticks: BTreeMap::new(),
+            written: BTreeSet::new(),
+            vouched: [(Height(0), Vouched { id: genesis, proof: None })].into(),
+            floor: Height(0),
+        }
+    }
+
+    pub fn add_block(&mut self, commit: &Arc<Commit>, extent: Extent) {
+        let header = &commit.header;
+        self.blocks.insert(header.height, extent);
+        self.ticks.insert(header.last_tick, (header.first_tick, header.height));
+        self.vouch(commit);
+    }
+
+    pub fn vouch(&mut self, commit: &Arc<Commit>) {
+        let id = commit.header.checkpoint;
+        self.vouched
+            .entry(id.height)
+            .or_insert_with(|| Vouched { id, proof: Some(commit.clone()) });
+    }
+
+    /// The height that holds a tick. If it is gone, the oldest tick after it that is here.
+    pub fn height_at(&self, tick: Tick) -> Result<Height, Option<Tick>> {
+        match self.ticks.range(tick..).next() {
+            Some((_, &(first, height))) if first <= tick => Ok(height),
+            later => Err(later.map(|(_, (first, _))| *first)),
+        }
+    }
+
+    /// The checkpoints that are both on disk and vouched for, newest first.
+    pub fn checkpoints(&self) -> impl Iterator<Item = &Vouched> {
+        self.vouched.values().rev().filter(|vouched| self.written.contains(&vouched.id.height))
+    }
+
+    /// Lets go of what neither a restart nor the last `keep_ticks` need, and returns the
+    /// checkpoints to delete.
+    pub fn trim(&mut self, keep_ticks: u32) -> BTreeSet<Height> {
+        let newest = self.ticks.last_key_value().map_or(Tick(0), |(tick, _)| *tick);
+        // After a restart, only a block in the log can vouch for a checkpoint.
+        let logged = |vouched: &Vouched| {
+            vouched.proof.as_ref().is_some_and(|proof| proof.header.last_tick <= newest)
+        };
+        let floor = self
+            .checkpoints()
+            .find(|vouched| vouched.id.tick <= newest.minus(keep_ticks) && logged(vouched));
+        let Some(floor) = floor.map(|vouched| vouched.id).filter(|id| id.height > self.floor)
+        else {
+            return BTreeSet::new();
+        };
+        self.floor = floor.height;
+        self.blocks = self.blocks.split_off(&floor.height.next());
+        self.ticks = self.ticks.split_off(&floor.tick.next());
+        self.vouched = self.vouched.split_off(&floor.height);
+        let kept = self.written.split_off(&floor.height);
+        std::mem::replace(&mut self.written, kept)
+    }
+}
