@@ -9,6 +9,7 @@
 //! turns on one other replica until they have caught up, so history never holds up the present.
 
 mod front;
+mod lag;
 mod region;
 mod source;
 

@@ -5,13 +5,14 @@ use std::{mem, sync::Arc};
 use baton_protocol::*;
 
 /// How long before a tick is due its commands leave, in microseconds.
-const LEAD_FIRST: i64 = 6_000;
-const LEAD_MIN: i64 = 2_000;
+const LEAD_MIN: i64 = PROPOSAL_LEAD.as_micros() as i64 + 1_000;
+const LEAD_FIRST: i64 = LEAD_MIN + 4_000;
 const LEAD_MAX: i64 = 100_000;
-/// What a tick's worth of misses adds to the lead, and of hits takes off. They balance when one
-/// command in 200 misses, which keeps the misses out of the 99th percentile.
+/// A tick's worth of misses adds this much to the lead, and of hits takes this part of it off.
+/// A short lead settles where one command in 200 misses; a long one, which costs every command
+/// more, puts up with more misses.
 const LEAD_RISE: i64 = 4_000;
-const LEAD_FALL: i64 = LEAD_RISE / 200;
+const LEAD_FALL_DIVISOR: i64 = 500;
 /// A command that is later than this met a stall or a quota, which no lead would have helped.
 const NEAR_MISS_TICKS: u32 = 2;
 
@@ -66,7 +67,8 @@ impl Pace {
             return None;
         }
         let (hits, misses) = (mem::take(&mut self.hits), mem::take(&mut self.misses));
-        let change = (misses * LEAD_RISE - hits * LEAD_FALL) / (hits + misses).max(1);
+        let fall = self.lead_us / LEAD_FALL_DIVISOR;
+        let change = (misses * LEAD_RISE - hits * fall) / (hits + misses).max(1);
         self.lead_us = (self.lead_us + change).clamp(LEAD_MIN, LEAD_MAX);
         let flushed = self.aim;
         self.resume(now);

@@ -1,26 +1,18 @@
 //! Hedging: one replica feeds the foremost readers until a block is late, then several race.
-//!
-//! Late means later than this client usually gets the region's ticks, by a margin. The usual lag
-//! falls with any block but rises only in a race, so a lone replica cannot teach the client to be
-//! patient with it, and a slow group or a wrong clock does not keep the race going for ever.
 
 use std::time::Duration;
 
 use baton_protocol::*;
 
-use super::{Position, source::Source};
+use super::{Position, lag::Lag, source::Source};
 use crate::peers::{CONNECT_PATIENCE, Peers};
 
-/// The least by which a block must be later than usual to start a race.
-const MARGIN: Duration = Duration::from_millis(20);
 /// A race ends after this many punctual blocks.
 const RACE_BLOCKS: u32 = 4;
 /// Over a race, a replica this close to the fastest is as good, so follows stay spread out.
 const DEAD_HEAT: Duration = Duration::from_millis(12);
 /// A stream that is behind must gain on the clock: this many ticks in the time of one.
 const CATCH_UP_PACE: u32 = 4;
-/// The most time that a replica gets to answer, however large the usual lag.
-const PATIENCE_MAX: Duration = Duration::from_millis(500);
 /// In a stall the requests are sent again this often, in case a full queue dropped one.
 const RENEWAL: Duration = Duration::from_secs(2);
 
@@ -38,8 +30,7 @@ pub(super) struct Front {
     last: Option<(CertifiedBlock, Moment)>,
     /// In order of joining.
     runners: Vec<Runner>,
-    /// From a tick's due time until its block comes, in microseconds. A wrong clock is part of it.
-    usual_lag_us: i64,
+    lag: Lag,
     /// No block is late before this: a replica needs time to answer, and to catch up.
     grace: Moment,
     chosen_at: Moment,
@@ -54,7 +45,7 @@ impl Front {
             position: Position { next: None, parent: None },
             last: None,
             runners: Vec::new(),
-            usual_lag_us: 0,
+            lag: Lag::default(),
             grace: Moment(0),
             chosen_at: Moment(0),
             since_hedge: None,
@@ -114,8 +105,8 @@ impl Front {
         let gap = self.last.as_ref().map_or(Duration::ZERO, |(_, at)| now.steady - *at);
         // Blocks that come in a burst are a backlog, and say nothing about the usual lag.
         let may_rise = self.runners.len() > 1 && gap >= span / 2;
-        self.learn(now.unix_us.saturating_sub(world.due_us(header.first_tick)), may_rise);
-        self.grace = (self.grace + span / CATCH_UP_PACE).min(now.steady + self.patience());
+        self.lag.learn(now.unix_us.saturating_sub(world.due_us(header.first_tick)), may_rise);
+        self.grace = (self.grace + span / CATCH_UP_PACE).min(now.steady + self.lag.patience());
         for runner in &mut self.runners {
             if !runner.has_last_block {
                 runner.delay += gap;
@@ -131,39 +122,18 @@ impl Front {
         }
     }
 
-    fn learn(&mut self, lag_us: i64, may_rise: bool) {
-        let excess = lag_us.saturating_sub(self.usual_lag_us);
-        if excess < 0 {
-            self.usual_lag_us += excess / 8;
-        } else if may_rise {
-            // Capped, so that one stall is soon forgotten.
-            self.usual_lag_us += excess.min(2 * self.margin().as_micros() as i64) / 2;
-        }
-    }
-
-    fn usual_lag(&self) -> Duration {
-        Duration::from_micros(self.usual_lag_us.max(0) as u64)
-    }
-
-    fn margin(&self) -> Duration {
-        MARGIN + self.usual_lag() / 4
-    }
-
-    /// The usual lag includes a round trip, so it is time enough for an answer.
-    fn patience(&self) -> Duration {
-        (self.usual_lag() + self.margin()).min(PATIENCE_MAX)
-    }
-
     /// When the next block is late by the clock.
     fn due_by(&self, now: Now, world: &World) -> Moment {
         self.position.next.map_or(Moment(0), |next| {
-            now.moment_of(world.due_us(next).saturating_add(self.usual_lag_us)) + self.margin()
+            now.moment_of(world.due_us(next).saturating_add(self.lag.allowed_us()))
         })
     }
 
     fn end_race(&mut self, now: Now, peers: &mut Peers) {
         let best = self.runners.iter().map(|runner| runner.delay).min().unwrap_or_default();
-        for runner in self.runners.iter().filter(|runner| runner.delay > best + 4 * self.margin()) {
+        for runner in
+            self.runners.iter().filter(|runner| runner.delay > best + 4 * self.lag.margin())
+        {
             peers.suspect(now, runner.source.server);
         }
         let close = self.runners.iter().filter(|runner| runner.delay <= best + DEAD_HEAT);
@@ -224,7 +194,7 @@ impl Front {
         peers: &mut Peers,
         allowed: &impl Fn(ServerId) -> bool,
     ) {
-        self.grace = now.steady + self.patience();
+        self.grace = now.steady + self.lag.patience();
         let urgent = self.has_advanced() || !self.runners.is_empty();
         while self.runners.len() < wanted
             && let Some(server) =

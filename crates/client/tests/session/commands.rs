@@ -1,0 +1,307 @@
+//! Each command takes effect once and in order, and the last word on it is true.
+
+use std::collections::BTreeMap;
+
+use baton_client::*;
+use baton_protocol::*;
+
+use crate::fake::*;
+
+const TRUCK: EntityId = EntityId(0);
+type Verdict = Result<Option<EntityId>, Rejection>;
+
+fn parked() -> Bench {
+    Bench::new(row(3, vec![vehicle(50, 0, Plan::Stop)], |_| {}))
+}
+
+/// The truck reaches the middle region after about 20 ticks, and stops at `x_m`.
+fn driving_to(x_m: i32) -> Bench {
+    Bench::new(row(5, vec![vehicle(50, 50, Plan::Goto(at(x_m)))], |_| {}))
+}
+
+fn set(id: EntityId) -> Order {
+    Order::Entity(id, Action::Set(b"new"[..].into()))
+}
+
+fn spawn(at: Point, attribute_bytes: usize) -> Order {
+    let attributes = vec![7; attribute_bytes][..].into();
+    Order::Spawn(Box::new(Spawn { kind: Kind::Person, at, speed: 0, plan: Plan::Stop, attributes }))
+}
+
+impl Bench {
+    fn send(&mut self, order: Order) -> Issued {
+        self.ask(|session, now| session.send(now, US, order)).unwrap()
+    }
+
+    /// Sends this many commands for the truck in each tick.
+    fn pester(&mut self, per_tick: usize, ticks: u64) -> Vec<CommandId> {
+        let mut ids = Vec::new();
+        for _ in 0..ticks {
+            ids.extend((0..per_tick).map(|_| self.send(set(TRUCK)).id));
+            self.run_ticks(1);
+        }
+        ids
+    }
+
+    fn answers(&self) -> impl Iterator<Item = &Answer> {
+        self.updates.iter().filter_map(|update| match &update.news {
+            News::Answer(answer) => Some(answer),
+            _ => None,
+        })
+    }
+
+    fn answer_to(&mut self, id: CommandId) -> Verdict {
+        self.finish();
+        self.answers().filter(|answer| answer.id == id).last().unwrap().result
+    }
+
+    /// Runs until every command has its answer, and says how many ticks that took.
+    fn finish(&mut self) -> u32 {
+        let start = self.tick();
+        while self.ask(|session, _| session.unresolved()) > 0 {
+            assert!(self.tick().since(start) < 1_000, "commands are still unanswered");
+            self.run_ms(10);
+        }
+        self.tick().since(start)
+    }
+
+    /// Every `Answered` event in the world, in order of tick.
+    fn history(&self) -> Vec<(Tick, CommandId, Outcome)> {
+        let events = self.groups.iter().flat_map(Group::events);
+        let answered = events.filter_map(|(tick, event)| match event {
+            Event::Answered { command, outcome } => Some((tick, command, outcome)),
+            _ => None,
+        });
+        let mut history: Vec<_> = answered.collect();
+        history.sort_by_key(|(tick, ..)| *tick);
+        history
+    }
+
+    /// The regions applied exactly these, in this order, and the client said so of each.
+    fn assert_applied(&self, ids: &[CommandId]) {
+        let mut history = self.history();
+        history.retain(|(.., outcome)| matches!(outcome, Outcome::Applied(_)));
+        assert!(history.iter().map(|(_, id, _)| id).eq(ids), "not once each, in order");
+        let said: BTreeMap<_, _> =
+            self.answers().map(|a| (a.id, (a.tick, a.result.is_ok()))).collect();
+        assert_eq!(self.answers().count(), ids.len());
+        assert!(history.iter().all(|(tick, id, _)| said[id] == (*tick, true)));
+    }
+
+    /// Copies of commands that were sent, counting those for one server.
+    fn copies_sent(&self) -> usize {
+        let frames = self.requests.iter().filter_map(|request| match request {
+            (ServerId(1), Request::Commands(frame)) => Some(frame),
+            _ => None,
+        });
+        frames.flatten().map(|signed| signed.commands.list.len()).sum()
+    }
+}
+
+#[test]
+fn a_tick_takes_one_frame_for_each_server_and_one_signature_for_each_agency() {
+    let mut bench = parked();
+    for (agency, x_m) in [(US, 10), (US, 110), (US, 210), (THEM, 10), (THEM, 110), (US, 20)] {
+        bench.ask(|session, now| session.send(now, agency, spawn(at(x_m), 0))).unwrap();
+    }
+    bench.finish();
+    assert_eq!(bench.answers().filter(|answer| answer.result.is_ok()).count(), 6);
+    assert_eq!(bench.count_requests(|request| matches!(request, Request::Commands(_))), 4);
+    for (_, request) in &bench.requests {
+        if let Request::Commands(frame) = request {
+            assert_eq!(frame.len(), 5);
+            assert_eq!(frame.chunk_by(|a, b| a.seal.signature == b.seal.signature).count(), 2);
+        }
+    }
+    bench.run_ticks(u64::from(COMMANDS_LIFE_TICKS) + 5);
+    assert!(bench.servers.iter().all(|server| server.follows.is_empty()));
+}
+
+#[test]
+fn a_hot_entity_is_commanded_in_order_as_it_crosses_to_and_fro() {
+    for (leg_m, uplink_ms, conduct) in
+        [(5, 1, Conduct::Honest), (1, 1, Conduct::Mislead), (5, 60, Conduct::Slow(70))]
+    {
+        let patrol = Plan::Patrol(at(100 - leg_m), at(100 + leg_m));
+        let mut bench = Bench::new(row(3, vec![vehicle(99, 10, patrol)], |_| {}));
+        bench.uplink_ms = uplink_ms;
+        bench.set(ServerId(0), conduct);
+        let ids = bench.pester(30, 200);
+        let (drain, copies) = (bench.finish(), bench.copies_sent());
+        println!("leg {leg_m} m, {conduct:?}: {copies} copies of {}, {drain} ticks", ids.len());
+        bench.assert_applied(&ids);
+        assert!(drain <= 10 && copies < ids.len() * 3 / 2);
+    }
+}
+
+#[test]
+fn thousands_wait_quietly_behind_a_frozen_entity_and_drain_at_once() {
+    let faults: [fn(&mut Group, bool); 2] = [
+        |group, on| group.is_stalled = on,
+        |group, on| group.deaf_to = on.then_some(WEST).into_iter().collect(),
+    ];
+    for fault in faults {
+        let mut bench = driving_to(150);
+        fault(bench.group(MIDDLE), true);
+        let ids = bench.pester(30, 400);
+        fault(bench.group(MIDDLE), false);
+        let (drain, copies) = (bench.finish(), bench.copies_sent());
+        println!("frozen: {copies} copies of {}, drained in {drain} ticks", ids.len());
+        bench.assert_applied(&ids);
+        assert!(drain <= 5 && copies < ids.len() + 600);
+    }
+}
+
+#[test]
+fn commands_go_back_with_an_entity_that_is_refused() {
+    let mut bench = driving_to(150);
+    let kinds = [Kind::Vehicle].into_iter().collect();
+    let mut ids = vec![bench.send(Order::Close { region: MIDDLE, kinds }).id];
+    bench.run_ticks(2);
+    ids.extend(bench.pester(3, 100));
+    assert!(bench.finish() <= 5);
+    bench.assert_applied(&ids);
+    assert!(bench.group(MIDDLE).events().any(|(_, event)| matches!(event, Event::Refused { .. })));
+}
+
+#[test]
+fn a_far_entity_is_found_despite_a_liar_a_stale_copy_and_a_false_hint() {
+    for hint in [None, Some(MIDDLE)] {
+        let mut bench = driving_to(350);
+        bench.set(ServerId(0), Conduct::Mislead);
+        bench.group(WEST).deaf_to.insert(MIDDLE);
+        bench.run_ticks(200);
+        if let Some(region) = hint {
+            bench.group(region).is_stalled = true;
+            bench.ask(|session, _| session.hint(TRUCK, region, Tick(199))).unwrap();
+        }
+        let id = bench.send(set(TRUCK)).id;
+        assert_eq!(bench.answer_to(id), Ok(Some(TRUCK)));
+        assert_eq!(bench.answers().next().unwrap().block.region(), RegionId(3));
+    }
+}
+
+#[test]
+fn a_rejection_that_may_hide_a_success_waits_for_the_region_that_knows() {
+    for (validity_ticks, misleading) in [(1_000, Rejection::Replayed), (10, Rejection::Expired)] {
+        let fixture = row(2, vec![vehicle(90, 50, Plan::Goto(at(150)))], |_| {});
+        let mut bench = Bench::with(fixture, |options| options.validity_ticks = validity_ticks);
+        bench.group(WEST).is_hidden = true;
+        let id = bench.send(set(TRUCK)).id;
+        bench.run_ticks(100);
+        assert_eq!(bench.history().last().unwrap().2, Outcome::Rejected(misleading));
+        assert_eq!(bench.answers().count(), 0);
+
+        bench.group(WEST).is_hidden = false;
+        assert_eq!(bench.answer_to(id), Ok(Some(TRUCK)));
+    }
+}
+
+#[test]
+fn commands_that_servers_drop_are_sent_again_and_expire_in_the_end() {
+    let mut bench = Bench::with(row(1, vec![vehicle(50, 0, Plan::Stop)], |_| {}), |options| {
+        options.validity_ticks = 100;
+    });
+    bench.group(WEST).drops_commands = true;
+    let doomed = bench.send(set(TRUCK)).id;
+    bench.run_ticks(90);
+    let saved = bench.send(set(TRUCK)).id;
+    bench.run_ticks(20);
+    assert!(bench.copies_sent() <= 8);
+    bench.group(WEST).drops_commands = false;
+    assert_eq!(bench.answer_to(doomed), Err(Rejection::Expired));
+    assert_eq!(bench.answer_to(saved), Ok(Some(TRUCK)));
+}
+
+#[test]
+fn each_bad_command_gets_its_own_rejection() {
+    use Rejection::*;
+    let mut bench = parked();
+    let good = bench.send(set(TRUCK));
+    assert_eq!(
+        bench.ask(|session, now| session.replay(now, good.clone())),
+        Err(Error::NotAnswered)
+    );
+    assert_eq!(bench.answer_to(good.id), Ok(Some(TRUCK)));
+
+    bench.ask(|session, now| session.replay(now, good.clone())).unwrap();
+    let theirs = bench.ask(|session, now| session.send(now, THEM, set(TRUCK))).unwrap();
+    bench.finish();
+    let expected = [
+        (good.id, Err(Replayed)),
+        (theirs.id, Err(WrongAgency)),
+        (bench.send(set(EntityId::new(EAST, 9))).id, Err(UnknownEntity)),
+        (bench.send(set(EntityId(u64::MAX))).id, Err(UnknownEntity)),
+        (bench.send(Order::Entity(TRUCK, Action::Steer(Velocity::default()))).id, Err(Malformed)),
+        (bench.send(spawn(at(-5), 0)).id, Err(Malformed)),
+        (bench.send(spawn(at(5), 0)).id, Ok(Some(EntityId(1)))),
+        (bench.send(Order::Entity(TRUCK, Action::Retire)).id, Ok(Some(TRUCK))),
+        (bench.send(set(TRUCK)).id, Err(Retired)),
+    ];
+    expected.into_iter().for_each(|(id, result)| assert_eq!(bench.answer_to(id), result));
+}
+
+#[test]
+fn quotas_and_sizes_are_kept_and_a_full_client_pushes_back() {
+    for quota in [7, 10_000] {
+        let fixture = row(6, Vec::new(), |charter| charter.agencies[0].commands_max = quota);
+        let mut bench = Bench::with(fixture, |options| options.unresolved_max = 600);
+        let send =
+            |bench: &mut Bench, order| bench.ask(|session, now| session.send(now, US, order));
+        let too_large = send(&mut bench, spawn(at(1), COMMANDS_BYTES_MAX));
+        assert!(matches!(too_large, Err(Error::TooLarge { .. })));
+        for n in 0..600 {
+            bench.send(spawn(at(n % 6 * 100), ATTRIBUTE_BYTES_MAX));
+        }
+        assert_eq!(send(&mut bench, set(TRUCK)), Err(Error::Backlog));
+        bench.finish();
+        assert_eq!(bench.answers().filter(|answer| answer.result.is_ok()).count(), 600);
+        assert_eq!(bench.copies_sent(), 600);
+    }
+}
+
+#[test]
+fn a_newborn_can_be_commanded_at_once_by_a_slow_clock() {
+    let mut bench = parked();
+    bench.run_ticks(100);
+    bench.clock_error_ms = -2_000;
+    let birth = bench.send(spawn(at(150), 0)).id;
+    let newborn = bench.answer_to(birth).unwrap().unwrap();
+    let id = bench.send(set(newborn)).id;
+    assert_eq!(bench.answer_to(id), Ok(Some(newborn)));
+}
+
+#[test]
+fn the_lead_grows_until_commands_make_their_tick() {
+    let mut bench = parked();
+    bench.uplink_ms = 25;
+    bench.pester(1, 200);
+    bench.finish();
+    let aims = bench.requests.iter().filter_map(|request| match request {
+        (ServerId(0), Request::Commands(frame)) => Some(&frame[0].commands),
+        _ => None,
+    });
+    let aims: BTreeMap<_, _> =
+        aims.flat_map(|c| c.list.iter().map(|one| (one.number, c.tick))).collect();
+    let missed: Vec<_> =
+        bench.answers().map(|answer| answer.tick > aims[&answer.id.number]).collect();
+    assert!(missed[0]);
+    assert!(missed[20..].iter().filter(|missed| **missed).count() <= 6);
+}
+
+#[test]
+fn an_answer_that_was_trimmed_away_is_reported_as_unknown() {
+    let mut bench = parked();
+    bench.group(WEST).is_hidden = true;
+    let id = bench.send(set(TRUCK)).id;
+    bench.run_ticks(200);
+    bench.servers.iter_mut().for_each(|server| server.oldest = Tick(150));
+    bench.finish();
+    let unknown =
+        |u: &Update| matches!(u.news, News::Unknown(of, Error::Trimmed { .. }) if of == id);
+    assert!(matches!(&bench.updates[..], [update] if unknown(update)));
+
+    bench.group(WEST).is_hidden = false;
+    let id = bench.send(set(TRUCK)).id;
+    assert_eq!(bench.answer_to(id), Ok(Some(TRUCK)));
+}

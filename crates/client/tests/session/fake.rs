@@ -1,0 +1,248 @@
+//! A session, four servers that do as the test tells them, and a network between.
+
+mod group;
+mod server;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use baton_client::*;
+use baton_protocol::{testing::Fixture, *};
+pub use group::Group;
+pub use server::{Conduct, FakeServer};
+
+pub const WEST: RegionId = RegionId(0);
+pub const MIDDLE: RegionId = RegionId(1);
+pub const EAST: RegionId = RegionId(2);
+pub const US: AgencyId = AgencyId(0);
+pub const THEM: AgencyId = AgencyId(1);
+pub const TIMEOUT: Duration = Duration::from_secs(3);
+pub const TICK_MS: u64 = 50;
+/// From a tick's due time until its block is certified.
+pub const COMMIT_MS: u64 = 4;
+
+/// A vehicle of ours at `x_m` metres east, and as far north as the middle of the first row.
+pub fn vehicle(x_m: i32, speed_mps: u32, plan: Plan) -> Entity {
+    let motion = Motion { until: Tick(1), ..Motion::still(at(x_m), Tick(0)) };
+    Entity {
+        id: EntityId(0),
+        kind: Kind::Vehicle,
+        agency: US,
+        born: Tick(0),
+        hops: 0,
+        speed: speed_mps * 1_000,
+        plan,
+        motion,
+        status: Status::Free,
+        attributes: Attributes::default(),
+    }
+}
+
+pub fn at(x_m: i32) -> Point {
+    Point { x: x_m * 1_000, y: 50_000 }
+}
+
+/// Regions of 100 m in a row, with these entities in the westernmost.
+pub fn row(regions: u16, entities: Vec<Entity>, adjust: impl FnOnce(&mut Charter)) -> Fixture {
+    let populate = |region, _| if region == WEST { entities.clone() } else { Vec::new() };
+    Fixture::with(regions, 1, 1, populate, |charter| {
+        (charter.limits.checkpoint_ticks, charter.limits.checkpoint_delay_ticks) = (40, 5);
+        adjust(charter);
+    })
+}
+
+#[derive(Default)]
+struct Sent(Vec<(Link, Vec<u8>)>);
+
+impl Outlet for Sent {
+    fn send(&mut self, to: Link, frame: &[u8]) {
+        assert!(frame.len() <= CLIENT_FRAME_BYTES_MAX);
+        self.0.push((to, frame.to_vec()));
+    }
+
+    fn backlog(&self, _: Link) -> usize {
+        0
+    }
+}
+
+pub struct Bench {
+    pub fixture: Fixture,
+    pub groups: Vec<Group>,
+    pub servers: Vec<FakeServer>,
+    /// All that the session has sent, and handed back.
+    pub requests: Vec<(ServerId, Request)>,
+    pub updates: Vec<Update>,
+    pub takes_updates: bool,
+    pub uplink_ms: u64,
+    pub clock_error_ms: i64,
+    session: Session,
+    /// Since the world's start.
+    ms: u64,
+    wake: Moment,
+    to_servers: BTreeMap<u64, Vec<(ServerId, Request)>>,
+    to_client: BTreeMap<u64, Vec<LinkEvent>>,
+}
+
+impl Bench {
+    pub fn new(fixture: Fixture) -> Self {
+        Self::with(fixture, |_| {})
+    }
+
+    pub fn with(fixture: Fixture, adjust: impl FnOnce(&mut Options)) -> Self {
+        let mut options = Options::new(ClientId(4));
+        adjust(&mut options);
+        let world = fixture.world.clone();
+        Self {
+            groups: world.region_ids().map(|region| Group::new(&fixture, region)).collect(),
+            servers: world.server_ids().map(FakeServer::new).collect(),
+            session: Session::new(world, &fixture.agency_keys[..2], options).unwrap(),
+            fixture,
+            requests: Vec::new(),
+            updates: Vec::new(),
+            takes_updates: true,
+            uplink_ms: 1,
+            clock_error_ms: 0,
+            ms: 0,
+            wake: Moment(0),
+            to_servers: BTreeMap::new(),
+            to_client: BTreeMap::new(),
+        }
+    }
+
+    pub fn now(&self) -> Now {
+        let unix_ms = (self.fixture.world.start_unix_ms + self.ms) as i64 + self.clock_error_ms;
+        Now { steady: Moment(self.ms * 1_000), unix_us: unix_ms * 1_000 }
+    }
+
+    pub fn tick(&self) -> Tick {
+        Tick((self.ms / TICK_MS) as u32)
+    }
+
+    /// Makes a request. Otherwise the session is stepped only after events, and when it asks to be.
+    pub fn ask<T>(&mut self, request: impl FnOnce(&mut Session, Now) -> T) -> T {
+        self.wake = Moment(0);
+        let now = self.now();
+        request(&mut self.session, now)
+    }
+
+    pub fn follow(&mut self, region: RegionId, from: u32) -> Ticket {
+        self.ask(|session, _| session.follow(region, Some(Tick(from)))).unwrap()
+    }
+
+    pub fn group(&mut self, region: RegionId) -> &mut Group {
+        &mut self.groups[region.index()]
+    }
+
+    pub fn set(&mut self, server: ServerId, conduct: Conduct) {
+        self.servers[server.index()].conduct = conduct;
+    }
+
+    /// The servers that are sending this region's blocks.
+    pub fn sources(&self, region: RegionId) -> Vec<ServerId> {
+        self.servers.iter().filter(|s| s.follows.contains_key(&region)).map(|s| s.id).collect()
+    }
+
+    /// Has a server send a response that nobody asked for.
+    pub fn inject(&mut self, from: ServerId, response: &Response) {
+        let frame = LinkEvent::Frame(Link::Server(from), encode(response).into());
+        self.to_client.entry(self.ms + 1).or_default().push(frame);
+    }
+
+    pub fn run_ticks(&mut self, ticks: u64) {
+        self.run_ms(ticks * TICK_MS);
+    }
+
+    pub fn run_ms(&mut self, ms: u64) {
+        for _ in 0..ms {
+            self.ms += 1;
+            self.run_groups();
+            self.run_servers();
+            self.run_session();
+        }
+    }
+
+    pub fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) {
+        for _ in 0..60_000 {
+            if is_done(self) {
+                return;
+            }
+            self.run_ms(1);
+        }
+        panic!("it did not happen in a minute");
+    }
+
+    fn run_groups(&mut self) {
+        let due = Tick((self.ms.saturating_sub(COMMIT_MS) / TICK_MS) as u32);
+        for from in self.fixture.world.region_ids() {
+            for (to, batch) in self.groups[from.index()].advance(due, self.ms, &self.fixture) {
+                self.group(to).inbox.entry(from).or_default().push_back(batch);
+            }
+        }
+    }
+
+    fn run_servers(&mut self) {
+        for (to, request) in self.to_servers.remove(&self.ms).unwrap_or_default() {
+            self.servers[to.index()].on_request(request, self.ms, &mut self.groups, &self.fixture);
+        }
+        for server in &mut self.servers {
+            for (delay_ms, event) in server.step(&self.groups) {
+                self.to_client.entry(self.ms + delay_ms).or_default().push(event);
+            }
+        }
+    }
+
+    fn run_session(&mut self) {
+        let (now, mut sent) = (self.now(), Sent::default());
+        for event in self.to_client.remove(&self.ms).unwrap_or_default() {
+            self.session.handle(now, event, &mut sent);
+            self.wake = Moment(0);
+        }
+        if now.steady >= self.wake {
+            self.wake = self.session.step(now, &mut sent);
+            assert!(self.wake > now.steady, "the session would spin");
+        }
+        while let Some(server) = self.session.next_link() {
+            self.servers[server.index()].is_wanted = true;
+        }
+        for (link, frame) in sent.0 {
+            let Link::Server(server) = link else { panic!("a client speaks only to servers") };
+            let request: Request = decode(&frame).unwrap();
+            self.requests.push((server, request.clone()));
+            self.to_servers.entry(self.ms + self.uplink_ms).or_default().push((server, request));
+        }
+        while let Some(update) = self.takes_updates.then(|| self.session.next_update()).flatten() {
+            self.updates.push(update);
+        }
+    }
+
+    /// A stream's blocks, each with how many milliseconds after its last tick was due it came.
+    pub fn blocks(&self, ticket: Ticket) -> impl Iterator<Item = (&Arc<VerifiedBlock>, u64)> {
+        self.updates.iter().filter_map(move |update| match &update.news {
+            News::Block(of, block) if *of == ticket => {
+                let due_ms = u64::from(block.header().last_tick.0) * TICK_MS;
+                Some((block, update.at.steady.0 / 1_000 - due_ms))
+            }
+            _ => None,
+        })
+    }
+
+    /// The update that ended a request.
+    pub fn last_word(&self, ticket: Ticket) -> Option<&News> {
+        self.updates.iter().map(|update| &update.news).find(|news| match news {
+            News::Checkpoint(of, _)
+            | News::Snapshot(of, _)
+            | News::Located(of, _)
+            | News::Status(of, _)
+            | News::Failed(of, _) => *of == ticket,
+            _ => false,
+        })
+    }
+
+    pub fn wait_for(&mut self, ticket: Ticket) -> &News {
+        self.run_until(|bench| bench.last_word(ticket).is_some());
+        self.last_word(ticket).unwrap()
+    }
+
+    pub fn count_requests(&self, counts: impl Fn(&Request) -> bool) -> usize {
+        self.requests.iter().filter(|(_, request)| counts(request)).count()
+    }
+}

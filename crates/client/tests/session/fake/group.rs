@@ -1,0 +1,113 @@
+//! A region that commits each tick when it is due, as its group would.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use baton_protocol::{testing::Fixture, *};
+use baton_region::{Region, StandardRules};
+
+use super::TICK_MS;
+
+pub struct Group {
+    pub region: Region,
+    pub blocks: Vec<CertifiedBlock>,
+    pub checkpoints: BTreeMap<Height, Vec<u8>>,
+    pub inbox: BTreeMap<RegionId, VecDeque<Hashed<Batch>>>,
+    pub is_stalled: bool,
+    /// It commits, but no server says so.
+    pub is_hidden: bool,
+    pub drops_commands: bool,
+    /// The neighbours whose batches do not get through.
+    pub deaf_to: BTreeSet<RegionId>,
+    /// Each with when it came.
+    pool: Vec<(u64, Hashed<Commands>)>,
+    pooled: BTreeSet<Hash>,
+}
+
+impl Group {
+    pub fn new(fixture: &Fixture, id: RegionId) -> Self {
+        let genesis = fixture.genesis[id.index()].clone();
+        let rules = Arc::new(StandardRules);
+        Self {
+            region: Region::restore(fixture.world.clone(), rules, id, &genesis).unwrap(),
+            blocks: Vec::new(),
+            checkpoints: BTreeMap::from([(Height(0), genesis)]),
+            inbox: BTreeMap::new(),
+            is_stalled: false,
+            is_hidden: false,
+            drops_commands: false,
+            deaf_to: BTreeSet::new(),
+            pool: Vec::new(),
+            pooled: BTreeSet::new(),
+        }
+    }
+
+    pub fn offer(&mut self, commands: Hashed<Commands>, ms: u64) {
+        if !self.drops_commands && self.pooled.insert(commands.hash()) {
+            self.pool.push((ms, commands));
+        }
+    }
+
+    /// Every event so far, with its tick.
+    pub fn events(&self) -> impl Iterator<Item = (Tick, Event)> {
+        let ticks = self.blocks.iter().flat_map(|block| block.ticks().unwrap());
+        ticks.flat_map(|(tick, events)| events.into_iter().map(move |event| (tick, event)))
+    }
+
+    /// Commits one block, if any tick is due, and returns its batches.
+    pub fn advance(
+        &mut self,
+        due: Tick,
+        ms: u64,
+        fixture: &Fixture,
+    ) -> Vec<(RegionId, Hashed<Batch>)> {
+        let tip = self.region.tip().tick;
+        if self.is_stalled || tip >= due {
+            return Vec::new();
+        }
+        let is_punctual = ms < u64::from(tip.plus(2).0) * TICK_MS;
+        let ticks = (1..=due.since(tip).min(BLOCK_TICKS_MAX)).map(|n| {
+            let proposed_ms = u64::from(tip.0 + n) * TICK_MS - PROPOSAL_LEAD.as_millis() as u64;
+            self.inputs(tip.plus(n), if is_punctual { proposed_ms } else { ms }, &fixture.world)
+        });
+        let inputs = Inputs { ticks: ticks.collect(), rejoins: Vec::new() };
+        let staged = self.region.stage(Seat(0), &inputs).unwrap();
+        let commit = Arc::new(fixture.certify(Header::clone(&staged.header)));
+        self.blocks.push(CertifiedBlock { commit, changes: staged.changes });
+        let committed = self.region.commit();
+        if let Some(capture) = committed.checkpoint {
+            self.checkpoints.insert(capture.height(), capture.encode().1);
+        }
+        let sent = committed.sent.into_iter();
+        sent.flat_map(|(to, _, batches)| batches.into_iter().map(move |batch| (to, batch)))
+            .collect()
+    }
+
+    fn inputs(&mut self, tick: Tick, proposed_ms: u64, world: &World) -> TickInputs {
+        let mut inputs = TickInputs::default();
+        for (from, batches) in
+            self.inbox.iter_mut().filter(|(from, _)| !self.deaf_to.contains(from))
+        {
+            while let Some(batch) = batches.pop_front_if(|batch| batch.tick < tick) {
+                inputs.batches.push((*from, batch));
+            }
+        }
+        let mut room: Vec<_> = world.agencies.iter().map(|a| a.commands_max as usize).collect();
+        self.pool.retain(|(came_ms, commands)| {
+            let room = &mut room[commands.agency.index()];
+            if commands.last_tick() < tick {
+                return false;
+            }
+            let fits =
+                commands.tick <= tick && *came_ms <= proposed_ms && commands.list.len() <= *room;
+            if fits {
+                *room -= commands.list.len();
+                inputs.commands.push(commands.clone());
+            }
+            !fits
+        });
+        inputs
+    }
+}

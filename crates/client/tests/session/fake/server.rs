@@ -1,0 +1,163 @@
+//! A server's side of the service, honest or not.
+
+use std::{collections::BTreeMap, mem, sync::Arc};
+
+use baton_protocol::{testing::Fixture, *};
+use bytes::Bytes;
+
+use super::Group;
+
+/// Small, so that a checkpoint takes several.
+const CHUNK_BYTES: usize = 100;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Conduct {
+    Honest,
+    Down,
+    Silent,
+    /// Sends everything this many milliseconds late.
+    Slow(u64),
+    /// Sends frames that do not decode.
+    Babble,
+    /// Alters what is in blocks and chunks.
+    Forge,
+    /// Sends blocks with one seal too few.
+    ShortCertificate,
+    /// Leaves out every other block.
+    Skip,
+    /// Sends the first block again in place of each new one.
+    Rewind,
+    /// Says that all is trimmed, that genesis is the newest checkpoint, and that every entity is
+    /// in the last region.
+    Mislead,
+}
+
+pub struct FakeServer {
+    pub id: ServerId,
+    pub conduct: Conduct,
+    pub is_wanted: bool,
+    pub oldest: Tick,
+    pub evidence: Vec<Evidence>,
+    /// The tick that each stream sends next.
+    pub follows: BTreeMap<RegionId, Tick>,
+    is_up: Option<bool>,
+    responses: Vec<Response>,
+}
+
+impl FakeServer {
+    pub fn new(id: ServerId) -> Self {
+        Self {
+            id,
+            conduct: Conduct::Honest,
+            is_wanted: false,
+            oldest: Tick(0),
+            evidence: Vec::new(),
+            follows: BTreeMap::new(),
+            is_up: None,
+            responses: Vec::new(),
+        }
+    }
+
+    pub fn on_request(&mut self, request: Request, ms: u64, groups: &mut [Group], all: &Fixture) {
+        if self.is_up != Some(true) {
+            return;
+        }
+        let misleads = self.conduct == Conduct::Mislead;
+        let response = match request {
+            Request::Follow { region, from } => {
+                let from = from.unwrap_or(groups[region.index()].region.tip().tick.max(Tick(1)));
+                let oldest = if misleads { Tick::NEVER } else { self.oldest };
+                self.follows.insert(region, from);
+                if from >= oldest {
+                    return;
+                }
+                self.follows.remove(&region);
+                let why = Unavailable::Trimmed { oldest };
+                Response::Unavailable { region, topic: Topic::Blocks, why }
+            }
+            Request::Unfollow { region } => return self.follows.retain(|r, _| *r != region),
+            Request::Commands(list) => {
+                let mut verifier = Verifier::new(all.world.clone());
+                for signed in list {
+                    let commands = verifier.commands(signed).unwrap().into_inner().commands;
+                    let quota = all.world.agencies[commands.agency.index()].commands_max;
+                    assert!(commands.list.len() <= quota as usize);
+                    groups[commands.region.index()].offer(commands, ms);
+                }
+                return;
+            }
+            Request::FindCheckpoint { region, at_most } => {
+                let mut commits = groups[region.index()].blocks.iter().map(|b| &b.commit).rev();
+                let proof = commits.find(|c| !misleads && c.header.checkpoint.tick <= at_most);
+                Response::Checkpoint { region, proof: proof.cloned() }
+            }
+            Request::Chunk(request) => {
+                let bytes = &groups[request.region.index()].checkpoints[&request.height];
+                let bytes = bytes.iter().skip(request.offset as usize).take(CHUNK_BYTES);
+                Response::Chunk(Chunk { request, bytes: bytes.copied().collect() })
+            }
+            Request::Locate { query, ids } => {
+                let found = ids.into_iter().flat_map(|id| sightings(id, groups, misleads));
+                Response::Located { query, found: found.collect() }
+            }
+            Request::Status => {
+                let (server, evidence) = (self.id, self.evidence.clone());
+                Response::Status(Box::new(ServerStatus { server, replicas: vec![], evidence }))
+            }
+        };
+        self.responses.push(response);
+    }
+
+    /// What the client is to get, and in how many milliseconds.
+    pub fn step(&mut self, groups: &[Group]) -> Vec<(u64, LinkEvent)> {
+        let (link, is_up) = (Link::Server(self.id), self.conduct != Conduct::Down);
+        if self.is_wanted && self.is_up.replace(is_up) != Some(is_up) {
+            self.follows.clear();
+            return vec![(1, if is_up { LinkEvent::Up(link) } else { LinkEvent::Down(link) })];
+        }
+        for (region, next) in &mut self.follows {
+            let Group { blocks, is_hidden, .. } = &groups[region.index()];
+            let index = blocks.partition_point(|block| block.header().last_tick < *next);
+            if let Some(block) = blocks.get(index).filter(|_| !is_hidden) {
+                *next = block.header().last_tick.next();
+                let sent = match self.conduct {
+                    Conduct::Skip if index % 2 == 0 => continue,
+                    Conduct::Rewind => &blocks[0],
+                    _ => block,
+                };
+                self.responses.push(Response::Block(sent.clone()));
+            }
+        }
+        let delay = if let Conduct::Slow(ms) = self.conduct { ms + 1 } else { 1 };
+        let frames = mem::take(&mut self.responses).into_iter().filter_map(|r| self.frame(r));
+        frames.map(|frame| (delay, LinkEvent::Frame(link, frame))).collect()
+    }
+
+    fn frame(&self, mut response: Response) -> Option<Bytes> {
+        let flip = |bytes: &Bytes| bytes.iter().map(|byte| byte ^ 1).collect();
+        match (self.conduct, &mut response) {
+            (Conduct::Silent, _) => return None,
+            (Conduct::Babble, _) => return Some(Bytes::from_static(&[0xff; 9])),
+            (Conduct::Forge, Response::Chunk(chunk)) => chunk.bytes = flip(&chunk.bytes),
+            (Conduct::Forge, Response::Block(block)) => {
+                let ticks = block.ticks().unwrap();
+                let forged = vec![vec![Event::Retired(EntityId(0))]; ticks.len()];
+                block.changes = encode(&forged).into();
+            }
+            (Conduct::ShortCertificate, Response::Block(block)) => {
+                Arc::make_mut(&mut block.commit).certificate.seals.pop();
+            }
+            _ => {}
+        }
+        Some(encode(&response).into())
+    }
+}
+
+fn sightings(id: EntityId, groups: &[Group], misleads: bool) -> Vec<(EntityId, Sighting)> {
+    let sighting = |(group, region): (&Group, u16)| {
+        let lie = (usize::from(region) + 1 == groups.len()).then_some(Presence::Live { hops: 999 });
+        let presence = if misleads { lie } else { group.region.locate(id) }?;
+        Some((id, Sighting { region: RegionId(region), tick: group.region.tip().tick, presence }))
+    };
+    groups.iter().zip(0..).filter_map(sighting).collect()
+}

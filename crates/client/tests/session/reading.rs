@@ -1,0 +1,168 @@
+//! Checkpoints, mirrors, snapshots, searches and status.
+
+use baton_client::*;
+use baton_protocol::*;
+
+use crate::fake::*;
+
+const BUS: EntityId = EntityId(0);
+const RIDER: EntityId = EntityId(1);
+const CROWD: usize = 40;
+
+/// A bus with a rider that reaches the middle region at about tick 20, and others that wander.
+fn town(wanderers: usize) -> Bench {
+    let bus = vehicle(50, 50, Plan::Goto(at(150)));
+    let rider = Entity { kind: Kind::Person, ..vehicle(50, 0, Plan::Stop) };
+    let wanderer = vehicle(90, 60, Plan::Wander { turn_ticks: 30 });
+    let entities = [bus, rider].into_iter().chain(vec![wanderer; wanderers]).collect();
+    let mut bench = Bench::with(row(3, entities, |_| {}), |o| o.prefer = vec![ServerId(0)]);
+    let board = Order::Entity(RIDER, Action::Board { vehicle: BUS });
+    bench.ask(|session, now| session.send(now, US, board)).unwrap();
+    bench
+}
+
+impl Bench {
+    fn checkpoint(&mut self, region: RegionId, at_most: Tick) -> VerifiedCheckpoint {
+        let ticket = self.ask(|s, now| s.checkpoint(now, region, at_most, TIMEOUT)).unwrap();
+        match self.wait_for(ticket) {
+            News::Checkpoint(_, checkpoint) => VerifiedCheckpoint::clone(checkpoint),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn snapshot(&mut self, regions: &[RegionId], tick: u32) -> Result<Snapshot, Error> {
+        let ticket = self.ask(|s, now| s.snapshot(now, regions, Some(Tick(tick)), TIMEOUT));
+        match self.wait_for(ticket.unwrap()) {
+            News::Snapshot(_, snapshot) => Ok(snapshot.clone()),
+            News::Failed(_, error) => Err(error.clone()),
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+#[test]
+fn the_newest_checkpoint_is_fetched_whatever_one_replica_does() {
+    use Conduct::*;
+    for conduct in [Honest, Down, Silent, Slow(400), Babble, Forge, Mislead] {
+        let mut bench = town(CROWD);
+        bench.run_ticks(100);
+        bench.set(ServerId(0), conduct);
+        let newest = bench.group(WEST).region.tip().checkpoint;
+        let checkpoint = bench.checkpoint(WEST, Tick::NEVER);
+        assert!(newest.height > Height(0) && checkpoint.id() == newest, "{conduct:?}");
+        assert_eq!(checkpoint.proof().unwrap().header.checkpoint, newest);
+        assert_eq!(checkpoint.bytes(), bench.group(WEST).checkpoints[&newest.height]);
+    }
+}
+
+#[test]
+fn a_mirror_kept_by_events_equals_every_later_checkpoint() {
+    let mut bench = town(CROWD);
+    let close = Order::Close { region: EAST, kinds: [Kind::Vehicle].into_iter().collect() };
+    let tickets = [WEST, MIDDLE, EAST].map(|region| (region, bench.follow(region, 1)));
+    bench.run_ticks(60);
+    bench.ask(|session, now| session.send(now, US, close)).unwrap();
+    bench.group(MIDDLE).deaf_to.insert(WEST);
+    bench.run_ticks(100);
+    bench.group(MIDDLE).deaf_to.clear();
+    bench.run_ticks(140);
+
+    let world = bench.fixture.world.clone();
+    let (mut frozen, mut waiting) = (0, 0);
+    for (region, ticket) in tickets {
+        let mut mirror = Mirror::new(&world, bench.checkpoint(region, Tick(0)));
+        for at_most in (40..300).step_by(40) {
+            let truth = Mirror::new(&world, bench.checkpoint(region, Tick(at_most)));
+            bench.blocks(ticket).for_each(|(b, _)| mirror.apply_until(b, truth.tick()).unwrap());
+            assert_eq!(mirror, truth);
+            let bounds = world.region(region).bounds;
+            assert!(mirror.entities().all(|entity| bounds.contains(mirror.position(entity))));
+            frozen += mirror.frozen().len();
+            waiting +=
+                mirror.entities().filter(|e| e.id != RIDER && e.status != Status::Free).count();
+        }
+        let (late, _) = bench.blocks(ticket).last().unwrap();
+        assert!(matches!(mirror.apply(late), Err(Error::Inconsistent { .. })));
+    }
+    assert!(frozen > 0 && waiting > 0, "{frozen} frozen, {waiting} waiting");
+}
+
+#[test]
+fn every_snapshot_lists_every_entity_once() {
+    let mut bench = town(CROWD);
+    bench.set(ServerId(0), Conduct::Mislead);
+    bench.group(WEST).deaf_to.insert(MIDDLE);
+    bench.run_ticks(60);
+    bench.group(WEST).deaf_to.clear();
+    bench.run_ticks(40);
+    let mut crossing = 0;
+    for tick in (0..100).step_by(3) {
+        let snapshot = bench.snapshot(&[WEST, MIDDLE, EAST], tick).unwrap();
+        let listed = || snapshot.regions.values().flatten();
+        let mut ids: Vec<_> = listed().map(|listed| listed.entity.id.0).collect();
+        ids.sort_unstable();
+        assert!(ids.into_iter().eq(0..CROWD as u64 + 2), "at tick {tick}");
+        crossing += listed().filter(|listed| listed.crossing_to.is_some()).count();
+
+        let place = |id| snapshot.find(id).map(|(region, listed)| (region, listed.position));
+        assert_eq!(place(RIDER), place(BUS));
+        assert_eq!(bench.snapshot(&[WEST], tick).unwrap().regions[&WEST], snapshot.regions[&WEST]);
+    }
+    assert!(crossing > 0);
+}
+
+#[test]
+fn a_snapshot_that_hangs_on_a_neighbour_waits_or_names_it() {
+    let mut bench = town(0);
+    bench.group(MIDDLE).is_stalled = true;
+    bench.group(EAST).is_stalled = true;
+    bench.run_ticks(40);
+    assert_eq!(bench.snapshot(&[WEST], 10).unwrap().regions[&WEST].len(), 2);
+    assert_eq!(bench.snapshot(&[WEST], 30), Err(Error::TimedOut(vec![MIDDLE])));
+
+    let ticket = bench.ask(|s, now| s.snapshot(now, &[WEST], Some(Tick(30)), TIMEOUT)).unwrap();
+    bench.run_ticks(20);
+    bench.group(MIDDLE).is_stalled = false;
+    // It accepts the bus at a tick before 30, though much later by the clock.
+    assert!(matches!(bench.wait_for(ticket), News::Snapshot(_, s) if s.regions[&WEST].is_empty()));
+}
+
+#[test]
+fn a_verdict_older_than_the_kept_blocks_is_read_from_a_checkpoint() {
+    let mut bench = town(0);
+    bench.group(WEST).deaf_to.insert(MIDDLE);
+    bench.run_ticks(300);
+    bench.servers.iter_mut().for_each(|server| server.oldest = Tick(200));
+    assert_eq!(bench.snapshot(&[WEST], 290).unwrap().regions[&WEST], []);
+    assert!(matches!(bench.snapshot(&[WEST], 100), Err(Error::Trimmed { region: WEST, .. })));
+}
+
+#[test]
+fn a_search_believes_neither_a_liar_nor_a_frozen_copy() {
+    let mut bench = town(0);
+    bench.set(ServerId(0), Conduct::Mislead);
+    bench.group(WEST).deaf_to.insert(MIDDLE);
+    bench.run_ticks(60);
+    let [real, unreal] = [RIDER, EntityId(77)].map(|id| bench.ask(|session, _| session.locate(id)));
+    assert!(matches!(bench.wait_for(real), News::Located(_, seen) if seen.region == MIDDLE));
+    assert!(matches!(bench.wait_for(unreal), News::Failed(_, Error::NotFound(_))));
+}
+
+#[test]
+fn status_asks_only_the_named_servers_and_checks_their_evidence() {
+    let mut bench = Bench::new(row(1, Vec::new(), |_| {}));
+    let claim = bench.fixture.certify(Header::default()).claim();
+    let signed = [claim, Claim { value: None, ..claim }].map(|c| bench.fixture.sign(Seat(3), c));
+    let framed = signed.clone().map(|signed| SignedClaim { seat: Seat(1), ..signed });
+    bench.servers[0].evidence = [framed, signed].map(|p| Evidence::Equivocation(p.into())).into();
+    bench.set(ServerId(1), Conduct::Down);
+    bench.set(ServerId(2), Conduct::Silent);
+
+    let ticket = bench.ask(|s, now| s.status(now, &[0, 1, 2].map(ServerId), TIMEOUT)).unwrap();
+    let News::Status(_, reports) = bench.wait_for(ticket) else { panic!("no status") };
+    let [(_, Some(report)), (_, None), (_, None)] = &reports[..] else { panic!("{reports:?}") };
+    assert!(matches!(&report.convictions[..], [only] if only.servers == [ServerId(3)]));
+    assert_eq!(report.false_evidence, 1);
+    assert_eq!(bench.count_requests(|request| *request != Request::Status), 0);
+    assert!(!bench.servers[3].is_wanted);
+}
