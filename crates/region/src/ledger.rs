@@ -4,6 +4,8 @@ use std::{collections::BTreeMap, ops::Deref};
 
 use baton_protocol::Tick;
 
+use crate::scratch::recycle;
+
 pub(crate) struct Ledger<K, V> {
     entries: BTreeMap<K, V>,
     undo: Vec<(K, Option<V>)>,
@@ -32,7 +34,7 @@ impl<K: Ord + Copy, V> Ledger<K, V> {
     }
 
     pub fn commit(&mut self) {
-        self.undo.clear();
+        recycle(&mut self.undo);
     }
 
     pub fn undo(&mut self) {

@@ -15,6 +15,7 @@ mod ranges;
 mod region;
 mod restore;
 mod rules;
+mod scratch;
 mod state;
 mod tick;
 

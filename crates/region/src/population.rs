@@ -18,13 +18,14 @@ pub(crate) use slab::{SharedPage, Slot};
 use smallvec::SmallVec;
 
 use self::{index::Index, slab::Slab, wheel::Wheel};
-use crate::motion::next_turn;
+use crate::{motion::next_turn, scratch::recycle};
 
 /// In order of client. Boxed, because most entities have none.
 type Marks = Option<Box<SmallVec<[Mark; 1]>>>;
 
-/// A [`Resident`] as it is kept in memory.
+/// A [`Resident`] as it is kept in memory: two cache lines.
 #[derive(Clone)]
+#[repr(align(64))]
 pub(crate) struct Record {
     pub entity: Entity,
     marks: Marks,
@@ -56,7 +57,8 @@ impl Record {
 /// How to take back one change.
 enum Undo {
     Added(EntityId),
-    Removed(Box<Record>),
+    /// Its record is the last in `removed`.
+    Removed,
     Moved(EntityId, Motion, Status),
     Marked(EntityId, Marks),
 }
@@ -75,6 +77,7 @@ pub(crate) struct Population {
     /// Vehicle, then rider.
     riders: BTreeSet<(EntityId, EntityId)>,
     undo: Vec<Undo>,
+    removed: Vec<Record>,
 }
 
 impl Population {
@@ -84,13 +87,14 @@ impl Population {
             bounds: world.region(region).bounds,
             tick_hz: world.tick_hz,
             slab: Slab::default(),
-            index: Index::default(),
+            index: Index::sized_for(residents.iter().map(|resident| resident.entity.id)),
             wheel: Wheel::default(),
             next_wakes: tick.next(),
             by_agency: vec![0; world.agencies.len()],
             held: BTreeMap::new(),
             riders: BTreeSet::new(),
             undo: Vec::new(),
+            removed: Vec::new(),
         };
         for Resident { entity, marks } in residents {
             population.put(Record::new(entity, &marks));
@@ -146,6 +150,7 @@ impl Population {
     pub fn take_due(&mut self, now: Tick) -> Vec<(EntityId, Slot)> {
         assert_eq!(now, self.next_wakes, "every tick has its wakes, once");
         let hints = self.wheel.take(now);
+        self.slab.warm(&hints);
         let mut waking = Vec::with_capacity(hints.len());
         for slot in hints {
             let Some(Record { entity, .. }) = self.slab.get(slot) else { continue };
@@ -167,7 +172,8 @@ impl Population {
 
     pub fn remove(&mut self, slot: Slot) {
         let record = self.take(slot);
-        self.undo.push(Undo::Removed(Box::new(record)));
+        self.removed.push(record);
+        self.undo.push(Undo::Removed);
     }
 
     /// Keeps its marks, but not its slot.
@@ -189,7 +195,8 @@ impl Population {
     }
 
     pub fn commit(&mut self) {
-        self.undo.clear();
+        recycle(&mut self.undo);
+        recycle(&mut self.removed);
     }
 
     /// Back to the last commit, which was after `tick`.
@@ -198,7 +205,10 @@ impl Population {
         while let Some(undo) = self.undo.pop() {
             match undo {
                 Undo::Added(id) => drop(self.take(self.slot_of(id))),
-                Undo::Removed(record) => self.put(*record),
+                Undo::Removed => {
+                    let record = self.removed.pop().expect("one for each removal");
+                    self.put(record);
+                }
                 Undo::Moved(id, motion, status) => {
                     self.swap_motion(self.slot_of(id), motion, status);
                 }

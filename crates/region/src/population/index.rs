@@ -13,12 +13,6 @@ const TABLES: u64 = 256;
 
 pub(super) struct Index(Vec<HashTable<Slot>>);
 
-impl Default for Index {
-    fn default() -> Self {
-        Self(vec![HashTable::new(); TABLES as usize])
-    }
-}
-
 /// The table and the hash. For a uniform u in [0, 1), (2u + u²) / 3 is twice as dense at 0 as at 1.
 fn place(id: EntityId) -> (usize, u64) {
     let hash = scatter(id.0);
@@ -29,6 +23,13 @@ fn place(id: EntityId) -> (usize, u64) {
 }
 
 impl Index {
+    /// With room for exactly these ids, so that a restore rehashes nothing.
+    pub fn sized_for(ids: impl Iterator<Item = EntityId>) -> Self {
+        let mut counts = [0; TABLES as usize];
+        ids.for_each(|id| counts[place(id).0] += 1);
+        Self(counts.map(HashTable::with_capacity).into())
+    }
+
     pub fn find(&self, id: EntityId, slab: &Slab) -> Option<Slot> {
         let (table, hash) = place(id);
         self.0[table].find(hash, |slot| slab.at(*slot).entity.id == id).copied()

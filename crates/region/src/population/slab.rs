@@ -4,7 +4,7 @@
 //! within a few ticks of a checkpoint. Instead a shared page takes writes as patches, a record at
 //! a time, and folds them in once the checkpoint has let go of it.
 
-use std::{mem, sync::Arc};
+use std::{hint::black_box, mem, sync::Arc};
 
 use super::Record;
 
@@ -106,11 +106,22 @@ pub(super) struct Slab {
 }
 
 impl Slab {
+    #[inline]
     pub fn get(&self, slot: Slot) -> Option<&Record> {
         match &self.pages[slot.page()] {
             Page::Empty => None,
             Page::Own(records) => records[slot.line()].as_ref(),
             Page::Shared(shared) => shared.get(slot.line()),
+        }
+    }
+
+    /// Draws records into the cache together, in place of one miss at a time as they are used.
+    pub fn warm(&self, slots: &[Slot]) {
+        for slot in slots {
+            black_box(
+                self.get(*slot)
+                    .map(|Record { entity, .. }| (entity.id, entity.kind, entity.attributes.len())),
+            );
         }
     }
 

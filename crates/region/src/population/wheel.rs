@@ -11,12 +11,17 @@ use super::Slot;
 
 /// A hint for further ahead than this is looked at once a revolution.
 const SPOKES: u32 = 1_024;
+const UNFILED_MAX: usize = 256;
 
-pub(super) struct Wheel(Vec<Vec<Slot>>);
+pub(super) struct Wheel {
+    spokes: Vec<Vec<Slot>>,
+    /// Hints not yet on their spokes. Filing them in one tight loop overlaps the cache misses.
+    unfiled: Vec<(Tick, Slot)>,
+}
 
 impl Default for Wheel {
     fn default() -> Self {
-        Self(vec![Vec::new(); SPOKES as usize])
+        Self { spokes: vec![Vec::new(); SPOKES as usize], unfiled: Vec::new() }
     }
 }
 
@@ -27,13 +32,23 @@ fn spoke(tick: Tick) -> usize {
 impl Wheel {
     pub fn add(&mut self, due: Tick, slot: Slot) {
         if due != Tick::NEVER {
-            self.0[spoke(due)].push(slot);
+            self.unfiled.push((due, slot));
+        }
+        if self.unfiled.len() == UNFILED_MAX {
+            self.file();
+        }
+    }
+
+    fn file(&mut self) {
+        for (due, slot) in self.unfiled.drain(..) {
+            self.spokes[spoke(due)].push(slot);
         }
     }
 
     /// The hints on this tick's spoke, each once.
     pub fn take(&mut self, now: Tick) -> Vec<Slot> {
-        let mut slots = mem::take(&mut self.0[spoke(now)]);
+        self.file();
+        let mut slots = mem::take(&mut self.spokes[spoke(now)]);
         slots.sort_unstable();
         slots.dedup();
         slots

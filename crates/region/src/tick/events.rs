@@ -3,6 +3,8 @@
 use baton_protocol::{Event, encode_into};
 use bytes::Bytes;
 
+use crate::scratch::recycle;
+
 #[derive(Default)]
 pub(crate) struct Events {
     bytes: Vec<u8>,
@@ -13,7 +15,7 @@ pub(crate) struct Events {
 
 impl Events {
     pub fn begin_block(&mut self, ticks: usize) {
-        self.bytes.clear();
+        recycle(&mut self.bytes);
         encode_into(&(ticks as u32), &mut self.bytes);
     }
 
