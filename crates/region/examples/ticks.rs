@@ -207,7 +207,7 @@ fn stampede() {
 
 /// From none to all of the entities changing in each tick.
 fn shares() {
-    for turn_ticks in [u32::MAX, 1_000, 200, 25, 10, 5, 3, 2, 1] {
+    for turn_ticks in [u32::MAX, 1_000, 200, 25, 10, 7, 5, 3, 2, 1] {
         let mut bench = Bench::new(5, 4, walkers(10_000, turn_ticks));
         let ticks = turn_ticks.clamp(2, 20) * 20;
         let times = bench.run(ticks);
