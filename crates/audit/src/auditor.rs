@@ -6,12 +6,14 @@ use baton_protocol::*;
 use rayon::prelude::*;
 
 use crate::{
-    Breach, Conviction, Coverage, Entry, Findings, HandoffCounts,
+    Breach, Conviction, Coverage, Entry, Findings, HandoffCounts, Owned,
     commands::Ledger,
     crossings::Span,
+    each,
     evidence::FORK,
     log::{Log, Site},
-    region::{Input, Region},
+    proofs::{Input, Proofs},
+    region::Region,
     watchers::Delivery,
 };
 
@@ -20,23 +22,15 @@ const ENTRY_WEIGHT: usize = 2 << 10;
 /// Less than this is not worth waking other threads for, so a small world stays on its own core.
 const PARALLEL_WEIGHT: usize = 512 << 10;
 const BACKLOG_WEIGHT_MAX: usize = 64 << 20;
-const LANES_MAX: usize = 64;
 /// How long after servers have dropped a tick a client may still report what it was given.
 const LATENESS_SECONDS: u32 = 60;
-
-/// Checks the proofs of some regions. Regions on the same servers share signatures, and so a lane.
-struct Lane {
-    verifier: Verifier,
-    inputs: Vec<(RegionId, Input, Result<(), ProofError>)>,
-}
 
 /// The findings depend on the entries and their order alone, never on threads or timing.
 pub struct Auditor {
     world: Arc<World>,
     coverage: Coverage,
     regions: Vec<Region>,
-    lanes: Vec<Lane>,
-    lane_of: Vec<usize>,
+    proofs: Proofs,
     ledger: Ledger,
     convictions: BTreeSet<Conviction>,
     false_evidence: u64,
@@ -57,19 +51,10 @@ impl Auditor {
     }
 
     pub fn with_coverage(world: Arc<World>, coverage: Coverage) -> Self {
-        let mut groups: Vec<_> = world.regions.iter().map(|plan| &plan.servers).collect();
-        groups.sort_unstable();
-        groups.dedup();
-        let lanes = groups.len().min(LANES_MAX);
-        let lane_of = |plan: &RegionPlan| {
-            groups.partition_point(|group| **group < plan.servers) * lanes / groups.len()
-        };
-        let lane = |_| Lane { verifier: Verifier::new(world.clone()), inputs: Vec::new() };
         Self {
             coverage,
             regions: world.region_ids().map(|id| Region { id, ..Region::default() }).collect(),
-            lanes: (0..lanes).map(lane).collect(),
-            lane_of: world.regions.iter().map(lane_of).collect(),
+            proofs: Proofs::new(&world),
             ledger: Ledger::default(),
             convictions: BTreeSet::new(),
             false_evidence: 0,
@@ -170,6 +155,17 @@ impl Auditor {
         }
     }
 
+    /// Replays what has been fed, and from now on stops every region at `tick`.
+    pub(crate) fn pause_at(&mut self, tick: Tick) {
+        self.horizon = tick;
+        self.work();
+    }
+
+    /// The last tick that every region has been replayed through.
+    pub(crate) fn reached(&self) -> Option<Tick> {
+        self.checked.map(|span| span.end)
+    }
+
     fn region(&mut self, id: RegionId) -> Option<&mut Region> {
         if !self.world.has_region(id) {
             let message = format_args!("an entry is of region {id}, which the world does not have");
@@ -180,15 +176,14 @@ impl Auditor {
 
     fn queue(&mut self, region: RegionId, bytes: usize, input: Input) {
         if self.region(region).is_some() {
-            let unchecked = Err(ProofError::BadSignature);
-            self.lanes[self.lane_of[region.index()]].inputs.push((region, input, unchecked));
+            self.proofs.queue(region, input);
             self.backlog += 1;
             self.backlog_weight += ENTRY_WEIGHT + bytes;
         }
     }
 
     fn weigh(&mut self, evidence: &Evidence) {
-        let Ok(servers) = evidence.verify(&mut self.lanes[0].verifier) else {
+        let Ok(servers) = evidence.verify(self.proofs.verifier()) else {
             return self.false_evidence += 1;
         };
         let conviction = Conviction::new(&self.world, evidence.name(), evidence.region(), servers);
@@ -203,12 +198,7 @@ impl Auditor {
     fn work(&mut self) {
         let parallel = self.backlog_weight >= PARALLEL_WEIGHT;
         (self.backlog, self.backlog_weight) = (0, 0);
-        each(&mut self.lanes, parallel, |Lane { verifier, inputs }| {
-            for (region, input, proof) in inputs {
-                *proof = input.verify(*region, verifier);
-            }
-        });
-        for (region, input, proof) in self.lanes.iter_mut().flat_map(|lane| lane.inputs.drain(..)) {
+        for (region, input, proof) in self.proofs.check(parallel) {
             self.regions[region.index()].inbox.push((input, proof));
         }
         each(&mut self.regions, parallel, |region| region.read_inbox(&self.world));
@@ -252,8 +242,7 @@ impl Auditor {
 
     /// P1 at the first tick: no entity is in two regions, or has an id that is still to be issued.
     fn take_census(&mut self, tick: Tick, parallel: bool) {
-        let mut owners: Vec<_> =
-            self.owned().map(|(region, entity, _)| (entity.id, region)).collect();
+        let mut owners: Vec<_> = self.owned().map(|owned| (owned.entity.id, owned.owner)).collect();
         if parallel {
             owners.par_sort_unstable();
         } else {
@@ -280,9 +269,10 @@ impl Auditor {
     }
 
     /// Every entity with its owner and its place. All regions must stand at the same tick.
-    fn owned(&self) -> impl Iterator<Item = (RegionId, &Entity, Point)> {
+    pub(crate) fn owned(&self) -> impl Iterator<Item = Owned<'_>> {
         self.regions.iter().flat_map(|region| {
-            region.owned(self.world.tick_hz).map(|(entity, place)| (region.id, entity, place))
+            let owned = region.owned(self.world.tick_hz);
+            owned.map(|(entity, position)| Owned { owner: region.id, entity, position })
         })
     }
 
@@ -317,12 +307,4 @@ impl Auditor {
 
 fn shared(spans: &[Span]) -> Span {
     spans.iter().copied().reduce(Span::shared_with).unwrap_or_default()
-}
-
-fn each<T: Send>(items: &mut [T], parallel: bool, work: impl Fn(&mut T) + Send + Sync) {
-    if parallel {
-        items.par_iter_mut().for_each(work);
-    } else {
-        items.iter_mut().for_each(work);
-    }
 }

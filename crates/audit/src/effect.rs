@@ -75,18 +75,21 @@ fn ordered(action: &Action, [before, after]: &[Entity; 2]) -> Option<Entity> {
             Some(Entity { speed, plan, motion, status, ..before })
         }
         Action::Board { vehicle } if !riding => {
-            let plan = if after.plan == Plan::Stop { Plan::Stop } else { before.plan.clone() };
-            Some(Entity { plan, motion, status: Status::Aboard(vehicle), ..before })
+            Some(Entity { motion, status: Status::Aboard(vehicle), ..before })
         }
-        Action::Alight if riding && motion.velocity == Velocity::default() => {
-            Some(Entity { plan: Plan::Stop, motion, status, ..before })
-        }
+        Action::Alight if riding => Some(alighted(before, motion)),
         _ => None,
     }
 }
 
+/// A rider who has been set down at `motion.from`.
+pub fn alighted(rider: Entity, motion: Motion) -> Entity {
+    let motion = Motion { velocity: Velocity::default(), ..motion };
+    Entity { plan: Plan::Stop, motion, status: Status::Free, ..rider }
+}
+
 /// Velocities are whole millimetres a second on each axis, so they miss a speed by up to this.
-const ROUNDING: f64 = 2.0;
+const ROUNDING: f64 = 3.0;
 
 fn length(x: f64, y: f64) -> f64 {
     (x * x + y * y).sqrt()

@@ -156,6 +156,8 @@ pub enum Breach {
     AlteredInTransit,
     /// A jump, or more than the entity's speed.
     Teleport,
+    /// Its motion ran out, and it was left standing.
+    MissedWake,
     AppliedTwice,
     AppliedOutOfOrder,
     AppliedUnoffered,
@@ -193,9 +195,9 @@ impl Breach {
             Fork | LostCommand => "P3",
             TickGap | Rewind | BrokenParent | MalformedBlock | FalseDelivery => "P4",
             FrozenBorder => "P5",
-            Seizure | AlteredInTransit | Teleport | AppliedTwice | AppliedOutOfOrder
-            | AppliedUnoffered | WrongAgency | WrongEffect | BadCommandApplied
-            | GoodCommandRejected | RejectedButApplied => "P6",
+            Seizure | AlteredInTransit | Teleport | MissedWake | AppliedTwice
+            | AppliedOutOfOrder | AppliedUnoffered | WrongAgency | WrongEffect
+            | BadCommandApplied | GoodCommandRejected | RejectedButApplied => "P6",
             Astray | WrongRelease => "H1",
             ConsumedTwice | ConsumedOutOfOrder | EarlyVerdict | UnexplainedRefusal
             | WrongAdmission => "H2",

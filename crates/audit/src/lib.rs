@@ -22,19 +22,33 @@ mod auditor;
 mod chain;
 mod commands;
 mod crossings;
+mod custody;
 mod digest;
 mod effect;
 mod entry;
 mod evidence;
 mod findings;
 mod log;
+mod proofs;
 mod recording;
 mod region;
 mod replay;
 mod served;
+mod timeline;
 mod watchers;
 
 pub use auditor::Auditor;
+pub use custody::*;
 pub use entry::*;
 pub use findings::*;
 pub use recording::*;
+pub use timeline::*;
+
+fn each<T: Send>(items: &mut [T], parallel: bool, work: impl Fn(&mut T) + Send + Sync) {
+    use rayon::prelude::*;
+    if parallel {
+        items.par_iter_mut().for_each(work);
+    } else {
+        items.iter_mut().for_each(work);
+    }
+}

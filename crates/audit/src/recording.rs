@@ -1,8 +1,8 @@
 //! Entries on disk, so that anyone can check a run again.
 //!
-//! One file: a magic line, the world's id and the coverage; then each entry as its length, its
-//! CRC-32 and its bytes; then a frame of length zero. Without that last frame, a file cut between
-//! two entries would pass for a shorter run.
+//! One file: a magic line, then frames, each a length, a CRC-32 and bytes. The first holds the
+//! world's id and the coverage, the last is empty, and the others hold an entry each. Without that
+//! last frame, a file cut between two entries would pass for a shorter run.
 
 use std::{
     fs::{self, File},
@@ -18,7 +18,7 @@ use crate::{Auditor, Coverage, Entry, Findings};
 
 /// The file's name within a recording's folder.
 pub const ENTRIES_FILE: &str = "entries.bin";
-const MAGIC: [u8; 18] = *b"baton recording 1\n";
+const MAGIC: &[u8] = b"baton recording 1\n";
 const BUFFER_BYTES: usize = 1 << 20;
 
 #[derive(Debug, thiserror::Error)]
@@ -63,7 +63,8 @@ impl Recorder {
         at(&path, || {
             fs::create_dir_all(dir)?;
             let mut file = BufWriter::with_capacity(BUFFER_BYTES, File::create_new(&path)?);
-            file.write_all(&encode(&(MAGIC, world.id(), coverage)))?;
+            file.write_all(MAGIC)?;
+            write_frame(&mut file, &encode(&(world.id(), coverage)))?;
             Ok(Self { path: path.clone(), file, scratch: Vec::new() })
         })
     }
@@ -88,38 +89,15 @@ fn write_frame(file: &mut impl Write, bytes: &[u8]) -> io::Result<()> {
     file.write_all(bytes)
 }
 
-/// A recording's entries, in order. It ends after the first error.
-pub struct Recording {
-    path: PathBuf,
+struct Frames {
     /// Limited to the file's size, so that a damaged length cannot ask for more memory than that.
     file: Take<BufReader<File>>,
-    coverage: Coverage,
     entries_read: u64,
-    ended: bool,
 }
 
-impl Recording {
-    pub fn open(world: &World, dir: &Path) -> Result<Self, RecordingError> {
-        let path = dir.join(ENTRIES_FILE);
-        at(&path, || {
-            let file = File::open(&path)?;
-            let size = file.metadata()?.len();
-            let mut file = BufReader::with_capacity(BUFFER_BYTES, file).take(size);
-            let Ok((MAGIC, id, coverage)) = BorshDeserialize::deserialize_reader(&mut file) else {
-                return Err(RecordingProblem::NotARecording);
-            };
-            if world.id() != id {
-                return Err(RecordingProblem::OtherWorld(id));
-            }
-            Ok(Self { path: path.clone(), file, coverage, entries_read: 0, ended: false })
-        })
-    }
-
-    pub fn coverage(&self) -> Coverage {
-        self.coverage
-    }
-
-    fn read_entry(&mut self) -> Result<Option<Entry>, RecordingProblem> {
+impl Frames {
+    /// `None` for the last frame.
+    fn read<T: BorshDeserialize>(&mut self) -> Result<Option<T>, RecordingProblem> {
         let head = self.read_bytes(12)?;
         let damaged = RecordingProblem::Damaged(self.entries_read);
         let Ok((length, sum)) = decode::<(u64, u32)>(&head) else { return Err(damaged) };
@@ -130,7 +108,6 @@ impl Recording {
         if length == 0 && self.file.limit() == 0 {
             return Ok(None);
         }
-        self.entries_read += 1;
         decode(&bytes).map(Some).map_err(|_| damaged)
     }
 
@@ -144,16 +121,49 @@ impl Recording {
     }
 }
 
+/// A recording's entries, in order. It ends after the first error.
+pub struct Recording {
+    path: PathBuf,
+    coverage: Coverage,
+    /// `None` once it has ended.
+    frames: Option<Frames>,
+}
+
+impl Recording {
+    pub fn open(world: &World, dir: &Path) -> Result<Self, RecordingError> {
+        let path = dir.join(ENTRIES_FILE);
+        at(&path, || {
+            let file = File::open(&path)?;
+            let size = file.metadata()?.len();
+            let file = BufReader::with_capacity(BUFFER_BYTES, file).take(size);
+            let mut frames = Frames { file, entries_read: 0 };
+            if frames.read_bytes(MAGIC.len() as u64)? != MAGIC {
+                return Err(RecordingProblem::NotARecording);
+            }
+            let (id, coverage) = frames.read()?.ok_or(RecordingProblem::NotARecording)?;
+            if world.id() != id {
+                return Err(RecordingProblem::OtherWorld(id));
+            }
+            Ok(Self { path: path.clone(), coverage, frames: Some(frames) })
+        })
+    }
+
+    pub fn coverage(&self) -> Coverage {
+        self.coverage
+    }
+}
+
 impl Iterator for Recording {
     type Item = Result<Entry, RecordingError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        if self.ended {
-            return None;
+        let frames = self.frames.as_mut()?;
+        let entry = at(&self.path, || frames.read());
+        match entry {
+            Ok(Some(_)) => frames.entries_read += 1,
+            _ => self.frames = None,
         }
-        let entry = self.read_entry();
-        self.ended = !matches!(entry, Ok(Some(_)));
-        at(&self.path, || entry).transpose()
+        entry.transpose()
     }
 }
 

@@ -4,39 +4,17 @@
 use std::{collections::VecDeque, mem, sync::Arc};
 
 use baton_protocol::*;
-use bytes::Bytes;
 
 use crate::{
     Breach,
     chain::{Chain, report_unproven},
     crossings::{Crossings, Judgement, Span, Step},
     log::{Log, Site},
+    proofs::Input,
     replay::Replay,
     served::{History, Served},
     watchers::Watchers,
 };
-
-/// An entry that needs a proof.
-pub enum Input {
-    Genesis(Bytes),
-    Block(CertifiedBlock),
-    Checkpoint(Arc<Commit>, Bytes),
-}
-
-impl Input {
-    pub fn verify(&self, region: RegionId, verifier: &mut Verifier) -> Result<(), ProofError> {
-        let named = |id: CheckpointId, bytes: &Bytes| {
-            id.names(bytes).then_some(()).ok_or(ProofError::WrongContent)
-        };
-        match self {
-            Self::Genesis(bytes) => named(verifier.world().region(region).genesis, bytes),
-            Self::Block(block) => verifier.block(block.clone()).map(drop),
-            Self::Checkpoint(proof, bytes) => {
-                verifier.commit(proof).and_then(|()| named(proof.header.checkpoint, bytes))
-            }
-        }
-    }
-}
 
 /// A region from its first checkpoint on.
 pub struct Begun {

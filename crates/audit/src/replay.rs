@@ -123,8 +123,8 @@ impl Replay {
     /// Makes the checks that wait for an entity's next event.
     pub fn finish(&mut self) -> HandoffCounts {
         for slot in self.live.slots() {
-            if let Some(tick) = self.strayed(slot, self.now) {
-                motion::report_astray(&mut self.log, self.region, slot.entity.id, tick);
+            if let Some(lapse) = self.lapse(slot, self.now) {
+                lapse.report(self.region, &mut self.log);
             }
         }
         HandoffCounts { held_at_end: self.live.held_in_all(), ..self.handoffs }

@@ -7,7 +7,7 @@ use crate::{
     Breach,
     commands::name,
     crossings::verdict_due,
-    effect::{Answer, Effect},
+    effect::{Answer, Effect, alighted},
 };
 
 const BOARDING_REACH_MM: i128 = 100_000;
@@ -153,9 +153,8 @@ impl Replay {
             && let Some(rider) = self.live.get(after.id)
             && rider.status == Status::Aboard(vehicle.id)
         {
-            let (id, motion) = (rider.id, after.motion);
-            let plan = if after.plan == Plan::Stop { Plan::Stop } else { rider.plan.clone() };
-            if **after != (Entity { motion, plan, status: Status::Free, ..rider.clone() }) {
+            let id = rider.id;
+            if **after != alighted(rider.clone(), after.motion) {
                 self.report(Breach::Seizure, id, "it was altered as its vehicle was retired");
             }
             self.set_off((**after).clone(), self.place(vehicle));

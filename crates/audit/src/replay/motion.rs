@@ -57,35 +57,47 @@ impl Replay {
     /// An entity's state has just been replaced, having lasted through the previous tick.
     pub(super) fn check_stayed(&mut self, slot: &Slot) {
         if slot.written < self.now
-            && let Some(tick) = self.strayed(slot, self.now.minus(1))
+            && let Some(lapse) = self.lapse(slot, self.now.minus(1))
         {
-            report_astray(&mut self.log, self.region, slot.entity.id, tick);
+            lapse.report(self.region, &mut self.log);
         }
     }
 
-    /// The first tick, up to `last`, that a free entity ended outside the region. A leg is straight
-    /// and a region is convex, so the two ends speak for all the ticks between, and no entity needs
-    /// looking at between its events.
-    pub(super) fn strayed(&self, slot: &Slot, last: Tick) -> Option<Tick> {
-        let Entity { motion, status, .. } = slot.entity;
+    /// The first tick, up to `last`, at which a free entity was due to wake and did not. A leg is
+    /// straight and a region is convex, so the two ends speak for all the ticks between, and no
+    /// entity needs looking at between its events.
+    pub(super) fn lapse(&self, slot: &Slot, last: Tick) -> Option<Lapse> {
+        let Entity { id, motion, status, .. } = slot.entity;
         let outside = |tick| !self.bounds.contains(motion.position(tick, self.world.tick_hz));
         let (mut inside, mut beyond) = (slot.written, last);
         if status != Status::Free {
             return None;
         } else if outside(inside) {
-            return Some(inside);
+            return Some(Lapse::Astray(id, inside));
         } else if !outside(beyond) {
-            return None;
+            let due = motion.until.max(slot.written.next());
+            return (due <= last).then_some(Lapse::RanOut(id, due));
         }
         while inside.next() < beyond {
             let middle = Tick(inside.0.midpoint(beyond.0));
             *(if outside(middle) { &mut beyond } else { &mut inside }) = middle;
         }
-        Some(beyond)
+        Some(Lapse::Astray(id, beyond))
     }
 }
 
-pub fn report_astray(log: &mut Log, region: RegionId, id: EntityId, tick: Tick) {
-    let message = "it is outside its region, and was neither released nor held";
-    log.report(Breach::Astray, Site::at(region, tick).of(id), message);
+pub enum Lapse {
+    Astray(EntityId, Tick),
+    RanOut(EntityId, Tick),
+}
+
+impl Lapse {
+    pub fn report(self, region: RegionId, log: &mut Log) {
+        let (Self::Astray(id, tick) | Self::RanOut(id, tick)) = self;
+        let (kind, message) = match self {
+            Self::Astray(..) => (Breach::Astray, "it left its region, neither released nor held"),
+            Self::RanOut(..) => (Breach::MissedWake, "its motion ran out, and it got no new one"),
+        };
+        log.report(kind, Site::at(region, tick).of(id), message);
+    }
 }

@@ -1,0 +1,227 @@
+//! One entity's chain of owners, with the certified blocks that prove each handoff.
+
+use std::{collections::BTreeMap, iter, path::Path, sync::Arc};
+
+use baton_protocol::*;
+
+use crate::{Entry, Recording, RecordingError, proofs::Input};
+
+#[derive(Debug, thiserror::Error)]
+pub enum CustodyError {
+    #[error(transparent)]
+    Recording(#[from] RecordingError),
+    #[error("the recording has no entity {0}")]
+    NotFound(EntityId),
+    #[error("what region {0} says of the entity is not certified: {1}")]
+    Uncertified(RegionId, ProofError),
+    #[error("region {0} has the entity from tick {1}, and not from its last owner: run the audit")]
+    Broken(RegionId, Tick),
+}
+
+#[derive(Clone, Debug)]
+pub struct Custody {
+    /// In order of time. Never empty.
+    pub tenures: Vec<Tenure>,
+    pub retired: Option<Proof>,
+}
+
+/// One region's time as the owner, which lasts until the next one's begins.
+#[derive(Clone, Debug)]
+pub struct Tenure {
+    pub owner: RegionId,
+    pub since: Tick,
+    /// The entity as that region first had it.
+    pub entity: Entity,
+    pub title: Title,
+}
+
+/// How a region came to own an entity.
+#[derive(Clone, Debug)]
+pub enum Title {
+    /// It is in the genesis or checkpoint with which the region's recording begins.
+    Found,
+    Spawned(Proof),
+    Handoff(Handoff),
+}
+
+#[derive(Clone, Debug)]
+pub struct Handoff {
+    pub from: RegionId,
+    /// The release's number on that border.
+    pub number: u64,
+    /// What was released: the entity itself, or the vehicle that it rode in.
+    pub traveller: EntityId,
+    /// `None` only if the release precedes the recording.
+    pub release: Option<Proof>,
+    pub accept: Proof,
+}
+
+/// A verified block that holds the event, at this tick.
+#[derive(Clone, Debug)]
+pub struct Proof {
+    pub tick: Tick,
+    pub block: CertifiedBlock,
+}
+
+impl Proof {
+    pub fn signers(&self, world: &World) -> Vec<ServerId> {
+        let seals = self.block.commit.certificate.seals.iter();
+        seals.filter_map(|(seat, _)| world.server_at(self.block.header().region, *seat)).collect()
+    }
+}
+
+/// Reads the recording twice: a rider's release can be known only by its vehicle's arrival.
+pub fn custody(world: Arc<World>, dir: &Path, id: EntityId) -> Result<Custody, CustodyError> {
+    let mut search = Search {
+        id,
+        verifier: Verifier::new(world.clone()),
+        starts: BTreeMap::new(),
+        custody: Custody { tenures: Vec::new(), retired: None },
+    };
+    for entry in Recording::open(&world, dir)? {
+        match entry? {
+            Entry::Genesis { region, bytes } => search.begin(region, Input::Genesis(bytes))?,
+            Entry::Checkpoint { proof, bytes } => {
+                search.begin(proof.header.region, Input::Checkpoint(proof, bytes))?;
+            }
+            Entry::Block(block) => search.find_tenures(&block)?,
+            _ => {}
+        }
+    }
+    for entry in Recording::open(&world, dir)? {
+        if let Entry::Block(block) = entry? {
+            search.find_releases(&block)?;
+        }
+    }
+    search.finish()
+}
+
+struct Search {
+    id: EntityId,
+    verifier: Verifier,
+    /// The tick at which each region's recording begins.
+    starts: BTreeMap<RegionId, Tick>,
+    custody: Custody,
+}
+
+impl Search {
+    fn begin(&mut self, owner: RegionId, input: Input) -> Result<(), CustodyError> {
+        if self.starts.contains_key(&owner) || !self.verifier.world().has_region(owner) {
+            return Ok(());
+        }
+        let uncertified = |error| CustodyError::Uncertified(owner, error);
+        input.verify(owner, &mut self.verifier).map_err(uncertified)?;
+        let (Input::Genesis(bytes) | Input::Checkpoint(_, bytes)) = input else { return Ok(()) };
+        let state: Checkpoint =
+            decode(&bytes).map_err(|_| uncertified(ProofError::WrongContent))?;
+        let since = state.header.map_or(Tick(0), |header| header.last_tick);
+        self.starts.insert(owner, since);
+        let open = state.borders.iter().flat_map(BorderState::open);
+        let frozen = open.flat_map(|(.., one)| iter::once(&one.traveller).chain(&one.riders));
+        for Resident { entity, .. } in frozen.chain(&state.residents) {
+            if entity.id == self.id {
+                let (entity, title) = (entity.clone(), Title::Found);
+                self.custody.tenures.push(Tenure { owner, since, entity, title });
+            }
+        }
+        Ok(())
+    }
+
+    fn find_tenures(&mut self, block: &CertifiedBlock) -> Result<(), CustodyError> {
+        for (since, event) in events(block)? {
+            let mut prove = || prove(&mut self.verifier, block, since);
+            let (entity, title) = match event {
+                Event::Spawned(entity) if entity.id == self.id => {
+                    (*entity, Title::Spawned(prove()?))
+                }
+                Event::Arrived { from, number, entity, riders } => {
+                    let traveller = entity.id;
+                    let mut party = iter::once(*entity).chain(riders);
+                    let Some(entity) = party.find(|one| one.id == self.id) else { continue };
+                    let handoff =
+                        Handoff { from, number, traveller, release: None, accept: prove()? };
+                    (entity, Title::Handoff(handoff))
+                }
+                Event::Retired(id) if id == self.id => {
+                    self.custody.retired = Some(prove()?);
+                    continue;
+                }
+                _ => continue,
+            };
+            self.custody.tenures.push(Tenure {
+                owner: block.header().region,
+                since,
+                entity,
+                title,
+            });
+        }
+        Ok(())
+    }
+
+    fn find_releases(&mut self, block: &CertifiedBlock) -> Result<(), CustodyError> {
+        let Header { region, first_tick, .. } = **block.header();
+        let mut wanted = Vec::new();
+        for Tenure { owner, since, title, .. } in &mut self.custody.tenures {
+            if let Title::Handoff(handoff @ Handoff { release: None, .. }) = title
+                && handoff.from == region
+                && first_tick < *since
+            {
+                wanted.push((*owner, handoff));
+            }
+        }
+        if wanted.is_empty() {
+            return Ok(());
+        }
+        for (tick, event) in events(block)? {
+            let Event::Released { to, number, id, .. } = event else { continue };
+            for (owner, handoff) in &mut wanted {
+                if (*owner, handoff.number, handoff.traveller) == (to, number, id) {
+                    handoff.release = Some(prove(&mut self.verifier, block, tick)?);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn finish(mut self) -> Result<Custody, CustodyError> {
+        let tenures = &mut self.custody.tenures;
+        tenures.sort_by_key(|tenure| (tenure.entity.hops, tenure.since));
+        // Before every region's recording has begun, there are holes in the story.
+        let start = self.starts.values().copied().max().unwrap_or_default();
+        tenures.drain(..tenures.iter().rposition(|tenure| tenure.since <= start).unwrap_or(0));
+        if tenures.is_empty() {
+            return Err(CustodyError::NotFound(self.id));
+        }
+        match tenures.array_windows().find(|[last, next]| !next.succeeds(last)) {
+            Some([_, next]) => Err(CustodyError::Broken(next.owner, next.since)),
+            None => Ok(self.custody),
+        }
+    }
+}
+
+impl Tenure {
+    fn succeeds(&self, last: &Self) -> bool {
+        let Title::Handoff(Handoff { from, release, .. }) = &self.title else { return false };
+        let released = match release {
+            Some(release) => (last.since..self.since).contains(&release.tick),
+            None => matches!(last.title, Title::Found) && last.since > Tick(0),
+        };
+        released && *from == last.owner && self.entity.hops == last.entity.hops.saturating_add(1)
+    }
+}
+
+fn events(block: &CertifiedBlock) -> Result<impl Iterator<Item = (Tick, Event)>, CustodyError> {
+    let malformed = CustodyError::Uncertified(block.header().region, ProofError::WrongContent);
+    let ticks = block.ticks().map_err(|_| malformed)?.into_iter();
+    Ok(ticks.flat_map(|(tick, events)| events.into_iter().map(move |event| (tick, event))))
+}
+
+fn prove(
+    verifier: &mut Verifier,
+    block: &CertifiedBlock,
+    tick: Tick,
+) -> Result<Proof, CustodyError> {
+    let verified = verifier.block(block.clone());
+    let uncertified = |error| CustodyError::Uncertified(block.header().region, error);
+    Ok(Proof { tick, block: verified.map_err(uncertified)?.into_inner() })
+}

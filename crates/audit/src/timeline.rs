@@ -1,0 +1,64 @@
+//! A recording's world, one tick at a time: each entity once, under its owner, where it is.
+
+use std::{path::Path, sync::Arc};
+
+use baton_protocol::*;
+
+use crate::{Auditor, Coverage, Entry, Recording, RecordingError};
+
+#[derive(Debug, thiserror::Error)]
+pub enum TimelineError {
+    #[error(transparent)]
+    Recording(#[from] RecordingError),
+    #[error("tick {wanted} is too early: the earliest that is left in every region is {earliest}")]
+    TooEarly { wanted: Tick, earliest: Tick },
+    #[error("the recording does not reach tick {0} in every region")]
+    TooLate(Tick),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Owned<'a> {
+    pub owner: RegionId,
+    pub entity: &'a Entity,
+    /// A rider is where its vehicle is, and a frozen entity where it was released.
+    pub position: Point,
+}
+
+/// It follows only certified blocks, but passes no verdict on them: the audit does that.
+pub struct Timeline {
+    recording: Recording,
+    auditor: Auditor,
+}
+
+impl Timeline {
+    pub fn open(world: Arc<World>, dir: &Path) -> Result<Self, RecordingError> {
+        let recording = Recording::open(&world, dir)?;
+        Ok(Self { recording, auditor: Auditor::with_coverage(world, Coverage::Passive) })
+    }
+
+    /// Every entity at `tick`, by H6, in order of owner. Ticks must be asked for in rising order.
+    pub fn at(&mut self, tick: Tick) -> Result<impl Iterator<Item = Owned<'_>>, TimelineError> {
+        self.auditor.pause_at(tick);
+        while self.auditor.reached() < Some(tick) {
+            match self.recording.next().transpose()? {
+                Some(
+                    entry @ (Entry::Genesis { .. } | Entry::Checkpoint { .. } | Entry::Block(_)),
+                ) => {
+                    self.auditor.feed(entry);
+                }
+                Some(_) => {}
+                None => {
+                    self.auditor.pause_at(tick);
+                    break;
+                }
+            }
+        }
+        match self.auditor.reached() {
+            Some(reached) if reached == tick => Ok(self.auditor.owned()),
+            Some(earliest) if earliest > tick => {
+                Err(TimelineError::TooEarly { wanted: tick, earliest })
+            }
+            _ => Err(TimelineError::TooLate(tick)),
+        }
+    }
+}

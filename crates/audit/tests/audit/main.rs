@@ -1,0 +1,11 @@
+//! The audit against honest histories from the real region code, and against doctored copies.
+
+mod client;
+mod doctor;
+mod doctored_chains;
+mod doctored_commands;
+mod doctored_entities;
+mod doctored_reads;
+mod honest;
+mod recordings;
+mod run;

@@ -1,0 +1,134 @@
+//! Recordings on disk, and what can be read from them.
+
+use std::{fs, sync::Arc};
+
+use baton_audit::*;
+use baton_protocol::{testing::Fixture, *};
+use tempfile::TempDir;
+
+use crate::{
+    doctor::{Doctor, HONEST},
+    run::TICKS,
+};
+
+fn world() -> Arc<World> {
+    HONEST.fixture.world.clone()
+}
+
+fn record(coverage: Coverage, entries: &[Entry]) -> TempDir {
+    let dir = TempDir::new().unwrap();
+    let mut recorder = Recorder::create(&world(), dir.path(), coverage).unwrap();
+    entries.iter().for_each(|entry| recorder.append(entry).unwrap());
+    recorder.finish().unwrap();
+    dir
+}
+
+#[test]
+fn a_recording_gives_the_findings_of_the_run_and_knows_its_coverage() {
+    let passive = HONEST.passive(|_| Tick(50));
+    for (coverage, entries) in
+        [(Coverage::Complete, &HONEST.entries), (Coverage::Passive, &passive)]
+    {
+        let dir = record(coverage, entries);
+        let findings = audit_recording(world(), dir.path()).unwrap();
+        assert!(findings.ok);
+        assert_eq!(findings, HONEST.audit(coverage, entries));
+        assert!(Recorder::create(&world(), dir.path(), coverage).is_err());
+    }
+}
+
+#[test]
+fn every_cut_and_every_flipped_byte_is_an_error() {
+    let entry = Entry::Trimmed { watcher: WatcherId(1), region: RegionId(0) };
+    let dir = record(Coverage::Complete, &[entry.clone(), entry]);
+    let path = dir.path().join(ENTRIES_FILE);
+    let whole = fs::read(&path).unwrap();
+    let problem = |bytes: &[u8]| {
+        fs::write(&path, bytes).unwrap();
+        audit_recording(world(), dir.path()).expect_err("it must not pass").problem
+    };
+    for index in 0..whole.len() {
+        assert!(matches!(problem(&whole[..index]), RecordingProblem::Truncated(_)));
+        let mut flipped = whole.clone();
+        flipped[index] ^= 1;
+        problem(&flipped);
+    }
+    assert!(matches!(problem(&[&whole[..], &[0]].concat()), RecordingProblem::Damaged(2)));
+}
+
+#[test]
+fn a_recording_of_another_world_is_refused() {
+    let dir = record(Coverage::Complete, &[]);
+    let error = audit_recording(Fixture::grid(1, 1, 1).world, dir.path()).unwrap_err();
+    assert!(matches!(error.problem, RecordingProblem::OtherWorld(id) if id == world().id()));
+}
+
+#[test]
+fn the_timeline_lists_what_the_snapshots_do() {
+    let dir = record(Coverage::Complete, &HONEST.entries);
+    let mut snapshots: Vec<_> = (HONEST.entries.iter().cloned())
+        .filter_map(|entry| match entry {
+            Entry::Snapshot { tick, mut regions } => Some((tick, regions.remove(0))),
+            _ => None,
+        })
+        .collect();
+    snapshots.sort_by_key(|(tick, _)| *tick);
+    let mut timeline = Timeline::open(world(), dir.path()).unwrap();
+    let mut riders = 0;
+    for (tick, (region, mut due)) in snapshots {
+        let mut owned: Vec<_> = timeline.at(tick).unwrap().filter(|o| o.owner == region).collect();
+        owned.sort_by_key(|owned| owned.entity.id);
+        due.sort_by_key(|entity| entity.id);
+        assert!(owned.iter().map(|owned| owned.entity).eq(&due));
+        for Owned { entity, position, .. } in &owned {
+            if let Status::Aboard(id) = entity.status {
+                assert_eq!(owned.iter().find(|o| o.entity.id == id).unwrap().position, *position);
+                riders += 1;
+            }
+        }
+    }
+    assert!(riders > 0);
+    assert!(timeline.at(Tick(TICKS)).is_ok());
+    assert!(matches!(timeline.at(Tick(TICKS + 1)), Err(TimelineError::TooLate(_))));
+    assert!(matches!(timeline.at(Tick(3)), Err(TimelineError::TooEarly { .. })));
+}
+
+#[test]
+fn custody_agrees_with_the_timeline_for_every_entity() {
+    let passive = HONEST.passive(|region| Tick(u32::from(region.0) * 20));
+    for (entries, first) in [(&HONEST.entries, 0), (&passive, 90)] {
+        let dir = record(Coverage::Passive, entries);
+        let mut timeline = Timeline::open(world(), dir.path()).unwrap();
+        let mut owners = Vec::new();
+        for tick in (first..=TICKS).map(Tick) {
+            owners.extend(timeline.at(tick).unwrap().map(|o| (o.entity.id, tick, o.owner)));
+        }
+        owners.sort();
+        let mut rides = 0;
+        for story in owners.chunk_by(|a, b| a.0 == b.0) {
+            let (id, last_seen, _) = story[story.len() - 1];
+            let Custody { tenures, retired } = custody(world(), dir.path(), id).unwrap();
+            for (_, tick, owner) in story {
+                assert_eq!(tenures.iter().rfind(|t| t.since <= *tick).unwrap().owner, *owner);
+            }
+            assert_eq!(retired.map_or(Tick(TICKS), |proof| proof.tick.minus(1)), last_seen);
+            for tenure in &tenures[1..] {
+                let Title::Handoff(handoff) = &tenure.title else { panic!("{tenure:?}") };
+                assert!(handoff.release.is_some() || first > 0);
+                assert_eq!(handoff.accept.signers(&world()).len(), 3);
+                rides += u32::from(handoff.traveller != id);
+            }
+        }
+        assert!(rides > 0);
+    }
+}
+
+#[test]
+fn custody_does_not_vouch_for_a_seizure_or_a_stranger() {
+    let mut doctor = Doctor::new();
+    let release = doctor.find(|event| matches!(event, Event::Released { number: 0, .. }));
+    doctor.replace(&release, []);
+    let dir = record(Coverage::Complete, &doctor.entries);
+    assert!(matches!(custody(world(), dir.path(), release.id()), Err(CustodyError::Broken(..))));
+    assert!(matches!(custody(world(), dir.path(), EntityId(777)), Err(CustodyError::NotFound(_))));
+}
