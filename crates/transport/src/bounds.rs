@@ -25,6 +25,9 @@ pub const REDIAL_MISTAKEN: Duration = Duration::from_secs(1);
 /// Accepted connections that have yet to prove a key. The oldest makes room for the next.
 pub const STRANGERS_MAX: usize = 512;
 pub const AGENCY_CONNECTIONS_MAX: usize = 2_048;
+/// What all of one agency's connections may hold, in queues and in frames that are not whole. A
+/// sweep closes the fullest until the rest fit.
+pub const AGENCY_BYTES_MAX: usize = 128 << 20;
 /// Each costs a signature before it has proven anything.
 pub const ACCEPTS_PER_POLL: usize = 16;
 /// From all clients and strangers together, so that many connections buy no more than a few.

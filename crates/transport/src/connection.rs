@@ -35,6 +35,8 @@ pub enum Ending {
     SlowHandshake,
     #[error("too many connections are open")]
     Crowded,
+    #[error("its agency's connections hold too much memory")]
+    Hoarding,
     #[error("a newer connection replaced it")]
     Replaced,
     #[error("it is no longer wanted")]
@@ -183,6 +185,10 @@ impl Connection {
 
     pub fn backlog(&self) -> usize {
         self.outbox.len() + self.unsent
+    }
+
+    pub fn bytes_held(&self) -> usize {
+        self.backlog() + self.inbox.capacity()
     }
 
     /// Drops the frame if the queue is full.

@@ -282,6 +282,7 @@ impl Endpoint {
         for (token, ending) in ended {
             self.close(token, ending);
         }
+        self.evict_hoarders();
         self.events.shrink_to(1_024);
     }
 }

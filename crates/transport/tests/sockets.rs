@@ -191,6 +191,21 @@ fn a_reader_that_stalls_costs_a_bounded_queue_of_whole_frames() {
 }
 
 #[test]
+fn many_stalled_readers_cost_their_own_agency_its_connections() {
+    let (stage, mut server) = Stage::listening(1);
+    let agencies = [1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
+    let clients = agencies.map(|agency| stage.client_of(&mut server, agency));
+    for (_, link) in &clients {
+        server.endpoint.send(*link, &vec![0; 24 << 20]);
+    }
+    // Silence would close them too, but later, and the other agency's with them.
+    until(&mut [&mut server], |all| !all[0].events.is_empty());
+    let held = |(_, link): &(Member, Link)| server.endpoint.backlog(*link);
+    assert!((96 << 20..=128 << 20).contains(&clients[1..].iter().map(held).sum::<usize>()));
+    assert!(held(&clients[0]) > 0);
+}
+
+#[test]
 fn a_flood_is_read_a_little_at_a_time_and_others_are_heard_through_it() {
     let (stage, mut server) = Stage::listening(1);
     let (mut flooder, _) = stage.client_of(&mut server, 0);

@@ -46,6 +46,24 @@ impl Endpoint {
         oldest.map(|token| self.close(token, Ending::Crowded)).is_some()
     }
 
+    pub(super) fn evict_hoarders(&mut self) {
+        let clients = self.links.iter().filter_map(|(link, token)| match link {
+            Link::Client { agency, .. } => {
+                Some((self.connections[token].bytes_held(), *token, agency.index()))
+            }
+            Link::Server(_) => None,
+        });
+        let mut emptiest_first = Vec::from_iter(clients.filter(|(held, ..)| *held > 0));
+        emptiest_first.sort_unstable();
+        let mut totals = vec![0; self.world.agencies.len()];
+        for (held, token, agency) in emptiest_first {
+            totals[agency] += held;
+            if totals[agency] > bounds::AGENCY_BYTES_MAX {
+                self.close(token, Ending::Hoarding);
+            }
+        }
+    }
+
     pub(super) fn dial(&mut self, now: Moment) {
         let waiting = |endpoint: &Self| {
             let times = endpoint.dials.iter().filter_map(|(server, dial)| match dial.attempt {
@@ -137,7 +155,10 @@ impl Endpoint {
         let Some(Connection { stage, address, .. }) = self.connections.remove(&token) else {
             return;
         };
-        if matches!(ending, Ending::Tls(_) | Ending::Oversize(_) | Ending::Crowded) {
+        if matches!(
+            ending,
+            Ending::Tls(_) | Ending::Oversize(_) | Ending::Crowded | Ending::Hoarding
+        ) {
             self.complain(format_args!("closed the connection with {address}: {ending}"));
         }
         match stage {
