@@ -6,7 +6,6 @@
 
 mod index;
 mod slab;
-mod step;
 mod wheel;
 
 use std::{
@@ -150,10 +149,6 @@ impl Population {
     /// Who must wake at `now`, in order of id. Each must then be moved or removed.
     pub fn take_due(&mut self, now: Tick) -> Vec<(EntityId, Slot)> {
         assert_eq!(now, self.next_wakes, "every tick has its wakes, once");
-        if cfg!(feature = "step") {
-            self.next_wakes = now.next();
-            return step::due(&self.slab, self.bounds, now, self.tick_hz);
-        }
         let hints = self.wheel.take(now);
         self.slab.warm(&hints);
         let mut waking = Vec::with_capacity(hints.len());
@@ -228,7 +223,6 @@ impl Population {
 
     fn due(&self, entity: &Entity) -> Tick {
         match entity.status {
-            _ if cfg!(feature = "step") => Tick::NEVER,
             Status::Free => next_turn(&entity.motion, self.bounds, self.next_wakes, self.tick_hz),
             Status::Refused { retry, .. } => retry.max(self.next_wakes),
             Status::Held { .. } | Status::Aboard(_) => Tick::NEVER,

@@ -125,21 +125,6 @@ impl Slab {
         }
     }
 
-    pub fn for_each(&self, mut visit: impl FnMut(Slot, &Record)) {
-        for (page, first) in self.pages.iter().zip((0..).step_by(PAGE_RECORDS)) {
-            let line = |(record, n): (Option<&Record>, u32)| {
-                record.inspect(|record| visit(Slot(n), record));
-            };
-            match page {
-                Page::Empty => {}
-                Page::Own(all) => all.iter().map(Option::as_ref).zip(first..).for_each(line),
-                Page::Shared(all) => {
-                    (0..PAGE_RECORDS).map(|n| all.get(n)).zip(first..).for_each(line)
-                }
-            }
-        }
-    }
-
     pub fn at(&self, slot: Slot) -> &Record {
         self.get(slot).expect("the slot is in use")
     }
