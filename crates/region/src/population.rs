@@ -147,12 +147,12 @@ impl Population {
     }
 
     /// Who must wake at `now`, in order of id. Each must then be moved or removed.
-    pub fn take_due(&mut self, now: Tick) -> Vec<(EntityId, Slot)> {
+    pub fn take_due(&mut self, now: Tick) -> Vec<Slot> {
         assert_eq!(now, self.next_wakes, "every tick has its wakes, once");
         let hints = self.wheel.take(now);
-        self.slab.warm(&hints);
         let mut waking = Vec::with_capacity(hints.len());
-        for slot in hints {
+        for (n, &slot) in hints.iter().enumerate() {
+            self.warm(&hints, n);
             let Some(Record { entity, .. }) = self.slab.get(slot) else { continue };
             match self.due(entity) {
                 due if due == now => waking.push((entity.id, slot)),
@@ -161,7 +161,16 @@ impl Population {
         }
         self.next_wakes = now.next();
         waking.sort_unstable();
-        waking
+        waking.into_iter().map(|(_, slot)| slot).collect()
+    }
+
+    /// For a pass over `slots` that has come to the `n`th: draws the records ahead into the cache
+    /// a run at a time, so that their misses overlap.
+    pub fn warm(&self, slots: &[Slot], n: usize) {
+        const RUN: usize = 64;
+        if n.is_multiple_of(RUN) {
+            slots[n..].iter().take(RUN).for_each(|slot| self.slab.touch(*slot));
+        }
     }
 
     /// Its id must not be live.

@@ -37,9 +37,7 @@ impl Execution<'_> {
             }
         }
         self.release_held();
-        for (_, slot) in self.state.population.take_due(self.now) {
-            self.wake(slot);
-        }
+        self.wake_due();
         self.state.borders.end_tick(self.now);
         self.events.end_tick();
     }

@@ -115,13 +115,15 @@ impl Slab {
         }
     }
 
-    /// Draws records into the cache together, in place of one miss at a time as they are used.
-    pub fn warm(&self, slots: &[Slot]) {
-        for slot in slots {
-            black_box(
-                self.get(*slot)
-                    .map(|Record { entity, .. }| (entity.id, entity.kind, entity.attributes.len())),
-            );
+    /// Reads fields from both ends of a record, for nothing but the cache's sake.
+    pub fn touch(&self, slot: Slot) {
+        if let Some(Record { entity, marks }) = self.get(slot) {
+            black_box((
+                entity.status,
+                entity.motion.until,
+                entity.attributes.len(),
+                marks.is_some(),
+            ));
         }
     }
 

@@ -6,7 +6,15 @@ use super::Execution;
 use crate::{motion::bounced, population::Slot};
 
 impl Execution<'_> {
-    pub(super) fn wake(&mut self, slot: Slot) {
+    pub(super) fn wake_due(&mut self) {
+        let due = self.state.population.take_due(self.now);
+        for (n, slot) in due.iter().enumerate() {
+            self.state.population.warm(&due, n);
+            self.wake(*slot);
+        }
+    }
+
+    fn wake(&mut self, slot: Slot) {
         let entity = self.entity(slot);
         if let Status::Refused { to, .. } = entity.status {
             return self.reach_border(slot, to);
