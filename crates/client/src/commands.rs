@@ -270,7 +270,7 @@ impl Commander {
     }
 
     /// The blocks that would say what became of the commands sent there are gone.
-    pub fn on_trimmed(&mut self, now: Now, region: RegionId, error: &Error, updates: &mut Updates) {
+    pub fn on_trimmed(&mut self, now: Now, region: RegionId, oldest: Tick, updates: &mut Updates) {
         let seen = self.watches.seen(region);
         let is_lost =
             |copies: &Copies| copies.last_ticks().any(|(r, last)| r == region && seen < last);
@@ -283,9 +283,9 @@ impl Commander {
         lost.extend(self.doubts.extract_if(.., |_, d| is_lost(&d.copies)).map(|(id, _)| id));
         for id in lost {
             self.withdraw(id);
-            updates.push(now, News::Unknown(id, error.clone()));
+            updates.push(now, News::Unknown(id, Error::Trimmed { region, oldest }));
         }
-        self.watches.on_ended(region);
+        self.watches.on_trimmed(region, oldest);
     }
 
     /// Regions' blocks come in any order, so the later tick wins, not the later block.

@@ -312,7 +312,7 @@ impl Session {
                 self.streams.remove(&ticket);
                 self.updates.push(now, News::Failed(ticket, error));
             }
-            Owner::Commands => self.commander.on_trimmed(now, region, &error, &mut self.updates),
+            Owner::Commands => self.commander.on_trimmed(now, region, oldest, &mut self.updates),
             Owner::Snapshot(part) => self.snapshots.on_trimmed(part, error, &mut self.fetches),
         }
     }

@@ -46,19 +46,24 @@ impl Commander {
             if let (Some(reach), Target::Entity(id)) = (queue.take_search(), key.target) {
                 locator.ask(Seeker::Commands, id, reach);
             }
-            if let Some(source) = queue.awaited_source() {
-                self.watches.cover(source, aim, feeds);
+            // An early queue waits for the region's own time.
+            let early_in = queue.is_early(aim).then_some(queue.place.region);
+            for region in queue.awaited_source().into_iter().chain(early_in) {
+                self.watches.cover(region, self.watches.aim(region, aim), feeds);
             }
         }
     }
 
     /// Takes what fits the agencies' quotas, the queue that has waited longest first.
     fn load(&mut self, now: Now, aim: Tick, peers: &mut Peers) -> Loads {
-        let ready = self.queues.iter_mut().filter_map(|(k, q)| Some((q.next(aim)?.number, k, q)));
+        let ready = self.queues.iter_mut().filter_map(|(key, queue)| {
+            let aim = self.watches.aim(queue.place.region, aim);
+            Some((queue.next(aim)?.number, aim, key, queue))
+        });
         let mut ready: Vec<_> = ready.collect();
         ready.sort_by_key(|(number, ..)| *number);
         let mut loads = Loads::new();
-        for (_, key, queue) in ready {
+        for (_, aim, key, queue) in ready {
             peers.want_group(now, queue.place.region);
             if !peers.reaches_group(now, queue.place.region) {
                 continue;
@@ -82,9 +87,10 @@ impl Commander {
         loads
     }
 
-    fn seal(&mut self, tick: Tick, loads: Loads, feeds: &mut Feeds) -> Vec<SignedCommands> {
+    fn seal(&mut self, aim: Tick, loads: Loads, feeds: &mut Feeds) -> Vec<SignedCommands> {
         let client = self.client;
         let commands = loads.into_iter().map(|((agency, region), Load { list, .. })| {
+            let tick = self.watches.aim(region, aim);
             self.watches.cover(region, tick, feeds);
             Hashed::new(Commands { region, agency, client, tick, list })
         });
@@ -92,7 +98,7 @@ impl Commander {
         for all in commands.collect::<Vec<_>>().chunk_by(|a, b| a.agency == b.agency) {
             let leaves: Vec<_> = all.iter().map(Hashed::hash).collect();
             let key = &self.signers[&all[0].agency].key;
-            let seals = Seal::all(key, self.world.id(), tick.0.into(), &leaves);
+            let seals = Seal::all(key, self.world.id(), aim.0.into(), &leaves);
             let pairs = all.iter().cloned().zip(seals);
             sealed.extend(pairs.map(|(commands, seal)| SignedCommands { commands, seal }));
         }

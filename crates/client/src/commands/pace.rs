@@ -63,6 +63,10 @@ impl Pace {
 
     /// The tick to aim at, if it is time to flush.
     pub fn take_flush(&mut self, now: Now) -> Option<Tick> {
+        if self.aim > self.world.tick_at(now.unix_us.saturating_add(2 * LEAD_MAX)).plus(2) {
+            // The clock has been set back.
+            self.resume(now);
+        }
         if now.steady < self.next_flush(now) {
             return None;
         }

@@ -186,6 +186,11 @@ impl Queue {
         mem::take(&mut self.next_search)
     }
 
+    /// Whether its first command is not valid yet, which only a clock that was set back explains.
+    pub fn is_early(&self, aim: Tick) -> bool {
+        self.pending.front().is_some_and(|head| aim < head.command.valid_from)
+    }
+
     /// The next command that may be aimed at this tick.
     pub fn next(&self, aim: Tick) -> Option<&Command> {
         let window = match (self.misses, self.place.basis) {

@@ -23,6 +23,11 @@ impl Watches {
         self.0.get(&region).map_or(Tick(0), |watch| watch.seen)
     }
 
+    /// The clock's aim, or the region's next tick if the clock is that far behind.
+    pub fn aim(&self, region: RegionId, by_clock: Tick) -> Tick {
+        by_clock.max(self.seen(region).next())
+    }
+
     /// Follows the region through the life of commands that are aimed at `aim`.
     pub fn cover(&mut self, region: RegionId, aim: Tick, feeds: &mut Feeds) {
         let watch = self.0.entry(region).or_default();
@@ -48,9 +53,9 @@ impl Watches {
         due.map(|(_, id)| id).collect()
     }
 
-    pub fn on_ended(&mut self, region: RegionId) {
+    pub fn on_trimmed(&mut self, region: RegionId, oldest: Tick) {
         let watch = self.0.entry(region).or_default();
-        watch.until = None;
+        (watch.seen, watch.until) = (watch.seen.max(oldest.minus(1)), None);
         watch.reminders.clear();
     }
 }

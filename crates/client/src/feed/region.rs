@@ -1,6 +1,6 @@
 //! One region's readers, and which replicas feed which of them.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use baton_protocol::*;
 
@@ -9,13 +9,15 @@ use crate::{VerifiedBlock, peers::Peers};
 
 /// A fork is noticed if the other header comes within this many heights.
 const RECENT_COMMITS: usize = 64;
-/// How long a replica that said `Unavailable` is left alone.
-const REST: Duration = Duration::from_millis(500);
+/// How long a replica that said `Unavailable` is left alone. It doubles while the replica keeps
+/// saying so, which gives the other seats their turn however far away they are.
+const REST_MIN: Duration = Duration::from_millis(50);
+const REST_MAX: Duration = Duration::from_millis(400);
 /// How long the readers that are behind wait for a replica, and the time that it earns with each
 /// tick. Their pace matters less than the load that they cause.
 const BACK_PATIENCE: Duration = Duration::from_millis(400);
 const BACK_TICK_TIME: Duration = Duration::from_millis(10);
-/// A front that is this close to the clock is as good as the newest block.
+/// A block that is this close to the clock is as good as the newest.
 const RECENT_TICKS: u32 = 10;
 
 struct Reader {
@@ -34,6 +36,7 @@ struct Back {
 /// What a replica has said that it cannot do. It is only its word.
 #[derive(Default)]
 struct Excuse {
+    rest: Duration,
     rest_until: Moment,
     oldest: Tick,
 }
@@ -45,6 +48,8 @@ pub(super) struct Feed {
     front: Front,
     back: Option<Back>,
     excuses: BTreeMap<ServerId, Excuse>,
+    /// The old blocks that replicas have sent as their newest, by first tick.
+    stale_newest: BTreeMap<ServerId, Tick>,
     recent: BTreeMap<Height, Arc<Commit>>,
     has_forked: bool,
     wake: Moment,
@@ -58,6 +63,7 @@ impl Feed {
             front: Front::new(region),
             back: None,
             excuses: BTreeMap::new(),
+            stale_newest: BTreeMap::new(),
             recent: BTreeMap::new(),
             has_forked: false,
             wake: Moment(0),
@@ -131,6 +137,10 @@ impl Feed {
         let header = block.header().clone();
         let is_front = self.front.wants(server, &header);
         let is_newest = is_front && self.front.position.next.is_none();
+        if is_newest && !is_recent(now, header.last_tick, peers.world()) {
+            self.on_stale_newest(now, server, block, peers);
+            return None;
+        }
         let wants = |reader: &Reader| {
             let position = reader.position;
             !reader.paused && (position.leads_to(&header) || (is_newest && position.next.is_none()))
@@ -140,6 +150,7 @@ impl Feed {
             return None;
         }
         let block = verify(now, server, block, peers)?;
+        self.excuses.entry(server).and_modify(|excuse| excuse.rest = Duration::ZERO);
         self.recent.entry(header.height).or_insert_with(|| block.certified.commit.clone());
         if self.recent.len() > RECENT_COMMITS {
             self.recent.pop_first();
@@ -160,6 +171,32 @@ impl Feed {
         Some((block, owners))
     }
 
+    /// Either the region has stalled, or a liar wants a stream to start where history is gone.
+    /// The newest of f+1 such blocks is no older than an honest replica's.
+    fn on_stale_newest(
+        &mut self,
+        now: Now,
+        by: ServerId,
+        block: CertifiedBlock,
+        peers: &mut Peers,
+    ) {
+        if !self.stale_newest.contains_key(&by)
+            && let Some(block) = verify(now, by, block, peers)
+        {
+            self.stale_newest.insert(by, block.header().first_tick);
+        }
+        if self.stale_newest.len() > peers.world().f() {
+            let next = mem::take(&mut self.stale_newest).into_values().max();
+            self.place_newest(Position { next, parent: None });
+            self.wake = Moment(0);
+        }
+    }
+
+    fn place_newest(&mut self, position: Position) {
+        let unplaced = self.readers.iter_mut().filter(|r| !r.paused && r.position.next.is_none());
+        unplaced.for_each(|reader| reader.position = position);
+    }
+
     pub fn on_unavailable(
         &mut self,
         now: Now,
@@ -171,7 +208,9 @@ impl Feed {
             return Vec::new();
         }
         let oldest = if let Unavailable::Trimmed { oldest } = why { oldest } else { Tick(0) };
-        self.excuses.insert(server, Excuse { rest_until: now.steady + REST, oldest });
+        let excuse = self.excuses.entry(server).or_default();
+        let rest = (2 * excuse.rest).clamp(REST_MIN, REST_MAX);
+        *excuse = Excuse { rest, rest_until: now.steady + rest, oldest };
         self.front.drop_server(server, peers);
         if let Some(back) = self.back.take_if(|back| back.source.server == server) {
             back.source.close(peers);
@@ -209,11 +248,10 @@ impl Feed {
     /// Moves the front if it feeds nobody, or if it has yet to start and could feed more.
     fn place_front(&mut self, now: Now, peers: &mut Peers) {
         let front = self.front.position;
-        let clock = peers.world().tick_at(now.unix_us);
-        if self.front.has_advanced() && front.next >= Some(clock.minus(RECENT_TICKS)) {
-            let unplaced =
-                self.readers.iter_mut().filter(|r| !r.paused && r.position.next.is_none());
-            unplaced.for_each(|reader| reader.position = front);
+        if self.front.has_advanced() && front.next.is_some_and(|t| is_recent(now, t, peers.world()))
+        {
+            self.stale_newest.clear();
+            self.place_newest(front);
         }
         let positions = self.active().map(|reader| reader.position);
         let earliest = positions.clone().min_by_key(|position| position.next);
@@ -242,7 +280,7 @@ impl Feed {
             back.source.close(peers);
             if now.steady >= back.deadline {
                 // For long enough that every other seat gets its turn.
-                let rest = BACK_PATIENCE * peers.world().f() as u32 + REST;
+                let rest = BACK_PATIENCE * peers.world().f() as u32 + REST_MAX;
                 self.excuses.entry(back.source.server).or_default().rest_until = now.steady + rest;
             }
         }
@@ -264,6 +302,10 @@ impl Feed {
             back.deadline
         })
     }
+}
+
+fn is_recent(now: Now, tick: Tick, world: &World) -> bool {
+    tick.plus(RECENT_TICKS) >= world.tick_at(now.unix_us)
 }
 
 fn is_rested(excuses: &BTreeMap<ServerId, Excuse>, now: Now, server: ServerId) -> bool {

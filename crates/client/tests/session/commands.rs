@@ -272,6 +272,15 @@ fn a_newborn_can_be_commanded_at_once_by_a_slow_clock() {
 }
 
 #[test]
+fn commands_go_on_when_the_clock_is_set_back() {
+    let mut bench = parked();
+    bench.run_ticks(2_000);
+    let id = bench.send(set(TRUCK)).id;
+    bench.clock_error_ms = -90_000;
+    assert_eq!(bench.answer_to(id), Ok(Some(TRUCK)));
+}
+
+#[test]
 fn the_lead_grows_until_commands_make_their_tick() {
     let mut bench = parked();
     bench.uplink_ms = 25;

@@ -188,6 +188,23 @@ fn trimmed_history_is_an_error_only_on_a_quorums_word() {
 }
 
 #[test]
+fn a_liar_cannot_start_a_stream_in_the_past_even_in_a_stall() {
+    for is_stalled in [false, true] {
+        let mut bench = Bench::with(row(1, Vec::new(), |_| {}), |o| o.prefer = vec![ServerId(0)]);
+        bench.run_ms(100 * TICK_MS + 20);
+        bench.group(WEST).is_stalled = is_stalled;
+        bench.servers.iter_mut().for_each(|server| server.oldest = Tick(50));
+        bench.set(ServerId(0), Conduct::Rewind);
+        bench.run_ticks(40);
+        let ticket = bench.ask(|session, _| session.follow(WEST, None)).unwrap();
+        bench.run_ticks(20);
+        let first = bench.blocks(ticket).next().expect("a block").0.header().first_tick;
+        assert!(first >= Tick(if is_stalled { 100 } else { 140 }));
+        assert_whole(&bench, ticket, WEST, first.0);
+    }
+}
+
+#[test]
 fn a_fork_is_reported_with_proof_and_the_stream_keeps_to_its_branch() {
     let mut bench = bench(1);
     let ticket = bench.follow(WEST, 1);
