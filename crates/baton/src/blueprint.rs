@@ -23,7 +23,8 @@ pub struct Blueprint {
     #[arg(long, default_value = "baton")]
     name: String,
     /// How many of each region's 3f+1 servers may fail or lie
-    #[arg(long, short, default_value_t = 1, value_parser = value_parser!(u8).range(1..=i64::from(F_MAX)))]
+    #[arg(long, short, default_value_t = 1)]
+    #[arg(value_parser = value_parser!(u8).range(1..=i64::from(F_MAX)))]
     f: u8,
     /// Ticks a second
     #[arg(long, default_value_t = 20, value_parser = value_parser!(u32).range(1..=1_000))]
@@ -52,7 +53,8 @@ struct Map {
     #[arg(long, default_value = "2x2", value_name = "COLUMNSxROWS", value_parser = parse::grid)]
     grid: [u16; 2],
     /// Or this many unequal regions, cut so that towns get small ones
-    #[arg(long, conflicts_with = "grid", value_name = "REGIONS", value_parser = value_parser!(u16).range(1..))]
+    #[arg(long, conflicts_with = "grid", value_name = "REGIONS")]
+    #[arg(value_parser = value_parser!(u16).range(1..))]
     cut: Option<u16>,
     /// Where people live: columns x_m and y_m, or lon and lat, and optionally people
     #[arg(long, value_name = "CSV")]
@@ -61,7 +63,8 @@ struct Map {
     #[arg(long, value_name = "WIDTHxHEIGHT", value_parser = parse::size)]
     size: Option<Point>,
     /// The south-west corner
-    #[arg(long, default_value = "0,0", value_name = "LON,LAT", allow_hyphen_values = true, value_parser = parse::lon_lat)]
+    #[arg(long, default_value = "0,0", value_name = "LON,LAT")]
+    #[arg(allow_hyphen_values = true, value_parser = parse::lon_lat)]
     origin: [f64; 2],
 }
 

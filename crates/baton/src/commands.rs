@@ -5,19 +5,26 @@ mod audit;
 mod check;
 mod enrol;
 mod init;
+mod init_disks;
 mod send;
+mod serve;
 mod snapshot;
 mod status;
+mod trust_disk;
+mod up;
 mod watch;
 mod whereabouts;
 
 use std::process::ExitCode;
 
 use anyhow::Result;
+use tracing::level_filters::LevelFilter;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     Init(init::Init),
+    Up(up::Up),
+    Serve(serve::Serve),
     Status(status::Status),
     Watch(watch::Watch),
     Snapshot(snapshot::Snapshot),
@@ -28,12 +35,21 @@ pub enum Command {
     Enrol(enrol::Enrol),
     Assemble(assemble::Assemble),
     Check(check::Check),
+    InitDisks(init_disks::InitDisks),
+    TrustDisk(trust_disk::TrustDisk),
 }
 
 impl Command {
+    /// A server's log is all that it says. The other commands' results speak for them.
+    pub fn log_level(&self) -> LevelFilter {
+        if matches!(self, Self::Serve(_)) { LevelFilter::INFO } else { LevelFilter::WARN }
+    }
+
     pub fn run(self) -> Result<ExitCode> {
         match self {
             Self::Init(command) => command.run(),
+            Self::Up(command) => command.run(),
+            Self::Serve(command) => command.run(),
             Self::Status(command) => command.run(),
             Self::Watch(command) => command.run(),
             Self::Snapshot(command) => command.run(),
@@ -43,6 +59,8 @@ impl Command {
             Self::Enrol(command) => command.run(),
             Self::Assemble(command) => command.run(),
             Self::Check(command) => command.run(),
+            Self::InitDisks(command) => command.run(),
+            Self::TrustDisk(command) => command.run(),
         }
     }
 }

@@ -21,7 +21,8 @@ pub struct Connection {
     #[arg(long, global = true, value_name = "FILE", conflicts_with = "agency")]
     key: Option<PathBuf>,
     /// How long to wait for the servers
-    #[arg(long, global = true, default_value = "10", value_name = "SECONDS", value_parser = parse::seconds)]
+    #[arg(long, global = true, env = "BATON_TIMEOUT", default_value = "10")]
+    #[arg(value_name = "SECONDS", value_parser = parse::seconds)]
     pub timeout: Duration,
 }
 

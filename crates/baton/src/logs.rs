@@ -17,8 +17,8 @@ pub struct Logs {
 }
 
 impl Logs {
-    pub fn start(self) {
-        let filter = self.log.unwrap_or_else(|| Targets::new().with_default(LevelFilter::WARN));
+    pub fn start(self, default: LevelFilter) {
+        let filter = self.log.unwrap_or_else(|| Targets::new().with_default(default));
         let lines = fmt::layer().with_writer(io::stderr);
         let lines = if self.log_json { lines.json().boxed() } else { lines.boxed() };
         tracing_subscriber::registry().with(lines).with(filter).init();

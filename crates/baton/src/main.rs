@@ -5,7 +5,9 @@ mod commands;
 mod connection;
 mod logs;
 mod output;
+mod own_server;
 mod parse;
+mod stop;
 mod view;
 mod world_path;
 
@@ -36,7 +38,7 @@ Exit codes: 0 for yes, 1 for no (rejected, unwell, a promise broken), 2 if it co
 
 fn main() -> ExitCode {
     let Cli { command, logs } = Cli::parse();
-    logs.start();
+    logs.start(command.log_level());
     // The usual limit of 1,024 is fewer than a server's clients, or a client's servers.
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!("cannot raise the limit on open files: {error}");

@@ -34,7 +34,9 @@ pub fn grid(text: &str) -> Result<[u16; 2], &'static str> {
 }
 
 pub fn lon_lat(text: &str) -> Result<[f64; 2], &'static str> {
-    pair(text, ',').ok_or("expected a longitude and a latitude, such as 150.1,-33.5")
+    let on_earth = |[lon, lat]: &[f64; 2]| lon.abs() <= 180.0 && lat.abs() <= 85.0;
+    let problem = "expected a longitude within 180 and a latitude within 85, such as 150.1,-33.5";
+    pair(text, ',').filter(on_earth).ok_or(problem)
 }
 
 pub fn seconds(text: &str) -> Result<Duration, &'static str> {

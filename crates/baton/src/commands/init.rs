@@ -1,13 +1,14 @@
 //! `baton init`.
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{path::PathBuf, process::ExitCode, sync::Arc};
 
 use anyhow::{Result, ensure};
 use baton_protocol::AgencyId;
 use baton_setup::{Card, WorldFolder};
 use clap::value_parser;
 
-use crate::{blueprint::Blueprint, output::Output, view::WorldView};
+use super::init_disks::init_disk;
+use crate::{blueprint::Blueprint, output::Output, own_server::OwnServer, view::WorldView};
 
 /// Make a whole world for this machine: its file, everyone's keys and every server's disk
 #[derive(clap::Args)]
@@ -56,7 +57,10 @@ impl Init {
             Card::enrol(&folder, name, addresses.map(|text| text.parse().expect("host:port")))
         };
         let cards = (0..agencies).map(enrol).collect::<Result<Vec<_>, _>>()?;
-        let world = draft.write(&folder, &cards)?;
+        let world = Arc::new(draft.write(&folder, &cards)?);
+        for server in world.server_ids() {
+            init_disk(&OwnServer::in_folder(&world, &folder, server)?, &folder)?;
+        }
         self.output.show(&WorldView::new(&world))?;
         Ok(ExitCode::SUCCESS)
     }

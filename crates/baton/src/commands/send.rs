@@ -88,7 +88,8 @@ struct Course {
     #[arg(long, group = "plan", value_name = "X,Y", value_parser = parse::point)]
     to: Vec<Point>,
     /// Or keep on this way, in degrees clockwise from north
-    #[arg(long, group = "plan", value_name = "DEGREES", allow_hyphen_values = true, value_parser = parse::heading)]
+    #[arg(long, group = "plan", value_name = "DEGREES")]
+    #[arg(allow_hyphen_values = true, value_parser = parse::heading)]
     heading: Option<Velocity>,
     /// Or wander, turning about this often
     #[arg(long, group = "plan", value_name = "SECONDS", value_parser = parse::seconds)]

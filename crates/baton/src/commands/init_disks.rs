@@ -1,0 +1,62 @@
+//! `baton init-disks`.
+
+use std::{fs::File, io, path::PathBuf, process::ExitCode};
+
+use anyhow::{Context, Result, ensure};
+use baton_protocol::{Party, ServerId};
+use baton_setup::WorldFolder;
+
+use crate::{own_server::OwnServer, world_path::open_world};
+
+/// Joining, step 4, by each agency: prepare its own servers' disks, once, before the world starts
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  baton init-disks ours
+  baton init-disks ours --server 7 --data /var/lib/baton
+
+A disk made this way may vote from the first tick, so never use it to replace a lost one: that
+server would have forgotten its votes. Run `baton serve` on an empty folder, and it rejoins.")]
+pub struct InitDisks {
+    /// The agency's folder, with its keys and world.toml in it
+    #[arg(default_value = ".")]
+    world: PathBuf,
+    /// Only this server, by its number in the world file [default: all whose keys are here]
+    #[arg(long, value_name = "N")]
+    server: Option<ServerId>,
+    /// Where its disk is to be [default: data/server-N in the world's folder]
+    #[arg(long, value_name = "FOLDER", requires = "server")]
+    data: Option<PathBuf>,
+}
+
+impl InitDisks {
+    pub fn run(self) -> Result<ExitCode> {
+        let (world, folder) = open_world(&self.world)?;
+        let mut servers = folder.own_servers(&world);
+        servers.retain(|server| self.server.is_none_or(|only| only == *server));
+        ensure!(!servers.is_empty(), "{} has the key of no such server", self.world.display());
+        for id in servers {
+            let mut server = OwnServer::in_folder(&world, &folder, id)?;
+            server.data = self.data.clone().unwrap_or(server.data);
+            init_disk(&server, &folder)?;
+            println!("{} has its disk in {}", server.name(), server.data.display());
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+pub fn init_disk(server: &OwnServer, folder: &WorldFolder) -> Result<()> {
+    let OwnServer { world, id, key, .. } = server;
+    // Kept beside the key, because it must outlast the disk.
+    let mark = folder.key_file(world, Party::Server(*id));
+    let mark = mark.with_extension(format!("disk-made-for-{:.16}", world.id()));
+    ensure!(
+        !mark.exists(),
+        "{} has had a disk in this world already, and may have voted. To replace a lost disk, \
+         run `baton serve` on an empty folder",
+        server.name()
+    );
+    let genesis = |region| folder.read_genesis(world, region).map_err(io::Error::other);
+    server.with_disk(|disk| baton_server::init(world, key, disk, genesis))?;
+    File::create(&mark).map(drop).with_context(|| mark.display().to_string())
+}

@@ -1,0 +1,99 @@
+//! `baton serve`.
+
+use std::{
+    io::{self, Write},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    process::ExitCode,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use anyhow::{Context, Result};
+use baton_region::StandardRules;
+use baton_server::{Config, Node, SEGMENT_BYTES};
+use baton_transport::{Endpoint, now};
+
+use crate::{own_server::ServerPaths, stop};
+
+/// Run one server, until SIGTERM or Ctrl-C
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  baton serve --world ours --key ours/keys/fire.server-0.key --data /var/lib/baton
+
+It prints one line when it is listening, and logs to standard error. With an empty data folder it
+rejoins from its peers: that is how a lost disk is replaced.")]
+pub struct Serve {
+    #[command(flatten)]
+    server: ServerPaths,
+    /// [default: the port in the world file, on all interfaces unless its address is loopback]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Also stop when standard input ends
+    #[arg(long, hide = true)]
+    until_end_of_input: bool,
+}
+
+impl Serve {
+    pub fn run(self) -> Result<ExitCode> {
+        let server = self.server.open()?;
+        let (world, name) = (&server.world, server.name());
+        let public = &world.servers[server.id.index()].address;
+        let address = self.listen.unwrap_or_else(|| local_side(public));
+        let endpoint = Endpoint::new(world.clone(), &server.key, Some(address))?;
+
+        let stopping = Arc::new(AtomicBool::new(false));
+        let (flag, waker) = (stopping.clone(), endpoint.waker());
+        let stop = move || {
+            flag.store(true, Ordering::Relaxed);
+            waker.wake();
+        };
+        if self.until_end_of_input {
+            stop::on_end_of_input(stop.clone())?;
+        }
+        stop::on_signal(stop)?;
+
+        let node = server.with_disk(|disk| {
+            let (world, key, rules) = (world.clone(), server.key.clone(), Arc::new(StandardRules));
+            let (entropy, segment_bytes) = (rand::random(), SEGMENT_BYTES);
+            Node::start(Config { world, key, rules, disk, entropy, segment_bytes }, now())
+        })?;
+        let regions = world.hosted_by(server.id).count();
+        tracing::info!(world = %world.id(), %address, regions, "{name} has started");
+        writeln!(io::stdout(), "{name} is listening on {address}, with {regions} regions")?;
+        baton_server::serve(node, endpoint, &stopping).with_context(|| format!("{name} failed"))?;
+        tracing::info!("{name} has stopped");
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// Where to listen in order to be reached at `address`, which may be a router's and not ours.
+fn local_side(address: &str) -> SocketAddr {
+    let (host, port) = address.rsplit_once(':').expect("the world file has only host:port");
+    let ip = match host.trim_matches(['[', ']']).parse::<IpAddr>() {
+        Ok(ip) if ip.is_loopback() => ip,
+        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        _ if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
+    };
+    SocketAddr::new(ip, port.parse().expect("the world file has only valid ports"))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn only_a_loopback_address_is_listened_on_as_it_is() {
+        for (address, expected) in [
+            ("127.0.0.1:1", "127.0.0.1:1"),
+            ("[::1]:2", "[::1]:2"),
+            ("localhost:3", "127.0.0.1:3"),
+            ("203.0.113.9:4", "0.0.0.0:4"),
+            ("[2001:db8::1]:5", "[::]:5"),
+            ("baton.example.org:6", "0.0.0.0:6"),
+        ] {
+            assert_eq!(super::local_side(address).to_string(), expected);
+        }
+    }
+}

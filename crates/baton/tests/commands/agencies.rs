@@ -1,0 +1,86 @@
+//! Four agencies that do not trust each other, each in its own folder.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::shell::{Shell, eventually};
+
+const AGENCIES: [&str; 4] = ["fire", "health", "police", "roads"];
+
+/// The only way in which anything passes between folders.
+fn post(shell: &Shell, from: &str, to: &str, file: &str) {
+    let text = fs::read_to_string(shell.path(&format!("{from}/{file}"))).unwrap();
+    assert!(!text.contains("private-key"));
+    fs::create_dir_all(shell.path(to)).unwrap();
+    fs::write(shell.path(&format!("{to}/{file}")), text).unwrap();
+}
+
+/// Each agency enrols and posts its card to a clerk, who holds no key.
+fn enrolled() -> Shell {
+    let shell = Shell::new();
+    for (agency, port) in AGENCIES.into_iter().zip(shell.port()..) {
+        shell.ok(&format!("enrol {agency} --name {agency} --server localhost:{port}"));
+        post(&shell, agency, "clerk", &format!("{agency}.card.toml"));
+    }
+    shell
+}
+
+/// The clerk makes the world file, and posts it to each agency. Returns the world's id.
+fn assemble(shell: &Shell, options: &str) -> serde_json::Value {
+    let cards = AGENCIES.map(|agency| format!("clerk/{agency}.card.toml")).join(" ");
+    let world = shell.json(&format!("assemble --out clerk {cards} {options}"));
+    AGENCIES.iter().for_each(|agency| post(shell, "clerk", agency, "world.toml"));
+    world["id"].clone()
+}
+
+#[test]
+fn agencies_run_a_world_together_and_command_only_their_own() {
+    let shell = enrolled();
+    let homes = "lon,lat,people\n150.002,-33.498,900\n150.004,-33.497,700\n150.03,-33.48,20\n";
+    fs::write(shell.path("people.csv"), homes).unwrap();
+    let id = assemble(&shell, "--cut 5 --population-file people.csv --origin 150,-33.5");
+    let _running = AGENCIES.map(|agency| {
+        let checked = shell.json(&format!("check {agency}"));
+        assert_eq!((&checked["id"], &checked["regions"]), (&id, &json!(5)));
+        shell.ok(&format!("init-disks {agency}"));
+        let (up, servers) = shell.up(agency);
+        assert_eq!(servers.len(), 1);
+        up
+    });
+
+    let truck = shell.json("send -w fire spawn vehicle --at 50,50")["entity"].clone();
+    let drive = format!("drive {truck} --speed 500 --to 60,50");
+    let seized = shell.ends_with(1, &format!("send -w police {drive} --json")).json();
+    assert_eq!(seized["rejection"], "wrong_agency");
+    shell.fails(&format!("send -w police --agency fire {drive}"), "fire.key");
+    let place = || shell.json(&format!("where -w health {truck}"))["entity"]["at_m"].clone();
+    assert_eq!(place(), json!([50.0, 50.0]));
+    shell.ok(&format!("send -w fire {drive}"));
+    eventually(|| (place() == json!([60.0, 50.0])).then_some(()));
+
+    // An outsider has the public world file, and then writes itself into its own copy.
+    shell.ok("enrol outsider --name fire");
+    post(&shell, "clerk", "outsider", "world.toml");
+    shell.fails("snapshot -w outsider --key outsider/keys/fire.key", "not the key of any agency");
+    let key_in = |folder: &str| {
+        let card = baton_setup::Card::read(&shell.path(&format!("{folder}/fire.card.toml")));
+        card.unwrap().key.to_string()
+    };
+    shell.edit("outsider/world.toml", &key_in("fire"), &key_in("outsider"));
+    let refused = shell.ends_with(1, "status -w outsider");
+    assert!(refused.errors.contains("another world"), "{}", refused.errors);
+    assert_eq!(refused.out.matches("no replica answers").count(), 5);
+}
+
+#[test]
+fn a_clerk_who_changes_a_card_is_caught_by_its_agency() {
+    let shell = enrolled();
+    shell.ok("enrol cheat --name police --server localhost:9");
+    post(&shell, "cheat", "clerk", "police.card.toml");
+    assemble(&shell, "");
+    shell.fails("check police", "the world gives this agency another key");
+    shell.fails("init-disks police", "the world file lists another key in its place");
+    assert_eq!(shell.json("check fire")["unconfirmed"], json!(["health", "police", "roads"]));
+    shell.fails("check fire --card police/police.card.toml", "another key");
+}

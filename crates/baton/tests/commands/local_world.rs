@@ -1,0 +1,119 @@
+//! A world on one machine, from `init` to its last server's end.
+
+use std::{collections::BTreeSet, fs, net::TcpListener};
+
+use baton_protocol::{CertifiedBlock, Event, Verifier, decode};
+use baton_setup::WorldFolder;
+use serde_json::{Value, json};
+
+use crate::shell::{Shell, eventually, list, signal};
+
+fn with_world(options: &str) -> Shell {
+    let shell = Shell::new();
+    shell.ok(&format!("init . --port {} {options}", shell.port()));
+    shell
+}
+
+/// Waits until every replica votes, and returns the status.
+fn all_voting(shell: &Shell) -> Value {
+    eventually(|| {
+        let status = shell.run("status --json").json();
+        let mut replicas = list(&status["regions"]).iter().flat_map(|r| list(&r["replicas"]));
+        replicas.all(|replica| replica["standing"] == "voting").then(|| status.clone())
+    })
+}
+
+/// The events that a printed certificate proves, checked with the world file alone.
+fn proven_by(shell: &Shell, certificate: &Value) -> Vec<Event> {
+    let world = WorldFolder::new(shell.path(".")).read_world().unwrap();
+    let bytes = hex::decode(certificate["block"].as_str().unwrap()).unwrap();
+    let block: CertifiedBlock = decode(&bytes).unwrap();
+    let ticks = Verifier::new(world.into()).block(block).unwrap().ticks().unwrap();
+    ticks.into_iter().find(|(tick, _)| certificate["tick"] == tick.0).unwrap().1
+}
+
+#[test]
+fn a_truck_crosses_a_border_and_every_command_tells_the_same_story() {
+    let shell = with_world("--grid 2x1 --servers 8 --population 500 --origin 150,-33.5");
+    let _up = shell.up(".");
+    let status = all_voting(&shell);
+    assert_eq!((&status["unreachable"], &status["evidence"]), (&json!([]), &json!([])));
+
+    let spawned =
+        shell.json("send spawn vehicle --at 990,500 --speed 20 --to 1010,500 --attributes hi");
+    let (truck, born) = (&spawned["entity"], spawned["certificate"]["tick"].as_u64().unwrap());
+    let found = eventually(|| {
+        let found = shell.json(&format!("where {truck}"));
+        (found["entity"]["at_m"] == json!([1010.0, 500.0])).then_some(found)
+    });
+    assert_eq!((&found["entity"]["region"], &found["entity"]["hops"]), (&json!(1), &json!(1)));
+    assert_eq!(found["entity"]["attributes"], hex::encode("hi"));
+    let [handoff] = list(&found["handoffs"]) else { panic!("{found}") };
+    let released = |event: &Event| matches!(event, Event::Released { id, .. } if *truck == id.0);
+    let arrived = |e: &Event| matches!(e, Event::Arrived { entity, .. } if *truck == entity.id.0);
+    assert!(proven_by(&shell, &handoff["release"]).iter().any(released));
+    assert!(proven_by(&shell, &handoff["accept"]).iter().any(arrived));
+    assert!(shell.ok(&format!("where {truck}")).contains("accepted: region 1"));
+
+    let watched = shell.ok(&format!("watch 0 --from {born} --ticks 30 --json"));
+    let ticks = Vec::from_iter(watched.lines().map(|line| line.parse::<Value>().unwrap()));
+    assert!(ticks.iter().map(|tick| tick["tick"].as_u64().unwrap()).eq(born..born + 30));
+    let events = ticks.iter().flat_map(|tick| list(&tick["events"]));
+    let story = Vec::from_iter(events.filter(|e| e["id"] == *truck).map(|e| &e["event"]));
+    assert_eq!(story[..2], ["spawned", "released"]);
+
+    let [release, accept] =
+        ["release", "accept"].map(|side| handoff[side]["tick"].as_u64().unwrap());
+    for (tick, owner) in [(release, 0), (accept - 1, 0), (accept, 1)] {
+        let snapshot = shell.json(&format!("snapshot --tick {tick}"));
+        let entities = list(&snapshot["entities"]);
+        let ids = BTreeSet::from_iter(entities.iter().map(|entity| entity["id"].as_u64()));
+        assert_eq!((entities.len(), ids.len()), (501, 501));
+        assert_eq!(entities.iter().find(|e| e["id"] == *truck).unwrap()["region"], owner);
+    }
+
+    shell.ok(&format!("send retire {truck}"));
+    let again = shell.ends_with(1, &format!("send steer {truck} 90 --json")).json();
+    assert_eq!(again["rejection"], "retired");
+    assert_eq!(shell.json("snapshot --kind vehicle")["entities"], json!([]));
+}
+
+#[test]
+fn status_shows_a_lost_leader_and_an_empty_disk_rejoins() {
+    let shell = with_world("--cut 3 --population 300");
+    let (_up, servers) = shell.up(".");
+    let leader = all_voting(&shell)["regions"][0]["leader"].clone();
+    let number = leader["server"].as_u64().unwrap() as usize;
+    assert!(signal(servers[number], "KILL"));
+    eventually(|| {
+        let status = shell.run("status --json").json();
+        let replaced = status["regions"][0]["leader"] != leader;
+        (replaced && status["ok"] == true && status["unreachable"] == json!([leader])).then_some(())
+    });
+
+    fs::remove_dir_all(shell.path(&format!("data/server-{number}"))).unwrap();
+    shell.fails(&format!("init-disks --server {number}"), "may have voted");
+    let mut serve = shell.start(&format!("serve --key keys/agency-{number}.server-0.key"));
+    assert!(serve.line().contains("is listening"));
+    all_voting(&shell);
+    assert!(serve.end("TERM").success());
+}
+
+#[test]
+fn up_leaves_no_server_behind_however_it_ends_and_the_world_goes_on() {
+    let shell = with_world("--grid 1x1");
+    for (round, ending) in ["INT", "KILL", "TERM"].into_iter().enumerate() {
+        let (up, servers) = shell.up(".");
+        let tick = shell.json("send spawn person --at 5,5")["certificate"]["tick"].clone();
+        let snapshot = shell.json(&format!("snapshot --tick {tick}"));
+        assert_eq!(list(&snapshot["entities"]).len(), round + 1);
+        if up.end(ending).success() {
+            assert!(servers.iter().all(|server| !signal(*server, "0")));
+        } else {
+            assert_eq!(ending, "KILL");
+        }
+        for port in shell.port()..shell.port() + 4 {
+            eventually(|| TcpListener::bind(("127.0.0.1", port)).ok());
+        }
+    }
+}

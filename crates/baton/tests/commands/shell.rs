@@ -1,0 +1,153 @@
+//! Typing commands in a folder.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader, Lines},
+    path::PathBuf,
+    process::{Child, ChildStdout, Command, ExitStatus, Stdio},
+    thread,
+    time::{Duration, Instant},
+};
+
+use baton_setup::Ports;
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// Enough for a machine that is busy with all the other tests.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Shell {
+    folder: TempDir,
+    ports: Ports,
+}
+
+pub struct Ran {
+    pub code: Option<i32>,
+    pub out: String,
+    pub errors: String,
+}
+
+impl Shell {
+    pub fn new() -> Self {
+        Self { folder: TempDir::new().unwrap(), ports: Ports::reserve(16).unwrap() }
+    }
+
+    /// The first of 16 that are this shell's own.
+    pub fn port(&self) -> u16 {
+        self.ports.addresses()[0].port()
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    pub fn edit(&self, name: &str, from: &str, to: &str) {
+        let text = fs::read_to_string(self.path(name)).unwrap();
+        assert!(text.contains(from), "{from} is not in {name}");
+        fs::write(self.path(name), text.replacen(from, to, 1)).unwrap();
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_baton"));
+        command.args(line.split_whitespace()).current_dir(&self.folder).env_clear();
+        command.env("BATON_TIMEOUT", PATIENCE.as_secs().to_string());
+        command
+    }
+
+    pub fn run(&self, line: &str) -> Ran {
+        let output = self.command(line).output().unwrap();
+        let [out, errors] = [output.stdout, output.stderr].map(|b| String::from_utf8(b).unwrap());
+        Ran { code: output.status.code(), out, errors }
+    }
+
+    #[track_caller]
+    pub fn ends_with(&self, code: i32, line: &str) -> Ran {
+        let ran = self.run(line);
+        assert_eq!(ran.code, Some(code), "baton {line}\n{}{}", ran.out, ran.errors);
+        ran
+    }
+
+    #[track_caller]
+    pub fn ok(&self, line: &str) -> String {
+        self.ends_with(0, line).out
+    }
+
+    #[track_caller]
+    pub fn json(&self, line: &str) -> Value {
+        self.ends_with(0, &format!("{line} --json")).json()
+    }
+
+    /// It cannot be done, and the message has these words.
+    #[track_caller]
+    pub fn fails(&self, line: &str, words: &str) {
+        let errors = self.ends_with(2, line).errors;
+        assert!(errors.contains(words), "baton {line}\nexpected {words:?} in: {errors}");
+    }
+
+    pub fn start(&self, line: &str) -> Background {
+        let mut child = self.command(line).stdout(Stdio::piped()).spawn().unwrap();
+        Background { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child }
+    }
+
+    /// Starts `baton up`, and returns it with its servers' process ids.
+    pub fn up(&self, world: &str) -> (Background, Vec<u32>) {
+        let mut up = self.start(&format!("up {world}"));
+        let mut servers = Vec::new();
+        while let Some((_, id)) = up.line().split_once("as process ") {
+            servers.push(id.parse().unwrap());
+        }
+        (up, servers)
+    }
+}
+
+impl Ran {
+    pub fn json(&self) -> Value {
+        serde_json::from_str(&self.out).unwrap()
+    }
+}
+
+/// A command that is still running. It is killed when dropped.
+pub struct Background {
+    child: Child,
+    lines: Lines<BufReader<ChildStdout>>,
+}
+
+impl Background {
+    #[track_caller]
+    pub fn line(&mut self) -> String {
+        self.lines.next().expect("the command has ended").unwrap()
+    }
+
+    pub fn end(mut self, signal_name: &str) -> ExitStatus {
+        assert!(signal(self.child.id(), signal_name));
+        eventually(|| self.child.try_wait().unwrap())
+    }
+}
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        _ = self.child.kill().and_then(|()| self.child.wait());
+    }
+}
+
+/// Returns whether the process was there.
+pub fn signal(process: u32, name: &str) -> bool {
+    let kill = Command::new("sh").arg("-c").arg(format!("kill -{name} {process}")).output();
+    kill.unwrap().status.success()
+}
+
+#[track_caller]
+pub fn eventually<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(result) = attempt() {
+            return result;
+        }
+        assert!(Instant::now() < deadline, "it never happened");
+        thread::sleep(Duration::from_millis(100));
+    }
+}
+
+pub fn list(value: &Value) -> &[Value] {
+    value.as_array().unwrap()
+}
