@@ -131,23 +131,25 @@ fn main() {
         regions.push((restored.expect("the genesis is sound"), TickInputs::default()));
         genesis.push(Entry::Genesis { region, bytes: bytes.into() });
     }
-    // Enough blocks that the genesis and the census are behind it.
-    genesis.extend((1..=2).flat_map(|tick| play(&fixture, &mut regions, Tick(tick)).0));
+    // The audit works in eights, so with these the genesis and the census are behind it.
+    genesis.extend((1..=7).flat_map(|tick| play(&fixture, &mut regions, Tick(tick)).0));
     let starting = timed(genesis);
     let (mut replaying, mut events) = (Duration::ZERO, 0);
     for tick in 0..u32::from(ticks) {
-        let (entries, count) = play(&fixture, &mut regions, Tick(3 + tick));
+        let (entries, count) = play(&fixture, &mut regions, Tick(8 + tick));
         (replaying, events) = (replaying + timed(entries), events + count);
     }
+    let world_seconds =
+        f64::from(auditor.ticks_checked().saturating_sub(7)) / f64::from(world.tick_hz);
     let findings = auditor.finish();
     assert!(findings.ok, "{:#?}", findings.violations);
-    let world_seconds = f64::from(ticks) / f64::from(world.tick_hz);
     println!(
         "{} entities, {:.0} events and {:.0} handoffs a second: {starting:.2?} to start, then {:.1} \
          times real time",
         findings.entities,
         events as f64 / world_seconds,
-        findings.handoffs.done as f64 / world_seconds,
+        findings.handoffs.done as f64 * f64::from(world.tick_hz)
+            / f64::from(findings.ticks_checked),
         world_seconds / replaying.as_secs_f64(),
     );
 }

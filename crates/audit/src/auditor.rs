@@ -7,7 +7,7 @@ use rayon::prelude::*;
 
 use crate::{
     Breach, Conviction, Coverage, Entry, Findings, HandoffCounts, Owned,
-    commands::Ledger,
+    commands::{Ledgers, Record},
     crossings::Span,
     each,
     evidence::FORK,
@@ -20,8 +20,10 @@ use crate::{
 /// Work is measured in bytes of events. Each entry counts for this much more, for its certificate.
 const ENTRY_WEIGHT: usize = 2 << 10;
 /// Less than this is not worth waking other threads for, so a small world stays on its own core.
-const PARALLEL_WEIGHT: usize = 512 << 10;
-const BACKLOG_WEIGHT_MAX: usize = 64 << 20;
+const PARALLEL_WEIGHT: usize = 2 << 20;
+/// Work waits for this many blocks a region, or this much weight, so that threads meet seldom.
+const BACKLOG_BLOCKS: usize = 8;
+const BACKLOG_WEIGHT_MAX: usize = 256 << 20;
 /// How long after servers have dropped a tick a client may still report what it was given.
 const LATENESS_SECONDS: u32 = 60;
 
@@ -31,7 +33,7 @@ pub struct Auditor {
     coverage: Coverage,
     regions: Vec<Region>,
     proofs: Proofs,
-    ledger: Ledger,
+    ledgers: Ledgers,
     convictions: BTreeSet<Conviction>,
     false_evidence: u64,
     /// Entries that have not been worked through, and their weight.
@@ -55,7 +57,7 @@ impl Auditor {
             coverage,
             regions: world.region_ids().map(|id| Region { id, ..Region::default() }).collect(),
             proofs: Proofs::new(&world),
-            ledger: Ledger::default(),
+            ledgers: Ledgers::default(),
             convictions: BTreeSet::new(),
             false_evidence: 0,
             backlog: 0,
@@ -86,8 +88,10 @@ impl Auditor {
                     }
                 }
             }
-            Entry::Offered { id, command, intent } => self.ledger.offered(id, command, intent),
-            Entry::Told { id, fate } => self.ledger.told(id, fate),
+            Entry::Offered { id, command, intent } => {
+                self.ledgers.queue(id, Record::Offered(command, intent))
+            }
+            Entry::Told { id, fate } => self.ledgers.queue(id, Record::Told(fate)),
             Entry::Delivered { watcher, region, first_tick, last_tick, header } => {
                 if let Some(Region { watchers, log, .. }) = self.region(region) {
                     let delivery = Delivery { watcher, first_tick, last_tick, header };
@@ -101,7 +105,9 @@ impl Auditor {
             }
             Entry::Evidence(evidence) => self.weigh(&evidence),
         }
-        if self.backlog >= 2 * self.regions.len() || self.backlog_weight >= BACKLOG_WEIGHT_MAX {
+        if self.backlog >= BACKLOG_BLOCKS * self.regions.len()
+            || self.backlog_weight >= BACKLOG_WEIGHT_MAX
+        {
             self.work();
         }
     }
@@ -121,8 +127,8 @@ impl Auditor {
         }
         let checked = self.checked.unwrap_or_default();
         let handoffs = self.finish_regions();
-        let (commands, ledger_log) = self.ledger.finish(self.coverage);
-        let (mut entities, mut logs) = (0, vec![self.log, ledger_log]);
+        let (mut entities, mut logs) = (0, vec![self.log]);
+        let commands = self.ledgers.finish(self.coverage, &mut logs);
         let [mut checkpoints, mut snapshots, mut deliveries] = Default::default();
         for region in self.regions {
             let [served_checkpoints, served_snapshots] = region.served.tallies();
@@ -224,7 +230,9 @@ impl Auditor {
         for index in 0..self.regions.len() {
             let Some(begun) = &mut self.regions[index].begun else { continue };
             let facts = &mut begun.replay.facts;
-            facts.answers.drain(..).for_each(|answer| self.ledger.answered(answer));
+            for answer in facts.answers.drain(..) {
+                self.ledgers.queue(answer.id, Record::Answered(answer));
+            }
             for judgement in std::mem::take(&mut facts.judgements) {
                 self.regions[judgement.from.index()].verdicts.push(judgement);
             }
@@ -236,7 +244,7 @@ impl Auditor {
         let oldest = kept.into_iter().fold(checked.end, Tick::minus);
         let oldest = oldest.minus(self.world.tick_hz.saturating_mul(LATENESS_SECONDS));
         each(&mut self.regions, parallel, |region| region.reconcile(&self.world, &spans, oldest));
-        self.ledger.advance(checked.end, self.coverage);
+        self.ledgers.advance(checked.end, self.coverage, parallel);
         checked
     }
 

@@ -11,7 +11,7 @@ use baton_protocol::*;
 use rustc_hash::FxHashMap;
 
 use crate::{
-    Breach, CommandCounts, Coverage, Fate, Flaw, Intent,
+    Breach, CommandCounts, Coverage, Fate, Flaw, Intent, each,
     effect::{Answer, Effect},
     log::{Log, Site},
 };
@@ -46,8 +46,48 @@ impl CommandSet {
     }
 }
 
+pub enum Record {
+    Offered(Command, Intent),
+    Told(Fate),
+    Answered(Answer),
+}
+
+/// No check spans two clients, so clients are shared out among ledgers that work side by side.
 #[derive(Default)]
-pub struct Ledger {
+pub struct Ledgers([Ledger; 16]);
+
+impl Ledgers {
+    pub fn queue(&mut self, id: CommandId, record: Record) {
+        self.0[(id.client.0 % self.0.len() as u64) as usize].inbox.push((id, record));
+    }
+
+    /// Every region has been replayed through `tick`.
+    pub fn advance(&mut self, tick: Tick, coverage: Coverage, parallel: bool) {
+        each(&mut self.0, parallel, |ledger| {
+            ledger.read_inbox();
+            ledger.advance(tick, coverage);
+        });
+    }
+
+    pub fn finish(self, coverage: Coverage, logs: &mut Vec<Log>) -> CommandCounts {
+        let mut total = CommandCounts::default();
+        for ledger in self.0 {
+            let (counts, log) = ledger.finish(coverage);
+            total.offered += counts.offered;
+            total.acknowledged += counts.acknowledged;
+            total.rejected += counts.rejected;
+            total.unanswered += counts.unanswered;
+            total.lost += counts.lost;
+            total.applied += counts.applied;
+            logs.push(log);
+        }
+        total
+    }
+}
+
+#[derive(Default)]
+struct Ledger {
+    inbox: Vec<(CommandId, Record)>,
     incomplete: FxHashMap<CommandId, Records>,
     /// Answers that are ahead of the slowest region.
     ahead: BTreeMap<Tick, Vec<Answer>>,
@@ -64,7 +104,19 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub fn offered(&mut self, id: CommandId, command: Command, intent: Intent) {
+    fn read_inbox(&mut self) {
+        let mut inbox = std::mem::take(&mut self.inbox);
+        for (id, record) in inbox.drain(..) {
+            match record {
+                Record::Offered(command, intent) => self.offered(id, command, intent),
+                Record::Told(fate) => self.told(id, fate),
+                Record::Answered(answer) => self.ahead.entry(answer.tick).or_default().push(answer),
+            }
+        }
+        self.inbox = inbox;
+    }
+
+    fn offered(&mut self, id: CommandId, command: Command, intent: Intent) {
         self.counts.offered += 1;
         if intent == Intent::Bad(Flaw::Replay) {
             *self.replays.entry(id).or_default() += 1;
@@ -73,7 +125,7 @@ impl Ledger {
         }
     }
 
-    pub fn told(&mut self, id: CommandId, fate: Fate) {
+    fn told(&mut self, id: CommandId, fate: Fate) {
         match fate {
             Fate::Applied { .. } => self.counts.acknowledged += 1,
             Fate::Rejected(_) => self.counts.rejected += 1,
@@ -99,18 +151,14 @@ impl Ledger {
         }
     }
 
-    pub fn answered(&mut self, answer: Answer) {
-        self.ahead.entry(answer.tick).or_default().push(answer);
-    }
-
-    /// Every region has been replayed through `tick`.
-    pub fn advance(&mut self, tick: Tick, coverage: Coverage) {
+    fn advance(&mut self, tick: Tick, coverage: Coverage) {
         while let Some(oldest) = self.ahead.first_entry().filter(|entry| *entry.key() <= tick) {
             oldest.remove().into_iter().for_each(|answer| self.take(answer, coverage));
         }
     }
 
-    pub fn finish(mut self, coverage: Coverage) -> (CommandCounts, Log) {
+    fn finish(mut self, coverage: Coverage) -> (CommandCounts, Log) {
+        self.read_inbox();
         // Past the slowest region, a rejection may answer a copy of what was applied out of sight.
         self.ahead.values_mut().for_each(|answers| answers.retain(|answer| answer.result.is_ok()));
         self.advance(Tick::NEVER, coverage);

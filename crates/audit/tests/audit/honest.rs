@@ -127,7 +127,7 @@ fn a_world_that_is_worth_many_threads_passes_and_shows_its_progress() {
     }
     let findings = auditor.finish();
     assert_ok(&findings, "132 regions");
-    assert!(findings.ticks_checked == TICKS && progress.len() > 10);
+    assert!(findings.ticks_checked == TICKS && progress.len() > 5);
 }
 
 #[test]
