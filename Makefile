@@ -1,4 +1,4 @@
-.PHONY: build test
+.PHONY: build test demo bench
 
 build:
 	cargo build --release --locked
@@ -7,3 +7,15 @@ test:
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	cargo test --workspace --locked
+
+demo: build
+	target/release/baton run scenarios/demo.toml
+
+# The standard scenarios that fit on one machine. Every one is run, whatever became of those before.
+BENCH = small evacuation wan stampede split rogue-agency blackout
+
+bench: build
+	@mkdir -p target/bench; status=0; for name in $(BENCH); do \
+		target/release/baton run scenarios/$$name.toml --report target/bench/$$name.json || status=1; \
+		echo; \
+	done; exit $$status

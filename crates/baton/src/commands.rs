@@ -3,6 +3,7 @@
 mod assemble;
 mod audit;
 mod check;
+mod drill;
 mod enrol;
 mod init;
 mod init_disks;
@@ -22,6 +23,7 @@ use tracing::level_filters::LevelFilter;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Run(drill::Run),
     Init(init::Init),
     Up(up::Up),
     Serve(serve::Serve),
@@ -37,16 +39,26 @@ pub enum Command {
     Check(check::Check),
     InitDisks(init_disks::InitDisks),
     TrustDisk(trust_disk::TrustDisk),
+    Share(drill::Share),
+    #[command(hide = true)]
+    DrillServer(drill::DrillServer),
 }
 
 impl Command {
     /// A server's log is all that it says. The other commands' results speak for them.
     pub fn log_level(&self) -> LevelFilter {
-        if matches!(self, Self::Serve(_)) { LevelFilter::INFO } else { LevelFilter::WARN }
+        if matches!(self, Self::Serve(_) | Self::DrillServer(_)) {
+            LevelFilter::INFO
+        } else {
+            LevelFilter::WARN
+        }
     }
 
     pub fn run(self) -> Result<ExitCode> {
         match self {
+            Self::Run(command) => command.run(),
+            Self::Share(command) => command.run(),
+            Self::DrillServer(command) => command.run(),
             Self::Init(command) => command.run(),
             Self::Up(command) => command.run(),
             Self::Serve(command) => command.run(),

@@ -9,6 +9,7 @@ mod leaders;
 mod patches;
 
 use baton_protocol::{AgencyId, CheckpointId, Rect, RegionPlan, Seat, ServerId};
+use crews::{Crew, Teaming};
 
 /// A region's consensus costs about as much as this many entities.
 pub const REGION_COST_IN_ENTITIES: u64 = 15_000;
@@ -62,12 +63,28 @@ pub fn place(
     f: u8,
     patches_per_server: Option<u16>,
 ) -> Result<Vec<Group>, TooFewAgencies> {
-    let crews = crews::for_patches(agencies, f, patches_per_server, sites.len())?;
+    let crews = crews::for_patches(agencies, f, patches_per_server, sites.len(), Teaming::Steady)?;
+    Ok(seat(sites, &crews))
+}
+
+/// The same, but a server works with other servers in each of its patches. That shares less work,
+/// and in return fewer regions stand or fall together.
+pub fn place_mingled(
+    sites: &[Site],
+    agencies: &[AgencyId],
+    f: u8,
+    patches_per_server: u16,
+) -> Result<Vec<Group>, TooFewAgencies> {
+    let each = Some(patches_per_server);
+    Ok(seat(sites, &crews::for_patches(agencies, f, each, sites.len(), Teaming::Mingled)?))
+}
+
+fn seat(sites: &[Site], crews: &[Crew]) -> Vec<Group> {
     let patch_of = patches::divide(sites, crews.len());
-    let leaders = leaders::choose(sites, &patch_of, &crews);
+    let leaders = leaders::choose(sites, &patch_of, crews);
     let group = |(patch, first_leader): (usize, Seat)| Group {
         servers: crews[patch].clone(),
         first_leader,
     };
-    Ok(patch_of.into_iter().zip(leaders).map(group).collect())
+    patch_of.into_iter().zip(leaders).map(group).collect()
 }

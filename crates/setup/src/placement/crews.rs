@@ -2,12 +2,19 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use baton_protocol::{AgencyId, ServerId};
+use baton_protocol::{AgencyId, Domain, Hash, ServerId};
 
 use super::TooFewAgencies;
 
 /// Servers of different agencies, in rising order.
 pub type Crew = Vec<ServerId>;
+
+/// Whether a server keeps the same crewmates from patch to patch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Teaming {
+    Steady,
+    Mingled,
+}
 
 /// One crew for each patch, and no more patches than regions.
 pub fn for_patches(
@@ -15,6 +22,7 @@ pub fn for_patches(
     f: u8,
     patches_per_server: Option<u16>,
     regions: usize,
+    teaming: Teaming,
 ) -> Result<Vec<Crew>, TooFewAgencies> {
     let size = 3 * usize::from(f) + 1;
     let mut fleets = BTreeMap::<AgencyId, Vec<ServerId>>::new();
@@ -29,22 +37,28 @@ pub fn for_patches(
     let even = (1..size).find(|each| (each * servers).is_multiple_of(size)).unwrap_or(size);
     let wanted = patches_per_server.map_or(even, |each| each.max(1).into());
     // Where it is as even, the same crews take several patches each, and so share more work.
-    let (each, turns) =
-        if wanted.is_multiple_of(even) { (even, wanted / even) } else { (wanted, 1) };
+    let (each, turns) = if teaming == Teaming::Steady && wanted.is_multiple_of(even) {
+        (even, wanted / even)
+    } else {
+        (wanted, 1)
+    };
     let largest_fleet = fleets.iter().map(Vec::len).max().unwrap_or(0);
     let count = (each * servers).div_ceil(size).max(largest_fleet).min(regions);
-    let crews = form(&fleets, size, count);
+    let crews = form(&fleets, size, count, teaming);
     Ok(crews.iter().cycle().take((count * turns).min(regions)).cloned().collect())
 }
 
 /// Each crew takes the agencies that have the most seats left to fill, which never strands an
 /// agency with two seats for one crew. An agency's servers take its seats in turn.
-fn form(fleets: &[Vec<ServerId>], size: usize, count: usize) -> Vec<Crew> {
+fn form(fleets: &[Vec<ServerId>], size: usize, count: usize, teaming: Teaming) -> Vec<Crew> {
     let seats = share_seats(fleets, size, count);
     let mut filled = vec![0; fleets.len()];
     let mut order = Vec::from_iter(0..fleets.len());
-    let next_crew = |_| {
-        order.sort_by_key(|&agency| (Reverse(seats[agency] - filled[agency]), agency));
+    let next_crew = |crew: usize| {
+        let lot = |agency: usize| {
+            (teaming == Teaming::Mingled).then(|| Hash::of(Domain::World, &(crew, agency)))
+        };
+        order.sort_by_key(|&agency| (Reverse(seats[agency] - filled[agency]), lot(agency), agency));
         let mut crew = Crew::new();
         for &agency in &order[..size] {
             crew.push(fleets[agency][filled[agency] % fleets[agency].len()]);

@@ -1,0 +1,170 @@
+//! `baton run`, `baton share`, and the server processes that they start.
+
+use std::{
+    fs::File,
+    io::Write,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    process::ExitCode,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use anyhow::{Context, Result, bail};
+use baton_drill::{
+    report::Report,
+    run::{self, Machines, Options, Servers},
+    scenario::{Override, Scenario},
+    victim::{self, Role},
+};
+use baton_protocol::ServerId;
+use serde::Serialize;
+
+use crate::stop;
+
+/// Play a scenario on real servers, check what the clients saw, and report
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  baton run scenarios/small.toml --report small.json
+  baton run scenarios/blackout.toml --set seed=5 --record kept
+
+Exits with 0 if every promise held, 1 if one broke, and 2 if the run could not be made or checked.
+A missed bound does not change that. docs/scenarios.md describes scenarios and reports.")]
+pub struct Run {
+    #[command(flatten)]
+    script: Script,
+    /// Keep what the clients sent and received here, for `baton audit`
+    #[arg(long, value_name = "FOLDER")]
+    record: Option<PathBuf>,
+    /// Keep the servers' disks and logs here [default: a temporary folder]
+    #[arg(long, value_name = "FOLDER", conflicts_with = "machines")]
+    keep: Option<PathBuf>,
+    /// Start no servers, and drive those that `baton share` runs on these machines
+    #[arg(long, value_name = "FILE", requires = "start")]
+    machines: Option<PathBuf>,
+    /// The start that those shares were given
+    #[arg(long, value_name = "UNIX_SECONDS", requires = "machines")]
+    start: Option<u32>,
+}
+
+/// Run one machine's share of a scenario's servers, for a `baton run` on another machine
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example, with the same scenario, list and start everywhere:
+  baton share small.toml --machines machines.txt --start 1800000000 --machine 3 --dir disks
+  baton run small.toml --machines machines.txt --start 1800000000
+
+The same command again restarts the servers on the disks that they have. Its report has their cost.")]
+pub struct Share {
+    #[command(flatten)]
+    script: Script,
+    /// One machine on each line: host, or host:port for a first port other than 7400
+    #[arg(long, value_name = "FILE")]
+    machines: PathBuf,
+    /// When the world starts; leave time to make its entities and write its disks
+    #[arg(long, value_name = "UNIX_SECONDS")]
+    start: u32,
+    /// This machine's place in the list, from 0
+    #[arg(long, value_name = "N")]
+    machine: usize,
+    /// Where its servers' disks and logs go
+    #[arg(long, value_name = "FOLDER")]
+    dir: PathBuf,
+    /// Leave the scenario's faults to be done to the real network and machines
+    #[arg(long)]
+    no_faults: bool,
+}
+
+#[derive(clap::Args)]
+pub struct DrillServer {
+    root: PathBuf,
+    #[arg(long)]
+    server: ServerId,
+    #[arg(long)]
+    listen: SocketAddr,
+    #[arg(long)]
+    runner: u32,
+    #[arg(long)]
+    plain: bool,
+}
+
+#[derive(clap::Args)]
+struct Script {
+    /// The scenario's file
+    scenario: PathBuf,
+    /// Write the report here, as JSON
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+    /// Override a key of the scenario, such as world.servers=12
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<Override>,
+}
+
+impl Script {
+    fn read(&self) -> Result<Scenario> {
+        Ok(Scenario::read(&self.scenario, &self.set)?)
+    }
+
+    fn publish(&self, report: &impl Serialize) -> Result<()> {
+        let Some(path) = &self.report else { return Ok(()) };
+        let json = serde_json::to_string_pretty(report)?;
+        let written = File::create(path).and_then(|mut file| writeln!(file, "{json}"));
+        written.with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+impl Run {
+    pub fn run(self) -> Result<ExitCode> {
+        let scenario = self.script.read()?;
+        let servers = match self.machines.zip(self.start) {
+            Some((list, start)) => Servers::Elsewhere(machines(&list, start)?),
+            None => Servers::Here { keep: self.keep },
+        };
+        // A bad path shows before the run, and no earlier report can pass for this one's.
+        let unfinished = Report::unmade(&scenario, "the run did not finish");
+        self.script.publish(&unfinished)?;
+        let report = run::run(scenario, &Options { record: self.record, servers }, &*stop_flag()?)?;
+        self.script.publish(&report)?;
+        // The exit code is the verdict, whether or not anyone is still reading.
+        let _ = writeln!(std::io::stdout(), "\n{report}");
+        Ok(report.exit_code().into())
+    }
+}
+
+impl Share {
+    pub fn run(self) -> Result<ExitCode> {
+        let share = run::Share {
+            machines: machines(&self.machines, self.start)?,
+            machine: self.machine,
+            folder: self.dir,
+            plays_faults: !self.no_faults,
+        };
+        let publish = |report: &_| self.script.publish(report);
+        let report = run::run_share(self.script.read()?, &share, &*stop_flag()?, publish)?;
+        if !report.problems.is_empty() {
+            bail!("{}", report.problems.join("\n"));
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+impl DrillServer {
+    pub fn run(self) -> Result<ExitCode> {
+        let Self { root, server, listen, runner, plain } = self;
+        victim::serve(&Role { root, server, listen, runner, plain }).map(|()| ExitCode::SUCCESS)
+    }
+}
+
+fn machines(list: &Path, start_s: u32) -> Result<Machines> {
+    Ok(Machines::read(list, u64::from(start_s) * 1_000)?)
+}
+
+fn stop_flag() -> Result<Arc<AtomicBool>> {
+    let stopping = Arc::new(AtomicBool::new(false));
+    let flag = stopping.clone();
+    stop::on_signal(move || flag.store(true, Ordering::Relaxed))?;
+    Ok(stopping)
+}

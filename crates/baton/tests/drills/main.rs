@@ -1,0 +1,9 @@
+//! `baton run` on real processes, in worlds small enough for a laptop. Faults last for seconds, so
+//! that what is asserted is that something happens, and never how fast.
+
+mod borders;
+mod crashes;
+mod drill;
+mod machines;
+mod runner;
+mod worlds;

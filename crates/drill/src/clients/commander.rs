@@ -1,0 +1,166 @@
+//! Offers the commands for the entities born in some regions, on schedule, and times the answers.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::atomic::Ordering::Relaxed,
+    time::Duration,
+};
+
+use anyhow::Result;
+use baton_audit::{Entry, Fate, Flaw, Intent};
+use baton_client::{Answer, Issued, News};
+use baton_protocol::{CommandId, Now, RegionId, Tick};
+use baton_transport::now;
+use rustc_hash::FxHashMap;
+
+use super::{
+    Desk,
+    post::{GLANCE, Post},
+};
+use crate::{
+    Stage,
+    measure::Window,
+    report::CommandCounts,
+    traffic::{Offer, Traffic},
+};
+
+/// Commands that fall due within this time of each other are offered together.
+const PACE: Duration = Duration::from_millis(1);
+/// How many applied commands are kept at hand to be replayed.
+const REPLAYABLE_MAX: usize = 256;
+
+/// Of the commands that were due in the timed part; `unanswered` is of the warm-up too.
+#[derive(Default)]
+pub struct Tally {
+    pub counts: CommandCounts,
+    /// Until each acknowledgement.
+    pub waits_us: Vec<i64>,
+}
+
+struct Pending {
+    issued: Issued,
+    due_us: i64,
+    intent: Intent,
+}
+
+struct Commander<'a> {
+    desk: &'a Desk,
+    post: Post,
+    timed: Window,
+    pending: FxHashMap<CommandId, Pending>,
+    replayable: VecDeque<Issued>,
+    tally: Tally,
+}
+
+/// `homes` is in rising order.
+pub(super) fn run(desk: &Desk, homes: Vec<RegionId>) -> Result<Tally> {
+    let stage = desk.stage();
+    let mut commander = Commander {
+        desk,
+        post: briefed_post(stage, &homes)?,
+        timed: stage.timed(),
+        pending: FxHashMap::default(),
+        replayable: VecDeque::new(),
+        tally: Tally::default(),
+    };
+    let mut traffic = Traffic::new(stage);
+    let mut busy = true;
+    while desk.is_open() {
+        let now = now();
+        let elapsed = stage.elapsed(now.unix_us);
+        while let Some(offer) = elapsed.and_then(|elapsed| traffic.take_due(elapsed)) {
+            if homes.binary_search(&offer.home).is_ok() {
+                commander.offer(now, offer)?;
+            }
+        }
+        let until = |due| Duration::from_micros((stage.unix_us(due) - now.unix_us).max(0) as u64);
+        commander.post.turn(traffic.next_due().map_or(GLANCE, until).clamp(PACE, GLANCE));
+        commander.take_answers();
+        if busy && traffic.next_due().is_none() && commander.pending.is_empty() {
+            busy = false;
+            desk.shared.busy_commanders.fetch_sub(1, Relaxed);
+        }
+    }
+    Ok(commander.close())
+}
+
+/// Like an agency's own tools, it knows where its entities start and watches where they go.
+fn briefed_post(stage: &Stage, homes: &[RegionId]) -> Result<Post> {
+    let mut post = Post::commander(stage)?;
+    let flows = stage.scenario.commands.iter();
+    let crowds: BTreeSet<_> =
+        flows.filter_map(|flow| stage.scenario.crowd_named(&flow.crowd)).collect();
+    for &home in homes {
+        post.session.follow(home, Some(Tick(1)))?;
+        for &crowd in &crowds {
+            for member in stage.census.members(crowd, home) {
+                post.session.hint(stage.census.id(crowd, member), home, Tick(0))?;
+            }
+        }
+    }
+    Ok(post)
+}
+
+impl Commander<'_> {
+    fn offer(&mut self, now: Now, offer: Offer) -> Result<()> {
+        let session = &mut self.post.session;
+        let mut intent = offer.intent;
+        let replayed = (intent == Intent::Bad(Flaw::Replay)).then(|| self.replayable.pop_front());
+        let issued = match replayed {
+            Some(Some(issued)) => session.replay(now, issued.clone()).map(|()| issued)?,
+            Some(None) => {
+                intent = Intent::Bad(Flaw::Malformed);
+                session.send(now, offer.agency, offer.order)?
+            }
+            None => session.send(now, offer.agency, offer.order)?,
+        };
+        let due_us = self.desk.stage().unix_us(offer.at);
+        self.tally.counts.offered += u64::from(self.timed.holds(due_us));
+        self.desk.record(Entry::Offered { id: issued.id, command: issued.command.clone(), intent });
+        self.pending.insert(issued.id, Pending { issued, due_us, intent });
+        Ok(())
+    }
+
+    fn take_answers(&mut self) {
+        let held_us = now().unix_us;
+        while let Some(update) = self.post.session.next_update() {
+            match update.news {
+                News::Answer(answer) => self.settle(answer, held_us),
+                News::Fork(proof) => self.desk.record(Entry::Evidence(proof)),
+                _ => {}
+            }
+        }
+    }
+
+    fn settle(&mut self, Answer { id, result, tick, block }: Answer, held_us: i64) {
+        let fate =
+            result.map_or_else(Fate::Rejected, |_| Fate::Applied { region: block.region(), tick });
+        self.desk.record(Entry::Told { id, fate });
+        self.desk.shared.answers.fetch_add(1, Relaxed);
+        let Some(Pending { issued, due_us, .. }) = self.pending.remove(&id) else { return };
+        match result {
+            _ if !self.timed.holds(due_us) => {}
+            Ok(_) => {
+                self.tally.counts.acknowledged += 1;
+                self.tally.waits_us.push(held_us - due_us);
+            }
+            Err(_) => self.tally.counts.rejected += 1,
+        }
+        if result.is_ok() {
+            self.replayable.push_front(issued);
+            self.replayable.truncate(REPLAYABLE_MAX);
+        }
+    }
+
+    /// A good command that is still unanswered has waited at least until now.
+    fn close(mut self) -> Tally {
+        let closed_us = now().unix_us;
+        self.tally.counts.unanswered = self.pending.len() as u64;
+        let waiting = self
+            .pending
+            .values()
+            .filter(|pending| pending.intent == Intent::Good && self.timed.holds(pending.due_us));
+        self.tally.waits_us.extend(waiting.map(|pending| closed_us - pending.due_us));
+        self.tally
+    }
+}

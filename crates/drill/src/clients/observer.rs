@@ -1,0 +1,84 @@
+//! The checker's own subscribers. Between them they get every block once, and note when.
+
+use std::sync::{
+    Arc,
+    mpsc::{Receiver, Sender},
+};
+
+use anyhow::{Result, bail};
+use baton_audit::Entry;
+use baton_client::{News, VerifiedBlock};
+use baton_protocol::{AgencyId, RegionId, ServerId, Tick};
+
+use super::{
+    Desk,
+    post::{GLANCE, Post},
+};
+use crate::Stage;
+
+/// A block, and when it was in hand and verified.
+type Arrival = (Arc<VerifiedBlock>, i64);
+
+pub(super) fn run(desk: &Desk, regions: Vec<RegionId>, blocks: Sender<Arrival>) -> Result<()> {
+    let mut post = Post::reader(desk.stage(), AgencyId(0), None)?;
+    for region in regions {
+        post.session.follow(region, Some(Tick(1)))?;
+    }
+    while desk.is_open() {
+        post.turn(GLANCE);
+        // A block counts as held once it is verified, which is later than its frame's arrival.
+        let held_us = baton_transport::now().unix_us;
+        while let Some(update) = post.session.next_update() {
+            match update.news {
+                News::Block(_, block) => blocks.send((block, held_us))?,
+                News::Fork(proof) => desk.record(Entry::Evidence(proof)),
+                News::Failed(_, error) => bail!(error),
+                _ => {}
+            }
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn keep_ledger(desk: &Desk, blocks: Receiver<Arrival>) -> Result<()> {
+    for (block, at_us) in blocks {
+        desk.shared.ledger().enter(block.header(), block.events().map(|(_, event)| event), at_us);
+        desk.record(Entry::Block(block.certified.clone().into_inner()));
+    }
+    Ok(())
+}
+
+/// Follows a few regions only to know their leaders, on a machine that has no other client.
+pub struct Scout {
+    post: Post,
+    leaders: Vec<ServerId>,
+}
+
+impl Scout {
+    pub fn new(stage: &Stage, regions: impl IntoIterator<Item = RegionId>) -> Result<Self> {
+        let mut post = Post::reader(stage, AgencyId(0), None)?;
+        for region in regions {
+            post.session.follow(region, None)?;
+        }
+        let leaders =
+            stage.world.regions.iter().map(|plan| plan.servers[plan.first_leader.index()]);
+        Ok(Self { post, leaders: leaders.collect() })
+    }
+
+    /// Reads for up to this long.
+    pub fn listen(&mut self, wait: std::time::Duration) {
+        self.post.turn(wait);
+        while let Some(update) = self.post.session.next_update() {
+            if let News::Block(_, block) = update.news
+                && let Some(leader) =
+                    self.post.session.world().server_at(block.region(), block.header().leader)
+            {
+                self.leaders[block.region().index()] = leader;
+            }
+        }
+    }
+
+    pub fn leader_of(&self, region: RegionId) -> ServerId {
+        self.leaders[region.index()]
+    }
+}

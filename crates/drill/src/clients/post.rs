@@ -1,0 +1,66 @@
+//! A verifying client with its own connections.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use baton_client::{News, Options, Session, Ticket};
+use baton_protocol::{AgencyId, ClientId, SecretKey, ServerId};
+use baton_transport::{Endpoint, now};
+
+use super::Desk;
+use crate::Stage;
+
+/// The longest that a client waits before it looks whether the run is over.
+pub(super) const GLANCE: Duration = Duration::from_millis(100);
+
+pub(super) struct Post {
+    pub session: Session,
+    endpoint: Endpoint,
+}
+
+impl Post {
+    /// One that only reads, from `prefer` first if that is given.
+    pub fn reader(stage: &Stage, agency: AgencyId, prefer: Option<ServerId>) -> Result<Self> {
+        let options = Options { prefer: Vec::from_iter(prefer), ..Options::new(ClientId(0)) };
+        Self::new(stage, agency, &[], options)
+    }
+
+    /// One that commands for every agency. The load is open loop, so it never pushes back.
+    pub fn commander(stage: &Stage) -> Result<Self> {
+        let options = Options {
+            unresolved_max: usize::MAX,
+            places_max: usize::MAX,
+            ..Options::new(ClientId(rand::random()))
+        };
+        Self::new(stage, AgencyId(0), &stage.agency_keys, options)
+    }
+
+    fn new(stage: &Stage, agency: AgencyId, keys: &[SecretKey], options: Options) -> Result<Self> {
+        Ok(Self {
+            session: Session::new(stage.world.clone(), keys, options)?,
+            endpoint: Endpoint::new(stage.world.clone(), &stage.agency_keys[agency.index()], None)?,
+        })
+    }
+
+    /// Sends what is due, and waits for news for up to this long.
+    pub fn turn(&mut self, wait: Duration) {
+        self.session.turn(&mut self.endpoint, now().steady + wait);
+    }
+
+    /// The news that ends a request, or `None` if the run ends first. Other news is dropped.
+    pub fn outcome(&mut self, ticket: Ticket, desk: &Desk) -> Option<News> {
+        while desk.is_open() {
+            self.turn(GLANCE);
+            while let Some(update) = self.session.next_update() {
+                use News::{Checkpoint, Failed, Snapshot, Status};
+                if let Checkpoint(of, _) | Snapshot(of, _) | Status(of, _) | Failed(of, _) =
+                    update.news
+                    && of == ticket
+                {
+                    return Some(update.news);
+                }
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,110 @@
+//! Verifying subscribers beyond the checker's own. The audit checks all that they are given.
+
+use std::thread;
+
+use anyhow::Result;
+use baton_audit::{Entry, WatcherId};
+use baton_client::{Error, News};
+use baton_protocol::{Moment, ServerId, Tick};
+use baton_transport::now;
+
+use super::{
+    Desk,
+    post::{GLANCE, Post},
+    sampler,
+};
+use crate::{Stage, faults::Episode, scenario::Lie, traffic::Watch};
+
+/// How many of a liar's regions its watcher follows.
+const LIAR_REGIONS: usize = 4;
+
+pub(super) struct Duty {
+    watch: Watch,
+    from: Tick,
+    until_us: i64,
+    prefer: Option<ServerId>,
+    /// Whether it starts with a snapshot, and so asks for a checkpoint too.
+    snapshot: bool,
+}
+
+impl From<Watch> for Duty {
+    fn from(watch: Watch) -> Self {
+        Self { watch, from: Tick(1), until_us: i64::MAX, prefer: None, snapshot: false }
+    }
+}
+
+impl Duty {
+    /// For as long as the lie lasts: the region that it aims at, and the liar's smallest others.
+    pub fn at_liar(stage: &Stage, liar: ServerId, episode: &Episode) -> Self {
+        let mut regions: Vec<_> = stage.world.hosted_by(liar).collect();
+        regions.sort_by_key(|r| (episode.target != Some(*r), stage.census.head_count(*r)));
+        regions.truncate(LIAR_REGIONS);
+        let agency = stage.world.servers[liar.index()].agency;
+        Self {
+            watch: Watch { agency, regions, naps: None },
+            from: stage.world.tick_at(episode.window.start_us).max(Tick(1)),
+            until_us: stage
+                .unix_us(stage.scenario.span(episode.fault.at_s, episode.fault.for_s).end),
+            prefer: Some(liar),
+            snapshot: episode.fault.how == Some(Lie::Mislead),
+        }
+    }
+}
+
+pub(super) fn run(desk: &Desk, watcher: WatcherId, duty: Duty) -> Result<()> {
+    let Duty { watch: Watch { agency, regions, mut naps }, from, until_us, prefer, snapshot } =
+        duty;
+    let mut post = Post::reader(desk.stage(), agency, prefer)?;
+    for region in &regions {
+        post.session.follow(*region, Some(from))?;
+    }
+    if snapshot {
+        post.session.snapshot(
+            now(),
+            &regions[regions.len().saturating_sub(1)..],
+            None,
+            sampler::PATIENCE,
+        )?;
+    }
+    let mut plan_nap = || {
+        let [awake, asleep] = naps.as_mut()?.draw();
+        Some((now().steady + awake, asleep))
+    };
+    let mut nap = plan_nap();
+    while desk.is_open() && now().unix_us < until_us {
+        post.turn(GLANCE);
+        while let Some(update) = post.session.next_update() {
+            take(desk, watcher, update.news, &mut post)?;
+        }
+        if let Some((_, asleep)) = nap.filter(|(start, _)| *start <= now().steady) {
+            sleep_until(desk, now().steady + asleep);
+            nap = plan_nap();
+        }
+    }
+    Ok(())
+}
+
+fn take(desk: &Desk, watcher: WatcherId, news: News, post: &mut Post) -> Result<()> {
+    match news {
+        News::Block(_, block) => desk.record(Entry::Delivered {
+            watcher,
+            region: block.region(),
+            first_tick: block.header().first_tick,
+            last_tick: block.header().last_tick,
+            header: block.header().hash(),
+        }),
+        News::Failed(_, Error::Trimmed { region, .. }) => {
+            desk.record(Entry::Trimmed { watcher, region });
+            post.session.follow(region, None)?;
+        }
+        other => sampler::record(desk, other),
+    }
+    Ok(())
+}
+
+/// Its sockets go unread meanwhile.
+fn sleep_until(desk: &Desk, end: Moment) {
+    while desk.is_open() && now().steady < end {
+        thread::sleep(GLANCE);
+    }
+}

@@ -1,0 +1,66 @@
+//! What the faults that are on at some moment mean for each server and each group.
+//! This is reckoning only: `fleet` and `victim` carry it out.
+
+mod cut;
+mod orders;
+mod schedule;
+#[cfg(test)]
+mod tests;
+mod who;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_protocol::{RegionId, ServerId, World};
+pub use orders::{Act, LieOrder, Orders};
+pub use schedule::{Schedule, Turn};
+pub use who::{Cast, cast};
+
+use crate::{
+    measure::Window,
+    scenario::{Fault, Harm},
+};
+
+/// A fault as it was played.
+#[derive(Clone, Debug)]
+pub struct Episode {
+    /// Its position in the scenario.
+    pub number: usize,
+    pub fault: Fault,
+    pub who: BTreeSet<ServerId>,
+    /// The region that `who` named, if it named one.
+    pub target: Option<RegionId>,
+    /// It ends at `i64::MAX` until the fault is undone.
+    pub window: Window,
+}
+
+impl Episode {
+    pub fn is_on(&self, at_us: i64) -> bool {
+        (self.window.start_us..self.window.end_us).contains(&at_us)
+    }
+
+    /// Whether any of the region's servers is among `who`.
+    pub fn touches(&self, world: &World, region: RegionId) -> bool {
+        world.region(region).servers.iter().any(|server| self.who.contains(server))
+    }
+
+    fn takes_seat_of(&self, server: ServerId) -> bool {
+        !matches!(self.fault.harm, Harm::Split | Harm::Skew) && self.who.contains(&server)
+    }
+}
+
+/// The members of a group that are up, honest and in touch with each other, if they are a quorum.
+pub fn quorum_side<'a>(
+    world: &World,
+    region: RegionId,
+    on: impl Iterator<Item = &'a Episode> + Clone,
+) -> Option<Vec<ServerId>> {
+    let mut sides = BTreeMap::<Vec<bool>, Vec<ServerId>>::new();
+    for &server in &world.region(region).servers {
+        if !on.clone().any(|episode| episode.takes_seat_of(server)) {
+            let splits = on.clone().filter(|episode| episode.fault.harm == Harm::Split);
+            let side = splits.map(|split| split.who.contains(&server)).collect();
+            sides.entry(side).or_default().push(server);
+        }
+    }
+    sides.into_values().find(|side| side.len() >= world.quorum())
+}

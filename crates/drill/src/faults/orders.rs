@@ -1,0 +1,85 @@
+//! What the runner tells a server's process to suffer, and what a liar reports back.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use baton_protocol::{RegionId, ServerId, World};
+use serde::{Deserialize, Serialize};
+
+use super::Episode;
+use crate::scenario::{Harm, Lie, Scenario};
+
+/// How late a slow liar sends when the scenario does not say.
+const SLOW_MS_DEFAULT: f64 = 120.0;
+
+/// All that one server suffers from now on, in place of any earlier orders.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Orders {
+    /// What another agency's server sends arrives this much later, and up to `jitter` more.
+    pub delay: Duration,
+    pub jitter: Duration,
+    /// What these servers send does not arrive.
+    pub deaf_to: BTreeSet<ServerId>,
+    /// The error of its wall clock.
+    pub skew_us: i64,
+    /// Whether writes must be lost with the process unless they were synced. Read at its start.
+    pub may_lose_power: bool,
+    pub lies: Vec<LieOrder>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LieOrder {
+    /// The fault's position in the scenario, under which its [`Act`]s are logged.
+    pub fault: usize,
+    pub how: Lie,
+    /// For [`Lie::Slow`].
+    pub delay: Duration,
+    /// Every server that lies now, in whatever way, this one included.
+    pub accomplices: BTreeSet<ServerId>,
+    /// The region that the fault's `who` named, if it named one.
+    pub target: Option<RegionId>,
+}
+
+/// One line of JSON on a liar's standard output: so many more things forged, delayed or withheld.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Act {
+    pub fault: usize,
+    pub count: u64,
+}
+
+impl Orders {
+    /// Whether a scenario can be played by servers that take no orders.
+    pub fn unneeded_for(scenario: &Scenario) -> bool {
+        let instant = scenario.network.is_none_or(|net| net.rtt_ms + net.jitter_ms == 0.0);
+        instant && !scenario.faults.iter().any(|fault| fault.harm.works_from_inside())
+    }
+
+    pub fn for_server(me: ServerId, scenario: &Scenario, world: &World, on: &[&Episode]) -> Self {
+        let millis = |ms: f64| Duration::from_secs_f64(ms / 1e3);
+        let doing = |harm: Harm| on.iter().filter(move |episode| episode.fault.harm == harm);
+        let to_me = |harm: Harm| doing(harm).filter(|episode| episode.who.contains(&me));
+        let silences = |split: &Episode, peer: ServerId| {
+            let inside = split.who.contains(&me);
+            inside != split.who.contains(&peer) && !(inside && split.fault.one_way == Some(true))
+        };
+        let cut_off = |peer: &ServerId| doing(Harm::Split).any(|split| silences(split, *peer));
+        let lie = |episode: &&Episode| {
+            Some(LieOrder {
+                fault: episode.number,
+                how: episode.fault.how?,
+                delay: millis(episode.fault.delay_ms.unwrap_or(SLOW_MS_DEFAULT)),
+                accomplices: doing(Harm::Lie).flat_map(|lie| lie.who.iter().copied()).collect(),
+                target: episode.target,
+            })
+        };
+        let skew_ms: f64 = to_me(Harm::Skew).filter_map(|episode| episode.fault.skew_ms).sum();
+        let network = scenario.network.unwrap_or_default();
+        Self {
+            delay: millis(network.rtt_ms / 2.0),
+            jitter: millis(network.jitter_ms / 2.0),
+            deaf_to: world.server_ids().filter(cut_off).collect(),
+            skew_us: (skew_ms * 1e3) as i64,
+            may_lose_power: scenario.faults.iter().any(|fault| fault.harm == Harm::PowerLoss),
+            lies: to_me(Harm::Lie).filter_map(lie).collect(),
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! A scenario's faults in order of time.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use baton_protocol::{RegionId, ServerId};
+
+use super::Episode;
+use crate::{Stage, measure::Window};
+
+/// Undoings sort first, so that faults that follow each other directly do not overlap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Turn {
+    Undo(usize),
+    Start(usize),
+}
+
+pub struct Schedule<'a> {
+    stage: &'a Stage,
+    turns: VecDeque<(i64, Turn)>,
+    episodes: Vec<Episode>,
+}
+
+impl<'a> Schedule<'a> {
+    /// Leaves out the faults that are over by `from_us`.
+    pub fn new(stage: &'a Stage, from_us: i64) -> Self {
+        let mut turns = Vec::new();
+        for (n, fault) in stage.scenario.faults.iter().enumerate() {
+            let window = stage.window(stage.scenario.span(fault.at_s, fault.for_s));
+            if window.end_us > from_us {
+                turns.extend([(window.start_us, Turn::Start(n)), (window.end_us, Turn::Undo(n))]);
+            }
+        }
+        turns.sort();
+        Self { stage, turns: turns.into(), episodes: Vec::new() }
+    }
+
+    pub fn next_due_us(&self) -> Option<i64> {
+        self.turns.front().map(|(due_us, _)| *due_us)
+    }
+
+    /// Takes the next moment's turns if they are due, and returns them. One moment at a time, so
+    /// that a runner that is late still plays a short fault before it undoes it.
+    pub fn advance(&mut self, now_us: i64, leader_of: impl Fn(RegionId) -> ServerId) -> Vec<Turn> {
+        let moment_us = self.next_due_us().map_or(now_us, |due_us| due_us.min(now_us));
+        let due = self.turns.partition_point(|(due_us, _)| *due_us <= moment_us);
+        let turns: Vec<_> = self.turns.drain(..due).map(|(_, turn)| turn).collect();
+        for turn in &turns {
+            match *turn {
+                Turn::Start(number) => {
+                    let fault = self.stage.scenario.faults[number].clone();
+                    let target = fault.who.region().map(|cell| self.stage.map.region(cell));
+                    let leader = || target.map(&leader_of).into_iter().collect();
+                    let who = self.stage.cast[number].clone().unwrap_or_else(leader);
+                    let window = Window { start_us: now_us, end_us: i64::MAX };
+                    self.episodes.push(Episode { number, fault, who, target, window });
+                    self.episodes.sort_by_key(|episode| episode.number);
+                }
+                Turn::Undo(number) => {
+                    let undone = self.episodes.iter_mut().filter(|e| e.number == number);
+                    undone.for_each(|episode| episode.window.end_us = now_us);
+                }
+            }
+        }
+        turns
+    }
+
+    /// The servers that a fault may turn out to mean.
+    pub fn candidates(&self, number: usize) -> BTreeSet<ServerId> {
+        self.stage.cast[number].clone().unwrap_or_else(|| {
+            let cell = self.stage.scenario.faults[number].who.region();
+            let plan = cell.map(|cell| self.stage.world.region(self.stage.map.region(cell)));
+            plan.into_iter().flat_map(|plan| plan.servers.iter().copied()).collect()
+        })
+    }
+
+    /// The fault of a turn that has been taken.
+    pub fn episode(&self, (Turn::Start(number) | Turn::Undo(number)): Turn) -> &Episode {
+        self.episodes.iter().find(|episode| episode.number == number).expect("it has started")
+    }
+
+    /// The faults that have started, in the scenario's order.
+    pub fn episodes(&self) -> &[Episode] {
+        &self.episodes
+    }
+
+    /// The faults that have started and are not undone.
+    pub fn on(&self) -> Vec<&Episode> {
+        self.episodes.iter().filter(|episode| episode.window.end_us == i64::MAX).collect()
+    }
+}

@@ -1,0 +1,169 @@
+//! What the servers cost, by the kernel's own accounts.
+
+use std::{collections::HashMap, io, net::SocketAddr};
+
+use netlink_packet_core::{
+    NLM_F_DUMP, NLM_F_REQUEST, NetlinkHeader, NetlinkMessage, NetlinkPayload,
+};
+use netlink_packet_sock_diag::{
+    SockDiagMessage,
+    constants::{AF_INET, IPPROTO_TCP},
+    inet::{ExtensionFlags, InetRequest, InetResponse, SocketId, StateFlags, nlas::Nla},
+};
+use netlink_sys::{Socket, protocols::NETLINK_SOCK_DIAG};
+use procfs::process::Process;
+
+use crate::report::Cost;
+
+/// The sum of how far some counters have risen, when each may come and go.
+#[derive(Default)]
+struct Rises {
+    last: HashMap<u64, u64>,
+    total: u64,
+}
+
+impl Rises {
+    fn note(&mut self, counter: u64, value: u64) {
+        self.total += value.saturating_sub(self.last.insert(counter, value).unwrap_or(0));
+    }
+}
+
+/// Counters die with their process or socket, so it must be read often, and before each kill.
+pub struct Meter {
+    listeners: Vec<SocketAddr>,
+    start_us: i64,
+    cpu_ticks: Rises,
+    disk_bytes: Rises,
+    /// `None` if this kernel does not account for its sockets.
+    net_bytes: Option<Rises>,
+    peak_rss_bytes: u64,
+}
+
+impl Meter {
+    pub fn start(listeners: Vec<SocketAddr>, pids: &[u32], now_us: i64) -> Self {
+        let mut meter = Self {
+            listeners,
+            start_us: now_us,
+            cpu_ticks: Rises::default(),
+            disk_bytes: Rises::default(),
+            net_bytes: Some(Rises::default()),
+            peak_rss_bytes: 0,
+        };
+        meter.read(pids);
+        let counters = [&mut meter.cpu_ticks, &mut meter.disk_bytes];
+        counters.into_iter().chain(&mut meter.net_bytes).for_each(|rises| rises.total = 0);
+        meter
+    }
+
+    pub fn read(&mut self, pids: &[u32]) {
+        let mut rss_bytes = 0;
+        for process in pids.iter().filter_map(|pid| Process::new(*pid as i32).ok()) {
+            let Ok(stat) = process.stat() else { continue };
+            // A pid may be used again, but not with the same start time.
+            let life = stat.starttime << 24 | stat.pid as u64;
+            self.cpu_ticks.note(life, stat.utime + stat.stime);
+            rss_bytes += stat.rss * procfs::page_size();
+            if let Ok(io) = process.io() {
+                self.disk_bytes.note(life, io.read_bytes + io.write_bytes);
+            }
+        }
+        self.peak_rss_bytes = self.peak_rss_bytes.max(rss_bytes);
+        self.net_bytes = self.net_bytes.take().and_then(|mut rises| {
+            each_tcp_socket(|socket| self.note_socket(socket, &mut rises)).ok().map(|()| rises)
+        });
+    }
+
+    /// Every connection has exactly one end that a server accepted. Counting both directions at
+    /// that end counts each byte to or from a server once.
+    fn note_socket(&self, socket: &InetResponse, rises: &mut Rises) {
+        let id = &socket.header.socket_id;
+        let accepted_by = |listener: &SocketAddr| {
+            listener.port() == id.source_port
+                && (listener.ip().is_unspecified() || listener.ip() == id.source_address)
+        };
+        if !self.listeners.iter().any(accepted_by) {
+            return;
+        }
+        for attribute in &socket.nlas {
+            if let Nla::TcpInfo(info) = attribute {
+                rises.note(u64::from_ne_bytes(id.cookie), info.bytes_acked + info.bytes_received);
+            }
+        }
+    }
+
+    pub fn finish(mut self, pids: &[u32], now_us: i64) -> Cost {
+        self.read(pids);
+        let seconds = (now_us - self.start_us).max(1) as f64 / 1e6;
+        let mb_per_s = |rises: Rises| rises.total as f64 / 1e6 / seconds;
+        let cpu_seconds = self.cpu_ticks.total as f64 / procfs::ticks_per_second() as f64;
+        Cost {
+            server_cores: Some(cpu_seconds / seconds),
+            server_rss_mb: Some(self.peak_rss_bytes as f64 / 1e6),
+            net_mb_per_s: self.net_bytes.map(mb_per_s),
+            disk_mb_per_s: Some(mb_per_s(self.disk_bytes)),
+        }
+    }
+}
+
+/// As `ss --tcp --info` does: `/proc` has no count of network bytes by process.
+fn each_tcp_socket(mut visit: impl FnMut(&InetResponse)) -> io::Result<()> {
+    let mut header = NetlinkHeader::default();
+    header.flags = NLM_F_REQUEST | NLM_F_DUMP;
+    let query = SockDiagMessage::InetRequest(InetRequest {
+        family: AF_INET,
+        protocol: IPPROTO_TCP,
+        extensions: ExtensionFlags::INFO,
+        states: StateFlags::ESTABLISHED,
+        socket_id: SocketId::new_v4(),
+    });
+    let mut request = NetlinkMessage::new(header, query.into());
+    request.finalize();
+    let mut bytes = vec![0; request.buffer_len()];
+    request.serialize(&mut bytes);
+    let kernel = Socket::new(NETLINK_SOCK_DIAG)?;
+    kernel.send(&bytes, 0)?;
+    loop {
+        let (reply, _) = kernel.recv_from_full()?;
+        let mut rest = &reply[..];
+        while !rest.is_empty() {
+            let message = NetlinkMessage::deserialize(rest).map_err(io::Error::other)?;
+            rest = rest.get((message.header.length as usize).next_multiple_of(4)..).unwrap_or(&[]);
+            match message.payload {
+                NetlinkPayload::InnerMessage(SockDiagMessage::InetResponse(socket)) => {
+                    visit(&socket)
+                }
+                NetlinkPayload::Done(done) if done.code == 0 => return Ok(()),
+                _ => return Err(io::ErrorKind::Unsupported.into()),
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io::{Read, Write},
+        net::{TcpListener, TcpStream},
+    };
+
+    use super::*;
+
+    #[test]
+    fn bytes_through_a_listener_are_counted_once_and_only_after_the_start() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let mut client = TcpStream::connect(address).unwrap();
+        let (mut accepted, _) = listener.accept().unwrap();
+        let mut send = || {
+            client.write_all(&[7; 10_000]).unwrap();
+            accepted.read_exact(&mut [0; 10_000]).unwrap();
+        };
+        let me = [std::process::id()];
+        send();
+        let meter = Meter::start(vec![address], &me, 0);
+        send();
+        let cost = meter.finish(&me, 1_000_000);
+        assert_eq!(cost.net_mb_per_s, Some(0.01));
+        assert!(cost.server_rss_mb > Some(0.0));
+    }
+}

@@ -1,0 +1,102 @@
+//! The report's figures, from what clients received and when. Nothing here does IO or reads a clock.
+//!
+//! Every wait counts from when the thing was due. What never came counts as having waited until
+//! the clients stopped listening, so that a stall cannot hide by lasting.
+
+mod fault;
+mod ledger;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use baton_protocol::{EntityId, RegionId};
+pub use fault::HEALED_TICKS;
+pub use ledger::Ledger;
+use ledger::{Crossing, Fate};
+
+use crate::report::{Flow, Handoffs, Latency};
+
+/// A stretch of Unix time in microseconds. It holds its end and not its start, as a tick that is
+/// due at some moment stands for the time before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Window {
+    pub start_us: i64,
+    pub end_us: i64,
+}
+
+impl Window {
+    pub fn holds(self, at_us: i64) -> bool {
+        self.start_us < at_us && at_us <= self.end_us
+    }
+}
+
+/// A ledger that is complete.
+pub struct Measure<'a> {
+    pub ledger: &'a Ledger,
+    /// When the clients stopped listening.
+    pub closed_us: i64,
+}
+
+impl Measure<'_> {
+    pub fn flow(&self, timed: Window, in_stampede: impl Fn(EntityId) -> bool) -> Flow {
+        let regions = || self.ledger.world.region_ids();
+        let leader_changes = regions().flat_map(|region| self.ledger.leader_changes(region));
+        Flow {
+            handoffs: self.handoffs(timed),
+            handoff_ms: self.handoff_ms(timed, |_| true),
+            stampede_handoff_ms: self.handoff_ms(timed, |crossing| in_stampede(crossing.id)),
+            background_handoff_ms: self.handoff_ms(timed, |crossing| !in_stampede(crossing.id)),
+            tick_lag_ms: self.tick_lag_ms(timed, regions()),
+            leader_changes: leader_changes.count() as u64,
+        }
+    }
+
+    fn due_us(&self, crossing: &Crossing) -> i64 {
+        self.ledger.world.due_us(crossing.reached)
+    }
+
+    fn handoffs(&self, timed: Window) -> Handoffs {
+        let mut counts = Handoffs::default();
+        let mut by_second = BTreeMap::<i64, u64>::new();
+        for crossing in self.ledger.crossings() {
+            let due_us = self.due_us(&crossing);
+            match crossing.fate {
+                Fate::Open if due_us <= timed.end_us => counts.open_at_end += 1,
+                _ if !timed.holds(due_us) => {}
+                Fate::Done { at_us } => {
+                    counts.done += 1;
+                    *by_second.entry((at_us - timed.start_us) / 1_000_000).or_default() += 1;
+                }
+                Fate::Refused { .. } => counts.refused += 1,
+                Fate::Abandoned { .. } => counts.abandoned += 1,
+                Fate::Open => unreachable!("what is due in the timed part is due by its end"),
+            }
+        }
+        counts.per_s = counts.done as f64 * 1e6 / (timed.end_us - timed.start_us) as f64;
+        counts.peak_per_s = by_second.into_values().max().unwrap_or(0);
+        counts
+    }
+
+    fn handoff_ms(&self, due: Window, counts: impl Fn(&Crossing) -> bool) -> Latency {
+        let wait_us = |crossing: Crossing| match crossing.fate {
+            Fate::Done { at_us } => Some(at_us - self.due_us(&crossing)),
+            Fate::Open => Some(self.closed_us - self.due_us(&crossing)),
+            Fate::Refused { .. } | Fate::Abandoned { .. } => None,
+        };
+        let crossings = self.ledger.crossings();
+        crossings.filter(|c| due.holds(self.due_us(c)) && counts(c)).filter_map(wait_us).collect()
+    }
+
+    fn tick_lag_ms(&self, due: Window, regions: impl Iterator<Item = RegionId>) -> Latency {
+        let lags = |region| {
+            let ticks = self.ledger.ticks(region);
+            ticks
+                .map(|(tick, at_us)| (self.ledger.world.due_us(tick), at_us))
+                .take_while(|(due_us, _)| *due_us <= due.end_us)
+                .filter(|(due_us, _)| due.holds(*due_us))
+                .map(|(due_us, at_us)| at_us.unwrap_or(self.closed_us) - due_us)
+        };
+        regions.flat_map(lags).collect()
+    }
+}

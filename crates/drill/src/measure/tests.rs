@@ -1,0 +1,140 @@
+use baton_protocol::{testing::Fixture, *};
+
+use super::*;
+use crate::{faults::Episode, scenario::tests::scenario};
+
+const WEST: RegionId = RegionId(0);
+const MIDDLE: RegionId = RegionId(1);
+const EAST: RegionId = RegionId(2);
+
+/// Three regions in a row on the same four servers, first led by servers 0, 1 and 2.
+/// Times are milliseconds from the start, and tick t is due at 50 t.
+struct Story(Ledger);
+
+impl Story {
+    fn new() -> Self {
+        Self(Ledger::new(Fixture::with(3, 1, 1, |_, _| vec![], |c| c.start_unix_ms = 0).world))
+    }
+
+    fn block(&mut self, region: RegionId, last: u32, leader: u8, at_ms: i64, events: &[Event]) {
+        let (first_tick, last_tick) = (self.0.newest_tick(region).next(), Tick(last));
+        let header =
+            Header { region, leader: Seat(leader), first_tick, last_tick, ..Header::default() };
+        self.0.enter(&header, events.iter(), at_ms * 1_000);
+    }
+
+    /// Each tick up to `last` comes 5 ms after it is due.
+    fn calm(&mut self, region: RegionId, last: u32, leader: u8) {
+        for tick in self.0.newest_tick(region).next().0..=last {
+            self.block(region, tick, leader, i64::from(tick) * 50 + 5, &[]);
+        }
+    }
+
+    fn measure(&self) -> Measure<'_> {
+        Measure { ledger: &self.0, closed_us: 5_005_000 }
+    }
+}
+
+fn window(start_ms: i64, end_ms: i64) -> Window {
+    Window { start_us: start_ms * 1_000, end_us: end_ms * 1_000 }
+}
+
+fn released(to: RegionId, id: u64, reached: u32) -> Event {
+    let motion = Motion::still(Point::default(), Tick(0));
+    Event::Released { to, number: 0, id: EntityId(id), reached: Tick(reached), motion }
+}
+
+fn held(id: u64, reached: u32) -> Event {
+    let status = Status::Held { to: MIDDLE, reached: Tick(reached) };
+    Event::Waiting { id: EntityId(id), motion: Motion::still(Point::default(), Tick(0)), status }
+}
+
+fn arrived(from: RegionId) -> Event {
+    let entity = Entity {
+        id: EntityId(0),
+        kind: Kind::Person,
+        agency: AgencyId(0),
+        born: Tick(0),
+        hops: 1,
+        speed: 0,
+        plan: Plan::Stop,
+        motion: Motion::still(Point::default(), Tick(0)),
+        status: Status::Free,
+        attributes: Attributes::default(),
+    };
+    Event::Arrived { from, number: 0, entity: entity.into(), riders: Vec::new() }
+}
+
+fn episode(harm: &str, who: &[u16], window: Window) -> Episode {
+    let table = format!("[[fault]]\nat_s = 0\ndo = '{harm}'\nwho = 'all'");
+    let fault = scenario(&table, &[]).unwrap().faults.remove(0);
+    Episode {
+        number: 0,
+        fault,
+        who: who.iter().copied().map(ServerId).collect(),
+        target: None,
+        window,
+    }
+}
+
+#[test]
+fn a_handoff_counts_from_first_reaching_the_border_until_both_certificates_are_held() {
+    let mut story = Story::new();
+    story.block(WEST, 2, 0, 105, &[held(1, 2), held(2, 2), held(3, 2)]);
+    let refused =
+        Event::Refused { from: WEST, number: 1, id: EntityId(4), reason: Refusal::Closed };
+    story.block(MIDDLE, 11, 1, 555, &[arrived(WEST), refused]);
+    let events = [released(MIDDLE, 1, 2), released(MIDDLE, 4, 10), Event::Retired(EntityId(2))];
+    story.block(WEST, 10, 0, 700, &events);
+    assert_eq!(story.0.open_by(Tick(20)), 1);
+
+    let flow = story.measure().flow(window(0, 1_000), |id| id == EntityId(1));
+    let counts =
+        Handoffs { done: 1, refused: 1, abandoned: 1, open_at_end: 1, per_s: 1.0, peak_per_s: 1 };
+    assert_eq!(flow.handoffs, counts);
+    assert_eq!((flow.stampede_handoff_ms.max, flow.stampede_handoff_ms.count), (Some(600.0), 1));
+    assert_eq!(flow.background_handoff_ms.max, Some(4_905.0), "what is open has waited to the end");
+    assert_eq!((flow.tick_lag_ms.count, flow.tick_lag_ms.max), (60, Some(4_955.0)));
+}
+
+#[test]
+fn a_killed_leader_is_measured_in_its_own_window_and_place() {
+    let mut story = Story::new();
+    story.calm(WEST, 20, 0);
+    story.block(WEST, 26, 3, 1_320, &[released(MIDDLE, 1, 22)]);
+    story.calm(WEST, 100, 3);
+    story.calm(MIDDLE, 26, 1);
+    story.block(MIDDLE, 27, 1, 1_360, &[arrived(WEST)]);
+    story.calm(MIDDLE, 100, 1);
+    story.calm(EAST, 100, 2);
+
+    let all = [episode("kill", &[0], window(1_010, 2_010))];
+    let report = story.measure().fault(&all[0], &all);
+    assert_eq!((report.regions_hit, report.leader_changes), (1, 1));
+    assert_eq!((report.replaced_ms, report.longest_stall_ms), (Some(310.0), Some(315.0)));
+    assert_eq!((report.handoff_ms.max, report.heal_ms), (Some(260.0), Some(0.0)));
+    let lag = report.bystander_tick_lag_ms;
+    assert_eq!((lag.count, lag.max), (20, Some(10.0)), "the east does not touch the west");
+}
+
+#[test]
+fn healing_waits_for_the_clock_and_is_void_while_another_fault_prevents_it() {
+    let mut story = Story::new();
+    for region in [WEST, MIDDLE, EAST] {
+        story.calm(region, 20, region.0 as u8);
+        story.block(region, 50, region.0 as u8, 3_100, &[]);
+        story.block(region, 62, region.0 as u8, 3_200, &[]);
+        story.calm(region, 62, region.0 as u8);
+    }
+    let all = [
+        episode("kill", &[3], window(500, 2_000)),
+        episode("split", &[0, 1], window(1_010, 3_000)),
+    ];
+    let [kill, split] = [0, 1].map(|n| story.measure().fault(&all[n], &all));
+    assert_eq!((split.regions_hit, split.heal_ms), (3, Some(200.0)));
+    assert_eq!((split.replaced_ms, split.longest_stall_ms), (None, None), "no region had a quorum");
+    assert_eq!((kill.regions_hit, kill.heal_ms), (0, Some(0.0)));
+
+    let all = [episode("pause", &[0], window(500, 2_000)), all[1].clone()];
+    assert_eq!(story.measure().fault(&all[0], &all).heal_ms, None);
+}

@@ -1,0 +1,35 @@
+//! Each region's first entities, from the seed. A region is made without making any other.
+
+mod census;
+mod crowd;
+mod stampede;
+#[cfg(test)]
+mod tests;
+
+use baton_protocol::{Checkpoint, Entity, EntityId, RegionId};
+pub use census::Census;
+pub(crate) use crowd::{attributes, heading, newcomer};
+
+use crate::{
+    scenario::{Map, Scenario},
+    seed::Purpose,
+};
+
+pub fn genesis(scenario: &Scenario, map: &Map, census: &Census, region: RegionId) -> Checkpoint {
+    let mut entities: Vec<Entity> = Vec::with_capacity(census.head_count(region) as usize);
+    for (n, table) in scenario.crowds.iter().enumerate() {
+        let mut rng = Purpose::Crowd.rng(scenario.seed, n << 16 | region.index());
+        for member in census.members(n, region) {
+            let spawn = newcomer(table, region, scenario, map, &mut rng);
+            let id = EntityId::new(region, entities.len() as u32);
+            entities.push(crowd::founder(spawn, id, census.agency(n, member), table, scenario));
+        }
+    }
+    for (n, table) in scenario.stampedes.iter().enumerate() {
+        if map.region(table.from) == region {
+            let rng = Purpose::Stampede.rng(scenario.seed, n);
+            entities.extend(stampede::people(table, scenario, map, rng));
+        }
+    }
+    Checkpoint::genesis(region, entities)
+}

@@ -1,0 +1,165 @@
+//! What a run found. The names are a public contract, set out in `docs/scenarios.md`.
+
+mod latency;
+mod summary;
+
+use std::collections::BTreeMap;
+
+pub use latency::Latency;
+use serde::Serialize;
+use serde_json::Value;
+
+use crate::scenario::{Bound, Scenario};
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Report {
+    pub name: String,
+    pub seed: u64,
+    pub ok: bool,
+    pub violations: Vec<baton_audit::Violation>,
+    /// Why the run cannot be taken as made and checked, such as a server that crashed.
+    pub problems: Vec<String>,
+    pub entities: u64,
+    pub regions: usize,
+    pub servers: usize,
+    pub ticks_checked: u64,
+    #[serde(flatten)]
+    pub flow: Flow,
+    pub commands: CommandCounts,
+    pub command_ms: Latency,
+    pub faults: Vec<FaultReport>,
+    pub cost: Cost,
+    pub expect: Vec<Expectation>,
+    /// The audit's own counts, which take in the warm-up and the drain.
+    pub audit: Option<baton_audit::Findings>,
+}
+
+/// How ticks and crossings went.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Flow {
+    pub handoffs: Handoffs,
+    pub handoff_ms: Latency,
+    pub stampede_handoff_ms: Latency,
+    pub background_handoff_ms: Latency,
+    pub tick_lag_ms: Latency,
+    pub leader_changes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Handoffs {
+    pub done: u64,
+    pub refused: u64,
+    pub abandoned: u64,
+    pub open_at_end: u64,
+    pub per_s: f64,
+    pub peak_per_s: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct CommandCounts {
+    pub offered: u64,
+    pub acknowledged: u64,
+    pub rejected: u64,
+    pub unanswered: u64,
+    pub lost: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct FaultReport {
+    pub what: String,
+    pub servers: Vec<baton_protocol::ServerId>,
+    /// Absent if the servers ran on other machines.
+    pub acts: Option<u64>,
+    pub regions_hit: usize,
+    pub leader_changes: u64,
+    pub replaced_ms: Option<f64>,
+    pub longest_stall_ms: Option<f64>,
+    pub handoff_ms: Latency,
+    pub bystander_tick_lag_ms: Latency,
+    pub heal_ms: Option<f64>,
+}
+
+/// Of all the servers together. A figure is absent if the servers ran on other machines.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Cost {
+    pub server_cores: Option<f64>,
+    pub server_rss_mb: Option<f64>,
+    pub net_mb_per_s: Option<f64>,
+    pub disk_mb_per_s: Option<f64>,
+}
+
+/// One bound of `[expect]`, held against the report.
+#[derive(Clone, Debug, Serialize)]
+pub struct Expectation {
+    pub key: String,
+    pub min: Option<f64>,
+    pub max: Option<f64>,
+    pub value: Option<f64>,
+    pub met: bool,
+}
+
+impl Report {
+    /// For a run that has no figures.
+    pub fn unmade(scenario: &Scenario, problem: &str) -> Self {
+        let (name, seed) = (scenario.name.clone(), scenario.seed);
+        Self { name, seed, problems: vec![problem.to_owned()], ..Self::default() }
+    }
+
+    /// 0 if every promise held, 1 if one broke, 2 if the run could not be made or checked.
+    pub fn exit_code(&self) -> u8 {
+        match (self.violations.is_empty(), self.problems.is_empty()) {
+            (false, _) => 1,
+            (true, false) => 2,
+            (true, true) => 0,
+        }
+    }
+
+    pub(crate) fn has_figure(key: &str, faults: usize) -> bool {
+        let blank = Self { faults: vec![FaultReport::default(); faults], ..Self::default() };
+        let is_figure = |v: &Value| v.is_number() || v.is_null() || v.is_boolean() || v.is_array();
+        at(&blank.json(), key).is_some_and(is_figure)
+    }
+
+    pub(crate) fn hold_against(&mut self, bounds: &BTreeMap<String, Bound>) {
+        let json = self.json();
+        let judge = |(key, &Bound { min, max }): (&String, &Bound)| {
+            let value = figure(&json, key);
+            let allowed = min.unwrap_or(f64::MIN)..=max.unwrap_or(f64::MAX);
+            let met = value.is_some_and(|value| allowed.contains(&value));
+            Expectation { key: key.clone(), min, max, value, met }
+        };
+        self.expect = bounds.iter().map(judge).collect();
+    }
+
+    fn json(&self) -> Value {
+        serde_json::to_value(self).expect("a report's keys are all strings")
+    }
+}
+
+fn at<'a>(report: &'a Value, key: &str) -> Option<&'a Value> {
+    report.pointer(&format!("/{}", key.replace('.', "/")))
+}
+
+/// `None` for a figure of an empty sample. A list stands for its length.
+fn figure(report: &Value, key: &str) -> Option<f64> {
+    match at(report, key)? {
+        Value::Array(list) => Some(list.len() as f64),
+        Value::Bool(holds) => Some(f64::from(*holds)),
+        value => value.as_f64(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bound_on_an_empty_sample_is_missed() {
+        let mut report = Report { entities: 5, ..Report::default() };
+        let bound = |key: &str| (key.to_owned(), Bound { min: Some(0.0), max: Some(5.0) });
+        report.hold_against(&[bound("entities"), bound("handoff_ms.p99")].into());
+        let met: Vec<_> = report.expect.iter().map(|bound| bound.met).collect();
+        assert_eq!(met, [true, false]);
+        assert_eq!(report.exit_code(), 0, "a missed bound is not a broken promise");
+    }
+}

@@ -1,0 +1,125 @@
+//! The report, for a person to read.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::{Expectation, FaultReport, Latency, Report};
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Self { name, entities, regions, servers, .. } = self;
+        writeln!(f, "{name}: {entities} entities in {regions} regions on {servers} servers\n")?;
+        self.latencies(f)?;
+        self.counts(f)?;
+        for (number, fault) in self.faults.iter().enumerate() {
+            write!(f, "\nfault {number}, {fault}")?;
+        }
+        if !self.expect.is_empty() {
+            writeln!(f)?;
+        }
+        self.expect.iter().try_for_each(|bound| writeln!(f, "{bound}"))?;
+        self.verdict(f)
+    }
+}
+
+impl Report {
+    fn latencies(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let flow = &self.flow;
+        let mut rows = vec![("handoff", flow.handoff_ms)];
+        if flow.stampede_handoff_ms.count > 0 {
+            rows.push(("  stampede", flow.stampede_handoff_ms));
+            rows.push(("  background", flow.background_handoff_ms));
+        }
+        rows.extend([("tick lag", flow.tick_lag_ms), ("command", self.command_ms)]);
+        writeln!(
+            f,
+            "{:<12} {:>9} {:>9} {:>9} {:>9} {:>10}",
+            "ms", "p50", "p99", "p99.9", "max", "count"
+        )?;
+        for (label, Latency { p50, p99, p999, max, count }) in rows {
+            let [p50, p99, p999, max] = [p50, p99, p999, max].map(figure);
+            writeln!(f, "{label:<12} {p50:>9} {p99:>9} {p999:>9} {max:>9} {count:>10}")?;
+        }
+        Ok(())
+    }
+
+    fn counts(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let super::Handoffs { done, refused, abandoned, open_at_end, per_s, peak_per_s } =
+            self.flow.handoffs;
+        write!(f, "\nhandoffs   {done} done ({per_s:.0} a second, {peak_per_s} at the peak), ")?;
+        writeln!(f, "{refused} refused, {abandoned} abandoned, {open_at_end} open")?;
+        let super::CommandCounts { offered, acknowledged, rejected, unanswered, lost } =
+            self.commands;
+        write!(f, "commands   {offered} offered, {acknowledged} acknowledged, ")?;
+        writeln!(f, "{rejected} rejected, {unanswered} unanswered, {lost} lost")?;
+        writeln!(f, "leaders    {} changes", self.flow.leader_changes)?;
+        writeln!(f, "servers    {}", self.cost)
+    }
+
+    fn verdict(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(f)?;
+        for conviction in self.audit.iter().flat_map(|audit| &audit.evidence).take(5) {
+            let (offence, region) = (conviction.offence, conviction.region);
+            let (servers, agencies) = (list(&conviction.servers), list(&conviction.agencies));
+            writeln!(f, "proven: {offence} in region {region} by server {servers} of {agencies}")?;
+        }
+        self.problems.iter().try_for_each(|problem| writeln!(f, "PROBLEM: {problem}"))?;
+        self.violations.iter().try_for_each(|violation| writeln!(f, "VIOLATION: {violation}"))?;
+        let verdict = match self.exit_code() {
+            0 => "every promise held",
+            1 => "A PROMISE WAS BROKEN",
+            _ => "THE RUN COULD NOT BE MADE OR CHECKED AS ASKED",
+        };
+        write!(
+            f,
+            "audit: {verdict}; every entity's owner established at {} ticks",
+            self.ticks_checked
+        )
+    }
+}
+
+impl Display for super::Cost {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Some(cores) = self.server_cores else { return write!(f, "on other machines") };
+        let [rss, net, disk] =
+            [self.server_rss_mb, self.net_mb_per_s, self.disk_mb_per_s].map(figure);
+        write!(f, "{cores:.2} cores, {rss} MB, network {net} MB/s, disk {disk} MB/s")
+    }
+}
+
+impl Display for FaultReport {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Self { what, regions_hit, leader_changes, .. } = self;
+        match self.servers.len() {
+            1 => write!(f, "{what}, server {}: ", self.servers[0])?,
+            2..=8 => write!(f, "{what}, servers {}: ", list(&self.servers))?,
+            count => write!(f, "{what}, {count} servers: ")?,
+        }
+        write!(f, "{regions_hit} regions hit, {leader_changes} leader changes")?;
+        self.acts.filter(|acts| *acts > 0).map_or(Ok(()), |acts| write!(f, ", {acts} acts"))?;
+        let [replaced, stall, heal] =
+            [self.replaced_ms, self.longest_stall_ms, self.heal_ms].map(figure);
+        let [handoff, lag] = [self.handoff_ms.p99, self.bystander_tick_lag_ms.p99].map(figure);
+        write!(f, "\n  ms: replaced {replaced}, longest stall {stall}, healed {heal}, ")?;
+        writeln!(f, "p99 handoff {handoff}, p99 bystander lag {lag}")
+    }
+}
+
+impl Display for Expectation {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let value =
+            self.value.map_or("none".to_owned(), |v| ((v * 100.0).round() / 100.0).to_string());
+        let min = self.min.map(|min| format!("at least {min}"));
+        let bounds: Vec<_> =
+            min.into_iter().chain(self.max.map(|max| format!("at most {max}"))).collect();
+        let outcome = if self.met { "met" } else { "missed" };
+        write!(f, "{outcome:<7} {:<38} {value:>10}  ({})", self.key, list(&bounds))
+    }
+}
+
+fn figure(value: Option<f64>) -> String {
+    value.map_or("-".to_owned(), |value| format!("{value:.1}"))
+}
+
+fn list(items: &[impl ToString]) -> String {
+    items.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")
+}

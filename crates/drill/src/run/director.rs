@@ -1,0 +1,96 @@
+//! Plays a scenario's faults by the clock, and meters the timed part.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use baton_protocol::{RegionId, ServerId};
+
+use super::now_us;
+use crate::{
+    Stage,
+    faults::{Episode, Schedule, Turn},
+    fleet::Fleet,
+    report::Cost,
+};
+
+/// How often the servers are looked at. The peak of their memory is the highest of these looks.
+const LOOK_GAP_US: i64 = 500_000;
+const WAIT_MAX_US: i64 = 50_000;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Phase {
+    WarmUp,
+    Timed,
+    Drain,
+}
+
+pub(super) struct Director<'a> {
+    stage: &'a Stage,
+    pub schedule: Schedule<'a>,
+    /// `None` if the servers are on other machines, whose own directors play the same faults.
+    pub fleet: Option<Fleet<'a>>,
+    pub phase: Phase,
+    pub cost: Cost,
+    next_look_us: i64,
+}
+
+impl<'a> Director<'a> {
+    /// Starts the servers. A share that is restarted leaves out the faults that are over; a run
+    /// that is merely late plays them all.
+    pub fn new(stage: &'a Stage, mut fleet: Option<Fleet<'a>>, from_us: i64) -> Result<Self> {
+        fleet.iter_mut().try_for_each(|fleet| fleet.obey(&[], &[]))?;
+        let schedule = Schedule::new(stage, from_us);
+        let (phase, cost) = (Phase::WarmUp, Cost::default());
+        Ok(Self { stage, schedule, fleet, phase, cost, next_look_us: 0 })
+    }
+
+    /// Does what is due, and returns the turns that it took.
+    pub fn play(&mut self, leader_of: impl Fn(RegionId) -> ServerId) -> Result<Vec<Turn>> {
+        let (timed, due_by_us) = (self.stage.timed(), now_us());
+        if self.phase == Phase::WarmUp && due_by_us >= timed.start_us {
+            self.phase = Phase::Timed;
+            if let Some(fleet) = &mut self.fleet {
+                fleet.keep_old_disks(&self.schedule);
+                fleet.start_meter(due_by_us);
+            }
+        }
+        if self.phase == Phase::Timed && due_by_us >= timed.end_us {
+            self.phase = Phase::Drain;
+            self.cost = self.fleet.as_mut().map(|f| f.stop_meter(due_by_us)).unwrap_or_default();
+        }
+        // A process's counters die with it, so they are read before every turn too.
+        let has_turn = self.schedule.next_due_us().is_some_and(|due_us| due_us <= due_by_us);
+        if let Some(fleet) =
+            self.fleet.as_mut().filter(|_| has_turn || due_by_us >= self.next_look_us)
+        {
+            self.next_look_us = due_by_us + LOOK_GAP_US;
+            fleet.look();
+            if fleet.is_wrecked() {
+                bail!("no server is left: {}", fleet.crashes().swap_remove(0));
+            }
+        }
+        if !has_turn {
+            return Ok(Vec::new());
+        }
+        let turns = self.schedule.advance(now_us(), leader_of);
+        let on = self.schedule.on();
+        let is_new = |episode: &&Episode| turns.contains(&Turn::Start(episode.number));
+        let starting: Vec<_> = on.iter().copied().filter(is_new).collect();
+        self.fleet.iter_mut().try_for_each(|fleet| fleet.obey(&on, &starting))?;
+        Ok(turns)
+    }
+
+    /// How long until [`Self::play`] should be called again.
+    pub fn wait(&self) -> Duration {
+        let (timed, now_us) = (self.stage.timed(), now_us());
+        let next_phase_us = match self.phase {
+            Phase::WarmUp => Some(timed.start_us),
+            Phase::Timed => Some(timed.end_us),
+            Phase::Drain => None,
+        };
+        let next_us = next_phase_us.into_iter().chain(self.schedule.next_due_us()).min();
+        let wait_us =
+            next_us.map_or(WAIT_MAX_US, |next_us| (next_us - now_us).clamp(0, WAIT_MAX_US));
+        Duration::from_micros(wait_us as u64)
+    }
+}

@@ -1,0 +1,152 @@
+//! `baton run`: start a scenario's servers, play it, drain it, and report what the clients saw.
+
+mod director;
+mod machines;
+mod progress;
+mod share;
+mod verdict;
+
+use std::{
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use baton_audit::{Coverage, Recorder};
+use baton_protocol::ServerId;
+use baton_setup::{Ports, WorldFolder};
+use director::{Director, Phase};
+pub use machines::Machines;
+use progress::Progress;
+pub use share::{Share, ShareReport, run_share};
+
+use crate::{
+    Draft, Stage,
+    clients::Clients,
+    faults::Turn,
+    fleet::{self, Fleet},
+    measure::HEALED_TICKS,
+    report::Report,
+    scenario::{Harm, Scenario},
+};
+
+/// How long the world has, after the run, to finish what was due.
+const DRAIN: Duration = Duration::from_secs(30);
+
+pub struct Options {
+    /// Where to keep what the clients sent and received.
+    pub record: Option<PathBuf>,
+    pub servers: Servers,
+}
+
+pub enum Servers {
+    /// Started here. Their disks and logs go in this folder and stay, or else in a temporary one.
+    Here { keep: Option<PathBuf> },
+    /// Started by `baton share` on each of these machines.
+    Elsewhere(Machines),
+}
+
+/// An error means that the run could not be made. When this returns, no server is left running.
+pub fn run(scenario: Scenario, options: &Options, stop: &AtomicBool) -> Result<Report> {
+    let progress = Progress::new();
+    progress.say(&format!("{}: making the world", scenario.name));
+    let count = scenario.world.servers;
+    match &options.servers {
+        Servers::Elsewhere(machines) => {
+            let addresses = machines.addresses(&scenario.world)?;
+            let (draft, genesis) = Draft::new(scenario, |_| true)?;
+            let stage = Arc::new(draft.open(machines.start_unix_ms, addresses)?);
+            ensure!(now_us() < stage.timed().start_us, "the warm-up is over already: start later");
+            let recorder =
+                options.record.as_deref().map(|dir| recorder(&stage, dir)).transpose()?;
+            let director = Director::new(&stage, None, i64::MIN)?;
+            play(&stage, director, Clients::start(&stage, genesis, recorder)?, progress, stop)
+        }
+        Servers::Here { keep } => {
+            let temporary = tempfile::Builder::new().prefix("baton-run-").tempdir()?;
+            let root = keep.as_deref().unwrap_or(temporary.path());
+            let ports =
+                Ports::reserve(count.into()).context("cannot find ports for the servers")?;
+            let began = Instant::now();
+            let (draft, genesis) = Draft::new(scenario, |_| true)?;
+            let start_us = now_us() + head_start(count, began.elapsed()).as_micros() as i64;
+            let addresses = ports.addresses().iter().map(ToString::to_string).collect();
+            let stage = Arc::new(draft.open(start_us as u64 / 1_000, addresses)?);
+            let recorder =
+                options.record.as_deref().map(|dir| recorder(&stage, dir)).transpose()?;
+            let servers: Vec<ServerId> = stage.world.server_ids().collect();
+            fleet::provision(&stage, root, &servers, &genesis)?;
+            let listeners = servers.into_iter().zip(ports.addresses().iter().copied()).collect();
+            let director =
+                Director::new(&stage, Some(Fleet::new(&stage, root, listeners)), i64::MIN)?;
+            play(&stage, director, Clients::start(&stage, genesis, recorder)?, progress, stop)
+        }
+    }
+}
+
+/// The start is part of the world's id, and so must be chosen before the disks are written and
+/// the servers load them. The time that the entities took to make says how long that will take.
+fn head_start(servers: u16, making: Duration) -> Duration {
+    Duration::from_secs(1) + Duration::from_millis(10) * servers.into() + 6 * making
+}
+
+fn recorder(stage: &Stage, dir: &Path) -> Result<Recorder> {
+    let recorder = Recorder::create(&stage.world, dir, Coverage::Complete)?;
+    WorldFolder::new(dir).write_world(&stage.world)?;
+    Ok(recorder)
+}
+
+fn play(
+    stage: &Stage,
+    mut director: Director,
+    mut clients: Clients,
+    mut progress: Progress,
+    stop: &AtomicBool,
+) -> Result<Report> {
+    let deadline_us = stage.unix_us(stage.scenario.timed().end + DRAIN);
+    while director.schedule.next_due_us().is_some()
+        || director.phase != Phase::Drain
+        || !(is_drained(stage, &clients) || now_us() >= deadline_us)
+    {
+        ensure!(!stop.load(Relaxed), "interrupted");
+        thread::sleep(director.wait());
+        for turn in director.play(|region| clients.ledger().leader_at(region, i64::MAX))? {
+            let episode = director.schedule.episode(turn);
+            let starts = matches!(turn, Turn::Start(_));
+            progress.announce(stage, episode, if starts { "starts" } else { "is undone" });
+            if starts && episode.fault.harm == Harm::Lie {
+                clients.attach_to_liars(episode)?;
+            }
+        }
+        progress.show(stage, director.phase, &clients);
+    }
+    progress.say("checking what the clients saw");
+    let closing = clients.close();
+    let Director { schedule, mut fleet, cost, .. } = director;
+    fleet.iter_mut().for_each(Fleet::look);
+    let servers = fleet.map(|fleet| (fleet.crashes(), fleet.acts()));
+    let (crashes, acts) =
+        servers.map_or((Vec::new(), None), |(crashes, acts)| (crashes, Some(acts)));
+    let harvest = closing.harvest(stop)?;
+    Ok(verdict::report(stage, harvest, schedule.episodes(), cost, crashes, acts))
+}
+
+/// Whether all that was due by the end is finished, and every region is back with the clock.
+fn is_drained(stage: &Stage, clients: &Clients) -> bool {
+    let (ledger, world) = (clients.ledger(), &stage.world);
+    let end = world.tick_at(stage.timed().end_us);
+    let held = ledger.common_tick();
+    held > end
+        && (stage.scenario.faults.is_empty() || world.tick_at(now_us()).since(held) <= HEALED_TICKS)
+        && ledger.open_by(end) == 0
+        && clients.all_answered()
+}
+
+fn now_us() -> i64 {
+    baton_transport::now().unix_us
+}

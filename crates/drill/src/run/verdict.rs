@@ -1,0 +1,67 @@
+//! Puts a run's report together.
+
+use crate::{
+    Stage,
+    clients::Harvest,
+    faults::Episode,
+    measure::Measure,
+    report::{CommandCounts, Cost, FaultReport, Report},
+    scenario::Harm,
+};
+
+/// `acts` is by fault, and `None` if the servers ran elsewhere.
+pub(super) fn report(
+    stage: &Stage,
+    harvest: Harvest,
+    episodes: &[Episode],
+    cost: Cost,
+    mut problems: Vec<String>,
+    acts: Option<Vec<u64>>,
+) -> Report {
+    let Harvest { ledger, mut findings, commands, closed_us, failures } = harvest;
+    let measure = Measure { ledger: &ledger, closed_us };
+    let fault = |episode: &Episode| FaultReport {
+        acts: acts.as_ref().map(|acts| acts[episode.number]),
+        ..measure.fault(episode, episodes)
+    };
+    let faults: Vec<_> = episodes.iter().map(fault).collect();
+    problems.extend(failures.iter().map(|failure| format!("{failure:#}")));
+    for (episode, fault) in episodes.iter().zip(&faults) {
+        if episode.fault.harm == Harm::Lie && fault.acts == Some(0) {
+            let (number, what) = (episode.number, &fault.what);
+            problems.push(format!("fault {number} ({what}) had no acts, so it tested nothing"));
+        }
+    }
+    // That the audit had nothing to go on is no broken promise, but it is no pass either.
+    let unchecked =
+        findings.violations.extract_if(.., |v| v.kind == baton_audit::Breach::Uncheckable);
+    problems.extend(unchecked.map(|violation| violation.message));
+    let violations = std::mem::take(&mut findings.violations);
+    let sum = |of: fn(&CommandCounts) -> u64| commands.iter().map(|tally| of(&tally.counts)).sum();
+    let mut report = Report {
+        name: stage.scenario.name.clone(),
+        seed: stage.scenario.seed,
+        ok: violations.is_empty() && problems.is_empty(),
+        violations,
+        problems,
+        entities: stage.census.total(),
+        regions: stage.world.regions.len(),
+        servers: stage.world.servers.len(),
+        ticks_checked: findings.ticks_checked.into(),
+        flow: measure.flow(stage.timed(), |id| stage.census.in_stampede(id)),
+        commands: CommandCounts {
+            offered: sum(|counts| counts.offered),
+            acknowledged: sum(|counts| counts.acknowledged),
+            rejected: sum(|counts| counts.rejected),
+            unanswered: sum(|counts| counts.unanswered),
+            lost: findings.commands.lost,
+        },
+        command_ms: commands.iter().flat_map(|tally| tally.waits_us.iter().copied()).collect(),
+        faults,
+        cost,
+        expect: Vec::new(),
+        audit: Some(findings),
+    };
+    report.hold_against(&stage.scenario.expect);
+    report
+}

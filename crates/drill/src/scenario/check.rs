@@ -1,0 +1,287 @@
+//! What makes a scenario possible. Each complaint names its key, such as `crowd.2.speed_mps`.
+
+use std::{fmt::Display, ops::RangeInclusive};
+
+use baton_protocol::{ATTRIBUTE_BYTES_MAX, F_MAX, SPEED_MAX, WORLD_SIDE_MM_MAX};
+
+use super::*;
+use crate::report::Report;
+
+/// A week, which at the highest tick rate still leaves a tick's number room to spare.
+const SECONDS_MAX: f64 = 604_800.0;
+const SIDE_M_MAX: f64 = WORLD_SIDE_MM_MAX as f64 / 1e3;
+const ENTITIES_MAX: f64 = 1e9;
+const PER_S_MAX: f64 = 1e7;
+const ZIPF_MAX: f64 = 20.0;
+
+pub(super) struct Impossible {
+    pub key: String,
+    pub problem: String,
+}
+
+type Checked = Result<(), Impossible>;
+
+/// One table of the scenario, named by the start of its keys.
+struct Table<'a> {
+    prefix: String,
+    scenario: &'a Scenario,
+}
+
+pub(super) fn check(scenario: &Scenario) -> Checked {
+    let table = |prefix: &str| Table { prefix: prefix.to_owned(), scenario };
+    let nth = |name: &str, n: usize| table(&format!("{name}.{n}."));
+    table("").within("warmup_s", scenario.warmup_s, 0.0..=SECONDS_MAX)?;
+    table("").within("duration_s", scenario.duration_s, 0.001..=SECONDS_MAX)?;
+    table("world.").members(&scenario.world)?;
+    table("world.").lengths(&scenario.world)?;
+    if let Some(network) = scenario.network {
+        table("network.").within("rtt_ms", network.rtt_ms, 0.0..=60_000.0)?;
+        table("network.").within("jitter_ms", network.jitter_ms, 0.0..=60_000.0)?;
+    }
+    for (n, crowd) in scenario.crowds.iter().enumerate() {
+        let first = scenario.crowd_named(&crowd.name) == Some(n);
+        nth("crowd", n).require(first, "name", "is another crowd's name too")?;
+        nth("crowd", n).crowd(crowd)?;
+        nth("crowd", n).gait(crowd)?;
+    }
+    for (n, stampede) in scenario.stampedes.iter().enumerate() {
+        nth("stampede", n).stampede(stampede)?;
+    }
+    for (n, flow) in scenario.commands.iter().enumerate() {
+        nth("commands", n).flow(flow)?;
+    }
+    for (n, closure) in scenario.closures.iter().enumerate() {
+        nth("closure", n).cell("region", closure.region)?;
+        nth("closure", n).span(closure.at_s, closure.for_s)?;
+    }
+    if let Some(watchers) = scenario.watchers {
+        table("watchers.").within("count", watchers.count, 0.0..=10_000.0)?;
+        table("watchers.").require(watchers.regions_each > 0, "regions_each", "must not be 0")?;
+        table("watchers.").within("slow_share", watchers.slow_share, 0.0..=1.0)?;
+    }
+    for (n, fault) in scenario.faults.iter().enumerate() {
+        nth("fault", n).fault(fault)?;
+        nth("fault", n).who(&fault.who)?;
+    }
+    scenario.expect.iter().try_for_each(|(key, bound)| table("expect.").bound(key, bound))
+}
+
+impl Table<'_> {
+    fn require(&self, holds: bool, key: &str, problem: impl Display) -> Checked {
+        if holds {
+            return Ok(());
+        }
+        Err(Impossible { key: format!("{}{key}", self.prefix), problem: problem.to_string() })
+    }
+
+    fn within(&self, key: &str, value: impl Into<f64>, range: RangeInclusive<f64>) -> Checked {
+        let problem = format!("must be from {} to {}", range.start(), range.end());
+        self.require(range.contains(&value.into()), key, problem)
+    }
+
+    fn cell(&self, key: &str, [column, row]: Cell) -> Checked {
+        let [columns, rows] = self.scenario.world.regions;
+        let problem =
+            format!("the world's regions go from [0, 0] to {:?}", [columns - 1, rows - 1]);
+        self.require(column < columns && row < rows, key, problem)
+    }
+
+    fn agency(&self, key: &str, agency: u16) -> Checked {
+        self.within(key, agency, 0.0..=f64::from(self.scenario.world.agencies - 1))
+    }
+
+    fn span(&self, at_s: f64, for_s: Option<f64>) -> Checked {
+        let duration_s = self.scenario.duration_s;
+        let problem = format!("must be at least 0, and before the run ends at {duration_s} s");
+        self.require((0.0..duration_s).contains(&at_s), "at_s", problem)?;
+        for_s.map_or(Ok(()), |for_s| self.within("for_s", for_s, 0.001..=SECONDS_MAX))
+    }
+
+    fn members(&self, world: &Setting) -> Checked {
+        self.within("tick_hz", world.tick_hz, 1.0..=1_000.0)?;
+        self.within("f", world.f, 1.0..=F_MAX.into())?;
+        let seats = 3 * u16::from(world.f) + 1;
+        for (key, count) in [("agencies", world.agencies), ("servers", world.servers)] {
+            let problem = format!(
+                "f = {} needs at least {seats} {key}: each seat of a group is another agency's",
+                world.f
+            );
+            self.require(count >= seats, key, problem)?;
+        }
+        let [longitude, latitude] = world.origin;
+        let problem = "must be a longitude within 180 and a latitude within 85 degrees";
+        self.require(longitude.abs() <= 180.0 && latitude.abs() <= 85.0, "origin", problem)?;
+        let limits = world.limits;
+        let counts = [
+            ("patches_per_server", world.patches_per_server.map_or(1, u32::from)),
+            ("quotas.entities_max", world.quotas.entities_max),
+            ("quotas.commands_max", world.quotas.commands_max),
+            ("limits.open_releases", limits.open_releases),
+            ("limits.open_ticks", limits.open_ticks),
+            ("limits.checkpoint_delay_ticks", limits.checkpoint_delay_ticks),
+        ];
+        counts
+            .iter()
+            .try_for_each(|(key, count)| self.require(*count > 0, key, "must not be 0"))?;
+        let spaced = limits.checkpoint_ticks > limits.checkpoint_delay_ticks;
+        self.require(spaced, "limits.checkpoint_ticks", "must be more than checkpoint_delay_ticks")
+    }
+
+    fn lengths(&self, world: &Setting) -> Checked {
+        let [columns, rows] = world.regions;
+        let counted = columns.checked_mul(rows).is_some_and(|count| count > 0);
+        self.require(counted, "regions", "must make from 1 to 65535 regions")?;
+        let side = |key: &str, given: Option<&Vec<f64>>, count: u16| match given {
+            Some(lengths) => self.side(key, lengths, count),
+            None => {
+                self.require(world.region_size_m.is_some(), "region_size_m", "is missing")?;
+                let lengths = vec![world.region_size_m.unwrap_or_default(); count.into()];
+                self.side("region_size_m", &lengths, count)
+            }
+        };
+        side("row_heights_m", world.row_heights_m.as_ref(), rows)?;
+        let Some(by_row) = &world.widths_by_row_m else {
+            return side("column_widths_m", world.column_widths_m.as_ref(), columns);
+        };
+        let key = "widths_by_row_m";
+        self.require(world.column_widths_m.is_none(), key, "cannot go with column_widths_m")?;
+        self.require(by_row.len() == usize::from(rows), key, format!("must list {rows} rows"))?;
+        let width = |row: &[f64]| row.iter().map(|m| i64::from(millimetres(*m))).sum::<i64>();
+        by_row.iter().try_for_each(|row| {
+            self.side(key, row, columns)?;
+            self.require(width(row) == width(&by_row[0]), key, "each row must be as wide in all")
+        })
+    }
+
+    fn side(&self, key: &str, lengths: &[f64], count: u16) -> Checked {
+        self.require(
+            lengths.len() == usize::from(count),
+            key,
+            format!("must list {count} lengths"),
+        )?;
+        self.require(lengths.iter().all(|m| *m >= 1.0), key, "a region is at least 1 m across")?;
+        let fits = lengths.iter().sum::<f64>() <= SIDE_M_MAX;
+        self.require(fits, key, format!("the world is at most {SIDE_M_MAX} m across"))
+    }
+
+    fn crowd(&self, crowd: &Crowd) -> Checked {
+        self.within("count", crowd.count, 0.0..=ENTITIES_MAX)?;
+        if let Some([west, south, east, north]) = crowd.area {
+            self.cell("area", [east, north])?;
+            let ordered = west <= east && south <= north;
+            self.require(ordered, "area", "must go from the south-west to the north-east")?;
+        }
+        self.within("zipf", crowd.zipf, 0.0..=ZIPF_MAX)?;
+        crowd.agency.map_or(Ok(()), |agency| self.agency("agency", agency))?;
+        let bytes = crowd.attribute_bytes as f64;
+        self.within("attribute_bytes", bytes, 0.0..=ATTRIBUTE_BYTES_MAX as f64)
+    }
+
+    fn gait(&self, crowd: &Crowd) -> Checked {
+        let needs = |key, gaits: &[Gait], given: bool| {
+            self.require(given || !gaits.contains(&crowd.motion), key, "is needed for this motion")
+        };
+        use Gait::*;
+        needs("speed_mps", &[Wander, Flee, Converge, Patrol, Orbit], crowd.speed_mps.is_some())?;
+        needs("turn_s", &[Wander], crowd.turn_s.is_some())?;
+        needs("point_m", &[Flee, Converge, Orbit], crowd.point_m.is_some())?;
+        needs("leg_m", &[Patrol], crowd.leg_m.is_some())?;
+        let [slowest, fastest] = crowd.speed_mps.unwrap_or_default();
+        self.within("speed_mps", fastest, 0.0..=f64::from(SPEED_MAX) / 1e3)?;
+        let ordered = (0.0..=fastest).contains(&slowest);
+        self.require(ordered, "speed_mps", "must be the lowest speed and then the highest")?;
+        self.within("turn_s", crowd.turn_s.unwrap_or(1.0), 0.001..=SECONDS_MAX)?;
+        self.within("leg_m", crowd.leg_m.unwrap_or(1.0), 0.002..=SIDE_M_MAX)?;
+        self.within("start_s", crowd.start_s.unwrap_or(0.0), 0.0..=SECONDS_MAX)?;
+        let corner = Map::of(&self.scenario.world).bounds().max;
+        for (metres, edge) in crowd.point_m.into_iter().flatten().zip([corner.x, corner.y]) {
+            // A fire may be outside the world, but nobody can walk to it or round it there.
+            let outside = if crowd.motion == Flee { 100_000.0 } else { 0.0 };
+            self.within("point_m", metres, 0.0 - outside..=f64::from(edge) / 1e3 + outside)?;
+        }
+        let has_border = crowd.motion != Patrol || self.scenario.world.regions != [1, 1];
+        self.require(has_border, "motion", "a world of one region has no border to patrol")
+    }
+
+    fn stampede(&self, stampede: &Stampede) -> Checked {
+        self.cell("from", stampede.from)?;
+        self.cell("to", stampede.to)?;
+        let map = Map::of(&self.scenario.world);
+        let touch = map.touch(map.region(stampede.from), map.region(stampede.to));
+        self.require(touch, "to", "must be a neighbour of `from`")?;
+        self.span(stampede.at_s, Some(stampede.for_s))?;
+        self.within("per_s", stampede.per_s, 0.001..=PER_S_MAX.min(ENTITIES_MAX / stampede.for_s))
+    }
+
+    fn flow(&self, flow: &CommandFlow) -> Checked {
+        let crowd = self.scenario.crowd_named(&flow.crowd).map(|n| &self.scenario.crowds[n]);
+        self.require(crowd.is_some(), "crowd", format!("no crowd is named {:?}", flow.crowd))?;
+        let has_targets = flow.per_s == 0.0 || crowd.is_some_and(|crowd| crowd.count > 0);
+        self.require(has_targets, "crowd", "that crowd has nobody to command")?;
+        self.within("per_s", flow.per_s, 0.0..=PER_S_MAX)?;
+        self.within("zipf", flow.zipf, 0.0..=ZIPF_MAX)?;
+        self.within("bad_share", flow.bad_share, 0.0..=1.0)?;
+        if let Some(mix) = flow.mix {
+            let Mix { steer, set, spawn, retire } = mix;
+            for (key, share) in
+                [("steer", steer), ("set", set), ("spawn", spawn), ("retire", retire)]
+            {
+                self.within(&format!("mix.{key}"), share, 0.0..=1.0)?;
+            }
+            self.require((mix.total() - 1.0).abs() < 0.02, "mix", "the shares must add up to 1")?;
+        }
+        self.span(flow.at_s.unwrap_or(0.0), flow.for_s)
+    }
+
+    fn fault(&self, fault: &Fault) -> Checked {
+        self.span(fault.at_s, fault.for_s)?;
+        let paired = |key, given: bool, wanted: bool, with: &str| {
+            self.require(given || !wanted, key, format!("is needed for {with}"))?;
+            self.require(wanted || !given, key, format!("goes only with {with}"))
+        };
+        paired("how", fault.how.is_some(), fault.harm == Harm::Lie, r#"do = "lie""#)?;
+        paired("skew_ms", fault.skew_ms.is_some(), fault.harm == Harm::Skew, r#"do = "skew""#)?;
+        let slow = fault.how == Some(Lie::Slow);
+        self.require(
+            fault.delay_ms.is_none() || slow,
+            "delay_ms",
+            r#"goes only with how = "slow""#,
+        )?;
+        let one_way = fault.one_way.is_none() || fault.harm == Harm::Split;
+        self.require(one_way, "one_way", r#"goes only with do = "split""#)?;
+        let most = SECONDS_MAX * 1e3;
+        self.within("delay_ms", fault.delay_ms.unwrap_or(0.0), 0.0..=most)?;
+        self.within("skew_ms", fault.skew_ms.unwrap_or(0.0), -most..=most)
+    }
+
+    fn who(&self, who: &Who) -> Checked {
+        let world = &self.scenario.world;
+        match who {
+            Who::All => Ok(()),
+            Who::LeaderOf(region) => self.cell("who.leader_of", *region),
+            Who::ReplicasOf { region, count } => {
+                self.cell("who.replicas_of", *region)?;
+                self.within("who.count", *count as f64, 1.0..=3.0 * f64::from(world.f) + 1.0)
+            }
+            Who::Agency(agency) => {
+                self.agency("who.agency", *agency)?;
+                self.require(*agency < world.servers, "who.agency", "that agency has no server")
+            }
+            Who::Servers(servers) => {
+                self.require(!servers.is_empty(), "who.servers", "must name a server")?;
+                let known = 0.0..=f64::from(world.servers - 1);
+                servers.iter().try_for_each(|n| self.within("who.servers", *n, known.clone()))
+            }
+            Who::ShareOfServers(share) => self.within("who.share_of_servers", *share, 0.001..=1.0),
+            Who::ShareOfRegions(share) => self.within("who.share_of_regions", *share, 0.001..=1.0),
+        }
+    }
+
+    fn bound(&self, key: &str, bound: &Bound) -> Checked {
+        let known = Report::has_figure(key, self.scenario.faults.len());
+        self.require(known, key, "the report has no such figure")?;
+        self.require(bound.min.is_some() || bound.max.is_some(), key, "needs a min or a max")?;
+        let possible = bound.min.unwrap_or(f64::MIN) <= bound.max.unwrap_or(f64::MAX);
+        self.require(possible, key, "its min is above its max")
+    }
+}

@@ -1,0 +1,161 @@
+//! The `[[fault]]` table: what goes wrong, for whom, and when.
+
+use std::fmt;
+
+use serde::{
+    Deserialize, Deserializer, Serialize,
+    de::{self, value::MapAccessDeserializer},
+};
+
+use super::Cell;
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub at_s: f64,
+    pub for_s: Option<f64>,
+    #[serde(rename = "do")]
+    pub harm: Harm,
+    pub how: Option<Lie>,
+    pub who: Who,
+    pub delay_ms: Option<f64>,
+    pub skew_ms: Option<f64>,
+    pub one_way: Option<bool>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Harm {
+    Kill,
+    Pause,
+    Wipe,
+    PowerLoss,
+    Rollback,
+    Corrupt,
+    Split,
+    Skew,
+    Lie,
+}
+
+impl Harm {
+    /// Whether the server's process is gone while this lasts.
+    pub fn ends_process(self) -> bool {
+        matches!(self, Self::Kill | Self::Wipe | Self::PowerLoss | Self::Rollback | Self::Corrupt)
+    }
+
+    /// Whether this is done inside the server's process, which a plain server has no means for.
+    pub fn works_from_inside(self) -> bool {
+        matches!(self, Self::PowerLoss | Self::Split | Self::Skew | Self::Lie)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Lie {
+    Silent,
+    Slow,
+    Censor,
+    Equivocate,
+    Duplicate,
+    Erase,
+    Seize,
+    Replay,
+    Forge,
+    Mislead,
+    Flood,
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.harm.serialize(&mut *f)?;
+        if let Some(how) = self.how {
+            f.write_str(": ")?;
+            how.serialize(f)?;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Who {
+    All,
+    LeaderOf(Cell),
+    ReplicasOf { region: Cell, count: usize },
+    Agency(u16),
+    Servers(Vec<u16>),
+    ShareOfServers(f64),
+    ShareOfRegions(f64),
+}
+
+impl Who {
+    /// The region that the fault is aimed at, if it names one.
+    pub fn region(&self) -> Option<Cell> {
+        match self {
+            Self::LeaderOf(region) | Self::ReplicasOf { region, .. } => Some(*region),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct WhoKeys {
+    leader_of: Option<Cell>,
+    replicas_of: Option<Cell>,
+    count: Option<usize>,
+    agency: Option<u16>,
+    servers: Option<Vec<u16>>,
+    share_of_servers: Option<f64>,
+    share_of_regions: Option<f64>,
+}
+
+impl WhoKeys {
+    fn choice(self) -> Result<Who, &'static str> {
+        if self.count.is_some() && self.replicas_of.is_none() {
+            return Err("`count` goes with `replicas_of`");
+        }
+        let count = self.count.unwrap_or(1);
+        let choices = [
+            self.leader_of.map(Who::LeaderOf),
+            self.replicas_of.map(|region| Who::ReplicasOf { region, count }),
+            self.agency.map(Who::Agency),
+            self.servers.map(Who::Servers),
+            self.share_of_servers.map(Who::ShareOfServers),
+            self.share_of_regions.map(Who::ShareOfRegions),
+        ];
+        let mut given = choices.into_iter().flatten();
+        match (given.next(), given.next()) {
+            (Some(who), None) => Ok(who),
+            _ => Err("give exactly one of leader_of, replicas_of, agency, servers, \
+                      share_of_servers and share_of_regions"),
+        }
+    }
+}
+
+/// By hand, because an untagged enum would not say which key is wrong.
+impl<'de> Deserialize<'de> for Who {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        input.deserialize_any(WhoVisitor)
+    }
+}
+
+struct WhoVisitor;
+
+impl<'de> de::Visitor<'de> for WhoVisitor {
+    type Value = Who;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(r#""all" or a table such as { agency = 3 }"#)
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<Who, E> {
+        match text {
+            "all" => Ok(Who::All),
+            _ => Err(E::invalid_value(de::Unexpected::Str(text), &self)),
+        }
+    }
+
+    fn visit_map<M: de::MapAccess<'de>>(self, map: M) -> Result<Who, M::Error> {
+        WhoKeys::deserialize(MapAccessDeserializer::new(map))?.choice().map_err(de::Error::custom)
+    }
+}

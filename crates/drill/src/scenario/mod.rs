@@ -1,0 +1,226 @@
+//! A scenario: a world, its traffic and what goes wrong. `docs/scenarios.md` describes each key.
+//!
+//! Times are seconds from the end of the warm-up, and lengths are metres.
+
+mod check;
+mod fault;
+mod load;
+mod map;
+#[cfg(test)]
+pub(crate) mod tests;
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use baton_protocol::{Kind, Limits, Tick};
+pub use fault::{Fault, Harm, Lie, Who};
+pub use load::Override;
+pub use map::{Cell, Map};
+use serde::Deserialize;
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    pub name: String,
+    pub seed: u64,
+    #[serde(default)]
+    pub warmup_s: f64,
+    pub duration_s: f64,
+    pub world: Setting,
+    pub network: Option<Network>,
+    #[serde(default, rename = "crowd")]
+    pub crowds: Vec<Crowd>,
+    #[serde(default, rename = "stampede")]
+    pub stampedes: Vec<Stampede>,
+    #[serde(default)]
+    pub commands: Vec<CommandFlow>,
+    #[serde(default, rename = "closure")]
+    pub closures: Vec<Closure>,
+    pub watchers: Option<Watchers>,
+    #[serde(default, rename = "fault")]
+    pub faults: Vec<Fault>,
+    /// Bounds on the report, by dotted key.
+    #[serde(default)]
+    pub expect: BTreeMap<String, Bound>,
+}
+
+/// The `[world]` table.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Setting {
+    /// Columns and rows.
+    pub regions: [u16; 2],
+    pub region_size_m: Option<f64>,
+    pub column_widths_m: Option<Vec<f64>>,
+    pub row_heights_m: Option<Vec<f64>>,
+    /// Each row's own column widths: a two-level k-d cut, whose regions do not line up.
+    pub widths_by_row_m: Option<Vec<Vec<f64>>>,
+    pub tick_hz: u32,
+    pub f: u8,
+    pub agencies: u16,
+    pub servers: u16,
+    #[serde(default)]
+    pub origin: [f64; 2],
+    pub patches_per_server: Option<u16>,
+    #[serde(default)]
+    pub limits: Limits,
+    #[serde(default)]
+    pub quotas: Quotas,
+}
+
+/// Every agency's quotas in any one region.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Quotas {
+    pub entities_max: u32,
+    pub commands_max: u32,
+}
+
+impl Default for Quotas {
+    fn default() -> Self {
+        Self { entities_max: 100_000_000, commands_max: 50_000 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Network {
+    pub rtt_ms: f64,
+    pub jitter_ms: f64,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Crowd {
+    pub name: String,
+    pub kind: Kind,
+    pub count: u32,
+    /// The first and the last region's column and row.
+    pub area: Option<[u16; 4]>,
+    #[serde(default)]
+    pub zipf: f64,
+    pub agency: Option<u16>,
+    pub speed_mps: Option<[f64; 2]>,
+    #[serde(default)]
+    pub attribute_bytes: usize,
+    pub motion: Gait,
+    pub turn_s: Option<f64>,
+    pub point_m: Option<[f64; 2]>,
+    pub leg_m: Option<f64>,
+    pub start_s: Option<f64>,
+}
+
+/// How a crowd moves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Gait {
+    Still,
+    Wander,
+    Flee,
+    Converge,
+    Patrol,
+    Orbit,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Stampede {
+    pub from: Cell,
+    pub to: Cell,
+    pub per_s: f64,
+    pub at_s: f64,
+    pub for_s: f64,
+}
+
+impl Stampede {
+    pub fn count(&self) -> u32 {
+        (self.per_s * self.for_s).round() as u32
+    }
+}
+
+/// One `[[commands]]` table.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CommandFlow {
+    pub crowd: String,
+    pub per_s: f64,
+    #[serde(default)]
+    pub zipf: f64,
+    pub mix: Option<Mix>,
+    #[serde(default)]
+    pub bad_share: f64,
+    pub at_s: Option<f64>,
+    pub for_s: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Mix {
+    pub steer: f64,
+    pub set: f64,
+    pub spawn: f64,
+    pub retire: f64,
+}
+
+impl Mix {
+    pub fn total(&self) -> f64 {
+        self.steer + self.set + self.spawn + self.retire
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Closure {
+    pub region: Cell,
+    pub kinds: Vec<Kind>,
+    #[serde(default)]
+    pub at_s: f64,
+    pub for_s: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Watchers {
+    pub count: u32,
+    pub regions_each: u16,
+    #[serde(default)]
+    pub slow_share: f64,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Bound {
+    pub min: Option<f64>,
+    pub max: Option<f64>,
+}
+
+impl Scenario {
+    /// One of the scenario's times, as time since the world's start.
+    pub fn elapsed(&self, at_s: f64) -> Duration {
+        Duration::from_micros(((self.warmup_s + at_s) * 1e6).round() as u64)
+    }
+
+    /// The timed part, from the world's start.
+    pub fn timed(&self) -> Range<Duration> {
+        self.elapsed(0.0)..self.elapsed(self.duration_s)
+    }
+
+    /// When something starts and ends. All that is still going on ends with the run.
+    pub fn span(&self, at_s: f64, for_s: Option<f64>) -> Range<Duration> {
+        let end_s = for_s.map_or(self.duration_s, |for_s| self.duration_s.min(at_s + for_s));
+        self.elapsed(at_s)..self.elapsed(end_s)
+    }
+
+    /// The newest tick that is due at one of the scenario's times.
+    pub fn tick_at(&self, at_s: f64) -> Tick {
+        let ticks = self.elapsed(at_s).as_micros() * u128::from(self.world.tick_hz) / 1_000_000;
+        Tick(ticks as u32)
+    }
+
+    pub fn crowd_named(&self, name: &str) -> Option<usize> {
+        self.crowds.iter().position(|crowd| crowd.name == name)
+    }
+}
+
+pub(crate) fn millimetres(metres: f64) -> i32 {
+    (metres * 1e3).round() as i32
+}

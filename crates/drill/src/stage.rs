@@ -1,0 +1,143 @@
+//! From a scenario to its world. Keys, placement and genesis all follow from the seed, so any
+//! machine that has the scenario, the addresses and the start time arrives at the same world.
+//! For the same reason the keys are no secret: this is for drills, never for an exercise.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use baton_protocol::*;
+use baton_setup::{Group, Site, place, place_mingled};
+use bytes::Bytes;
+use rayon::prelude::*;
+
+use crate::{
+    faults::{self, Cast},
+    measure::Window,
+    population::{self, Census},
+    scenario::{Map, Scenario},
+    seed::Purpose,
+};
+
+const PATCHES_PER_SERVER_MAX: u16 = 16;
+
+/// All of a world but when it starts and where its servers listen.
+pub struct Draft {
+    scenario: Scenario,
+    map: Map,
+    census: Census,
+    cast: Cast,
+    regions: Vec<RegionPlan>,
+}
+
+pub struct Stage {
+    pub scenario: Scenario,
+    pub map: Map,
+    pub census: Census,
+    pub cast: Cast,
+    pub world: Arc<World>,
+    pub server_keys: Vec<SecretKey>,
+    pub agency_keys: Vec<SecretKey>,
+}
+
+impl Draft {
+    /// Also returns each region's encoded genesis, or nothing where `keep` declines its group.
+    pub fn new(
+        scenario: Scenario,
+        keep: impl Fn(&[ServerId]) -> bool + Sync,
+    ) -> Result<(Self, Vec<Bytes>)> {
+        let setting = &scenario.world;
+        let map = Map::of(setting);
+        let census = Census::of(&scenario, &map);
+        let (groups, cast) = placement(&scenario, &map, &census)?;
+        let populate = |(n, group): (usize, Group)| {
+            let region = RegionId(n as u16);
+            let bytes = encode(&population::genesis(&scenario, &map, &census, region));
+            let id = CheckpointId::of(Height(0), Tick(0), &bytes);
+            let kept = if keep(&group.servers) { bytes.into() } else { Bytes::new() };
+            (group.into_plan(map.rect(region), AgencyId(region.0 % setting.agencies), id), kept)
+        };
+        let (regions, genesis) = groups.into_par_iter().enumerate().map(populate).unzip();
+        Ok((Self { scenario, map, census, cast, regions }, genesis))
+    }
+
+    /// For a restart: takes the regions from the world file, which spares making every entity.
+    pub fn again(scenario: Scenario, world: &World) -> Result<Self> {
+        let map = Map::of(&scenario.world);
+        let census = Census::of(&scenario, &map);
+        let (_, cast) = placement(&scenario, &map, &census)?;
+        Ok(Self { scenario, map, census, cast, regions: world.regions.clone() })
+    }
+
+    /// `addresses` has each server's.
+    pub fn open(self, start_unix_ms: u64, addresses: Vec<String>) -> Result<Stage> {
+        let Self { scenario, map, census, cast, regions } = self;
+        let setting = &scenario.world;
+        let keys = |purpose: Purpose, count: u16| -> Vec<_> {
+            (0..count.into())
+                .map(|n| SecretKey::from_seed(purpose.bytes(scenario.seed, n)))
+                .collect()
+        };
+        let server_keys = keys(Purpose::ServerKey, setting.servers);
+        let agency_keys = keys(Purpose::AgencyKey, setting.agencies);
+        let agency = |(n, key): (usize, &SecretKey)| Agency {
+            name: format!("agency-{n}"),
+            key: key.public(),
+            entities_max: setting.quotas.entities_max,
+            commands_max: setting.quotas.commands_max,
+        };
+        let server = |((key, address), n): ((&SecretKey, String), u16)| Server {
+            agency: AgencyId(n % setting.agencies),
+            key: key.public(),
+            address,
+        };
+        let world = Arc::new(World::new(Charter {
+            name: scenario.name.clone(),
+            start_unix_ms,
+            tick_hz: setting.tick_hz,
+            f: setting.f,
+            origin: setting.origin,
+            limits: setting.limits,
+            agencies: agency_keys.iter().enumerate().map(agency).collect(),
+            servers: server_keys.iter().zip(addresses).zip(0..).map(server).collect(),
+            regions,
+        })?);
+        Ok(Stage { scenario, map, census, cast, world, server_keys, agency_keys })
+    }
+}
+
+/// A split takes all of a crew's regions or none. So if a fault asks for a share of the regions
+/// that the usual few crews cannot make up, the world gets more of them.
+fn placement(scenario: &Scenario, map: &Map, census: &Census) -> Result<(Vec<Group>, Cast)> {
+    let setting = &scenario.world;
+    let site =
+        |region| Site { bounds: map.rect(region), entities: census.head_count(region).into() };
+    let sites: Vec<_> = map.regions().map(site).collect();
+    let agencies: Vec<_> = (0..setting.servers).map(|n| AgencyId(n % setting.agencies)).collect();
+    let with_cast =
+        |groups: Vec<_>| faults::cast(scenario, map, &groups).map(|cast| (groups, cast));
+    with_cast(place(&sites, &agencies, setting.f, setting.patches_per_server)?).or_else(|error| {
+        let mut finer = setting.patches_per_server.map_or(2..=PATCHES_PER_SERVER_MAX, |n| n..=n);
+        let mingled = |patches| place_mingled(&sites, &agencies, setting.f, patches).ok();
+        finer.find_map(|patches| with_cast(mingled(patches)?).ok()).ok_or(error)
+    })
+}
+
+impl Stage {
+    /// The Unix time that is this long after the world's start.
+    pub fn unix_us(&self, elapsed: Duration) -> i64 {
+        self.world.due_us(Tick(0)) + elapsed.as_micros() as i64
+    }
+
+    /// `None` before the world's start.
+    pub fn elapsed(&self, unix_us: i64) -> Option<Duration> {
+        u64::try_from(unix_us - self.world.due_us(Tick(0))).ok().map(Duration::from_micros)
+    }
+
+    pub fn window(&self, span: Range<Duration>) -> Window {
+        Window { start_us: self.unix_us(span.start), end_us: self.unix_us(span.end) }
+    }
+
+    pub fn timed(&self) -> Window {
+        self.window(self.scenario.timed())
+    }
+}

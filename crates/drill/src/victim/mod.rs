@@ -1,0 +1,127 @@
+//! A server's process as a drill starts it: `baton serve` itself, or, when the harm must be done
+//! from inside, the same [`Node`] behind a bad network, a wrong clock and a volatile disk.
+
+mod disk;
+mod network;
+
+use std::{
+    env, io,
+    net::SocketAddr,
+    os::unix::process::{CommandExt, parent_id},
+    path::PathBuf,
+    process::Command,
+    sync::{Arc, atomic::AtomicBool, mpsc},
+    thread,
+};
+
+use anyhow::{Context, Result, ensure};
+use baton_protocol::{LinkEvent, Moment, Now, Outlet, Party, ServerId};
+use baton_region::StandardRules;
+use baton_server::{Config, Disk, Folder, Job, Machine, Node, SEGMENT_BYTES, ServerError};
+use baton_setup::WorldFolder;
+use baton_transport::{Endpoint, Waker};
+use disk::Volatile;
+use network::Network;
+use rustix::process::{Signal, set_parent_process_death_signal};
+
+use crate::faults::Orders;
+
+pub struct Role {
+    /// The world's folder.
+    pub root: PathBuf,
+    pub server: ServerId,
+    pub listen: SocketAddr,
+    /// The process that started this one.
+    pub runner: u32,
+    /// Whether to become `baton serve`. If not, [`Orders`] come on standard input, one on each line.
+    pub plain: bool,
+}
+
+/// Returns only if it fails.
+pub fn serve(role: &Role) -> Result<()> {
+    // Only the kernel can end a server that is paused, or whose runner was itself killed.
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    ensure!(parent_id() == role.runner, "the runner has gone");
+    let folder = WorldFolder::new(&role.root);
+    let world = Arc::new(folder.read_world()?);
+    ensure!(role.server.index() < world.servers.len(), "the world has no server {}", role.server);
+    let me = Party::Server(role.server);
+    if role.plain {
+        let mut serve = Command::new(env::current_exe()?);
+        serve.args(["serve", "--listen", &role.listen.to_string(), "--world"]).arg(&role.root);
+        return Err(serve.arg("--key").arg(folder.key_file(&world, me)).exec().into());
+    }
+
+    let key = folder.read_key(&world, me)?;
+    let endpoint = Endpoint::new(world.clone(), &key, Some(role.listen))?;
+    let inbox = listen_for_orders(endpoint.waker());
+    let orders = inbox.recv().context("no orders came")?;
+    let durable = Folder::open(folder.data_folder(role.server))?;
+    let disk: Arc<dyn Disk> =
+        if orders.may_lose_power { Arc::new(Volatile::new(durable)) } else { Arc::new(durable) };
+    let network = Network::new(world.clone(), role.server);
+    let (rules, entropy) = (Arc::new(StandardRules), rand::random());
+    let config = Config { world, key, rules, disk, entropy, segment_bytes: SEGMENT_BYTES };
+    let machine = Node::start(config, skewed(baton_transport::now(), &orders))?;
+    let victim = Victim { machine, inbox, orders, network };
+    Ok(baton_server::serve(victim, endpoint, &AtomicBool::new(false))?)
+}
+
+fn listen_for_orders(waker: Waker) -> mpsc::Receiver<Orders> {
+    let (post, inbox) = mpsc::channel();
+    thread::spawn(move || {
+        for orders in
+            serde_json::Deserializer::from_reader(io::stdin()).into_iter().map_while(Result::ok)
+        {
+            let _ = post.send(orders);
+            waker.wake();
+        }
+    });
+    inbox
+}
+
+fn skewed(now: Now, orders: &Orders) -> Now {
+    Now { unix_us: now.unix_us + orders.skew_us, ..now }
+}
+
+struct Victim<M> {
+    machine: M,
+    inbox: mpsc::Receiver<Orders>,
+    orders: Orders,
+    network: Network,
+}
+
+impl<M> Victim<M> {
+    /// Takes any new orders, and returns the time as they make it look.
+    fn attend(&mut self, now: Now) -> Now {
+        if let Some(orders) = self.inbox.try_iter().last() {
+            self.orders = orders;
+        }
+        skewed(now, &self.orders)
+    }
+}
+
+impl<M: Machine> Machine for Victim<M> {
+    fn peers(&self) -> Vec<ServerId> {
+        self.machine.peers()
+    }
+
+    fn handle(&mut self, now: Now, event: LinkEvent, out: &mut dyn Outlet) {
+        let now = self.attend(now);
+        if let Some(event) = self.network.carry(now.steady, event, &self.orders) {
+            self.machine.handle(now, event, out);
+        }
+    }
+
+    fn step(&mut self, now: Now, out: &mut dyn Outlet) -> Result<Moment, ServerError> {
+        let now = self.attend(now);
+        while let Some(event) = self.network.take_arrived(now.steady) {
+            self.machine.handle(now, event, out);
+        }
+        Ok(self.machine.step(now, out)?.min(self.network.next_arrival()))
+    }
+
+    fn take_job(&mut self) -> Option<Job> {
+        self.machine.take_job()
+    }
+}
