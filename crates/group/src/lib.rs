@@ -22,7 +22,7 @@ mod watch;
 pub use admission::Fence;
 pub use agreement::Pledges;
 pub use effect::{Effect, History, Path, Recipients, Record};
-pub use member::Member;
+pub use member::{Builder, Member};
 pub use message::{Decided, Envelope, Message, Nudge, Want};
 pub use peers::{Peers, Pulse};
 pub use replica::Replica;

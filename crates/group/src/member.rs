@@ -3,13 +3,19 @@
 use std::sync::Arc;
 
 use baton_protocol::*;
-use baton_region::Rules;
+use baton_region::{InvalidBlock, Region, Rules, Staged};
 
 use crate::Recipients;
+
+/// How a proposer makes its block from the inputs that wait: [`Region::stage`], unless it is being
+/// tested how the others take something else.
+pub type Builder =
+    Arc<dyn Fn(&mut Region, Seat, &mut Inputs) -> Result<Staged, InvalidBlock> + Send + Sync>;
 
 pub struct Member {
     pub(crate) world: Arc<World>,
     pub(crate) rules: Arc<dyn Rules>,
+    pub(crate) builder: Builder,
     pub(crate) region: RegionId,
     pub(crate) server: ServerId,
     pub(crate) seat: Seat,
@@ -27,7 +33,8 @@ impl Member {
     ) -> Option<Self> {
         let seat = world.seat_of(region, server)?;
         let mates = world.region(region).servers.iter().copied().filter(|s| *s != server).collect();
-        Some(Self { world, rules, region, server, seat, mates })
+        let builder: Builder = Arc::new(|region, seat, inputs| region.stage(seat, inputs));
+        Some(Self { world, rules, builder, region, server, seat, mates })
     }
 
     pub(crate) fn server_at(&self, seat: Seat) -> ServerId {

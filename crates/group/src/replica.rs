@@ -62,6 +62,10 @@ impl Replica {
         Ok(())
     }
 
+    pub fn build_blocks_with(&mut self, builder: Builder) {
+        self.me.builder = builder;
+    }
+
     /// Takes the newest measurements of the group's clocks and distances.
     pub fn observe(&mut self, peers: &Peers, now: Now) {
         self.pace = peers.pace(&self.me, now);

@@ -88,6 +88,10 @@ impl Region {
         })
     }
 
+    pub fn id(&self) -> RegionId {
+        self.id
+    }
+
     pub fn tip(&self) -> Tip {
         self.tip
     }

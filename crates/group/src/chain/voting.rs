@@ -65,10 +65,8 @@ impl Chain {
         }
         // Every tick that will be due when the block arrives, and no more, or its first would be late.
         let last = turn.tick_at(turn.now + one_way).clamp(first, first.plus(BLOCK_TICKS_MAX - 1));
-        let inputs = self.supply.build(&turn.me.world, first, last);
-        self.staged = self
-            .region
-            .stage(turn.me.seat, &inputs)
+        let mut inputs = self.supply.build(&turn.me.world, first, last);
+        self.staged = (turn.me.builder)(&mut self.region, turn.me.seat, &mut inputs)
             .inspect_err(|why| tracing::error!(%why, "our own block is invalid"))
             .ok();
         let Some(staged) = &self.staged else {

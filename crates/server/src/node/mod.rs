@@ -11,7 +11,9 @@ use std::{
     sync::Arc,
 };
 
-use baton_group::{Context, Effect, Envelope, Fence, Member, Path, Peers, Record, Replica};
+use baton_group::{
+    Builder, Context, Effect, Envelope, Fence, Member, Path, Peers, Record, Replica,
+};
 use baton_protocol::*;
 use baton_region::Rules;
 use serials::Serials;
@@ -135,6 +137,12 @@ impl Node {
         }
         node.paths.clear();
         Ok(node)
+    }
+
+    pub fn build_blocks_with(&mut self, builder: Builder) {
+        for hosted in self.replicas.values_mut() {
+            hosted.replica.build_blocks_with(builder.clone());
+        }
     }
 
     fn fresh_nonce(&mut self) -> Hash {
