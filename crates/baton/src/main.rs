@@ -15,6 +15,10 @@ use std::{io, process::ExitCode};
 
 use clap::Parser;
 
+// A fifth less CPU than the system allocator: see `journal/allocator.md`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// One shared world on many organisations' servers, which holds when some of them fail or lie.
 #[derive(Parser)]
 #[command(name = "baton", version, after_help = EXAMPLES)]

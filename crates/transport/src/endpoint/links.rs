@@ -142,7 +142,7 @@ impl Endpoint {
         }
         if let Link::Server(server) = link {
             self.dials.entry(server).and_modify(|dial| dial.succeeded());
-            tracing::debug!("the link to server {server} is up");
+            tracing::info!("the link to server {server} is up");
         }
         self.strangers.remove(&token);
         self.links.insert(link, token);
