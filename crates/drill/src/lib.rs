@@ -3,7 +3,7 @@
 //! These follow from the scenario and its seed, with no IO or clock:
 //! - [`scenario`] reads and checks the file, and [`Stage`] is the world that it describes;
 //! - [`population`] makes the first entities, and [`traffic`] the commands and the watchers;
-//! - [`faults`] says who suffers what and when;
+//! - [`faults`] says who suffers what and when, and [`lies`] is a server that lies;
 //! - [`measure`] turns what clients received into the figures of the [`report`].
 //!
 //! These do it for real:
@@ -15,6 +15,7 @@
 mod clients;
 pub mod faults;
 mod fleet;
+pub mod lies;
 pub mod measure;
 pub mod population;
 pub mod report;

@@ -17,6 +17,7 @@ pub(crate) enum Purpose {
     Fault,
     Damage,
     Jitter,
+    Lie,
 }
 
 impl Purpose {

@@ -43,6 +43,10 @@ pub fn provision(
         let disk = Arc::new(baton_server::Folder::open(folder.data_folder(server))?);
         Ok(baton_server::init(world, key, disk, |region| Ok(genesis[region.index()].to_vec()))?)
     })?;
+    // A server that lies has its whole agency behind it.
+    for (key, agency) in stage.agency_keys.iter().zip(0..) {
+        folder.write_key(world, Party::Agency(baton_protocol::AgencyId(agency)), key)?;
+    }
     // Last, so that a folder with a world file is one that is ready.
     Ok(folder.write_world(world)?)
 }

@@ -1,5 +1,6 @@
 //! A server's process as a drill starts it: `baton serve` itself, or, when the harm must be done
-//! from inside, the same [`Node`] behind a bad network, a wrong clock and a volatile disk.
+//! from inside, the same [`Node`] behind a bad network, a wrong clock, a volatile disk and
+//! a [`Liar`].
 
 mod disk;
 mod network;
@@ -12,6 +13,7 @@ use std::{
     process::Command,
     sync::{Arc, atomic::AtomicBool, mpsc},
     thread,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -24,7 +26,12 @@ use disk::Volatile;
 use network::Network;
 use rustix::process::{Signal, set_parent_process_death_signal};
 
-use crate::faults::Orders;
+use crate::{
+    faults::Orders,
+    lies::{Kit, Liar},
+};
+
+const TALLY_EVERY: Duration = Duration::from_millis(50);
 
 pub struct Role {
     /// The world's folder.
@@ -60,10 +67,18 @@ pub fn serve(role: &Role) -> Result<()> {
     let disk: Arc<dyn Disk> =
         if orders.may_lose_power { Arc::new(Volatile::new(durable)) } else { Arc::new(durable) };
     let network = Network::new(world.clone(), role.server);
+    let kit = Kit {
+        world: world.clone(),
+        server_key: key.clone(),
+        agency_key: folder
+            .read_key(&world, Party::Agency(world.servers[role.server.index()].agency))?,
+        flood_per_s: Kit::FULL_FLOOD_PER_S,
+    };
     let (rules, entropy) = (Arc::new(StandardRules), rand::random());
     let config = Config { world, key, rules, disk, entropy, segment_bytes: SEGMENT_BYTES };
-    let machine = Node::start(config, skewed(baton_transport::now(), &orders))?;
-    let victim = Victim { machine, inbox, orders, network };
+    let mut machine = Liar::new(Node::start(config, skewed(baton_transport::now(), &orders))?, kit);
+    machine.obey(&orders.lies);
+    let victim = Victim { machine, inbox, orders, network, next_tally: Moment(0) };
     Ok(baton_server::serve(victim, endpoint, &AtomicBool::new(false))?)
 }
 
@@ -84,24 +99,35 @@ fn skewed(now: Now, orders: &Orders) -> Now {
     Now { unix_us: now.unix_us + orders.skew_us, ..now }
 }
 
-struct Victim<M> {
-    machine: M,
+struct Victim {
+    machine: Liar,
     inbox: mpsc::Receiver<Orders>,
     orders: Orders,
     network: Network,
+    next_tally: Moment,
 }
 
-impl<M> Victim<M> {
+impl Victim {
     /// Takes any new orders, and returns the time as they make it look.
     fn attend(&mut self, now: Now) -> Now {
         if let Some(orders) = self.inbox.try_iter().last() {
+            self.machine.obey(&orders.lies);
             self.orders = orders;
         }
         skewed(now, &self.orders)
     }
+
+    fn log_acts(&mut self, now: Moment) {
+        if now >= self.next_tally {
+            self.next_tally = now + TALLY_EVERY;
+            for act in self.machine.take_acts() {
+                println!("{}", serde_json::to_string(&act).expect("an act is two numbers"));
+            }
+        }
+    }
 }
 
-impl<M: Machine> Machine for Victim<M> {
+impl Machine for Victim {
     fn peers(&self) -> Vec<ServerId> {
         self.machine.peers()
     }
@@ -118,6 +144,7 @@ impl<M: Machine> Machine for Victim<M> {
         while let Some(event) = self.network.take_arrived(now.steady) {
             self.machine.handle(now, event, out);
         }
+        self.log_acts(now.steady);
         Ok(self.machine.step(now, out)?.min(self.network.next_arrival()))
     }
 

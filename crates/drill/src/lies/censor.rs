@@ -1,0 +1,74 @@
+//! Punctual, true blocks that leave out each region's busiest border, its busiest agency and every
+//! request to rejoin. As a follower, it withholds its votes from blocks that let them in.
+
+use std::collections::BTreeMap;
+
+use baton_group::{Envelope, Message};
+use baton_protocol::*;
+
+use super::trick::{Scene, Trick};
+
+#[derive(Default)]
+pub(super) struct Censor(BTreeMap<RegionId, Grudge>);
+
+/// What has sought to enter one region. What is kept out is counted again, so it stays the busiest.
+#[derive(Default)]
+struct Grudge {
+    borders: BTreeMap<RegionId, usize>,
+    agencies: BTreeMap<AgencyId, usize>,
+    /// The newest block that held something unwelcome.
+    boycotted: Option<Hash>,
+}
+
+fn busiest<K: Copy>(tally: &BTreeMap<K, usize>) -> Option<K> {
+    tally.iter().max_by_key(|(_, count)| **count).map(|(key, _)| *key)
+}
+
+impl Grudge {
+    /// Takes out what is unwelcome, and returns how much that was.
+    fn sift(&mut self, inputs: &mut Inputs) -> usize {
+        for tick in &inputs.ticks {
+            for (from, batch) in &tick.batches {
+                *self.borders.entry(*from).or_default() += 1 + batch.releases.len();
+            }
+            for commands in &tick.commands {
+                *self.agencies.entry(commands.agency).or_default() += commands.list.len();
+            }
+        }
+        let (border, agency) = (busiest(&self.borders), busiest(&self.agencies));
+        let mut removed = inputs.rejoins.drain(..).count();
+        for tick in &mut inputs.ticks {
+            removed += tick.batches.extract_if(.., |(from, _)| Some(*from) == border).count();
+            removed += tick.commands.extract_if(.., |each| Some(each.agency) == agency).count();
+        }
+        removed
+    }
+}
+
+impl Trick for Censor {
+    fn edit(&mut self, scene: &mut Scene, region: RegionId, _: Tick, inputs: &mut Inputs) {
+        *scene.acts += self.0.entry(region).or_default().sift(inputs) as u64;
+    }
+
+    fn hear(&mut self, scene: &mut Scene, Envelope { region, message }: &Envelope) {
+        if let Message::Block(block) = message
+            && !scene.is_accomplice(*region, block.header.leader)
+        {
+            let grudge = self.0.entry(*region).or_default();
+            if grudge.sift(&mut block.inputs.clone()) > 0 {
+                grudge.boycotted = Some(block.header.hash());
+            }
+        }
+    }
+
+    fn tell(&mut self, scene: &mut Scene, _: ServerId, envelope: Envelope) -> Option<Envelope> {
+        let withheld = match (&envelope.message, self.0.get(&envelope.region)) {
+            (Message::Claim(signed), Some(grudge)) => {
+                grudge.boycotted.is_some() && signed.claim.value == grudge.boycotted
+            }
+            // No courier and no relay of anything: the others must do it all.
+            (message, _) => matches!(message, Message::Parcel(_) | Message::Commands(_)),
+        };
+        if withheld { scene.act(None) } else { Some(envelope) }
+    }
+}

@@ -1,0 +1,72 @@
+//! Splits each group's honest members in two, and tells the second half a different story: a twin
+//! of each block that the liars propose, and other votes. Both blocks are true, so more than f
+//! liars fork the region.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use baton_group::{Envelope, Message};
+use baton_protocol::*;
+
+use super::trick::{Scene, Trick};
+
+#[derive(Default)]
+pub(super) struct Equivocate {
+    /// The hash of each region's newest block by an accomplice, and its twin.
+    twins: BTreeMap<RegionId, (Hash, Arc<Block>)>,
+}
+
+/// A rejoin that nobody asked for changes a header and nothing else, so every accomplice can work
+/// out the twin for itself.
+fn twin_of(block: &Block) -> Block {
+    let mut inputs = block.inputs.clone();
+    inputs.rejoins = vec![Rejoin { seat: block.header.leader, nonce: block.header.hash() }];
+    let header = Header { inputs: inputs.hash(), ..(*block.header).clone() };
+    Block { header: Hashed::new(header), inputs }
+}
+
+fn is_in_second_half(scene: &Scene, region: RegionId, server: ServerId) -> bool {
+    let mut honest = scene.pen.others(region).filter(|s| !scene.order.accomplices.contains(s));
+    honest.position(|each| each == server).is_some_and(|rank| rank % 2 == 1)
+}
+
+impl Trick for Equivocate {
+    fn hear(&mut self, scene: &mut Scene, Envelope { region, message }: &Envelope) {
+        let Message::Block(block) = message else { return };
+        let hash = block.header.hash();
+        let known = self
+            .twins
+            .get(region)
+            .is_some_and(|(first, twin)| *first == hash || twin.header == block.header);
+        if !known && scene.is_accomplice(*region, block.header.leader) {
+            self.twins.insert(*region, (hash, Arc::new(twin_of(block))));
+        }
+    }
+
+    fn tell(&mut self, scene: &mut Scene, to: ServerId, envelope: Envelope) -> Option<Envelope> {
+        let region = envelope.region;
+        if !is_in_second_half(scene, region, to) {
+            return Some(envelope);
+        }
+        let twin = |value: Option<Hash>| {
+            self.twins.get(&region).filter(|(first, _)| Some(*first) == value).map(|(_, twin)| twin)
+        };
+        let message = match &envelope.message {
+            Message::Block(block) => twin(Some(block.header.hash())).cloned().map(Message::Block),
+            Message::Claim(signed @ SignedClaim { claim, .. }) if scene.pen.is_ours(signed) => {
+                let value = match (twin(claim.value), claim.kind, claim.value) {
+                    (Some(twin), ..) => Some(twin.header.hash()),
+                    (None, ClaimKind::Proposal { .. }, _) => return Some(envelope),
+                    (None, _, Some(_)) => None,
+                    (None, _, None) => Some(claim.hash()),
+                };
+                Some(Message::Claim(scene.pen.sign(Claim { value, ..*claim })))
+            }
+            // Passing on an accomplice's word would give it away.
+            Message::Claim(signed) if scene.is_accomplice(region, signed.seat) => {
+                return scene.act(None);
+            }
+            _ => None,
+        };
+        Some(message.map_or(envelope, |message| scene.act(Envelope { region, message })))
+    }
+}

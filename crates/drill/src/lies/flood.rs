@@ -1,0 +1,119 @@
+//! Buries peers and clients. Nearly all of it is well formed and costs its receiver far more than
+//! its sender; now and then comes garbage, or a frame built to be slow to decode.
+
+use baton_group::{Envelope, Message, Nudge, Want};
+use baton_protocol::*;
+use baton_server::PeerFrame;
+use rand::{RngExt, seq::IndexedRandom};
+
+use super::{
+    pen::command,
+    trick::{BEAT, Scene, Trick, dares},
+    wire::Letter,
+};
+
+/// One kind of message is kept up for this many beats, so that each gets the receiver's whole budget.
+const SPELL: u64 = 30;
+
+pub(super) struct Flood {
+    per_beat: usize,
+    /// Makes each command and vote different from the last.
+    count: u32,
+}
+
+impl Flood {
+    pub fn new(per_s: usize) -> Self {
+        Self { per_beat: (per_s * BEAT.as_millis() as usize).div_ceil(1_000), count: 0 }
+    }
+
+    /// Our agency's own commands, each under its own signature, and never the same to two mates:
+    /// the honest must then carry them to each other, as a leader's proofs or a follower's relays.
+    fn commands(&mut self, scene: &mut Scene, header: &Header) {
+        let (region, pen) = (header.region, scene.pen);
+        let leader = pen.world.server_at(region, header.leader);
+        let to_leader = scene.order.fault.is_multiple_of(2) == region.0.is_multiple_of(2);
+        let targets: Vec<_> =
+            pen.others(region).filter(|s| (Some(*s) == leader) == to_leader).collect();
+        for &to in targets.iter().cycle().take(self.per_beat) {
+            self.count += 1;
+            let mut commands =
+                command(region, pen.agency, scene.tick, self.count.into(), Action::Alight);
+            // Expired, so that no entity is touched.
+            (commands.list[0].valid_from, commands.list[0].valid_until) = (Tick(0), Tick(0));
+            let message = Message::Commands(pen.sign_commands(commands));
+            scene.post(Letter::Peer(to, Envelope { region, message }));
+        }
+    }
+
+    fn costly(&mut self, scene: &mut Scene, block: &CertifiedBlock, kind: u64) -> Message {
+        let Header { region, height, checkpoint, .. } = **block.header();
+        let neighbours = scene.pen.world.neighbours(region);
+        self.count += 1;
+        match kind {
+            0 => {
+                let old = scene.memory.oldest(region).map(|old| old.commit.clone());
+                Message::Head { commit: old, ask: true }
+            }
+            1 => Message::Fetch { from: height.minus(40).next() },
+            2 => Message::FetchChunk(ChunkRequest { region, height: checkpoint.height, offset: 0 }),
+            3 => {
+                let from = *neighbours.choose(scene.rng).unwrap_or(&region);
+                let received = scene.memory.stream_end(region, from).count.saturating_sub(1);
+                Message::Nudge(Nudge { from, received, sent: Some(u64::MAX) })
+            }
+            4 => Message::Want(Want { borders: neighbours.to_vec(), ..Want::default() }),
+            5 => Message::Rejoin(Hash::of(Domain::Claim, &self.count)),
+            // Truly signed, and too far ahead to be kept, so that it is checked every time.
+            _ => {
+                let (height, round) = (height.next(), Round(self.count.saturating_add(100)));
+                Message::Claim(scene.pen.sign(Claim { height, round, ..block.commit.claim() }))
+            }
+        }
+    }
+
+    /// As many of the smallest messages as a second of flood has bytes, or noise.
+    fn junk(&self, scene: &mut Scene, region: RegionId) -> Vec<u8> {
+        if scene.roll(2) == 0 {
+            return (0..self.per_beat * 100).map(|_| scene.rng.random()).collect();
+        }
+        let least = Envelope { region, message: Message::Head { commit: None, ask: false } };
+        let mut frame = encode(&PeerFrame::default());
+        let count = self.per_beat * 10_000;
+        frame.truncate(frame.len() - size_of::<u32>());
+        encode_into(&(count as u32), &mut frame);
+        frame.extend(encode(&least).repeat(count));
+        frame
+    }
+}
+
+impl Trick for Flood {
+    fn beat(&mut self, scene: &mut Scene, beat: u64) {
+        let Some(block) = scene.some_block() else { return };
+        let region = block.header().region;
+        // Commands every other spell.
+        match beat / SPELL % 14 {
+            spell if spell.is_multiple_of(2) => self.commands(scene, block.header()),
+            spell => {
+                for _ in 0..self.per_beat {
+                    let message = self.costly(scene, &block, spell / 2);
+                    scene.tell_group(region, &message);
+                }
+            }
+        }
+        let frame = encode(&Response::Block(block));
+        for &client in &scene.memory.clients {
+            let copies = (self.per_beat * 100).div_ceil(frame.len());
+            (0..copies).for_each(|_| scene.post(Letter::Raw(client, frame.clone())));
+        }
+        if beat > 100 && dares(beat, 200) {
+            let junk = self.junk(scene, region);
+            let peer = scene.memory.peers.choose(scene.rng).copied();
+            for to in scene.pen.others(region).chain(peer) {
+                scene.post(Letter::Raw(Link::Server(to), junk.clone()));
+            }
+            for &client in &scene.memory.clients {
+                scene.post(Letter::Raw(client, junk[..junk.len().min(4_096)].to_vec()));
+            }
+        }
+    }
+}

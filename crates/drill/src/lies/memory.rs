@@ -1,0 +1,96 @@
+//! The true things that lies are made from. The liar follows its own regions as a client would.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    mem,
+};
+
+use baton_group::{Envelope, Message};
+use baton_protocol::*;
+
+use super::{pen::Pen, wire::Letter};
+
+const BLOCKS_KEPT: usize = 16;
+
+pub(super) struct Memory {
+    pub peers: Vec<ServerId>,
+    pub clients: BTreeSet<Link>,
+    spy: Link,
+    hosted: BTreeSet<RegionId>,
+    followed: BTreeSet<RegionId>,
+    blocks: BTreeMap<RegionId, VecDeque<CertifiedBlock>>,
+    streams: BTreeMap<RegionId, Hashed<StreamHeads>>,
+}
+
+impl Memory {
+    pub fn new(pen: &Pen, peers: Vec<ServerId>) -> Self {
+        Self {
+            peers,
+            clients: BTreeSet::new(),
+            spy: Link::Client { agency: pen.agency, connection: u64::MAX },
+            hosted: pen.world.hosted_by(pen.me).collect(),
+            followed: BTreeSet::new(),
+            blocks: BTreeMap::new(),
+            streams: BTreeMap::new(),
+        }
+    }
+
+    pub fn note_link(&mut self, event: &LinkEvent) {
+        match event {
+            LinkEvent::Up(link @ Link::Client { .. }) => self.clients.insert(*link),
+            LinkEvent::Down(link) => self.clients.remove(link),
+            _ => false,
+        };
+    }
+
+    /// Requests for the regions that are not followed yet.
+    pub fn spy(&mut self) -> Vec<LinkEvent> {
+        let new = self.hosted.iter().filter(|region| self.followed.insert(**region));
+        let follow = |&region| encode(&Request::Follow { region, from: None });
+        new.map(|region| LinkEvent::Frame(self.spy, follow(region).into())).collect()
+    }
+
+    pub fn stop_spying(&mut self) -> Vec<LinkEvent> {
+        self.blocks.clear();
+        let spied = !mem::take(&mut self.followed).is_empty();
+        Vec::from_iter(spied.then_some(LinkEvent::Down(self.spy)))
+    }
+
+    /// Learns from one of the node's letters, and returns whether it was for the spy.
+    pub fn intercept(&mut self, letter: &Letter) -> bool {
+        match letter {
+            Letter::Client(to, Response::Block(block)) if *to == self.spy => {
+                let kept = self.blocks.entry(block.header().region).or_default();
+                kept.truncate(BLOCKS_KEPT - 1);
+                kept.push_front(block.clone());
+                true
+            }
+            Letter::Client(to, Response::Unavailable { region, .. }) if *to == self.spy => {
+                self.followed.remove(region);
+                true
+            }
+            Letter::Peer(_, Envelope { message: Message::Parcel(parcel), .. }) => {
+                self.streams.insert(parcel.source(), parcel.heads.clone());
+                false
+            }
+            _ => false,
+        }
+    }
+
+    pub fn stream_end(&self, from: RegionId, to: RegionId) -> Cursor {
+        let mut heads = self.streams.get(&from).into_iter().flat_map(|heads| &heads.0);
+        heads.find(|(each, _)| *each == to).map(|(_, end)| *end).unwrap_or_default()
+    }
+
+    pub fn newest(&self, region: RegionId) -> Option<&CertifiedBlock> {
+        self.blocks.get(&region)?.front()
+    }
+
+    pub fn oldest(&self, region: RegionId) -> Option<&CertifiedBlock> {
+        self.blocks.get(&region)?.back()
+    }
+
+    pub fn all_newest(&self) -> impl Iterator<Item = &CertifiedBlock> {
+        self.blocks.values().filter_map(VecDeque::front)
+    }
+}

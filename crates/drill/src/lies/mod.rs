@@ -1,0 +1,129 @@
+//! A server that lies: the real [`Node`] behind a wrapper that holds its keys, and rewrites,
+//! forges, delays or withholds what it says. There is no IO, clock or ambient randomness here, so
+//! real processes and the simulator run the same liar.
+//!
+//! Each kind of lie is a `Trick`. Besides its own, every liar plays `ring`, which backs its
+//! accomplices. With no orders it passes everything through untouched.
+
+mod censor;
+mod equivocate;
+mod flood;
+mod forge;
+mod memory;
+mod mind;
+mod mislead;
+mod pen;
+mod replay;
+mod ring;
+mod silent;
+mod theft;
+mod trick;
+mod wire;
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use baton_protocol::*;
+use baton_server::{Job, Machine, Node, ServerError};
+use mind::Mind;
+use wire::Wire;
+
+use crate::faults::{Act, LieOrder};
+
+/// What a rogue agency has to work with on one of its servers.
+pub struct Kit {
+    pub world: Arc<World>,
+    pub server_key: SecretKey,
+    pub agency_key: SecretKey,
+    /// How many messages a second a flood sends to each peer.
+    pub flood_per_s: usize,
+}
+
+impl Kit {
+    /// Enough to take a whole core from any server that does not ration its senders.
+    pub const FULL_FLOOD_PER_S: usize = 20_000;
+}
+
+pub struct Liar {
+    node: Node,
+    /// Shared with the node, which asks it to build each block. Never locked across a call to it.
+    mind: Arc<Mutex<Mind>>,
+    wire: Wire,
+}
+
+fn lock(mind: &Mutex<Mind>) -> MutexGuard<'_, Mind> {
+    mind.lock().expect("a panic ends the process")
+}
+
+impl Liar {
+    /// It is honest until it is told otherwise.
+    pub fn new(mut node: Node, kit: Kit) -> Self {
+        let mind = Arc::new(Mutex::new(Mind::new(kit, node.peers())));
+        let builder = mind.clone();
+        node.build_blocks_with(Arc::new(move |region, seat, inputs| {
+            lock(&builder).build(region, seat, inputs)
+        }));
+        Self { node, mind, wire: Wire::default() }
+    }
+
+    /// Tells these lies from the next step on, in place of any others. One that goes on keeps its state.
+    pub fn obey(&mut self, orders: &[LieOrder]) {
+        lock(&self.mind).obey(orders);
+    }
+
+    /// What it has forged, delayed or withheld since the last call.
+    pub fn take_acts(&mut self) -> Vec<Act> {
+        lock(&self.mind).take_acts()
+    }
+
+    pub fn node(&self) -> &Node {
+        &self.node
+    }
+
+    /// Calls the node, and lets the lies have their way with what it sends.
+    fn through<T>(
+        &mut self,
+        now: Now,
+        out: &mut dyn Outlet,
+        call: impl FnOnce(&mut Node, &mut dyn Outlet) -> T,
+    ) -> T {
+        if lock(&self.mind).is_honest() {
+            self.wire.release(Moment::NEVER, out);
+            return call(&mut self.node, out);
+        }
+        let mut tap = self.wire.tap(out);
+        let result = call(&mut self.node, &mut tap);
+        let (letters, mut mind) = (tap.letters, lock(&self.mind));
+        let letters = mind.rewrite(now, letters);
+        let delay = mind.delay(letters.len());
+        self.wire.post(now.steady + delay, letters, out);
+        self.wire.release(now.steady, out);
+        result
+    }
+}
+
+impl Machine for Liar {
+    fn peers(&self) -> Vec<ServerId> {
+        self.node.peers()
+    }
+
+    fn handle(&mut self, now: Now, event: LinkEvent, out: &mut dyn Outlet) {
+        if let LinkEvent::Down(link) = event {
+            self.wire.forget(link);
+        }
+        let event = lock(&self.mind).overhear(now, event);
+        self.through(now, out, |node, out| node.handle(now, event, out));
+    }
+
+    fn step(&mut self, now: Now, out: &mut dyn Outlet) -> Result<Moment, ServerError> {
+        let errands = lock(&self.mind).errands();
+        let next = self.through(now, out, |node, out| {
+            errands.into_iter().for_each(|event| node.handle(now, event, out));
+            node.step(now, out)
+        })?;
+        Ok(next.min(self.wire.next_release()).min(lock(&self.mind).next_beat()))
+    }
+
+    fn take_job(&mut self) -> Option<Job> {
+        self.node.take_job()
+    }
+}

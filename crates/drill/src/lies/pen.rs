@@ -1,0 +1,144 @@
+//! Signs in the liar's own name, and makes the best certificates that one key can.
+
+use std::sync::Arc;
+
+use baton_group::{Envelope, Message};
+use baton_protocol::*;
+use bytes::Bytes;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+
+use super::Kit;
+
+pub(super) struct Pen {
+    pub world: Arc<World>,
+    pub me: ServerId,
+    pub agency: AgencyId,
+    server_key: SecretKey,
+    agency_key: SecretKey,
+    /// The node's newest. With one that it has not used, peers would show it that its disk is old.
+    serial: u64,
+}
+
+/// What is wrong with a forged certificate.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Flaw {
+    /// Our own true seal, alone.
+    Short,
+    /// Our own true seal, a quorum of times.
+    RepeatedSigner,
+    /// Our own true seal, under other seats' numbers.
+    Impersonated,
+    /// A quorum's true seals, made for another header.
+    Borrowed,
+    /// The same, said to be of the next round.
+    WrongRound,
+}
+
+impl Flaw {
+    pub const ALL: [Self; 5] =
+        [Self::Short, Self::RepeatedSigner, Self::Impersonated, Self::Borrowed, Self::WrongRound];
+
+    pub fn any(rng: &mut ChaCha8Rng) -> Self {
+        *Self::ALL.choose(rng).expect("there are flaws")
+    }
+}
+
+impl Pen {
+    pub fn new(Kit { world, server_key, agency_key, .. }: Kit) -> Self {
+        let Some(Party::Server(me)) = world.party_with(&server_key.public()) else {
+            panic!("a liar holds the key of the node that it wraps")
+        };
+        let agency = world.servers[me.index()].agency;
+        Self { world, me, agency, server_key, agency_key, serial: 0 }
+    }
+
+    pub fn seat_in(&self, region: RegionId) -> Option<Seat> {
+        self.world.seat_of(region, self.me)
+    }
+
+    /// A region's servers, without this one.
+    pub fn others(&self, region: RegionId) -> impl Iterator<Item = ServerId> {
+        self.world.region(region).servers.iter().copied().filter(|server| *server != self.me)
+    }
+
+    pub fn is_ours(&self, signed: &SignedClaim) -> bool {
+        self.seat_in(signed.claim.region) == Some(signed.seat)
+    }
+
+    pub fn note_serial(&mut self, sent: &Envelope) {
+        if let Message::Claim(signed) = &sent.message
+            && self.is_ours(signed)
+        {
+            self.serial = self.serial.max(signed.seal.serial);
+        }
+    }
+
+    fn seal(&self, key: &SecretKey, leaf: Hash) -> Seal {
+        Seal::all(key, self.world.id(), self.serial, &[leaf]).remove(0)
+    }
+
+    /// Where we have no seat, it is signed as the first seat's.
+    pub fn sign(&self, claim: Claim) -> SignedClaim {
+        let seat = self.seat_in(claim.region).unwrap_or_default();
+        SignedClaim { claim, seat, seal: self.seal(&self.server_key, claim.hash()) }
+    }
+
+    /// With our own agency's key, whichever agency they name.
+    pub fn sign_commands(&self, commands: Commands) -> SignedCommands {
+        let commands = Hashed::new(commands);
+        SignedCommands { seal: self.seal(&self.agency_key, commands.hash()), commands }
+    }
+
+    /// A certificate for `claim`, given a true one for something else.
+    pub fn certificate(&self, claim: Claim, model: &Certificate, flaw: Flaw) -> Certificate {
+        let (SignedClaim { seat, seal, .. }, quorum) = (self.sign(claim), self.world.quorum());
+        let seals = match flaw {
+            Flaw::Short => vec![(seat, seal)],
+            Flaw::RepeatedSigner => vec![(seat, seal); quorum],
+            Flaw::Impersonated => (0..quorum as u8).map(|n| (Seat(n), seal.clone())).collect(),
+            Flaw::Borrowed | Flaw::WrongRound => model.seals.clone(),
+        };
+        let round = claim.round.plus(matches!(flaw, Flaw::WrongRound).into());
+        Certificate { round, seals }
+    }
+
+    pub fn certify(&self, header: Header, model: &Commit, flaw: Flaw) -> Arc<Commit> {
+        let mut commit = Commit { header: Hashed::new(header), ..model.clone() };
+        commit.certificate = self.certificate(commit.claim(), &model.certificate, flaw);
+        Arc::new(commit)
+    }
+
+    /// A block that says that it did something else.
+    pub fn block(&self, model: &CertifiedBlock, changes: &Changes, flaw: Flaw) -> CertifiedBlock {
+        let (header, changes) = claiming(model.header(), changes);
+        CertifiedBlock { commit: self.certify(header, &model.commit, flaw), changes }
+    }
+}
+
+/// The header, made to commit to these changes, and their encoding.
+pub(super) fn claiming(header: &Header, changes: &Changes) -> (Header, Bytes) {
+    let bytes = encode(changes);
+    (Header { changes: Hash::of_bytes(Domain::Changes, &bytes), ..header.clone() }, bytes.into())
+}
+
+/// A header that could come `heights` after this one.
+pub(super) fn successor(header: &Hashed<Header>, heights: u32) -> Header {
+    let tick = header.last_tick.plus(heights);
+    let (height, parent) = (header.height.plus(heights), header.hash());
+    Header { height, parent, first_tick: tick, last_tick: tick, ..(**header).clone() }
+}
+
+/// One command, for an entity born in the region.
+pub(super) fn command(
+    region: RegionId,
+    agency: AgencyId,
+    tick: Tick,
+    number: u64,
+    action: Action,
+) -> Commands {
+    let order = Order::Entity(EntityId::new(region, 0), action);
+    let command =
+        Command { number, after: None, valid_from: tick, valid_until: tick.plus(20), order };
+    Commands { region, agency, client: ClientId(u64::MAX), tick, list: vec![command] }
+}

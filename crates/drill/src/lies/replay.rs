@@ -1,0 +1,99 @@
+//! Says again what was once true: old messages to peers, old blocks to clients, and old batches and
+//! commands in new blocks, whose headers are true to them.
+
+use std::collections::BTreeMap;
+
+use baton_group::{Envelope, Message};
+use baton_protocol::*;
+use rand::seq::IndexedRandom;
+
+use super::trick::{Scene, Trick, dares};
+
+const MESSAGES_KEPT: usize = 256;
+const MESSAGE_BYTES_MAX: usize = 64 << 10;
+
+#[derive(Default)]
+pub(super) struct Replay {
+    heard: Vec<Envelope>,
+    /// The last of each that was in one of the region's blocks.
+    batches: BTreeMap<RegionId, (RegionId, Hashed<Batch>)>,
+    commands: BTreeMap<RegionId, Hashed<Commands>>,
+}
+
+/// Spends the agency's whole quota on copies, as an excuse for leaving out its new commands.
+fn crowd_out(world: &World, old: &Hashed<Commands>, tick: &mut TickInputs) {
+    let quota = world.agencies[old.agency.index()].commands_max as usize;
+    let share = BLOCK_INPUT_BYTES_MAX / 3 / world.agencies.len();
+    tick.commands.retain(|commands| commands.agency != old.agency);
+    let copies = (quota / old.list.len()).min(share.div_ceil(old.size()));
+    tick.commands.extend(std::iter::repeat_n(old.clone(), copies));
+}
+
+impl Trick for Replay {
+    fn hear(&mut self, scene: &mut Scene, envelope: &Envelope) {
+        if let Message::Block(block) = &envelope.message {
+            for tick in &block.inputs.ticks {
+                self.batches
+                    .extend(tick.batches.last().map(|last| (envelope.region, last.clone())));
+                self.commands
+                    .extend(tick.commands.last().map(|last| (envelope.region, last.clone())));
+            }
+        }
+        if encoded_len(envelope) > MESSAGE_BYTES_MAX {
+            return;
+        }
+        // At random, so that what is kept is of all ages.
+        self.heard.push(envelope.clone());
+        if self.heard.len() > MESSAGES_KEPT {
+            self.heard.swap_remove(scene.roll(MESSAGES_KEPT as u32) as usize);
+        }
+    }
+
+    fn edit(&mut self, scene: &mut Scene, region: RegionId, first: Tick, inputs: &mut Inputs) {
+        let world = &scene.pen.world;
+        let usable = |old: &&Hashed<Commands>| {
+            old.region == region
+                && old.agency.index() < world.agencies.len()
+                && !old.list.is_empty()
+                && (old.tick..=old.last_tick()).contains(&first)
+        };
+        // A region sticks to one kind, so that the cruder cannot hide that the subtler goes unnoticed.
+        let commands = self.commands.get(&region).filter(usable);
+        match (self.batches.get(&region), commands) {
+            (batch, Some(old)) if batch.is_none() || region.0.is_multiple_of(2) => {
+                crowd_out(world, old, &mut inputs.ticks[0]);
+            }
+            (Some(old), _) => inputs.ticks[0].batches.insert(0, old.clone()),
+            (None, _) => return,
+        }
+        *scene.acts += 1;
+    }
+
+    fn answer(&mut self, scene: &mut Scene, response: Response) -> Option<Response> {
+        match &response {
+            Response::Block(block) if scene.roll(4) == 0 => {
+                let old = scene.memory.oldest(block.header().region).unwrap_or(block);
+                Some(scene.act(Response::Block(old.clone())))
+            }
+            _ => Some(response),
+        }
+    }
+
+    fn beat(&mut self, scene: &mut Scene, beat: u64) {
+        let Some(Envelope { region, message }) = self.heard.choose(scene.rng) else { return };
+        scene.tell_group(*region, message);
+        if !dares(beat, 150) {
+            return;
+        }
+        // A true vote, passed off as one of this height, of the next round or of another region.
+        let vote = self.heard.iter().find_map(|heard| match &heard.message {
+            Message::Claim(signed) if !scene.pen.is_ours(signed) => Some(signed.clone()),
+            _ => None,
+        });
+        if let Some((mut vote, block)) = vote.zip(scene.some_block()) {
+            let Header { region, height, .. } = **block.header();
+            vote.claim = Claim { region, height: height.next(), round: Round(1), ..vote.claim };
+            scene.tell_group(region, &Message::Claim(vote));
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! Duplicating, erasing or seizing an entity (P6). A leader writes it into a block that is otherwise
+//! true. Any replica writes it into the blocks that it serves, and into parcels for the neighbours.
+
+use baton_group::Message;
+use baton_protocol::*;
+use rand::seq::IndexedRandom;
+
+use super::{
+    pen::{Flaw, successor},
+    trick::{Scene, Trick, dares},
+};
+
+#[derive(Clone, Copy)]
+pub(super) enum Theft {
+    Duplicate,
+    Erase,
+    Seize,
+}
+
+/// The first entity born in `birth`, standing in `here`, as our own agency's.
+fn stand_in(scene: &Scene, birth: RegionId, here: RegionId) -> Entity {
+    Entity {
+        id: EntityId::new(birth, 0),
+        kind: Kind::Vehicle,
+        agency: scene.pen.agency,
+        born: Tick(0),
+        hops: 1,
+        speed: 0,
+        plan: Plan::Stop,
+        motion: Motion::still(scene.pen.world.region(here).bounds.min, scene.tick),
+        status: Status::Free,
+        attributes: Attributes::default(),
+    }
+}
+
+impl Theft {
+    pub fn commit(self, scene: &mut Scene, region: RegionId, changes: &[u8]) -> Changes {
+        let mut changes: Changes = decode(changes).unwrap_or_default();
+        let Some(events) = changes.last_mut() else { return changes };
+        let arrival = events.iter().position(|event| matches!(event, Event::Arrived { .. }));
+        match (self, arrival) {
+            (Self::Duplicate, Some(index)) => events.push(events[index].clone()),
+            (Self::Duplicate, None) => {
+                events.push(Event::Spawned(stand_in(scene, region, region).into()));
+            }
+            (Self::Erase, Some(index)) => drop(events.remove(index)),
+            (Self::Erase, None) => events.push(Event::Retired(EntityId::new(region, 0))),
+            (Self::Seize, _) => {
+                let from = *scene.pen.world.neighbours(region).choose(scene.rng).unwrap_or(&region);
+                let entity = stand_in(scene, from, region).into();
+                events.push(Event::Arrived { from, number: 0, entity, riders: Vec::new() });
+            }
+        }
+        scene.act(changes)
+    }
+
+    /// What `from` would have to say to `to` for the same end.
+    fn batch(self, scene: &Scene, from: RegionId, to: RegionId) -> Batch {
+        let release = |entity| Release {
+            traveller: Resident { entity, marks: Vec::new() },
+            riders: Vec::new(),
+        };
+        let (verdicts, releases) = match self {
+            Self::Duplicate => (Vec::new(), vec![release(stand_in(scene, from, to))]),
+            // The source would forget an entity that nobody has taken.
+            Self::Erase => (vec![Verdict::Accept], Vec::new()),
+            Self::Seize => (Vec::new(), vec![release(stand_in(scene, to, to))]),
+        };
+        Batch { tick: scene.tick.minus(1), consumed: 0, verdicts, releases }
+    }
+
+    /// A parcel that is whole but for its certificate, to every replica of one neighbour. It goes
+    /// on from the true end of the stream, or from its start if we have not seen that.
+    pub fn send_parcel(self, scene: &mut Scene, model: &Commit) {
+        let from = model.header.region;
+        let Some(&to) = scene.pen.world.neighbours(from).choose(scene.rng) else { return };
+        let start = scene.memory.stream_end(from, to);
+        // Several, or a receiver that is a little ahead of us would not look at them.
+        let batches = vec![Hashed::new(self.batch(scene, from, to)); 4];
+        let end = batches.iter().map(Hashed::hash).fold(start, Cursor::after);
+        let heads = Hashed::new(StreamHeads(vec![(to, end)]));
+        let header = Header { streams: heads.hash(), ..successor(&model.header, 1) };
+        let commit = scene.pen.certify(header, model, Flaw::any(scene.rng));
+        let parcel = Parcel { commit, heads, to, start, batches, rest: Vec::new() };
+        scene.tell_group(to, &Message::Parcel(parcel));
+    }
+}
+
+impl Trick for Theft {
+    fn doctor(&mut self, scene: &mut Scene, header: &Header, changes: &[u8]) -> Option<Changes> {
+        Some(self.commit(scene, header.region, changes))
+    }
+
+    fn answer(&mut self, scene: &mut Scene, response: Response) -> Option<Response> {
+        let Response::Block(block) = &response else { return Some(response) };
+        let changes = self.commit(scene, block.header().region, &block.changes);
+        Some(Response::Block(scene.pen.block(block, &changes, Flaw::any(scene.rng))))
+    }
+
+    fn beat(&mut self, scene: &mut Scene, beat: u64) {
+        if dares(beat, 100)
+            && let Some(block) = scene.some_block()
+        {
+            self.send_parcel(scene, &block.commit);
+        }
+    }
+}
