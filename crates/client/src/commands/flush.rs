@@ -11,6 +11,10 @@ use crate::{
     peers::Peers,
 };
 
+/// In one tick. When servers are overloaded every region looks stalled, and a search for every
+/// entity with a command waiting would keep them so.
+const STALL_SEARCHES_MAX: usize = 16;
+
 /// What one agency sends to one region.
 #[derive(Default)]
 struct Load {
@@ -41,8 +45,9 @@ impl Commander {
     }
 
     fn review_queues(&mut self, aim: Tick, feeds: &mut Feeds, locator: &mut Locator) {
+        let mut searches = STALL_SEARCHES_MAX;
         for (key, queue) in &mut self.queues {
-            queue.check_silence(self.watches.seen(queue.place.region), aim);
+            queue.check_silence(self.watches.seen(queue.place.region), aim, &mut searches);
             if let (Some(reach), Target::Entity(id)) = (queue.take_search(), key.target) {
                 locator.ask(Seeker::Commands, id, reach);
             }

@@ -170,13 +170,19 @@ impl Queue {
 
     /// Gives up copies that the region has gone past without a word. `seen` is its newest tick.
     /// One that has stalled still has them, but it may not have the entity: ask, once.
-    pub fn check_silence(&mut self, seen: Tick, present: Tick) {
+    /// Each such search takes one of the `searches` that are left.
+    pub fn check_silence(&mut self, seen: Tick, present: Tick, searches: &mut usize) {
         let head = self.pending.front().filter(|_| self.in_flight > 0);
         let Some(aim) = head.and_then(|head| head.copies.newest_aim()) else { return };
         if seen >= aim.plus(SILENCE_TICKS << self.silences.min(SILENCE_DOUBLINGS_MAX)) {
             self.in_flight = 0;
             self.silences += 1;
-        } else if seen < aim && present >= aim.plus(PROBE_TICKS) && !self.is_searching {
+        } else if seen < aim
+            && present >= aim.plus(PROBE_TICKS)
+            && !self.is_searching
+            && *searches > 0
+        {
+            *searches -= 1;
             self.next_search = Some(Reach::Around(self.place.region));
         }
     }

@@ -30,6 +30,8 @@ impl Node {
                 }
                 Err(why) => Response::Unavailable { region, topic: Topic::Blocks, why },
             },
+            // Whoever asks too much loses these first, and keeps its commands and its ticks.
+            _ if !self.budgets.allows_bulk(link, now) => return,
             Request::FindCheckpoint { region, at_most } => {
                 match self.serving(region).and_then(|_| self.store.find_checkpoint(region, at_most))
                 {
@@ -49,11 +51,7 @@ impl Node {
             }
             Request::Locate { query, mut ids } => {
                 ids.truncate(LOCATE_IDS_MAX);
-                self.budgets.charge(
-                    link,
-                    now,
-                    Work::of(ids.len() * self.replicas.len() / 10, 0, 0),
-                );
+                self.budgets.charge(link, now, Work::of(ids.len() * self.replicas.len() / 4, 0, 0));
                 let sightings = |id| {
                     self.replicas
                         .values()
