@@ -4,6 +4,18 @@ use std::sync::Arc;
 
 use crate::*;
 
+/// Replaces Ed25519, in this one copy of a world and these keys, with a hash of the public key and
+/// the message. That binds a signature to both as Ed25519 does, at a few hundredths of the cost,
+/// but anyone could forge it: it is for simulations, whose liars sign only with their own keys.
+/// No file or message can ask for it, and every other copy of the world rejects such signatures.
+pub fn use_stand_in_signatures<'a>(
+    world: &mut World,
+    keys: impl IntoIterator<Item = &'a mut SecretKey>,
+) {
+    world.accept_stand_ins();
+    keys.into_iter().for_each(SecretKey::use_stand_in);
+}
+
 pub struct Fixture {
     pub world: Arc<World>,
     pub server_keys: Vec<SecretKey>,

@@ -206,6 +206,19 @@ mod tests {
     }
 
     #[test]
+    fn a_real_world_rejects_stand_in_signatures() {
+        let (mut fixture, mut real, commit) = commit();
+        let mut world = World::new(Charter::clone(&fixture.world)).unwrap();
+        testing::use_stand_in_signatures(&mut world, &mut fixture.server_keys);
+        let mut commit = fixture.certify(Header::clone(&commit.header));
+        assert_eq!(real.commit(&commit), Err(ProofError::BadSignature));
+        let mut simulated = Verifier::new(Arc::new(world));
+        assert_eq!(simulated.commit(&commit), Ok(()));
+        commit.certificate.round = Round(1);
+        assert_eq!(simulated.commit(&commit), Err(ProofError::BadSignature));
+    }
+
+    #[test]
     fn a_seal_is_bound_to_every_part_of_its_claim() {
         let (_, mut verifier, commit) = commit();
         let claim = commit.claim();

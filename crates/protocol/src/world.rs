@@ -195,6 +195,11 @@ impl World {
         self.parties.get(key).copied()
     }
 
+    pub(crate) fn accept_stand_ins(&mut self) {
+        let stand_in = |(key, party): (&PublicKey, &Party)| (*party, CheckingKey::StandIn(*key));
+        self.checking_keys = self.parties.iter().map(stand_in).collect();
+    }
+
     pub(crate) fn checking_key(&self, party: Party) -> Option<&CheckingKey> {
         self.checking_keys.get(&party)
     }
