@@ -24,6 +24,7 @@ pub trait Disk: Send + Sync {
     /// Atomic and durable. It replaces any file of the new name.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 
+    /// Durable, or a power loss could bring back an old segment of the log without the next.
     fn remove(&self, name: &str) -> io::Result<()>;
 }
 
@@ -127,6 +128,7 @@ impl Disk for Folder {
 
     fn remove(&self, name: &str) -> io::Result<()> {
         self.close(name);
-        fs::remove_file(self.path.join(name))
+        fs::remove_file(self.path.join(name))?;
+        self.directory.sync_all()
     }
 }
