@@ -9,6 +9,7 @@ mod init;
 mod init_disks;
 mod send;
 mod serve;
+mod simulate;
 mod snapshot;
 mod status;
 mod trust_disk;
@@ -33,6 +34,7 @@ pub enum Command {
     Send(send::Send),
     Where(whereabouts::Where),
     Audit(audit::Audit),
+    Simulate(simulate::Simulate),
     #[command(alias = "enroll")]
     Enrol(enrol::Enrol),
     Assemble(assemble::Assemble),
@@ -68,6 +70,7 @@ impl Command {
             Self::Send(command) => command.run(),
             Self::Where(command) => command.run(),
             Self::Audit(command) => command.run(),
+            Self::Simulate(command) => command.run(),
             Self::Enrol(command) => command.run(),
             Self::Assemble(command) => command.run(),
             Self::Check(command) => command.run(),

@@ -58,7 +58,7 @@ pub trait History {
 }
 
 /// Counted, so that operators can see trouble, and tests can show that they reached it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::EnumIter)]
 pub enum Path {
     LeaderChanged,
     LeaderLate,

@@ -1,0 +1,239 @@
+//! The three clients of a run. Each is a real [`Session`], and tells the audit what it saw.
+
+mod traffic;
+
+use std::{sync::Arc, time::Duration};
+
+use baton_audit::{Entry, Fate, WatcherId};
+use baton_client::{Error, Listed, News, Options, Session, Ticket, VerifiedBlock};
+use baton_protocol::*;
+use traffic::Traffic;
+
+use crate::{
+    clock::Clock,
+    dice::{Dice, ms},
+    judge::{Failure, Judge, require},
+    network::{Host, Network, Outbox},
+    stage::Stage,
+    tally::Seen,
+};
+
+/// Follows every region from its first tick, for the audit.
+const OBSERVER: usize = 0;
+/// Commands, and is never cut off, so it must learn the fate of every command.
+const COMMANDER: usize = 1;
+/// Watches, asks and commands, with short-lived commands, over a network that fails.
+pub const ROAMER: usize = 2;
+
+const PATIENCE: Duration = ms(2_000);
+
+pub struct Client {
+    stage: Arc<Stage>,
+    part: usize,
+    host: Host,
+    dice: Dice,
+    clock: Clock,
+    session: Session,
+    traffic: Traffic,
+    /// Its newest stream, and how many it has had.
+    stream: Option<Ticket>,
+    follows: u32,
+    alarm: Moment,
+    /// The mean time between its requests, when it makes its next, and when it stops.
+    gap: Duration,
+    next_request: Moment,
+    pub rests: Moment,
+    /// The closing snapshot, until it has come.
+    finale: Option<Ticket>,
+}
+
+impl Client {
+    pub fn all(stage: &Arc<Stage>, dice: &mut Dice) -> [Self; 3] {
+        [OBSERVER, COMMANDER, ROAMER].map(|part| Self::new(stage.clone(), part, dice.fork()))
+    }
+
+    fn new(stage: Arc<Stage>, part: usize, mut dice: Dice) -> Self {
+        let mut options = Options::new(ClientId(dice.roll(0..u64::MAX)));
+        options.prefer.extend(dice.pick(stage.world.server_ids()));
+        if part == ROAMER {
+            options.validity_ticks = dice.scale(2..=200) as u32;
+        }
+        let keys = if part == OBSERVER { &[] } else { &stage.agency_keys[..] };
+        let mut client = Self {
+            part,
+            host: stage.world.servers.len() + part,
+            clock: Clock::new(dice.roll(-20_000..20_000)),
+            session: Session::new(stage.world.clone(), keys, options)
+                .expect("the keys are agencies'"),
+            traffic: Traffic::new(stage.clone(), part == COMMANDER, dice.fork()),
+            stream: None,
+            follows: 0,
+            alarm: Moment(0),
+            gap: if part == COMMANDER { dice.millis(30..=300) } else { dice.millis(100..=500) },
+            next_request: if part == OBSERVER { Moment::NEVER } else { stage.due(Tick(0)) },
+            rests: Moment::NEVER,
+            finale: None,
+            stage,
+            dice,
+        };
+        for region in client.stage.world.region_ids().filter(|_| part == OBSERVER) {
+            client.follow(region, Some(Tick(1)));
+        }
+        client
+    }
+
+    fn follow(&mut self, region: RegionId, from: Option<Tick>) {
+        self.stream = Some(self.session.follow(region, from).expect("a region of the world"));
+        self.follows += 1;
+    }
+
+    pub fn next_turn(&self, network: &Network) -> Moment {
+        self.alarm.min(self.next_request).min(network.next_arrival(self.host))
+    }
+
+    pub fn turn(
+        &mut self,
+        now: Moment,
+        network: &mut Network,
+        judge: &mut Judge,
+    ) -> Result<(), Failure> {
+        let (events, clocks) = (network.receive(now, self.host), self.clock.read(now));
+        let mut out = Outbox { network, host: self.host, frames: Vec::new() };
+        events.into_iter().for_each(|event| self.session.handle(clocks, event, &mut out));
+        self.take_news(judge)?;
+        if now >= self.next_request {
+            self.request(clocks, judge)
+                .map_err(|error| Failure::new(format!("a client says: {error}")))?;
+            let next = now + self.dice.up_to(2 * self.gap);
+            self.next_request = if next < self.rests { next } else { Moment::NEVER };
+        }
+        self.alarm = self.session.step(clocks, &mut out).max(now + Duration::from_micros(100));
+        for (to, frame) in out.frames {
+            network.send(now, self.host, to, frame);
+        }
+        while let Some(server) = self.session.next_link() {
+            network.keep_connected(self.host, server);
+        }
+        self.take_news(judge)
+    }
+
+    fn take_news(&mut self, judge: &mut Judge) -> Result<(), Failure> {
+        while let Some(update) = self.session.next_update() {
+            self.on_news(update.news, judge)?;
+        }
+        Ok(())
+    }
+
+    fn request(&mut self, now: Now, judge: &mut Judge) -> Result<(), Error> {
+        let world = self.stage.world.clone();
+        let region = RegionId(self.dice.roll(0..world.regions.len() as u16));
+        let past =
+            world.tick_at(now.unix_us).minus(self.dice.scale(1..=200) as u32 - 1).max(Tick(1));
+        match if self.part == ROAMER { self.dice.roll(0..12) } else { u8::MAX } {
+            0 => {
+                let regions = self.dice.shuffled(world.region_ids());
+                let regions = &regions[self.dice.roll(0..regions.len())..];
+                self.session.snapshot(
+                    now,
+                    regions,
+                    self.dice.among([None, Some(past)]),
+                    PATIENCE,
+                )?;
+            }
+            1 => {
+                _ = self.session.checkpoint(
+                    now,
+                    region,
+                    self.dice.among([Tick::NEVER, past]),
+                    PATIENCE,
+                )?
+            }
+            2 => _ = self.session.status(now, &world.region(region).servers, PATIENCE)?,
+            3 => {
+                self.stream.into_iter().for_each(|ticket| self.session.unfollow(ticket));
+                let from = self.dice.among([None, Some(past)]);
+                self.follow(region, from);
+            }
+            4 => self
+                .stream
+                .into_iter()
+                .for_each(|ticket| self.session.pause(ticket, self.dice.percent(40))),
+            _ => self.traffic.send(now, &mut self.session, &mut judge.auditor)?,
+        }
+        Ok(())
+    }
+
+    /// Has the observer ask for the whole world at one tick, which a healthy world must give.
+    pub fn ask_for_finale(&mut self, now: Moment) {
+        if self.part == OBSERVER {
+            let regions = Vec::from_iter(self.stage.world.region_ids());
+            let ticket = self.session.snapshot(self.clock.read(now), &regions, None, 10 * PATIENCE);
+            (self.finale, self.alarm) = (Some(ticket.expect("regions of the world")), now);
+        }
+    }
+
+    pub fn check_answered(&self) -> Result<(), Failure> {
+        let (host, open) = (self.host, self.session.unresolved());
+        require!(open == 0, "the client on host {host} has {open} commands unanswered");
+        require!(self.finale.is_none(), "a snapshot of the whole world has not come");
+        Ok(())
+    }
+
+    fn on_news(&mut self, news: News, judge: &mut Judge) -> Result<(), Failure> {
+        let entry = match news {
+            News::Block(_, block) => self.on_block(&block, judge),
+            News::Answer(answer) => {
+                self.traffic.on_answer(&answer);
+                let applied = Fate::Applied { region: answer.block.region(), tick: answer.tick };
+                Entry::Told {
+                    id: answer.id,
+                    fate: answer.result.map_or_else(Fate::Rejected, |_| applied),
+                }
+            }
+            News::Checkpoint(_, checkpoint) => {
+                let Some(proof) = checkpoint.proof().cloned() else { return Ok(()) };
+                Entry::Checkpoint { proof, bytes: checkpoint.bytes().to_vec().into() }
+            }
+            News::Snapshot(ticket, snapshot) => {
+                self.finale.take_if(|finale| *finale == ticket);
+                let entities = |listed: Vec<Listed>| listed.into_iter().map(|l| l.entity).collect();
+                let regions = snapshot.regions.into_iter().map(|(r, listed)| (r, entities(listed)));
+                Entry::Snapshot { tick: snapshot.tick, regions: regions.collect() }
+            }
+            News::Status(_, reports) => {
+                let proofs = reports
+                    .into_iter()
+                    .filter_map(|(_, report)| report)
+                    .flat_map(|r| r.convictions);
+                proofs.for_each(|proof| judge.auditor.feed(Entry::Evidence(proof.evidence)));
+                return Ok(());
+            }
+            News::Fork(evidence) => Entry::Evidence(evidence),
+            News::Failed(_, error) | News::Unknown(_, error) => return self.on_error(error, judge),
+            News::Located(..) => return Ok(()),
+        };
+        judge.auditor.feed(entry);
+        Ok(())
+    }
+
+    fn on_block(&self, block: &VerifiedBlock, judge: &mut Judge) -> Entry {
+        if self.part == OBSERVER {
+            judge.chronicle.on_block(block);
+            return Entry::Block((*block.certified).clone());
+        }
+        let Header { region, first_tick, last_tick, .. } = **block.header();
+        let watcher = WatcherId(self.follows);
+        Entry::Delivered { watcher, region, first_tick, last_tick, header: block.header().hash() }
+    }
+
+    fn on_error(&self, error: Error, judge: &mut Judge) -> Result<(), Failure> {
+        let excusable = matches!(error, Error::Trimmed { .. } | Error::TimedOut(_));
+        require!(
+            (self.part == ROAMER && excusable) || judge.wire.forked().is_some(),
+            "the client on host {} is told: {error}",
+            self.host
+        );
+        judge.tally.saw(Seen::StreamsTrimmed, matches!(error, Error::Trimmed { .. }));
+        Ok(())
+    }
+}

@@ -1,0 +1,144 @@
+//! Commands of every kind, good and bad, each with what the audit may demand of it.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use baton_audit::{Auditor, Entry, Flaw, Intent};
+use baton_client::{Answer, Error, Issued, Session};
+use baton_protocol::*;
+
+use crate::{
+    dice::Dice,
+    stage::{self, COMMANDING_AGENCIES, Stage},
+};
+
+#[derive(Clone, Copy)]
+struct Known {
+    id: EntityId,
+    agency: AgencyId,
+    kind: Kind,
+}
+
+pub struct Traffic {
+    stage: Arc<Stage>,
+    /// Whether its commands outlive any run, so that a good one can never be rejected.
+    is_steady: bool,
+    dice: Dice,
+    /// The founders, whom nobody retires, and then those that this client spawned.
+    entities: Vec<Known>,
+    founders: usize,
+    unanswered: BTreeMap<CommandId, Issued>,
+    /// The last command that took effect, for a replay.
+    applied: Option<Issued>,
+}
+
+impl Traffic {
+    pub fn new(stage: Arc<Stage>, is_steady: bool, dice: Dice) -> Self {
+        let founders = stage.genesis.iter().flat_map(|genesis| &genesis.residents);
+        let entities: Vec<_> = founders
+            .map(|Resident { entity, .. }| Known {
+                id: entity.id,
+                agency: entity.agency,
+                kind: entity.kind,
+            })
+            .collect();
+        let (founders, unanswered) = (entities.len(), BTreeMap::new());
+        Self { stage, is_steady, dice, entities, founders, unanswered, applied: None }
+    }
+
+    /// One command, or a run of them for one entity, whose order must be kept.
+    pub fn send(
+        &mut self,
+        now: Now,
+        session: &mut Session,
+        auditor: &mut Auditor,
+    ) -> Result<(), Error> {
+        if let Some(issued) = self.applied.take_if(|_| self.is_steady && self.dice.percent(5)) {
+            let (id, command) = (issued.id, issued.command.clone());
+            auditor.feed(Entry::Offered { id, command, intent: Intent::Bad(Flaw::Replay) });
+            return session.replay(now, issued);
+        }
+        let target = self.dice.roll(0..self.entities.len());
+        for _ in 0..self.dice.among([1, 1, 1, 2, 4]) {
+            let (agency, order, intent) = self.draw(target.min(self.entities.len() - 1));
+            let issued = session.send(now, agency, order)?;
+            tracing::debug!(?issued);
+            let intent =
+                if intent == Intent::Good && !self.is_steady { Intent::Doubtful } else { intent };
+            auditor.feed(Entry::Offered { id: issued.id, command: issued.command.clone(), intent });
+            self.unanswered.insert(issued.id, issued);
+        }
+        Ok(())
+    }
+
+    fn draw(&mut self, target: usize) -> (AgencyId, Order, Intent) {
+        let (dice, rects) = (&mut self.dice, self.stage.rects());
+        let Known { id, agency, kind } = self.entities[target];
+        let region = RegionId(dice.roll(0..rects.len() as u16));
+        // A person may be aboard something, and then cannot be moved.
+        let moving = if kind == Kind::Person { Intent::Doubtful } else { Intent::Good };
+        let (action, intent) = match dice.roll(0..24) {
+            0..2 => {
+                let spawn = stage::newcomer(dice, &rects, rects[region.index()]);
+                return (agency, Order::Spawn(Box::new(spawn)), Intent::Doubtful);
+            }
+            2 => {
+                let kinds = Kind::ALL.into_iter().filter(|_| dice.percent(20)).collect();
+                let steward = self.stage.world.region(region).steward;
+                return (steward, Order::Close { region, kinds }, Intent::Good);
+            }
+            3..5 => return self.draw_bad(self.entities[target], region),
+            5..8 if target >= self.founders => {
+                self.entities.remove(target);
+                (Action::Retire, Intent::Good)
+            }
+            8..13 if kind == Kind::Person => {
+                let vehicles = self.entities.iter().filter(|known| known.kind == Kind::Vehicle);
+                let vehicle = dice.pick(vehicles).map_or(id, |known| known.id);
+                let boards = dice.percent(70);
+                (if boards { Action::Board { vehicle } } else { Action::Alight }, Intent::Doubtful)
+            }
+            13..17 => (Action::Steer(stage::heading(dice)), moving),
+            17..21 => (
+                Action::Drive { speed: stage::speed(dice), plan: stage::plan(dice, &rects) },
+                moving,
+            ),
+            _ => (Action::Set(stage::attributes(dice)), Intent::Good),
+        };
+        (agency, Order::Entity(id, action), intent)
+    }
+
+    fn draw_bad(
+        &mut self,
+        Known { id, agency, .. }: Known,
+        region: RegionId,
+    ) -> (AgencyId, Order, Intent) {
+        let other = |agency: AgencyId| AgencyId((agency.0 + 1) % COMMANDING_AGENCIES);
+        let (agency, order, flaw) = match self.dice.roll(0..4) {
+            0 => (other(agency), Order::Entity(id, Action::Retire), Flaw::WrongAgency),
+            1 => {
+                let close = Order::Close { region, kinds: Kind::ALL.into_iter().collect() };
+                (other(self.stage.world.region(region).steward), close, Flaw::WrongAgency)
+            }
+            2 => {
+                let nobody = EntityId::new(region, u32::MAX);
+                (agency, Order::Entity(nobody, Action::Retire), Flaw::UnknownEntity)
+            }
+            _ => {
+                let too_fast = Action::Drive { speed: SPEED_MAX + 1, plan: Plan::Stop };
+                (agency, Order::Entity(id, too_fast), Flaw::Malformed)
+            }
+        };
+        (agency, order, Intent::Bad(flaw))
+    }
+
+    pub fn on_answer(&mut self, answer: &Answer) {
+        tracing::debug!(id = ?answer.id, result = ?answer.result, tick = %answer.tick);
+        let (Some(issued), Ok(entity)) = (self.unanswered.remove(&answer.id), answer.result) else {
+            return;
+        };
+        if let (Order::Spawn(spawn), Some(id)) = (&issued.command.order, entity) {
+            self.entities.push(Known { id, agency: issued.id.agency, kind: spawn.kind });
+        }
+        self.applied = Some(issued);
+    }
+}

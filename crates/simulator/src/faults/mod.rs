@@ -1,0 +1,187 @@
+//! What goes wrong, and when. Each seed has a few kinds of fault, so that each is met often.
+//!
+//! Crashes, pauses, cuts and clocks strike any number of servers. Liars, twins and disks that have
+//! forgotten are at most f in a group at once, except in the plot that is about more.
+
+mod strike;
+
+use std::{sync::Arc, time::Duration};
+
+use baton_protocol::*;
+use strum::{EnumIter, IntoEnumIterator};
+
+use crate::{
+    Tally,
+    dice::{Dice, ms},
+    disk::{Doom, Image},
+    network::Network,
+    server::{Role, Server},
+    stage::Stage,
+    tally::{Count, Seen},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumIter)]
+pub enum Plot {
+    Storm,
+    /// Nothing goes wrong but perhaps one liar, so no honest leader may be deposed.
+    Calm,
+    /// f+1 colluders fork region 0.
+    Fork,
+}
+
+impl Plot {
+    pub fn draw(dice: &mut Dice) -> Self {
+        match dice.roll(0..100) {
+            0..4 => Self::Fork,
+            4..12 => Self::Calm,
+            _ => Self::Storm,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumIter)]
+pub enum Fault {
+    Loss,
+    Delay,
+    Reordering,
+    Duplication,
+    Split,
+    OneWaySplit,
+    FlappingSplit,
+    /// One pair of servers cannot talk, though each can to the rest.
+    BrokenLink,
+    Reset,
+    ClientCut,
+    Pause,
+    Kill,
+    PowerLoss,
+    CrashAtDiskOperation,
+    Blackout,
+    DiskError,
+    FullDisk,
+    LateJobs,
+    Wipe,
+    Rollback,
+    Corruption,
+    ClockSkew,
+    Twins,
+}
+
+/// All that a fault can touch.
+pub struct Scene<'a> {
+    pub now: Moment,
+    pub servers: &'a mut [Server],
+    pub network: &'a mut Network,
+    /// Each region's leader, as far as a client has seen.
+    pub leaders: Vec<ServerId>,
+}
+
+pub struct Faults {
+    stage: Arc<Stage>,
+    plot: Plot,
+    dice: Dice,
+    kinds: Vec<Fault>,
+    gap: Duration,
+    longest_ms: u64,
+    next: Moment,
+    pub heals: Moment,
+    healed: bool,
+    /// An old copy of each server's disk.
+    backups: Vec<Image>,
+    pub tally: Tally,
+}
+
+impl Faults {
+    pub fn new(stage: Arc<Stage>, plot: Plot, mut dice: Dice, servers: &[Server]) -> Self {
+        let count = dice.scale(1..=16) as usize;
+        let kinds = dice.shuffled(Fault::iter()).into_iter().take(count + 1).collect();
+        let start = if plot == Plot::Storm { Moment(0) } else { stage.due(Tick(5)) };
+        Self {
+            kinds,
+            gap: dice.millis(60..=1_500),
+            longest_ms: dice.among([200, 1_000, 4_000]),
+            next: start + dice.up_to(ms(800)),
+            heals: Moment(0) + ms(dice.roll(4_000..9_000)),
+            healed: false,
+            backups: servers.iter().map(|server| server.disk.image()).collect(),
+            tally: Tally::default(),
+            stage,
+            plot,
+            dice,
+        }
+    }
+
+    pub fn next_turn(&self) -> Moment {
+        if self.healed { Moment::NEVER } else { self.next.min(self.heals) }
+    }
+
+    pub fn turn(&mut self, scene: &mut Scene) {
+        self.next = Moment::NEVER;
+        match self.plot {
+            _ if scene.now >= self.heals => self.heal(scene),
+            Plot::Storm => self.storm(scene),
+            Plot::Calm => {}
+            Plot::Fork => self.collude(scene),
+        }
+    }
+
+    fn storm(&mut self, scene: &mut Scene) {
+        // Bursts land a second fault inside the recovery from the first.
+        let gap = if self.dice.percent(30) { ms(40) } else { 2 * self.gap };
+        self.next = scene.now + self.dice.up_to(gap);
+        let backed_up = self.dice.roll(0..self.backups.len());
+        self.backups[backed_up] = scene.servers[backed_up].disk.image();
+        let fault = self.kinds[self.dice.roll(0..self.kinds.len())];
+        let leader = self.dice.percent(40).then(|| self.dice.pick(&scene.leaders)).flatten();
+        let victim = leader.map_or_else(|| self.dice.roll(0..scene.servers.len()), |id| id.index());
+        let lasts = self.dice.millis(5..=self.longest_ms);
+        if self.strike(fault, victim, lasts, scene) {
+            tracing::info!(?fault, victim, ?lasts, "struck");
+            self.tally.add(Count::Fault(fault), 1);
+        }
+    }
+
+    /// Whether every group of this server would still have at most f faulty members with it.
+    fn may_fail(&self, server: usize, servers: &[Server]) -> bool {
+        let world = &self.stage.world;
+        let is_faulty = |id: &&ServerId| {
+            let other = &servers[id.index()];
+            id.index() == server || other.repute.is_faulty() || other.resumes == Moment::NEVER
+        };
+        let mut groups = world.hosted_by(ServerId(server as u16)).map(|id| world.region(id));
+        groups.all(|group| group.servers.iter().filter(is_faulty).count() <= world.f())
+    }
+
+    /// Ends every fault, except that up to f of each group may stay dead or go on lying.
+    fn heal(&mut self, scene: &mut Scene) {
+        let now = scene.now;
+        tracing::info!("healing");
+        self.healed = true;
+        scene.network.weather.clear();
+        let liars_stay = self.plot != Plot::Storm || self.dice.percent(50);
+        for server in scene.servers.iter_mut() {
+            server.disk.defuse();
+            server.clock.skew(0, now);
+            (server.disk_full_until, server.downtime) = (now, Duration::ZERO);
+            server.resumes = server.resumes.min(now + ms(5));
+            server.jobs_resume = server.jobs_resume.min(now);
+            if matches!(server.role, Role::Honest) {
+                continue;
+            }
+            self.tally.saw(Seen::ServersLeftLying, liars_stay);
+            if !liars_stay {
+                server.role = Role::Honest;
+                server.stop(now, Doom::Kill, Duration::ZERO, scene.network);
+            }
+        }
+        let deadly = self.plot == Plot::Storm && self.dice.percent(40);
+        for victim in self.dice.shuffled(0..scene.servers.len()) {
+            if deadly && self.may_fail(victim, scene.servers) {
+                let how = self.dice.among([Doom::Kill, Doom::PowerLoss]);
+                scene.servers[victim].stop(now, how, Duration::ZERO, scene.network);
+                scene.servers[victim].resumes = Moment::NEVER;
+                self.tally.saw(Seen::ServersLeftDead, true);
+            }
+        }
+    }
+}

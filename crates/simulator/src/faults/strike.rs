@@ -1,0 +1,167 @@
+//! How each fault is done.
+
+use std::time::Duration;
+
+use baton_protocol::*;
+
+use super::{Fault, Faults, Scene};
+use crate::{
+    clients::ROAMER,
+    dice::ms,
+    disk::{Damage, Doom, Image, SimulatedDisk},
+    network::{Host, Hosts, Trouble, Weather},
+    server::{Memory, Role, Sides},
+};
+
+impl Faults {
+    /// Returns false if the fault model leaves no room for it now.
+    pub(super) fn strike(
+        &mut self,
+        fault: Fault,
+        victim: Host,
+        lasts: Duration,
+        scene: &mut Scene,
+    ) -> bool {
+        use Fault::*;
+        let (now, until) = (scene.now, scene.now + lasts);
+        let may_fail = self.may_fail(victim, scene.servers);
+        let (count, server) = (scene.servers.len(), &mut scene.servers[victim]);
+        match fault {
+            Wipe | Rollback | Corruption | Twins if !may_fail => return false,
+            Wipe | Rollback | Corruption => return self.spoil(fault, victim, lasts, scene),
+            Twins => self.make_twins(victim, scene),
+            Loss | Delay | Reordering | Duplication | Split | OneWaySplit | FlappingSplit
+            | BrokenLink | ClientCut => {
+                let weather = self.weather(fault, victim, count, until);
+                tracing::info!(?weather);
+                scene.network.weather.push(weather);
+            }
+            Reset => (0..=count + ROAMER).for_each(|peer| scene.network.close(now, victim, peer)),
+            Pause => server.pause(now, until, scene.network),
+            Kill => server.stop(now, Doom::Kill, lasts, scene.network),
+            PowerLoss => server.stop(now, Doom::PowerLoss, lasts, scene.network),
+            CrashAtDiskOperation | DiskError => {
+                let crash = self.dice.among([Doom::Kill, Doom::PowerLoss]);
+                let doom = if fault == DiskError { Doom::Error } else { crash };
+                server.disk.doom(self.dice.scale(1..=40) as u32 - 1, doom);
+                server.downtime = lasts;
+            }
+            Blackout => self.black_out(lasts, scene),
+            FullDisk => (server.disk_full_until, server.downtime) = (until, ms(100)),
+            LateJobs => server.jobs_resume = until + lasts,
+            ClockSkew => {
+                let by_us = self.dice.scale(1_000..=10_000_000) as i64 * self.dice.among([-1, 1]);
+                server.clock.skew(by_us, until + lasts);
+            }
+        }
+        true
+    }
+
+    fn weather(&mut self, fault: Fault, victim: Host, servers: usize, until: Moment) -> Weather {
+        let dice = &mut self.dice;
+        let share = dice.among([0, 30, 50]);
+        let side: Hosts = (0..servers).filter(|n| *n == victim || dice.percent(share)).collect();
+        let rest: Hosts = (0..servers).filter(|host| !side.has(*host)).collect();
+        let everyone: Hosts = (0..=servers + ROAMER).collect();
+        let (chance, exposed) = (dice.scale(2..=70) as u32, dice.among([side, everyone]));
+        let (trouble, from, to) = match fault {
+            Fault::Loss => {
+                (Trouble::Loss(chance), exposed, (0..servers).chain([servers + ROAMER]).collect())
+            }
+            Fault::Delay => {
+                (Trouble::Delay(dice.millis(5..=600)), side, dice.among([rest, everyone]))
+            }
+            Fault::Reordering => {
+                (Trouble::Reordering(chance, dice.millis(5..=600)), exposed, everyone)
+            }
+            Fault::Duplication => (Trouble::Duplication(chance), exposed, everyone),
+            Fault::FlappingSplit => (Trouble::Flapping(dice.millis(10..=500)), side, rest),
+            Fault::BrokenLink => (
+                Trouble::Cut,
+                Hosts::from_iter([victim]),
+                Hosts::from_iter([dice.roll(0..servers)]),
+            ),
+            Fault::ClientCut => {
+                (Trouble::Cut, Hosts::from_iter([servers + ROAMER]), dice.among([side, everyone]))
+            }
+            _ if dice.percent(50) => (Trouble::Cut, side, rest),
+            _ => (Trouble::Cut, rest, side),
+        };
+        let both_ways = match fault {
+            Fault::Split | Fault::ClientCut => true,
+            Fault::OneWaySplit => false,
+            _ => dice.percent(60),
+        };
+        Weather { from, to, both_ways, trouble, until }
+    }
+
+    /// Every server loses power: at once, or each in the middle of one of its next writes.
+    fn black_out(&mut self, lasts: Duration, scene: &mut Scene) {
+        let mid_write = self.dice.percent(50);
+        for server in scene.servers.iter_mut() {
+            server.downtime = lasts + self.dice.up_to(lasts);
+            if mid_write {
+                server.disk.doom(self.dice.roll(0..4), Doom::PowerLoss);
+            } else {
+                server.stop(scene.now, Doom::PowerLoss, server.downtime, scene.network);
+            }
+        }
+    }
+
+    fn spoil(&mut self, fault: Fault, victim: Host, lasts: Duration, scene: &mut Scene) -> bool {
+        let server = &mut scene.servers[victim];
+        server.stop(scene.now, Doom::PowerLoss, lasts, scene.network);
+        let memory = match fault {
+            Fault::Wipe => {
+                server.disk.replace(Image::default());
+                Memory::Lost
+            }
+            Fault::Rollback => {
+                server.disk.replace(self.backups[victim].clone());
+                Memory::Stale
+            }
+            _ => match server.disk.corrupt() {
+                Some(Damage::Elsewhere) => Memory::Lost,
+                Some(Damage::Tail) => Memory::Stale,
+                None => return false,
+            },
+        };
+        server.repute.forget(memory);
+        true
+    }
+
+    fn make_twins(&mut self, victim: Host, scene: &mut Scene) {
+        let facing = (0..scene.servers.len()).map(|_| self.dice.among([1, 1, 2, 2, 3, 3, 3]));
+        let facing: Vec<u8> = facing.collect();
+        let side = |twin: u8| (0..facing.len()).filter(|host| facing[*host] & twin != 0).collect();
+        let sides = Sides { servers: [side(1), side(2)], accomplices: Hosts::default() };
+        self.split_in_two(victim, sides, scene);
+    }
+
+    fn split_in_two(&mut self, victim: Host, sides: Sides, scene: &mut Scene) {
+        tracing::info!(victim, ?sides, "twins");
+        let server = &mut scene.servers[victim];
+        server.stop(scene.now, Doom::Kill, Duration::ZERO, scene.network);
+        server.role = Role::Twins(sides, SimulatedDisk::new(server.disk.image(), self.dice.fork()));
+        server.repute.has_lied = true;
+    }
+
+    /// Servers 0 to f become twins, and each side gets f of region 0's honest members: a quorum.
+    pub(super) fn collude(&mut self, scene: &mut Scene) {
+        let f = self.stage.world.f();
+        let mut honest = self.dice.shuffled(f + 1..=3 * f);
+        let second: Hosts = honest.split_off(f).into_iter().collect();
+        let first: Hosts = honest.into_iter().collect();
+        let all_but = |them: Hosts| (0..scene.servers.len()).filter(|n| !them.has(*n)).collect();
+        let sides = Sides { servers: [all_but(second), second], accomplices: (0..=f).collect() };
+        (0..=f).for_each(|victim| self.split_in_two(victim, sides.clone(), scene));
+        let (trouble, until) = (Trouble::Cut, self.heals);
+        scene.network.weather.push(Weather {
+            from: first,
+            to: second,
+            both_ways: true,
+            trouble,
+            until,
+        });
+    }
+}

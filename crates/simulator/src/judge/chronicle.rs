@@ -1,0 +1,91 @@
+//! Where each region has got to, from the blocks that one client was given.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use baton_client::VerifiedBlock;
+use baton_protocol::*;
+
+use crate::{Tally, tally::Seen};
+
+pub struct Chronicle {
+    world: Arc<World>,
+    /// Each region's newest tick, and its leader.
+    tips: Vec<(Tick, ServerId)>,
+    deposed: Vec<(RegionId, ServerId)>,
+    /// The tick of each release that is not settled, by source, destination and number.
+    open: BTreeMap<(RegionId, RegionId, u64), Tick>,
+    frozen: Vec<(RegionId, RegionId)>,
+    pub tally: Tally,
+}
+
+impl Chronicle {
+    pub fn new(world: Arc<World>) -> Self {
+        let first = |plan: &RegionPlan| (Tick(0), plan.servers[plan.first_leader.index()]);
+        let tips = world.regions.iter().map(first).collect();
+        let (deposed, open, frozen, tally) = Default::default();
+        Self { world, tips, deposed, open, frozen, tally }
+    }
+
+    pub fn on_block(&mut self, block: &VerifiedBlock) {
+        let Header { region, leader, last_tick, .. } = **block.header();
+        let leader = self.world.region(region).servers[leader.index()];
+        let (_, before) = std::mem::replace(&mut self.tips[region.index()], (last_tick, leader));
+        self.deposed.extend((before != leader).then_some((region, before)));
+        block.events().for_each(|(tick, event)| self.on_event(region, tick, event));
+    }
+
+    fn on_event(&mut self, region: RegionId, tick: Tick, event: &Event) {
+        let seen = match *event {
+            Event::Released { to, number, .. } => {
+                self.open.insert((region, to, number), tick);
+                return;
+            }
+            Event::Settled { to, number, .. } => {
+                self.open.remove(&(region, to, number));
+                return;
+            }
+            Event::Arrived { from, ref riders, .. } => {
+                let [a, b] = [from, region].map(|region| self.world.region(region).bounds);
+                let meet = |a_min, a_max, b_min, b_max| a_min == b_max || a_max == b_min;
+                let corner = meet(a.min.x, a.max.x, b.min.x, b.max.x)
+                    && meet(a.min.y, a.max.y, b.min.y, b.max.y);
+                self.tally.saw(Seen::HandoffsAtCorners, corner);
+                self.tally.saw(Seen::HandoffsWithRiders, !riders.is_empty());
+                Seen::Handoffs
+            }
+            Event::BorderFrozen(neighbour) => {
+                self.frozen.push((region, neighbour));
+                Seen::BordersFrozen
+            }
+            Event::Refused { reason: Refusal::Closed, .. } => Seen::RefusedClosed,
+            Event::Refused { reason: Refusal::Full, .. } => Seen::RefusedFull,
+            Event::Waiting { status: Status::Held { .. }, .. } => Seen::Holds,
+            Event::Answered { outcome: Outcome::Applied(_), .. } => Seen::CommandsApplied,
+            Event::Answered { outcome: Outcome::Rejected(_), .. } => Seen::CommandsRejected,
+            Event::Answered { outcome: Outcome::TryAgain(_), .. } => Seen::CommandsRetried,
+            _ => return,
+        };
+        self.tally.saw(seen, true);
+    }
+
+    pub fn tick(&self, region: RegionId) -> Tick {
+        self.tips[region.index()].0
+    }
+
+    pub fn leaders(&self) -> Vec<ServerId> {
+        self.tips.iter().map(|(_, leader)| *leader).collect()
+    }
+
+    pub fn deposed(&self) -> impl Iterator<Item = (RegionId, ServerId)> {
+        self.deposed.iter().copied()
+    }
+
+    /// Each open release's source, destination and tick.
+    pub fn open(&self) -> impl Iterator<Item = (RegionId, RegionId, Tick)> {
+        self.open.iter().map(|((from, to, _), tick)| (*from, *to, *tick))
+    }
+
+    pub fn is_frozen(&self, region: RegionId, neighbour: RegionId) -> bool {
+        self.frozen.contains(&(region, neighbour))
+    }
+}

@@ -1,0 +1,181 @@
+//! The verdict on a run. The audit checks the promises from what clients saw; `wire` watches what
+//! servers sign; `chronicle` keeps what is needed to demand progress.
+
+mod chronicle;
+mod wire;
+
+use std::{fmt, sync::Arc, time::Duration};
+
+use baton_audit::{Auditor, Breach, Entry, Findings};
+use baton_group::Path;
+use baton_protocol::*;
+pub(crate) use chronicle::Chronicle;
+pub(crate) use wire::Wire;
+
+use crate::{Tally, dice::ms, faults::Plot, server::Server, stage::Stage, tally::Seen};
+
+/// How far behind the clock a healthy region or replica may be, and how old its open releases.
+const LAG_MAX: Duration = ms(600);
+const OPEN_MAX: Duration = ms(1_000);
+
+/// Why a seed failed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Failure(String);
+
+impl Failure {
+    pub(crate) fn new(why: impl Into<String>) -> Self {
+        Self(why.into())
+    }
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+macro_rules! require {
+    ($holds:expr, $($why:tt)+) => {
+        if !$holds {
+            return Err($crate::Failure::new(format!($($why)+)));
+        }
+    };
+}
+pub(crate) use require;
+
+pub(crate) struct Judge {
+    stage: Arc<Stage>,
+    plot: Plot,
+    pub auditor: Auditor,
+    pub wire: Wire,
+    pub chronicle: Chronicle,
+    verifier: Verifier,
+    /// Regions for which an honest server holds the proof of a fork.
+    known_forks: Vec<RegionId>,
+    pub tally: Tally,
+}
+
+impl Judge {
+    pub fn new(stage: Arc<Stage>, plot: Plot) -> Self {
+        let mut auditor = Auditor::new(stage.world.clone());
+        for genesis in &stage.genesis {
+            auditor.feed(Entry::Genesis { region: genesis.region, bytes: encode(genesis).into() });
+        }
+        Self {
+            auditor,
+            wire: Wire::new(stage.world.clone(), (plot == Plot::Fork).then_some(RegionId(0))),
+            chronicle: Chronicle::new(stage.world.clone()),
+            verifier: Verifier::new(stage.world.clone()),
+            known_forks: Vec::new(),
+            tally: Tally::default(),
+            stage,
+            plot,
+        }
+    }
+
+    /// Looks inside each honest server that is running.
+    pub fn inspect(&mut self, servers: &mut [Server]) -> Result<(), Failure> {
+        for n in 0..servers.len() {
+            let Some(node) = servers[n].honest_node() else { continue };
+            let (status, shown) = (node.status(), node.paths().contains_key(&Path::VotesForgotten));
+            for evidence in &status.evidence {
+                self.weigh(evidence, servers)?;
+            }
+            let repute = &mut servers[n].repute;
+            let rejoining = status.replicas.iter().any(|r| r.standing == Standing::Rejoining);
+            require!(
+                repute.is_faulty() || !rejoining,
+                "server {n} has given up its votes, though its disk has lost nothing"
+            );
+            self.tally.saw(Seen::RollbacksShown, repute.on_status(&status, shown));
+        }
+        Ok(())
+    }
+
+    fn weigh(&mut self, evidence: &Evidence, servers: &[Server]) -> Result<(), Failure> {
+        let (offence, region) = (evidence.name(), evidence.region());
+        let convicted = evidence.verify(&mut self.verifier);
+        require!(convicted.is_ok(), "an honest server keeps false evidence of {offence}");
+        for server in convicted.unwrap_or_default() {
+            require!(
+                servers[server.index()].repute.may_be_convicted(),
+                "honest server {server} is convicted of {offence} in region {region}"
+            );
+        }
+        if matches!(evidence, Evidence::Fork(_)) && !self.known_forks.contains(&region) {
+            self.known_forks.push(region);
+            self.auditor.feed(Entry::Evidence(evidence.clone()));
+        }
+        Ok(())
+    }
+
+    /// Fails unless the world is as healthy, at this moment, as if nothing had ever gone wrong.
+    pub fn check_health(&self, now: Moment, servers: &[Server]) -> Result<(), Failure> {
+        let (world, forked) = (&self.stage.world, self.wire.forked());
+        let age = |tick: Tick| now - self.stage.due(tick);
+        for region in world.region_ids().filter(|region| Some(*region) != forked) {
+            let tick = self.chronicle.tick(region);
+            require!(age(tick) <= LAG_MAX, "clients have region {region} only to tick {tick}");
+        }
+        for (from, to, tick) in self.chronicle.open() {
+            require!(
+                age(tick) <= OPEN_MAX || forked.is_some_and(|forked| [from, to].contains(&forked)),
+                "a release from region {from} to region {to} at tick {tick} is open"
+            );
+        }
+        for server in servers.iter().filter(|s| !s.repute.has_lied && s.resumes != Moment::NEVER) {
+            let id = server.id;
+            let Some(node) = server.honest_node() else {
+                return Err(Failure(format!("server {id} is down")));
+            };
+            for ReplicaStatus { region, standing, tick, .. } in node.status().replicas {
+                require!(
+                    (standing == Standing::Voting && age(tick) <= LAG_MAX)
+                        || Some(region) == forked,
+                    "server {id} is {standing:?} in region {region}, at tick {tick}"
+                );
+            }
+        }
+        let Some(forked) = forked else { return Ok(()) };
+        require!(self.known_forks.contains(&forked), "no honest server has found the fork");
+        for near in world.neighbours(forked) {
+            require!(
+                self.chronicle.is_frozen(*near, forked),
+                "region {near} has not frozen its border"
+            );
+        }
+        Ok(())
+    }
+
+    /// The audit's findings, and the demands that only the whole run can meet.
+    pub fn finish(mut self, servers: &[Server]) -> Result<Tally, Failure> {
+        let findings = self.auditor.finish();
+        if self.wire.forked().is_some() {
+            require!(findings.has(Breach::Fork), "the audit has missed the fork");
+        } else {
+            check_findings(&findings)?;
+        }
+        if self.plot == Plot::Calm {
+            for (region, leader) in self.chronicle.deposed() {
+                let has_lied = servers[leader.index()].repute.has_lied;
+                require!(has_lied, "honest server {leader} was deposed in calm region {region}");
+            }
+        }
+        self.tally += &self.chronicle.tally;
+        self.tally.saw(Seen::Ticks, findings.ticks_checked);
+        self.tally.saw(Seen::CheckpointsAudited, findings.checkpoints.checked);
+        self.tally.saw(Seen::SnapshotsAudited, findings.snapshots.checked);
+        self.tally.saw(Seen::Convictions, findings.evidence.len() as u64);
+        Ok(self.tally)
+    }
+}
+
+fn check_findings(findings: &Findings) -> Result<(), Failure> {
+    if let Some(violation) = findings.violations.first() {
+        return Err(Failure(format!("the audit finds {violation}")));
+    }
+    let handoffs = findings.handoffs;
+    require!(handoffs.done + handoffs.refused > 0, "the run was idle: nothing reached a border");
+    require!(findings.commands.acknowledged > 0, "the run was idle: no command took effect");
+    Ok(())
+}

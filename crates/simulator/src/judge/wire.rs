@@ -1,0 +1,123 @@
+//! Reads every frame that a server sends, whether or not it arrives.
+//!
+//! It uses none of the servers' own checks: a certificate is held against the votes that were
+//! really cast.
+
+use std::{collections::BTreeMap, mem, sync::Arc};
+
+use baton_group::Message;
+use baton_protocol::*;
+use baton_server::PeerFrame;
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+use super::{Failure, require};
+use crate::server::Server;
+
+/// A place in which a server may say one thing.
+type Slot = (ServerId, RegionId, Height, Round, mem::Discriminant<ClaimKind>);
+
+fn slot(signer: ServerId, claim: &Claim) -> Slot {
+    (signer, claim.region, claim.height, claim.round, mem::discriminant(&claim.kind))
+}
+
+pub struct Wire {
+    world: Arc<World>,
+    /// The region that has more than f colluders, and whether they have forked it.
+    doomed: Option<(RegionId, bool)>,
+    said: FxHashMap<Slot, Claim>,
+    committed: BTreeMap<(RegionId, Height), Hash>,
+    /// Frames for a whole group are often the same, and are read once.
+    last: Bytes,
+}
+
+impl Wire {
+    pub fn new(world: Arc<World>, doomed: Option<RegionId>) -> Self {
+        let (said, committed, last) = Default::default();
+        Self { world, doomed: doomed.map(|region| (region, false)), said, committed, last }
+    }
+
+    pub fn forked(&self) -> Option<RegionId> {
+        self.doomed.filter(|(_, forked)| *forked).map(|(region, _)| region)
+    }
+
+    pub fn on_frame(
+        &mut self,
+        from: ServerId,
+        to: Link,
+        frame: &Bytes,
+        servers: &[Server],
+    ) -> Result<(), Failure> {
+        if servers[from.index()].repute.has_lied
+            || mem::replace(&mut self.last, frame.clone()) == frame
+        {
+            return Ok(());
+        }
+        let undecodable = |error| Failure::new(format!("honest server {from} sends {error}"));
+        if matches!(to, Link::Client { .. }) {
+            return match decode(frame).map_err(undecodable)? {
+                Response::Block(block) => self.on_commit(&block.commit, servers),
+                _ => Ok(()),
+            };
+        }
+        for envelope in decode::<PeerFrame>(frame).map_err(undecodable)?.envelopes {
+            tracing::trace!(?to, ?envelope);
+            match &envelope.message {
+                Message::Claim(signed) => self.on_claim(from, signed, servers)?,
+                Message::Parcel(Parcel { commit, .. })
+                | Message::Head { commit: Some(commit), .. } => {
+                    self.on_commit(commit, servers)?;
+                }
+                Message::Fetched { blocks, .. } => {
+                    blocks.iter().try_for_each(|block| self.on_commit(&block.commit, servers))?;
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn on_claim(
+        &mut self,
+        from: ServerId,
+        signed: &SignedClaim,
+        servers: &[Server],
+    ) -> Result<(), Failure> {
+        let claim = signed.claim;
+        let signer = self.world.region(claim.region).servers[signed.seat.index()];
+        // A liar's two proposals may each deserve an accusation.
+        if signer != from || claim.kind == ClaimKind::Accusation {
+            return Ok(());
+        }
+        let earlier = self.said.insert(slot(signer, &claim), claim).unwrap_or(claim);
+        require!(
+            earlier == claim || servers[from.index()].repute.may_equivocate(),
+            "honest server {from} signs twice in one slot: {earlier:?} and {claim:?}"
+        );
+        Ok(())
+    }
+
+    fn on_commit(&mut self, commit: &Commit, servers: &[Server]) -> Result<(), Failure> {
+        let (Header { region, height, .. }, hash) = (&*commit.header, commit.header.hash());
+        if *self.committed.entry((*region, *height)).or_insert(hash) != hash {
+            let doomed = self.doomed.as_mut().filter(|(doomed, _)| doomed == region);
+            require!(
+                doomed.is_some(),
+                "honest replicas commit two headers at height {height} of region {region}"
+            );
+            doomed.into_iter().for_each(|(_, forked)| *forked = true);
+        }
+        let (claim, group) = (commit.claim(), &self.world.region(*region).servers);
+        let has_voted = |(signer, seat): &(&ServerId, u8)| {
+            let said = self.said.get(&slot(**signer, &claim)) == Some(&claim);
+            commit.certificate.seals.iter().any(|(sealed, _)| sealed.0 == *seat)
+                && (said || servers[signer.index()].repute.may_be_convicted())
+        };
+        let votes = group.iter().zip(0..).filter(has_voted).count();
+        require!(
+            votes > 2 * self.world.f(),
+            "height {height} of region {region} is committed on {votes} votes that were really cast"
+        );
+        Ok(())
+    }
+}

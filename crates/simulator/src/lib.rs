@@ -1,0 +1,24 @@
+//! A whole world in one thread: the servers' own [`Node`](baton_server::Node) and the real client
+//! [`Session`](baton_client::Session), on a network, disks and clocks that one seed decides.
+//!
+//! `simulation` is the loop. The seed draws a `stage` and a `plot`; `faults` strike for some
+//! seconds while `clients` work; then all is healed, and `judge` demands progress and hands what
+//! the clients saw to the audit. [`sweep`] runs many seeds, and counts what they reached.
+
+mod clients;
+mod clock;
+mod dice;
+mod disk;
+mod faults;
+mod judge;
+mod network;
+mod server;
+mod simulation;
+mod stage;
+mod sweep;
+mod tally;
+
+pub use judge::Failure;
+pub use simulation::{Passed, simulate};
+pub use sweep::{Summary, sweep};
+pub use tally::Tally;

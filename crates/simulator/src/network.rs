@@ -1,0 +1,285 @@
+//! Connections as the transport gives them: they come up, stall in silence, time out and return.
+//!
+//! Between servers, bad weather also loses, repeats and reorders single frames, which is more than
+//! TCP can do. A client's connection stays in order, and there a loss breaks it.
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use baton_protocol::*;
+use bytes::Bytes;
+
+use crate::dice::{Dice, ms};
+
+/// As the transport's own.
+const SILENCE_MAX: Duration = ms(2_250);
+const REDIAL: Duration = ms(75);
+
+/// A machine. Servers come first, by id, and then the clients.
+pub type Host = usize;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Hosts(u64);
+
+impl Hosts {
+    pub fn has(self, host: Host) -> bool {
+        self.0 >> host & 1 == 1
+    }
+}
+
+impl FromIterator<Host> for Hosts {
+    fn from_iter<I: IntoIterator<Item = Host>>(hosts: I) -> Self {
+        Self(hosts.into_iter().fold(0, |bits, host| bits | 1 << host))
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Trouble {
+    Cut,
+    /// Cut for this long, then whole for as long, and so on.
+    Flapping(Duration),
+    Delay(Duration),
+    /// These three strike so many frames in a hundred.
+    Loss(u32),
+    Duplication(u32),
+    Reordering(u32, Duration),
+}
+
+#[derive(Debug)]
+pub struct Weather {
+    pub from: Hosts,
+    pub to: Hosts,
+    pub both_ways: bool,
+    pub trouble: Trouble,
+    pub until: Moment,
+}
+
+impl Weather {
+    fn covers(&self, now: Moment, from: Host, to: Host) -> bool {
+        let leads = |a, b| self.from.has(a) && self.to.has(b);
+        now < self.until && (leads(from, to) || (self.both_ways && leads(to, from)))
+    }
+
+    fn cuts(&self, now: Moment) -> bool {
+        match self.trouble {
+            Trouble::Flapping(half) => ((self.until - now).as_micros() / half.as_micros()) % 2 == 1,
+            trouble => matches!(trouble, Trouble::Cut),
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Life {
+    Running,
+    /// It keeps its connections, and answers nothing.
+    Paused,
+    /// Its machine refuses connections.
+    Stopped,
+    Dark,
+}
+
+/// One direction between two hosts.
+#[derive(Default)]
+struct Lane {
+    latency: Duration,
+    wanted: bool,
+    /// The number of the connection, if there is one.
+    connection: Option<u64>,
+    /// When it last worked, or was last tried.
+    heard: Moment,
+    down_reported: bool,
+    last_arrival: Moment,
+    stalled: Vec<Bytes>,
+}
+
+pub struct Network {
+    dice: Dice,
+    servers: usize,
+    lanes: Vec<Vec<Lane>>,
+    lives: Vec<Life>,
+    inboxes: Vec<BTreeMap<(Moment, u64), LinkEvent>>,
+    pub weather: Vec<Weather>,
+    /// Numbers connections, and events that arrive at one moment.
+    count: u64,
+}
+
+impl Network {
+    pub fn new(mut dice: Dice, servers: usize, clients: usize, latency: Duration) -> Self {
+        let hosts = servers + clients;
+        let mut lane = |_| Lane { latency: latency + dice.up_to(latency / 2), ..Lane::default() };
+        let lanes = (0..hosts).map(|_| (0..hosts).map(&mut lane).collect()).collect();
+        let (lives, inboxes) = (vec![Life::Running; hosts], vec![BTreeMap::new(); hosts]);
+        Self { dice, servers, lanes, lives, inboxes, weather: Vec::new(), count: 0 }
+    }
+
+    pub fn keep_connected(&mut self, host: Host, server: ServerId) {
+        self.lanes[host][server.index()].wanted = true;
+    }
+
+    /// What the others call `host` on a connection.
+    fn link(&self, host: Host, connection: u64) -> Link {
+        match host.checked_sub(self.servers) {
+            None => Link::Server(ServerId(host as u16)),
+            Some(client) => Link::Client { agency: AgencyId(client as u16), connection },
+        }
+    }
+
+    /// The host at the other end, if the link is up.
+    fn far_end(&self, from: Host, link: Link) -> Option<Host> {
+        let to = match link {
+            Link::Server(server) => server.index(),
+            Link::Client { agency, .. } => self.servers + agency.index(),
+        };
+        (self.link(to, self.lanes[from].get(to)?.connection?) == link).then_some(to)
+    }
+
+    pub fn backlog(&self, from: Host, link: Link) -> usize {
+        let stalled = |to: Host| self.lanes[from][to].stalled.iter().map(Bytes::len).sum();
+        self.far_end(from, link).map_or(0, stalled)
+    }
+
+    pub fn send(&mut self, now: Moment, from: Host, link: Link, frame: Bytes) {
+        let Some(to) = self.far_end(from, link) else { return };
+        if self.is_cut(now, from, to) || !self.lanes[from][to].stalled.is_empty() {
+            self.lanes[from][to].stalled.push(frame);
+        } else {
+            self.carry(now, from, to, frame);
+        }
+    }
+
+    fn carry(&mut self, now: Moment, from: Host, to: Host, frame: Bytes) {
+        let Some(connection) = self.lanes[from][to].connection else { return };
+        let event = LinkEvent::Frame(self.link(from, connection), frame);
+        let between_servers = from.max(to) < self.servers;
+        let (mut delay, mut lost, mut strays) = (Duration::ZERO, false, Vec::new());
+        for weather in self.weather.iter().filter(|weather| weather.covers(now, from, to)) {
+            match weather.trouble {
+                Trouble::Delay(by) => delay += by,
+                Trouble::Loss(chance) => lost |= self.dice.percent(chance),
+                Trouble::Duplication(chance) if between_servers && self.dice.percent(chance) => {
+                    strays.push(self.dice.millis(1..=2_000));
+                }
+                Trouble::Reordering(chance, by) if between_servers && self.dice.percent(chance) => {
+                    strays.push(self.dice.up_to(by));
+                    lost = true;
+                }
+                _ => {}
+            }
+        }
+        for late in strays {
+            self.deliver(now + self.lanes[from][to].latency + late, to, event.clone());
+        }
+        if !lost {
+            self.deliver_in_order(now + delay, from, to, event);
+        } else if !between_servers {
+            self.close(now, from, to);
+        }
+    }
+
+    fn deliver_in_order(&mut self, sent: Moment, from: Host, to: Host, event: LinkEvent) {
+        let lane = &mut self.lanes[from][to];
+        let arrival = sent + lane.latency + self.dice.up_to(lane.latency / 4);
+        lane.last_arrival = lane.last_arrival.max(arrival);
+        self.deliver(self.lanes[from][to].last_arrival, to, event);
+    }
+
+    fn deliver(&mut self, at: Moment, to: Host, event: LinkEvent) {
+        if matches!(self.lives[to], Life::Running | Life::Paused) {
+            self.count += 1;
+            self.inboxes[to].insert((at, self.count), event);
+        }
+    }
+
+    pub fn next_arrival(&self, host: Host) -> Moment {
+        self.inboxes[host].first_key_value().map_or(Moment::NEVER, |((at, _), _)| *at)
+    }
+
+    pub fn receive(&mut self, now: Moment, host: Host) -> Vec<LinkEvent> {
+        let arrived =
+            || Some(self.inboxes[host].first_entry().filter(|e| e.key().0 <= now)?.remove());
+        std::iter::from_fn(arrived).collect()
+    }
+
+    pub fn set_life(&mut self, now: Moment, host: Host, life: Life) {
+        let was_dark = self.lives[host] == Life::Dark;
+        // The peers of a machine that lost power learn of it when it is back, or by a timeout.
+        if life == Life::Stopped || (was_dark && life == Life::Running) {
+            (0..self.lives.len()).for_each(|peer| self.close(now, host, peer));
+        }
+        if matches!(life, Life::Stopped | Life::Dark) {
+            self.inboxes[host].clear();
+        }
+        self.lives[host] = life;
+    }
+
+    pub fn close(&mut self, now: Moment, a: Host, b: Host) {
+        for (from, to) in [(a, b), (b, a)] {
+            let lane = &mut self.lanes[from][to];
+            if let Some(connection) = lane.connection.take() {
+                lane.stalled.clear();
+                (lane.heard, lane.down_reported) = (now, true);
+                self.deliver_in_order(now, from, to, LinkEvent::Down(self.link(from, connection)));
+            }
+        }
+    }
+
+    fn is_cut(&self, now: Moment, from: Host, to: Host) -> bool {
+        self.weather.iter().any(|weather| weather.covers(now, from, to) && weather.cuts(now))
+    }
+
+    /// Does what the transport and TCP do by the clock: dial, time out, and send again.
+    pub fn tend(&mut self, now: Moment) {
+        self.weather.retain(|weather| now < weather.until);
+        for (a, b) in (0..self.lives.len()).flat_map(|a| (0..a).map(move |b| (a, b))) {
+            if !self.lanes[a][b].wanted && !self.lanes[b][a].wanted {
+                continue;
+            }
+            let running = self.lives[a] == Life::Running && self.lives[b] == Life::Running;
+            let works = running && !self.is_cut(now, a, b) && !self.is_cut(now, b, a);
+            let Lane { connection, heard, down_reported, .. } = self.lanes[a][b];
+            let silent = now - heard > SILENCE_MAX;
+            match connection {
+                Some(_) if works => self.lanes[a][b].heard = now,
+                Some(_) if silent => self.close(now, a, b),
+                None if works && (!down_reported || now - heard >= REDIAL) => self.open(now, a, b),
+                None if !down_reported && (silent || self.lives[b] == Life::Stopped) => {
+                    self.lanes[a][b].down_reported = true;
+                    self.deliver_in_order(now, b, a, LinkEvent::Down(self.link(b, 0)));
+                }
+                _ => {}
+            }
+            for (from, to) in [(a, b), (b, a)] {
+                if !self.is_cut(now, from, to) {
+                    let stalled = mem::take(&mut self.lanes[from][to].stalled);
+                    stalled.into_iter().for_each(|frame| self.carry(now, from, to, frame));
+                }
+            }
+        }
+    }
+
+    fn open(&mut self, now: Moment, a: Host, b: Host) {
+        self.count += 1;
+        let connection = self.count;
+        for (from, to) in [(a, b), (b, a)] {
+            let lane = &mut self.lanes[from][to];
+            (lane.connection, lane.heard) = (Some(connection), now);
+            self.deliver_in_order(now, from, to, LinkEvent::Up(self.link(from, connection)));
+        }
+    }
+}
+
+/// What a host sends in one turn.
+pub struct Outbox<'a> {
+    pub network: &'a Network,
+    pub host: Host,
+    pub frames: Vec<(Link, Bytes)>,
+}
+
+impl Outlet for Outbox<'_> {
+    fn send(&mut self, to: Link, frame: &[u8]) {
+        self.frames.push((to, Bytes::copy_from_slice(frame)));
+    }
+
+    fn backlog(&self, to: Link) -> usize {
+        self.network.backlog(self.host, to)
+    }
+}

@@ -1,0 +1,234 @@
+//! One server's machine: the shell around its node, and the supervisor that starts it again.
+
+mod repute;
+mod twins;
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use baton_protocol::*;
+use baton_region::StandardRules;
+use baton_server::{Config, Job, Machine, Node, ServerError};
+pub use repute::{Memory, Repute};
+pub use twins::Sides;
+use twins::Twins;
+
+use crate::{
+    Tally,
+    clock::Clock,
+    dice::{Dice, ms},
+    disk::{Doom, Image, SimulatedDisk},
+    judge::{Failure, require},
+    network::{Life, Network, Outbox},
+    stage::Stage,
+    tally::{Count, Seen},
+};
+
+/// What a turn takes, apart from its syncs.
+const TURN: Duration = Duration::from_micros(100);
+const IDLE_TURNS_MAX: u32 = 100;
+
+/// What the server runs when it next starts.
+pub enum Role {
+    Honest,
+    /// With the second twin's disk.
+    Twins(Sides, Arc<SimulatedDisk>),
+}
+
+enum Process {
+    Honest(Box<Node>),
+    Byzantine(Box<dyn Machine>),
+}
+
+impl Process {
+    fn machine(&mut self) -> &mut dyn Machine {
+        match self {
+            Self::Honest(node) => &mut **node,
+            Self::Byzantine(machine) => &mut **machine,
+        }
+    }
+}
+
+pub struct Server {
+    pub id: ServerId,
+    pub disk: Arc<SimulatedDisk>,
+    pub clock: Clock,
+    pub role: Role,
+    pub repute: Repute,
+    /// It does nothing before this: it is busy, paused, or waiting to be started.
+    pub resumes: Moment,
+    pub disk_full_until: Moment,
+    /// How long it stays down when its disk next stops it.
+    pub downtime: Duration,
+    /// Its disk thread does nothing before this.
+    pub jobs_resume: Moment,
+    stage: Arc<Stage>,
+    dice: Dice,
+    process: Option<Process>,
+    alarm: Moment,
+    jobs: VecDeque<Job>,
+    sync_time: Duration,
+    idle_turns: u32,
+    /// Of the processes that have ended.
+    pub tally: Tally,
+}
+
+impl Server {
+    pub fn new(stage: Arc<Stage>, id: ServerId, mut dice: Dice) -> Self {
+        let disk = SimulatedDisk::new(Image::default(), dice.fork());
+        let genesis = |region: RegionId| Ok(encode(&stage.genesis[region.index()]));
+        baton_server::init(&stage.world, &stage.server_keys[id.index()], disk.clone(), genesis)
+            .expect("a new disk takes its genesis");
+        Self {
+            id,
+            disk,
+            clock: Clock::new(dice.roll(-3_000..3_000)),
+            role: Role::Honest,
+            repute: Repute::default(),
+            resumes: Moment(0) + dice.up_to(ms(50)),
+            disk_full_until: Moment(0),
+            downtime: Duration::ZERO,
+            jobs_resume: Moment(0),
+            process: None,
+            alarm: Moment(0),
+            jobs: VecDeque::new(),
+            sync_time: dice.micros(100..=2_000),
+            idle_turns: 0,
+            tally: Tally::default(),
+            stage,
+            dice,
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.process.is_some()
+    }
+
+    pub fn honest_node(&self) -> Option<&Node> {
+        match &self.process {
+            Some(Process::Honest(node)) => Some(node),
+            _ => None,
+        }
+    }
+
+    pub fn next_turn(&self, network: &Network) -> Moment {
+        let job = if self.jobs.is_empty() { Moment::NEVER } else { self.jobs_resume };
+        self.alarm.min(job).min(network.next_arrival(self.id.index())).max(self.resumes)
+    }
+
+    /// Does what the real shell does in one pass. The frames leave at [`Server::resumes`].
+    pub fn turn(
+        &mut self,
+        now: Moment,
+        network: &mut Network,
+    ) -> Result<Vec<(Link, bytes::Bytes)>, Failure> {
+        self.disk.set_full(now < self.disk_full_until);
+        let mut frames = Vec::new();
+        let result = match self.process {
+            Some(_) => self.work(now, network, &mut frames),
+            None => self.start(now, network),
+        };
+        require!(self.idle_turns < IDLE_TURNS_MAX, "server {} spins with nothing to do", self.id);
+        match (result, self.disk.struck()) {
+            (Ok(()), None | Some(Doom::Error)) => {}
+            (Err(error), None) => return Err(Failure::new(format!("server {}: {error}", self.id))),
+            (_, Some(doom)) => {
+                self.tally.saw(Seen::StopsOnDiskError, doom == Doom::Error);
+                self.tally.saw(Seen::CrashesWhileStarting, !self.is_running());
+                self.stop(now, doom, self.downtime, network);
+                frames.clear();
+            }
+        }
+        Ok(frames)
+    }
+
+    fn work(
+        &mut self,
+        now: Moment,
+        network: &mut Network,
+        frames: &mut Vec<(Link, bytes::Bytes)>,
+    ) -> Result<(), ServerError> {
+        let host = self.id.index();
+        network.set_life(now, host, Life::Running);
+        if now >= self.jobs_resume
+            && let Some(job) = self.jobs.pop_front()
+        {
+            job.run(&mut || {});
+            self.disk.take_syncs();
+            self.jobs_resume = now + self.dice.millis(1..=10);
+            return Ok(());
+        }
+        let Some(machine) = self.process.as_mut().map(Process::machine) else { return Ok(()) };
+        let (events, clocks) = (network.receive(now, host), self.clock.read(now));
+        let mut out = Outbox { network, host, frames: Vec::new() };
+        let woken = !events.is_empty();
+        events.into_iter().for_each(|event| machine.handle(clocks, event, &mut out));
+        self.alarm = self.clock.true_time(machine.step(clocks, &mut out)?);
+        self.jobs.extend(std::iter::from_fn(|| machine.take_job()));
+        let syncs = self.disk.take_syncs();
+        self.repute.on_syncs(syncs);
+        self.resumes = now + TURN + self.sync_time * syncs;
+        let idle = !woken && out.frames.is_empty() && self.alarm <= now;
+        self.idle_turns = if idle { self.idle_turns + 1 } else { 0 };
+        *frames = out.frames;
+        Ok(())
+    }
+
+    fn start(&mut self, now: Moment, network: &mut Network) -> Result<(), ServerError> {
+        tracing::info!("starting");
+        let mut node = |disk: &Arc<SimulatedDisk>| {
+            let config = Config {
+                world: self.stage.world.clone(),
+                key: self.stage.server_keys[self.id.index()].clone(),
+                rules: Arc::new(StandardRules),
+                disk: disk.clone(),
+                entropy: self.dice.bytes(),
+                segment_bytes: self.stage.segment_bytes,
+            };
+            Node::start(config, self.clock.read(now))
+        };
+        let mut process = match &self.role {
+            Role::Honest => Process::Honest(Box::new(node(&self.disk)?)),
+            Role::Twins(sides, second) => {
+                let nodes = [node(&self.disk)?, node(second)?];
+                Process::Byzantine(Box::new(Twins::new(nodes, sides.clone())))
+            }
+        };
+        let host = self.id.index();
+        process.machine().peers().into_iter().for_each(|peer| network.keep_connected(host, peer));
+        network.set_life(now, host, Life::Running);
+        self.disk.take_syncs();
+        self.process = Some(process);
+        Ok(())
+    }
+
+    /// Ends the process, if there is one, and starts another after `downtime`.
+    pub fn stop(&mut self, now: Moment, how: Doom, downtime: Duration, network: &mut Network) {
+        tracing::info!(server = %self.id, ?how, ?downtime, "stopping");
+        self.tally += &self.paths();
+        (self.process, self.alarm, self.resumes) = (None, Moment(0), now + downtime);
+        self.jobs.clear();
+        self.repute.on_stop();
+        self.tally.saw(Seen::TornWrites, self.disk.release(how));
+        if how == Doom::PowerLoss {
+            self.clock.boot(now);
+        }
+        let life = if how == Doom::PowerLoss { Life::Dark } else { Life::Stopped };
+        network.set_life(now, self.id.index(), life);
+    }
+
+    pub fn pause(&mut self, now: Moment, until: Moment, network: &mut Network) {
+        if self.is_running() {
+            self.resumes = self.resumes.max(until);
+            network.set_life(now, self.id.index(), Life::Paused);
+        }
+    }
+
+    /// The paths that the running process has taken, if it is honest.
+    pub fn paths(&self) -> Tally {
+        let mut tally = Tally::default();
+        for (path, times) in self.honest_node().into_iter().flat_map(Node::paths) {
+            tally.add(Count::Path(*path), *times);
+        }
+        tally
+    }
+}

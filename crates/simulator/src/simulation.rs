@@ -1,0 +1,175 @@
+//! One run: whoever is due next takes a turn, until the healed world has proven itself.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_protocol::*;
+
+use crate::{
+    Failure, Tally,
+    clients::Client,
+    dice::{Dice, ms},
+    faults::{Faults, Plot, Scene},
+    judge::Judge,
+    network::Network,
+    server::Server,
+    stage::Stage,
+    tally::{Count, Seen},
+};
+
+/// How often the network is tended, and how many of those beats make one inspection.
+const BEAT: Duration = ms(10);
+const BEATS_PER_INSPECTION: u64 = 10;
+/// From the healing until the world must be healthy, and how long it must then stay so.
+const RECOVERY_MAX: Duration = Duration::from_secs(15);
+const HEALTHY_FOR: Duration = ms(1_200);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Passed {
+    /// Of every frame that a server sent, and when.
+    pub digest: Hash,
+    pub tally: Tally,
+    pub recovery: Duration,
+}
+
+struct Simulation {
+    now: Moment,
+    beats: u64,
+    network: Network,
+    servers: Vec<Server>,
+    clients: [Client; 3],
+    faults: Faults,
+    judge: Judge,
+    digest: blake3::Hasher,
+    healthy_since: Option<Moment>,
+    has_asked_for_finale: bool,
+}
+
+/// Runs one seed on this thread. A panic in the system is not caught here: see [`sweep`](crate::sweep).
+pub fn simulate(seed: u64) -> Result<Passed, Failure> {
+    let mut dice = Dice::new(seed);
+    let plot = Plot::draw(&mut dice);
+    let stage = Arc::new(Stage::draw(&mut dice.fork(), plot == Plot::Fork));
+    let world = &stage.world;
+    let groups = Vec::from_iter(world.regions.iter().map(|plan| &plan.servers));
+    tracing::info!(?plot, ?groups, latency = ?stage.latency, world.tick_hz, limits = ?world.limits);
+    let servers: Vec<_> =
+        world.server_ids().map(|id| Server::new(stage.clone(), id, dice.fork())).collect();
+    let faults = Faults::new(stage.clone(), plot, dice.fork(), &servers);
+    let mut clients = Client::all(&stage, &mut dice);
+    clients.iter_mut().for_each(|client| client.rests = faults.heals + ms(300));
+    let mut judge = Judge::new(stage.clone(), plot);
+    judge.tally.add(Count::Plot(plot), 1);
+    judge.tally.saw(Seen::GroupsOfSevenOrMore, world.f() > 1);
+    judge.tally.saw(Seen::WorldsWithEd25519, stage.uses_ed25519);
+    let mut simulation = Simulation {
+        now: Moment(0),
+        beats: 0,
+        network: Network::new(dice.fork(), servers.len(), clients.len(), stage.latency),
+        servers,
+        clients,
+        faults,
+        judge,
+        digest: blake3::Hasher::new(),
+        healthy_since: None,
+        has_asked_for_finale: false,
+    };
+    loop {
+        match simulation.step() {
+            Ok(None) => {}
+            Ok(Some(recovery)) => return simulation.finish(recovery),
+            Err(why) => {
+                return Err(Failure::new(format!("at {} ms, {why}", simulation.now.0 / 1_000)));
+            }
+        }
+    }
+}
+
+impl Simulation {
+    /// Once the world has recovered, returns how long that took.
+    fn step(&mut self) -> Result<Option<Duration>, Failure> {
+        let beat = Moment(self.beats * BEAT.as_micros() as u64);
+        let servers = self.servers.iter().map(|server| server.next_turn(&self.network));
+        let clients = self.clients.iter().map(|client| client.next_turn(&self.network));
+        let (at, host) = servers.chain(clients).zip(0..).min().expect("a world has servers");
+        let fault = self.faults.next_turn();
+        self.now = self.now.max(at.min(beat).min(fault));
+        let now = self.now;
+        let host: Option<usize> = (now < beat.min(fault)).then_some(host);
+        let _span = tracing::info_span!("at", us = now.0, host).entered();
+        match host {
+            Some(host) if host < self.servers.len() => self.serve(host)?,
+            Some(host) => self.clients[host - self.servers.len()].turn(
+                now,
+                &mut self.network,
+                &mut self.judge,
+            )?,
+            None if now >= beat => return self.beat(),
+            None => {
+                let leaders = self.judge.chronicle.leaders();
+                let (servers, network) = (&mut self.servers[..], &mut self.network);
+                self.faults.turn(&mut Scene { now, servers, network, leaders });
+            }
+        }
+        Ok(None)
+    }
+
+    fn serve(&mut self, host: usize) -> Result<(), Failure> {
+        let frames = self.servers[host].turn(self.now, &mut self.network)?;
+        let Server { id, resumes, .. } = self.servers[host];
+        for (to, frame) in frames {
+            self.digest.update(&resumes.0.to_le_bytes()).update(&frame);
+            self.judge.wire.on_frame(id, to, &frame, &self.servers)?;
+            self.network.send(resumes, host, to, frame);
+        }
+        Ok(())
+    }
+
+    fn beat(&mut self) -> Result<Option<Duration>, Failure> {
+        let (now, heals) = (self.now, self.faults.heals);
+        self.beats += 1;
+        self.network.tend(now);
+        if !self.beats.is_multiple_of(BEATS_PER_INSPECTION) {
+            return Ok(None);
+        }
+        self.judge.inspect(&mut self.servers)?;
+        if now <= heals {
+            return Ok(None);
+        }
+        match self.check_health() {
+            Ok(()) => {
+                let since = *self.healthy_since.get_or_insert(now);
+                Ok((now - since >= HEALTHY_FOR).then_some(since - heals))
+            }
+            Err(why) if now - heals > RECOVERY_MAX => {
+                Err(Failure::new(format!("{} s after the healing, {why}", RECOVERY_MAX.as_secs())))
+            }
+            Err(why) => {
+                tracing::debug!(%why, "not healthy");
+                self.healthy_since = None;
+                Ok(None)
+            }
+        }
+    }
+
+    fn check_health(&mut self) -> Result<(), Failure> {
+        self.judge.check_health(self.now, &self.servers)?;
+        // Nothing is promised about the entities and commands that a forked region has touched.
+        if self.judge.wire.forked().is_some() {
+            return Ok(());
+        }
+        if !std::mem::replace(&mut self.has_asked_for_finale, true) {
+            self.clients.iter_mut().for_each(|client| client.ask_for_finale(self.now));
+        }
+        self.clients.iter().try_for_each(Client::check_answered)
+    }
+
+    fn finish(self, recovery: Duration) -> Result<Passed, Failure> {
+        let mut tally = self.judge.finish(&self.servers)?;
+        tally += &self.faults.tally;
+        for server in &self.servers {
+            tally += &server.tally;
+            tally += &server.paths();
+        }
+        Ok(Passed { digest: Hash(*self.digest.finalize().as_bytes()), tally, recovery })
+    }
+}

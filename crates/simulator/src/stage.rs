@@ -1,0 +1,216 @@
+//! The world that a seed draws: tiny, uneven, and with limits so low that a few seconds reach them.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use baton_protocol::*;
+use baton_region::StandardRules;
+
+use crate::{clock::DAWN_UNIX_US, dice::Dice};
+
+/// The servers have this long to find each other before tick 0.
+const PRELUDE_MS: u64 = 300;
+/// One seed in this many signs with Ed25519, which makes it several times dearer.
+const ED25519_ONE_IN: u32 = 100;
+
+pub struct Stage {
+    pub world: Arc<World>,
+    pub server_keys: Vec<SecretKey>,
+    pub agency_keys: Vec<SecretKey>,
+    pub genesis: Vec<Checkpoint>,
+    pub uses_ed25519: bool,
+    pub segment_bytes: u64,
+    /// The least time that a frame takes.
+    pub latency: Duration,
+}
+
+impl Stage {
+    /// With `collusion`, servers 0 to f sit together in region 0's group and in no other.
+    pub fn draw(dice: &mut Dice, collusion: bool) -> Self {
+        let f: u8 = match dice.roll(0..100) {
+            0..2 => 3,
+            2..10 => 2,
+            _ => 1,
+        };
+        let size = 3 * u16::from(f) + 1;
+        let servers = size + dice.among([0, 0, 1, 1, 2, 4]).max(collusion.into());
+        let agencies = dice.roll(size + u16::from(collusion)..=servers);
+        let mut keys =
+            |count| Vec::from_iter((0..count).map(|_| SecretKey::from_seed(dice.bytes())));
+        let (mut server_keys, mut agency_keys) = (keys(servers), keys(agencies));
+        let count = if f == 1 { dice.among([2, 2, 3, 3, 4, 5]) } else { 2 };
+        let (rects, tick_hz) = (tiling(dice, count), dice.among([10, 20, 20]));
+        let (mut regions, mut genesis) = (Vec::new(), Vec::new());
+        for (bounds, region) in rects.iter().zip((0..).map(RegionId)) {
+            let founders = (0..dice.roll(2..9)).map(|_| founder(dice, &rects, *bounds, tick_hz));
+            let checkpoint = Checkpoint::genesis(region, founders);
+            let seated = match region.0 {
+                _ if !collusion => dice.shuffled(0..agencies),
+                0 => (0..agencies).collect(),
+                _ => dice.shuffled(1..agencies),
+            };
+            let spares = if collusion { agencies } else { servers };
+            let server_of = |agency: &u16| dice.pick((*agency..spares).step_by(agencies.into()));
+            let group: BTreeSet<_> = seated[..size.into()].iter().filter_map(server_of).collect();
+            regions.push(RegionPlan {
+                bounds: *bounds,
+                servers: group.into_iter().map(ServerId).collect(),
+                first_leader: Seat(dice.roll(0..size as u8)),
+                steward: AgencyId(dice.roll(0..agencies)),
+                genesis: CheckpointId::of(Height(0), Tick(0), &encode(&checkpoint)),
+            });
+            genesis.push(checkpoint);
+        }
+        let server = |(key, n): (&SecretKey, u16)| Server {
+            agency: AgencyId(n % agencies),
+            key: key.public(),
+            address: String::new(),
+        };
+        let charter = Charter {
+            name: "simulated".into(),
+            start_unix_ms: DAWN_UNIX_US as u64 / 1_000 + PRELUDE_MS,
+            tick_hz,
+            f,
+            origin: [0.0, 0.0],
+            limits: limits(dice),
+            agencies: agency_keys.iter().zip(0..).map(|(key, n)| agency(dice, key, n)).collect(),
+            servers: server_keys.iter().zip(0..).map(server).collect(),
+            regions,
+        };
+        let mut world = World::new(charter).expect("every drawn charter is sound");
+        let uses_ed25519 = dice.roll(0..ED25519_ONE_IN) == 0;
+        if !uses_ed25519 {
+            let keys = server_keys.iter_mut().chain(&mut agency_keys);
+            testing::use_stand_in_signatures(&mut world, keys);
+        }
+        Self {
+            world: Arc::new(world),
+            server_keys,
+            agency_keys,
+            genesis,
+            uses_ed25519,
+            segment_bytes: dice.among([8, 16, 32, 64]) << 10,
+            latency: dice.micros(200..=20_000),
+        }
+    }
+
+    pub fn due(&self, tick: Tick) -> Moment {
+        Moment((self.world.due_us(tick) - DAWN_UNIX_US) as u64)
+    }
+
+    pub fn rects(&self) -> Vec<Rect> {
+        self.world.regions.iter().map(|region| region.bounds).collect()
+    }
+}
+
+fn limits(dice: &mut Dice) -> Limits {
+    let checkpoint_ticks = dice.scale(6..=80) as u32;
+    Limits {
+        open_releases: dice.among([1, 2, 4, 1_000]),
+        open_ticks: dice.scale(2..=40) as u32,
+        prompt_ticks: dice.roll(0..10),
+        checkpoint_ticks,
+        checkpoint_delay_ticks: dice.roll(1..checkpoint_ticks.min(15)),
+        keep_ticks: dice.scale(30..=120) as u32,
+    }
+}
+
+fn agency(dice: &mut Dice, key: &SecretKey, number: u16) -> Agency {
+    Agency {
+        name: format!("agency-{number}"),
+        key: key.public(),
+        entities_max: dice.among([3, 5, 100, 100]),
+        commands_max: dice.among([2, 8, 1_000]),
+    }
+}
+
+/// Cuts the largest rectangle again and again. Cuts at the half make four corners meet.
+fn tiling(dice: &mut Dice, count: usize) -> Vec<Rect> {
+    let max = Point { x: dice.roll(30_000..70_000), y: dice.roll(30_000..70_000) };
+    let mut rects = vec![Rect { min: Point::default(), max }];
+    while rects.len() < count {
+        rects.sort_by_key(Rect::area);
+        let whole = rects.pop().expect("the world is never empty");
+        let (mut first, mut second) = (whole, whole);
+        let share = if dice.percent(50) { 50 } else { dice.roll(10..90) };
+        let cut = |from: i32, to: i32| from + (to - from) * share / 100;
+        if whole.max.x - whole.min.x > whole.max.y - whole.min.y {
+            first.max.x = cut(whole.min.x, whole.max.x);
+            second.min.x = first.max.x;
+        } else {
+            first.max.y = cut(whole.min.y, whole.max.y);
+            second.min.y = first.max.y;
+        }
+        rects.extend([first, second]);
+    }
+    rects
+}
+
+/// Only the first agencies command entities, so that their quotas are met.
+pub const COMMANDING_AGENCIES: u16 = 3;
+
+fn founder(dice: &mut Dice, rects: &[Rect], home: Rect, tick_hz: u32) -> Entity {
+    let Spawn { kind, at, speed, plan, attributes } = newcomer(dice, rects, home);
+    let entity = Entity {
+        id: EntityId::default(),
+        kind,
+        agency: AgencyId(dice.roll(0..COMMANDING_AGENCIES)),
+        born: Tick(0),
+        hops: 0,
+        speed,
+        plan,
+        motion: Motion::still(at, Tick(0)),
+        status: Status::Free,
+        attributes,
+    };
+    Entity { motion: StandardRules::first_motion(&entity, at, Tick(0), tick_hz), ..entity }
+}
+
+pub fn newcomer(dice: &mut Dice, rects: &[Rect], home: Rect) -> Spawn {
+    let kinds =
+        [Kind::Person, Kind::Person, Kind::Vehicle, Kind::Vehicle, Kind::Aircraft, Kind::Fire];
+    Spawn {
+        kind: dice.among(kinds),
+        at: place(dice, home),
+        speed: speed(dice),
+        plan: plan(dice, rects),
+        attributes: attributes(dice),
+    }
+}
+
+pub fn speed(dice: &mut Dice) -> u32 {
+    dice.scale(8_000..=60_000) as u32
+}
+
+pub fn attributes(dice: &mut Dice) -> Attributes {
+    dice.bytes()[..dice.roll(0..32)].into()
+}
+
+pub fn heading(dice: &mut Dice) -> Velocity {
+    let (along, across) = (dice.among([-3, -1, 1, 3]), dice.roll(-3..=3));
+    dice.among([Velocity { x: along, y: across }, Velocity { x: across, y: along }])
+}
+
+/// Often on an edge or at a corner.
+fn place(dice: &mut Dice, Rect { min, max }: Rect) -> Point {
+    let mut within = |from: i32, to: i32| {
+        let anywhere = dice.roll(from..to);
+        dice.among([from, to - 1, anywhere, anywhere])
+    };
+    Point { x: within(min.x, max.x), y: within(min.y, max.y) }
+}
+
+pub fn plan(dice: &mut Dice, rects: &[Rect]) -> Plan {
+    let [a, b, c] = [(); 3].map(|()| {
+        let rect = rects[dice.roll(0..rects.len())];
+        place(dice, rect)
+    });
+    match dice.roll(0..12) {
+        0 => Plan::Stop,
+        1 => Plan::Goto(a),
+        2 => Plan::Route(Arc::new(vec![a, b, c])),
+        3 => Plan::Orbit { centre: a, radius: dice.roll(5_000..30_000) },
+        4..6 => Plan::Patrol(a, b),
+        6..9 => Plan::Wander { turn_ticks: dice.roll(5..60) },
+        _ => Plan::Coast(heading(dice)),
+    }
+}

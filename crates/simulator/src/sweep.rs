@@ -1,0 +1,99 @@
+//! Many seeds at once, each on a thread of its own, so that a panic or a hang costs only that seed.
+
+use std::{
+    cell::OnceCell,
+    collections::BTreeMap,
+    num::NonZeroUsize,
+    panic,
+    sync::{Once, mpsc},
+    thread,
+    time::Duration,
+};
+
+use baton_protocol::Hash;
+
+use crate::{Failure, Passed, Tally, simulate};
+
+/// When no seed has ended for this long, those that are running never will.
+const HUNG: Duration = Duration::from_secs(300);
+/// Each panic keeps its thread, and more failures than this teach nothing new.
+const FAILURES_MAX: usize = 200;
+
+type Report = (u64, Result<Passed, Failure>);
+
+thread_local!(static RUNNING: OnceCell<(u64, mpsc::Sender<Report>)> = const { OnceCell::new() });
+
+#[derive(Debug, Default)]
+pub struct Summary {
+    pub passed: u64,
+    pub failures: BTreeMap<u64, Failure>,
+    /// Of all the seeds that passed, in any order.
+    pub digest: Hash,
+    pub tally: Tally,
+    /// The longest that any world took to recover after the healing.
+    pub slowest_recovery: Duration,
+}
+
+/// A release build aborts once a panic's hook returns. So the hook reports, and does not return.
+fn report_panics() {
+    let usual = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        let Some((seed, reports)) = RUNNING.with(|running| running.get().cloned()) else {
+            return usual(panic);
+        };
+        if std::env::var_os("RUST_BACKTRACE").is_some() {
+            usual(panic);
+        }
+        reports.send((seed, Err(Failure::new(panic.to_string().replace('\n', " "))))).ok();
+        loop {
+            thread::park();
+        }
+    }));
+}
+
+/// Runs the seeds, `jobs` at a time, and tells `on_failure` of each failure as it comes.
+pub fn sweep(
+    seeds: impl IntoIterator<Item = u64>,
+    jobs: NonZeroUsize,
+    mut on_failure: impl FnMut(u64, &Failure),
+) -> Summary {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(report_panics);
+    let (reports, reported) = mpsc::channel();
+    let logs = tracing::dispatcher::get_default(Clone::clone);
+    let (mut seeds, mut running, mut summary) = (seeds.into_iter(), Vec::new(), Summary::default());
+    loop {
+        let room =
+            if summary.failures.len() < FAILURES_MAX { jobs.get() - running.len() } else { 0 };
+        for seed in seeds.by_ref().take(room) {
+            let (reports, logs) = (reports.clone(), logs.clone());
+            running.push(seed);
+            thread::spawn(move || {
+                RUNNING.with(|running| running.set((seed, reports.clone())).ok());
+                reports
+                    .send((seed, tracing::dispatcher::with_default(&logs, || simulate(seed))))
+                    .ok();
+            });
+        }
+        let Some(&oldest) = running.first() else { return summary };
+        let hung = |_| (oldest, Err(Failure::new("it never ended")));
+        let (seed, result) = reported.recv_timeout(HUNG).unwrap_or_else(hung);
+        running.retain(|other| *other != seed);
+        match result {
+            Ok(passed) => summary.add(&passed),
+            Err(failure) => {
+                on_failure(seed, &failure);
+                summary.failures.insert(seed, failure);
+            }
+        }
+    }
+}
+
+impl Summary {
+    fn add(&mut self, passed: &Passed) {
+        self.passed += 1;
+        self.digest.0.iter_mut().zip(passed.digest.0).for_each(|(byte, other)| *byte ^= other);
+        self.tally += &passed.tally;
+        self.slowest_recovery = self.slowest_recovery.max(passed.recovery);
+    }
+}

@@ -1,0 +1,88 @@
+//! What runs really reached. A pass means little for a fault or a path whose count is zero.
+
+use std::{collections::BTreeMap, fmt, ops::AddAssign};
+
+use baton_group::Path;
+use strum::{EnumIter, IntoEnumIterator};
+
+use crate::faults::{Fault, Plot};
+
+/// Things that happened, as seen from outside the servers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumIter)]
+pub(crate) enum Seen {
+    Ticks,
+    Handoffs,
+    HandoffsAtCorners,
+    HandoffsWithRiders,
+    RefusedClosed,
+    RefusedFull,
+    Holds,
+    CommandsApplied,
+    CommandsRejected,
+    CommandsRetried,
+    CheckpointsAudited,
+    SnapshotsAudited,
+    StreamsTrimmed,
+    TornWrites,
+    StopsOnDiskError,
+    CrashesWhileStarting,
+    RollbacksShown,
+    Convictions,
+    BordersFrozen,
+    ServersLeftDead,
+    ServersLeftLying,
+    GroupsOfSevenOrMore,
+    WorldsWithEd25519,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Count {
+    Plot(Plot),
+    Fault(Fault),
+    Path(Path),
+    Seen(Seen),
+}
+
+impl Count {
+    fn all() -> impl Iterator<Item = Self> {
+        (Plot::iter().map(Self::Plot))
+            .chain(Fault::iter().map(Self::Fault))
+            .chain(Path::iter().map(Self::Path))
+            .chain(Seen::iter().map(Self::Seen))
+    }
+}
+
+impl fmt::Display for Count {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Plot(plot) => write!(f, "plot.{plot:?}"),
+            Self::Fault(fault) => write!(f, "fault.{fault:?}"),
+            Self::Path(path) => write!(f, "path.{path:?}"),
+            Self::Seen(seen) => write!(f, "seen.{seen:?}"),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tally(BTreeMap<Count, u64>);
+
+impl Tally {
+    pub(crate) fn add(&mut self, count: Count, times: u64) {
+        *self.0.entry(count).or_default() += times;
+    }
+
+    pub(crate) fn saw(&mut self, seen: Seen, times: impl Into<u64>) {
+        self.add(Count::Seen(seen), times.into());
+    }
+
+    /// Everything that is counted, by name, zeros included.
+    pub fn counts(&self) -> impl Iterator<Item = (String, u64)> {
+        Count::all().map(|count| (count.to_string(), self.0.get(&count).copied().unwrap_or(0)))
+    }
+}
+
+impl AddAssign<&Tally> for Tally {
+    fn add_assign(&mut self, other: &Tally) {
+        other.0.iter().for_each(|(count, times)| self.add(*count, *times));
+    }
+}
