@@ -28,7 +28,7 @@ impl Rises {
     }
 }
 
-/// Counters die with their process or socket, so it must be read often, and before each kill.
+/// Counters die with their process or socket, so it must be read often, and after each kill.
 pub struct Meter {
     listeners: Vec<SocketAddr>,
     start_us: i64,
@@ -56,6 +56,14 @@ impl Meter {
     }
 
     pub fn read(&mut self, pids: &[u32]) {
+        self.read_processes(pids);
+        self.net_bytes = self.net_bytes.take().and_then(|mut rises| {
+            each_tcp_socket(|socket| self.note_socket(socket, &mut rises)).ok().map(|()| rises)
+        });
+    }
+
+    /// A process that was killed keeps its counters until it is waited for.
+    pub fn read_processes(&mut self, pids: &[u32]) {
         let mut rss_bytes = 0;
         for process in pids.iter().filter_map(|pid| Process::new(*pid as i32).ok()) {
             let Ok(stat) = process.stat() else { continue };
@@ -68,9 +76,6 @@ impl Meter {
             }
         }
         self.peak_rss_bytes = self.peak_rss_bytes.max(rss_bytes);
-        self.net_bytes = self.net_bytes.take().and_then(|mut rises| {
-            each_tcp_socket(|socket| self.note_socket(socket, &mut rises)).ok().map(|()| rises)
-        });
     }
 
     /// Every connection has exactly one end that a server accepted. Counting both directions at

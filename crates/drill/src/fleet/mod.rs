@@ -97,6 +97,9 @@ impl<'a> Fleet<'a> {
             process.order(Orders::for_server(server, scenario, world, on));
             process.pause(paused.contains(&server))?;
         }
+        if let Some(meter) = &mut self.meter {
+            meter.read_processes(&Vec::from_iter(dying.iter().map(Process::id)));
+        }
         drop(dying);
         starting.iter().try_for_each(|episode| self.damage(episode))
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
 use baton_protocol::{RegionId, ServerId};
 
 use super::now_us;
@@ -58,18 +58,13 @@ impl<'a> Director<'a> {
             self.phase = Phase::Drain;
             self.cost = self.fleet.as_mut().map(|f| f.stop_meter(due_by_us)).unwrap_or_default();
         }
-        // A process's counters die with it, so they are read before every turn too.
-        let has_turn = self.schedule.next_due_us().is_some_and(|due_us| due_us <= due_by_us);
-        if let Some(fleet) =
-            self.fleet.as_mut().filter(|_| has_turn || due_by_us >= self.next_look_us)
-        {
-            self.next_look_us = due_by_us + LOOK_GAP_US;
-            fleet.look();
-            if fleet.is_wrecked() {
-                bail!("no server is left: {}", fleet.crashes().swap_remove(0));
+        let until_turn_us = self.schedule.next_due_us().map_or(i64::MAX, |at| at - due_by_us);
+        if until_turn_us > 0 {
+            // A look takes some milliseconds, so it gives way to a turn that is near, for a while.
+            let deferral_us = if until_turn_us < LOOK_GAP_US / 2 { LOOK_GAP_US } else { 0 };
+            if due_by_us >= self.next_look_us + deferral_us {
+                self.look(due_by_us)?;
             }
-        }
-        if !has_turn {
             return Ok(Vec::new());
         }
         let turns = self.schedule.advance(now_us(), leader_of);
@@ -78,6 +73,14 @@ impl<'a> Director<'a> {
         let starting: Vec<_> = on.iter().copied().filter(is_new).collect();
         self.fleet.iter_mut().try_for_each(|fleet| fleet.obey(&on, &starting))?;
         Ok(turns)
+    }
+
+    fn look(&mut self, now_us: i64) -> Result<()> {
+        self.next_look_us = now_us + LOOK_GAP_US;
+        let Some(fleet) = &mut self.fleet else { return Ok(()) };
+        fleet.look();
+        ensure!(!fleet.is_wrecked(), "no server is left: {}", fleet.crashes().swap_remove(0));
+        Ok(())
     }
 
     /// How long until [`Self::play`] should be called again.
