@@ -1,4 +1,4 @@
-//! Offers the commands for the entities born in some regions, on schedule, and times the answers.
+//! Offers its share of the commands, on schedule, and times the answers.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -52,12 +52,26 @@ struct Commander<'a> {
     tally: Tally,
 }
 
-/// `homes` is in rising order.
-pub(super) fn run(desk: &Desk, homes: Vec<RegionId>) -> Result<Tally> {
+/// The offers that one commander takes: those of every `lanes`th agency, for these regions.
+pub(super) struct Remit {
+    /// In rising order.
+    pub homes: Vec<RegionId>,
+    pub lane: usize,
+    pub lanes: usize,
+}
+
+impl Remit {
+    fn covers(&self, offer: &Offer) -> bool {
+        offer.agency.index() % self.lanes == self.lane
+            && self.homes.binary_search(&offer.home).is_ok()
+    }
+}
+
+pub(super) fn run(desk: &Desk, remit: Remit) -> Result<Tally> {
     let stage = desk.stage();
     let mut commander = Commander {
         desk,
-        post: briefed_post(stage, &homes)?,
+        post: briefed_post(stage, &remit.homes)?,
         timed: stage.timed(),
         pending: FxHashMap::default(),
         replayable: VecDeque::new(),
@@ -69,7 +83,7 @@ pub(super) fn run(desk: &Desk, homes: Vec<RegionId>) -> Result<Tally> {
         let now = now();
         let elapsed = stage.elapsed(now.unix_us);
         while let Some(offer) = elapsed.and_then(|elapsed| traffic.take_due(elapsed)) {
-            if homes.binary_search(&offer.home).is_ok() {
+            if remit.covers(&offer) {
                 commander.offer(now, offer)?;
             }
         }

@@ -24,6 +24,7 @@ use anyhow::{Result, anyhow, ensure};
 use baton_audit::{Entry, Findings, Recorder, WatcherId};
 use baton_protocol::{RegionId, Tick};
 use bytes::Bytes;
+use commander::Remit;
 pub use commander::Tally;
 pub use observer::Scout;
 
@@ -34,6 +35,8 @@ use crate::{Stage, faults::Episode, measure::Ledger, traffic};
 const REGIONS_PER_OBSERVER: usize = 24;
 /// Few, because a server checks a signature a tick for each agency of each commander.
 const REGIONS_PER_COMMANDER: usize = 512;
+/// At this rate a commander's thread is idle for most of each tick.
+const COMMANDS_PER_S_EACH: f64 = 10_000.0;
 /// Of one fault's liars, this many get a watcher of their own.
 const LIARS_WATCHED_MAX: usize = 64;
 
@@ -98,14 +101,12 @@ impl Clients {
         genesis: Vec<Bytes>,
         recorder: Option<Recorder>,
     ) -> Result<Self> {
-        let commands = traffic::Traffic::new(stage).next_due().is_some();
         let regions: Vec<_> = stage.world.region_ids().collect();
-        let homes = shards(&regions, REGIONS_PER_COMMANDER).into_iter().filter(|_| commands);
-        let homes: Vec<_> = homes.collect();
+        let remits = remits(stage, &regions);
         let shared = Arc::new(Shared {
             stage: stage.clone(),
             ledger: Mutex::new(Ledger::new(stage.world.clone())),
-            busy_commanders: AtomicU64::new(homes.len() as u64),
+            busy_commanders: AtomicU64::new(remits.len() as u64),
             answers: AtomicU64::new(0),
             finale: OnceLock::new(),
             stop: AtomicBool::new(false),
@@ -116,10 +117,10 @@ impl Clients {
             desk.record(Entry::Genesis { region, bytes });
         }
         let world = stage.world.clone();
-        let command = |home| desk.spawn("commander", |desk| commander::run(desk, home));
+        let command = |remit| desk.spawn("commander", |desk| commander::run(desk, remit));
         let mut clients = Self {
             checker: spawn("audit", move || checker::run(world, to_check, recorder))?,
-            commanders: homes.into_iter().map(command).collect::<Result<_>>()?,
+            commanders: remits.into_iter().map(command).collect::<Result<_>>()?,
             sampler: desk.spawn("sampler", sampler::run)?,
             readers: Vec::new(),
             watchers: 0,
@@ -246,9 +247,28 @@ fn join<T>(thread: JoinHandle<Result<T>>) -> Result<T> {
     ending.map_err(|error| error.context(format!("the {name} failed")))
 }
 
-/// Equal shares of about `each` regions, but on no more than half of the cores.
+/// Commanders divide the map between them, and then, if each would still be too busy, the agencies.
+/// That costs a server no more signatures, as dividing the map more finely would.
+fn remits(stage: &Stage, regions: &[RegionId]) -> Vec<Remit> {
+    if traffic::Traffic::new(stage).next_due().is_none() {
+        return Vec::new();
+    }
+    let places = shards(regions, REGIONS_PER_COMMANDER);
+    let per_s: f64 = stage.scenario.commands.iter().map(|flow| flow.per_s).sum();
+    let wanted = (per_s / places.len() as f64 / COMMANDS_PER_S_EACH).ceil() as usize;
+    let lanes = wanted.min(threads_max() / places.len()).clamp(1, stage.world.agencies.len());
+    let divide =
+        |homes: Vec<_>| (0..lanes).map(move |lane| Remit { homes: homes.clone(), lane, lanes });
+    places.into_iter().flat_map(divide).collect()
+}
+
+/// Equal shares of about `each` regions, or larger ones on a small machine.
 fn shards(regions: &[RegionId], each: usize) -> Vec<Vec<RegionId>> {
-    let cores = thread::available_parallelism().map_or(1, NonZero::get);
-    let count = regions.len().div_ceil(each).min(cores.div_ceil(2));
+    let count = regions.len().div_ceil(each).min(threads_max());
     regions.chunks(regions.len().div_ceil(count)).map(<[_]>::to_vec).collect()
+}
+
+/// Of one kind of client: half of the cores.
+fn threads_max() -> usize {
+    thread::available_parallelism().map_or(1, NonZero::get).div_ceil(2)
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use baton_client::{News, Options, Session, Ticket};
-use baton_protocol::{AgencyId, ClientId, SecretKey, ServerId};
+use baton_protocol::{AgencyId, COMMAND_LIFE_TICKS_MAX, ClientId, SecretKey, ServerId};
 use baton_transport::{Endpoint, now};
 
 use super::Desk;
@@ -30,6 +30,7 @@ impl Post {
         let options = Options {
             unresolved_max: usize::MAX,
             places_max: usize::MAX,
+            validity_ticks: COMMAND_LIFE_TICKS_MAX,
             ..Options::new(ClientId(rand::random()))
         };
         Self::new(stage, AgencyId(0), &stage.agency_keys, options)

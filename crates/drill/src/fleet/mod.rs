@@ -77,6 +77,8 @@ impl<'a> Fleet<'a> {
     /// Makes every process what these faults call for: gone, paused, under orders, or well.
     /// `starting` are those among them whose damage to disks is still to be done.
     pub fn obey(&mut self, on: &[&Episode], starting: &[&Episode]) -> Result<()> {
+        // Or a kill could cover up a crash just before it.
+        self.notice_crashes();
         let Stage { scenario, world, .. } = self.stage;
         let victims = |of: fn(Harm) -> bool| -> BTreeSet<ServerId> {
             on.iter().filter(|e| of(e.fault.harm)).flat_map(|e| e.who.iter().copied()).collect()
@@ -167,6 +169,10 @@ impl<'a> Fleet<'a> {
     pub fn look(&mut self) {
         let pids = self.pids();
         self.meter.iter_mut().for_each(|meter| meter.read(&pids));
+        self.notice_crashes();
+    }
+
+    fn notice_crashes(&mut self) {
         let ended =
             |(server, process): (&ServerId, &mut Process)| Some((*server, process.ended()?));
         for (server, status) in Vec::from_iter(self.running.iter_mut().filter_map(ended)) {

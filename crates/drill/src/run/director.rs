@@ -49,7 +49,8 @@ impl<'a> Director<'a> {
         let (timed, due_by_us) = (self.stage.timed(), now_us());
         if self.phase == Phase::WarmUp && due_by_us >= timed.start_us {
             self.phase = Phase::Timed;
-            if let Some(fleet) = &mut self.fleet {
+            // A share that restarts after the timed part has nothing left to meter.
+            if let Some(fleet) = self.fleet.as_mut().filter(|_| due_by_us < timed.end_us) {
                 fleet.keep_old_disks(&self.schedule);
                 fleet.start_meter(due_by_us);
             }
