@@ -33,7 +33,7 @@ that needs it now gets crews that overlap (`place_mingled`). Every other keeps t
 
 **Reading the meter delayed the faults.** Reading every process and socket before each kill made faults
 start 0.1 to 0.3 s late at that load. A killed process keeps its counters until it is waited for, so
-they are now read after the kill, and the same machine starts faults within 0.05 s.
+they are now read after the kill, and at load 60 faults started within 0.05 s.
 
 **The kernel's count of disk bytes can be far too high.** `write_bytes` counts a whole folio whenever one
 is dirtied. A 2 KB write and sync counted 237 KB in a file that had been filled a megabyte at a time, and
