@@ -11,6 +11,8 @@ use crate::{turn::Turn, *};
 const FETCH_BLOCKS: u32 = 32;
 const FETCH_BYTES: usize = 1 << 20;
 
+const CHUNK_PATIENCES: u32 = 4;
+
 struct Download {
     proof: Option<Arc<Commit>>,
     id: CheckpointId,
@@ -73,8 +75,10 @@ impl CatchUp {
         {
             (self.download, self.deadline) = (None, None);
         }
-        if let Some(deadline) = self.deadline {
-            if !turn.reached(deadline) {
+        if let Some(deadline) = &mut self.deadline {
+            // It may have been set when the group seemed much slower than it does now.
+            *deadline = (*deadline).min(turn.now + CHUNK_PATIENCES * turn.patience());
+            if !turn.reached(*deadline) {
                 return;
             }
             self.pass_over();
@@ -98,7 +102,7 @@ impl CatchUp {
     }
 
     fn ask(&mut self, turn: &mut Turn, request: Message) {
-        let bulk = if self.download.is_some() { 4 } else { 2 };
+        let bulk = if self.download.is_some() { CHUNK_PATIENCES } else { 2 };
         self.deadline = Some(turn.now + bulk * turn.patience());
         turn.reached(turn.now + bulk * turn.patience());
         turn.tell(self.source(turn), request);

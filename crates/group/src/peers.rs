@@ -100,6 +100,13 @@ impl Peers {
             samples.push_front(sample);
         }
         let Some(peer) = self.peers.get_mut(&from) else { return };
+        // Pulses that come in a heap have waited in a queue, and must not push out the true samples.
+        if peer.last_pulse.is_some_and(|(_, at)| now - at < Self::PULSE_EVERY / 2)
+            && peer.round_trips.len() > 1
+        {
+            peer.epochs_us.pop_front();
+            peer.round_trips.pop_front();
+        }
         peer.last_pulse = Some((pulse.steady_us, now));
         keep(&mut peer.epochs_us, pulse.unix_us.saturating_sub_unsigned(now.0));
         if let Some(echo) = pulse.echo_us.filter(|echo| *echo <= now.0) {

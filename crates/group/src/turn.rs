@@ -43,6 +43,8 @@ impl<'a> Turn<'a> {
 
     /// Whether it is time to try something again. If so, the next try is booked.
     pub fn retry_due(&mut self, next: &mut Moment) -> bool {
+        // It may have been booked when the group seemed much slower than it does now.
+        *next = (*next).min(self.now + self.patience());
         let due = self.reached(*next);
         if due {
             *next = self.now + self.patience();
