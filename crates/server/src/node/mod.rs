@@ -316,6 +316,7 @@ impl Machine for Node {
         let mut must_flush = self.store.unflushed_bytes() >= UNFLUSHED_BYTES_MAX;
         if now.steady >= self.next_pulse {
             self.store.collect_jobs()?;
+            self.store.age(now.steady);
             self.pulse_all(now);
             let idle =
                 mem::replace(&mut self.serial_at_pulse, self.store.serial()) == self.store.serial();

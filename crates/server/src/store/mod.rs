@@ -9,6 +9,7 @@ use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     io,
     sync::Arc,
+    time::Duration,
 };
 
 use baton_group::{Decided, Fence, History, Pledges, Record};
@@ -53,6 +54,9 @@ pub(crate) struct Store {
     next_segment: NextSegment,
     /// A trimmed segment, kept to become the next.
     recyclable: Option<u64>,
+    /// Where the log ended at times in the last `keep_ticks`, and just before them.
+    ages: VecDeque<(Moment, Place)>,
+    old_before: Place,
     tasks: VecDeque<Task>,
     results: Results,
 }
@@ -90,6 +94,8 @@ impl Store {
             segment_bytes,
             next_segment: NextSegment::Unprepared,
             recyclable: None,
+            ages: VecDeque::new(),
+            old_before: Place { segment: 0, offset: 0 },
             tasks: VecDeque::new(),
             results: Results::default(),
             disk: disk.clone(),
@@ -219,10 +225,20 @@ impl Store {
         Ok(())
     }
 
+    /// Blocks are kept for `keep_ticks` by the clock too: after an outage a region commits that
+    /// many in a moment, and its clients must have time to read them.
+    pub fn age(&mut self, now: Moment) {
+        let keep = Duration::from_secs(self.world.limits.keep_ticks.into()) / self.world.tick_hz;
+        self.ages.push_back((now, self.log.end));
+        while let Some((_, place)) = self.ages.pop_front_if(|(at, _)| now - *at >= keep) {
+            self.old_before = place;
+        }
+    }
+
     /// Only straight after a flush, so that nothing is let go on the strength of what is not durable.
     fn trim(&mut self) {
         for (region, shelf) in &mut self.shelves {
-            let gone = shelf.trim(self.world.limits.keep_ticks);
+            let gone = shelf.trim(self.world.limits.keep_ticks, self.old_before);
             self.tasks.extend(
                 gone.into_iter().map(|height| Task::Remove(checkpoint_name(*region, height))),
             );

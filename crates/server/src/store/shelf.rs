@@ -8,7 +8,7 @@ use std::{
 use baton_group::Fence;
 use baton_protocol::*;
 
-use super::log::Extent;
+use super::log::{Extent, Place};
 
 pub(super) fn checkpoint_name(region: RegionId, height: Height) -> String {
     format!("checkpoint-{region}-{height}")
@@ -78,14 +78,19 @@ impl Shelf {
 
     /// Lets go of what neither a restart nor the last `keep_ticks` need, and returns the
     /// checkpoints to delete.
-    pub fn trim(&mut self, keep_ticks: u32) -> BTreeSet<Height> {
+    pub fn trim(&mut self, keep_ticks: u32, old_before: Place) -> BTreeSet<Height> {
         let newest = self.ticks.last_key_value().map_or(Tick(0), |(tick, _)| *tick);
         // After a restart, only a block in the log can vouch for a checkpoint.
         let logged = |vouched: &Vouched| {
             vouched.proof.as_ref().is_some_and(|proof| proof.header.last_tick <= newest)
         };
+        let old = |vouched: &Vouched| {
+            let last = self.blocks.range(..=vouched.id.height).next_back();
+            last.is_none_or(|(_, extent)| extent.place < old_before)
+        };
         let floor = self
             .checkpoints()
+            .filter(|vouched| old(vouched))
             .find(|vouched| vouched.id.tick <= newest.minus(keep_ticks) && logged(vouched));
         let Some(floor) = floor.map(|vouched| vouched.id).filter(|id| id.height > self.floor)
         else {
