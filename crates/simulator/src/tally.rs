@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, fmt, ops::AddAssign};
 
+use baton_drill::scenario::Lie;
 use baton_group::Path;
 use strum::{EnumIter, IntoEnumIterator};
 
@@ -29,6 +30,7 @@ pub(crate) enum Seen {
     RollbacksShown,
     Convictions,
     BordersFrozen,
+    LiarsDeposedInCalm,
     ServersLeftDead,
     ServersLeftLying,
     GroupsOfSevenOrMore,
@@ -39,6 +41,8 @@ pub(crate) enum Seen {
 pub(crate) enum Count {
     Plot(Plot),
     Fault(Fault),
+    /// Things really forged, delayed or withheld.
+    Acts(Lie),
     Path(Path),
     Seen(Seen),
 }
@@ -47,6 +51,7 @@ impl Count {
     fn all() -> impl Iterator<Item = Self> {
         (Plot::iter().map(Self::Plot))
             .chain(Fault::iter().map(Self::Fault))
+            .chain(Lie::iter().map(Self::Acts))
             .chain(Path::iter().map(Self::Path))
             .chain(Seen::iter().map(Self::Seen))
     }
@@ -57,6 +62,7 @@ impl fmt::Display for Count {
         match self {
             Self::Plot(plot) => write!(f, "plot.{plot:?}"),
             Self::Fault(fault) => write!(f, "fault.{fault:?}"),
+            Self::Acts(lie) => write!(f, "lie.{lie:?}"),
             Self::Path(path) => write!(f, "path.{path:?}"),
             Self::Seen(seen) => write!(f, "seen.{seen:?}"),
         }

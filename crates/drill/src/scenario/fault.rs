@@ -49,7 +49,9 @@ impl Harm {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize, strum::EnumIter,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Lie {
     Silent,

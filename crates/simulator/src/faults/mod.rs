@@ -65,6 +65,7 @@ pub enum Fault {
     Corruption,
     ClockSkew,
     Twins,
+    Lie,
 }
 
 /// All that a fault can touch.
@@ -94,7 +95,9 @@ pub struct Faults {
 impl Faults {
     pub fn new(stage: Arc<Stage>, plot: Plot, mut dice: Dice, servers: &[Server]) -> Self {
         let count = dice.scale(1..=16) as usize;
-        let kinds = dice.shuffled(Fault::iter()).into_iter().take(count + 1).collect();
+        let mut kinds: Vec<_> = dice.shuffled(Fault::iter()).into_iter().take(count + 1).collect();
+        // It stands for many kinds.
+        kinds.extend(dice.percent(30).then_some(Fault::Lie));
         let start = if plot == Plot::Storm { Moment(0) } else { stage.due(Tick(5)) };
         Self {
             kinds,
@@ -120,7 +123,7 @@ impl Faults {
         match self.plot {
             _ if scene.now >= self.heals => self.heal(scene),
             Plot::Storm => self.storm(scene),
-            Plot::Calm => {}
+            Plot::Calm => self.lie_in_calm(scene),
             Plot::Fork => self.collude(scene),
         }
     }
@@ -139,6 +142,17 @@ impl Faults {
             tracing::info!(?fault, victim, ?lasts, "struck");
             self.tally.add(Count::Fault(fault), 1);
         }
+    }
+
+    fn lie_in_calm(&mut self, scene: &mut Scene) {
+        let victim = match self.dice.roll(0..10) {
+            0 => return,
+            1..4 => self.dice.roll(0..scene.servers.len()),
+            _ => scene.leaders[self.dice.roll(0..scene.leaders.len())].index(),
+        };
+        // Later than distance could explain.
+        let delay = 8 * self.stage.latency + self.dice.millis(30..=300);
+        self.make_liar(victim, delay, scene);
     }
 
     /// Whether every group of this server would still have at most f faulty members with it.

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use baton_drill::{faults::LieOrder, scenario};
 use baton_protocol::*;
+use strum::IntoEnumIterator;
 
 use super::{Fault, Faults, Scene};
 use crate::{
@@ -27,7 +29,9 @@ impl Faults {
         let may_fail = self.may_fail(victim, scene.servers);
         let (count, server) = (scene.servers.len(), &mut scene.servers[victim]);
         match fault {
-            Wipe | Rollback | Corruption | Twins if !may_fail => return false,
+            Wipe | Rollback | Corruption | Twins | Lie if !may_fail => return false,
+            Lie if server.repute.has_lied => return false,
+            Lie => self.make_liar(victim, lasts / 8, scene),
             Wipe | Rollback | Corruption => return self.spoil(fault, victim, lasts, scene),
             Twins => self.make_twins(victim, scene),
             Loss | Delay | Reordering | Duplication | Split | OneWaySplit | FlappingSplit
@@ -128,6 +132,19 @@ impl Faults {
         };
         server.repute.forget(memory);
         true
+    }
+
+    pub(super) fn make_liar(&mut self, victim: Host, delay: Duration, scene: &mut Scene) {
+        let liars = scene.servers.iter().filter(|server| matches!(server.role, Role::Liar(_)));
+        let order = LieOrder {
+            // It seeds the liar's own dice.
+            fault: self.dice.roll(0..1 << 16),
+            how: self.dice.pick(scenario::Lie::iter()).expect("there are lies"),
+            delay,
+            accomplices: liars.chain([&scene.servers[victim]]).map(|server| server.id).collect(),
+            target: None,
+        };
+        scene.servers[victim].lie(order);
     }
 
     fn make_twins(&mut self, victim: Host, scene: &mut Scene) {

@@ -7,12 +7,20 @@ mod wire;
 use std::{fmt, sync::Arc, time::Duration};
 
 use baton_audit::{Auditor, Breach, Entry, Findings};
+use baton_drill::{faults::LieOrder, scenario::Lie};
 use baton_group::Path;
 use baton_protocol::*;
 pub(crate) use chronicle::Chronicle;
 pub(crate) use wire::Wire;
 
-use crate::{Tally, dice::ms, faults::Plot, server::Server, stage::Stage, tally::Seen};
+use crate::{
+    Tally,
+    dice::ms,
+    faults::Plot,
+    server::{Role, Server},
+    stage::Stage,
+    tally::Seen,
+};
 
 /// How far behind the clock a healthy region or replica may be, and how old its open releases.
 const LAG_MAX: Duration = ms(600);
@@ -156,10 +164,8 @@ impl Judge {
             check_findings(&findings)?;
         }
         if self.plot == Plot::Calm {
-            for (region, leader) in self.chronicle.deposed() {
-                let has_lied = servers[leader.index()].repute.has_lied;
-                require!(has_lied, "honest server {leader} was deposed in calm region {region}");
-            }
+            let deposed = check_leaders(&self.chronicle, servers)?;
+            self.tally.saw(Seen::LiarsDeposedInCalm, deposed);
         }
         self.tally += &self.chronicle.tally;
         self.tally.saw(Seen::Ticks, findings.ticks_checked);
@@ -168,6 +174,23 @@ impl Judge {
         self.tally.saw(Seen::Convictions, findings.evidence.len() as u64);
         Ok(self.tally)
     }
+}
+
+/// Returns how many liars were deposed.
+fn check_leaders(chronicle: &Chronicle, servers: &[Server]) -> Result<u64, Failure> {
+    for (region, leader) in chronicle.deposed() {
+        let has_lied = servers[leader.index()].repute.has_lied;
+        require!(has_lied, "honest server {leader} was deposed in calm region {region}");
+    }
+    for leader in chronicle.leaders() {
+        // The first two leave its blocks true. The others may find nothing to leave out or to
+        // repeat, and where they do, the world is not healthy until the liar is gone.
+        if let Role::Liar(LieOrder { how, .. }) = servers[leader.index()].role {
+            let may_lead = matches!(how, Lie::Mislead | Lie::Flood | Lie::Censor | Lie::Replay);
+            require!(may_lead, "server {leader} still leads, for all its lies ({how:?})");
+        }
+    }
+    Ok(chronicle.deposed().count() as u64)
 }
 
 fn check_findings(findings: &Findings) -> Result<(), Failure> {

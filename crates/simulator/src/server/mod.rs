@@ -5,6 +5,10 @@ mod twins;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use baton_drill::{
+    faults::LieOrder,
+    lies::{Kit, Liar},
+};
 use baton_protocol::*;
 use baton_region::StandardRules;
 use baton_server::{Config, Job, Machine, Node, ServerError};
@@ -26,24 +30,29 @@ use crate::{
 /// What a turn takes, apart from its syncs.
 const TURN: Duration = Duration::from_micros(100);
 const IDLE_TURNS_MAX: u32 = 100;
+/// Enough for every kind of junk to arrive. What a full flood costs is measured on real servers.
+const FLOOD_PER_S: usize = 200;
 
 /// What the server runs when it next starts.
 pub enum Role {
     Honest,
+    Liar(LieOrder),
     /// With the second twin's disk.
     Twins(Sides, Arc<SimulatedDisk>),
 }
 
 enum Process {
     Honest(Box<Node>),
-    Byzantine(Box<dyn Machine>),
+    Liar(Box<Liar>),
+    Twins(Box<Twins>),
 }
 
 impl Process {
     fn machine(&mut self) -> &mut dyn Machine {
         match self {
             Self::Honest(node) => &mut **node,
-            Self::Byzantine(machine) => &mut **machine,
+            Self::Liar(liar) => &mut **liar,
+            Self::Twins(twins) => &mut **twins,
         }
     }
 }
@@ -164,6 +173,10 @@ impl Server {
         events.into_iter().for_each(|event| machine.handle(clocks, event, &mut out));
         self.alarm = self.clock.true_time(machine.step(clocks, &mut out)?);
         self.jobs.extend(std::iter::from_fn(|| machine.take_job()));
+        if let (Some(Process::Liar(liar)), Role::Liar(order)) = (&mut self.process, &self.role) {
+            let acts = liar.take_acts().iter().map(|act| act.count).sum();
+            self.tally.add(Count::Acts(order.how), acts);
+        }
         let syncs = self.disk.take_syncs();
         self.repute.on_syncs(syncs);
         self.resumes = now + TURN + self.sync_time * syncs;
@@ -188,9 +201,13 @@ impl Server {
         };
         let mut process = match &self.role {
             Role::Honest => Process::Honest(Box::new(node(&self.disk)?)),
+            Role::Liar(order) => {
+                let node = node(&self.disk)?;
+                self.liar(node, order)
+            }
             Role::Twins(sides, second) => {
                 let nodes = [node(&self.disk)?, node(second)?];
-                Process::Byzantine(Box::new(Twins::new(nodes, sides.clone())))
+                Process::Twins(Box::new(Twins::new(nodes, sides.clone())))
             }
         };
         let host = self.id.index();
@@ -199,6 +216,29 @@ impl Server {
         self.disk.take_syncs();
         self.process = Some(process);
         Ok(())
+    }
+
+    fn liar(&self, node: Node, order: &LieOrder) -> Process {
+        let agency = self.stage.world.servers[self.id.index()].agency;
+        let kit = Kit {
+            world: self.stage.world.clone(),
+            server_key: self.stage.server_keys[self.id.index()].clone(),
+            agency_key: self.stage.agency_keys[agency.index()].clone(),
+            flood_per_s: FLOOD_PER_S,
+        };
+        let mut liar = Liar::new(node, kit);
+        liar.obey(std::slice::from_ref(order));
+        Process::Liar(Box::new(liar))
+    }
+
+    /// Turns an honest server into a liar with no restart, so that it keeps any lead that it has.
+    pub fn lie(&mut self, order: LieOrder) {
+        tracing::info!(server = %self.id, ?order, "lying");
+        self.tally += &self.paths();
+        if let Some(Process::Honest(node)) = self.process.take() {
+            self.process = Some(self.liar(*node, &order));
+        }
+        (self.role, self.repute.has_lied) = (Role::Liar(order), true);
     }
 
     /// Ends the process, if there is one, and starts another after `downtime`.
