@@ -148,6 +148,7 @@ impl Auditor {
             violations,
             violation_count,
             coverage: self.coverage,
+            cut_short: false,
             start_tick: checked.start,
             ticks_checked,
             entities,

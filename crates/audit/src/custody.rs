@@ -23,6 +23,8 @@ pub struct Custody {
     /// In order of time. Never empty.
     pub tenures: Vec<Tenure>,
     pub retired: Option<Proof>,
+    /// See [`Recording::is_cut_short`].
+    pub cut_short: bool,
 }
 
 /// One region's time as the owner, which lasts until the next one's begins.
@@ -76,9 +78,10 @@ pub fn custody(world: Arc<World>, dir: &Path, id: EntityId) -> Result<Custody, C
         id,
         verifier: Verifier::new(world.clone()),
         starts: BTreeMap::new(),
-        custody: Custody { tenures: Vec::new(), retired: None },
+        custody: Custody { tenures: Vec::new(), retired: None, cut_short: false },
     };
-    for entry in Recording::open(&world, dir)? {
+    let mut recording = Recording::open(&world, dir)?;
+    for entry in &mut recording {
         match entry? {
             Entry::Genesis { region, bytes } => search.begin(region, Input::Genesis(bytes))?,
             Entry::Checkpoint { proof, bytes } => {
@@ -88,6 +91,7 @@ pub fn custody(world: Arc<World>, dir: &Path, id: EntityId) -> Result<Custody, C
             _ => {}
         }
     }
+    search.custody.cut_short = recording.is_cut_short();
     for entry in Recording::open(&world, dir)? {
         if let Entry::Block(block) = entry? {
             search.find_releases(&block)?;

@@ -16,6 +16,8 @@ pub struct Findings {
     /// How many there were in all.
     pub violation_count: u64,
     pub coverage: Coverage,
+    /// The entries came from a recording that has no end, and were checked up to the cut.
+    pub cut_short: bool,
     /// The first tick that every region has: 0, unless some began from a checkpoint.
     pub start_tick: Tick,
     /// The world ticks after `start_tick` for which every entity's owner was established.

@@ -3,6 +3,9 @@
 //! One file: a magic line, then frames, each a length, a CRC-32 and bytes. The first holds the
 //! world's id and the coverage, the last is empty, and the others hold an entry each. Without that
 //! last frame, a file cut between two entries would pass for a shorter run.
+//!
+//! A passive recording can be read up to such a cut, since any part of it from the start is true
+//! by itself. A complete one cannot: the cut would part commands from their answers.
 
 use std::{
     fs::{self, File},
@@ -75,12 +78,17 @@ impl Recorder {
         at(&self.path, || Ok(write_frame(&mut self.file, &self.scratch)?))
     }
 
-    pub fn finish(mut self) -> Result<(), RecordingError> {
+    /// Makes what has been appended so far outlast a crash.
+    pub fn sync(&mut self) -> Result<(), RecordingError> {
         at(&self.path, || {
-            write_frame(&mut self.file, &[])?;
             self.file.flush()?;
             Ok(self.file.get_ref().sync_all()?)
         })
+    }
+
+    pub fn finish(mut self) -> Result<(), RecordingError> {
+        at(&self.path, || Ok(write_frame(&mut self.file, &[])?))?;
+        self.sync()
     }
 }
 
@@ -127,6 +135,7 @@ pub struct Recording {
     coverage: Coverage,
     /// `None` once it has ended.
     frames: Option<Frames>,
+    cut_short: bool,
 }
 
 impl Recording {
@@ -144,12 +153,17 @@ impl Recording {
             if world.id() != id {
                 return Err(RecordingProblem::OtherWorld(id));
             }
-            Ok(Self { path: path.clone(), coverage, frames: Some(frames) })
+            Ok(Self { path: path.clone(), coverage, frames: Some(frames), cut_short: false })
         })
     }
 
     pub fn coverage(&self) -> Coverage {
         self.coverage
+    }
+
+    /// Whether reading has come to a cut: the recorder crashed, or is still at work.
+    pub fn is_cut_short(&self) -> bool {
+        self.cut_short
     }
 }
 
@@ -158,7 +172,13 @@ impl Iterator for Recording {
 
     fn next(&mut self) -> Option<Self::Item> {
         let frames = self.frames.as_mut()?;
-        let entry = at(&self.path, || frames.read());
+        let entry = at(&self.path, || match frames.read() {
+            Err(RecordingProblem::Truncated(_)) if self.coverage == Coverage::Passive => {
+                self.cut_short = true;
+                Ok(None)
+            }
+            other => other,
+        });
         match entry {
             Ok(Some(_)) => frames.entries_read += 1,
             _ => self.frames = None,
@@ -168,10 +188,10 @@ impl Iterator for Recording {
 }
 
 pub fn audit_recording(world: Arc<World>, dir: &Path) -> Result<Findings, RecordingError> {
-    let recording = Recording::open(&world, dir)?;
+    let mut recording = Recording::open(&world, dir)?;
     let mut auditor = Auditor::with_coverage(world, recording.coverage());
-    for entry in recording {
+    for entry in &mut recording {
         auditor.feed(entry?);
     }
-    Ok(auditor.finish())
+    Ok(Findings { cut_short: recording.is_cut_short(), ..auditor.finish() })
 }

@@ -36,6 +36,19 @@ impl Timeline {
         Ok(Self { recording, auditor: Auditor::with_coverage(world, Coverage::Passive) })
     }
 
+    /// See [`Recording::is_cut_short`].
+    pub fn is_cut_short(&self) -> bool {
+        self.recording.is_cut_short()
+    }
+
+    /// The first tick that every region has. Ask before any other.
+    pub fn first_tick(&mut self) -> Result<Tick, TimelineError> {
+        match self.at(Tick(0)) {
+            Err(TimelineError::TooEarly { earliest, .. }) => Ok(earliest),
+            other => other.map(|_| Tick(0)),
+        }
+    }
+
     /// Every entity at `tick`, by H6, in order of owner. Ticks must be asked for in rising order.
     pub fn at(&mut self, tick: Tick) -> Result<impl Iterator<Item = Owned<'_>>, TimelineError> {
         self.auditor.pause_at(tick);

@@ -3,10 +3,13 @@
 mod assemble;
 mod audit;
 mod check;
+mod custody;
 mod drill;
 mod enrol;
+mod export;
 mod init;
 mod init_disks;
+mod record;
 mod send;
 mod serve;
 mod simulate;
@@ -33,8 +36,11 @@ pub enum Command {
     Snapshot(snapshot::Snapshot),
     Send(send::Send),
     Where(whereabouts::Where),
+    Record(record::Record),
     Audit(audit::Audit),
     Simulate(simulate::Simulate),
+    Custody(custody::Custody),
+    Export(export::Export),
     #[command(alias = "enroll")]
     Enrol(enrol::Enrol),
     Assemble(assemble::Assemble),
@@ -69,8 +75,11 @@ impl Command {
             Self::Snapshot(command) => command.run(),
             Self::Send(command) => command.run(),
             Self::Where(command) => command.run(),
+            Self::Record(command) => command.run(),
             Self::Audit(command) => command.run(),
             Self::Simulate(command) => command.run(),
+            Self::Custody(command) => command.run(),
+            Self::Export(command) => command.run(),
             Self::Enrol(command) => command.run(),
             Self::Assemble(command) => command.run(),
             Self::Check(command) => command.run(),

@@ -1,9 +1,9 @@
 //! How the commands that talk to a running world get their client.
 
-use std::{path::PathBuf, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
-use baton_client::Client;
+use baton_client::{Client, Error};
 use baton_protocol::{AgencyId, Party, SecretKey, World};
 use baton_setup::{WorldFolder, read_key};
 
@@ -28,12 +28,21 @@ pub struct Connection {
 
 impl Connection {
     pub fn open(&self) -> Result<Client> {
+        let (world, key) = self.credentials()?;
+        Ok(Client::connect(world, &key)?)
+    }
+
+    /// The world, and the key of one of its agencies.
+    pub fn credentials(&self) -> Result<(Arc<World>, SecretKey)> {
         let (world, folder) = self.world.open()?;
         let Some(path) = &self.key else {
-            let key = self.key_in(&folder, &world)?;
-            return Ok(Client::connect(world, &key)?);
+            return self.key_in(&folder, &world).map(|key| (world, key));
         };
-        Client::connect(world, &read_key(path)?).with_context(|| path.display().to_string())
+        let key = read_key(path)?;
+        match world.party_with(&key.public()) {
+            Some(Party::Agency(_)) => Ok((world, key)),
+            _ => Err(Error::NotAnAgency).with_context(|| path.display().to_string()),
+        }
     }
 
     fn key_in(&self, folder: &WorldFolder, world: &World) -> Result<SecretKey> {

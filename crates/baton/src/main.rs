@@ -7,6 +7,7 @@ mod logs;
 mod output;
 mod own_server;
 mod parse;
+mod recording_path;
 mod stop;
 mod view;
 mod world_path;

@@ -34,6 +34,6 @@ impl fmt::Display for ServerView {
 }
 
 /// More than f colluders can certify an agency that does not exist.
-fn agency_name(world: &World, agency: AgencyId) -> String {
+pub fn agency_name(world: &World, agency: AgencyId) -> String {
     world.agencies.get(agency.index()).map_or_else(|| format!("#{agency}"), |a| a.name.clone())
 }

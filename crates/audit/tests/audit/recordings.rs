@@ -57,6 +57,21 @@ fn every_cut_and_every_flipped_byte_is_an_error() {
 }
 
 #[test]
+fn a_passive_recording_is_read_up_to_a_cut_and_says_so() {
+    let entries = HONEST.passive(|_| Tick(0));
+    for kept in (entries.len() / 2..=entries.len()).rev().step_by(entries.len() / 10) {
+        let before = &entries[..kept - 1];
+        let expected = Findings { cut_short: true, ..HONEST.audit(Coverage::Passive, before) };
+        assert!(expected.ok);
+        // The closing frame is 12 bytes, so this cuts the last byte of the last entry.
+        let dir = record(Coverage::Passive, &entries[..kept]);
+        let file = fs::File::options().write(true).open(dir.path().join(ENTRIES_FILE)).unwrap();
+        file.set_len(file.metadata().unwrap().len() - 13).unwrap();
+        assert_eq!(audit_recording(world(), dir.path()).unwrap(), expected);
+    }
+}
+
+#[test]
 fn a_recording_of_another_world_is_refused() {
     let dir = record(Coverage::Complete, &[]);
     let error = audit_recording(Fixture::grid(1, 1, 1).world, dir.path()).unwrap_err();
@@ -107,7 +122,7 @@ fn custody_agrees_with_the_timeline_for_every_entity() {
         let mut rides = 0;
         for story in owners.chunk_by(|a, b| a.0 == b.0) {
             let (id, last_seen, _) = story[story.len() - 1];
-            let Custody { tenures, retired } = custody(world(), dir.path(), id).unwrap();
+            let Custody { tenures, retired, .. } = custody(world(), dir.path(), id).unwrap();
             for (_, tick, owner) in story {
                 assert_eq!(tenures.iter().rfind(|t| t.since <= *tick).unwrap().owner, *owner);
             }

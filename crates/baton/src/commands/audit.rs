@@ -1,6 +1,6 @@
 //! `baton audit`.
 
-use std::{fmt, path::PathBuf, process::ExitCode};
+use std::{fmt, process::ExitCode};
 
 use anyhow::Result;
 use baton_audit::{CommandCounts, Findings, HandoffCounts, audit_recording};
@@ -9,23 +9,20 @@ use serde::Serialize;
 
 use crate::{
     output::{Output, exit_code, listed},
-    world_path::open_world,
+    recording_path::{CUT_SHORT, RecordingPath},
 };
 
 /// Check a recording against every promise, trusting only the world file
 #[derive(clap::Args)]
 #[command(after_help = "\
-Example:
-  baton run scenarios/small.toml --record kept
-  baton audit kept
+Examples:
+  baton run scenarios/small.toml --record kept && baton audit kept
+  baton record kept --world town --until 2400 && baton audit kept --world town
 
 Exits with 0 if every promise held, 1 if one broke, and 2 if the recording cannot be read.")]
 pub struct Audit {
-    /// The recording
-    folder: PathBuf,
-    /// Your own copy of the world file [default: the one in the recording]
-    #[arg(long, short, value_name = "PATH")]
-    world: Option<PathBuf>,
+    #[command(flatten)]
+    recording: RecordingPath,
     #[command(flatten)]
     output: Output,
 }
@@ -39,9 +36,11 @@ struct Audited {
 
 impl Audit {
     pub fn run(self) -> Result<ExitCode> {
-        let (world, _) = open_world(self.world.as_ref().unwrap_or(&self.folder))?;
-        let audited =
-            Audited { world: world.id(), findings: audit_recording(world, &self.folder)? };
+        let world = self.recording.world()?;
+        let audited = Audited {
+            world: world.id(),
+            findings: audit_recording(world, &self.recording.folder)?,
+        };
         self.output.show(&audited)?;
         Ok(exit_code(audited.findings.ok))
     }
@@ -69,6 +68,9 @@ impl fmt::Display for Audited {
             writeln!(f, "evidence\t{} in region {}: {culprits}", proof.offence, proof.region)?;
         }
         findings.violations.iter().try_for_each(|violation| writeln!(f, "BROKEN\t{violation}"))?;
+        if findings.cut_short {
+            write!(f, "\n{CUT_SHORT}")?;
+        }
         if findings.ok {
             return writeln!(f, "\nEvery promise held.");
         }

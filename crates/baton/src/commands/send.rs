@@ -120,7 +120,7 @@ impl Send {
             applied: answer.result.is_ok(),
             entity: answer.result.ok().flatten(),
             rejection: answer.result.err(),
-            certificate: CertificateView::new(client.world(), &answer.block, answer.tick),
+            certificate: CertificateView::new(client.world(), &answer.block.certified, answer.tick),
         })?;
         Ok(exit_code(answer.result.is_ok()))
     }

@@ -56,8 +56,8 @@ impl Where {
         let view = |handoff: &Handoff| HandoffView {
             traveller: handoff.traveller,
             number: handoff.number,
-            release: CertificateView::new(world, &handoff.release, handoff.released_at),
-            accept: CertificateView::new(world, &handoff.accept, handoff.accepted_at),
+            release: CertificateView::new(world, &handoff.release.certified, handoff.released_at),
+            accept: CertificateView::new(world, &handoff.accept.certified, handoff.accepted_at),
         };
         self.output.show(&Whereabouts {
             tick: found.tick,

@@ -2,7 +2,6 @@
 
 use std::fmt;
 
-use baton_client::VerifiedBlock;
 use baton_protocol::*;
 use serde::Serialize;
 
@@ -22,8 +21,8 @@ pub struct CertificateView {
 }
 
 impl CertificateView {
-    pub fn new(world: &World, block: &VerifiedBlock, tick: Tick) -> Self {
-        let Commit { header, certificate } = &*block.certified.commit;
+    pub fn new(world: &World, block: &CertifiedBlock, tick: Tick) -> Self {
+        let Commit { header, certificate } = &*block.commit;
         let signers =
             certificate.seals.iter().filter_map(|(seat, _)| world.server_at(header.region, *seat));
         Self {
@@ -33,7 +32,7 @@ impl CertificateView {
             round: certificate.round,
             header: header.hash(),
             signers: signers.map(|server| ServerView::new(world, server)).collect(),
-            block: hex::encode(encode::<CertifiedBlock>(&block.certified)),
+            block: hex::encode(encode(block)),
         }
     }
 }

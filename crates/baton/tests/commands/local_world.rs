@@ -2,35 +2,13 @@
 
 use std::{collections::BTreeSet, fs, net::TcpListener};
 
-use baton_protocol::{CertifiedBlock, Event, Verifier, decode};
-use baton_setup::WorldFolder;
+use baton_protocol::Event;
 use serde_json::{Value, json};
 
-use crate::shell::{Shell, eventually, list, signal};
-
-fn with_world(options: &str) -> Shell {
-    let shell = Shell::new();
-    shell.ok(&format!("init . --port {} {options}", shell.port()));
-    shell
-}
-
-/// Waits until every replica votes, and returns the status.
-fn all_voting(shell: &Shell) -> Value {
-    eventually(|| {
-        let status = shell.run("status --json").json();
-        let mut replicas = list(&status["regions"]).iter().flat_map(|r| list(&r["replicas"]));
-        replicas.all(|replica| replica["standing"] == "voting").then(|| status.clone())
-    })
-}
-
-/// The events that a printed certificate proves, checked with the world file alone.
-fn proven_by(shell: &Shell, certificate: &Value) -> Vec<Event> {
-    let world = WorldFolder::new(shell.path(".")).read_world().unwrap();
-    let bytes = hex::decode(certificate["block"].as_str().unwrap()).unwrap();
-    let block: CertifiedBlock = decode(&bytes).unwrap();
-    let ticks = Verifier::new(world.into()).block(block).unwrap().ticks().unwrap();
-    ticks.into_iter().find(|(tick, _)| certificate["tick"] == tick.0).unwrap().1
-}
+use crate::{
+    shell::{eventually, list, signal},
+    world::{all_voting, proven_by, with_world},
+};
 
 #[test]
 fn a_truck_crosses_a_border_and_every_command_tells_the_same_story() {

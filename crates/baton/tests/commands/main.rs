@@ -3,4 +3,6 @@
 mod agencies;
 mod bad_input;
 mod local_world;
+mod recordings;
 mod shell;
+mod world;

@@ -1,0 +1,145 @@
+//! `baton custody`.
+
+use std::{fmt, process::ExitCode};
+
+use anyhow::Result;
+use baton_audit::{CustodyError, Proof, Tenure, Title, custody};
+use baton_protocol::*;
+use serde::Serialize;
+
+use crate::{
+    output::{Output, word},
+    recording_path::{CUT_SHORT, RecordingPath},
+    view::{CertificateView, agency_name},
+};
+
+/// From a recording, show every region that has owned an entity, with the proof of each handoff
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  baton custody 4294967303 kept
+
+With --json each proof includes its certified block, which anyone can check with the world file.
+Exits with 1 if the chain of owners is broken or not certified.")]
+pub struct Custody {
+    /// The entity's id
+    id: EntityId,
+    #[command(flatten)]
+    recording: RecordingPath,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(Serialize)]
+struct Chain {
+    world: Hash,
+    id: EntityId,
+    kind: Kind,
+    agency: String,
+    owners: Vec<Owner>,
+    retired: Option<CertificateView>,
+    cut_short: bool,
+}
+
+#[derive(Serialize)]
+struct Owner {
+    region: RegionId,
+    since: Tick,
+    #[serde(flatten)]
+    title: TitleView,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "by", rename_all = "snake_case")]
+enum TitleView {
+    /// It is there when the recording begins.
+    Checkpoint,
+    Spawn {
+        spawn: CertificateView,
+    },
+    Handoff {
+        from: RegionId,
+        number: u64,
+        /// The vehicle in which it crossed.
+        aboard: Option<EntityId>,
+        /// Null if it precedes the recording.
+        release: Option<CertificateView>,
+        accept: CertificateView,
+    },
+}
+
+impl Custody {
+    pub fn run(self) -> Result<ExitCode> {
+        let world = self.recording.world()?;
+        let found = match custody(world.clone(), &self.recording.folder, self.id) {
+            Err(broken @ (CustodyError::Broken(..) | CustodyError::Uncertified(..))) => {
+                eprintln!("BROKEN: {broken}");
+                return Ok(ExitCode::FAILURE);
+            }
+            found => found?,
+        };
+        let entity = &found.tenures[0].entity;
+        self.output.show(&Chain {
+            world: world.id(),
+            id: self.id,
+            kind: entity.kind,
+            agency: agency_name(&world, entity.agency),
+            owners: found.tenures.iter().map(|tenure| Owner::new(&world, tenure)).collect(),
+            retired: found.retired.map(|proof| certificate(&world, &proof)),
+            cut_short: found.cut_short,
+        })?;
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+fn certificate(world: &World, proof: &Proof) -> CertificateView {
+    CertificateView::new(world, &proof.block, proof.tick)
+}
+
+impl Owner {
+    fn new(world: &World, tenure: &Tenure) -> Self {
+        let title = match &tenure.title {
+            Title::Found => TitleView::Checkpoint,
+            Title::Spawned(proof) => TitleView::Spawn { spawn: certificate(world, proof) },
+            Title::Handoff(handoff) => TitleView::Handoff {
+                from: handoff.from,
+                number: handoff.number,
+                aboard: Some(handoff.traveller).filter(|id| *id != tenure.entity.id),
+                release: handoff.release.as_ref().map(|proof| certificate(world, proof)),
+                accept: certificate(world, &handoff.accept),
+            },
+        };
+        Self { region: tenure.owner, since: tenure.since, title }
+    }
+}
+
+impl fmt::Display for Chain {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{} {}, commanded by {}", word(self.kind), self.id, self.agency)?;
+        for Owner { region, since, title } in &self.owners {
+            writeln!(f, "\nregion {region} owns it from tick {since}{title}")?;
+        }
+        if let Some(retired) = &self.retired {
+            writeln!(f, "\nretired: {retired}")?;
+        }
+        if self.cut_short { writeln!(f, "\n{CUT_SHORT}") } else { Ok(()) }
+    }
+}
+
+impl fmt::Display for TitleView {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Checkpoint => write!(f, ", when the recording begins"),
+            Self::Spawn { spawn } => write!(f, "\n  spawned: {spawn}"),
+            Self::Handoff { from, number, aboard, release, accept } => {
+                write!(f, ", by handoff #{number} from region {from}")?;
+                aboard.map_or(Ok(()), |vehicle| write!(f, ", aboard {vehicle}"))?;
+                match release {
+                    Some(release) => write!(f, "\n  released: {release}")?,
+                    None => write!(f, "\n  released before the recording begins")?,
+                }
+                write!(f, "\n  accepted: {accept}")
+            }
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! One entity at one tick, in the same columns for every format.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::Result;
+use baton_audit::Owned;
+use baton_protocol::*;
+use baton_setup::{Projection, metres};
+use serde::{Serialize, Serializer};
+
+use crate::{output::word, view::agency_name};
+
+pub trait Sink {
+    fn add(&mut self, row: Row) -> Result<()>;
+    fn finish(self: Box<Self>) -> Result<()>;
+}
+
+#[derive(Serialize)]
+pub struct Row {
+    pub tick: Tick,
+    /// When the tick was due.
+    #[serde(rename = "time", serialize_with = "as_date")]
+    pub unix_us: i64,
+    /// GDAL takes a property named `id` for the feature's own, which must not repeat.
+    pub entity: EntityId,
+    pub kind: String,
+    pub agency: String,
+    pub region: RegionId,
+    #[serde(skip)]
+    pub lon_lat: [f64; 2],
+    pub x_m: f64,
+    pub y_m: f64,
+    pub hops: u32,
+    pub status: &'static str,
+    /// The vehicle that it rides in.
+    pub aboard: Option<EntityId>,
+    #[serde(serialize_with = "as_hex")]
+    pub attributes: Attributes,
+}
+
+pub struct Rows<'a> {
+    world: &'a World,
+    projection: Projection,
+    kinds: [String; Kind::ALL.len()],
+}
+
+impl<'a> Rows<'a> {
+    pub fn new(world: &'a World) -> Self {
+        Self { world, projection: Projection::new(world.origin), kinds: Kind::ALL.map(word) }
+    }
+
+    pub fn row(&self, tick: Tick, &Owned { owner, entity, position }: &Owned) -> Row {
+        let (status, aboard) = match entity.status {
+            Status::Free => ("free", None),
+            Status::Held { .. } => ("held", None),
+            Status::Refused { .. } => ("refused", None),
+            Status::Aboard(vehicle) => ("aboard", Some(vehicle)),
+        };
+        Row {
+            tick,
+            unix_us: self.world.due_us(tick),
+            entity: entity.id,
+            kind: self.kinds[entity.kind as usize].clone(),
+            agency: agency_name(self.world, entity.agency),
+            region: owner,
+            lon_lat: self.projection.lon_lat(position),
+            x_m: metres(position.x),
+            y_m: metres(position.y),
+            hops: entity.hops,
+            status,
+            aboard,
+            attributes: entity.attributes.clone(),
+        }
+    }
+}
+
+fn as_date<S: Serializer>(unix_us: &i64, to: S) -> Result<S::Ok, S::Error> {
+    let time = UNIX_EPOCH + Duration::from_micros(unix_us.unsigned_abs());
+    let mut text = String::new();
+    // Formatting fails after the year 9999, and `collect_str` would make that a panic.
+    std::fmt::write(&mut text, format_args!("{}", humantime::format_rfc3339_millis(time)))
+        .map_err(|_| serde::ser::Error::custom("the world's time is out of range"))?;
+    to.serialize_str(&text)
+}
+
+fn as_hex<S: Serializer>(bytes: &Attributes, to: S) -> Result<S::Ok, S::Error> {
+    to.serialize_str(&hex::encode(&**bytes))
+}

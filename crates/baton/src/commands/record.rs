@@ -1,0 +1,96 @@
+//! `baton record`.
+
+mod scribe;
+
+use std::{
+    fmt,
+    path::PathBuf,
+    process::ExitCode,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use anyhow::{Result, ensure};
+use baton_audit::{Coverage, Recorder};
+use baton_protocol::Tick;
+use baton_setup::WorldFolder;
+use scribe::Scribe;
+use serde::Serialize;
+
+use crate::{
+    connection::Connection,
+    output::{Output, exit_code},
+    stop,
+};
+
+/// Keep a running world's certified history, for audit, custody and export
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  baton record kept --world town
+
+It begins as far back as the servers keep ticks, which is genesis for a world's first minutes, and
+runs until SIGTERM or Ctrl-C. It waits for regions that are down, and warns of those that are
+silent for --timeout. A recording can be read while it grows, and after a crash.
+
+Exits with 1 if no tick was recorded in every region.")]
+pub struct Record {
+    /// A new folder for the recording
+    folder: PathBuf,
+    /// Begin at the last checkpoint up to this tick, or else at the oldest that is kept
+    #[arg(long, default_value = "0", value_name = "TICK")]
+    from: Tick,
+    /// Stop once every region has reached this tick
+    #[arg(long, value_name = "TICK")]
+    until: Option<Tick>,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Serialize)]
+struct Recorded {
+    /// The first and the last tick that every region has.
+    ticks: Option<[Tick; 2]>,
+    evidence: usize,
+}
+
+impl Record {
+    pub fn run(self) -> Result<ExitCode> {
+        let until = self.until.unwrap_or(Tick::NEVER);
+        ensure!(self.from < until, "--until must be later than --from");
+        let (world, key) = self.connection.credentials()?;
+        let stopping = Arc::new(AtomicBool::new(false));
+        let flag = stopping.clone();
+        stop::on_signal(move || flag.store(true, Ordering::Relaxed))?;
+
+        let folder = WorldFolder::new(&self.folder);
+        let is_new = !folder.world_file().exists();
+        ensure!(is_new, "{} is in use: a recording needs a new folder", self.folder.display());
+        let recorder = Recorder::create(&world, &self.folder, Coverage::Passive)?;
+        folder.write_world(&world)?;
+
+        let mut scribe = Scribe::new(world, &key, recorder, self.from, self.connection.timeout)?;
+        while !stopping.load(Ordering::Relaxed) && scribe.ticks().is_none_or(|[_, to]| to < until) {
+            scribe.turn()?;
+        }
+        scribe.catch_up_on_evidence()?;
+        let recorded = Recorded { ticks: scribe.ticks(), evidence: scribe.evidence() };
+        scribe.finish()?;
+        self.output.show(&recorded)?;
+        Ok(exit_code(recorded.ticks.is_some()))
+    }
+}
+
+impl fmt::Display for Recorded {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.ticks {
+            Some([first, last]) => write!(f, "ticks {first} to {last} are recorded")?,
+            None => write!(f, "no tick is recorded in every region")?,
+        }
+        writeln!(f, ", with {} proofs of misbehaviour", self.evidence)
+    }
+}

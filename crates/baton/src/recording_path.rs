@@ -1,0 +1,26 @@
+//! A recording, and the world against which it is read.
+
+use std::{path::PathBuf, sync::Arc};
+
+use baton_protocol::World;
+use baton_setup::FileError;
+
+use crate::world_path::open_world;
+
+pub const CUT_SHORT: &str = "The recording is cut short: its recorder crashed, or is still running. \
+                             It was read up to the cut.";
+
+#[derive(clap::Args)]
+pub struct RecordingPath {
+    /// The recording
+    pub folder: PathBuf,
+    /// Your own copy of the world file [default: the one in the recording]
+    #[arg(long, short, value_name = "PATH")]
+    world: Option<PathBuf>,
+}
+
+impl RecordingPath {
+    pub fn world(&self) -> Result<Arc<World>, FileError> {
+        Ok(open_world(self.world.as_ref().unwrap_or(&self.folder))?.0)
+    }
+}

@@ -1,0 +1,96 @@
+//! Recording a running world, and reading the recording.
+
+use std::{
+    fs,
+    time::{Duration, SystemTime},
+};
+
+use baton_protocol::Event;
+use serde_json::{Value, json};
+
+use crate::{
+    shell::{Shell, eventually, list},
+    world::{proven_by, with_world},
+};
+
+/// Waits until a recording that is being made has passed `tick` in every region.
+fn await_recorded(shell: &Shell, folder: &str, tick: u64) {
+    eventually(|| {
+        let findings: Value = shell.run(&format!("audit {folder} --json")).out.parse().ok()?;
+        (findings["ticks_checked"].as_u64()? > tick).then_some(())
+    });
+}
+
+#[test]
+fn a_crossing_is_recorded_from_genesis_whether_the_recorder_stops_or_crashes() {
+    let shell = with_world("--grid 2x1 --population 200");
+    let recorders = ["TERM", "INT", "KILL"].map(|end| (end, shell.start(&format!("record {end}"))));
+    let _up = shell.up(".");
+    let truck = &shell.json("send spawn vehicle --at 995,500 --speed 20 --to 1005,500")["entity"];
+    let arrived = eventually(|| {
+        let found = shell.json(&format!("where {truck}"));
+        found["tick"].as_u64().filter(|_| found["entity"]["region"] == 1)
+    });
+    let retired = shell.json(&format!("send retire {truck}"))["certificate"].clone();
+
+    for (end, recorder) in recorders {
+        await_recorded(&shell, end, retired["tick"].as_u64().unwrap());
+        let crashed = end == "KILL";
+        assert_eq!(recorder.end(end).success(), !crashed);
+        let findings = shell.json(&format!("audit {end} --world ."));
+        assert_eq!((&findings["start_tick"], &findings["entities"]), (&json!(0), &json!(200)));
+        assert_eq!(findings["cut_short"], crashed);
+
+        let chain = shell.json(&format!("custody {truck} {end}"));
+        let [born, handed] = list(&chain["owners"]) else { panic!("{chain}") };
+        assert_eq!((&born["by"], &born["region"]), (&json!("spawn"), &json!(0)));
+        assert_eq!((&handed["by"], &handed["region"]), (&json!("handoff"), &json!(1)));
+        let released = |e: &Event| matches!(e, Event::Released { id, .. } if *truck == id.0);
+        assert!(proven_by(&shell, &handed["release"]).iter().any(released));
+        assert_eq!(chain["retired"]["header"], retired["header"]);
+
+        let export = format!("export {end} {end}.geojson --from {arrived} --kind vehicle");
+        for line in [format!("audit {end}"), format!("custody {truck} {end}"), export] {
+            assert_eq!(shell.ok(&line).contains("cut short"), crashed, "{line}");
+        }
+    }
+}
+
+#[test]
+fn a_late_recorder_begins_at_a_checkpoint_when_genesis_is_gone() {
+    // Committing the ticks that they have missed fills the servers' logs, and so trims them.
+    let start = humantime::format_rfc3339(SystemTime::now() - Duration::from_secs(600));
+    let shell = with_world(&format!("--grid 2x1 --population 20000 --start {start}"));
+    let _up = shell.up(".");
+    eventually(|| {
+        let genesis = shell.run("snapshot 0 --tick 0 --kind fire");
+        genesis.errors.contains("keeps nothing from before").then_some(())
+    });
+    let ticks = &shell.json("record kept --until 12000")["ticks"];
+    let findings = shell.json("audit kept");
+    assert!(ticks[0].as_u64() > Some(0) && ticks[1].as_u64() >= Some(12_000), "{ticks}");
+    assert_eq!((&findings["start_tick"], &findings["entities"]), (&ticks[0], &json!(20_000)));
+
+    let exported = shell.json("export kept all.parquet --every 100000");
+    assert_eq!((&exported["first_tick"], &exported["rows"]), (&ticks[0], &json!(20_000)));
+    shell.fails("export kept early.parquet --from 0", "too early");
+}
+
+#[test]
+fn what_cannot_be_recorded_or_exported_is_said_and_nothing_is_overwritten() {
+    let shell = with_world("--grid 1x1 --population 10");
+    let _up = shell.up(".");
+    shell.ok("record kept --until 5");
+    shell.fails("record kept", "needs a new folder");
+    shell.fails("record other --from 9 --until 9", "must be later");
+    shell.fails("custody 77777 kept", "has no entity 77777");
+    shell.fails("export kept out.csv", "must end in .parquet or .geojson");
+    shell.fails("export kept out.parquet --from 3 --to 2", "must not be before");
+    shell.fails("export kept out.parquet --to 999999", "does not reach tick");
+    assert!(!shell.path("out.parquet").exists());
+
+    assert_eq!(shell.json("export kept out.parquet --from 1 --to 5 --every 2")["rows"], 30);
+    let written = fs::read(shell.path("out.parquet")).unwrap();
+    shell.fails("export kept out.parquet", "exists");
+    assert_eq!(fs::read(shell.path("out.parquet")).unwrap(), written);
+}
