@@ -13,6 +13,10 @@ const SUSPECT: Duration = Duration::from_secs(30);
 /// How long a new link is waited for, before making do without it.
 pub(crate) const CONNECT_PATIENCE: Duration = Duration::from_millis(200);
 
+/// This many regions are followed at one server before the next is used. Their blocks then share
+/// a packet and their signatures, and different clients start from different seats.
+const REGIONS_TOGETHER: u32 = 6;
+
 /// Tells one connection to a server from the next: what was asked on an old one is forgotten.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Connection(u64);
@@ -164,13 +168,18 @@ impl Peers {
         allowed: impl Fn(ServerId) -> bool,
     ) -> Option<ServerId> {
         let servers = &self.world().region(region).servers;
-        let in_turn = servers.iter().cycle().skip((self.salt + region.index()) % servers.len());
+        let in_turn = servers.iter().cycle().skip(self.salt);
         let usable =
             in_turn.take(servers.len()).filter(|s| allowed(**s) && !self.is_lost(now, **s));
         usable.copied().min_by_key(|server| {
             let peer = &self.peers[server.index()];
             let must_wait = urgent && self.connection(*server).is_none();
-            (must_wait, self.is_suspect(now, *server), !peer.preferred, peer.load)
+            (
+                must_wait,
+                self.is_suspect(now, *server),
+                !peer.preferred,
+                peer.load / REGIONS_TOGETHER,
+            )
         })
     }
 

@@ -87,9 +87,11 @@ impl Replica {
                 let fork = self.state.forks.compare_neighbour(turn, from, head)?;
                 self.state.on_evidence(turn, fork)
             }
-            (_, Message::Parcel(parcel)) => {
-                self.state.chain.as_mut().map_or(Ok(()), |chain| chain.on_parcel(turn, parcel))
-            }
+            (_, Message::Parcel(parcel)) => self
+                .state
+                .chain
+                .as_mut()
+                .map_or(Ok(()), |chain| chain.on_parcel(turn, from, parcel)),
             (_, Message::Nudge(nudge)) => {
                 if let Some(chain) = &mut self.state.chain {
                     courier::answer(

@@ -1,6 +1,9 @@
 //! The world's charter: its map, its members and its limits. Its hash is the world's id.
 
-use std::{collections::BTreeMap, ops::Deref};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Deref,
+};
 
 use borsh::BorshSerialize;
 
@@ -189,6 +192,12 @@ impl World {
 
     pub fn hosted_by(&self, server: ServerId) -> impl Iterator<Item = RegionId> {
         self.region_ids().filter(move |region| self.seat_of(*region, server).is_some())
+    }
+
+    /// The other servers of all the groups that this one has a seat in.
+    pub fn mates_of(&self, server: ServerId) -> BTreeSet<ServerId> {
+        let seated = self.hosted_by(server).flat_map(|region| &self.region(region).servers);
+        seated.copied().filter(|other| *other != server).collect()
     }
 
     pub fn party_with(&self, key: &PublicKey) -> Option<Party> {

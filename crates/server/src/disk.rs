@@ -9,6 +9,9 @@ use std::{
     sync::{Arc, Mutex, MutexGuard},
 };
 
+/// Writes of whole pages are the cheapest, and cannot tear what is beside them.
+pub(crate) const PAGE: usize = 4_096;
+
 pub trait Disk: Send + Sync {
     fn list(&self) -> io::Result<Vec<String>>;
 
@@ -37,9 +40,27 @@ pub struct Folder {
 
 #[derive(Default)]
 struct Files {
-    open: BTreeMap<String, Arc<File>>,
+    open: BTreeMap<String, Arc<Handles>>,
     /// Created here, and not yet in a synced directory.
     new: BTreeSet<String>,
+}
+
+struct Handles {
+    cached: File,
+    /// Goes around the page cache, which would hold minutes of log that nobody reads, and writes
+    /// back far more than a small flush changes. Not every file system has it.
+    direct: Option<File>,
+}
+
+#[cfg(target_os = "linux")]
+fn open_direct(path: &Path) -> Option<File> {
+    use std::os::unix::fs::OpenOptionsExt;
+    File::options().write(true).custom_flags(libc::O_DIRECT).open(path).ok()
+}
+
+#[cfg(not(target_os = "linux"))]
+fn open_direct(_: &Path) -> Option<File> {
+    None
 }
 
 impl Folder {
@@ -66,16 +87,16 @@ impl Folder {
         self.files.lock().expect("nothing panics while holding the lock")
     }
 
-    fn file(&self, name: &str, create: bool) -> io::Result<Arc<File>> {
+    fn file(&self, name: &str, create: bool) -> io::Result<Arc<Handles>> {
         if let Some(file) = self.files().open.get(name) {
             return Ok(file.clone());
         }
         // Outside the lock: the log must not wait while a checkpoint's file is created.
         let path = self.path.join(name);
         let new = create && !path.exists();
-        let file = Arc::new(
-            File::options().read(true).write(true).create(create).truncate(false).open(path)?,
-        );
+        let cached =
+            File::options().read(true).write(true).create(create).truncate(false).open(&path)?;
+        let file = Arc::new(Handles { cached, direct: open_direct(&path) });
         let mut files = self.files();
         if files.open.len() >= Self::OPEN_MAX {
             files.open.clear();
@@ -100,7 +121,7 @@ impl Disk for Folder {
     }
 
     fn read_at(&self, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
-        let file = self.file(name, false)?;
+        let file = &self.file(name, false)?.cached;
         let mut bytes =
             vec![0; file.metadata()?.len().saturating_sub(offset).min(len as u64) as usize];
         if !bytes.is_empty() {
@@ -110,11 +131,22 @@ impl Disk for Folder {
     }
 
     fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.file(name, true)?.write_all_at(bytes, offset)
+        let file = self.file(name, true)?;
+        let whole_pages = offset.is_multiple_of(PAGE as u64) && bytes.len().is_multiple_of(PAGE);
+        match file.direct.as_ref().filter(|_| whole_pages) {
+            Some(direct) => {
+                let mut copy = Vec::<u8>::with_capacity(PAGE + bytes.len());
+                let start = copy.as_ptr().align_offset(PAGE);
+                copy.resize(start, 0);
+                copy.extend_from_slice(bytes);
+                direct.write_all_at(&copy[start..], offset)
+            }
+            None => file.cached.write_all_at(bytes, offset),
+        }
     }
 
     fn sync(&self, name: &str) -> io::Result<()> {
-        self.file(name, false)?.sync_data()?;
+        self.file(name, false)?.cached.sync_data()?;
         let new = self.files().new.remove(name);
         if new { self.directory.sync_all() } else { Ok(()) }
     }

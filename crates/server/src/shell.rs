@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use baton_protocol::{LinkEvent, Moment, Now, Outlet, ServerId};
+use baton_protocol::{LinkEvent, Moment, Now, Outlet, Party, ServerId};
 use baton_transport::{Endpoint, now};
 
 use crate::{Job, ServerError};
@@ -40,7 +40,7 @@ pub fn serve(
     let (jobs, queue) = mpsc::channel::<Job>();
     let worker = move || queue.into_iter().for_each(|job| job.run(&mut || thread::sleep(REST)));
     thread::Builder::new().name("disk".into()).spawn(worker)?;
-    machine.peers().into_iter().for_each(|peer| endpoint.keep_connected(peer));
+    connect(&machine, &mut endpoint);
     let (mut events, mut next_step) = (Vec::new(), Moment(0));
     while !stop.load(Ordering::Relaxed) {
         endpoint.poll(next_step, &mut events);
@@ -53,4 +53,15 @@ pub fn serve(
         }
     }
     Ok(())
+}
+
+fn connect(machine: &impl Machine, endpoint: &mut Endpoint) {
+    let Party::Server(me) = endpoint.me() else { return };
+    let mates = endpoint.world().mates_of(me);
+    for peer in machine.peers() {
+        endpoint.keep_connected(peer);
+        if !mates.contains(&peer) {
+            endpoint.muffle(peer);
+        }
+    }
 }

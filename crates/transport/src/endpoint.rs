@@ -23,6 +23,7 @@ use crate::{
     clock::steady,
     connection::{Connection, Ending, Stage},
     dial::{Attempt, Dial},
+    muffled::Muffled,
     tls::Tls,
 };
 
@@ -60,6 +61,7 @@ pub struct Endpoint {
     tls: Tls,
     poll: Poll,
     readiness: Events,
+    muffled: Muffled,
     alarm: Alarm,
     waker: Waker,
     listener: Option<TcpListener>,
@@ -105,6 +107,7 @@ impl Endpoint {
             tls,
             readiness: Events::with_capacity(1_024),
             alarm: Alarm::new(poll.registry(), ALARM).map_err(EndpointError::Sockets)?,
+            muffled: Muffled::new().map_err(EndpointError::Sockets)?,
             waker: Waker(Arc::new(waker)),
             listener: listen.map(|address| bind(&poll, address)).transpose()?,
             may_accept: false,
@@ -131,6 +134,14 @@ impl Endpoint {
         self.listener.as_ref()?.local_addr().ok()
     }
 
+    pub fn world(&self) -> &Arc<World> {
+        &self.world
+    }
+
+    pub fn me(&self) -> Party {
+        self.me
+    }
+
     pub fn waker(&self) -> Waker {
         self.waker.clone()
     }
@@ -143,6 +154,11 @@ impl Endpoint {
             self.dials.entry(server).or_insert_with(|| Dial::new(address));
             self.next_dial = Moment(0);
         }
+    }
+
+    /// From its next connection on, what this server sends may wait a few milliseconds to be read.
+    pub fn muffle(&mut self, server: ServerId) {
+        self.muffled.servers.insert(server);
     }
 
     /// Undoes [`Self::keep_connected`]. A link that was up goes `Down`.
@@ -194,7 +210,10 @@ impl Endpoint {
 
     /// Returns whether it was interrupted.
     fn wait(&mut self, deadline: Moment) -> bool {
-        let (now, until) = (steady(), deadline.min(self.next_sweep).min(self.next_dial));
+        let (now, until) = (
+            steady(),
+            deadline.min(self.next_sweep).min(self.next_dial).min(self.muffled.next_glance()),
+        );
         let busy = self.may_accept || !self.read_line.is_empty() || !self.events.is_empty();
         let timeout = if busy || until <= now {
             Some(Duration::ZERO)
@@ -206,7 +225,7 @@ impl Endpoint {
             return true;
         }
         let mut woken = false;
-        for event in &self.readiness {
+        for event in self.readiness.iter().chain(self.muffled.glance(steady())) {
             let token = event.token();
             woken |= token == WAKER;
             self.may_accept |= token == LISTENER;
@@ -226,7 +245,7 @@ impl Endpoint {
         for place in 0..waiting {
             let token = self.read_line[place];
             let Some(connection) = self.connections.get_mut(&token) else { continue };
-            let is_server = connection.is_server();
+            let (is_server, stage) = (connection.is_server(), connection.stage);
             if !is_server && client_budget == 0 {
                 self.read_line[passed_over] = token;
                 passed_over += 1;
@@ -236,6 +255,9 @@ impl Endpoint {
             let taken = connection.read(&mut scratch).and_then(|wire| {
                 if !is_server {
                     client_budget = client_budget.saturating_sub(wire.len());
+                }
+                if let Stage::Up(Link::Server(server)) = stage {
+                    self.muffled.note_read(server, wire.len(), steady);
                 }
                 self.take_in(token, wire)
             });

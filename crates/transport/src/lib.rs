@@ -27,6 +27,7 @@ mod connection;
 mod dial;
 mod endpoint;
 mod frames;
+mod muffled;
 mod tls;
 
 pub use clock::now;

@@ -167,13 +167,18 @@ impl Chain {
         }
     }
 
-    pub fn on_parcel(&mut self, turn: &mut Turn, parcel: Parcel) -> Result<(), ProofError> {
+    pub fn on_parcel(
+        &mut self,
+        turn: &mut Turn,
+        from: ServerId,
+        parcel: Parcel,
+    ) -> Result<(), ProofError> {
         let Some(inbox) =
             self.supply.inbox(parcel.source()).filter(|_| parcel.to == turn.me.region)
         else {
             return Ok(());
         };
-        inbox.add(turn, parcel)?;
+        inbox.add(turn, from, parcel)?;
         if inbox.lacks_more {
             self.courier.check_borders();
         }

@@ -41,7 +41,12 @@ impl Inbox {
         self.end.count
     }
 
-    pub fn add(&mut self, turn: &mut Turn, parcel: Parcel) -> Result<(), ProofError> {
+    pub fn add(
+        &mut self,
+        turn: &mut Turn,
+        from: ServerId,
+        parcel: Parcel,
+    ) -> Result<(), ProofError> {
         if parcel.end() <= self.end.count {
             return Ok(());
         }
@@ -49,8 +54,13 @@ impl Inbox {
             self.lacks_more = true;
             return Ok(());
         };
-        let Parcel { commit, heads, start, batches, rest, .. } =
-            turn.verifier.parcel(parcel)?.into_inner();
+        // Most parcels come from a replica on this very server, which has checked the certificate.
+        let parcel = if from == turn.me.server {
+            parcel
+        } else {
+            turn.verifier.parcel(parcel)?.into_inner()
+        };
+        let Parcel { commit, heads, start, batches, rest, .. } = parcel;
         let (old, new) = batches.split_at(known as usize);
         // Certified, yet not the stream that we have been reading: the other side of a fork.
         if old.iter().map(Hashed::hash).fold(start, Cursor::after) != self.end {

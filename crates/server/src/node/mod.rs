@@ -90,11 +90,7 @@ impl Node {
         let me = server_with(&world, &key)?;
         let (store, mut pledges) = Store::open(world.clone(), &key, disk, segment_bytes)?;
         let regions: Vec<_> = world.hosted_by(me).collect();
-        let mates = regions
-            .iter()
-            .flat_map(|region| &world.region(*region).servers)
-            .copied()
-            .filter(|server| *server != me);
+
         let blank = regions.iter().all(|region| store.fence(*region) == Fence::Forgotten);
         let mut node = Self {
             replicas: BTreeMap::new(),
@@ -102,7 +98,7 @@ impl Node {
             serial_at_pulse: 0,
             store,
             verifier: Verifier::new(world.clone()),
-            peers: Peers::new(mates),
+            peers: Peers::new(world.mates_of(me)),
             post: Post::default(),
             followers: Followers::default(),
             budgets: Budgets::default(),

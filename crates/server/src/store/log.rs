@@ -5,15 +5,15 @@
 //! it is damage. Checks are keyed with a secret, so that bytes which a client chose, left over in a
 //! torn flush or a recycled segment, can never pass for a flush.
 
-use std::{io, sync::Arc};
+use std::{collections::VecDeque, io, sync::Arc};
 
 use baton_protocol::{decode, encode, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::Disk;
+use crate::{Disk, disk::PAGE};
 
-/// Flushes start on a sector, so that writing one cannot tear the one before.
-const SECTOR: usize = 512;
+/// The newest flushes stay in memory, for mates and clients that are only a moment behind.
+const RECENT_BYTES: usize = 2 << 20;
 const CHECK_BYTES: usize = 16;
 const HEAD_BYTES: usize = CHECK_BYTES + 4 * 8;
 /// Each entry has its length and a CRC, for when it is read back alone.
@@ -57,6 +57,8 @@ pub(super) struct Log {
     pub serial: u64,
     /// The next flush, with room for its head.
     pending: Vec<u8>,
+    recent: VecDeque<(Place, Vec<u8>)>,
+    recent_bytes: usize,
 }
 
 impl Log {
@@ -68,14 +70,22 @@ impl Log {
         mut visit: impl FnMut(Extent, &[u8]),
     ) -> io::Result<(Self, Vec<Place>)> {
         let end = Place { segment: segments.first().copied().unwrap_or(0), offset: 0 };
-        let mut log = Self { disk, secret, end, serial: 0, pending: vec![0; HEAD_BYTES] };
+        let mut log = Self {
+            disk,
+            secret,
+            end,
+            serial: 0,
+            pending: vec![0; HEAD_BYTES],
+            recent: VecDeque::new(),
+            recent_bytes: 0,
+        };
         let (first, mut damage) = (log.end, Vec::new());
         for &segment in segments {
             let bytes = log.disk.read_at(&segment_name(segment), 0, usize::MAX)?;
             let mut offset = 0;
             while offset < bytes.len() {
                 let Some((head, body)) = log.parse_flush(segment, &bytes[offset..]) else {
-                    offset += SECTOR;
+                    offset += PAGE;
                     continue;
                 };
                 let place = Place { segment, offset: offset as u64 };
@@ -89,7 +99,7 @@ impl Log {
                     visit(Extent { place, len: ENTRY_HEAD_BYTES + entry.len() }, entry);
                     at += ENTRY_HEAD_BYTES + entry.len();
                 }
-                offset += (HEAD_BYTES + body.len()).next_multiple_of(SECTOR);
+                offset += (HEAD_BYTES + body.len()).next_multiple_of(PAGE);
                 (log.serial, log.end) = (head.serial, Place { segment, offset: offset as u64 });
             }
         }
@@ -146,14 +156,19 @@ impl Log {
         self.pending[CHECK_BYTES..HEAD_BYTES].copy_from_slice(&encode(&head));
         let check = self.check(&self.pending[CHECK_BYTES..]);
         self.pending[..CHECK_BYTES].copy_from_slice(&check);
-        self.pending.resize(self.pending.len().next_multiple_of(SECTOR), 0);
+        self.pending.resize(self.pending.len().next_multiple_of(PAGE), 0);
         let name = segment_name(self.end.segment);
         self.disk.write_at(&name, self.end.offset, &self.pending)?;
         self.disk.sync(&name)?;
+        self.recent.push_back((self.end, self.pending.clone()));
+        self.recent_bytes += self.pending.len();
+        while self.recent_bytes > RECENT_BYTES {
+            self.recent_bytes -= self.recent.pop_front().map_or(0, |(_, flush)| flush.len());
+        }
         self.end.offset += self.pending.len() as u64;
         self.serial = serial;
         self.pending.truncate(HEAD_BYTES);
-        self.pending.shrink_to(2 << 20);
+        self.pending.shrink_to(RECENT_BYTES);
         Ok(())
     }
 
@@ -164,11 +179,10 @@ impl Log {
 
     /// `None` if it has rotted since it was written.
     pub fn read<T: BorshDeserialize>(&self, Extent { place, len }: Extent) -> Option<T> {
-        if place >= self.end {
-            return decode(parse_entry(
-                &self.pending[(place.offset - self.end.offset) as usize..],
-            )?)
-            .ok();
+        let recent = self.recent.iter().map(|(start, flush)| (*start, flush));
+        let mut in_memory = recent.chain([(self.end, &self.pending)]).rev();
+        if let Some((start, flush)) = in_memory.find(|(start, _)| *start <= place) {
+            return decode(parse_entry(&flush[(place.offset - start.offset) as usize..])?).ok();
         }
         let bytes = self.disk.read_at(&segment_name(place.segment), place.offset, len).ok()?;
         decode(parse_entry(&bytes)?).ok()
@@ -211,7 +225,7 @@ mod tests {
         }
         disk.write_at(
             &segment_name(0),
-            (flipped - 1) * SECTOR as u64 + HEAD_BYTES as u64 + 9,
+            (flipped - 1) * PAGE as u64 + HEAD_BYTES as u64 + 9,
             &[0xff],
         )
         .unwrap();

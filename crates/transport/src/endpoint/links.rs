@@ -141,6 +141,11 @@ impl Endpoint {
             self.close(old, Ending::Replaced);
         }
         if let Link::Server(server) = link {
+            if let Some(connection) = self.connections.get_mut(&token)
+                && self.muffled.servers.contains(&server)
+            {
+                self.muffled.adopt(self.poll.registry(), &mut connection.socket, token)?;
+            }
             self.dials.entry(server).and_modify(|dial| dial.succeeded());
             tracing::info!("the link to server {server} is up");
         }
