@@ -75,6 +75,7 @@ impl Verifier {
             return Ok(());
         }
         let key = self.world.checking_key(signer).ok_or(ProofError::Stranger)?;
+        self.checks += 1;
         if !key
             .accepts(&signed_bytes(self.world.id(), stamp.serial, &stamp.root).0, &stamp.signature)
         {
@@ -185,6 +186,13 @@ mod tests {
                 assert!(verifier.seal(signer, Hash([99; 32]), seal).is_err());
             }
         }
+    }
+
+    #[test]
+    fn each_signature_is_checked_and_counted_once() {
+        let (_, mut verifier, commit) = commit();
+        assert_eq!(verifier.commit(&commit).and(verifier.commit(&commit)), Ok(()));
+        assert_eq!(verifier.checks(), 3);
     }
 
     #[test]

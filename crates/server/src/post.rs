@@ -1,6 +1,6 @@
 //! Gathers all that the replicas have for one peer into one frame.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, io};
 
 use baton_group::{Envelope, Pulse};
 use baton_protocol::*;
@@ -15,6 +15,22 @@ pub struct PeerFrame {
 
 /// A frame is sent once it is this full, which keeps it well inside the limit on frames.
 const FRAME_BYTES_FULL: usize = 1 << 20;
+/// Room for a frame that is nearly full, and then the longest message: a block, or fetched blocks.
+const FRAME_BYTES_MAX: usize = BLOCK_INPUT_BYTES_MAX + 4 * FRAME_BYTES_FULL;
+
+impl PeerFrame {
+    /// Decodes the envelopes only as they are taken, so that the reader can stop when it has spent
+    /// enough on this sender. Millions of tiny ones would take gigabytes at once.
+    pub(crate) fn open(
+        mut frame: &[u8],
+    ) -> io::Result<(Option<Pulse>, impl Iterator<Item = io::Result<Envelope>>)> {
+        if frame.len() > FRAME_BYTES_MAX {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        let (pulse, count) = <(Option<Pulse>, u32)>::deserialize(&mut frame)?;
+        Ok((pulse, (0..count).map(move |_| Envelope::deserialize(&mut frame))))
+    }
+}
 
 #[derive(Default)]
 struct Bag {

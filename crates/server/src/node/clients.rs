@@ -83,10 +83,15 @@ impl Node {
     ) {
         for signed in all {
             let (checks, region) = (self.verifier.checks(), signed.commands.region);
+            let bytes = signed.commands.size();
             let result = self.with_replica(region, now, out, |replica, context| {
                 replica.on_commands(context, signed)
             });
-            self.budgets.charge(link, now, Work::of(2, 0, self.verifier.checks() - checks));
+            self.budgets.charge(
+                link,
+                now,
+                Work::of_commands(bytes, self.verifier.checks() - checks),
+            );
             if let Some((Err(why), _)) = result {
                 return self.penalise(link, now, &why);
             }

@@ -4,7 +4,10 @@ use baton_group::{Envelope, Message, Peers, Pulse};
 use baton_protocol::*;
 
 use super::Node;
-use crate::{PeerFrame, budget::Work};
+use crate::{
+    PeerFrame,
+    budget::{Account, Work},
+};
 
 impl Node {
     pub(super) fn on_peer_frame(
@@ -15,56 +18,63 @@ impl Node {
         out: &mut dyn Outlet,
     ) {
         let link = Link::Server(from);
-        self.budgets.charge(link, now.steady, Work::of(5, frame.len(), 0));
-        let Ok(PeerFrame { pulse, envelopes }) = decode(frame) else {
+        let Ok((pulse, mut envelopes)) = PeerFrame::open(frame) else {
             return self.penalise(link, now.steady, &"an undecodable frame");
         };
         self.peers.on_frame(from, now.steady);
         if let Some(Err(why)) = pulse.map(|pulse| self.on_pulse(now.steady, from, &pulse, out)) {
-            return self.penalise(link, now.steady, &why);
+            self.penalise(link, now.steady, &why);
         }
-        for envelope in envelopes {
-            if !self.budgets.allows(link, now.steady) {
-                return;
-            }
-            let bulk = envelope.message.asks_for_bulk();
-            if bulk
-                && (!self.budgets.allows_bulk(link, now.steady)
-                    || out.backlog(link) > BLOCK_INPUT_BYTES_MAX)
-            {
-                continue;
-            }
-            if let Err(why) = self.on_envelope(now.steady, from, envelope, out) {
-                return self.penalise(link, now.steady, &why);
+        while self.budgets.allows(link, now.steady) {
+            let Some(envelope) = envelopes.next() else { break };
+            match envelope.map(|envelope| self.on_envelope(now.steady, from, envelope, out)) {
+                Ok(Ok(())) => {}
+                Ok(Err(why)) => self.penalise(link, now.steady, &why),
+                Err(why) => self.penalise(link, now.steady, &why),
             }
         }
+        self.budgets.charge(link, now.steady, Work::of(5, frame.len(), 0));
     }
 
     fn on_envelope(
         &mut self,
         now: Moment,
         from: ServerId,
-        envelope: Envelope,
+        Envelope { region, message }: Envelope,
         out: &mut dyn Outlet,
     ) -> Result<(), ProofError> {
-        let Envelope { region, message } = envelope;
+        let (link, agency) = (Link::Server(from), self.world.servers[from.index()].agency);
+        self.budgets.charge(link, now, Work::of(1, 0, 0));
+        let own_commands = match &message {
+            Message::Commands(signed) if signed.commands.agency == agency => {
+                Some(signed.commands.size())
+            }
+            _ => None,
+        };
+        let affordable = if message.asks_for_bulk() {
+            self.budgets.allows_bulk(link, now) && out.backlog(link) <= BLOCK_INPUT_BYTES_MAX
+        } else {
+            own_commands.is_none() || self.budgets.allows(Account::OwnRelays(agency), now)
+        };
+        if !affordable {
+            return Ok(());
+        }
         let height = |node: &Self| {
             node.replicas.get(&region).and_then(|hosted| hosted.replica.tip()).map(|tip| tip.height)
         };
         let before = matches!(message, Message::Fetched { .. }).then(|| height(self));
-        let checks = self.verifier.checks();
+        let (checks, reads) = (self.verifier.checks(), self.store.reads());
         let call = |replica: &mut baton_group::Replica, context: baton_group::Context| {
             replica.on_message(context, from, message)
         };
         let (result, sent) =
             self.with_replica(region, now, out, call).ok_or(ProofError::Stranger)?;
-        // Catching up is our own business, and is not held against the mate that helps.
-        if before.is_none_or(|before| before == height(self)) {
-            self.budgets.charge(
-                Link::Server(from),
-                now,
-                Work::of(1, 2 * sent, self.verifier.checks() - checks),
-            );
+        let (checks, reads) = (self.verifier.checks() - checks, self.store.reads() - reads);
+        if let Some(bytes) = own_commands {
+            self.budgets.charge(Account::OwnRelays(agency), now, Work::of_commands(bytes, checks));
+        } else if before.is_none_or(|before| before == height(self)) {
+            // Catching up is our own business, and is not held against the mate that helps.
+            self.budgets.charge(link, now, Work::of(0, 2 * sent + reads, checks));
         }
         result
     }

@@ -37,7 +37,7 @@ pub(super) struct Place {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Extent {
     pub place: Place,
-    len: usize,
+    pub len: usize,
 }
 
 pub(super) fn segment_name(segment: u64) -> String {

@@ -6,6 +6,7 @@ mod log;
 mod shelf;
 
 use std::{
+    cell::Cell,
     collections::{BTreeMap, BTreeSet, VecDeque},
     io,
     sync::Arc,
@@ -28,6 +29,8 @@ use crate::{Disk, ServerError};
 
 /// The usual size of a log segment: some ten seconds of a busy server.
 pub const SEGMENT_BYTES: u64 = 16 << 20;
+/// A read from the log takes about as long to begin as to go through this much.
+const READ_OVERHEAD_BYTES: usize = 4 << 10;
 
 /// What the log holds. It is written with borrowed parts, and read back with owned ones.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -59,6 +62,7 @@ pub(crate) struct Store {
     old_before: Place,
     tasks: VecDeque<Task>,
     results: Results,
+    reads: Cell<usize>,
 }
 
 #[derive(PartialEq)]
@@ -98,6 +102,7 @@ impl Store {
             old_before: Place { segment: 0, offset: 0 },
             tasks: VecDeque::new(),
             results: Results::default(),
+            reads: Cell::new(0),
             disk: disk.clone(),
             world,
         };
@@ -343,8 +348,15 @@ impl Store {
         Ok(CertifiedBlock { commit: decided.commit, changes })
     }
 
+    /// The bytes of blocks read back so far, and some more for each read, to charge whoever asked.
+    pub fn reads(&self) -> usize {
+        self.reads.get()
+    }
+
     fn read_block(&self, region: RegionId, height: Height) -> Option<(Decided, Bytes)> {
-        match self.log.read(*self.shelves.get(&region)?.blocks.get(&height)?)? {
+        let extent = *self.shelves.get(&region)?.blocks.get(&height)?;
+        self.reads.update(|reads| reads + extent.len + READ_OVERHEAD_BYTES);
+        match self.log.read(extent)? {
             Entry::Replica(_, Record::Commit { decided, changes }) => Some((decided, changes)),
             _ => None,
         }
