@@ -88,7 +88,7 @@ impl Admission {
             turn.tell_group(Message::Head { commit: None, ask: true });
         }
         if self.standing() == Standing::Rejoining && turn.retry_due(&mut self.next_try) {
-            turn.tell_group(Message::Rejoin(self.nonce));
+            turn.tell_group(Message::Rejoin(Rejoin { seat: turn.me.seat, nonce: self.nonce }));
         }
     }
 }

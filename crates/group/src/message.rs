@@ -31,8 +31,8 @@ pub enum Message {
     Nudge(Nudge),
     /// Passed on within the group.
     Commands(SignedCommands),
-    /// The sender has forgotten its votes, and asks the group to commit this nonce.
-    Rejoin(Hash),
+    /// A replica has forgotten its votes, and asks the group to commit this nonce. Also passed on.
+    Rejoin(Rejoin),
 
     /// The sender's newest commit, to a mate or a neighbour. With `ask`, it wants ours.
     Head {

@@ -254,7 +254,12 @@ impl State {
                 self.on_chunk(turn, chunk)
             }
             (Message::Commands(signed), _) => return self.on_commands(turn, Some(from), signed),
-            (Message::Rejoin(nonce), Some(chain)) => chain.supply.add_rejoin(seat, nonce),
+            (Message::Rejoin(rejoin), _) if rejoin.seat.index() >= turn.me.world.group_size() => {
+                return Err(ProofError::Stranger);
+            }
+            (Message::Rejoin(rejoin), Some(chain)) => {
+                chain.supply.rejoins.add(turn.now, seat, rejoin)
+            }
             (Message::Want(want), Some(chain)) => chain.answer_want(turn, from, &want),
             (message, Some(chain)) => {
                 if let Some(height) =

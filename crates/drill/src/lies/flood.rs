@@ -8,7 +8,7 @@ use rand::{RngExt, seq::IndexedRandom};
 
 use super::{
     pen::command,
-    trick::{BEAT, Scene, Trick, dares},
+    trick::{BEAT, Scene, Trick},
     wire::Letter,
 };
 
@@ -62,7 +62,10 @@ impl Flood {
                 Message::Nudge(Nudge { from, received, sent: Some(u64::MAX) })
             }
             4 => Message::Want(Want { borders: neighbours.to_vec(), ..Want::default() }),
-            5 => Message::Rejoin(Hash::of(Domain::Claim, &self.count)),
+            5 => {
+                let seat = scene.pen.seat_in(region).unwrap_or_default();
+                Message::Rejoin(Rejoin { seat, nonce: Hash::of(Domain::Claim, &self.count) })
+            }
             // Truly signed, and too far ahead to be kept, so that it is checked every time.
             _ => {
                 let (height, round) = (height.next(), Round(self.count.saturating_add(100)));
@@ -105,7 +108,7 @@ impl Trick for Flood {
             let copies = (self.per_beat * 100).div_ceil(frame.len());
             (0..copies).for_each(|_| scene.post(Letter::Raw(client, frame.clone())));
         }
-        if beat > 100 && dares(beat, 200) {
+        if beat % 200 == 199 {
             let junk = self.junk(scene, region);
             let peer = scene.memory.peers.choose(scene.rng).copied();
             for to in scene.pen.others(region).chain(peer) {

@@ -9,7 +9,7 @@ use baton_protocol::*;
 use super::{
     pen::{Flaw, command, successor},
     theft::Theft,
-    trick::{Scene, Trick, dares},
+    trick::{Scene, Trick},
     wire::Letter,
 };
 
@@ -95,7 +95,9 @@ impl Trick for Forge {
     }
 
     fn beat(&mut self, scene: &mut Scene, beat: u64) {
-        let Some(block) = dares(beat, 55).then(|| scene.some_block()).flatten() else { return };
+        let Some(block) = scene.dares(beat, 55).then(|| scene.some_block()).flatten() else {
+            return;
+        };
         if scene.roll(4) == 0 {
             return Theft::Seize.send_parcel(scene, &block.commit);
         }

@@ -7,7 +7,7 @@ use baton_group::{Envelope, Message};
 use baton_protocol::*;
 use rand::seq::IndexedRandom;
 
-use super::trick::{Scene, Trick, dares};
+use super::trick::{Scene, Trick};
 
 const MESSAGES_KEPT: usize = 256;
 const MESSAGE_BYTES_MAX: usize = 64 << 10;
@@ -82,7 +82,7 @@ impl Trick for Replay {
     fn beat(&mut self, scene: &mut Scene, beat: u64) {
         let Some(Envelope { region, message }) = self.heard.choose(scene.rng) else { return };
         scene.tell_group(*region, message);
-        if !dares(beat, 150) {
+        if !scene.dares(beat, 150) {
             return;
         }
         // A true vote, passed off as one of this height, of the next round or of another region.

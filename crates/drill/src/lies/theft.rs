@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 
 use super::{
     pen::{Flaw, successor},
-    trick::{Scene, Trick, dares},
+    trick::{Scene, Trick},
 };
 
 #[derive(Clone, Copy)]
@@ -98,7 +98,7 @@ impl Trick for Theft {
     }
 
     fn beat(&mut self, scene: &mut Scene, beat: u64) {
-        if dares(beat, 100)
+        if scene.dares(beat, 100)
             && let Some(block) = scene.some_block()
         {
             self.send_parcel(scene, &block.commit);

@@ -85,10 +85,13 @@ impl Scene<'_> {
         let server = self.pen.world.server_at(region, seat);
         server.is_some_and(|s| s == self.pen.me || self.order.accomplices.contains(&s))
     }
-}
 
-/// Whether to tell a lie that is sure to be caught. The sender is then ignored for half a second,
-/// so these are spaced by `every` beats, and the first waits until the subtler lies have been heard.
-pub(super) fn dares(beat: u64, every: u64) -> bool {
-    beat % every == 15
+    /// Whether to tell a lie that is sure to be caught. Its sender is then ignored for half a second,
+    /// so these come only `every` so many beats, and never while there is a lead to lose.
+    pub fn dares(&self, beat: u64, every: u64) -> bool {
+        let leads = |block: &CertifiedBlock| {
+            self.pen.seat_in(block.header().region) == Some(block.header().leader)
+        };
+        beat % every == 5 && !self.memory.all_newest().any(leads)
+    }
 }

@@ -3,6 +3,7 @@
 
 mod inbox;
 mod pool;
+mod rejoins;
 mod room;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,12 +12,14 @@ use baton_protocol::*;
 use baton_region::Region;
 pub(crate) use inbox::{Inbox, split_for_parcel};
 use pool::Pool;
+use rejoins::Rejoins;
 use room::Room;
 
 use crate::{turn::Turn, *};
 
 /// The most of one agency's commands that is passed on after one block.
 const RELAY_BYTES_MAX: usize = 512 << 10;
+const WANTED_MAX: usize = 1_024;
 
 /// How long an input has waited for the present leader.
 #[derive(Clone, Copy)]
@@ -57,7 +60,7 @@ pub(crate) struct Supply {
     pub inboxes: Vec<Inbox>,
     pub pool: Pool,
     forks: BTreeMap<RegionId, (Evidence, Wait)>,
-    rejoins: BTreeMap<Seat, Hash>,
+    pub rejoins: Rejoins,
 }
 
 impl Supply {
@@ -70,7 +73,7 @@ impl Supply {
             inboxes: inboxes.collect(),
             pool: Pool::default(),
             forks: BTreeMap::new(),
-            rejoins: BTreeMap::new(),
+            rejoins: Rejoins::default(),
         }
     }
 
@@ -86,10 +89,6 @@ impl Supply {
         }
     }
 
-    pub fn add_rejoin(&mut self, seat: Seat, nonce: Hash) {
-        self.rejoins.insert(seat, nonce);
-    }
-
     pub fn on_commit(&mut self, region: &Region, inputs: &Inputs) {
         self.inboxes.retain_mut(|inbox| {
             let open = region.border(inbox.neighbour).filter(|border| !border.frozen);
@@ -98,7 +97,7 @@ impl Supply {
         self.forks
             .retain(|neighbour, _| region.border(*neighbour).is_some_and(|border| !border.frozen));
         self.pool.on_commit(region.tip().tick, inputs);
-        self.rejoins.retain(|&seat, &mut nonce| !inputs.rejoins.contains(&Rejoin { seat, nonce }));
+        self.rejoins.on_commit(inputs);
     }
 
     /// A new leader answers for nothing that happened before its term.
@@ -107,7 +106,11 @@ impl Supply {
             self.inboxes.iter_mut().flat_map(|inbox| &mut inbox.batches).map(|(_, wait)| wait);
         let commands = self.pool.entries.iter_mut().map(|entry| &mut entry.wait);
         let forks = self.forks.values_mut().map(|(_, wait)| wait);
-        batches.chain(commands).chain(forks).for_each(|wait| *wait = Wait::from(now));
+        batches
+            .chain(commands)
+            .chain(forks)
+            .chain(self.rejoins.wait())
+            .for_each(|wait| *wait = Wait::from(now));
     }
 
     /// The inputs for these ticks: all that fits, each at the first tick that may take it.
@@ -148,10 +151,7 @@ impl Supply {
         };
         let mut ticks: Vec<_> = (first.0..=last.0).map(Tick).map(fill).collect();
         ticks[0].forks.extend(self.forks.keys());
-        Inputs {
-            ticks,
-            rejoins: self.rejoins.iter().map(|(&seat, &nonce)| Rejoin { seat, nonce }).collect(),
-        }
+        Inputs { ticks, rejoins: self.rejoins.waiting() }
     }
 
     /// The inputs of a block for which we hold no proof, if there are any.
@@ -173,6 +173,9 @@ impl Supply {
             let unknown = tick.commands.iter().filter(|commands| !self.pool.knows(commands));
             want.commands.extend(unknown.map(Hashed::hash));
         }
+        // A liar's block must not make us flood our mates. What is left out is asked for next time.
+        want.commands.truncate(WANTED_MAX);
+        want.forks.truncate(WANTED_MAX);
         (want != Want::default()).then_some(want)
     }
 
@@ -195,10 +198,15 @@ impl Supply {
     /// our vote has them when it builds its next block.
     pub fn is_censored(&mut self, turn: &mut Turn, block: &Block, arrived: Moment) -> bool {
         let Some(room) = Room::used_by(&turn.me.world, block) else { return true };
+        // They would use up their agency's room, and so excuse leaving out its new commands.
+        if self.pool.has_repeats(&block.inputs) {
+            return true;
+        }
         let (ticks, last_tick) = (&block.inputs.ticks, block.header.last_tick);
         let mut review =
             Review { cutoff: arrived - turn.allowance(), now: turn.now, censored: false };
-        let mut relays = Vec::new();
+        let overdue = self.rejoins.review(&mut review, &block.inputs);
+        let mut relays = Vec::from_iter(overdue.map(Message::Rejoin));
         for (forked, (fork, wait)) in &mut self.forks {
             if !ticks.iter().any(|tick| tick.forks.contains(forked)) && review.left_out(wait) {
                 relays.push(Message::Evidence(fork.clone()));

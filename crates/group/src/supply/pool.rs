@@ -34,6 +34,14 @@ impl Pool {
         self.known.contains(&commands.hash())
     }
 
+    /// Whether a block holds commands twice, or any that an earlier block held.
+    pub fn has_repeats(&self, inputs: &Inputs) -> bool {
+        let mut seen = BTreeSet::new();
+        let all = inputs.ticks.iter().flat_map(|tick| &tick.commands);
+        all.map(|commands| (commands.last_tick(), commands.hash()))
+            .any(|key| self.included.contains(&key) || !seen.insert(key))
+    }
+
     /// Drops whatever no block could ever hold, so that nobody blames a leader for leaving it out.
     pub fn add(
         &mut self,

@@ -1,0 +1,51 @@
+//! Requests to rejoin that wait for a block.
+//!
+//! They are not signed, so each mate has one place, for its own or for one that it passes on. A
+//! block has room for them all, and no liar can displace what an honest mate has given the leader.
+
+use std::collections::BTreeMap;
+
+use baton_protocol::*;
+
+use super::{Review, Wait};
+
+#[derive(Default)]
+pub(crate) struct Rejoins {
+    /// By the seat that it came from, with when it first did.
+    waiting: BTreeMap<Seat, (Rejoin, Moment)>,
+    /// The one that we hold the leader to, until a block has it.
+    backed: Option<(Rejoin, Wait)>,
+}
+
+impl Rejoins {
+    pub fn add(&mut self, now: Moment, from: Seat, rejoin: Rejoin) {
+        if self.waiting.get(&from).is_none_or(|(held, _)| *held != rejoin) {
+            self.waiting.insert(from, (rejoin, now));
+        }
+    }
+
+    pub fn waiting(&self) -> Vec<Rejoin> {
+        self.waiting.values().map(|(rejoin, _)| *rejoin).collect()
+    }
+
+    pub fn on_commit(&mut self, inputs: &Inputs) {
+        self.waiting.retain(|_, (rejoin, _)| !inputs.rejoins.contains(rejoin));
+        self.backed.take_if(|(rejoin, _)| inputs.rejoins.contains(rejoin));
+    }
+
+    pub(super) fn wait(&mut self) -> Option<&mut Wait> {
+        self.backed.as_mut().map(|(_, wait)| wait)
+    }
+
+    /// Returns the request to pass to the group, if the leader's block leaves out one that is overdue.
+    pub(super) fn review(&mut self, review: &mut Review, inputs: &Inputs) -> Option<Rejoin> {
+        if self.backed.is_none() {
+            let first_hand =
+                self.waiting.iter().filter(|(from, (rejoin, _))| rejoin.seat == **from);
+            let oldest = first_hand.map(|(_, held)| *held).min_by_key(|(_, since)| *since);
+            self.backed = oldest.map(|(rejoin, since)| (rejoin, Wait::from(since)));
+        }
+        let (rejoin, wait) = self.backed.as_mut()?;
+        (!inputs.rejoins.contains(rejoin) && review.left_out(wait)).then_some(*rejoin)
+    }
+}
