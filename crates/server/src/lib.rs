@@ -11,6 +11,7 @@ mod node;
 mod post;
 mod shell;
 mod store;
+pub mod testing;
 
 pub use disk::{Disk, Folder};
 pub use error::ServerError;

@@ -4,6 +4,7 @@
 mod borders;
 mod crashes;
 mod drill;
+mod lies;
 mod machines;
 mod runner;
 mod worlds;

@@ -16,6 +16,8 @@ mod pen;
 mod replay;
 mod ring;
 mod silent;
+#[cfg(test)]
+mod tests;
 mod theft;
 mod trick;
 mod wire;

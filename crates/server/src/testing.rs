@@ -1,0 +1,147 @@
+//! A fixture's servers on one thread, with time made up and a network that is instant and perfect.
+
+use std::{
+    collections::BTreeMap,
+    io, mem,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use baton_protocol::{testing::Fixture, *};
+use baton_region::StandardRules;
+use bytes::Bytes;
+
+use crate::{Config, Disk, Machine, Node, ServerError, init};
+
+#[derive(Default)]
+pub struct MemoryDisk(Mutex<BTreeMap<String, Vec<u8>>>);
+
+impl MemoryDisk {
+    pub fn files(&self) -> MutexGuard<'_, BTreeMap<String, Vec<u8>>> {
+        self.0.lock().expect("nothing panics while holding the lock")
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.files().keys().cloned().collect())
+    }
+
+    fn read_at(&self, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        let files = self.files();
+        let file = files.get(name).ok_or(io::ErrorKind::NotFound)?;
+        let rest = file.get(offset as usize..).unwrap_or_default();
+        Ok(rest[..len.min(rest.len())].to_vec())
+    }
+
+    fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut files = self.files();
+        let (file, start) = (files.entry(name.into()).or_default(), offset as usize);
+        file.resize(file.len().max(start + bytes.len()), 0);
+        file[start..][..bytes.len()].copy_from_slice(bytes);
+        Ok(())
+    }
+
+    fn sync(&self, _: &str) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let file = self.files().remove(from).ok_or(io::ErrorKind::NotFound)?;
+        self.files().insert(to.into(), file);
+        Ok(())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        Ok(self.files().remove(name).map(drop).ok_or(io::ErrorKind::NotFound)?)
+    }
+}
+
+/// An outlet that keeps what it is given.
+#[derive(Default)]
+pub struct Sent(pub Vec<(Link, Bytes)>);
+
+impl Outlet for Sent {
+    fn send(&mut self, to: Link, frame: &[u8]) {
+        self.0.push((to, Bytes::copy_from_slice(frame)));
+    }
+
+    fn backlog(&self, _: Link) -> usize {
+        0
+    }
+}
+
+/// The clocks this long after the world's start.
+pub fn at(world: &World, steady: Moment) -> Now {
+    Now { steady, unix_us: world.due_us(Tick(0)) + steady.0 as i64 }
+}
+
+/// Makes a disk on which a server may vote from the start.
+pub fn init_disk(fixture: &Fixture, server: ServerId, disk: Arc<dyn Disk>) {
+    let genesis = |region: RegionId| Ok(fixture.genesis[region.index()].clone());
+    init(&fixture.world, &fixture.server_keys[server.index()], disk, genesis)
+        .expect("the disk is blank and sound");
+}
+
+/// Starts a server on whatever its disk holds.
+pub fn start(
+    fixture: &Fixture,
+    server: ServerId,
+    disk: Arc<dyn Disk>,
+    now: Moment,
+) -> Result<Node, ServerError> {
+    let config = Config {
+        world: fixture.world.clone(),
+        key: fixture.server_keys[server.index()].clone(),
+        rules: Arc::new(StandardRules),
+        disk,
+        entropy: *blake3::hash(&encode(&(server, now.0))).as_bytes(),
+        segment_bytes: 1 << 16,
+    };
+    Node::start(config, at(&fixture.world, now))
+}
+
+/// Every server of a world, in order.
+pub struct Huddle<M> {
+    pub machines: Vec<M>,
+    pub now: Moment,
+    world: Arc<World>,
+    sent: Vec<Sent>,
+}
+
+impl<M: Machine> Huddle<M> {
+    pub fn new(world: Arc<World>, machine: impl FnMut(ServerId) -> M) -> Self {
+        let sent = world.server_ids().map(|_| Sent::default()).collect();
+        Self { machines: world.server_ids().map(machine).collect(), now: Moment(0), world, sent }
+    }
+
+    pub fn deliver(&mut self, to: ServerId, event: LinkEvent) {
+        let now = at(&self.world, self.now);
+        self.machines[to.index()].handle(now, event, &mut self.sent[to.index()]);
+    }
+
+    /// `tap` sees each frame that is sent, with its sender. It is all that becomes of a client's.
+    pub fn run_for(&mut self, time: Duration, mut tap: impl FnMut(ServerId, Link, &Bytes)) {
+        let end = self.now + time;
+        while self.now < end {
+            let mut next = end;
+            for (machine, sent) in self.machines.iter_mut().zip(&mut self.sent) {
+                let wake = machine.step(at(&self.world, self.now), sent);
+                next = next.min(wake.expect("the disk does not fail"));
+                while let Some(job) = machine.take_job() {
+                    job.run(&mut || {});
+                }
+            }
+            for from in self.world.server_ids() {
+                for (link, frame) in mem::take(&mut self.sent[from.index()].0) {
+                    tap(from, link, &frame);
+                    if let Link::Server(to) = link {
+                        self.deliver(to, LinkEvent::Frame(Link::Server(from), frame));
+                        next = self.now;
+                    }
+                }
+            }
+            self.now = next.max(self.now);
+        }
+    }
+}
