@@ -33,6 +33,10 @@ pub(crate) struct CatchUp {
 }
 
 impl CatchUp {
+    pub fn best(&self) -> Option<&Arc<Commit>> {
+        self.best.as_ref()
+    }
+
     pub fn proven_height(&self) -> Height {
         self.best.as_ref().map_or(Height(0), |best| best.header.height)
     }

@@ -17,6 +17,8 @@ pub(crate) struct Ballot {
     /// At most one for each seat, round and kind, in order of arrival.
     pub claims: Vec<SignedClaim>,
     pub polkas: Vec<(Hash, Certificate)>,
+    /// This height's certificate, from a mate that may never send the block.
+    pub certified: Option<Arc<Commit>>,
     blocks: Vec<(Arc<Block>, Moment)>,
     /// For seats that say that they are further ahead than we keep claims for.
     far: BTreeMap<Seat, Round>,
@@ -26,7 +28,7 @@ impl Ballot {
     pub fn new(height: Height, leader: Seat) -> Self {
         let (claims, polkas, blocks, far) =
             (Vec::with_capacity(10), Vec::new(), Vec::new(), BTreeMap::new());
-        Self { height, leader, round: Round(0), claims, polkas, blocks, far }
+        Self { height, leader, round: Round(0), claims, polkas, certified: None, blocks, far }
     }
 
     /// Adds a claim of this height, or returns the evidence that it completes.
@@ -186,7 +188,8 @@ impl Ballot {
 
     /// The precommit that a quorum has made, if there is one for a block.
     pub fn decision(&self, turn: &Turn) -> Option<Claim> {
-        self.quorums(turn, ClaimKind::Precommit).next()
+        let certified = self.certified.as_ref().map(|commit| commit.claim());
+        certified.or_else(|| self.quorums(turn, ClaimKind::Precommit).next())
     }
 
     fn quorums(&self, turn: &Turn, kind: ClaimKind) -> impl Iterator<Item = Claim> {

@@ -150,11 +150,13 @@ impl Voter {
         let any = !self.asked.is_empty();
         for claim in self.asked.drain(..) {
             assert!(!pledges.cover(&claim), "the driver voted twice in one slot");
+            let opens_round = pledges.height != claim.height
+                || pledges.claims.iter().all(|ours| ours.round != claim.round);
             let mut log = |turn: &mut Turn, record: Record| {
                 pledges.note(&record);
                 turn.emit(Effect::Log(record));
             };
-            if claim.round > Round(0) && claim.kind == ClaimKind::Prevote {
+            if claim.round > Round(0) && opens_round {
                 log(turn, Record::Heard(ballot.around(claim.round).cloned().collect()));
             }
             if let (ClaimKind::Precommit, Some(value)) = (claim.kind, claim.value) {

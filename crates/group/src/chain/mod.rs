@@ -197,15 +197,32 @@ impl Chain {
         servers.contains(&turn.me.server_at(self.ballot.leader)) && self.watch.convict(height)
     }
 
+    /// Takes the highest verified commit that a mate has shown. If it is this height's, the mate
+    /// may be the only one to have committed it, and may lie or be gone. But f+1 honest members
+    /// have its block on disk, as their lock, and so perhaps do we.
+    pub fn hear_certified(&mut self, commit: Option<&Arc<Commit>>, pledges: &Pledges) {
+        let Some(commit) = commit.filter(|commit| commit.header.height == self.ballot.height)
+        else {
+            return;
+        };
+        self.ballot.certified = Some(commit.clone());
+        if let Some((block, _)) = &pledges.lock
+            && block.header == commit.header
+            && self.ballot.block(commit.header.hash()).is_none()
+        {
+            self.ballot.keep_block(block.clone(), self.began);
+        }
+    }
+
     /// The block that a quorum has precommitted at this height, if we have both.
     pub fn decided(&self, turn: &Turn) -> Option<Decided> {
         let claim = self.ballot.decision(turn).filter(|claim| claim.value != self.refuted)?;
         let (block, _) = self.ballot.block(claim.value?)?;
-        let certificate = Certificate { round: claim.round, seals: self.ballot.seals(&claim) };
-        Some(Decided {
-            commit: Arc::new(Commit { header: block.header.clone(), certificate }),
-            inputs: block.inputs.clone(),
-        })
+        let commit = self.ballot.certified.clone().unwrap_or_else(|| {
+            let certificate = Certificate { round: claim.round, seals: self.ballot.seals(&claim) };
+            Arc::new(Commit { header: block.header.clone(), certificate })
+        });
+        Some(Decided { commit, inputs: block.inputs.clone() })
     }
 
     /// Executes a block on the tip, unless that is done already, and says whether its header is true.
