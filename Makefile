@@ -1,4 +1,4 @@
-.PHONY: build test demo bench
+.PHONY: build test planted demo bench
 
 build:
 	cargo build --release --locked
@@ -19,3 +19,7 @@ bench: build
 		target/release/baton run scenarios/$$name.toml --report target/bench/$$name.json || status=1; \
 		echo; \
 	done; exit $$status
+
+# Tests the tests: each bug in planted/bugs.toml must make the simulator fail. Needs Python 3.11.
+planted:
+	python3 planted/plant.py
