@@ -118,7 +118,7 @@ impl Simulation {
         let Server { id, resumes, .. } = self.servers[host];
         for (to, frame) in frames {
             self.digest.update(&resumes.0.to_le_bytes()).update(&frame);
-            self.judge.wire.on_frame(id, to, &frame, &self.servers)?;
+            self.judge.wire.on_frame(id, to, &frame, &self.servers[host].repute)?;
             self.network.send(resumes, host, to, frame);
         }
         Ok(())

@@ -88,7 +88,7 @@ impl Stage {
             agency_keys,
             genesis,
             uses_ed25519,
-            segment_bytes: dice.among([8, 16, 32, 64]) << 10,
+            segment_bytes: dice.among([32, 64, 128, 256]) << 10,
             latency: dice.micros(200..=20_000),
         }
     }

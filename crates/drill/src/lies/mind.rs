@@ -21,6 +21,7 @@ use super::{
     ring::Ring,
     silent::Silent,
     theft::Theft,
+    transplant::Transplant,
     trick::{BEAT, Scene, Trick},
     wire::Letter,
 };
@@ -96,9 +97,13 @@ impl Mind {
             Lie::Flood => Some(Box::new(Flood::new(self.flood_per_s))),
         };
         let ring: Box<dyn Trick> = Box::<Ring>::default();
+        let mut tricks: Vec<_> = [ring].into_iter().chain(own).collect();
+        if order.how == Lie::Replay {
+            tricks.push(Box::<Transplant>::default());
+        }
         Role {
             order: order.clone(),
-            tricks: [ring].into_iter().chain(own).collect(),
+            tricks,
             rng: Purpose::Lie.rng(order.fault as u64, self.pen.me.index()),
             beats: 0,
         }

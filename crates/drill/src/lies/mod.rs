@@ -19,6 +19,7 @@ mod silent;
 #[cfg(test)]
 mod tests;
 mod theft;
+mod transplant;
 mod trick;
 mod wire;
 

@@ -181,7 +181,10 @@ impl Client {
 
     fn on_news(&mut self, news: News, judge: &mut Judge) -> Result<(), Failure> {
         let entry = match news {
-            News::Block(_, block) => self.on_block(&block, judge),
+            News::Block(_, block) => {
+                judge.wire.on_commit(&block.certified.commit)?;
+                self.on_block(&block, judge)
+            }
             News::Answer(answer) => {
                 self.traffic.on_answer(&answer);
                 let applied = Fate::Applied { region: answer.block.region(), tick: answer.tick };

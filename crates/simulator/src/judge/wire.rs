@@ -3,7 +3,11 @@
 //! It uses none of the servers' own checks: a certificate is held against the votes that were
 //! really cast.
 
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+};
 
 use baton_group::Message;
 use baton_protocol::*;
@@ -12,7 +16,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use super::{Failure, require};
-use crate::server::Server;
+use crate::server::Repute;
 
 /// A place in which a server may say one thing.
 type Slot = (ServerId, RegionId, Height, Round, mem::Discriminant<ClaimKind>);
@@ -27,14 +31,23 @@ pub struct Wire {
     doomed: Option<(RegionId, bool)>,
     said: FxHashMap<Slot, Claim>,
     committed: BTreeMap<(RegionId, Height), Hash>,
+    /// Servers that may have cast votes which are not in `said`.
+    unwatched: BTreeSet<ServerId>,
     /// Frames for a whole group are often the same, and are read once.
     last: Bytes,
 }
 
 impl Wire {
     pub fn new(world: Arc<World>, doomed: Option<RegionId>) -> Self {
-        let (said, committed, last) = Default::default();
-        Self { world, doomed: doomed.map(|region| (region, false)), said, committed, last }
+        let (said, committed, unwatched, last) = Default::default();
+        Self {
+            world,
+            doomed: doomed.map(|region| (region, false)),
+            said,
+            committed,
+            unwatched,
+            last,
+        }
     }
 
     pub fn forked(&self) -> Option<RegionId> {
@@ -46,30 +59,29 @@ impl Wire {
         from: ServerId,
         to: Link,
         frame: &Bytes,
-        servers: &[Server],
+        repute: &Repute,
     ) -> Result<(), Failure> {
-        if servers[from.index()].repute.has_lied
-            || mem::replace(&mut self.last, frame.clone()) == frame
-        {
+        self.unwatched.extend(repute.may_equivocate().then_some(from));
+        if repute.has_lied || mem::replace(&mut self.last, frame.clone()) == frame {
             return Ok(());
         }
         let undecodable = |error| Failure::new(format!("honest server {from} sends {error}"));
         if matches!(to, Link::Client { .. }) {
             return match decode(frame).map_err(undecodable)? {
-                Response::Block(block) => self.on_commit(&block.commit, servers),
+                Response::Block(block) => self.on_commit(&block.commit),
                 _ => Ok(()),
             };
         }
         for envelope in decode::<PeerFrame>(frame).map_err(undecodable)?.envelopes {
             tracing::trace!(?to, ?envelope);
             match &envelope.message {
-                Message::Claim(signed) => self.on_claim(from, signed, servers)?,
+                Message::Claim(signed) => self.on_claim(from, signed, repute)?,
                 Message::Parcel(Parcel { commit, .. })
                 | Message::Head { commit: Some(commit), .. } => {
-                    self.on_commit(commit, servers)?;
+                    self.on_commit(commit)?;
                 }
                 Message::Fetched { blocks, .. } => {
-                    blocks.iter().try_for_each(|block| self.on_commit(&block.commit, servers))?;
+                    blocks.iter().try_for_each(|block| self.on_commit(&block.commit))?;
                 }
                 _ => {}
             }
@@ -81,7 +93,7 @@ impl Wire {
         &mut self,
         from: ServerId,
         signed: &SignedClaim,
-        servers: &[Server],
+        repute: &Repute,
     ) -> Result<(), Failure> {
         let claim = signed.claim;
         let signer = self.world.region(claim.region).servers[signed.seat.index()];
@@ -91,13 +103,14 @@ impl Wire {
         }
         let earlier = self.said.insert(slot(signer, &claim), claim).unwrap_or(claim);
         require!(
-            earlier == claim || servers[from.index()].repute.may_equivocate(),
+            earlier == claim || repute.may_equivocate(),
             "honest server {from} signs twice in one slot: {earlier:?} and {claim:?}"
         );
         Ok(())
     }
 
-    fn on_commit(&mut self, commit: &Commit, servers: &[Server]) -> Result<(), Failure> {
+    /// A commit that an honest server has sent, or a client has accepted.
+    pub fn on_commit(&mut self, commit: &Commit) -> Result<(), Failure> {
         let (Header { region, height, .. }, hash) = (&*commit.header, commit.header.hash());
         if *self.committed.entry((*region, *height)).or_insert(hash) != hash {
             let doomed = self.doomed.as_mut().filter(|(doomed, _)| doomed == region);
@@ -111,7 +124,7 @@ impl Wire {
         let has_voted = |(signer, seat): &(&ServerId, u8)| {
             let said = self.said.get(&slot(**signer, &claim)) == Some(&claim);
             commit.certificate.seals.iter().any(|(sealed, _)| sealed.0 == *seat)
-                && (said || servers[signer.index()].repute.may_be_convicted())
+                && (said || self.unwatched.contains(*signer))
         };
         let votes = group.iter().zip(0..).filter(has_voted).count();
         require!(

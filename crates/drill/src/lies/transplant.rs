@@ -1,0 +1,52 @@
+//! Frames an honest server with two of its true votes, from different regions or rounds, passed off
+//! as one slot's. Only the signature says where a vote belongs.
+
+use std::collections::VecDeque;
+
+use baton_group::{Envelope, Message};
+use baton_protocol::*;
+
+use super::trick::{Scene, Trick};
+
+const VOTES_KEPT: usize = 128;
+
+#[derive(Default)]
+pub(super) struct Transplant {
+    votes: VecDeque<(ServerId, SignedClaim)>,
+    frame_ups: [Option<Evidence>; 2],
+}
+
+impl Trick for Transplant {
+    fn hear(&mut self, scene: &mut Scene, envelope: &Envelope) {
+        let Message::Claim(vote @ SignedClaim { claim, seat, .. }) = &envelope.message else {
+            return;
+        };
+        let signer = scene.pen.world.server_at(claim.region, *seat);
+        let Some(signer) = signer.filter(|_| !scene.is_accomplice(claim.region, *seat)) else {
+            return;
+        };
+        for (_, other) in self.votes.iter().filter(|(server, _)| *server == signer) {
+            let moved = [
+                Claim { region: claim.region, ..other.claim },
+                Claim { round: claim.round, ..other.claim },
+            ];
+            for (moved, frame_up) in moved.into_iter().zip(&mut self.frame_ups) {
+                if moved.shares_slot_with(claim) && moved != *claim {
+                    let second =
+                        SignedClaim { claim: moved, seat: *seat, seal: other.seal.clone() };
+                    *frame_up = Some(Evidence::Equivocation([vote.clone(), second].into()));
+                }
+            }
+        }
+        self.votes.truncate(VOTES_KEPT - 1);
+        self.votes.push_front((signer, vote.clone()));
+    }
+
+    fn beat(&mut self, scene: &mut Scene, beat: u64) {
+        if scene.dares(beat + 75, 150)
+            && let Some(evidence) = self.frame_ups[scene.roll(2) as usize].take()
+        {
+            scene.tell_group(evidence.region(), &Message::Evidence(evidence));
+        }
+    }
+}
