@@ -7,6 +7,9 @@ use baton_region::StandardRules;
 
 use crate::{clock::DAWN_UNIX_US, dice::Dice};
 
+/// The first agencies command, and the rest have the servers. A liar holds its agency's key, and so
+/// can spend that agency's quota: nothing is promised to a rogue about its own commands.
+pub const COMMANDING_AGENCIES: u16 = 3;
 /// The servers have this long to find each other before tick 0.
 const PRELUDE_MS: u64 = 300;
 /// One seed in this many signs with Ed25519, which makes it several times dearer.
@@ -36,7 +39,8 @@ impl Stage {
         let agencies = dice.roll(size + u16::from(collusion)..=servers);
         let mut keys =
             |count| Vec::from_iter((0..count).map(|_| SecretKey::from_seed(dice.bytes())));
-        let (mut server_keys, mut agency_keys) = (keys(servers), keys(agencies));
+        let (mut server_keys, mut agency_keys) =
+            (keys(servers), keys(COMMANDING_AGENCIES + agencies));
         let count = if f == 1 { dice.among([2, 2, 3, 3, 4, 5]) } else { 2 };
         let (rects, tick_hz) = (tiling(dice, count), dice.among([10, 20, 20]));
         let (mut regions, mut genesis) = (Vec::new(), Vec::new());
@@ -55,13 +59,13 @@ impl Stage {
                 bounds: *bounds,
                 servers: group.into_iter().map(ServerId).collect(),
                 first_leader: Seat(dice.roll(0..size as u8)),
-                steward: AgencyId(dice.roll(0..agencies)),
+                steward: AgencyId(dice.roll(0..COMMANDING_AGENCIES)),
                 genesis: CheckpointId::of(Height(0), Tick(0), &encode(&checkpoint)),
             });
             genesis.push(checkpoint);
         }
         let server = |(key, n): (&SecretKey, u16)| Server {
-            agency: AgencyId(n % agencies),
+            agency: AgencyId(COMMANDING_AGENCIES + n % agencies),
             key: key.public(),
             address: String::new(),
         };
@@ -144,9 +148,6 @@ fn tiling(dice: &mut Dice, count: usize) -> Vec<Rect> {
     }
     rects
 }
-
-/// Only the first agencies command entities, so that their quotas are met.
-pub const COMMANDING_AGENCIES: u16 = 3;
 
 fn founder(dice: &mut Dice, rects: &[Rect], home: Rect, tick_hz: u32) -> Entity {
     let Spawn { kind, at, speed, plan, attributes } = newcomer(dice, rects, home);
