@@ -7,6 +7,7 @@ mod custody;
 mod drill;
 mod enrol;
 mod export;
+mod gateway;
 mod init;
 mod init_disks;
 mod record;
@@ -31,6 +32,7 @@ pub enum Command {
     Init(init::Init),
     Up(up::Up),
     Serve(serve::Serve),
+    Gateway(gateway::Gateway),
     Status(status::Status),
     Watch(watch::Watch),
     Snapshot(snapshot::Snapshot),
@@ -55,7 +57,7 @@ pub enum Command {
 impl Command {
     /// A server's log is all that it says. The other commands' results speak for them.
     pub fn log_level(&self) -> LevelFilter {
-        if matches!(self, Self::Serve(_) | Self::DrillServer(_)) {
+        if matches!(self, Self::Serve(_) | Self::Gateway(_) | Self::DrillServer(_)) {
             LevelFilter::INFO
         } else {
             LevelFilter::WARN
@@ -70,6 +72,7 @@ impl Command {
             Self::Init(command) => command.run(),
             Self::Up(command) => command.run(),
             Self::Serve(command) => command.run(),
+            Self::Gateway(command) => command.run(),
             Self::Status(command) => command.run(),
             Self::Watch(command) => command.run(),
             Self::Snapshot(command) => command.run(),

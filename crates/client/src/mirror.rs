@@ -85,6 +85,17 @@ impl Mirror {
         self.frozen.values()
     }
 
+    /// The open release with this number on the border with `to`.
+    pub fn release(&self, to: RegionId, number: u64) -> Option<&Frozen> {
+        self.frozen.get(&(to, number))
+    }
+
+    /// Those aboard a live vehicle, in order of id.
+    pub fn riders(&self, vehicle: EntityId) -> impl Iterator<Item = EntityId> {
+        let pairs = self.aboard.range((vehicle, EntityId(0))..=(vehicle, EntityId(u64::MAX)));
+        pairs.map(|(_, rider)| *rider)
+    }
+
     /// Where a live entity is at the mirror's tick.
     pub fn position(&self, entity: &Entity) -> Point {
         self.position_at(entity, self.tick)
@@ -134,8 +145,7 @@ impl Mirror {
             Event::Retired(id) => drop(self.take(*id)?),
             Event::Released { to, number, id, motion, .. } => {
                 let entity = Entity { motion: *motion, status: Status::Free, ..self.take(*id)? };
-                let pairs = self.aboard.range((*id, EntityId(0))..=(*id, EntityId(u64::MAX)));
-                let riders: Vec<_> = pairs.map(|(_, rider)| *rider).collect();
+                let riders: Vec<_> = self.riders(*id).collect();
                 let riders = riders.into_iter().filter_map(|rider| self.take(rider)).collect();
                 self.freeze((*to, *number), self.tick, entity, riders);
             }

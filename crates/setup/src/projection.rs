@@ -37,13 +37,16 @@ impl Projection {
         [wrapped(self.origin[0] + metres(point.x) / east), self.origin[1] + metres(point.y) / north]
     }
 
-    /// `None` if it is further from the origin than any world reaches.
-    pub fn point(&self, [longitude, latitude]: [f64; 2]) -> Option<Point> {
+    /// Metres from the origin, however far.
+    pub fn east_north(&self, [longitude, latitude]: [f64; 2]) -> [f64; 2] {
         let [east, north] = self.metres_per_degree;
-        Some(Point {
-            x: millimetres(wrapped(longitude - self.origin[0]) * east)?,
-            y: millimetres((latitude - self.origin[1]) * north)?,
-        })
+        [wrapped(longitude - self.origin[0]) * east, (latitude - self.origin[1]) * north]
+    }
+
+    /// `None` if it is further from the origin than any world reaches.
+    pub fn point(&self, lon_lat: [f64; 2]) -> Option<Point> {
+        let [x, y] = self.east_north(lon_lat).map(millimetres);
+        Some(Point { x: x?, y: y? })
     }
 }
 

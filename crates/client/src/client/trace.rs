@@ -13,6 +13,8 @@ pub struct Found {
     pub region: RegionId,
     pub tick: Tick,
     pub listed: Listed,
+    /// What it is aboard.
+    pub vehicle: Option<Entity>,
 }
 
 /// P2: a handoff that was done, with both its certificates.
@@ -47,7 +49,11 @@ impl Client {
             }
             let snapshot = self.snapshot(&regions, None, deadline - now().steady).wait()?;
             if let Some((region, listed)) = snapshot.find(id) {
-                return Ok(Found { region, tick: snapshot.tick, listed: listed.clone() });
+                let vehicle = match listed.entity.status {
+                    Status::Aboard(id) => snapshot.find(id).map(|(_, it)| it.entity.clone()),
+                    _ => None,
+                };
+                return Ok(Found { region, tick: snapshot.tick, listed: listed.clone(), vehicle });
             }
             has_slipped = true;
         }

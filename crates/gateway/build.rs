@@ -1,0 +1,37 @@
+//! Compiles `proto/`, with no need for `protoc`, and makes each message its own JSON too.
+
+use std::{env, error::Error, fs, path::PathBuf};
+
+use prost_types::field_descriptor_proto::{Label, Type};
+
+fn main() -> Result<(), Box<dyn Error>> {
+    println!("cargo::rerun-if-changed=../../proto");
+    let mut compiler = protox::Compiler::new(["../../proto"])?;
+    compiler.include_imports(true).include_source_info(true).open_file("baton/v1/gateway.proto")?;
+    let out = PathBuf::from(env::var("OUT_DIR")?);
+    fs::write(out.join("descriptors.bin"), compiler.encode_file_descriptor_set())?;
+
+    let descriptors = compiler.file_descriptor_set();
+    let mut builder = tonic_prost_build::configure()
+        .build_client(false)
+        .type_attribute(".", "#[derive(serde::Serialize, serde::Deserialize)]")
+        .message_attribute(".", "#[serde(default, deny_unknown_fields)]")
+        .enum_attribute(".", "#[serde(rename_all = \"snake_case\")]")
+        .message_attribute(".baton.v1.Command", "#[serde(transparent)]")
+        .message_attribute(".baton.v1.Plan", "#[serde(transparent)]")
+        .field_attribute("KIND_UNSPECIFIED", "#[serde(skip_deserializing)]");
+    for message in descriptors.file.iter().flat_map(|file| &file.message_type) {
+        for field in &message.field {
+            let enumeration = field.type_name().trim_start_matches(".baton.v1.");
+            let codec = match (field.r#type(), field.label()) {
+                (Type::Bytes, _) => "hex".to_owned(),
+                (Type::Enum, Label::Repeated) => format!("words::Many::<{enumeration}>"),
+                (Type::Enum, _) => format!("words::One::<{enumeration}>"),
+                _ => continue,
+            };
+            let path = format!(".baton.v1.{}.{}", message.name(), field.name());
+            builder = builder.field_attribute(path, format!("#[serde(with = \"{codec}\")]"));
+        }
+    }
+    Ok(builder.compile_fds(descriptors)?)
+}

@@ -1,0 +1,28 @@
+//! The messages of `proto/`, and the way between them and the protocol's own types.
+
+pub mod columns;
+pub mod incoming;
+pub mod outgoing;
+mod words;
+
+tonic::include_proto!("baton.v1");
+
+/// For reflection.
+pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
+
+/// gRPC clients refuse a message of over 4 MiB unless they are told otherwise.
+const MESSAGE_BYTES_FULL: usize = 1 << 20;
+/// More than an entity takes in any message, apart from its attributes and its agency's name.
+const ENTITY_BYTES: usize = 128;
+
+/// Takes as many items as one message should hold.
+pub fn take_part<T>(items: &mut impl Iterator<Item = T>, extra: impl Fn(&T) -> usize) -> Vec<T> {
+    let (mut part, mut bytes) = (Vec::new(), 0);
+    while bytes < MESSAGE_BYTES_FULL
+        && let Some(item) = items.next()
+    {
+        bytes += ENTITY_BYTES + extra(&item);
+        part.push(item);
+    }
+    part
+}

@@ -1,0 +1,131 @@
+//! From the protocol's numbers to names, metres and degrees.
+
+use baton_client::VerifiedBlock;
+use baton_protocol::*;
+use baton_setup::{Projection, metres};
+
+use crate::{api, seen::Seen};
+
+impl From<Kind> for api::Kind {
+    fn from(kind: Kind) -> Self {
+        match kind {
+            Kind::Person => Self::Person,
+            Kind::Vehicle => Self::Vehicle,
+            Kind::Aircraft => Self::Aircraft,
+            Kind::Fire => Self::Fire,
+        }
+    }
+}
+
+pub fn world(world: &World, agency: AgencyId) -> api::World {
+    let region = |id: RegionId| api::Region {
+        region: id.0.into(),
+        bounds: Some(area(world, world.region(id).bounds)),
+        group: servers(world, &world.region(id).servers),
+        steward: agency_name(world, world.region(id).steward),
+        neighbours: world.neighbours(id).iter().map(|neighbour| neighbour.0.into()).collect(),
+    };
+    api::World {
+        id: world.id().to_string(),
+        name: world.name.clone(),
+        agency: agency_name(world, agency),
+        start_unix_ms: world.start_unix_ms,
+        tick_hz: world.tick_hz,
+        f: world.f.into(),
+        bounds: Some(area(world, world.bounds())),
+        agencies: world.agencies.iter().map(|agency| agency.name.clone()).collect(),
+        servers: world.server_ids().map(|id| server(world, id)).collect(),
+        regions: world.region_ids().map(region).collect(),
+    }
+}
+
+fn area(world: &World, rect: Rect) -> api::Area {
+    let place = |point: Point| {
+        let [lon, lat] = Projection::new(world.origin).lon_lat(point).map(Some);
+        Some(api::Place { x_m: Some(metres(point.x)), y_m: Some(metres(point.y)), lon, lat })
+    };
+    api::Area { south_west: place(rect.min), north_east: place(rect.max) }
+}
+
+/// Empty for an agency that the world lacks, which only a group that colludes could certify.
+fn agency_name(world: &World, agency: AgencyId) -> String {
+    world.agencies.get(agency.index()).map(|agency| agency.name.clone()).unwrap_or_default()
+}
+
+pub fn server(world: &World, id: ServerId) -> api::Server {
+    let agency = agency_name(world, world.servers[id.index()].agency);
+    api::Server { server: id.0.into(), agency }
+}
+
+pub fn servers(world: &World, ids: &[ServerId]) -> Vec<api::Server> {
+    ids.iter().map(|id| server(world, *id)).collect()
+}
+
+pub fn entity(world: &World, seen: &Seen) -> api::Entity {
+    let Seen { entity, position, velocity, .. } = *seen;
+    let [lon, lat] = Projection::new(world.origin).lon_lat(position);
+    let (state, to) = seen.state();
+    api::Entity {
+        id: entity.id.0,
+        kind: api::Kind::from(entity.kind).into(),
+        agency: agency_name(world, entity.agency),
+        region: seen.region.0.into(),
+        tick: seen.tick.0,
+        x_m: metres(position.x),
+        y_m: metres(position.y),
+        lon,
+        lat,
+        vx_mps: metres(velocity.x),
+        vy_mps: metres(velocity.y),
+        speed_mps: f64::from(entity.speed) / 1e3,
+        state: state.into(),
+        to: to.map(|to| to.0.into()),
+        vehicle: seen.vehicle().map(|vehicle| vehicle.0),
+        hops: entity.hops,
+        attributes: entity.attributes.to_vec(),
+    }
+}
+
+pub fn entities(world: &World, tick: Tick, seen: &[Seen]) -> api::Entities {
+    api::Entities { tick: tick.0, entities: seen.iter().map(|seen| entity(world, seen)).collect() }
+}
+
+/// The proof of something that happened at `tick`. With `whole`, it holds the block itself.
+pub fn certificate(
+    world: &World,
+    block: &VerifiedBlock,
+    tick: Tick,
+    whole: bool,
+) -> api::Certificate {
+    let Commit { header, certificate } = &*block.certified.commit;
+    let seats = certificate.seals.iter().map(|(seat, _)| *seat);
+    let signers = Vec::from_iter(seats.filter_map(|seat| world.server_at(header.region, seat)));
+    api::Certificate {
+        region: header.region.0.into(),
+        tick: tick.0,
+        height: header.height.0,
+        round: certificate.round.0,
+        header: header.hash().to_string(),
+        signers: servers(world, &signers),
+        block: if whole { encode::<CertifiedBlock>(&block.certified) } else { Vec::new() },
+    }
+}
+
+impl api::Entity {
+    /// Its attributes, if they are a short line of text.
+    pub fn name(&self) -> Option<&str> {
+        const NAME_BYTES_MAX: usize = 64;
+        // XML has no way to write the two that are not characters.
+        let is_plain = |c: char| !c.is_control() && !matches!(c, '\u{fffe}' | '\u{ffff}');
+        let text = str::from_utf8(&self.attributes).ok()?;
+        ((1..=NAME_BYTES_MAX).contains(&text.len()) && text.chars().all(is_plain)).then_some(text)
+    }
+}
+
+/// When a tick was due, such as `2027-03-01T09:00:00.050Z`.
+pub fn time(world: &World, tick: Tick) -> String {
+    // The last that four digits of year can hold.
+    const LATEST_US: u64 = 253_402_300_799_000_000;
+    let due = std::time::Duration::from_micros((world.due_us(tick) as u64).min(LATEST_US));
+    humantime::format_rfc3339_millis(std::time::UNIX_EPOCH + due).to_string()
+}

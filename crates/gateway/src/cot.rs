@@ -1,0 +1,142 @@
+//! Cursor-on-Target, as TAK reads it: one XML event after another, with nothing between them.
+//!
+//! Each round repeats every entity, because TAK forgets one that is not refreshed. That is also how
+//! it comes to grey out an entity that has been retired, or whose region has stopped.
+
+use std::{io, sync::Arc, time::Duration};
+
+use baton_protocol::{Tick, World};
+use futures_util::{Stream, StreamExt, stream};
+use quick_xml::escape::escape;
+use tokio::{
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt},
+    net::TcpListener,
+};
+use tokio_rustls::TlsAcceptor;
+
+use crate::{
+    Gateway,
+    api::{self, outgoing::time},
+    error::Result,
+    filter::Filter,
+    http::Params,
+};
+
+const ROUND: Duration = Duration::from_secs(2);
+const STALE_SECONDS: u32 = 10;
+/// A phone slows down with more markers than this.
+const LIMIT_DEFAULT: u32 = 2_000;
+const LIMIT_MAX: u32 = 100_000;
+/// A client that takes this long over a handshake or a round is dropped.
+const CLIENT_TIME: Duration = Duration::from_secs(30);
+
+pub const PROLOGUE: &str = r#"<?xml version="1.0" encoding="UTF-8" standalone="yes"?>"#;
+
+#[derive(Clone)]
+pub struct Feed {
+    gateway: Arc<Gateway>,
+    filter: Filter,
+    limit: usize,
+}
+
+impl Feed {
+    pub fn new(gateway: Arc<Gateway>, mut params: Params) -> Result<Self> {
+        let filter = Filter::new(gateway.world(), params.filter()?)?;
+        let limit = params.count("limit", LIMIT_DEFAULT, LIMIT_MAX)? as usize;
+        params.finish()?;
+        Ok(Self { gateway, filter, limit })
+    }
+
+    pub async fn round(&self) -> Result<String> {
+        let present = self.gateway.present(&self.filter, self.limit).await?;
+        let world = self.gateway.world();
+        Ok(present.entities.iter().map(|entity| event(world, entity, present.tick)).collect())
+    }
+
+    /// Until the gateway stops. A slow reader gets fewer rounds, each of them current.
+    pub fn rounds(self) -> impl Stream<Item = String> {
+        let stopping = self.gateway.stopping.clone().cancelled_owned();
+        let rounds = stream::unfold((self, Duration::ZERO), async |(feed, pause)| {
+            tokio::time::sleep(pause).await;
+            let round = feed.round().await.inspect_err(|error| tracing::warn!(%error, "no round"));
+            Some((round.unwrap_or_default(), (feed, ROUND)))
+        });
+        rounds.take_until(stopping)
+    }
+}
+
+fn event(world: &World, entity: &api::Entity, now: Tick) -> String {
+    let api::Entity { id, region, lat, lon, vx_mps, vy_mps, .. } = entity;
+    let (kind, cot_type) = match entity.kind() {
+        api::Kind::Person => ("person", "a-n-G"),
+        api::Kind::Vehicle => ("vehicle", "a-f-G-E-V-C"),
+        api::Kind::Aircraft => ("aircraft", "a-f-A-C"),
+        api::Kind::Fire | api::Kind::Unspecified => ("fire", "a-h-X-i-f-w"),
+    };
+    let tick = Tick(entity.tick);
+    let (start, stale) = (time(world, tick), time(world, tick.plus(STALE_SECONDS * world.tick_hz)));
+    let callsign = escape(entity.name().map_or_else(|| format!("{kind} {id}"), str::to_owned));
+    let (course, speed) =
+        (vx_mps.atan2(*vy_mps).to_degrees().rem_euclid(360.0), vx_mps.hypot(*vy_mps));
+
+    let mut remarks = format!("Commanded by {}. Owned by region {region}.", escape(&entity.agency));
+    if let Some(to) = entity.to {
+        let state = entity.state().as_str_name().trim_start_matches("STATE_").to_lowercase();
+        remarks += &format!(" At the border with region {to}: {state}.");
+    }
+    if tick < now {
+        remarks += " STALE: its region is not being heard from.";
+    }
+    // 9999999 is "unknown", and how="m-s" is "simulated".
+    format!(
+        "<event version=\"2.0\" uid=\"baton.{world:.8}.{id}\" type=\"{cot_type}\" how=\"m-s\" \
+         time=\"{start}\" start=\"{start}\" stale=\"{stale}\">\
+         <point lat=\"{lat:.7}\" lon=\"{lon:.7}\" hae=\"9999999.0\" ce=\"1.0\" le=\"9999999.0\"/>\
+         <detail><contact callsign=\"{callsign}\"/>\
+         <track course=\"{course:.1}\" speed=\"{speed:.2}\"/>\
+         <remarks>{remarks}</remarks></detail></event>",
+        world = world.id(),
+    )
+}
+
+pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, feed: Feed) {
+    while let Some(accepted) = feed.gateway.stopping.run_until_cancelled(listener.accept()).await {
+        let Ok((socket, peer)) = accepted else {
+            // Out of file descriptors, most likely.
+            tokio::time::sleep(ROUND).await;
+            continue;
+        };
+        let (tls, feed) = (tls.clone(), feed.clone());
+        let serve = async move {
+            match tls {
+                Some(tls) => stream_to(in_time(tls.accept(socket)).await?, feed).await,
+                None => stream_to(socket, feed).await,
+            }
+        };
+        tokio::spawn(async move {
+            let ended = serve.await;
+            tracing::info!(%peer, ?ended, "a Cursor-on-Target client has gone");
+        });
+    }
+}
+
+async fn stream_to(socket: impl AsyncRead + AsyncWrite, feed: Feed) -> io::Result<()> {
+    let (mut from, mut to) = tokio::io::split(socket);
+    let write = async {
+        let mut rounds = std::pin::pin!(feed.rounds());
+        while let Some(round) = rounds.next().await {
+            in_time(async { to.write_all(round.as_bytes()).await.and(to.flush().await) }).await?;
+        }
+        to.shutdown().await
+    };
+    // TAK sends its own position and pings. They are not commands, but must not fill the socket.
+    let mut nowhere = tokio::io::sink();
+    tokio::select! {
+        ended = write => ended,
+        ended = tokio::io::copy(&mut from, &mut nowhere) => ended.map(drop),
+    }
+}
+
+async fn in_time<T>(work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    tokio::time::timeout(CLIENT_TIME, work).await?
+}

@@ -1,0 +1,131 @@
+//! What went wrong, once, for HTTP and gRPC alike.
+
+use axum::{
+    Json,
+    http::StatusCode,
+    response::{IntoResponse, Response},
+};
+use baton_protocol::Rejection;
+use serde_json::json;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    pub code: Code,
+    pub message: String,
+}
+
+/// `docs/gateway.md` says what each means.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Code {
+    Invalid,
+    Unauthenticated,
+    Forbidden,
+    NotFound,
+    Retired,
+    Impossible,
+    Expired,
+    OutOfRange,
+    TooLarge,
+    NotJson,
+    Exhausted,
+    Inconsistent,
+    Unavailable,
+    Unknown,
+}
+
+impl Code {
+    fn forms(self) -> (&'static str, StatusCode, tonic::Code) {
+        use StatusCode as Http;
+        use tonic::Code as Grpc;
+        match self {
+            Self::Invalid => ("invalid", Http::BAD_REQUEST, Grpc::InvalidArgument),
+            Self::Unauthenticated => ("unauthenticated", Http::UNAUTHORIZED, Grpc::Unauthenticated),
+            Self::Forbidden => ("forbidden", Http::FORBIDDEN, Grpc::PermissionDenied),
+            Self::NotFound => ("not_found", Http::NOT_FOUND, Grpc::NotFound),
+            Self::Retired => ("retired", Http::GONE, Grpc::NotFound),
+            Self::Impossible => ("impossible", Http::CONFLICT, Grpc::FailedPrecondition),
+            Self::Expired => ("expired", Http::CONFLICT, Grpc::Aborted),
+            Self::OutOfRange => ("out_of_range", Http::BAD_REQUEST, Grpc::OutOfRange),
+            Self::TooLarge => ("too_large", Http::PAYLOAD_TOO_LARGE, Grpc::InvalidArgument),
+            Self::NotJson => ("not_json", Http::UNSUPPORTED_MEDIA_TYPE, Grpc::InvalidArgument),
+            Self::Exhausted => ("exhausted", Http::TOO_MANY_REQUESTS, Grpc::ResourceExhausted),
+            Self::Inconsistent => ("inconsistent", Http::BAD_GATEWAY, Grpc::DataLoss),
+            Self::Unavailable => ("unavailable", Http::SERVICE_UNAVAILABLE, Grpc::Unavailable),
+            Self::Unknown => ("unknown", Http::GATEWAY_TIMEOUT, Grpc::DeadlineExceeded),
+        }
+    }
+
+    pub fn word(self) -> &'static str {
+        self.forms().0
+    }
+
+    pub fn because(self, message: impl ToString) -> Error {
+        Error { code: self, message: message.to_string() }
+    }
+}
+
+impl Error {
+    pub fn invalid(message: impl ToString) -> Self {
+        Code::Invalid.because(message)
+    }
+
+    pub fn stopping() -> Self {
+        Code::Unavailable.because("the gateway is stopping")
+    }
+
+    /// Lengthens the path of the field that the message begins with.
+    pub fn within(self, field: &str) -> Self {
+        self.code.because(format!("{field}.{self}"))
+    }
+
+    pub fn json(&self) -> serde_json::Value {
+        json!({"error": {"code": self.code.word(), "message": self.message}})
+    }
+}
+
+impl From<baton_client::Error> for Error {
+    fn from(error: baton_client::Error) -> Self {
+        use baton_client::Error::*;
+        let code = match error {
+            NoSuchRegion(_) | NoSuchServer(_) | NotAnswered | TooLarge { .. } => Code::Invalid,
+            NotAnAgency | NoKey(_) => Code::Forbidden,
+            Backlog => Code::Exhausted,
+            Trimmed { .. } => Code::OutOfRange,
+            NotFound(_) => Code::NotFound,
+            Retired { .. } => Code::Retired,
+            Inconsistent { .. } => Code::Inconsistent,
+            TimedOut(_) | Network(_) | Stopped => Code::Unavailable,
+        };
+        code.because(error)
+    }
+}
+
+impl From<Rejection> for Error {
+    fn from(rejection: Rejection) -> Self {
+        let code = match rejection {
+            Rejection::Replayed | Rejection::Expired => Code::Expired,
+            Rejection::WrongAgency => Code::Forbidden,
+            Rejection::UnknownEntity => Code::NotFound,
+            Rejection::Retired => Code::Retired,
+            Rejection::Malformed => Code::Invalid,
+            Rejection::OverQuota => Code::Exhausted,
+            Rejection::Impossible => Code::Impossible,
+        };
+        code.because(rejection)
+    }
+}
+
+impl From<Error> for tonic::Status {
+    fn from(error: Error) -> Self {
+        Self::new(error.code.forms().2, error.message)
+    }
+}
+
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        (self.code.forms().1, Json(self.json())).into_response()
+    }
+}

@@ -1,0 +1,97 @@
+//! Which entities a reader wants, and so which regions must be read.
+
+use baton_protocol::*;
+use baton_setup::metres;
+
+use crate::{
+    api::{self, incoming},
+    error::{Error, Result},
+    seen::Seen,
+};
+
+#[derive(Clone, Debug)]
+pub struct Filter {
+    /// Cut to the world, so it may be empty.
+    pub area: Rect,
+    /// The only ones to read, in rising order.
+    pub regions: Vec<RegionId>,
+    pub kinds: Kinds,
+    /// Empty for all.
+    agencies: Vec<AgencyId>,
+}
+
+impl Filter {
+    pub fn new(world: &World, given: Option<api::Filter>) -> Result<Self> {
+        let given = given.unwrap_or_default();
+        let area = given.area.map_or(Ok(world.bounds()), |given| area(world, &given))?;
+        let named = given.regions.iter().map(|number| incoming::region(world, "regions", *number));
+        let named: Vec<_> = named.collect::<Result<_>>()?;
+        let is_wanted = |region: &RegionId| {
+            (named.is_empty() || named.contains(region))
+                && !area.is_empty()
+                && world.region(*region).bounds.overlaps(&area)
+        };
+        let kinds = match given.kinds.as_slice() {
+            [] => Kinds::from_iter(Kind::ALL),
+            kinds => kinds.iter().map(|n| incoming::kind("kinds", *n)).collect::<Result<_>>()?,
+        };
+        let agencies = given.agencies.iter().map(|name| agency(world, name));
+        Ok(Self {
+            area,
+            regions: world.region_ids().filter(is_wanted).collect(),
+            kinds,
+            agencies: agencies.collect::<Result<_>>()?,
+        })
+    }
+
+    pub fn passes(&self, seen: &Seen) -> bool {
+        self.kinds.contains(seen.entity.kind)
+            && self.area.contains(seen.position)
+            && (self.agencies.is_empty() || self.agencies.contains(&seen.entity.agency))
+    }
+
+    /// Whether an entity can enter or leave the area without leaving this region.
+    pub fn cuts(&self, region: Rect) -> bool {
+        !self.area.contains(region.min) || !self.area.widened().contains(region.max)
+    }
+
+    pub fn spans_at_most(&self, most: usize) -> Result<()> {
+        match self.regions.len() {
+            count if count <= most => Ok(()),
+            count => Err(Error::invalid(format!(
+                "that is {count} regions, and the most is {most}: give a smaller area"
+            ))),
+        }
+    }
+}
+
+fn area(world: &World, given: &api::Area) -> Result<Rect> {
+    let corner =
+        |field, place: Option<api::Place>| incoming::position(world, field, place.as_ref());
+    let [mut west, south] = corner("area.south_west", given.south_west)?;
+    let [mut east, north] = corner("area.north_east", given.north_east)?;
+    let lon = |place: Option<api::Place>| place.and_then(|place| place.lon);
+    let span = lon(given.south_west).zip(lon(given.north_east)).map(|(from, to)| to - from);
+    // A box such as the whole Earth's passes the meridian opposite the world, where east of the
+    // origin turns into west of it. The end that has been turned is the far one.
+    if span.is_some_and(|span| span >= 360.0) {
+        (west, east) = (f64::MIN, f64::MAX);
+    } else if span.is_some_and(|span| span > 0.0) && west >= east {
+        (west, east) = if east > 0.0 { (f64::MIN, east) } else { (west, f64::MAX) };
+    }
+    if west >= east || south >= north {
+        return Err(Error::invalid("area: give the south-west corner first, then the north-east"));
+    }
+    let far = world.bounds().max;
+    let cut = |length: f64, most: i32| (length.clamp(0.0, metres(most)) * 1e3).round() as i32;
+    let corner = |x, y| Point { x: cut(x, far.x), y: cut(y, far.y) };
+    Ok(Rect { min: corner(west, south), max: corner(east, north) })
+}
+
+fn agency(world: &World, name: &str) -> Result<AgencyId> {
+    let names = Vec::from_iter(world.agencies.iter().map(|agency| agency.name.as_str()));
+    let place = names.iter().position(|other| *other == name).map(|place| AgencyId(place as u16));
+    place.ok_or_else(|| {
+        Error::invalid(format!("agencies: there is no {name}: there are {}", names.join(", ")))
+    })
+}

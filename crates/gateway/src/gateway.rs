@@ -1,0 +1,210 @@
+//! What a gateway does when it is asked to read, whichever way the request came.
+
+use std::{sync::Arc, thread, time::Duration};
+
+use baton_client::{Client, Handoff, Snapshot};
+use baton_protocol::*;
+use baton_transport::now;
+use futures_util::{Stream, StreamExt, stream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    api::{self, incoming::within, outgoing},
+    error::{Code, Error, Result},
+    filter::Filter,
+    live::{Atlas, Census, Picture, Watch},
+    metrics::Metrics,
+    seen::{self, Seen},
+    status::Surveyor,
+};
+
+/// Each watch mirrors its own regions, so this many between them all bounds their memory.
+pub const WATCHED_REGIONS_MAX: usize = 512;
+/// Snapshots and searches that are in hand at once. Others wait their turn.
+const READS_MAX: usize = 8;
+const EVERY_TICKS_MAX: u32 = 200;
+const HANDOFFS_MAX: u32 = 100;
+
+/// One agency's gateway. A [`Server`](crate::Server) puts it on the network.
+pub struct Gateway {
+    pub(crate) client: Arc<Client>,
+    /// How long a request waits for the servers.
+    pub(crate) timeout: Duration,
+    pub(crate) atlas: Arc<Atlas>,
+    pub(crate) census: Arc<Census>,
+    pub(crate) surveyor: Surveyor,
+    pub(crate) metrics: Metrics,
+    pub(crate) stopping: CancellationToken,
+    pub(crate) watched_regions: Arc<Semaphore>,
+    reads: Arc<Semaphore>,
+}
+
+impl Gateway {
+    pub fn new(client: Client, timeout: Duration) -> Arc<Self> {
+        let client = Arc::new(client);
+        Arc::new(Self {
+            timeout,
+            atlas: Atlas::start(client.clone()),
+            census: Arc::default(),
+            surveyor: Surveyor::default(),
+            metrics: Metrics::new(),
+            stopping: CancellationToken::new(),
+            watched_regions: Arc::new(Semaphore::new(WATCHED_REGIONS_MAX)),
+            reads: Arc::new(Semaphore::new(READS_MAX)),
+            client,
+        })
+    }
+
+    /// Ends the streams, and lets the requests that are in hand finish.
+    pub fn stop(&self) {
+        self.stopping.cancel();
+    }
+
+    pub(crate) fn world(&self) -> &Arc<World> {
+        self.client.world()
+    }
+
+    pub(crate) fn describe(&self) -> api::World {
+        outgoing::world(self.world(), self.client.agency())
+    }
+
+    fn tick_due(&self) -> Tick {
+        self.world().tick_at(now().unix_us)
+    }
+
+    fn past(&self, field: &str, tick: u32) -> Result<Tick> {
+        let due = self.tick_due();
+        // Another gateway's clock may be a little ahead of this one's.
+        if Tick(tick) > due.plus(self.world().tick_hz) {
+            let problem = format!("{field}: {tick} is yet to come: it is now tick {due}");
+            return Err(Code::OutOfRange.because(problem));
+        }
+        Ok(Tick(tick))
+    }
+
+    async fn turn_to_read(&self) -> Result<OwnedSemaphorePermit> {
+        let turn = tokio::time::timeout(self.timeout, self.reads.clone().acquire_owned()).await;
+        let busy = || format!("{READS_MAX} snapshots or searches are being read: try again later");
+        turn.ok().and_then(Result::ok).ok_or_else(|| Code::Exhausted.because(busy()))
+    }
+
+    /// A snapshot in parts, each made by `encode` as the one before is read. There is at least one.
+    pub(crate) async fn snapshot<T: Send + 'static>(
+        &self,
+        request: api::SnapshotRequest,
+        encode: fn(&World, Tick, &[Seen]) -> T,
+    ) -> Result<impl Stream<Item = T> + use<T>> {
+        let filter = Filter::new(self.world(), request.filter)?;
+        let tick = request.tick.map(|tick| self.past("tick", tick)).transpose()?;
+        let turn = self.turn_to_read().await?;
+        let snapshot: Snapshot = self.client.snapshot(&filter.regions, tick, self.timeout).await?;
+        let world = self.world().clone();
+        Ok(produced(move |reader| {
+            let _turn = turn;
+            let mut rest = Seen::all_in(&snapshot).filter(|seen| filter.passes(seen)).peekable();
+            loop {
+                let part = api::take_part(&mut rest, |seen| seen.entity.attributes.len());
+                let sent = reader.blocking_send(encode(&world, snapshot.tick, &part));
+                if sent.is_err() || rest.peek().is_none() {
+                    break;
+                }
+            }
+        }))
+    }
+
+    /// It ends only with an error, when the gateway stops.
+    pub(crate) fn watch(
+        &self,
+        request: api::WatchRequest,
+    ) -> Result<impl Stream<Item = Result<api::Update>> + use<>> {
+        let filter = Filter::new(self.world(), request.filter)?;
+        filter.spans_at_most(WATCHED_REGIONS_MAX)?;
+        let every_ticks = request.every_ticks.max(1);
+        within("every_ticks", every_ticks.into(), 1.0, EVERY_TICKS_MAX.into(), "ticks")?;
+        let resume = Some(self.past("resume", request.resume)?).filter(|tick| *tick > Tick(0));
+        let regions = filter.regions.len().max(1) as u32;
+        let room = self.watched_regions.clone().try_acquire_many_owned(regions).map_err(|_| {
+            let problem = format!("all watches together may span {WATCHED_REGIONS_MAX} regions");
+            Code::Exhausted.because(problem + ": give a smaller area, or end another watch")
+        })?;
+        let (client, timeout) = (self.client.clone(), self.timeout);
+        let updates = produced(move |reader| {
+            let _room = room;
+            Watch { client, filter, every_ticks, timeout, reader }.run(resume);
+        });
+        let updates = updates.map(Ok).take_until(self.stopping.clone().cancelled_owned());
+        Ok(updates.chain(stream::iter([Err(Error::stopping())])))
+    }
+
+    pub(crate) async fn find(&self, request: api::FindRequest) -> Result<api::Found> {
+        let limit = request.handoffs.unwrap_or(5);
+        within("handoffs", limit.into(), 0.0, HANDOFFS_MAX.into(), "handoffs")?;
+        let turn = self.turn_to_read().await?;
+        let (client, timeout) = (self.client.clone(), self.timeout);
+        blocking(move || {
+            let (_turn, world) = (turn, client.world());
+            let found = client.find(EntityId(request.id), timeout)?;
+            let carrier = found.vehicle.as_ref().unwrap_or(&found.listed.entity);
+            let seen = Seen::listed(&found.listed, carrier, found.region, found.tick);
+            let proof =
+                |block, tick| Some(outgoing::certificate(world, block, tick, request.proofs));
+            let handoffs = client.handoffs(&found, limit as usize, timeout)?;
+            let handoffs = handoffs.iter().map(|handoff: &Handoff| api::Handoff {
+                traveller: handoff.traveller.0,
+                number: handoff.number,
+                release: proof(&handoff.release, handoff.released_at),
+                accept: proof(&handoff.accept, handoff.accepted_at),
+            });
+            Ok(api::Found {
+                entity: Some(outgoing::entity(world, &seen)),
+                owners: outgoing::servers(world, &world.region(found.region).servers),
+                handoffs: handoffs.collect(),
+            })
+        })
+        .await
+    }
+
+    /// The entities now, from the live mirrors, once those have had time to load.
+    pub(crate) async fn present(&self, filter: &Filter, limit: usize) -> Result<Present> {
+        self.atlas.ready(&filter.regions, self.tick_due(), self.timeout).await?;
+        let (atlas, world, filter) = (self.atlas.clone(), self.world().clone(), filter.clone());
+        let _turn = self.turn_to_read().await?;
+        Ok(blocking(move || Present::new(&world, &atlas.picture(), &filter, limit)).await)
+    }
+}
+
+/// An entity whose own tick is earlier than this one is stale.
+pub struct Present {
+    pub tick: Tick,
+    pub entities: Vec<api::Entity>,
+    pub stale: Vec<api::Stale>,
+}
+
+impl Present {
+    fn new(world: &World, picture: &Picture, filter: &Filter, limit: usize) -> Self {
+        let mut all = picture.entities(filter);
+        seen::sample(&mut all, limit);
+        let entities = all.iter().map(|seen| outgoing::entity(world, seen)).collect();
+        Self { tick: picture.tick(), entities, stale: picture.stale(&filter.regions) }
+    }
+}
+
+/// For work that would hold up other requests.
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+        Ok(result) => result,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is ending, and this task with it.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}
+
+/// What a thread of its own makes, no faster than it is read.
+fn produced<T: Send + 'static>(
+    produce: impl FnOnce(mpsc::Sender<T>) + Send + 'static,
+) -> stream::BoxStream<'static, T> {
+    let (sender, mut receiver) = mpsc::channel(2);
+    thread::spawn(move || produce(sender));
+    stream::poll_fn(move |context| receiver.poll_recv(context)).boxed()
+}

@@ -1,0 +1,99 @@
+//! The service of `proto/baton/v1/gateway.proto`, with reflection.
+
+use std::sync::Arc;
+
+use axum::Router;
+use futures_util::{StreamExt, TryStreamExt, stream::BoxStream};
+use tonic::{Request, Response, Status, Streaming, server::NamedService};
+
+use crate::{
+    Gateway,
+    api::{self, gateway_server::GatewayServer, outgoing},
+    commands::{REQUEST_BYTES_MAX, Sent},
+    error::Error,
+};
+
+/// A stream's batches that may be unanswered at once. Beyond that its sender is held back.
+const BATCHES_IN_FLIGHT: usize = 16;
+
+type Reply<T> = Result<Response<T>, Status>;
+type Replies<T> = BoxStream<'static, Result<T, Status>>;
+
+pub fn routes(gateway: Arc<Gateway>) -> Router {
+    fn path<S: NamedService>(_: &S) -> String {
+        format!("/{}/{{method}}", S::NAME)
+    }
+    let service = GatewayServer::new(Service(gateway)).max_decoding_message_size(REQUEST_BYTES_MAX);
+    let reflection = || {
+        tonic_reflection::server::Builder::configure()
+            .register_encoded_file_descriptor_set(api::DESCRIPTORS)
+    };
+    let v1 = reflection().build_v1().expect("the descriptors are our own");
+    let v1alpha = reflection().build_v1alpha().expect("the descriptors are our own");
+    Router::new()
+        .route_service(&path(&service), service)
+        .route_service(&path(&v1), v1)
+        .route_service(&path(&v1alpha), v1alpha)
+}
+
+struct Service(Arc<Gateway>);
+
+#[tonic::async_trait]
+impl api::gateway_server::Gateway for Service {
+    type SendManyStream = Replies<api::Answers>;
+    type SnapshotStream = Replies<api::Entities>;
+    type SnapshotColumnsStream = Replies<api::Columns>;
+    type WatchStream = Replies<api::Update>;
+
+    async fn get_world(&self, _: Request<api::GetWorldRequest>) -> Reply<api::World> {
+        Ok(self.0.describe().into())
+    }
+
+    async fn get_status(&self, _: Request<api::GetStatusRequest>) -> Reply<api::Status> {
+        Ok(Arc::unwrap_or_clone(self.0.status().await?).into())
+    }
+
+    async fn send(&self, command: Request<api::Command>) -> Reply<api::Answer> {
+        Ok(self.0.send(command.into_inner()).await?.into())
+    }
+
+    async fn send_many(
+        &self,
+        batches: Request<Streaming<api::Commands>>,
+    ) -> Reply<Self::SendManyStream> {
+        let (gateway, stopping) = (self.0.clone(), self.0.stopping.clone());
+        let batches = batches.into_inner().take_until(stopping.clone().cancelled_owned());
+        let sent = batches.and_then(move |batch| {
+            let gateway = gateway.clone();
+            async move { Ok(gateway.send_many(batch).await?) }
+        });
+        // An error waits its turn, so that each batch before it is answered.
+        let answers = sent.map(async |sent: Result<Sent, Status>| Ok(sent?.answers().await));
+        let cut_short = futures_util::stream::once(async move { stopping.is_cancelled() })
+            .filter_map(async |stopped| stopped.then(|| Err(Error::stopping().into())));
+        Ok(answers.buffered(BATCHES_IN_FLIGHT).chain(cut_short).boxed().into())
+    }
+
+    async fn snapshot(
+        &self,
+        request: Request<api::SnapshotRequest>,
+    ) -> Reply<Self::SnapshotStream> {
+        Ok(self.0.snapshot(request.into_inner(), outgoing::entities).await?.map(Ok).boxed().into())
+    }
+
+    async fn snapshot_columns(
+        &self,
+        request: Request<api::SnapshotRequest>,
+    ) -> Reply<Self::SnapshotColumnsStream> {
+        let parts = self.0.snapshot(request.into_inner(), api::columns::columns).await?;
+        Ok(parts.map(Ok).boxed().into())
+    }
+
+    async fn watch(&self, request: Request<api::WatchRequest>) -> Reply<Self::WatchStream> {
+        Ok(self.0.watch(request.into_inner())?.err_into().boxed().into())
+    }
+
+    async fn find(&self, request: Request<api::FindRequest>) -> Reply<api::Found> {
+        Ok(self.0.find(request.into_inner()).await?.into())
+    }
+}

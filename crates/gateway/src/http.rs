@@ -1,0 +1,181 @@
+//! The HTTP API of `docs/gateway.md`.
+
+mod geojson;
+mod map;
+mod request;
+
+use std::{convert::Infallible, path::PathBuf, sync::Arc, time::Instant};
+
+use axum::{
+    Json, Router,
+    body::Body,
+    extract::{DefaultBodyLimit, MatchedPath, Path, Request, State},
+    http::{StatusCode, Uri, header::CONTENT_TYPE},
+    middleware::Next,
+    response::{IntoResponse, Response},
+    routing::{any, get, post},
+};
+use baton_protocol::{Tick, World};
+use futures_util::{Stream, StreamExt, stream};
+pub use request::Params;
+use request::Payload;
+use serde_json::json;
+
+use crate::{
+    Gateway,
+    api::{self, Health, outgoing},
+    commands::REQUEST_BYTES_MAX,
+    cot,
+    error::{Code, Error, Result},
+    metrics,
+    seen::Seen,
+};
+
+type Shared = State<Arc<Gateway>>;
+
+pub fn routes(gateway: Arc<Gateway>, web: Option<PathBuf>) -> Router {
+    let no_route = async |uri: Uri| {
+        Code::NotFound.because(format!("there is no {}: see docs/gateway.md", uri.path()))
+    };
+    Router::new()
+        .route("/v1/world", get(async |State(gateway): Shared| Json(gateway.describe())))
+        .route("/v1/status", get(status))
+        .route("/v1/command", post(command))
+        .route("/v1/commands", post(commands))
+        .route("/v1/snapshot", get(snapshot))
+        .route("/v1/watch", get(watch))
+        .route("/v1/entities/{id}", get(find))
+        .route("/v1/entities.geojson", get(geojson::entities))
+        .route("/v1/regions.geojson", get(geojson::regions))
+        .route("/v1/cot", get(cursor_on_target))
+        .route("/v1/view", get(map::view))
+        .route("/v1/density", get(map::density))
+        .route("/v1/{*other}", any(no_route))
+        .route("/healthz", get(health))
+        .route("/metrics", get(scrape))
+        .layer(DefaultBodyLimit::max(REQUEST_BYTES_MAX))
+        .fallback_service(map::files(web))
+        .with_state(gateway)
+}
+
+/// Counts and logs each request.
+pub async fn observe(State(gateway): Shared, request: Request, next: Next) -> Response {
+    let began = Instant::now();
+    let route = request.extensions().get::<MatchedPath>().cloned();
+    let (method, uri) = (request.method().clone(), request.uri().clone());
+    let response = next.run(request).await;
+    let (path, status) = (uri.path(), response.status().as_u16());
+    let route = route.as_ref().map_or("/", MatchedPath::as_str);
+    gateway.metrics.count_request(route, response.status().as_str());
+    let ms = began.elapsed().as_millis() as u64;
+    if matches!(status, 401 | 403 | 500..) {
+        tracing::warn!(%method, path, status, ms, "request");
+    } else {
+        tracing::debug!(%method, path, status, ms, "request");
+    }
+    response
+}
+
+async fn status(State(gateway): Shared) -> Result<Response> {
+    Ok(Json(&*gateway.status().await?).into_response())
+}
+
+async fn command(State(gateway): Shared, body: Payload<api::Command>) -> Result<Json<api::Answer>> {
+    Ok(Json(gateway.send(body.0).await?))
+}
+
+async fn commands(
+    State(gateway): Shared,
+    body: Payload<api::Commands>,
+) -> Result<Json<api::Answers>> {
+    Ok(Json(gateway.send_many(body.0).await?.answers().await))
+}
+
+async fn snapshot(State(gateway): Shared, mut params: Params) -> Result<Response> {
+    let request = api::SnapshotRequest { filter: params.filter()?, tick: params.one("tick")? };
+    params.finish()?;
+    let part = |world: &World, tick: Tick, seen: &[Seen]| {
+        (tick, joined(outgoing::entities(world, tick, seen).entities.iter()))
+    };
+    let parts =
+        gateway.snapshot(request, part).await?.enumerate().map(|(n, (tick, list))| match n {
+            0 => format!(r#"{{"tick":{tick},"entities":[{list}"#),
+            _ => format!(",{list}"),
+        });
+    Ok(streamed("application/json", parts.chain(stream::iter(["]}".to_owned()]))))
+}
+
+async fn watch(State(gateway): Shared, mut params: Params) -> Result<Response> {
+    let request = api::WatchRequest {
+        filter: params.filter()?,
+        resume: params.one("resume")?.unwrap_or_default(),
+        every_ticks: params.one("every_ticks")?.unwrap_or_default(),
+    };
+    params.finish()?;
+    let line = |update: Result<api::Update>| match update {
+        Ok(update) => to_json(&update) + "\n",
+        Err(error) => to_json(&error.json()) + "\n",
+    };
+    Ok(streamed("application/x-ndjson", gateway.watch(request)?.map(line)))
+}
+
+async fn find(
+    State(gateway): Shared,
+    Path(id): Path<String>,
+    mut params: Params,
+) -> Result<Json<api::Found>> {
+    let request = api::FindRequest {
+        id: id.parse().map_err(|_| Error::invalid(format!("id: give a number, not {id}")))?,
+        handoffs: params.one("handoffs")?,
+        proofs: params.one("proofs")?.unwrap_or_default(),
+    };
+    params.finish()?;
+    Ok(Json(gateway.find(request).await?))
+}
+
+async fn cursor_on_target(State(gateway): Shared, mut params: Params) -> Result<Response> {
+    const XML: &str = "application/xml";
+    let follow = params.one("follow")?.unwrap_or_default();
+    let feed = cot::Feed::new(gateway, params)?;
+    if follow {
+        return Ok(streamed(XML, feed.rounds()));
+    }
+    let document = format!("{}\n<events>{}</events>\n", cot::PROLOGUE, feed.round().await?);
+    Ok(([(CONTENT_TYPE, XML)], document).into_response())
+}
+
+/// It fails only if the gateway is of no use: another region's trouble is no reason to restart it.
+async fn health(State(gateway): Shared) -> Result<Response> {
+    let status = gateway.status().await?;
+    let regions = status.regions.len();
+    let regions_ok = status.regions.iter().filter(|it| it.health() == Health::Ok).count();
+    let (code, health) = match regions_ok {
+        0 => (StatusCode::SERVICE_UNAVAILABLE, "cut_off"),
+        ok if ok < regions => (StatusCode::OK, "degraded"),
+        _ => (StatusCode::OK, "ok"),
+    };
+    let body = json!({"health": health, "regions": regions, "regions_ok": regions_ok});
+    Ok((code, Json(body)).into_response())
+}
+
+async fn scrape(State(gateway): Shared) -> Result<Response> {
+    let text = metrics::text(&gateway, &*gateway.status().await?).expect("the names are our own");
+    Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response())
+}
+
+fn streamed(
+    content_type: &'static str,
+    parts: impl Stream<Item = String> + Send + 'static,
+) -> Response {
+    let body = Body::from_stream(parts.map(Ok::<_, Infallible>));
+    ([(CONTENT_TYPE, content_type)], body).into_response()
+}
+
+fn to_json(value: &impl serde::Serialize) -> String {
+    serde_json::to_string(value).expect("our own messages are JSON")
+}
+
+/// Part of a JSON array.
+fn joined(items: impl Iterator<Item = impl serde::Serialize>) -> String {
+    Vec::from_iter(items.map(|item| to_json(&item))).join(",")
+}

@@ -1,0 +1,107 @@
+//! Entities and regions as RFC 7946 features, with flat properties, which is what a GIS can style by.
+
+use axum::{
+    Json,
+    extract::State,
+    http::header::CONTENT_TYPE,
+    response::{IntoResponse, Response},
+};
+use baton_protocol::{Point, Rect, Tick, World};
+use baton_setup::Projection;
+use futures_util::{StreamExt, stream};
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use super::{Params, Shared, joined, streamed, to_json};
+use crate::{
+    api::{self, outgoing},
+    error::{Error, Result},
+    filter::Filter,
+    gateway::Present,
+};
+
+const GEOJSON: &str = "application/geo+json";
+const FEATURES_MAX: u32 = 500_000;
+const FEATURES_AT_ONCE: usize = 1_000;
+
+#[derive(Serialize)]
+#[serde(tag = "type")]
+struct Feature<P> {
+    id: u64,
+    geometry: Value,
+    properties: P,
+}
+
+#[derive(Serialize)]
+struct Properties<'a> {
+    #[serde(flatten)]
+    entity: &'a api::Entity,
+    name: Option<&'a str>,
+    time: String,
+    stale: bool,
+}
+
+pub async fn entities(State(gateway): Shared, mut params: Params) -> Result<Response> {
+    let filter = Filter::new(gateway.world(), params.filter()?)?;
+    let limit = params.count("limit", FEATURES_MAX + 1, FEATURES_MAX + 1)?;
+    params.finish()?;
+    let Present { tick, entities, stale } = gateway.present(&filter, limit as usize).await?;
+    if entities.len() > FEATURES_MAX as usize {
+        let problem = format!("that is over {FEATURES_MAX} entities: give a filter or a limit");
+        return Err(Error::invalid(problem));
+    }
+    let stale = to_json(&stale);
+    let head = format!(
+        r#"{{"type":"FeatureCollection","name":"entities","tick":{tick},"stale":{stale},"features":["#
+    );
+    let parts =
+        stream::iter(entities).chunks(FEATURES_AT_ONCE).enumerate().map(move |(n, part)| {
+            let features = joined(part.iter().map(|entity| point(gateway.world(), entity, tick)));
+            if n == 0 { features } else { format!(",{features}") }
+        });
+    Ok(streamed(GEOJSON, stream::iter([head]).chain(parts).chain(stream::iter(["]}".into()]))))
+}
+
+fn point<'a>(world: &World, entity: &'a api::Entity, now: Tick) -> Feature<Properties<'a>> {
+    let tick = Tick(entity.tick);
+    let (name, time) = (entity.name(), outgoing::time(world, tick));
+    Feature {
+        id: entity.id,
+        geometry: json!({"type": "Point", "coordinates": [entity.lon, entity.lat]}),
+        properties: Properties { entity, name, time, stale: tick < now },
+    }
+}
+
+pub async fn regions(State(gateway): Shared, params: Params) -> Result<Response> {
+    params.finish()?;
+    let (world, status) = (gateway.world(), gateway.status().await?);
+    let features = world.regions.iter().zip(&status.regions).map(|(plan, status)| {
+        let name = |server: api::Server| format!("{} ({})", server.server, server.agency);
+        let group = outgoing::servers(world, &plan.servers).into_iter().map(name);
+        let held = status.held_borders.iter();
+        Feature {
+            id: status.region.into(),
+            geometry: json!({"type": "Polygon", "coordinates": [ring(world, plan.bounds)]}),
+            properties: json!({
+                "region": status.region,
+                "steward": world.agencies[plan.steward.index()].name,
+                "group": Vec::from_iter(group).join(", "),
+                "health": status.health(),
+                "tick": status.tick,
+                "lag_ms": status.lag_ms,
+                "leader": status.leader.clone().map(name),
+                "entities": status.entities,
+                "held_borders": Vec::from_iter(held.map(|border| border.to)),
+            }),
+        }
+    });
+    let features = Vec::from_iter(features);
+    let body = json!({"type": "FeatureCollection", "name": "regions", "features": features});
+    Ok(([(CONTENT_TYPE, GEOJSON)], Json(body)).into_response())
+}
+
+/// Closed, and anticlockwise.
+fn ring(world: &World, Rect { min, max }: Rect) -> [[f64; 2]; 5] {
+    let corners = [min, Point { x: max.x, y: min.y }, max, Point { x: min.x, y: max.y }, min];
+    corners.map(|corner| Projection::new(world.origin).lon_lat(corner))
+}

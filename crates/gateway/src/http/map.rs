@@ -1,0 +1,115 @@
+//! What the live map needs: its files, the entities in view, and density when it is zoomed out.
+
+use std::path::PathBuf;
+
+use axum::{
+    Json, Router,
+    extract::State,
+    http::{StatusCode, Uri, header::CONTENT_TYPE},
+    response::{Html, IntoResponse, Response},
+    routing::get,
+};
+use baton_protocol::{Velocity, World};
+use tower_http::services::ServeDir;
+
+use super::{Params, Shared};
+use crate::{
+    api::{
+        self,
+        columns::{column, single},
+    },
+    error::{Error, Result},
+    filter::Filter,
+    gateway::blocking,
+    live::{Density, Picture},
+    seen::{self, Seen},
+};
+
+const VIEW_REGIONS_MAX: usize = 64;
+const VIEW_LIMIT_DEFAULT: u32 = 50_000;
+const VIEW_LIMIT_MAX: u32 = 500_000;
+const CELLS_DEFAULT: u32 = 128;
+const CELLS_MAX: u32 = 512;
+/// Added to an entity's state.
+const STALE: u8 = 128;
+
+pub fn files(folder: Option<PathBuf>) -> Router {
+    let unbuilt = get(async |uri: Uri| match uri.path() {
+        "/" => Html(include_str!("unbuilt.html")).into_response(),
+        _ => StatusCode::NOT_FOUND.into_response(),
+    });
+    match folder.or_else(beside_the_build) {
+        Some(folder) => Router::new().fallback_service(ServeDir::new(folder).fallback(unbuilt)),
+        None => Router::new().fallback_service(unbuilt),
+    }
+}
+
+/// The program is `target/PROFILE/baton` in a checkout, or has a `web` folder next to it.
+fn beside_the_build() -> Option<PathBuf> {
+    let program = std::env::current_exe().ok()?;
+    let mut near = program.ancestors().skip(1).take(3).map(|folder| folder.join("web"));
+    near.find(|web| web.is_dir()).map(|web| web.join("dist"))
+}
+
+pub async fn view(State(gateway): Shared, mut params: Params) -> Result<Response> {
+    let filter = Filter::new(gateway.world(), params.filter()?)?;
+    let limit = params.count("limit", VIEW_LIMIT_DEFAULT, VIEW_LIMIT_MAX)? as usize;
+    params.finish()?;
+    filter.spans_at_most(VIEW_REGIONS_MAX)?;
+    gateway.atlas.want(&filter.regions)?;
+    let bytes = blocking(move || packed(gateway.world(), &gateway.atlas.picture(), &filter, limit));
+    Ok(([(CONTENT_TYPE, "application/octet-stream")], bytes.await).into_response())
+}
+
+/// The widest columns come first, so that each is aligned.
+fn packed(world: &World, picture: &Picture, filter: &Filter, limit: usize) -> Vec<u8> {
+    let mut rows = picture.entities(filter);
+    let total = rows.len();
+    seen::sample(&mut rows, limit);
+    let tick = picture.tick();
+    let is_stale = |row: &Seen| row.tick < tick;
+    rows.iter_mut().filter(|row| is_stale(row)).for_each(|row| row.velocity = Velocity::default());
+    let (stale, loading): (Vec<_>, Vec<_>) =
+        picture.stale(&filter.regions).into_iter().partition(|region| region.tick.is_some());
+    let counts = |counts: &[usize]| column(counts, |count| (*count as u32).to_le_bytes());
+    let regions = |list: &[api::Stale]| column(list, |it| (it.region as u16).to_le_bytes());
+    [
+        b"BTV1".to_vec(),
+        counts(&[tick.0 as usize, rows.len(), total]),
+        (world.due_us(tick) as f64 / 1e3).to_le_bytes().to_vec(),
+        counts(&[stale.len(), loading.len()]),
+        column(&rows, |row| (row.entity.id.0 as f64).to_le_bytes()),
+        column(&rows, |row| single(row.position.x)),
+        column(&rows, |row| single(row.position.y)),
+        column(&rows, |row| single(row.velocity.x)),
+        column(&rows, |row| single(row.velocity.y)),
+        column(&rows, |row| row.entity.agency.0.to_le_bytes()),
+        column(&rows, |row| row.region.0.to_le_bytes()),
+        regions(&stale),
+        regions(&loading),
+        column(&rows, |row| [api::Kind::from(row.entity.kind) as u8]),
+        column(&rows, |row| [row.state().0 as u8 + if is_stale(row) { STALE } else { 0 }]),
+    ]
+    .concat()
+}
+
+pub async fn density(State(gateway): Shared, mut params: Params) -> Result<Json<Density>> {
+    let given = params.filter()?;
+    if given.as_ref().is_some_and(|filter| !filter.agencies.is_empty()) {
+        return Err(Error::invalid("agency: density is of all agencies together: leave it out"));
+    }
+    let filter = Filter::new(gateway.world(), given)?;
+    let columns = params.count("columns", CELLS_DEFAULT, CELLS_MAX)?;
+    let rows = params.count("rows", CELLS_DEFAULT, CELLS_MAX)?;
+    params.finish()?;
+    let density = blocking(move || {
+        let mut density = Density::new(gateway.world(), &filter, columns, rows);
+        let others = density.add_live(&gateway.atlas.picture(), &filter.regions);
+        gateway.census.want(&gateway.client, &others);
+        for region in others {
+            density.add_counted(gateway.world(), &gateway.census, region);
+        }
+        density
+    });
+    Ok(Json(density.await))
+}

@@ -1,0 +1,45 @@
+//! One agency's door to a world. It holds the agency's key, and serves what a verifying
+//! [`Client`](baton_client::Client) has checked to tools that know nothing of certificates.
+//! `docs/gateway.md` and `proto/` say what it serves.
+//!
+//! - `api` is the messages, which gRPC and JSON share, and the way to and from the protocol's types.
+//! - `gateway`, `commands` and `status` do what is asked. `live` keeps up with the regions in use.
+//! - `grpc`, `http` and `cot` are the three ways in, behind `guard`.
+//!
+//! ```no_run
+//! use std::time::Duration;
+//!
+//! use baton_gateway::{Gateway, Server, Settings, axum};
+//!
+//! fn serve(client: baton_client::Client) -> Result<(), baton_gateway::StartError> {
+//!     let gateway = Gateway::new(client, Duration::from_secs(10));
+//!     let routes = axum::Router::new().route("/hello", axum::routing::get(async || "hello"));
+//!     let settings = Settings { routes, ..Settings::new(([127, 0, 0, 1], 8400).into()) };
+//!     let server = Server::start(gateway, settings)?;
+//!     println!("{}", server.url());
+//!     server.wait()?; // until another thread calls `Gateway::stop`
+//!     Ok(())
+//! }
+//! ```
+
+mod api;
+mod commands;
+mod cot;
+mod error;
+mod filter;
+mod gateway;
+mod grpc;
+mod guard;
+mod http;
+mod live;
+mod metrics;
+mod seen;
+mod server;
+mod status;
+mod tls;
+
+/// For those who add routes of their own.
+pub use axum;
+pub use gateway::Gateway;
+pub use server::{Cot, Server, Settings, StartError};
+pub use tls::Tls;

@@ -1,0 +1,84 @@
+//! What a watcher must be told so that its table matches the picture.
+
+use baton_protocol::*;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::{Picture, picture::newest_of_each};
+use crate::{filter::Filter, seen::Seen};
+
+pub struct Changes {
+    filter: Filter,
+    /// The regions that the area's edge runs through. Entities cross that edge with no event.
+    cut: Vec<RegionId>,
+    /// The watcher's table: which copy of each entity it has.
+    shown: FxHashMap<EntityId, Version>,
+    /// Those that are shown as frozen. They can lose their place with no event that names them.
+    crossing: Vec<EntityId>,
+    /// What has changed since the watcher was last told, and where.
+    touched: FxHashMap<EntityId, SmallVec<[RegionId; 4]>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Version {
+    region: RegionId,
+    hops: u32,
+    crossing_to: Option<RegionId>,
+}
+
+impl Version {
+    fn of(seen: &Seen) -> Self {
+        Self { region: seen.region, hops: seen.entity.hops, crossing_to: seen.crossing_to }
+    }
+}
+
+impl Changes {
+    pub fn new(world: &World, filter: Filter) -> Self {
+        let regions = filter.regions.iter().copied();
+        let cut = regions.filter(|region| filter.cuts(world.region(*region).bounds)).collect();
+        let (shown, crossing, touched) = Default::default();
+        Self { filter, cut, shown, crossing, touched }
+    }
+
+    pub fn touch(&mut self, region: RegionId, id: EntityId) {
+        let regions = self.touched.entry(id).or_default();
+        if !regions.contains(&region) {
+            regions.push(region);
+        }
+    }
+
+    /// The entities to put in the table, and those to take out.
+    pub fn take<'a>(&mut self, picture: &'a Picture) -> (Vec<Seen<'a>>, Vec<EntityId>) {
+        for region in self.cut.clone() {
+            for seen in picture.sheet(region).into_iter().flat_map(|sheet| sheet.live()) {
+                if self.filter.passes(&seen) != self.shown.contains_key(&seen.entity.id) {
+                    self.touch(region, seen.entity.id);
+                }
+            }
+        }
+        let frozen = self.filter.regions.iter().flat_map(|region| picture.crossing(*region));
+        let frozen = newest_of_each(frozen);
+        let mut candidates = std::mem::take(&mut self.touched);
+        for id in self.crossing.drain(..).chain(frozen.keys().copied()) {
+            candidates.entry(id).or_default();
+        }
+
+        let (mut put, mut gone) = (Vec::new(), Vec::new());
+        for (id, touched_in) in candidates {
+            let shown = self.shown.get(&id).copied();
+            let regions = touched_in.iter().copied().chain(shown.map(|shown| shown.region));
+            let live = regions.filter_map(|region| picture.sheet(region)?.get(id));
+            let newest = live.chain(frozen.get(&id).copied()).max_by_key(|seen| seen.entity.hops);
+            let Some(seen) = newest.filter(|seen| self.filter.passes(seen)) else {
+                gone.extend(self.shown.remove(&id).map(|_| id));
+                continue;
+            };
+            self.crossing.extend(seen.crossing_to.map(|_| id));
+            self.shown.insert(id, Version::of(&seen));
+            if shown != Some(Version::of(&seen)) || touched_in.contains(&seen.region) {
+                put.push(seen);
+            }
+        }
+        (put, gone)
+    }
+}

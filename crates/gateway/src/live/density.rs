@@ -1,0 +1,183 @@
+//! How many entities are where, over an area too large to follow.
+//!
+//! Following a region costs every event in it. Counting it from its certified checkpoints costs one
+//! download a minute, and six bytes for each entity.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard},
+    time::{Duration, Instant},
+};
+
+use baton_client::{Client, VerifiedCheckpoint};
+use baton_protocol::*;
+use baton_setup::{Projection, metres};
+use baton_transport::now;
+use serde::Serialize;
+
+use super::{Picture, sheet::Sheet};
+use crate::{filter::Filter, gateway::blocking};
+
+const IDLE: Duration = Duration::from_secs(60);
+const RETRY: Duration = Duration::from_secs(5);
+/// Downloads take turns, and a whole world's may be asked for at once.
+const CHECKPOINT_TIME: Duration = Duration::from_secs(120);
+
+/// Where everything was at each wanted region's newest checkpoint.
+#[derive(Default)]
+pub struct Census(Mutex<BTreeMap<RegionId, Entry>>);
+
+struct Entry {
+    wanted: Instant,
+    count: Option<Arc<Count>>,
+}
+
+struct Count {
+    tick: Tick,
+    /// Each with its place, in 65,536ths of the region's sides.
+    dots: Vec<(Kind, [u16; 2])>,
+}
+
+#[derive(Serialize)]
+pub struct Density {
+    #[serde(skip)]
+    area: Rect,
+    #[serde(skip)]
+    kinds: Kinds,
+    bbox_m: [f64; 4],
+    bbox: [f64; 4],
+    columns: u32,
+    rows: u32,
+    counts: Vec<u32>,
+    fire: Vec<u32>,
+    regions: Vec<Source>,
+    loading: Vec<RegionId>,
+}
+
+#[derive(Serialize)]
+struct Source {
+    region: RegionId,
+    tick: Tick,
+    live: bool,
+}
+
+impl Census {
+    /// Keeps counting these regions for a while, or starts to.
+    pub fn want(self: &Arc<Self>, client: &Arc<Client>, regions: &[RegionId]) {
+        let (mut entries, wanted) = (self.entries(), Instant::now());
+        for region in regions {
+            let start = || {
+                tokio::spawn(self.clone().keep_counting(client.clone(), *region));
+                Entry { wanted, count: None }
+            };
+            entries.entry(*region).or_insert_with(start).wanted = wanted;
+        }
+    }
+
+    async fn keep_counting(self: Arc<Self>, client: Arc<Client>, region: RegionId) {
+        let world = client.world();
+        let Limits { checkpoint_ticks, checkpoint_delay_ticks, .. } = world.limits;
+        let mut next = Tick(0);
+        while !self.forget_if_idle(region) {
+            if world.tick_at(now().unix_us) >= next
+                && let Ok(checkpoint) =
+                    client.checkpoint(region, Tick::NEVER, CHECKPOINT_TIME).await
+            {
+                let world = world.clone();
+                let count = blocking(move || Count::new(&world, checkpoint)).await;
+                next = count.tick.plus(checkpoint_ticks).plus(checkpoint_delay_ticks);
+                self.entries().entry(region).and_modify(|entry| entry.count = Some(count.into()));
+            }
+            tokio::time::sleep(RETRY).await;
+        }
+    }
+
+    fn forget_if_idle(&self, region: RegionId) -> bool {
+        let is_idle = |_: &RegionId, entry: &mut Entry| entry.wanted.elapsed() > IDLE;
+        self.entries().extract_if(region..=region, is_idle).count() > 0
+    }
+
+    fn entries(&self) -> MutexGuard<'_, BTreeMap<RegionId, Entry>> {
+        self.0.lock().expect("counting does not panic")
+    }
+}
+
+impl Count {
+    fn new(world: &World, checkpoint: VerifiedCheckpoint) -> Self {
+        let Rect { min, max } = world.region(checkpoint.region).bounds;
+        let share = |at: i32, min: i32, max: i32| {
+            ((i64::from(at) - i64::from(min)) * 65_536 / i64::from(max - min)) as u16
+        };
+        let sheet = Sheet::new(world, checkpoint);
+        let dots = sheet.live().map(|seen| {
+            let Point { x, y } = seen.position;
+            (seen.entity.kind, [share(x, min.x, max.x), share(y, min.y, max.y)])
+        });
+        Self { tick: sheet.tick(), dots: dots.collect() }
+    }
+}
+
+impl Density {
+    pub fn new(world: &World, filter: &Filter, columns: u32, rows: u32) -> Self {
+        let Rect { min, max } = filter.area;
+        let [[west, south], [east, north]] =
+            [min, max].map(|corner| Projection::new(world.origin).lon_lat(corner));
+        let cells = vec![0; (columns * rows) as usize];
+        Self {
+            area: filter.area,
+            kinds: filter.kinds,
+            bbox_m: [min.x, min.y, max.x, max.y].map(metres),
+            bbox: [west, south, east, north],
+            columns,
+            rows,
+            counts: cells.clone(),
+            fire: cells,
+            regions: Vec::new(),
+            loading: Vec::new(),
+        }
+    }
+
+    /// Counts those of the regions that are live anyway, and returns the others.
+    pub fn add_live(&mut self, picture: &Picture, regions: &[RegionId]) -> Vec<RegionId> {
+        let mut others = Vec::new();
+        for region in regions.iter().copied() {
+            let Some(sheet) = picture.sheet(region) else {
+                others.push(region);
+                continue;
+            };
+            sheet.live().for_each(|seen| self.add(seen.entity.kind, seen.position));
+            let live = sheet.tick() == picture.tick();
+            self.regions.push(Source { region, tick: sheet.tick(), live });
+        }
+        others
+    }
+
+    pub fn add_counted(&mut self, world: &World, census: &Census, region: RegionId) {
+        let Some(count) = census.entries().get(&region).and_then(|entry| entry.count.clone())
+        else {
+            return self.loading.push(region);
+        };
+        let Rect { min, max } = world.region(region).bounds;
+        let at = |share: u16, min: i32, max: i32| {
+            min + ((i64::from(share) * i64::from(max - min)) >> 16) as i32
+        };
+        for (kind, [x, y]) in count.dots.iter().copied() {
+            self.add(kind, Point { x: at(x, min.x, max.x), y: at(y, min.y, max.y) });
+        }
+        self.regions.push(Source { region, tick: count.tick, live: false });
+    }
+
+    fn add(&mut self, kind: Kind, point: Point) {
+        if !self.kinds.contains(kind) || !self.area.contains(point) {
+            return;
+        }
+        let Rect { min, max } = self.area;
+        let cell = |at: i32, min: i32, max: i32, cells: u32| {
+            (at - min) as usize * cells as usize / (max - min) as usize
+        };
+        let column = cell(point.x, min.x, max.x, self.columns);
+        let row = cell(point.y, min.y, max.y, self.rows);
+        let grid = if kind == Kind::Fire { &mut self.fire } else { &mut self.counts };
+        grid[row * self.columns as usize + column] += 1;
+    }
+}

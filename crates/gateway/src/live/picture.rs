@@ -1,0 +1,133 @@
+//! Several regions side by side, with each entity in one of them.
+//!
+//! While they all keep up they are at one tick, and this is H6 exactly, except that a release to a
+//! region outside the picture stays until it is settled. A region that falls behind is *stale*. Then
+//! an entity can be in two sheets, and the copy with more hops is shown; or in none, and the source
+//! goes on showing it until the destination's sheet has it.
+
+use std::{collections::BTreeMap, mem, sync::Arc};
+
+use baton_client::{Error, VerifiedBlock};
+use baton_protocol::*;
+use rustc_hash::FxHashMap;
+
+use super::sheet::Sheet;
+use crate::{api, filter::Filter, seen::Seen};
+
+/// What has come for one region.
+pub struct Delivery {
+    pub region: RegionId,
+    /// It joins the picture.
+    pub sheet: Option<Sheet>,
+    pub blocks: Result<Vec<Arc<VerifiedBlock>>, Error>,
+}
+
+#[derive(Default)]
+pub struct Picture {
+    tick: Tick,
+    sheets: BTreeMap<RegionId, Sheet>,
+}
+
+impl Picture {
+    pub fn tick(&self) -> Tick {
+        self.tick
+    }
+
+    /// Moves on to `tick`, naming each entity that changes or joins. Returns the regions that have
+    /// had to be dropped, because their blocks are gone or make no sense.
+    pub(super) fn advance(
+        &mut self,
+        tick: Tick,
+        deliveries: Vec<Delivery>,
+        mut touch: impl FnMut(RegionId, EntityId),
+    ) -> Vec<RegionId> {
+        self.tick = tick;
+        let mut broken = Vec::new();
+        for Delivery { region, sheet, blocks } in deliveries {
+            let mut touch = |id| touch(region, id);
+            if let Some(sheet) = sheet {
+                sheet.live().for_each(|seen| touch(seen.entity.id));
+                self.sheets.insert(region, sheet);
+            }
+            let Some(sheet) = self.sheets.get_mut(&region) else { continue };
+            let apply = |block: &Arc<_>| sheet.apply(block, tick, &mut touch);
+            if let Err(error) = blocks.and_then(|blocks| blocks.iter().try_for_each(apply)) {
+                tracing::warn!(%region, %error, "a mirror must start again");
+                self.remove(region);
+                broken.push(region);
+            }
+        }
+        self.forget_departed();
+        broken
+    }
+
+    fn forget_departed(&mut self) {
+        for region in Vec::from_iter(self.sheets.keys().copied()) {
+            let mut departed = mem::take(self.sheet_mut(region).departed());
+            let awaits = |there: &Sheet, number| !there.has_accepted(region, number);
+            departed.retain(|f| self.sheet(f.to).is_some_and(|there| awaits(there, f.number)));
+            *self.sheet_mut(region).departed() = departed;
+        }
+    }
+
+    pub(super) fn remove(&mut self, region: RegionId) {
+        self.sheets.remove(&region);
+    }
+
+    pub(super) fn sheet(&self, region: RegionId) -> Option<&Sheet> {
+        self.sheets.get(&region)
+    }
+
+    fn sheet_mut(&mut self, region: RegionId) -> &mut Sheet {
+        self.sheets.get_mut(&region).expect("the region is in the picture")
+    }
+
+    /// Those of the regions that are behind, or are not in the picture at all.
+    pub fn stale(&self, regions: &[RegionId]) -> Vec<api::Stale> {
+        let ticks = regions.iter().map(|region| (region, self.sheet(*region).map(Sheet::tick)));
+        let behind = ticks.filter(|(_, tick)| *tick < Some(self.tick));
+        let stale = |(region, tick): (&RegionId, Option<Tick>)| api::Stale {
+            region: region.0.into(),
+            tick: tick.map(|tick| tick.0),
+        };
+        behind.map(stale).collect()
+    }
+
+    /// The frozen entities that are still this region's, as far as the picture knows.
+    pub(super) fn crossing(&self, region: RegionId) -> impl Iterator<Item = Seen<'_>> {
+        self.sheet(region).into_iter().flat_map(move |sheet| {
+            let is_taken = move |to, number| {
+                self.sheet(to).is_some_and(|there| there.has_accepted(region, number))
+            };
+            let open = sheet.releases().filter(move |frozen| !is_taken(frozen.to, frozen.number));
+            open.flat_map(|frozen| sheet.see_release(frozen))
+        })
+    }
+
+    /// All that passes the filter, each entity once.
+    pub fn entities(&self, filter: &Filter) -> Vec<Seen<'_>> {
+        let sheets = filter.regions.iter().filter_map(|region| self.sheet(*region));
+        let (fresh, stale): (Vec<_>, Vec<_>) = sheets.partition(|sheet| sheet.tick() == self.tick);
+        // Only these can have a newer copy elsewhere. They are few, so the rest need no table.
+        let crossing = filter.regions.iter().flat_map(|region| self.crossing(*region));
+        let mut doubtful = newest_of_each(stale.into_iter().flat_map(Sheet::live).chain(crossing));
+        let mut all = Vec::new();
+        for seen in fresh.into_iter().flat_map(Sheet::live) {
+            doubtful.remove(&seen.entity.id);
+            all.extend(filter.passes(&seen).then_some(seen));
+        }
+        all.extend(doubtful.into_values().filter(|seen| filter.passes(seen)));
+        all
+    }
+}
+
+pub fn newest_of_each<'a>(copies: impl Iterator<Item = Seen<'a>>) -> FxHashMap<EntityId, Seen<'a>> {
+    let mut newest = FxHashMap::default();
+    for seen in copies {
+        let best = newest.entry(seen.entity.id).or_insert(seen);
+        if best.entity.hops < seen.entity.hops {
+            *best = seen;
+        }
+    }
+    newest
+}

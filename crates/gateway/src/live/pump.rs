@@ -1,0 +1,136 @@
+//! Brings a picture its regions' blocks, a tick at a time. It blocks, so it has a thread.
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
+
+use baton_client::{Blocks, Client, Error, VerifiedBlock};
+use baton_protocol::*;
+use baton_transport::now;
+
+use super::{picture::Delivery, sheet::Sheet};
+
+/// How long all regions wait for one: enough for a change of leader, too little to look frozen.
+const PATIENCE: Duration = Duration::from_millis(500);
+/// A region that is loading, and says nothing for this long, joins as it is.
+const LOAD_PATIENCE: Duration = Duration::from_secs(2);
+const CHECKPOINT_TIME: Duration = Duration::from_secs(30);
+/// How often a waiting thread looks whether it is still wanted.
+pub const GLANCE: Duration = Duration::from_millis(20);
+/// A region that is far behind catches up by this many blocks at a time.
+const DELIVERY_BLOCKS_MAX: usize = 512;
+
+pub struct Pump {
+    client: Arc<Client>,
+    /// Replaying up to a minute of blocks must not hold up the regions that are live.
+    loading: BTreeMap<RegionId, JoinHandle<Result<(Sheet, Feed), Error>>>,
+    feeds: BTreeMap<RegionId, Feed>,
+}
+
+struct Feed {
+    blocks: Blocks,
+    /// The last block read. It may reach beyond the picture's tick.
+    newest: Option<Arc<VerifiedBlock>>,
+    read_to: Tick,
+    /// It has kept the others waiting, and will not be waited for until it is nearly level again.
+    is_late: bool,
+}
+
+impl Pump {
+    pub fn new(client: Arc<Client>) -> Self {
+        Self { client, loading: BTreeMap::new(), feeds: BTreeMap::new() }
+    }
+
+    /// Starts to load the region as of `tick`, unless it is loading or live already.
+    pub fn add(&mut self, region: RegionId, tick: Tick) {
+        if !self.feeds.contains_key(&region) {
+            let client = self.client.clone();
+            let start = || thread::spawn(move || load(&client, region, tick));
+            self.loading.entry(region).or_insert_with(start);
+        }
+    }
+
+    pub fn remove(&mut self, region: RegionId) {
+        self.loading.remove(&region);
+        self.feeds.remove(&region);
+    }
+
+    pub fn is_loading(&self) -> bool {
+        self.loading.values().any(|load| !load.is_finished())
+    }
+
+    /// Sleeps a little, or until `tick` is due, and says whether it is.
+    pub fn sleep_towards(&self, tick: Tick) -> bool {
+        let wait = |now: Now| now.moment_of(self.client.world().due_us(tick)) - now.steady;
+        thread::sleep(wait(now()).min(5 * GLANCE));
+        wait(now()).is_zero()
+    }
+
+    /// What each region has up to `tick`. One that could not be loaded is left out: add it again.
+    pub fn gather(&mut self, tick: Tick) -> Vec<Delivery> {
+        let mut sheets = BTreeMap::new();
+        for (region, load) in self.loading.extract_if(.., |_, load| load.is_finished()) {
+            match load.join().expect("loading does not panic") {
+                Ok((sheet, feed)) => {
+                    sheets.insert(region, sheet);
+                    self.feeds.insert(region, feed);
+                }
+                Err(error) => tracing::warn!(%region, %error, "cannot load a region"),
+            }
+        }
+        let deadline = Instant::now() + PATIENCE;
+        let nearly = tick.minus(self.client.world().tick_hz.div_ceil(4));
+        let deliver = |(region, feed): (&RegionId, &mut Feed)| Delivery {
+            region: *region,
+            sheet: sheets.remove(region),
+            blocks: feed.read(tick, nearly, deadline),
+        };
+        self.feeds.iter_mut().map(deliver).collect()
+    }
+}
+
+impl Feed {
+    fn read(
+        &mut self,
+        tick: Tick,
+        nearly: Tick,
+        deadline: Instant,
+    ) -> Result<Vec<Arc<VerifiedBlock>>, Error> {
+        let mut blocks = Vec::from_iter(self.newest.clone());
+        while self.read_to < tick && blocks.len() < DELIVERY_BLOCKS_MAX {
+            let wait = if self.is_late { Duration::ZERO } else { deadline - Instant::now() };
+            let Some(block) = self.next(wait)? else { break };
+            blocks.push(block);
+            self.is_late &= self.read_to < nearly;
+        }
+        self.is_late = self.read_to < tick;
+        Ok(blocks)
+    }
+
+    fn next(&mut self, wait: Duration) -> Result<Option<Arc<VerifiedBlock>>, Error> {
+        let block = match self.blocks.next(wait) {
+            Err(Error::TimedOut(_)) => return Ok(None),
+            block => block?,
+        };
+        self.read_to = block.header().last_tick;
+        self.newest = Some(block.clone());
+        Ok(Some(block))
+    }
+}
+
+fn load(client: &Client, region: RegionId, tick: Tick) -> Result<(Sheet, Feed), Error> {
+    let checkpoint = client.checkpoint(region, tick, CHECKPOINT_TIME).wait()?;
+    let mut sheet = Sheet::new(client.world(), checkpoint);
+    let blocks = client.follow(region, Some(sheet.tick().next()))?;
+    let mut feed = Feed { blocks, newest: None, read_to: sheet.tick(), is_late: false };
+    while sheet.tick() < tick
+        && let Some(block) = feed.next(LOAD_PATIENCE)?
+    {
+        sheet.departed().clear();
+        sheet.apply(&block, tick, &mut |_| {})?;
+    }
+    Ok((sheet, feed))
+}

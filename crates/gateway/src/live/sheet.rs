@@ -1,0 +1,152 @@
+//! One region's mirror, with what it takes to lay it beside its neighbours'.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use baton_client::{Error, Frozen, Mirror, VerifiedBlock, VerifiedCheckpoint};
+use baton_protocol::*;
+
+use crate::seen::{self, Seen};
+
+/// The most accepted releases that are kept for a neighbour that has not been heard from.
+const DEPARTED_MAX: usize = 1 << 18;
+
+pub struct Sheet {
+    mirror: Mirror,
+    open_releases: u64,
+    /// By source.
+    verdicts: BTreeMap<RegionId, Verdicts>,
+    /// Settled as accepted, and so gone from the mirror, perhaps before the destination's sheet
+    /// has them. Oldest first.
+    departed: VecDeque<Frozen>,
+}
+
+/// The region's verdicts on those of a neighbour's releases that may still be open.
+#[derive(Default)]
+struct Verdicts {
+    judged: u64,
+    refused: BTreeSet<u64>,
+}
+
+impl Sheet {
+    pub fn new(world: &World, checkpoint: VerifiedCheckpoint) -> Self {
+        let verdicts = checkpoint.borders.iter().map(|border| {
+            // A verdict stays in the outbox until the source has settled it and said so.
+            let newest_first = border.outbox.iter().flat_map(|batch| &batch.verdicts).rev();
+            let numbered = (0..border.judged).rev().zip(newest_first);
+            let refused = numbered.filter(|(_, verdict)| **verdict != Verdict::Accept);
+            let refused = refused.map(|(number, _)| number).collect();
+            (border.neighbour, Verdicts { judged: border.judged, refused })
+        });
+        Self {
+            verdicts: verdicts.collect(),
+            open_releases: world.limits.open_releases.into(),
+            departed: VecDeque::new(),
+            mirror: Mirror::new(world, checkpoint),
+        }
+    }
+
+    pub fn tick(&self) -> Tick {
+        self.mirror.tick()
+    }
+
+    /// Applies the block's new ticks up to `last`, and names each entity that they change.
+    pub fn apply(
+        &mut self,
+        block: &VerifiedBlock,
+        last: Tick,
+        touch: &mut impl FnMut(EntityId),
+    ) -> Result<(), Error> {
+        let known = self.tick();
+        for (tick, events) in block.ticks.iter().filter(|(tick, _)| known < *tick && *tick <= last)
+        {
+            events.iter().for_each(|event| self.note(event));
+            self.mirror.apply_until(block, *tick)?;
+            events.iter().for_each(|event| self.name_changed(event, touch));
+        }
+        Ok(())
+    }
+
+    fn note(&mut self, event: &Event) {
+        match *event {
+            Event::Arrived { from, number, .. } | Event::Refused { from, number, .. } => {
+                let Verdicts { judged, refused } = self.verdicts.entry(from).or_default();
+                *judged = number.saturating_add(1);
+                refused.extend(matches!(event, Event::Refused { .. }).then_some(number));
+                // H5: the source cannot have had more than this many open.
+                let oldest_open = number.saturating_sub(self.open_releases);
+                while refused.first().is_some_and(|old| *old < oldest_open) {
+                    refused.pop_first();
+                }
+            }
+            Event::Settled { to, number, verdict: Verdict::Accept, .. } => {
+                self.departed.extend(self.mirror.release(to, number).cloned());
+                self.departed.drain(..self.departed.len().saturating_sub(DEPARTED_MAX));
+            }
+            _ => {}
+        }
+    }
+
+    /// A vehicle's riders change with it.
+    fn name_changed(&self, event: &Event, touch: &mut impl FnMut(EntityId)) {
+        let id = match event {
+            Event::Moved { id, .. } | Event::Waiting { id, .. } | Event::Retired(id) => *id,
+            Event::Changed(entity) | Event::Spawned(entity) | Event::Arrived { entity, .. } => {
+                entity.id
+            }
+            Event::Released { to, number, id, .. } => {
+                let riders = self.mirror.release(*to, *number).into_iter().flat_map(|f| &f.riders);
+                riders.for_each(|rider| touch(rider.id));
+                *id
+            }
+            _ => return,
+        };
+        self.mirror.riders(id).chain([id]).for_each(touch);
+    }
+
+    /// H6: whether this region had accepted a neighbour's release by its tick.
+    pub fn has_accepted(&self, from: RegionId, number: u64) -> bool {
+        self.verdicts.get(&from).is_some_and(|v| number < v.judged && !v.refused.contains(&number))
+    }
+
+    pub fn departed(&mut self) -> &mut VecDeque<Frozen> {
+        &mut self.departed
+    }
+
+    /// The releases that are this region's to show unless their destination has them.
+    pub fn releases(&self) -> impl Iterator<Item = &Frozen> {
+        self.departed.iter().chain(self.mirror.frozen())
+    }
+
+    pub fn live(&self) -> impl Iterator<Item = Seen<'_>> {
+        self.mirror.entities().map(|entity| self.see(entity))
+    }
+
+    pub fn get(&self, id: EntityId) -> Option<Seen<'_>> {
+        self.mirror.get(id).map(|entity| self.see(entity))
+    }
+
+    fn see<'a>(&self, entity: &'a Entity) -> Seen<'a> {
+        let carrier = seen::vehicle(entity).and_then(|id| self.mirror.get(id)).unwrap_or(entity);
+        Seen {
+            entity,
+            region: self.mirror.region(),
+            tick: self.tick(),
+            position: self.mirror.position(carrier),
+            velocity: seen::velocity(carrier, self.tick()),
+            crossing_to: None,
+        }
+    }
+
+    /// The traveller and its riders.
+    pub fn see_release<'a>(&self, frozen: &'a Frozen) -> impl Iterator<Item = Seen<'a>> + use<'a> {
+        let (region, tick) = (self.mirror.region(), self.tick());
+        frozen.riders.iter().chain([&frozen.entity]).map(move |entity| Seen {
+            entity,
+            region,
+            tick,
+            position: frozen.position,
+            velocity: Velocity::default(),
+            crossing_to: Some(frozen.to),
+        })
+    }
+}

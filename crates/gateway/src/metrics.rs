@@ -1,0 +1,87 @@
+//! Prometheus metrics: the gateway's own work, and the world as it sees it.
+
+use std::time::Duration;
+
+use prometheus::{
+    GaugeVec, Histogram, HistogramOpts, IntCounterVec, Opts, Registry, Result, TextEncoder,
+};
+
+use crate::{Gateway, api, gateway::WATCHED_REGIONS_MAX};
+
+pub struct Metrics {
+    requests: IntCounterVec,
+    commands: IntCounterVec,
+    command_seconds: Histogram,
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        const VALID: &str = "the names are our own";
+        let counter = |name, help, labels| IntCounterVec::new(Opts::new(name, help), labels);
+        let requests = counter("requests_total", "Requests answered", &["route", "status"]);
+        let commands = counter("commands_total", "Commands, by how they ended", &["outcome"]);
+        let seconds = HistogramOpts::new("command_seconds", "From a command to its answer");
+        Self {
+            requests: requests.expect(VALID),
+            commands: commands.expect(VALID),
+            command_seconds: Histogram::with_opts(seconds).expect(VALID),
+        }
+    }
+
+    pub fn count_request(&self, route: &str, status: &str) {
+        self.requests.with_label_values(&[route, status]).inc();
+    }
+
+    pub fn count_command(&self, outcome: &str, took: Duration) {
+        self.commands.with_label_values(&[outcome]).inc();
+        self.command_seconds.observe(took.as_secs_f64());
+    }
+}
+
+/// The gauges are made anew each time, so that what is no longer known is absent and not old.
+pub fn text(gateway: &Gateway, status: &api::Status) -> Result<String> {
+    let registry = Registry::new_custom(Some("baton_gateway".into()), None)?;
+    registry.register(Box::new(gateway.metrics.requests.clone()))?;
+    registry.register(Box::new(gateway.metrics.commands.clone()))?;
+    registry.register(Box::new(gateway.metrics.command_seconds.clone()))?;
+    let gauge = |name: &str, help: &str, labels: &[&str]| {
+        let gauge = GaugeVec::new(Opts::new(name, help), labels)?;
+        registry.register(Box::new(gauge.clone())).map(|()| gauge)
+    };
+
+    let watched = WATCHED_REGIONS_MAX - gateway.watched_regions.available_permits();
+    for (name, help, count) in [
+        ("mirrors", "Regions kept live for the map, GeoJSON and TAK", gateway.atlas.mirrors()),
+        ("watched_regions", "Regions, summed over the open watches", watched),
+        ("unreachable_servers", "Servers that do not answer", status.unreachable.len()),
+    ] {
+        gauge(name, help, &[])?.with_label_values::<&str>(&[]).set(count as f64);
+    }
+
+    let by_region = |name, help, value: fn(&api::RegionStatus) -> Option<f64>| -> Result<()> {
+        let gauge = gauge(name, help, &["region"])?;
+        for (region, value) in status.regions.iter().filter_map(|it| Some((it.region, value(it)?)))
+        {
+            gauge.with_label_values(&[region.to_string()]).set(value);
+        }
+        Ok(())
+    };
+    by_region("region_ok", "Whether it is reachable and on time", |it| {
+        Some((it.health() == api::Health::Ok).into())
+    })?;
+    by_region("region_lag_seconds", "How far it is behind the clock", |it| {
+        it.lag_ms.map(|ms| f64::from(ms) / 1e3)
+    })?;
+    by_region("region_held_borders", "Borders at which entities are held", |it| {
+        it.tick.map(|_| it.held_borders.len() as f64)
+    })?;
+    by_region("region_leader_changes", "As counted by one of its replicas", |it| {
+        it.tick.map(|_| it.leader_changes as f64)
+    })?;
+
+    let evidence = gauge("evidence", "Verified offences, by culprit", &["server", "agency"])?;
+    for api::Server { server, agency } in status.evidence.iter().flat_map(|it| &it.culprits) {
+        evidence.with_label_values(&[&server.to_string(), agency]).inc();
+    }
+    TextEncoder::new().encode_to_string(&registry.gather())
+}
