@@ -1,4 +1,4 @@
-.PHONY: build test planted demo bench
+.PHONY: build test test-clients planted demo bench
 
 build:
 	cargo build --release --locked
@@ -7,6 +7,22 @@ test:
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	cargo test --workspace --locked
+	$(MAKE) test-clients
+
+# Third-party clients against a running cluster. Each test that is skipped says what it lacks.
+test-clients:
+	cargo build --locked --package baton
+	@if $(MAKE) --no-print-directory .venv/installed; then \
+		.venv/bin/ruff check tests && .venv/bin/ruff format --check tests && \
+		.venv/bin/pytest -q -rs tests; \
+	else \
+		echo "SKIPPED tests/: it needs Python 3.11 or later with venv, and PyPI"; test -z "$$CI"; \
+	fi
+
+.venv/installed: tests/requirements.txt
+	python3 -m venv .venv
+	.venv/bin/pip install --quiet --requirement $<
+	touch $@
 
 demo: build
 	target/release/baton run scenarios/demo.toml

@@ -1,0 +1,185 @@
+"""Real servers and gateways, run from the built program, for tests that use third-party clients.
+
+`world` and `gateway` are shared by a module's tests. A test that stops servers, or wants another
+map, makes its own with `make_world`. `BATON` names the program; the default is the debug build.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import json
+import os
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import time
+import urllib.request
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any, TypeVar
+
+import pytest
+import trustme
+
+ROOT = Path(__file__).resolve().parent.parent
+BATON = os.environ.get("BATON") or str(ROOT / "target" / "debug" / "baton")
+# Long, because it bounds only how long a failing test takes.
+PATIENCE_S = 60
+
+T = TypeVar("T")
+
+
+def eventually(check: Callable[[], T | None], what: str) -> T:
+    """The first result of `check` that is true."""
+    deadline = time.monotonic() + PATIENCE_S
+    while not (result := check()):
+        assert time.monotonic() < deadline, f"gave up waiting for {what}"
+        time.sleep(0.05)
+    return result
+
+
+def need(program: str) -> str:
+    """The path of a third-party program. Without it the test is skipped, or in CI fails."""
+    if path := shutil.which(program):
+        return path
+    (pytest.fail if os.environ.get("CI") else pytest.skip)(f"{program} is not installed")
+
+
+class Process:
+    """A `baton` command that runs until it is stopped, and never outlives the tests."""
+
+    def __init__(self, log: Path, *arguments: object) -> None:
+        self.log = log
+        with log.open("a") as errors:
+            self.child = subprocess.Popen(
+                [BATON, *map(str, arguments), "--until-end-of-input"],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                stderr=errors,
+                text=True,
+            )
+
+    def line(self) -> str:
+        assert self.child.stdout
+        line = self.child.stdout.readline()
+        assert line, f"it did not start: {self.log.read_text()}"
+        return line.strip()
+
+    def pause(self) -> None:
+        self.child.send_signal(signal.SIGSTOP)
+
+    def resume(self) -> None:
+        self.child.send_signal(signal.SIGCONT)
+
+    def kill(self) -> None:
+        self.child.kill()
+        self.child.communicate()
+
+
+class Gateway(Process):
+    """`url` is for HTTP, `address` for gRPC, and `cot` the host and port of `--cot`."""
+
+    def __init__(self, log: Path, *arguments: object) -> None:
+        super().__init__(log, "gateway", "--listen", "127.0.0.1:0", *arguments)
+        self.url = self.line().split()[-1]
+        self.address = self.url.partition("://")[2]
+        if "--cot" in arguments:
+            host, _, port = self.line().split()[-1].partition(":")
+            self.cot = (host, int(port))
+
+    def open(self, path: str, body: object = None) -> Any:
+        data = None if body is None else json.dumps(body).encode()
+        request = urllib.request.Request(
+            self.url + path, data, {"Content-Type": "application/json"}
+        )
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        return direct.open(request, timeout=PATIENCE_S)
+
+    def json(self, path: str, body: object = None) -> Any:
+        """A GET, or with a body a POST."""
+        with self.open(path, body) as response:
+            return json.load(response)
+
+    def send(self, **order: object) -> int:
+        """Applies one command, such as `retire={"id": 7}`, and returns its entity's id."""
+        return self.json("/v1/command", order)["id"]
+
+    def spawn(self, kind: str, x_m: float, y_m: float, **more: object) -> int:
+        return self.send(spawn={"kind": kind, "at": {"x_m": x_m, "y_m": y_m}, **more})
+
+
+class World:
+    """By default 2 by 2 regions of 1 km, on four servers of agency-0 to agency-3."""
+
+    def __init__(self, folder: Path, cleanup: contextlib.ExitStack, *options: object) -> None:
+        self.folder = folder / "world"
+        self.cleanup = cleanup
+        init = ["init", self.folder, "--port", free_ports(), "--origin", "150.1,-33.5", *options]
+        subprocess.run([BATON, *map(str, init)], check=True, stdout=subprocess.DEVNULL)
+        self.servers: dict[int, Process] = {}
+        keys = sorted((self.folder / "keys").glob("*.server-*.key"))
+        for server in [self.serve(key) for key in keys]:
+            self.servers[int(server.line().split()[1])] = server
+
+    def serve(self, key: Path) -> Process:
+        log = self.folder.parent / f"{key.stem}.log"
+        server = Process(log, "serve", "--world", self.folder, "--key", key)
+        self.cleanup.callback(server.kill)
+        return server
+
+    def gateway(self, *options: object, agency: str = "agency-0") -> Gateway:
+        log = self.folder.parent / f"gateway-{random.getrandbits(32):08x}.log"
+        patience = [] if "--timeout" in options else ["--timeout", PATIENCE_S]
+        gateway = Gateway(log, "--world", self.folder, "--agency", agency, *patience, *options)
+        self.cleanup.callback(gateway.kill)
+        return gateway
+
+
+def free_ports(count: int = 16) -> int:
+    """The first of a run of ports, below those that the system hands out by itself."""
+    while True:
+        first = random.SystemRandom().randrange(12_000, 32_000 - count)
+        with contextlib.suppress(OSError):
+            for port in range(first, first + count):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first
+
+
+@pytest.fixture
+def make_world(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[..., World]]:
+    """Starts a world with these options of `baton init`, for one test."""
+    with contextlib.ExitStack() as cleanup:
+        yield lambda *options: World(tmp_path_factory.mktemp("baton"), cleanup, *options)
+
+
+@pytest.fixture(scope="module")
+def world(tmp_path_factory: pytest.TempPathFactory) -> Iterator[World]:
+    with contextlib.ExitStack() as cleanup:
+        yield World(tmp_path_factory.mktemp("baton"), cleanup)
+
+
+@pytest.fixture(scope="module")
+def gateway(world: World) -> Gateway:
+    return world.gateway()
+
+
+class Credentials:
+    """A token, and a certificate for 127.0.0.1 that serves a gateway or a client alike."""
+
+    def __init__(self, folder: Path) -> None:
+        self.token, self.token_file = "correct-horse-battery-staple", folder / "token"
+        self.token_file.write_text(self.token + "\n")
+        self.authority, self.certificate = folder / "ca.pem", folder / "cert.pem"
+        self.key = folder / "key.pem"
+        authority = trustme.CA()
+        authority.cert_pem.write_to_path(self.authority)
+        issued = authority.issue_cert("127.0.0.1")
+        issued.cert_chain_pems[0].write_to_path(self.certificate)
+        issued.private_key_pem.write_to_path(self.key)
+
+
+@pytest.fixture
+def credentials(tmp_path: Path) -> Credentials:
+    return Credentials(tmp_path)

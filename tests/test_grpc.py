@@ -1,0 +1,220 @@
+"""The gRPC service, as grpcio sees it with nothing but reflection to go on."""
+
+import json
+
+import grpc
+import numpy as np
+import pytest
+from google.protobuf import json_format, message_factory
+from google.protobuf.descriptor_pool import DescriptorPool
+from grpc_reflection.v1alpha.proto_reflection_descriptor_database import (
+    ProtoReflectionDescriptorDatabase,
+)
+
+from conftest import PATIENCE_S, eventually
+
+DIRECT = [("grpc.enable_http_proxy", 0)]
+
+
+def connect(gateway):
+    """Returns `call(method, request)`. Requests are dicts, or a list of them for a stream."""
+    channel = grpc.insecure_channel(gateway.address, DIRECT)
+    database = ProtoReflectionDescriptorDatabase(channel)
+    assert "baton.v1.Gateway" in database.get_services()
+    service = DescriptorPool(database).FindServiceByName("baton.v1.Gateway")
+
+    def call(name, request):
+        method = service.methods_by_name[name]
+        question, answer = map(
+            message_factory.GetMessageClass, [method.input_type, method.output_type]
+        )
+        sides = [method.client_streaming, method.server_streaming]
+        shape = "_".join("stream" if streams else "unary" for streams in sides)
+        path = f"/{service.full_name}/{name}"
+        invoke = getattr(channel, shape)(path, question.SerializeToString, answer.FromString)
+        if method.client_streaming:
+            many = (json_format.ParseDict(each, question()) for each in request)
+            return invoke(many, timeout=PATIENCE_S)
+        return invoke(json_format.ParseDict(request, question()), timeout=PATIENCE_S)
+
+    return call
+
+
+def spawn(kind, x_m, y_m, **more):
+    return {"spawn": {"kind": f"KIND_{kind}", "at": {"x_m": x_m, "y_m": y_m}, **more}}
+
+
+def spawn_all(call, commands):
+    batches = [{"commands": commands[n : n + 500]} for n in range(0, len(commands), 500)]
+    answers = [answer for batch in call("SendMany", batches) for answer in batch.answers]
+    assert [answer.code for answer in answers] == [""] * len(commands)
+    return [answer.id for answer in answers]
+
+
+def patrols(count):
+    """Vehicles that go to and fro through the middle, over two borders or the corner."""
+    ends = [({"x_m": 980 + n % 7, "y_m": 1015 - n % 31}, 1020 - n % 5) for n in range(count)]
+    return [
+        spawn(
+            "VEHICLE",
+            **a,
+            speed_mps=60 + n % 40,
+            plan={"patrol": {"a": a, "b": {"x_m": x_m, "y_m": 2000 - a["y_m"]}}},
+        )
+        for n, (a, x_m) in enumerate(ends)
+    ]
+
+
+def apply(table, update):
+    ids = [entity.id for entity in update.entities] + list(update.gone)
+    assert len(ids) == len(set(ids)), "an update names an entity twice"
+    if update.reset:
+        table.clear()
+    table.update({entity.id: entity for entity in update.entities})
+    for id in update.gone:
+        del table[id]
+
+
+def owners(entities):
+    return {entity.id: (entity.region, entity.hops, entity.state) for entity in entities}
+
+
+def snapshot(call, **request):
+    return [entity for part in call("Snapshot", request) for entity in part.entities]
+
+
+def test_a_bulk_spawn_comes_back_the_same_in_rows_and_in_columns(gateway):
+    call = connect(gateway)
+    # Enough attributes that the snapshot is more than a client takes in one message.
+    people = [spawn("PERSON", n, 1999 - n, attributes="QUFB" * 1000) for n in range(2000)]
+    ids = spawn_all(call, people)
+    request = {"filter": {"kinds": ["KIND_PERSON"]}}
+    rows = {row.id: row for row in snapshot(call, **request)}
+    assert [(rows[id].x_m, rows[id].y_m) for id in ids] == [(n, 1999 - n) for n in range(2000)]
+
+    parts = list(call("SnapshotColumns", request))
+    types = {"id": "<u8", "kind": "u1", "region": "<u2", "x_m": "<f8", "lat": "<f8", "hops": "<u4"}
+    for name, dtype in types.items():
+        column = np.concatenate([np.frombuffer(getattr(part, name), dtype) for part in parts])
+        assert column.tolist() == [getattr(row, name) for row in rows.values()]
+    assert np.frombuffer(parts[1].attribute_ends, "<u4")[:2].tolist() == [3000, 6000]
+    assert parts[1].attributes == b"A" * 3000 * parts[1].count
+
+
+def test_a_failure_has_its_status_code(world, gateway):
+    call = connect(gateway)
+    theirs = world.gateway(agency="agency-1").spawn("fire", 5, 5)
+    for method, request, code in [
+        ("Send", {}, "INVALID_ARGUMENT"),
+        ("Send", spawn("FIRE", -1, 0), "INVALID_ARGUMENT"),
+        ("Send", {"retire": {"id": theirs}}, "PERMISSION_DENIED"),
+        ("Find", {"id": 999_999}, "NOT_FOUND"),
+    ]:
+        with pytest.raises(grpc.RpcError) as failure:
+            call(method, request)
+        assert failure.value.code().name == code
+    assert call("Find", {"id": theirs}).entity.agency == "agency-1"
+
+
+def test_grpc_needs_the_token_too(world, credentials):
+    tls = ["--tls-cert", credentials.certificate, "--tls-key", credentials.key]
+    gateway = world.gateway("--token-file", credentials.token_file, *tls)
+    trust = grpc.ssl_channel_credentials(credentials.authority.read_bytes())
+    ask = grpc.secure_channel(gateway.address, trust, DIRECT).unary_unary(
+        "/baton.v1.Gateway/GetWorld"
+    )
+    with pytest.raises(grpc.RpcError) as failure:
+        ask(b"")
+    assert failure.value.code().name == "UNAUTHENTICATED"
+    assert b"agency-3" in ask(b"", metadata=[("authorization", f"Bearer {credentials.token}")])
+
+
+def test_a_watch_matches_the_snapshot_of_each_tick_and_resumes_on_another_gateway(make_world):
+    world = make_world()
+    gateway = world.gateway()
+    call = connect(gateway)
+    buses = spawn_all(call, patrols(60))
+    parked, rider = spawn_all(call, [spawn("VEHICLE", 995, 990), spawn("PERSON", 995, 990)])
+    gateway.send(board={"id": rider, "vehicle": parked})
+    there_and_back = {"a": {"x_m": 985, "y_m": 990}, "b": {"x_m": 1015, "y_m": 990}}
+    gateway.send(drive={"id": parked, "speed_mps": 80, "plan": {"patrol": there_and_back}})
+    everyone = {*buses, parked, rider}
+    # It has a part of all four regions, and patrols go in and out of it between borders.
+    middle = {"south_west": {"x_m": 990, "y_m": 985}, "north_east": {"x_m": 1010, "y_m": 1012}}
+
+    for filter in [{}, {"area": middle}]:
+        table, cursor, seen = {}, 0, {}
+        for via in [call, connect(world.gateway(agency="agency-2"))]:
+            watch = via("Watch", {"filter": filter, "resume": cursor})
+            first = next(watch)
+            assert (first.reset, first.tick) == (False, cursor + 1) if cursor else first.reset
+            apply(table, first)
+            for count, update in enumerate(watch):
+                apply(table, update)
+                assert filter or set(table) == everyone
+                if cursor := update.cursor:
+                    seen[cursor] = owners(table.values())
+                    if count >= 25:
+                        break
+            watch.cancel()
+        for tick in list(seen)[::3]:
+            assert seen[tick] == owners(snapshot(call, filter=filter, tick=tick))
+        assert len({tuple(sorted(state.items())) for state in seen.values()}) > 10, (
+            "nothing crossed"
+        )
+
+
+def test_a_region_that_stops_is_said_to_be_so_and_loses_nobody(make_world):
+    world = make_world("--servers", 8, "--agencies", 8, "--grid", "2x1", "--size", "2000x2000")
+    gateway = world.gateway()
+    call = connect(gateway)
+    west, east = ({it.server for it in region.group} for region in call("GetWorld", {}).regions)
+    stopped = [world.servers[server] for server in sorted(east - west)[:2]]
+    assert len(stopped) == 2
+    everyone, table = set(spawn_all(call, patrols(40))), {}
+    standing = gateway.spawn("fire", 1500, 500)
+    impatient = world.gateway("--timeout", 1)
+    watch = call("Watch", {"filter": {"kinds": ["KIND_VEHICLE"]}})
+    gateway.json("/v1/entities.geojson")
+
+    def watch_until(is_over):
+        for update in watch:
+            apply(table, update)
+            assert set(table) == everyone
+            if is_over(update):
+                return update
+
+    watch_until(lambda _: any(entity.hops for entity in table.values()))
+    for server in stopped:
+        server.pause()
+    late = gateway.spawn("person", 900, 100, speed_mps=25, plan={"coast": {"heading_deg": 90}})
+    update = watch_until(
+        lambda it: [stale.region for stale in it.stale if it.tick - stale.tick > 40] == [1]
+    )
+    assert update.cursor == 0
+
+    def is_held():
+        ours, theirs = gateway.json("/v1/status")["regions"]
+        return theirs["health"] == "no_quorum" and [it["to"] for it in ours["held_borders"]] == [1]
+
+    eventually(is_held, "the border to be held")
+    features = gateway.json("/v1/entities.geojson")["features"]
+    assert sorted(it["id"] for it in features) == sorted({*everyone, standing, late})
+    assert all(it["properties"]["stale"] for it in features if it["properties"]["region"] == 1)
+    with gateway.open("/v1/cot?kind=fire") as cot:
+        assert b"STALE" in cot.read()
+    assert eventually(lambda: gateway.json("/healthz")["health"] == "degraded", "its health")
+    for path, body, status, words in [
+        ("/v1/snapshot?region=1", None, 503, "region 1"),
+        ("/v1/command", {"retire": {"id": standing}}, 504, "may still take effect"),
+    ]:
+        with pytest.raises(OSError) as failure:
+            impatient.json(path, body)
+        assert failure.value.code == status
+        assert words in json.load(failure.value)["error"]["message"]
+
+    for server in stopped:
+        server.resume()
+    update = watch_until(lambda it: it.cursor)
+    vehicles = {"kinds": ["KIND_VEHICLE"]}
+    assert owners(table.values()) == owners(snapshot(call, filter=vehicles, tick=update.tick))

@@ -1,0 +1,192 @@
+"""The JSON API, as curl sees it."""
+
+import json
+import signal
+import subprocess
+
+import pytest
+
+from conftest import BATON, PATIENCE_S, eventually, need
+
+HERE = {"x_m": 100, "y_m": 100}
+
+
+def curl(url, *options):
+    """The status, and the body as JSON if it is."""
+    command = [need("curl"), "-sS", "--noproxy", "*", "-w", "\n%{http_code}", *options, url]
+    done = subprocess.run(command, capture_output=True, text=True, check=True, timeout=PATIENCE_S)
+    body, _, status = done.stdout.rpartition("\n")
+    return int(status), json.loads(body) if body.startswith("{") else body
+
+
+def post(gateway, body, *options, path="/v1/command"):
+    as_json = ["-H", "Content-Type: application/json", "-d", json.dumps(body)]
+    return curl(gateway.url + path, *as_json, *options)
+
+
+def test_a_bus_crosses_with_its_rider_and_both_groups_have_signed(gateway):
+    world = curl(f"{gateway.url}/v1/world")[1]
+    status, answer = post(gateway, {"spawn": {"kind": "vehicle", "at": {"x_m": 990, "y_m": 500}}})
+    assert (status, answer["outcome"], answer["region"]) == (200, "applied", 0)
+    assert len(answer["certificate"]["signers"]) >= 3
+    bus, rider = answer["id"], gateway.spawn("person", 985, 500)
+    gateway.send(board={"id": rider, "vehicle": bus})
+    route = {"route": {"waypoints": [{"x_m": 1010, "y_m": 500}, {"x_m": 1010, "y_m": 510}]}}
+    gateway.send(drive={"id": bus, "speed_mps": 100, "plan": route})
+
+    def at_the_stop():
+        found = curl(f"{gateway.url}/v1/entities/{rider}?proofs=true")[1]
+        return found if (found["entity"]["x_m"], found["entity"]["y_m"]) == (1010, 510) else None
+
+    found = eventually(at_the_stop, "the bus to arrive")
+    entity, (handoff,) = found["entity"], found["handoffs"]
+    assert (entity["agency"], entity["region"], entity["hops"]) == ("agency-0", 1, 1)
+    assert (entity["state"], entity["vehicle"], handoff["traveller"]) == ("aboard", bus, bus)
+    assert found["owners"] == world["regions"][1]["group"]
+    assert handoff["release"]["tick"] < handoff["accept"]["tick"]
+    for region, certificate in enumerate([handoff["release"], handoff["accept"]]):
+        assert certificate["region"] == region and certificate["block"]
+        assert len({signer["agency"] for signer in certificate["signers"]}) >= 3
+        assert all(signer in world["regions"][region]["group"] for signer in certificate["signers"])
+
+    gateway.send(alight={"id": rider})
+    gateway.send(retire={"id": bus})
+    assert gateway.json(f"/v1/entities/{rider}?handoffs=0")["entity"]["state"] == "free"
+    assert post(gateway, {"alight": {"id": rider}})[0] == 409
+    assert post(gateway, {"retire": {"id": bus}})[0] == 410
+
+
+def test_a_snapshot_is_filtered_and_can_be_of_the_past(gateway):
+    at = {"lon": 150.115, "lat": -33.485}
+    answer = post(gateway, {"spawn": {"kind": "fire", "at": at}})[1]
+
+    def ids(query):
+        return [it["id"] for it in curl(f"{gateway.url}/v1/snapshot?{query}")[1]["entities"]]
+
+    (fire,) = gateway.json("/v1/snapshot?kind=fire")["entities"]
+    assert (fire["lon"], fire["lat"]) == pytest.approx((150.115, -33.485), abs=1e-7)
+    assert ids("kind=fire&bbox=150.114,-33.486,150.116,-33.484") == [answer["id"]]
+    assert ids("kind=fire&bbox=-180,-90,180,90") == [answer["id"]]
+    assert ids(f"kind=fire&tick={answer['tick']}") == [answer["id"]]
+    assert ids(f"kind=fire&tick={answer['tick'] - 1}") == []
+    assert ids("kind=fire&agency=agency-1") == ids("kind=fire&bbox_m=0,0,1001,1001") == []
+
+
+def test_each_command_in_bulk_gets_its_own_answer(world, gateway):
+    theirs = world.gateway(agency="agency-1").spawn("vehicle", 50, 50)
+    assert post(gateway, {"retire": {"id": theirs}})[0] == 403
+    good = {"spawn": {"kind": "person", "at": HERE}}
+    commands = [good, {"retire": {"id": theirs}}, {"spawn": {"kind": "person"}}, good]
+    answers = post(gateway, {"commands": commands}, path="/v1/commands")[1]["answers"]
+    assert [(answer["outcome"], answer["code"]) for answer in answers] == [
+        ("applied", ""),
+        ("rejected", "forbidden"),
+        ("rejected", "invalid"),
+        ("applied", ""),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("body", "status", "words"),
+    [
+        ({"fly": {}}, 400, "expected one of `spawn`"),
+        ({"spawn": {"kind": "horse", "at": HERE}}, 400, "spawn.kind"),
+        ({"spawn": {"kind": "person", "at": HERE, "sped": 1}}, 400, "unknown field `sped`"),
+        ({"spawn": {"kind": "person", "at": {"x_m": 2500, "y_m": 40}}}, 400, "2000 by 2000 m"),
+        ({"drive": {"id": 0, "plan": {"goto": HERE}}}, 400, "drive.speed_mps"),
+        ({"retire": {}}, 400, "retire.id"),
+        ({"retire": {"id": 999_999}}, 404, "no such entity"),
+    ],
+)
+def test_a_bad_command_says_what_to_change(gateway, body, status, words):
+    got, reply = post(gateway, body)
+    assert got == status and words in reply["error"]["message"]
+
+
+@pytest.mark.parametrize(
+    ("path", "status", "words"),
+    [
+        ("snapshot?kinds=fire", 400, "no parameter kinds"),
+        ("snapshot?kind=horse", 400, "person, vehicle, aircraft or fire"),
+        ("snapshot?agency=navy", 400, "agency-0, agency-1"),
+        ("snapshot?bbox=1,2,3", 400, "west,south,east,north"),
+        ("snapshot?bbox_m=9,9,1,1", 400, "south-west corner first"),
+        ("snapshot?tick=4000000000", 400, "yet to come"),
+        ("watch?region=4", 400, "from 0 to 3"),
+        ("view?limit=0", 400, "limit"),
+        ("entities/bus", 400, "give a number"),
+        ("entities/999999", 404, "999999"),
+        ("nothing", 404, "/v1/nothing"),
+    ],
+)
+def test_a_bad_query_says_what_to_change(gateway, path, status, words):
+    got, reply = curl(f"{gateway.url}/v1/{path}")
+    assert got == status and words in reply["error"]["message"]
+
+
+def test_another_sites_page_cannot_use_the_agencys_key(gateway):
+    spawn = {"spawn": {"kind": "aircraft", "at": HERE}}
+    rebound = ["-H", "Host: evil.example:8400", "-H", "Origin: http://evil.example:8400"]
+    assert post(gateway, spawn, *rebound)[0] == 403
+    assert post(gateway, spawn, "-H", "Host: localhost.evil.example")[0] == 403
+    assert post(gateway, spawn, "-H", "Origin: http://localhost:1")[0] == 403
+    assert post(gateway, spawn, "-H", "Origin: null")[0] == 403
+    assert curl(f"{gateway.url}/v1/command", "-d", json.dumps(spawn))[0] == 415
+    cross_site = ["-H", "Sec-Fetch-Site: cross-site"]
+    assert curl(f"{gateway.url}/v1/world", *cross_site)[0] == 403
+    assert gateway.json("/v1/snapshot?kind=aircraft")["entities"] == []
+
+    assert curl(gateway.url, *cross_site, "-H", "Sec-Fetch-Dest: document")[0] == 200
+    assert post(gateway, spawn, "-H", f"Origin: {gateway.url}")[0] == 200
+
+
+def test_beyond_loopback_it_needs_a_token_and_tls(world, credentials):
+    token = ["--token-file", credentials.token_file]
+    tls = ["--tls-cert", credentials.certificate, "--tls-key", credentials.key]
+    exposed = ["--listen", "0.0.0.0:0"]
+    for options in [exposed, exposed + token, exposed + tls, [*token, *tls, "--cot", "0.0.0.0:0"]]:
+        command = [BATON, "gateway", "--world", world.folder, *options]
+        done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
+        assert done.returncode == 2 and "is not loopback" in done.stderr
+
+    url = world.gateway(*token, *tls).url
+    trust = ["--cacert", credentials.authority]
+    assert curl(f"{url}/v1/world", *trust)[0] == curl(f"{url}/metrics", *trust)[0] == 401
+    assert curl(f"{url}/v1/world", *trust, "-H", "Authorization: Bearer wrong")[0] == 401
+    assert curl(f"{url}/v1/world", *trust, "--oauth2-bearer", credentials.token)[0] == 200
+    assert curl(f"{url}/v1/world", *trust, "--user", f"qgis:{credentials.token}")[0] == 200
+    assert curl(f"{url}/healthz", *trust)[1]["regions"] == 4
+
+
+def test_the_maps_files_are_served_and_nothing_beside_them(world, tmp_path):
+    (tmp_path / "dist").mkdir()
+    (tmp_path / "secret").write_text("key")
+    url = world.gateway("--web", tmp_path / "dist").url
+    assert "npm run build" in curl(url)[1]
+    (tmp_path / "dist" / "index.html").write_text("the map")
+    assert curl(url) == (200, "the map")
+    assert curl(f"{url}/../secret", "--path-as-is")[0] == 404
+
+
+def test_promtool_accepts_the_metrics(world):
+    gateway = world.gateway()
+    gateway.spawn("person", 1, 1)
+    text = curl(f"{gateway.url}/metrics")[1]
+    assert 'baton_gateway_commands_total{outcome="applied"} 1\n' in text
+    assert 'baton_gateway_region_lag_seconds{region="3"}' in text
+    check = [need("promtool"), "check", "metrics"]
+    done = subprocess.run(check, input=text, capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+def test_sigterm_ends_a_watch_with_a_reason_and_exits_cleanly(world):
+    gateway = world.gateway("--log-json")
+    with gateway.open("/v1/watch") as watch:
+        assert json.loads(watch.readline())["reset"]
+        gateway.child.send_signal(signal.SIGTERM)
+        assert json.loads(watch.readlines()[-1])["error"]["code"] == "unavailable"
+    assert gateway.child.wait(PATIENCE_S) == 0
+    logged = [
+        json.loads(line)["fields"]["message"] for line in gateway.log.read_text().splitlines()
+    ]
+    assert "the gateway is stopping" in logged
