@@ -49,8 +49,13 @@ pub struct Job {
 impl Job {
     /// `rest` is called between pieces of bulk, to leave the disk to others for a moment.
     pub fn run(self, rest: &mut dyn FnMut()) {
+        let results = || self.results.lock().expect("nothing panics while holding the lock");
+        // The server is about to stop. Going on could remove a segment and leave the one before.
+        if results().last().is_some_and(Result::is_err) {
+            return;
+        }
         let result = self.task.run(&*self.disk, rest);
-        self.results.lock().expect("nothing panics while holding the lock").push(result);
+        results().push(result);
     }
 }
 
