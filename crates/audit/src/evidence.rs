@@ -26,10 +26,10 @@ impl Conviction {
         let culprits = self.servers.iter().zip(&self.agencies);
         let culprits: Vec<_> = culprits.map(|(id, of)| format!("server {id} of {of}")).collect();
         let signers = match culprits.as_slice() {
-            [] => "they are of different rounds, so their signers are not proven guilty".into(),
+            [] => "they are not of one round, so their signers are not proven guilty".into(),
             culprits => format!("both are signed by {}", culprits.join(", ")),
         };
-        let message = format_args!("two headers are certified at height {}", header.height);
+        let message = format_args!("the header at height {} has a certified rival", header.height);
         let site = Site::at(header.region, header.first_tick);
         log.report(Breach::Fork, site, format_args!("{message}: {signers}"));
     }

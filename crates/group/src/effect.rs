@@ -54,6 +54,7 @@ pub enum Record {
 /// The server's store, for answering peers.
 pub trait History {
     fn decided(&self, region: RegionId, height: Height) -> Option<Decided>;
+    fn height_at(&self, region: RegionId, tick: Tick) -> Option<Height>;
     fn chunk(&self, request: ChunkRequest) -> Option<Chunk>;
 }
 

@@ -1,7 +1,8 @@
 //! Looking out for a fork, which takes more than f colluders and which no protocol can prevent.
 //!
-//! Two branches differ at every height after they part. So every replica shows the same few
-//! heights to its mates and its neighbours, and whoever sees two headers for one has the proof.
+//! Two branches differ at every tick after they part, and both follow the clock, however far their
+//! heights drift apart. So every replica shows the blocks of the same few ticks to its mates and
+//! its neighbours, and whoever sees two headers for one has the proof.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,7 +25,8 @@ pub(crate) struct Forks {
 impl Forks {
     pub fn show(turn: &mut Turn, commit: &Arc<Commit>) {
         // Staggered, so that a server's regions do not all show theirs in one tick.
-        if commit.header.height.plus(turn.me.region.0.into()).0.is_multiple_of(SHOWN_EVERY) {
+        let period = |tick: Tick| tick.plus(turn.me.region.0.into()).0 / SHOWN_EVERY;
+        if period(commit.header.first_tick.minus(1)) < period(commit.header.last_tick) {
             let head = Message::Head { commit: Some(commit.clone()), ask: false };
             turn.tell_neighbours(&head);
             turn.tell_group(head);
@@ -48,9 +50,7 @@ impl Forks {
             return Err(ProofError::Stranger);
         }
         let shown = self.shown.entry(region).or_default();
-        for other in shown.values().filter(|other| {
-            other.header.height == theirs.header.height && other.header != theirs.header
-        }) {
+        for other in shown.values().filter(|other| other.header.rivals(&theirs.header)) {
             turn.verifier.commit(&theirs)?;
             if turn.verifier.commit(other).is_ok() {
                 return Ok(Some(Evidence::Fork([other.clone(), theirs])));
@@ -66,10 +66,16 @@ impl Forks {
         head: Option<&Arc<Commit>>,
         theirs: &Arc<Commit>,
     ) -> Result<Option<Evidence>, ProofError> {
-        let height = theirs.header.height;
-        let newest = head.filter(|head| head.header.height == height).cloned();
-        let ours = newest.or_else(|| Some(turn.history.decided(turn.me.region, height)?.commit));
-        let Some(ours) = ours.filter(|ours| ours.header != theirs.header) else { return Ok(None) };
+        if head.is_some_and(|head| head.header == theirs.header) {
+            return Ok(None);
+        }
+        let Header { region, height, last_tick, .. } = *theirs.header;
+        let height = turn.history.height_at(region, last_tick).unwrap_or(height);
+        let newest = head.filter(|head| head.header.rivals(&theirs.header)).cloned();
+        let ours = newest.or_else(|| Some(turn.history.decided(region, height)?.commit));
+        let Some(ours) = ours.filter(|ours| ours.header.rivals(&theirs.header)) else {
+            return Ok(None);
+        };
         turn.verifier.commit(theirs)?;
         Ok(Some(Evidence::Fork([ours, theirs.clone()])))
     }

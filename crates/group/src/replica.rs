@@ -334,6 +334,13 @@ impl State {
         if let Some(head) = head {
             self.catch_up.on_head(turn, self.height().unwrap_or_default(), head)?;
         }
+        // If that was because we are on another branch, the mate can prove it before we leave ours.
+        if gained == 0
+            && self.head().is_some()
+            && self.height() < Some(self.catch_up.proven_height())
+        {
+            turn.tell_group(Message::Head { commit: self.head(), ask: true });
+        }
         self.catch_up.on_fetched(turn, self.height(), gained);
         Ok(())
     }

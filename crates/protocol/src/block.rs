@@ -35,6 +35,16 @@ pub struct Header {
     pub checkpoint: CheckpointId,
 }
 
+impl Header {
+    /// Whether no one chain can hold both: they differ, yet share a height or a tick.
+    pub fn rivals(&self, other: &Header) -> bool {
+        let share_a_tick = self.first_tick <= other.last_tick && other.first_tick <= self.last_tick;
+        self.region == other.region
+            && (self.height == other.height || share_a_tick)
+            && self != other
+    }
+}
+
 impl Hashable for Header {
     const DOMAIN: Domain = Domain::Header;
 }

@@ -12,7 +12,7 @@ pub enum Evidence {
     Equivocation(Box<[SignedClaim; 2]>),
     /// f+1 seats, so at least one honest, executed a proposal and found its header false.
     FalseBlock { proposal: Box<SignedClaim>, accusers: Vec<(Seat, Seal)> },
-    /// Two certified headers for one height: more than f of the group collude.
+    /// Two certified headers for one height or one tick: more than f of the group collude.
     Fork([Arc<Commit>; 2]),
 }
 
@@ -53,13 +53,11 @@ impl Evidence {
                 vec![proposal.seat]
             }
             Self::Fork([a, b]) => {
-                let same_place =
-                    (a.header.region, a.header.height) == (b.header.region, b.header.height);
-                holds(same_place && a.header != b.header)?;
+                holds(a.header.rivals(&b.header))?;
                 verifier.commit(a).and(verifier.commit(b))?;
                 // An honest seat may precommit different blocks in different rounds. Such a fork
                 // is proven all the same, but these two certificates do not say by whom.
-                let same_round = a.certificate.round == b.certificate.round;
+                let same_round = a.claim().shares_slot_with(&b.claim());
                 let signed_b =
                     |seat: &Seat| b.certificate.seals.iter().any(|(other, _)| other == seat);
                 a.certificate

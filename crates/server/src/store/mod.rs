@@ -282,10 +282,13 @@ impl Store {
 
     /// Takes note of the jobs that have finished.
     pub fn collect_jobs(&mut self) -> io::Result<()> {
-        let results = std::mem::take(
-            &mut *self.results.lock().expect("nothing panics while holding the lock"),
-        );
-        for result in results {
+        let results = self.results.clone();
+        let mut results = results.lock().expect("nothing panics while holding the lock");
+        // A failure stays where it is, and so stops every later job.
+        if let Some(Err(error)) = results.last() {
+            return Err(io::Error::new(error.kind(), error.to_string()));
+        }
+        for result in results.drain(..) {
             match result? {
                 Done::Checkpoint(region, height) => self.note_written(region, height),
                 Done::Segment(segment) => self.next_segment = NextSegment::Ready(segment),
@@ -366,6 +369,10 @@ impl Store {
 impl History for Store {
     fn decided(&self, region: RegionId, height: Height) -> Option<Decided> {
         self.read_block(region, height).map(|(decided, _)| decided)
+    }
+
+    fn height_at(&self, region: RegionId, tick: Tick) -> Option<Height> {
+        self.shelves.get(&region)?.height_at(tick).ok()
     }
 
     fn chunk(&self, request: ChunkRequest) -> Option<Chunk> {
