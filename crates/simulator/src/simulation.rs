@@ -78,7 +78,10 @@ pub fn simulate(seed: u64) -> Result<Passed, Failure> {
             Ok(None) => {}
             Ok(Some(recovery)) => return simulation.finish(recovery),
             Err(why) => {
-                return Err(Failure::new(format!("at {} ms, {why}", simulation.now.0 / 1_000)));
+                let (at, cause) = (simulation.now.0 / 1_000, simulation.judge.first_violation());
+                let cause =
+                    cause.map_or(String::new(), |cause| format!("; the audit finds {cause}"));
+                return Err(Failure::new(format!("at {at} ms, {why}{cause}")));
             }
         }
     }

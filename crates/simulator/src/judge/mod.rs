@@ -6,7 +6,7 @@ mod wire;
 
 use std::{fmt, sync::Arc, time::Duration};
 
-use baton_audit::{Auditor, Breach, Entry, Findings};
+use baton_audit::{Auditor, Breach, Entry, Findings, Violation};
 use baton_drill::{faults::LieOrder, scenario::Lie};
 use baton_group::Path;
 use baton_protocol::*;
@@ -153,6 +153,11 @@ impl Judge {
             );
         }
         Ok(())
+    }
+
+    /// For a run that has failed already: what the audit has seen may be the cause.
+    pub fn first_violation(self) -> Option<Violation> {
+        self.auditor.finish().violations.into_iter().next()
     }
 
     /// The audit's findings, and the demands that only the whole run can meet.
