@@ -39,6 +39,13 @@ pub struct VerifiedCheckpoint {
 }
 
 impl VerifiedCheckpoint {
+    /// `None` unless the bytes are the genesis that the world names for the region.
+    pub fn genesis(world: &World, region: RegionId, bytes: Vec<u8>) -> Option<Self> {
+        let id = world.regions.get(region.index())?.genesis;
+        let state = decode(&bytes).ok().filter(|_| id.names(&bytes))?;
+        Some(Self { offer: Offer { id, proof: None }, bytes, state })
+    }
+
     pub fn id(&self) -> CheckpointId {
         self.offer.id
     }

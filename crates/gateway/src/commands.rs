@@ -9,7 +9,7 @@ use crate::{
     Gateway,
     api::{self, incoming, outgoing},
     error::{Code, Error, Result},
-    gateway::blocking,
+    work::blocking,
 };
 
 const COMMANDS_MAX: usize = 10_000;

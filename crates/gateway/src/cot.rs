@@ -26,7 +26,7 @@ const ROUND: Duration = Duration::from_secs(2);
 const STALE_SECONDS: u32 = 10;
 /// A phone slows down with more markers than this.
 const LIMIT_DEFAULT: u32 = 2_000;
-const LIMIT_MAX: u32 = 100_000;
+const LIMIT_MAX: u32 = 20_000;
 /// A client that takes this long over a handshake or a round is dropped.
 const CLIENT_TIME: Duration = Duration::from_secs(30);
 
@@ -42,13 +42,13 @@ pub struct Feed {
 impl Feed {
     pub fn new(gateway: Arc<Gateway>, mut params: Params) -> Result<Self> {
         let filter = Filter::new(gateway.world(), params.filter()?)?;
-        let limit = params.count("limit", LIMIT_DEFAULT, LIMIT_MAX)? as usize;
+        let limit = params.count("limit", LIMIT_MAX)?.unwrap_or(LIMIT_DEFAULT) as usize;
         params.finish()?;
         Ok(Self { gateway, filter, limit })
     }
 
     pub async fn round(&self) -> Result<String> {
-        let present = self.gateway.present(&self.filter, self.limit).await?;
+        let (present, _turn) = self.gateway.present(&self.filter, self.limit).await?;
         let world = self.gateway.world();
         Ok(present.entities.iter().map(|entity| event(world, entity, present.tick)).collect())
     }

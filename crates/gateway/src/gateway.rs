@@ -1,12 +1,12 @@
 //! What a gateway does when it is asked to read, whichever way the request came.
 
-use std::{sync::Arc, thread, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use baton_client::{Client, Handoff, Snapshot};
+use baton_client::{Client, Handoff};
 use baton_protocol::*;
 use baton_transport::now;
 use futures_util::{Stream, StreamExt, stream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -17,12 +17,11 @@ use crate::{
     metrics::Metrics,
     seen::{self, Seen},
     status::Surveyor,
+    work::{Turn, Turns, blocking, produced},
 };
 
 /// Each watch mirrors its own regions, so this many between them all bounds their memory.
 pub const WATCHED_REGIONS_MAX: usize = 512;
-/// Snapshots and searches that are in hand at once. Others wait their turn.
-const READS_MAX: usize = 8;
 const EVERY_TICKS_MAX: u32 = 200;
 const HANDOFFS_MAX: u32 = 100;
 
@@ -37,7 +36,7 @@ pub struct Gateway {
     pub(crate) metrics: Metrics,
     pub(crate) stopping: CancellationToken,
     pub(crate) watched_regions: Arc<Semaphore>,
-    reads: Arc<Semaphore>,
+    turns: Turns,
 }
 
 impl Gateway {
@@ -51,7 +50,7 @@ impl Gateway {
             metrics: Metrics::new(),
             stopping: CancellationToken::new(),
             watched_regions: Arc::new(Semaphore::new(WATCHED_REGIONS_MAX)),
-            reads: Arc::new(Semaphore::new(READS_MAX)),
+            turns: Turns::new(),
             client,
         })
     }
@@ -83,30 +82,22 @@ impl Gateway {
         Ok(Tick(tick))
     }
 
-    async fn turn_to_read(&self) -> Result<OwnedSemaphorePermit> {
-        let turn = tokio::time::timeout(self.timeout, self.reads.clone().acquire_owned()).await;
-        let busy = || format!("{READS_MAX} snapshots or searches are being read: try again later");
-        turn.ok().and_then(Result::ok).ok_or_else(|| Code::Exhausted.because(busy()))
-    }
-
     /// A snapshot in parts, each made by `encode` as the one before is read. There is at least one.
     pub(crate) async fn snapshot<T: Send + 'static>(
         &self,
         request: api::SnapshotRequest,
         encode: fn(&World, Tick, &[Seen]) -> T,
-    ) -> Result<impl Stream<Item = T> + use<T>> {
+    ) -> Result<impl Stream<Item = Result<T>> + use<T>> {
         let filter = Filter::new(self.world(), request.filter)?;
         let tick = request.tick.map(|tick| self.past("tick", tick)).transpose()?;
-        let turn = self.turn_to_read().await?;
-        let snapshot: Snapshot = self.client.snapshot(&filter.regions, tick, self.timeout).await?;
+        let turn = self.turns.take(self.timeout).await?;
+        let snapshot = self.client.snapshot(&filter.regions, tick, self.timeout).await?;
         let world = self.world().clone();
-        Ok(produced(move |reader| {
-            let _turn = turn;
+        Ok(turn.stream(move |send| {
             let mut rest = Seen::all_in(&snapshot).filter(|seen| filter.passes(seen)).peekable();
             loop {
                 let part = api::take_part(&mut rest, |seen| seen.entity.attributes.len());
-                let sent = reader.blocking_send(encode(&world, snapshot.tick, &part));
-                if sent.is_err() || rest.peek().is_none() {
+                if !send(encode(&world, snapshot.tick, &part)) || rest.peek().is_none() {
                     break;
                 }
             }
@@ -140,7 +131,7 @@ impl Gateway {
     pub(crate) async fn find(&self, request: api::FindRequest) -> Result<api::Found> {
         let limit = request.handoffs.unwrap_or(5);
         within("handoffs", limit.into(), 0.0, HANDOFFS_MAX.into(), "handoffs")?;
-        let turn = self.turn_to_read().await?;
+        let turn = self.turns.take(self.timeout).await?;
         let (client, timeout) = (self.client.clone(), self.timeout);
         blocking(move || {
             let (_turn, world) = (turn, client.world());
@@ -166,11 +157,11 @@ impl Gateway {
     }
 
     /// The entities now, from the live mirrors, once those have had time to load.
-    pub(crate) async fn present(&self, filter: &Filter, limit: usize) -> Result<Present> {
+    pub(crate) async fn present(&self, filter: &Filter, limit: usize) -> Result<(Present, Turn)> {
         self.atlas.ready(&filter.regions, self.tick_due(), self.timeout).await?;
         let (atlas, world, filter) = (self.atlas.clone(), self.world().clone(), filter.clone());
-        let _turn = self.turn_to_read().await?;
-        Ok(blocking(move || Present::new(&world, &atlas.picture(), &filter, limit)).await)
+        let turn = self.turns.take(self.timeout).await?;
+        Ok(blocking(move || (Present::new(&world, &atlas.picture(), &filter, limit), turn)).await)
     }
 }
 
@@ -188,23 +179,4 @@ impl Present {
         let entities = all.iter().map(|seen| outgoing::entity(world, seen)).collect();
         Self { tick: picture.tick(), entities, stale: picture.stale(&filter.regions) }
     }
-}
-
-/// For work that would hold up other requests.
-pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
-        Ok(result) => result,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
-        // The runtime is ending, and this task with it.
-        Err(Err(_)) => std::future::pending().await,
-    }
-}
-
-/// What a thread of its own makes, no faster than it is read.
-fn produced<T: Send + 'static>(
-    produce: impl FnOnce(mpsc::Sender<T>) + Send + 'static,
-) -> stream::BoxStream<'static, T> {
-    let (sender, mut receiver) = mpsc::channel(2);
-    thread::spawn(move || produce(sender));
-    stream::poll_fn(move |context| receiver.poll_recv(context)).boxed()
 }

@@ -78,7 +78,13 @@ impl api::gateway_server::Gateway for Service {
         &self,
         request: Request<api::SnapshotRequest>,
     ) -> Reply<Self::SnapshotStream> {
-        Ok(self.0.snapshot(request.into_inner(), outgoing::entities).await?.map(Ok).boxed().into())
+        Ok(self
+            .0
+            .snapshot(request.into_inner(), outgoing::entities)
+            .await?
+            .err_into()
+            .boxed()
+            .into())
     }
 
     async fn snapshot_columns(
@@ -86,7 +92,7 @@ impl api::gateway_server::Gateway for Service {
         request: Request<api::SnapshotRequest>,
     ) -> Reply<Self::SnapshotColumnsStream> {
         let parts = self.0.snapshot(request.into_inner(), api::columns::columns).await?;
-        Ok(parts.map(Ok).boxed().into())
+        Ok(parts.err_into().boxed().into())
     }
 
     async fn watch(&self, request: Request<api::WatchRequest>) -> Reply<Self::WatchStream> {

@@ -4,7 +4,7 @@ mod geojson;
 mod map;
 mod request;
 
-use std::{convert::Infallible, path::PathBuf, sync::Arc, time::Instant};
+use std::{path::PathBuf, sync::Arc, time::Instant};
 
 use axum::{
     Json, Router,
@@ -97,12 +97,15 @@ async fn snapshot(State(gateway): Shared, mut params: Params) -> Result<Response
     let part = |world: &World, tick: Tick, seen: &[Seen]| {
         (tick, joined(outgoing::entities(world, tick, seen).entities.iter()))
     };
-    let parts =
-        gateway.snapshot(request, part).await?.enumerate().map(|(n, (tick, list))| match n {
-            0 => format!(r#"{{"tick":{tick},"entities":[{list}"#),
-            _ => format!(",{list}"),
-        });
-    Ok(streamed("application/json", parts.chain(stream::iter(["]}".to_owned()]))))
+    let parts = gateway.snapshot(request, part).await?.enumerate().map(|(n, part)| {
+        let (tick, list) = part?;
+        Ok(if n == 0 {
+            format!(r#"{{"tick":{tick},"entities":[{list}"#)
+        } else {
+            format!(",{list}")
+        })
+    });
+    Ok(streamed("application/json", parts.chain(stream::iter([Ok("]}".to_owned())]))))
 }
 
 async fn watch(State(gateway): Shared, mut params: Params) -> Result<Response> {
@@ -116,7 +119,7 @@ async fn watch(State(gateway): Shared, mut params: Params) -> Result<Response> {
         Ok(update) => to_json(&update) + "\n",
         Err(error) => to_json(&error.json()) + "\n",
     };
-    Ok(streamed("application/x-ndjson", gateway.watch(request)?.map(line)))
+    Ok(streamed("application/x-ndjson", gateway.watch(request)?.map(line).map(Ok)))
 }
 
 async fn find(
@@ -138,7 +141,7 @@ async fn cursor_on_target(State(gateway): Shared, mut params: Params) -> Result<
     let follow = params.one("follow")?.unwrap_or_default();
     let feed = cot::Feed::new(gateway, params)?;
     if follow {
-        return Ok(streamed(XML, feed.rounds()));
+        return Ok(streamed(XML, feed.rounds().map(Ok)));
     }
     let document = format!("{}\n<events>{}</events>\n", cot::PROLOGUE, feed.round().await?);
     Ok(([(CONTENT_TYPE, XML)], document).into_response())
@@ -163,12 +166,12 @@ async fn scrape(State(gateway): Shared) -> Result<Response> {
     Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response())
 }
 
+/// An error cuts the connection, so that part of an answer is never taken for all of it.
 fn streamed(
     content_type: &'static str,
-    parts: impl Stream<Item = String> + Send + 'static,
+    parts: impl Stream<Item = Result<String>> + Send + 'static,
 ) -> Response {
-    let body = Body::from_stream(parts.map(Ok::<_, Infallible>));
-    ([(CONTENT_TYPE, content_type)], body).into_response()
+    ([(CONTENT_TYPE, content_type)], Body::from_stream(parts)).into_response()
 }
 
 fn to_json(value: &impl serde::Serialize) -> String {

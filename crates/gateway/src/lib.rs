@@ -37,6 +37,7 @@ mod seen;
 mod server;
 mod status;
 mod tls;
+mod work;
 
 /// For those who add routes of their own.
 pub use axum;

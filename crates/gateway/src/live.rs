@@ -11,6 +11,8 @@ mod density;
 mod picture;
 mod pump;
 mod sheet;
+#[cfg(test)]
+mod tests;
 mod watch;
 
 pub use atlas::Atlas;

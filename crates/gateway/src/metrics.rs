@@ -75,7 +75,7 @@ pub fn text(gateway: &Gateway, status: &api::Status) -> Result<String> {
     by_region("region_held_borders", "Borders at which entities are held", |it| {
         it.tick.map(|_| it.held_borders.len() as f64)
     })?;
-    by_region("region_leader_changes", "As counted by one of its replicas", |it| {
+    by_region("region_leader_changes", "As counted since its replicas started", |it| {
         it.tick.map(|_| it.leader_changes as f64)
     })?;
 

@@ -104,7 +104,7 @@ fn region(
     world: &World,
     region: RegionId,
     due: Tick,
-    mut replicas: Vec<&ReplicaStatus>,
+    replicas: Vec<&ReplicaStatus>,
 ) -> api::RegionStatus {
     let voting = replicas.iter().filter(|replica| replica.standing == Standing::Voting).count();
     let unreachable = api::RegionStatus {
@@ -113,32 +113,88 @@ fn region(
         voting: voting as u32,
         ..api::RegionStatus::default()
     };
-    replicas.sort_by_key(|replica| Reverse(replica.tick));
-    let Some(witness) = replicas.get(world.f()) else { return unreachable };
-    let lag_ms = due.since(witness.tick).saturating_mul(1_000) / world.tick_hz;
+    // Each figure is the (f+1)th highest, so at least one honest replica gives as much.
+    let vouched = |figure: &dyn Fn(&ReplicaStatus) -> u64| {
+        let mut figures = Vec::from_iter(replicas.iter().map(|replica| figure(replica)));
+        figures.sort_by_key(|figure| Reverse(*figure));
+        figures.get(world.f()).copied()
+    };
+    let Some(tick) = vouched(&|it| it.tick.0.into()).map(|tick| Tick(tick as u32)) else {
+        return unreachable;
+    };
+    let lag_ms = due.since(tick).saturating_mul(1_000) / world.tick_hz;
     let health = match (lag_ms > LAGGING_MS, voting >= world.quorum()) {
         (false, _) => Health::Ok,
         (true, true) => Health::Lagging,
         (true, false) => Health::NoQuorum,
     };
-    let held = |neighbour: &RegionId| {
-        let border = witness.borders.iter().find(|border| border.neighbour == *neighbour)?;
-        let BorderStatus { open, held, frozen, .. } = *border;
-        (held > 0 || frozen).then_some(api::HeldBorder {
-            to: neighbour.0.into(),
-            held,
-            open,
-            frozen,
-        })
+    let held_border = |neighbour: &RegionId| {
+        let vouched = |figure: fn(&BorderStatus) -> u64| {
+            vouched(&|it| it.borders.iter().find(|b| b.neighbour == *neighbour).map_or(0, figure))
+        };
+        let (held, open) = (vouched(|it| it.held)?, vouched(|it| it.open)?);
+        let (to, frozen) = (neighbour.0.into(), vouched(|it| it.frozen.into())? > 0);
+        (held > 0 || frozen).then_some(api::HeldBorder { to, held, open, frozen })
     };
+    let backers = |seat: &Seat| replicas.iter().filter(|it| it.leader == *seat).count();
+    let leader = replicas.iter().map(|it| it.leader).max_by_key(backers);
+    let leader = leader.and_then(|seat| world.server_at(region, seat));
     api::RegionStatus {
         health: health.into(),
-        tick: Some(witness.tick.0),
+        tick: Some(tick.0),
         lag_ms: Some(lag_ms),
-        leader: world.server_at(region, witness.leader).map(|id| outgoing::server(world, id)),
-        entities: Some(witness.entities),
-        leader_changes: witness.leader_changes,
-        held_borders: world.neighbours(region).iter().filter_map(held).collect(),
+        leader: leader.map(|id| outgoing::server(world, id)),
+        entities: vouched(&|it| it.entities),
+        leader_changes: vouched(&|it| it.leader_changes).unwrap_or_default(),
+        held_borders: world.neighbours(region).iter().filter_map(held_border).collect(),
         ..unreachable
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::testing::Fixture;
+
+    use super::*;
+
+    fn says(tick: u32, leader: u8, entities: u64, held: u64) -> Option<Report> {
+        let replica = ReplicaStatus {
+            region: RegionId(0),
+            standing: Standing::Voting,
+            height: Height(tick),
+            tick: Tick(tick),
+            leader: Seat(leader),
+            leader_changes: 0,
+            entities,
+            borders: vec![BorderStatus { neighbour: RegionId(1), open: 0, held, frozen: false }],
+        };
+        Some(Report { replicas: vec![replica; 3], convictions: Vec::new(), false_evidence: 0 })
+    }
+
+    fn west(reports: [Option<Report>; 4]) -> api::RegionStatus {
+        let world = Fixture::grid(2, 1, 1).world;
+        regions(&world, Tick(100), &Vec::from_iter(world.server_ids().zip(reports))).remove(0)
+    }
+
+    #[test]
+    fn one_liar_changes_nothing_wherever_it_sits() {
+        let honest = || [0; 4].map(|_| says(40, 2, 500, 7));
+        let truth = west(honest());
+        assert_eq!((truth.health(), truth.lag_ms), (Health::Lagging, Some(3_000)));
+        assert_eq!(truth.held_borders[0].held, 7);
+        for seat in 0..4 {
+            for lie in [says(100, 0, 9_999, 99), says(40, 3, 0, 0), says(1, 1, 0, 0)] {
+                let mut reports = honest();
+                reports[seat] = lie;
+                assert_eq!(west(reports), truth);
+            }
+        }
+    }
+
+    #[test]
+    fn one_server_alone_cannot_make_a_region_look_well() {
+        assert_eq!(west([says(100, 0, 5, 0), None, None, None]).health(), Health::Unreachable);
+        let two = [says(100, 0, 5, 0), says(40, 0, 5, 0), None, None];
+        assert_eq!(west(two).health(), Health::NoQuorum);
     }
 }

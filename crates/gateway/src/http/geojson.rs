@@ -8,7 +8,6 @@ use axum::{
 };
 use baton_protocol::{Point, Rect, Tick, World};
 use baton_setup::Projection;
-use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -43,9 +42,10 @@ struct Properties<'a> {
 
 pub async fn entities(State(gateway): Shared, mut params: Params) -> Result<Response> {
     let filter = Filter::new(gateway.world(), params.filter()?)?;
-    let limit = params.count("limit", FEATURES_MAX + 1, FEATURES_MAX + 1)?;
+    let limit = params.count("limit", FEATURES_MAX)?.unwrap_or(FEATURES_MAX + 1);
     params.finish()?;
-    let Present { tick, entities, stale } = gateway.present(&filter, limit as usize).await?;
+    let (Present { tick, entities, stale }, turn) =
+        gateway.present(&filter, limit as usize).await?;
     if entities.len() > FEATURES_MAX as usize {
         let problem = format!("that is over {FEATURES_MAX} entities: give a filter or a limit");
         return Err(Error::invalid(problem));
@@ -54,12 +54,14 @@ pub async fn entities(State(gateway): Shared, mut params: Params) -> Result<Resp
     let head = format!(
         r#"{{"type":"FeatureCollection","name":"entities","tick":{tick},"stale":{stale},"features":["#
     );
-    let parts =
-        stream::iter(entities).chunks(FEATURES_AT_ONCE).enumerate().map(move |(n, part)| {
+    let parts = turn.stream(move |send| {
+        let features = entities.chunks(FEATURES_AT_ONCE).enumerate().map(|(n, part)| {
             let features = joined(part.iter().map(|entity| point(gateway.world(), entity, tick)));
             if n == 0 { features } else { format!(",{features}") }
         });
-    Ok(streamed(GEOJSON, stream::iter([head]).chain(parts).chain(stream::iter(["]}".into()]))))
+        _ = [head].into_iter().chain(features).chain(["]}".into()]).all(send);
+    });
+    Ok(streamed(GEOJSON, parts))
 }
 
 fn point<'a>(world: &World, entity: &'a api::Entity, now: Tick) -> Feature<Properties<'a>> {

@@ -20,9 +20,9 @@ use crate::{
     },
     error::{Error, Result},
     filter::Filter,
-    gateway::blocking,
     live::{Density, Picture},
     seen::{self, Seen},
+    work::blocking,
 };
 
 const VIEW_REGIONS_MAX: usize = 64;
@@ -53,7 +53,7 @@ fn beside_the_build() -> Option<PathBuf> {
 
 pub async fn view(State(gateway): Shared, mut params: Params) -> Result<Response> {
     let filter = Filter::new(gateway.world(), params.filter()?)?;
-    let limit = params.count("limit", VIEW_LIMIT_DEFAULT, VIEW_LIMIT_MAX)? as usize;
+    let limit = params.count("limit", VIEW_LIMIT_MAX)?.unwrap_or(VIEW_LIMIT_DEFAULT) as usize;
     params.finish()?;
     filter.spans_at_most(VIEW_REGIONS_MAX)?;
     gateway.atlas.want(&filter.regions)?;
@@ -99,8 +99,8 @@ pub async fn density(State(gateway): Shared, mut params: Params) -> Result<Json<
         return Err(Error::invalid("agency: density is of all agencies together: leave it out"));
     }
     let filter = Filter::new(gateway.world(), given)?;
-    let columns = params.count("columns", CELLS_DEFAULT, CELLS_MAX)?;
-    let rows = params.count("rows", CELLS_DEFAULT, CELLS_MAX)?;
+    let columns = params.count("columns", CELLS_MAX)?.unwrap_or(CELLS_DEFAULT);
+    let rows = params.count("rows", CELLS_MAX)?.unwrap_or(CELLS_DEFAULT);
     params.finish()?;
     let density = blocking(move || {
         let mut density = Density::new(gateway.world(), &filter, columns, rows);

@@ -47,9 +47,10 @@ impl Params {
         Ok(values.pop())
     }
 
-    pub fn count(&mut self, name: &'static str, default: u32, most: u32) -> Result<u32> {
-        let count = self.one(name)?.unwrap_or(default);
-        within(name, count.into(), 1.0, most.into(), "in all").map(|_| count)
+    pub fn count(&mut self, name: &'static str, most: u32) -> Result<Option<u32>> {
+        let check =
+            |count: u32| within(name, count.into(), 1.0, most.into(), "in all").map(|_| count);
+        self.one(name)?.map(check).transpose()
     }
 
     pub fn filter(&mut self) -> Result<Option<api::Filter>> {

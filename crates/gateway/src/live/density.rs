@@ -16,7 +16,7 @@ use baton_transport::now;
 use serde::Serialize;
 
 use super::{Picture, sheet::Sheet};
-use crate::{filter::Filter, gateway::blocking};
+use crate::{filter::Filter, work::blocking};
 
 const IDLE: Duration = Duration::from_secs(60);
 const RETRY: Duration = Duration::from_secs(5);

@@ -18,6 +18,8 @@ const PATIENCE: Duration = Duration::from_millis(500);
 /// A region that is loading, and says nothing for this long, joins as it is.
 const LOAD_PATIENCE: Duration = Duration::from_secs(2);
 const CHECKPOINT_TIME: Duration = Duration::from_secs(30);
+/// A load that has failed takes this long to say so, since it will be tried again at once.
+const RETRY: Duration = Duration::from_millis(500);
 /// How often a waiting thread looks whether it is still wanted.
 pub const GLANCE: Duration = Duration::from_millis(20);
 /// A region that is far behind catches up by this many blocks at a time.
@@ -25,9 +27,15 @@ const DELIVERY_BLOCKS_MAX: usize = 512;
 
 pub struct Pump {
     client: Arc<Client>,
-    /// Replaying up to a minute of blocks must not hold up the regions that are live.
-    loading: BTreeMap<RegionId, JoinHandle<Result<(Sheet, Feed), Error>>>,
+    loading: BTreeMap<RegionId, Load>,
     feeds: BTreeMap<RegionId, Feed>,
+}
+
+/// Replaying up to a minute of blocks must not hold up the live regions, so it has a thread too.
+struct Load {
+    thread: JoinHandle<Option<(Sheet, Feed)>>,
+    /// The thread gives up when this is dropped.
+    _wanted: Arc<()>,
 }
 
 struct Feed {
@@ -47,9 +55,7 @@ impl Pump {
     /// Starts to load the region as of `tick`, unless it is loading or live already.
     pub fn add(&mut self, region: RegionId, tick: Tick) {
         if !self.feeds.contains_key(&region) {
-            let client = self.client.clone();
-            let start = || thread::spawn(move || load(&client, region, tick));
-            self.loading.entry(region).or_insert_with(start);
+            self.loading.entry(region).or_insert_with(|| Load::start(&self.client, region, tick));
         }
     }
 
@@ -59,7 +65,7 @@ impl Pump {
     }
 
     pub fn is_loading(&self) -> bool {
-        self.loading.values().any(|load| !load.is_finished())
+        self.loading.values().any(|load| !load.thread.is_finished())
     }
 
     /// Sleeps a little, or until `tick` is due, and says whether it is.
@@ -72,13 +78,10 @@ impl Pump {
     /// What each region has up to `tick`. One that could not be loaded is left out: add it again.
     pub fn gather(&mut self, tick: Tick) -> Vec<Delivery> {
         let mut sheets = BTreeMap::new();
-        for (region, load) in self.loading.extract_if(.., |_, load| load.is_finished()) {
-            match load.join().expect("loading does not panic") {
-                Ok((sheet, feed)) => {
-                    sheets.insert(region, sheet);
-                    self.feeds.insert(region, feed);
-                }
-                Err(error) => tracing::warn!(%region, %error, "cannot load a region"),
+        for (region, load) in self.loading.extract_if(.., |_, load| load.thread.is_finished()) {
+            if let Some((sheet, feed)) = load.thread.join().expect("loading does not panic") {
+                sheets.insert(region, sheet);
+                self.feeds.insert(region, feed);
             }
         }
         let deadline = Instant::now() + PATIENCE;
@@ -121,16 +124,45 @@ impl Feed {
     }
 }
 
-fn load(client: &Client, region: RegionId, tick: Tick) -> Result<(Sheet, Feed), Error> {
-    let checkpoint = client.checkpoint(region, tick, CHECKPOINT_TIME).wait()?;
-    let mut sheet = Sheet::new(client.world(), checkpoint);
+impl Load {
+    fn start(client: &Arc<Client>, region: RegionId, tick: Tick) -> Self {
+        let (client, _wanted) = (client.clone(), Arc::new(()));
+        let wanted = Arc::downgrade(&_wanted);
+        let complain = move |error: &Error| {
+            tracing::warn!(%region, %error, "cannot load a region");
+            thread::sleep(RETRY);
+        };
+        let thread = thread::spawn(move || {
+            let is_wanted = || wanted.strong_count() > 0;
+            load(&client, region, tick, is_wanted).inspect_err(complain).ok().flatten()
+        });
+        Self { thread, _wanted }
+    }
+}
+
+fn load(
+    client: &Client,
+    region: RegionId,
+    tick: Tick,
+    is_wanted: impl Fn() -> bool,
+) -> Result<Option<(Sheet, Feed)>, Error> {
+    let reply = client.checkpoint(region, tick, CHECKPOINT_TIME);
+    let mut sheet = loop {
+        match reply.wait_for(5 * GLANCE) {
+            _ if !is_wanted() => return Ok(None),
+            // The request itself names the region when it times out.
+            Err(Error::TimedOut(regions)) if regions.is_empty() => {}
+            checkpoint => break Sheet::new(client.world(), checkpoint?),
+        }
+    };
     let blocks = client.follow(region, Some(sheet.tick().next()))?;
     let mut feed = Feed { blocks, newest: None, read_to: sheet.tick(), is_late: false };
     while sheet.tick() < tick
+        && is_wanted()
         && let Some(block) = feed.next(LOAD_PATIENCE)?
     {
         sheet.departed().clear();
         sheet.apply(&block, tick, &mut |_| {})?;
     }
-    Ok((sheet, feed))
+    Ok(Some((sheet, feed)))
 }

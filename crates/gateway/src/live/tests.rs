@@ -1,0 +1,190 @@
+//! Real regions with slow borders, seen through a picture whose regions stall at random.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use baton_client::{VerifiedBlock, VerifiedCheckpoint};
+use baton_protocol::{testing::Fixture, *};
+use baton_region::{Region, Rules, StandardRules};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng as Dice;
+
+use super::{Picture, changes::Changes, picture::Delivery, sheet::Sheet};
+use crate::{api, filter::Filter, seen::Seen};
+
+const TICKS: u32 = 300;
+const EACH: usize = 12;
+
+/// Each entity's owner and hops.
+type Owners = BTreeMap<EntityId, (RegionId, u32)>;
+
+struct History {
+    fixture: Fixture,
+    /// By region, then by tick from 1.
+    blocks: Vec<Vec<Arc<VerifiedBlock>>>,
+    /// By tick from 0, and by H6 alone: an entity is where it last arrived.
+    owners: Vec<Owners>,
+    refusals: usize,
+}
+
+/// Fast wanderers, and a quota that they often fill, so that some are refused.
+fn crowded_world() -> Fixture {
+    let populate = |region, bounds: Rect| {
+        let wanderer = |serial| {
+            let standing = Entity {
+                id: EntityId::new(region, serial),
+                kind: Kind::Vehicle,
+                agency: AgencyId(0),
+                born: Tick(0),
+                hops: 0,
+                speed: 200_000,
+                plan: Plan::Wander { turn_ticks: 6 },
+                motion: Motion::still(bounds.min, Tick(0)),
+                status: Status::Free,
+                attributes: Attributes::default(),
+            };
+            let motion = StandardRules::first_motion(&standing, bounds.min, Tick(0), 20);
+            Entity { motion, ..standing }
+        };
+        (0..EACH as u32).map(wanderer).collect()
+    };
+    Fixture::with(2, 2, 1, populate, |charter| {
+        (charter.agencies[0].entities_max, charter.limits.open_ticks) = (EACH as u32, 10);
+    })
+}
+
+fn play(dice: &mut Dice) -> History {
+    let fixture = crowded_world();
+    let world = fixture.world.clone();
+    let rules: Arc<dyn Rules> = Arc::new(StandardRules);
+    let restore = |id: RegionId| {
+        Region::restore(world.clone(), rules.clone(), id, &fixture.genesis[id.index()]).unwrap()
+    };
+    let mut regions = Vec::from_iter(world.region_ids().map(restore));
+    let born = |region| (0..EACH as u32).map(move |n| (EntityId::new(region, n), (region, 0)));
+    let mut owners = vec![Owners::from_iter(world.region_ids().flat_map(born))];
+    let (mut blocks, mut refusals) = (vec![Vec::new(); regions.len()], 0);
+    let mut verifier = Verifier::new(world.clone());
+    let mut borders = BTreeMap::<_, VecDeque<Hashed<Batch>>>::new();
+
+    for tick in (1..=TICKS).map(Tick) {
+        let mut now = owners[owners.len() - 1].clone();
+        for region in &mut regions {
+            let (here, mut inputs) = (region.id(), TickInputs::default());
+            for from in world.neighbours(here).iter().filter(|_| dice.random_bool(0.3)) {
+                let stream = borders.entry((*from, here)).or_default();
+                while let Some(batch) = stream.pop_front_if(|batch| batch.tick < tick) {
+                    inputs.batches.push((*from, batch));
+                }
+            }
+            let inputs = Inputs { ticks: vec![inputs], rejoins: Vec::new() };
+            let staged = region.stage(Seat(0), &inputs).unwrap();
+            for (to, _, batches) in region.commit().sent {
+                borders.entry((here, to)).or_default().extend(batches);
+            }
+            let commit = Arc::new(fixture.certify(Header::clone(&staged.header)));
+            let block = CertifiedBlock { commit, changes: staged.changes };
+            let ticks = block.ticks().unwrap();
+            let block = VerifiedBlock { certified: verifier.block(block).unwrap(), ticks };
+            for (_, event) in block.events() {
+                if let Event::Arrived { entity, .. } = event {
+                    now.insert(entity.id, (here, entity.hops));
+                }
+                refusals += usize::from(matches!(event, Event::Refused { .. }));
+            }
+            blocks[here.index()].push(Arc::new(block));
+        }
+        owners.push(now);
+    }
+    History { fixture, blocks, owners, refusals }
+}
+
+fn owners(seen: &[Seen]) -> Owners {
+    let owners =
+        Owners::from_iter(seen.iter().map(|it| (it.entity.id, (it.region, it.entity.hops))));
+    assert_eq!(owners.len(), seen.len(), "an entity is shown twice");
+    owners
+}
+
+/// Calls `check` after each tick, with the picture and the watcher's table.
+fn watch(
+    history: &History,
+    filter: &Filter,
+    dice: &mut Dice,
+    mut check: impl FnMut(&Picture, &Owners),
+) {
+    let History { fixture: Fixture { world, genesis, .. }, blocks, .. } = history;
+    let (mut picture, mut changes) = (Picture::default(), Changes::new(world, filter.clone()));
+    let (mut table, mut heard_to) = (Owners::new(), vec![0; blocks.len()]);
+    for tick in 0..=TICKS {
+        let deliver = |region: &RegionId| {
+            let first =
+                VerifiedCheckpoint::genesis(world, *region, genesis[region.index()].clone());
+            let from = heard_to[region.index()];
+            // Each has trouble for some of the time, and then only now and then catches up a bit.
+            let is_troubled = tick % 100 > 40 && (tick / 20 + u32::from(region.0)) % 3 > 0;
+            let to = if is_troubled { (from + dice.random_range(0..2)).min(tick) } else { tick };
+            heard_to[region.index()] = to;
+            Delivery {
+                region: *region,
+                sheet: (tick == 0).then(|| Sheet::new(world, first.unwrap())),
+                blocks: Ok(blocks[region.index()][from as usize..to as usize].to_vec()),
+            }
+        };
+        let deliveries = filter.regions.iter().map(deliver).collect();
+        let broken =
+            picture.advance(Tick(tick), deliveries, |region, id| changes.touch(region, id));
+        assert_eq!(broken, []);
+        let (put, gone) = changes.take(&picture);
+        table.extend(owners(&put));
+        gone.iter().for_each(|id| assert!(table.remove(id).is_some()));
+        check(&picture, &table);
+    }
+}
+
+#[test]
+fn everyone_is_shown_once_however_regions_stall_and_under_their_owner_when_none_does() {
+    for seed in 0..12 {
+        let dice = &mut Dice::seed_from_u64(seed);
+        let history = play(dice);
+        let filter = Filter::new(&history.fixture.world, None).unwrap();
+        let (mut level, mut uneven) = (0, 0);
+        watch(&history, &filter, dice, |picture, table| {
+            let (truth, tick) = (&history.owners[picture.tick().0 as usize], picture.tick());
+            assert!(table.keys().eq(truth.keys()), "seed {seed}, tick {tick}: someone is missing");
+            assert_eq!(owners(&picture.entities(&filter)), *table, "seed {seed}, tick {tick}");
+            if picture.stale(&filter.regions).is_empty() {
+                assert_eq!(table, truth, "seed {seed}, tick {tick}");
+                level += 1;
+            } else {
+                uneven += usize::from(table != truth);
+            }
+        });
+        assert!(level > 50 && uneven > 50 && history.refusals > 0, "seed {seed} tried too little");
+    }
+}
+
+#[test]
+fn a_watch_of_an_area_is_exact_whenever_it_can_be_resumed() {
+    let place = |x, y| Some(api::Place { x_m: Some(x), y_m: Some(y), lon: None, lat: None });
+    // Parts of all four regions, then of only the southern two.
+    for (seed, north) in (0..8).zip([150.0, 100.0].into_iter().cycle()) {
+        let dice = &mut Dice::seed_from_u64(seed);
+        let history = play(dice);
+        let area =
+            Some(api::Area { south_west: place(40.0, 40.0), north_east: place(160.0, north) });
+        let given = api::Filter { area, ..api::Filter::default() };
+        let filter = Filter::new(&history.fixture.world, Some(given)).unwrap();
+        let mut shown = 0;
+        watch(&history, &filter, dice, |picture, table| {
+            if picture.stale(&filter.regions).is_empty() {
+                let tick = picture.tick();
+                assert_eq!(owners(&picture.entities(&filter)), *table, "seed {seed}, tick {tick}");
+                shown += table.len();
+            }
+        });
+        assert!(shown > 100, "seed {seed} tried too little");
+    }
+}
