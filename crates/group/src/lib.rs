@@ -16,6 +16,7 @@ mod message;
 mod peers;
 mod replica;
 mod supply;
+mod timetable;
 mod turn;
 mod watch;
 

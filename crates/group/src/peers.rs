@@ -60,11 +60,29 @@ impl Pace {
     }
 }
 
+/// A recent maximum, which fades.
+#[derive(Default)]
+struct Peak {
+    value: Duration,
+    noted: Moment,
+}
+
+impl Peak {
+    fn note(&mut self, now: Moment, sample: Duration, fades_in: Duration) {
+        let faded = (now - self.noted).min(fades_in).as_nanos() * self.value.as_nanos()
+            / fades_in.as_nanos();
+        *self = Self {
+            value: (self.value - Duration::from_nanos(faded as u64)).max(sample),
+            noted: now,
+        };
+    }
+}
+
 #[derive(Default)]
 pub struct Peers {
     peers: BTreeMap<ServerId, Peer>,
-    lag: Duration,
-    lag_noted: Moment,
+    lag: Peak,
+    worst_lag: Peak,
 }
 
 impl Peers {
@@ -72,6 +90,8 @@ impl Peers {
     const SAMPLES: usize = 8;
     const LAG_MAX: Duration = Duration::from_millis(500);
     const LAG_FADES_IN: Duration = Duration::from_millis(400);
+    const WORST_LAG_MAX: Duration = Duration::from_millis(100);
+    const WORST_LAG_FADES_IN: Duration = Duration::from_secs(10);
     /// Clocks that agree this well are left alone: our estimates are no better.
     const CLOCK_SLACK_US: i64 = 2_000;
 
@@ -123,14 +143,18 @@ impl Peers {
     /// Notes how long this server was busy, or not running, when it had work to do. A leader does
     /// the same work on the same kind of machine, and we cannot time it while we are held up.
     pub fn note_lag(&mut self, now: Moment, lag: Duration) {
-        let faded = (now - self.lag_noted).as_micros().min(Self::LAG_FADES_IN.as_micros());
-        let fall = self.lag.as_micros() * faded / Self::LAG_FADES_IN.as_micros();
-        self.lag = (self.lag - Duration::from_micros(fall as u64)).max(lag.min(Self::LAG_MAX));
-        self.lag_noted = now;
+        self.lag.note(now, lag.min(Self::LAG_MAX), Self::LAG_FADES_IN);
+        self.worst_lag.note(now, lag.min(Self::WORST_LAG_MAX), Self::WORST_LAG_FADES_IN);
     }
 
+    /// In the last few ticks.
     pub(crate) fn lag(&self) -> Duration {
-        self.lag
+        self.lag.value
+    }
+
+    /// In the last several seconds.
+    pub(crate) fn worst_lag(&self) -> Duration {
+        self.worst_lag.value
     }
 
     /// Whether it has had the chance to show us that our disk is old.
@@ -140,7 +164,7 @@ impl Peers {
 
     pub(crate) fn is_reachable(&self, server: ServerId, now: Moment) -> bool {
         let heard = self.peers.get(&server).and_then(|peer| peer.heard);
-        heard.is_some_and(|heard| now - heard < 4 * Self::PULSE_EVERY + 2 * self.lag)
+        heard.is_some_and(|heard| now - heard < 4 * Self::PULSE_EVERY + 2 * self.lag())
     }
 
     /// Both figures leave out the f most extreme, so no liar or broken clock can move them

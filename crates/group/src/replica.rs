@@ -200,6 +200,7 @@ impl State {
 
     fn advance(&mut self, turn: &mut Turn) {
         while let Some(chain) = &mut self.chain {
+            chain.send_due_precommits(turn);
             chain.hear_certified(self.catch_up.best(), &self.pledges);
             let (evidence, decided) = (chain.hear_early(turn), chain.decided(turn));
             for evidence in evidence {

@@ -63,7 +63,7 @@ impl<'a> Turn<'a> {
 
     /// How long one honest step of another replica can take, here and now.
     pub fn allowance(&self) -> Duration {
-        Duration::from_millis(15) + self.pace.round_trip * 3 / 2 + 2 * self.peers.lag()
+        Duration::from_millis(10) + (self.pace.round_trip + self.peers.lag()) * 3 / 2
     }
 
     /// How long to wait for an answer before asking again.

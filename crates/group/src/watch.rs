@@ -10,8 +10,6 @@ use baton_protocol::*;
 
 use crate::turn::Turn;
 
-/// What a leader may owe. A silent one costs about this much; `journal/fail-over.md` has the trade.
-const CREDIT: Duration = Duration::from_millis(60);
 /// What each punctual block pays back.
 const REPAYMENT: Duration = Duration::from_millis(2);
 /// When terms are this short, the trouble is not the leader, so each successor gets double.
@@ -43,17 +41,20 @@ impl Watch {
         *self = Self { doublings, calm_since: Some(now), ..Self::new(now, height) };
     }
 
-    fn credit(&self) -> Duration {
-        CREDIT * (1 << self.doublings)
+    /// What a leader may owe, and so about what a silent one costs. It is small while this server
+    /// runs smoothly; if we have hiccups, so will the leader. `journal/fail-over.md` has the trade.
+    fn credit(&self, turn: &Turn) -> Duration {
+        let least = Duration::from_millis(turn.me.world.limits.leader_credit_ms.into());
+        least.max(2 * turn.peers.worst_lag()) * (1 << self.doublings)
     }
 
     /// When to give up on the proposer of `round`, who could have proposed at `expected`.
     pub fn deadline(&self, turn: &Turn, round: Round, expected: Moment) -> Moment {
         match round.0 {
             0 if self.convicted => Moment(0),
-            0 => expected + turn.allowance() + self.credit().saturating_sub(self.debt),
+            0 => expected + turn.allowance() + self.credit(turn).saturating_sub(self.debt),
             // Tendermint ends only if its timeouts keep growing.
-            later => expected + (turn.allowance() + self.credit()) * later.min(1_000),
+            later => expected + (turn.allowance() + self.credit(turn)) * later.min(1_000),
         }
     }
 
@@ -61,7 +62,7 @@ impl Watch {
     pub fn book(&mut self, turn: &Turn, delay: Duration) {
         let lateness = delay.saturating_sub(turn.allowance());
         if !lateness.is_zero() {
-            self.debt = (self.debt + lateness).min(self.credit() * 3 / 2);
+            self.debt = (self.debt + lateness).min(self.credit(turn) * 3 / 2);
             return;
         }
         self.debt = self.debt.saturating_sub(REPAYMENT);
@@ -74,7 +75,7 @@ impl Watch {
 
     /// Whether to refuse a block that has just been booked with this delay.
     pub fn has_had_enough(&self, turn: &Turn, delay: Duration) -> bool {
-        self.convicted || (delay > turn.allowance() && self.debt >= self.credit())
+        self.convicted || (delay > turn.allowance() && self.debt >= self.credit(turn))
     }
 
     /// The leader is proven to have lied at `height`. Returns whether that is news.

@@ -9,9 +9,9 @@ use crate::*;
 
 /// A group that is behind catches up this many ticks at a time.
 pub const BLOCK_TICKS_MAX: u32 = 40;
-/// A leader proposes a tick this long before it is due, so that its group has executed the block
-/// by the time that it may vote. Commands must reach the leader before then.
-pub const PROPOSAL_LEAD: Duration = Duration::from_millis(6);
+/// A leader proposes a tick at least this long before it is due, so that its group has agreed on it
+/// by then. Commands must reach the leader first.
+pub const PROPOSAL_LEAD: Duration = Duration::from_millis(14);
 /// The most that a block's batches and commands may take together, encoded.
 pub const BLOCK_INPUT_BYTES_MAX: usize = 12 << 20;
 

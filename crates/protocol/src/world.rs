@@ -46,6 +46,8 @@ pub struct Limits {
     pub checkpoint_delay_ticks: u32,
     /// Servers keep at least this many past ticks for clients to resume from.
     pub keep_ticks: u32,
+    /// How late a leader may be, in all, on machines that are running smoothly.
+    pub leader_credit_ms: u32,
 }
 
 impl Default for Limits {
@@ -57,6 +59,7 @@ impl Default for Limits {
             checkpoint_ticks: 1_200,
             checkpoint_delay_ticks: 100,
             keep_ticks: 2_400,
+            leader_credit_ms: 30,
         }
     }
 }

@@ -109,6 +109,7 @@ impl Stage {
 fn limits(dice: &mut Dice) -> Limits {
     let checkpoint_ticks = dice.scale(6..=80) as u32;
     Limits {
+        leader_credit_ms: Limits::default().leader_credit_ms,
         open_releases: dice.among([1, 2, 4, 1_000]),
         open_ticks: dice.scale(2..=40) as u32,
         prompt_ticks: dice.roll(0..10),

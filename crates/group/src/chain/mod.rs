@@ -2,7 +2,7 @@
 
 mod voting;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use baton_protocol::*;
 use baton_region::{Region, Staged};
@@ -17,6 +17,9 @@ use crate::{
     *,
 };
 use voting::Voting;
+
+/// What the proposer had a moment ago is usually about to reach us too.
+const WANT_AFTER: Duration = Duration::from_millis(2);
 
 pub(crate) struct Chain {
     pub region: Region,
@@ -33,6 +36,9 @@ pub(crate) struct Chain {
     last_ballot: Ballot,
     early: Early,
     voting: Option<Voting>,
+    /// Our precommits, sealed, that wait for their block's last tick to be due.
+    held: Vec<(Tick, SignedClaim)>,
+    last_block_bytes: usize,
     /// When this height began here, and when to ask again for what it lacks.
     began: Moment,
     next_want: Option<Moment>,
@@ -54,6 +60,8 @@ impl Chain {
             last_ballot: Ballot::new(tip.height, tip.leader),
             early: Early::default(),
             voting: None,
+            held: Vec::new(),
+            last_block_bytes: 0,
             began: turn.now,
             next_want: None,
             next_rebroadcast: turn.now,
@@ -134,8 +142,26 @@ impl Chain {
         evidence
     }
 
-    /// Sends one of our own claims, now that it is on disk and sealed.
+    /// Takes one of our own claims, now that it is on disk and sealed.
     pub fn on_sealed(&mut self, turn: &mut Turn, signed: SignedClaim) -> Option<Evidence> {
+        let precommitted = signed.claim.value.filter(|_| signed.claim.kind == ClaimKind::Precommit);
+        if let Some((block, _)) = precommitted.and_then(|value| self.ballot.block(value)) {
+            self.held.push((block.header.last_tick, signed));
+            return None;
+        }
+        self.send_claim(turn, signed)
+    }
+
+    /// No honest replica sends a precommit for a tick that is not due, so none is committed early.
+    pub fn send_due_precommits(&mut self, turn: &mut Turn) {
+        while let Some(index) = self.held.iter().position(|(tick, _)| turn.reached(turn.due(*tick)))
+        {
+            let (_, signed) = self.held.remove(index);
+            self.send_claim(turn, signed);
+        }
+    }
+
+    fn send_claim(&mut self, turn: &mut Turn, signed: SignedClaim) -> Option<Evidence> {
         let claim = signed.claim;
         let current = claim.height == self.ballot.height;
         if current {
@@ -249,6 +275,9 @@ impl Chain {
         }
         let changes = self.staged.take()?.changes;
         let committed = self.region.commit();
+        let batches =
+            inputs.ticks.iter().flat_map(|tick| &tick.batches).map(|(_, batch)| batch.size());
+        self.last_block_bytes = changes.len() + batches.sum::<usize>();
         self.supply.on_commit(&self.region, inputs);
         if commit.header.leader != self.ballot.leader {
             self.leader_changes += 1;
@@ -282,7 +311,7 @@ impl Chain {
 
     /// When a proposer who was free from `free` could first have been expected to deliver `tick`.
     fn expected(&self, turn: &Turn, free: Moment, tick: Tick) -> Moment {
-        free.max(turn.due(tick))
+        free.max(turn.prevote_time(tick))
     }
 
     /// Does all that is due at this height. `pledges` is there if the replica may vote.
@@ -306,8 +335,7 @@ impl Chain {
 
     fn ask(&mut self, turn: &mut Turn, want: Option<Want>) {
         let Some(want) = want else { return self.next_want = None };
-        // What the proposer had a moment ago is usually about to reach us too.
-        let next = self.next_want.get_or_insert(turn.now + PROPOSAL_LEAD / 3);
+        let next = self.next_want.get_or_insert(turn.now + WANT_AFTER);
         if turn.retry_due(next) {
             turn.took(Path::InputWanted);
             turn.tell_group(Message::Want(want));

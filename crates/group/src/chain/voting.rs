@@ -13,7 +13,7 @@ use crate::{
 
 pub(super) struct Voting {
     voter: Voter,
-    /// The round whose proposal we have executed and found true, and hold until it is due.
+    /// The round whose proposal we have executed and found true, and hold until it may be prevoted.
     checked: Option<Round>,
     /// We gave up on the leader before its block came.
     pub missed_leader: bool,
@@ -59,12 +59,10 @@ impl Chain {
 
     fn propose(&mut self, turn: &mut Turn, voter: &mut Voter) {
         let first = self.region.tip().tick.next();
-        let one_way = turn.pace.round_trip / 2;
-        if !voter.wants_block || !turn.reached(turn.due(first) - (PROPOSAL_LEAD + one_way)) {
+        if !voter.wants_block || !turn.reached(turn.proposal_time(first, self.last_block_bytes)) {
             return;
         }
-        // Every tick that will be due when the block arrives, and no more, or its first would be late.
-        let last = turn.tick_at(turn.now + one_way).clamp(first, first.plus(BLOCK_TICKS_MAX - 1));
+        let last = turn.last_tick_to_propose().clamp(first, first.plus(BLOCK_TICKS_MAX - 1));
         let mut inputs = self.supply.build(&turn.me.world, first, last);
         self.staged = (turn.me.builder)(&mut self.region, turn.me.seat, &mut inputs)
             .inspect_err(|why| tracing::error!(%why, "our own block is invalid"))
@@ -103,7 +101,7 @@ impl Chain {
                 self.review(turn, voting, &block, arrived);
             }
         }
-        if vouched || turn.reached(turn.due(block.header.last_tick)) {
+        if vouched || turn.reached(turn.prevote_time(block.header.last_tick)) {
             voting.voter.judge(turn, &self.ballot, &claim, true);
         }
         None
@@ -124,7 +122,7 @@ impl Chain {
         let mut delay = turn.now - self.expected(turn, voting.voter.round_began, first_tick);
         if last_tick.since(first_tick) + 1 < BLOCK_TICKS_MAX {
             // Leaving out ticks that are due is a way of being late while answering promptly.
-            delay = delay.max(arrived - turn.due(last_tick.next()));
+            delay = delay.max(arrived - turn.prevote_time(last_tick.next()));
         }
         self.watch.book(turn, delay);
         voting.missed_leader = false;

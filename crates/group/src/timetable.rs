@@ -1,0 +1,52 @@
+//! When each step for a tick may happen.
+//!
+//! A group agrees on a tick *ahead* of its time, and each replica holds back its precommit until the
+//! tick is due. So no tick is ever committed early, and executing it and all three syncs are over
+//! before anyone is waiting for it.
+//!
+//! ```text
+//!   propose ──► execute ──► prevote ──► precommit, synced and held ──► due: send it ──► commit
+//!   -14 ms                  -8 ms                                      0
+//! ```
+
+use std::time::Duration;
+
+use baton_protocol::*;
+
+use crate::turn::Turn;
+
+/// Time for two syncs, with some to spare.
+const PREVOTE_LEAD: Duration = Duration::from_millis(8);
+/// A region that is this busy is proposed a step earlier, for each time that it is, up to a limit.
+/// The steps are coarse so that ordinary regions still share their flushes.
+const HEAVY_BYTES: usize = 192 << 10;
+const HEAVY_STEP: Duration = Duration::from_millis(4);
+const HEAVY_STEPS_MAX: usize = 3;
+/// What the neighbours' batches of the previous tick need, besides the network, to reach a leader.
+const DELIVERY: Duration = Duration::from_millis(10);
+
+impl Turn<'_> {
+    fn one_way(&self) -> Duration {
+        self.pace.round_trip / 2
+    }
+
+    /// From when a block that ends with this tick may be prevoted, and so by when it is expected.
+    /// All a server's regions reach this together, so their prevotes share one flush.
+    pub fn prevote_time(&self, tick: Tick) -> Moment {
+        self.due(tick) - (PREVOTE_LEAD + self.one_way())
+    }
+
+    /// When to propose a tick. `bytes` is how much the previous block took in and changed.
+    pub fn proposal_time(&self, tick: Tick, bytes: usize) -> Moment {
+        let heavy = HEAVY_STEP * (bytes / HEAVY_BYTES).min(HEAVY_STEPS_MAX) as u32;
+        let ahead = self.due(tick) - (PROPOSAL_LEAD + self.pace.round_trip + heavy);
+        // A batch that just misses its block costs its crossings a whole tick.
+        let delivered = self.due(tick.minus(1)) + self.pace.round_trip + DELIVERY;
+        ahead.max(delivered.min(self.prevote_time(tick)))
+    }
+
+    /// The last tick that a block proposed now can hold without making its first tick wait.
+    pub fn last_tick_to_propose(&self) -> Tick {
+        self.tick_at(self.now + PREVOTE_LEAD + self.pace.round_trip)
+    }
+}
