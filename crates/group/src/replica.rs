@@ -199,8 +199,11 @@ impl State {
     }
 
     fn advance(&mut self, turn: &mut Turn) {
+        // Our mates are waiting for these, so they leave before we do anything else.
+        if self.chain.as_mut().is_some_and(|chain| chain.send_due_precommits(turn)) {
+            return turn.resume_soon();
+        }
         while let Some(chain) = &mut self.chain {
-            chain.send_due_precommits(turn);
             chain.hear_certified(self.catch_up.best(), &self.pledges);
             let (evidence, decided) = (chain.hear_early(turn), chain.decided(turn));
             for evidence in evidence {

@@ -41,6 +41,11 @@ impl<'a> Turn<'a> {
         moment <= self.now
     }
 
+    /// Asks for another turn as soon as the server has sent what it has.
+    pub fn resume_soon(&mut self) {
+        self.reached(self.now + Duration::from_micros(1));
+    }
+
     /// Whether it is time to try something again. If so, the next try is booked.
     pub fn retry_due(&mut self, next: &mut Moment) -> bool {
         // It may have been booked when the group seemed much slower than it does now.

@@ -153,12 +153,15 @@ impl Chain {
     }
 
     /// No honest replica sends a precommit for a tick that is not due, so none is committed early.
-    pub fn send_due_precommits(&mut self, turn: &mut Turn) {
+    /// Returns whether it sent any.
+    pub fn send_due_precommits(&mut self, turn: &mut Turn) -> bool {
+        let held = self.held.len();
         while let Some(index) = self.held.iter().position(|(tick, _)| turn.reached(turn.due(*tick)))
         {
             let (_, signed) = self.held.remove(index);
             self.send_claim(turn, signed);
         }
+        self.held.len() < held
     }
 
     fn send_claim(&mut self, turn: &mut Turn, signed: SignedClaim) -> Option<Evidence> {
