@@ -38,6 +38,8 @@ pub(crate) struct Chain {
     voting: Option<Voting>,
     /// Our precommits, sealed, that wait for their block's last tick to be due.
     held: Vec<(Tick, SignedClaim)>,
+    /// When we last sent one.
+    precommitted: Moment,
     last_block_bytes: usize,
     /// When this height began here, and when to ask again for what it lacks.
     began: Moment,
@@ -61,6 +63,7 @@ impl Chain {
             early: Early::default(),
             voting: None,
             held: Vec::new(),
+            precommitted: Moment::NEVER,
             last_block_bytes: 0,
             began: turn.now,
             next_want: None,
@@ -153,15 +156,15 @@ impl Chain {
     }
 
     /// No honest replica sends a precommit for a tick that is not due, so none is committed early.
-    /// Returns whether it sent any.
+    /// Returns whether any have been sent at this very moment.
     pub fn send_due_precommits(&mut self, turn: &mut Turn) -> bool {
-        let held = self.held.len();
         while let Some(index) = self.held.iter().position(|(tick, _)| turn.reached(turn.due(*tick)))
         {
             let (_, signed) = self.held.remove(index);
             self.send_claim(turn, signed);
+            self.precommitted = turn.now;
         }
-        self.held.len() < held
+        self.precommitted == turn.now
     }
 
     fn send_claim(&mut self, turn: &mut Turn, signed: SignedClaim) -> Option<Evidence> {
