@@ -45,3 +45,11 @@
 - **Fix.** `supply/rejoins.rs`. Simply timing them would have let one liar depose any leader, by asking only the
   followers. So a follower first passes the request on, into a place of its own that no liar can overwrite.
 - **Test.** `a_wiped_server_rejoins_past_a_liar`.
+
+## An agency could get a distant leader deposed by making its mates ask for proofs
+
+- **Found** by simulator seed 1245, once the allowance for a step had been cut from 15 ms to 10.
+- **Cause.** Commands given to the leader alone cost each follower a round trip to fetch, and that time was
+  booked as the leader's lateness. On a 30 ms network it used up the leader's credit in a second.
+- **Fix.** One round trip of asking is not held against the leader, and one agency's share of a block is
+  never more than one `Want` can name.

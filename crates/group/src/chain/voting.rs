@@ -1,10 +1,10 @@
 //! A voter's part in one height: propose when it is our round, check the proposal, and vote.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use baton_protocol::*;
 
-use super::Chain;
+use super::{Chain, WANT_AFTER};
 use crate::{
     agreement::{Pledges, Voter},
     turn::Turn,
@@ -15,6 +15,9 @@ pub(super) struct Voting {
     voter: Voter,
     /// The round whose proposal we have executed and found true, and hold until it may be prevoted.
     checked: Option<Round>,
+    /// The time that it takes to ask for proofs, if we had to. An agency can make us, by giving its
+    /// commands to the leader alone, so it is not held against the leader.
+    asking: Duration,
     /// We gave up on the leader before its block came.
     pub missed_leader: bool,
 }
@@ -53,6 +56,7 @@ impl Chain {
         Voting {
             voter: Voter::start(turn, &self.ballot, pledges),
             checked: None,
+            asking: Duration::ZERO,
             missed_leader: false,
         }
     }
@@ -86,6 +90,7 @@ impl Chain {
         let vouched = self.ballot.has_polka_for(turn, value);
         if voting.checked != Some(round) {
             if !vouched && let Some(want) = self.supply.unproven(&block.inputs) {
+                voting.asking = WANT_AFTER + turn.pace.round_trip;
                 return Some(want);
             }
             let fresh = claim.kind == ClaimKind::Proposal { polka: None };
@@ -119,7 +124,8 @@ impl Chain {
     /// valid: we withhold our prevote, and go along if a quorum takes it all the same.
     fn review(&mut self, turn: &mut Turn, voting: &mut Voting, block: &Block, arrived: Moment) {
         let Header { first_tick, last_tick, .. } = *block.header;
-        let mut delay = turn.now - self.expected(turn, voting.voter.round_began, first_tick);
+        let mut delay =
+            turn.now - (self.expected(turn, voting.voter.round_began, first_tick) + voting.asking);
         if last_tick.since(first_tick) + 1 < BLOCK_TICKS_MAX {
             // Leaving out ticks that are due is a way of being late while answering promptly.
             delay = delay.max(arrived - turn.prevote_time(last_tick.next()));
@@ -141,7 +147,8 @@ impl Chain {
         let proposer = turn.me.proposer(self.ballot.leader, voter.round);
         let gone = proposer != turn.me.seat
             && !turn.peers.is_reachable(turn.me.server_at(proposer), turn.now);
-        let expected = self.expected(turn, voter.round_began, self.region.tip().tick.next());
+        let expected =
+            self.expected(turn, voter.round_began, self.region.tip().tick.next()) + voting.asking;
         // Before the world starts, a server that is missing may only be slow to boot.
         let hopeless =
             gone && self.height() > Height(0) && self.ballot.proposal(voter.round).is_none();

@@ -5,6 +5,9 @@ use std::collections::BTreeMap;
 
 use baton_protocol::*;
 
+/// However small, commands use this much of their agency's share: so one `Want` can name them all.
+const COMMANDS_BYTES_LEAST: usize = BLOCK_INPUT_BYTES_MAX / 3 / 4 / super::WANTED_MAX;
+
 #[derive(Default)]
 pub(super) struct Room {
     bytes: usize,
@@ -34,7 +37,8 @@ impl Room {
 
     pub fn take_commands(&mut self, tick: Tick, commands: &Hashed<Commands>) {
         self.bytes += commands.size();
-        *self.agency_bytes.entry(commands.agency).or_default() += commands.size();
+        *self.agency_bytes.entry(commands.agency).or_default() +=
+            commands.size().max(COMMANDS_BYTES_LEAST);
         *self.agency_commands.entry((commands.agency, tick)).or_default() += commands.list.len();
     }
 
