@@ -17,10 +17,19 @@ pub struct Logs {
 }
 
 impl Logs {
-    pub fn start(self, default: LevelFilter) {
-        let filter = self.log.unwrap_or_else(|| Targets::new().with_default(default));
+    pub fn start(&self, default: LevelFilter) {
+        let filter = self.log.clone().unwrap_or_else(|| Targets::new().with_default(default));
         let lines = fmt::layer().with_writer(io::stderr);
         let lines = if self.log_json { lines.json().boxed() } else { lines.boxed() };
         tracing_subscriber::registry().with(lines).with(filter).init();
+    }
+
+    /// Says why the command failed. A program that reads JSON must not lose that line of all.
+    pub fn last_words(&self, error: &anyhow::Error) {
+        if self.log_json && tracing::enabled!(tracing::Level::ERROR) {
+            tracing::error!("{error:#}");
+        } else {
+            eprintln!("error: {error:#}");
+        }
     }
 }

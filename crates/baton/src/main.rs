@@ -4,6 +4,7 @@ mod blueprint;
 mod commands;
 mod connection;
 mod logs;
+mod monitor;
 mod output;
 mod own_server;
 mod parse;
@@ -53,7 +54,7 @@ fn main() -> ExitCode {
         if error.downcast_ref().is_some_and(|e: &io::Error| e.kind() == io::ErrorKind::BrokenPipe) {
             return ExitCode::SUCCESS;
         }
-        eprintln!("error: {error:#}");
+        logs.last_words(&error);
         ExitCode::from(2)
     })
 }

@@ -59,7 +59,10 @@ pub trait History {
 }
 
 /// Counted, so that operators can see trouble, and tests can show that they reached it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::EnumIter)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::EnumIter, strum::IntoStaticStr,
+)]
+#[strum(serialize_all = "snake_case")]
 pub enum Path {
     LeaderChanged,
     LeaderLate,

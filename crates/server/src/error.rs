@@ -18,7 +18,16 @@ pub enum ServerError {
     Initialised,
     #[error("the genesis of region {0} is not the one that the world file names")]
     WrongGenesis(RegionId),
+    #[error("it has no forgotten votes in region {0}: it votes there already, or has no seat")]
+    NotForgotten(RegionId),
     /// After a failed write or sync nothing is known of what the disk holds, so there is no retry.
     #[error("the disk failed, so the server stops rather than promise what it cannot keep: {0}")]
-    Disk(#[from] io::Error),
+    Disk(io::Error),
+}
+
+// By hand, or the cause would be both in the message and a source, and be printed twice.
+impl From<io::Error> for ServerError {
+    fn from(error: io::Error) -> Self {
+        Self::Disk(error)
+    }
 }

@@ -14,8 +14,9 @@ use anyhow::{Context, Result};
 use baton_region::StandardRules;
 use baton_server::{Config, Node, SEGMENT_BYTES};
 use baton_transport::{Endpoint, now};
+use signal_hook::consts::SIGXFSZ;
 
-use crate::{own_server::ServerPaths, stop};
+use crate::{monitor::Monitor, own_server::ServerPaths, stop};
 
 /// Run one server, until SIGTERM or Ctrl-C
 #[derive(clap::Args)]
@@ -23,14 +24,17 @@ use crate::{own_server::ServerPaths, stop};
 Example:
   baton serve --world ours --key ours/keys/fire.server-0.key --data /var/lib/baton
 
-It prints one line when it is listening, and logs to standard error. With an empty data folder it
-rejoins from its peers: that is how a lost disk is replaced.")]
+It prints a line when it is listening, and logs to standard error. With an empty data folder it
+rejoins from its peers: that is how a lost disk is replaced. See docs/operating.md.")]
 pub struct Serve {
     #[command(flatten)]
     server: ServerPaths,
     /// [default: the port in the world file, on all interfaces unless its address is loopback]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
+    /// Serve Prometheus metrics at /metrics, and health at /healthz, to anyone who can reach this
+    #[arg(long, env = "BATON_METRICS", value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
     /// Also stop when standard input ends
     #[arg(long, hide = true)]
     until_end_of_input: bool,
@@ -54,6 +58,10 @@ impl Serve {
             stop::on_end_of_input(stop.clone())?;
         }
         stop::on_signal(stop)?;
+        // So that passing a limit on file size is a failed write, and not a silent death.
+        signal_hook::flag::register(SIGXFSZ, Arc::default())?;
+        let monitor = Monitor::new(world.clone(), server.id);
+        let metrics = self.metrics.map(|address| monitor.listen(address)).transpose()?;
 
         let node = server.with_disk(|disk| {
             let (world, key, rules) = (world.clone(), server.key.clone(), Arc::new(StandardRules));
@@ -63,7 +71,11 @@ impl Serve {
         let regions = world.hosted_by(server.id).count();
         tracing::info!(world = %world.id(), %address, regions, "{name} has started");
         writeln!(io::stdout(), "{name} is listening on {address}, with {regions} regions")?;
-        baton_server::serve(node, endpoint, &stopping).with_context(|| format!("{name} failed"))?;
+        if let Some(address) = metrics {
+            writeln!(io::stdout(), "its metrics are at http://{address}/metrics")?;
+        }
+        baton_server::serve(monitor.watch(node), endpoint, &stopping)
+            .with_context(|| format!("{name} failed"))?;
         tracing::info!("{name} has stopped");
         Ok(ExitCode::SUCCESS)
     }

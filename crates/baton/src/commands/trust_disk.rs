@@ -2,32 +2,50 @@
 
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use baton_protocol::RegionId;
+use baton_server::trust_disk;
+use baton_transport::now;
 
 use crate::own_server::ServerPaths;
 
+const WARNING: &str = "\
+A server that has lost its disk has forgotten its votes. This makes it vote all the same, so it may
+contradict itself, exactly as a liar would. It cannot be undone.
+
+  - Use it only for a group that has halted because more than f of its servers lost their disks.
+    With f or fewer, start them on empty folders, and they rejoin by themselves.
+  - Of k lost disks in a group, trust k - f AND NO MORE. The others then rejoin safely.
+  - With more than f trusted or lying servers in one group, acknowledged commands can be lost and
+    entities duplicated, and the region's borders can freeze for good.
+
+Agree with the group's other operators on which servers to trust, following docs/operating.md.";
+
 /// A last resort: let a stopped server vote again in groups that lost more than f disks
 #[derive(clap::Args)]
-#[command(after_help = "\
-Such a group has halted, safely, because too few of its servers remember their votes. This one may
-then contradict a vote that it has forgotten, so follow the procedure in docs/operating.md.")]
+#[command(after_help = WARNING)]
 pub struct TrustDisk {
+    /// The halted regions in which this server is to be trusted
+    #[arg(required = true, value_name = "REGION")]
+    regions: Vec<RegionId>,
     #[command(flatten)]
     server: ServerPaths,
     /// Confirm that the groups' other operators have agreed
-    #[arg(long, required = true)]
+    #[arg(long)]
     agreed: bool,
 }
 
 impl TrustDisk {
     pub fn run(self) -> Result<ExitCode> {
-        let server = self.server.open()?;
-        let trusted =
-            server.with_disk(|disk| baton_server::trust_disk(&server.world, &server.key, disk))?;
-        for (region, height) in &trusted {
-            println!("region {region}: it will vote above height {height}");
+        ensure!(self.agreed, "nothing was changed.\n\n{WARNING}\nThen add --agreed.");
+        let (server, regions) = (self.server.open()?, self.regions);
+        let data = server.data.display();
+        ensure!(server.data.is_dir(), "there is no folder {data}: first let the server catch up");
+        let heights = server
+            .with_disk(|disk| trust_disk(&server.world, &server.key, disk, &regions, now()))?;
+        for (region, height) in regions.iter().zip(heights) {
+            println!("{} will vote in region {region}, above height {height}", server.name());
         }
-        println!("{} votes again in {} regions", server.name(), trusted.len());
         Ok(ExitCode::SUCCESS)
     }
 }

@@ -2,7 +2,10 @@
 
 mod agencies;
 mod bad_input;
+mod exercise;
 mod local_world;
+mod operating;
 mod recordings;
+mod servers;
 mod shell;
 mod world;

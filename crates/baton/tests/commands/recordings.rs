@@ -9,12 +9,13 @@ use baton_protocol::Event;
 use serde_json::{Value, json};
 
 use crate::{
+    servers::Servers,
     shell::{Shell, eventually, list},
     world::{proven_by, with_world},
 };
 
 /// Waits until a recording that is being made has passed `tick` in every region.
-fn await_recorded(shell: &Shell, folder: &str, tick: u64) {
+pub fn await_recorded(shell: &Shell, folder: &str, tick: u64) {
     eventually(|| {
         let findings: Value = shell.run(&format!("audit {folder} --json")).out.parse().ok()?;
         (findings["ticks_checked"].as_u64()? > tick).then_some(())
@@ -58,21 +59,18 @@ fn a_crossing_is_recorded_from_genesis_whether_the_recorder_stops_or_crashes() {
 
 #[test]
 fn a_late_recorder_begins_at_a_checkpoint_when_genesis_is_gone() {
-    // Committing the ticks that they have missed fills the servers' logs, and so trims them.
     let start = humantime::format_rfc3339(SystemTime::now() - Duration::from_secs(600));
-    let shell = with_world(&format!("--grid 2x1 --population 20000 --start {start}"));
-    let _up = shell.up(".");
-    eventually(|| {
-        let genesis = shell.run("snapshot 0 --tick 0 --kind fire");
-        genesis.errors.contains("keeps nothing from before").then_some(())
-    });
-    let ticks = &shell.json("record kept --until 12000")["ticks"];
+    let shell = with_world(&format!("--grid 2x1 --population 200 --start {start}"));
+    let mut servers = Servers::start(&shell, 4);
+    // A new disk starts from the newest checkpoint, and has nothing older.
+    (0..4).for_each(|server| servers.replace_disk(server));
+    let ticks = &shell.json("record kept --until 12001")["ticks"];
     let findings = shell.json("audit kept");
-    assert!(ticks[0].as_u64() > Some(0) && ticks[1].as_u64() >= Some(12_000), "{ticks}");
-    assert_eq!((&findings["start_tick"], &findings["entities"]), (&ticks[0], &json!(20_000)));
+    assert!(ticks[0].as_u64() > Some(0) && ticks[1].as_u64() >= Some(12_001), "{ticks}");
+    assert_eq!((&findings["start_tick"], &findings["entities"]), (&ticks[0], &json!(200)));
 
     let exported = shell.json("export kept all.parquet --every 100000");
-    assert_eq!((&exported["first_tick"], &exported["rows"]), (&ticks[0], &json!(20_000)));
+    assert_eq!((&exported["first_tick"], &exported["rows"]), (&ticks[0], &json!(200)));
     shell.fails("export kept early.parquet --from 0", "too early");
 }
 

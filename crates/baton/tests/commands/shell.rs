@@ -14,7 +14,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 /// Enough for a machine that is busy with all the other tests.
-const PATIENCE: Duration = Duration::from_secs(60);
+pub const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Shell {
     folder: TempDir,
@@ -85,8 +85,13 @@ impl Shell {
     }
 
     pub fn start(&self, line: &str) -> Background {
-        let mut child = self.command(line).stdout(Stdio::piped()).spawn().unwrap();
-        Background { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child }
+        Background::new(&mut self.command(line))
+    }
+
+    /// The same, with its standard error added to a file.
+    pub fn start_logged(&self, line: &str, log: &str) -> Background {
+        let log = fs::File::options().create(true).append(true).open(self.path(log)).unwrap();
+        Background::new(self.command(line).stderr(log))
     }
 
     /// Starts `baton up`, and returns it with its servers' process ids.
@@ -113,13 +118,26 @@ pub struct Background {
 }
 
 impl Background {
+    fn new(command: &mut Command) -> Self {
+        let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+        Self { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child }
+    }
+
+    pub fn id(&self) -> u32 {
+        self.child.id()
+    }
+
     #[track_caller]
     pub fn line(&mut self) -> String {
         self.lines.next().expect("the command has ended").unwrap()
     }
 
-    pub fn end(mut self, signal_name: &str) -> ExitStatus {
-        assert!(signal(self.child.id(), signal_name));
+    pub fn end(self, signal_name: &str) -> ExitStatus {
+        assert!(signal(self.id(), signal_name));
+        self.wait()
+    }
+
+    pub fn wait(mut self) -> ExitStatus {
         eventually(|| self.child.try_wait().unwrap())
     }
 }

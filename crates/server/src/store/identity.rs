@@ -5,7 +5,11 @@ use std::{io, sync::Arc};
 use baton_group::{Fence, Record};
 use baton_protocol::*;
 
-use super::{SEGMENT_BYTES, Store, jobs::write_whole, shelf::checkpoint_name};
+use super::{
+    SEGMENT_BYTES, Store,
+    jobs::write_whole,
+    shelf::{Shelf, checkpoint_name},
+};
 use crate::{Disk, ServerError};
 
 const IDENTITY: &str = "identity";
@@ -72,20 +76,29 @@ pub fn init(
 
 /// Lets a stopped server vote again in groups that lost more than f disks, and so can never commit
 /// its nonce. It may contradict a vote that it has forgotten: `docs/operating.md` says when that
-/// is safe. Returns each region that this changed, with the height above which it will vote.
+/// is safe. Returns, for each region, the height above which it will vote.
 pub fn trust_disk(
     world: &Arc<World>,
     key: &SecretKey,
     disk: Arc<dyn Disk>,
-) -> Result<Vec<(RegionId, Height)>, ServerError> {
+    regions: &[RegionId],
+    now: Now,
+) -> Result<Vec<Height>, ServerError> {
     let (mut store, _) = Store::open(world.clone(), key, disk, SEGMENT_BYTES)?;
-    let forgotten = store.shelves.iter().filter(|(_, shelf)| shelf.fence == Fence::Forgotten);
-    let trusted: Vec<_> = forgotten
-        .map(|(region, shelf)| (*region, shelf.blocks.keys().max().copied().unwrap_or_default()))
-        .collect();
-    for (region, height) in &trusted {
+    let has_forgotten = |shelf: &&Shelf| shelf.fence == Fence::Forgotten;
+    let newest = |region: &RegionId| {
+        let shelf = store.shelves.get(region).filter(has_forgotten);
+        let blocks = &shelf.ok_or(ServerError::NotForgotten(*region))?.blocks;
+        Ok(blocks.keys().max().copied().unwrap_or_default())
+    };
+    let heights = regions.iter().map(newest).collect::<Result<Vec<_>, ServerError>>()?;
+    // A blank disk answers for every earlier life, as it does at a start. Otherwise the first mate
+    // to show one of our old stamps would make us forget again.
+    let blank = store.shelves.values().all(|shelf| has_forgotten(&shelf));
+    let earlier_lives = if blank { now.unix_us.try_into().unwrap_or(0) } else { 0 };
+    for (region, height) in regions.iter().zip(&heights) {
         store.append(*region, &Record::Fence(Fence::Above(*height)));
     }
-    store.flush(store.serial() + 1)?;
-    Ok(trusted)
+    store.flush(store.serial().max(earlier_lives) + 1)?;
+    Ok(heights)
 }

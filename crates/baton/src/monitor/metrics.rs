@@ -1,0 +1,120 @@
+//! A reading as Prometheus metrics. `deploy/alerts.yml` depends on these names.
+
+use std::sync::Arc;
+
+use baton_group::Path;
+use baton_protocol::*;
+use baton_transport::now;
+use prometheus::{
+    GaugeVec, IntCounterVec, Opts, Registry, TEXT_FORMAT, TextEncoder, core::Collector,
+};
+use strum::IntoEnumIterator;
+
+use super::{http::Page, reading::Reading};
+use crate::{output::word, view::agency_name};
+
+const VALID: &str = "the names are our own";
+
+struct Metrics<'a> {
+    registry: Registry,
+    world: &'a Arc<World>,
+}
+
+pub fn page(world: &Arc<World>, me: ServerId, reading: Option<&Reading>, healthy: bool) -> Page {
+    let registry = Registry::new_custom(Some("baton_server".into()), None).expect(VALID);
+    let metrics = Metrics { registry, world };
+    let info = metrics.gauge("info", "Which server this is", &["server", "agency", "world"]);
+    info.with_label_values(&[me.to_string(), metrics.agency(me), world.id().to_string()]).inc();
+    metrics.single("healthy", "Whether /healthz says ok", healthy.into());
+    if let Some(reading) = reading {
+        let age = now().steady - reading.taken.steady;
+        metrics.single("reading_age_seconds", "How old these figures are", age.as_secs_f64());
+        metrics.regions(reading);
+        metrics.borders(&reading.status);
+        metrics.incidents(reading);
+    }
+    let body = TextEncoder::new().encode_to_string(&metrics.registry.gather()).expect(VALID);
+    Page { status: "200 OK", content_type: TEXT_FORMAT, body }
+}
+
+impl Metrics<'_> {
+    fn regions(&self, reading: &Reading) {
+        let gauge = |name, help| self.gauge(name, help, &["region"]);
+        let tick = gauge("region_tick", "The newest committed tick");
+        let lag = gauge("region_lag_seconds", "For how long the next tick has been due");
+        let entities = gauge("region_entities", "Live entities");
+        let leading = gauge("region_leading", "Whether this server has the lead");
+        let changes = self.counter("region_leader_changes_total", "Changes of leader", "region");
+        let standings =
+            self.gauge("region_standing", "1 for its standing", &["region", "standing"]);
+        for replica in &reading.status.replicas {
+            let region = &[replica.region.to_string()];
+            let leader = self.world.server_at(replica.region, replica.leader);
+            tick.with_label_values(region).set(replica.tick.0.into());
+            lag.with_label_values(region).set(reading.lag(self.world, replica).as_secs_f64());
+            entities.with_label_values(region).set(replica.entities as f64);
+            leading.with_label_values(region).set((leader == Some(reading.status.server)).into());
+            changes.with_label_values(region).inc_by(replica.leader_changes);
+            for standing in [Standing::CatchingUp, Standing::Rejoining, Standing::Voting] {
+                let sample = standings.with_label_values(&[&region[0], &word(standing)]);
+                sample.set((replica.standing == standing).into());
+            }
+        }
+    }
+
+    fn borders(&self, status: &ServerStatus) {
+        let gauge = |name, help| self.gauge(name, help, &["region", "neighbour"]);
+        let open = gauge("border_open", "Crossings that are not yet settled");
+        let held = gauge("border_held", "Entities that are held at the border");
+        let frozen = gauge("border_frozen", "Whether the neighbour has forked");
+        for replica in &status.replicas {
+            for border in &replica.borders {
+                let sides = &[replica.region.to_string(), border.neighbour.to_string()];
+                open.with_label_values(sides).set(border.open as f64);
+                held.with_label_values(sides).set(border.held as f64);
+                frozen.with_label_values(sides).set(border.frozen.into());
+            }
+        }
+    }
+
+    fn incidents(&self, reading: &Reading) {
+        let labels = ["server", "agency", "offence"];
+        let proofs = self.gauge("evidence", "Proofs of misbehaviour, by culprit", &labels);
+        let mut verifier = Verifier::new(self.world.clone());
+        for evidence in &reading.status.evidence {
+            for culprit in evidence.verify(&mut verifier).unwrap_or_default() {
+                let labels = [culprit.to_string(), self.agency(culprit), evidence.name().into()];
+                proofs.with_label_values(&labels).inc();
+            }
+        }
+        let paths = self.counter("paths_total", "How often each rarer path was taken", "path");
+        for path in Path::iter() {
+            let taken = reading.paths.get(&path).copied().unwrap_or(0);
+            paths.with_label_values(&[<&str>::from(path)]).inc_by(taken);
+        }
+    }
+
+    fn agency(&self, server: ServerId) -> String {
+        agency_name(self.world, self.world.servers[server.index()].agency)
+    }
+
+    fn single(&self, name: &str, help: &str, value: f64) {
+        self.gauge(name, help, &[]).with_label_values::<&str>(&[]).set(value);
+    }
+
+    fn gauge(&self, name: &str, help: &str, labels: &[&str]) -> GaugeVec {
+        self.register(GaugeVec::new(Opts::new(name, help), labels).expect(VALID))
+    }
+
+    fn counter(&self, name: &str, help: &str, label: &str) -> IntCounterVec {
+        self.register(IntCounterVec::new(Opts::new(name, help), &[label]).expect(VALID))
+    }
+
+    fn register<T: Collector + Clone + 'static>(&self, metric: T) -> T {
+        self.registry.register(Box::new(metric.clone())).expect(VALID);
+        metric
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,65 @@
+use std::time::Duration;
+
+use baton_protocol::testing::Fixture;
+
+use super::*;
+
+/// Server 0, three and a half seconds after tick 11 was due, with a proof against seat 2.
+fn reading(fixture: &Fixture, standing: Standing, tick: u32) -> Reading {
+    let (region, height) = (RegionId(0), Height(5));
+    let say = |value| {
+        let claim = Claim { region, height, round: Round(0), kind: ClaimKind::Prevote, value };
+        fixture.sign(Seat(2), claim)
+    };
+    let replica = ReplicaStatus {
+        region,
+        standing,
+        height,
+        tick: Tick(tick),
+        leader: Seat(1),
+        leader_changes: 4,
+        entities: 9,
+        borders: vec![BorderStatus { neighbour: RegionId(1), open: 7, held: 6, frozen: true }],
+    };
+    let evidence = vec![Evidence::Equivocation(Box::new([say(None), say(Some(Hash([1; 32])))]))];
+    Reading {
+        taken: Now { steady: Moment(0), unix_us: fixture.world.due_us(Tick(11)) + 3_500_000 },
+        status: ServerStatus { server: ServerId(0), replicas: vec![replica], evidence },
+        paths: [(Path::LeaderLate, 3)].into(),
+    }
+}
+
+#[test]
+fn trouble_shows_in_the_metrics_with_whom_to_blame() {
+    let fixture = Fixture::grid(2, 1, 1);
+    let reading = reading(&fixture, Standing::Rejoining, 10);
+    let body = page(&fixture.world, ServerId(0), Some(&reading), false).body;
+    for sample in [
+        r#"region_lag_seconds{region="0"} 3.5"#,
+        r#"region_standing{region="0",standing="rejoining"} 1"#,
+        r#"region_standing{region="0",standing="voting"} 0"#,
+        r#"region_leading{region="0"} 0"#,
+        r#"region_leader_changes_total{region="0"} 4"#,
+        r#"border_held{neighbour="1",region="0"} 6"#,
+        r#"border_frozen{neighbour="1",region="0"} 1"#,
+        r#"evidence{agency="agency-2",offence="equivocation",server="2"} 1"#,
+        r#"paths_total{path="leader_late"} 3"#,
+        r#"paths_total{path="fork_found"} 0"#,
+    ] {
+        let expected = format!("baton_server_{sample}");
+        assert!(body.lines().any(|line| line == expected), "{sample}\n{body}");
+    }
+}
+
+#[test]
+fn health_takes_votes_recent_ticks_and_a_running_thread() {
+    let fixture = Fixture::grid(2, 1, 1);
+    let troubles = |standing, tick, age| {
+        let now = Moment(0) + Duration::from_secs(age);
+        reading(&fixture, standing, tick).troubles(&fixture.world, now).concat()
+    };
+    assert_eq!(troubles(Standing::Voting, 80, 1), "");
+    assert_eq!(troubles(Standing::Rejoining, 80, 1), "region 0: rejoining");
+    assert_eq!(troubles(Standing::Voting, 10, 1), "region 0: 3 s behind");
+    assert_eq!(troubles(Standing::Voting, 80, 9), "it has been stuck for 9 s");
+}

@@ -1,0 +1,43 @@
+//! A server's status at one moment, and what it takes to be healthy.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use baton_group::Path;
+use baton_protocol::*;
+
+use crate::output::word;
+
+/// Far more than a change of leader costs.
+const LAG_MAX: Duration = Duration::from_secs(2);
+const AGE_MAX: Duration = Duration::from_secs(5);
+
+#[derive(Debug)]
+pub struct Reading {
+    pub taken: Now,
+    pub status: ServerStatus,
+    pub paths: BTreeMap<Path, u64>,
+}
+
+impl Reading {
+    /// For how long the replica's next tick had been due.
+    pub fn lag(&self, world: &World, replica: &ReplicaStatus) -> Duration {
+        let late_us = self.taken.unix_us.saturating_sub(world.due_us(replica.tick.next()));
+        Duration::from_micros(late_us.try_into().unwrap_or(0))
+    }
+
+    /// None means that every group can count on this server, so another may be stopped.
+    pub fn troubles(&self, world: &World, now: Moment) -> Vec<String> {
+        let age = now - self.taken.steady;
+        if age > AGE_MAX {
+            return vec![format!("it has been stuck for {} s", age.as_secs())];
+        }
+        let trouble = |replica: &ReplicaStatus| {
+            let (region, lag) = (replica.region, self.lag(world, replica));
+            if replica.standing != Standing::Voting {
+                return Some(format!("region {region}: {}", word(replica.standing)));
+            }
+            (lag > LAG_MAX).then(|| format!("region {region}: {} s behind", lag.as_secs()))
+        };
+        self.status.replicas.iter().filter_map(trouble).collect()
+    }
+}

@@ -1,0 +1,133 @@
+//! The procedures of `docs/operating.md`, step by step, on real processes that are under load.
+
+use std::{thread, time::Duration};
+
+use serde_json::{Value, json};
+
+use crate::{
+    exercise::Exercise,
+    servers::{Servers, key},
+    shell::{Shell, eventually, list},
+    world::{all_voting, with_world},
+};
+
+const WORLD: &str = "--grid 2x1 --population 500";
+
+#[test]
+fn restarting_one_server_at_a_time() {
+    let shell = with_world(WORLD);
+    let mut servers = Servers::start(&shell, 4);
+    let exercise = Exercise::start(&shell);
+    for server in 0..4 {
+        all_voting(&shell);
+        servers.stop(server);
+        exercise.await_progress();
+        servers.serve(server);
+        servers.await_all_healthy();
+    }
+    exercise.finish();
+    assert_eq!(all_voting(&shell)["evidence"], json!([]));
+}
+
+#[test]
+fn replacing_every_disk_in_turn() {
+    let shell = with_world(WORLD);
+    let mut servers = Servers::start(&shell, 4);
+    let exercise = Exercise::start(&shell);
+    for server in 0..4 {
+        servers.replace_disk(server);
+        let (_, metrics) = servers.get(server, "/metrics");
+        assert!(metrics.contains("baton_server_paths_total{path=\"rejoined\"} 2\n"), "{metrics}");
+        exercise.await_progress();
+    }
+    exercise.finish();
+    assert_eq!(all_voting(&shell)["evidence"], json!([]));
+}
+
+/// Each region's highest tick on any replica.
+fn highest_ticks(status: &Value) -> Vec<Option<u64>> {
+    let ticks = |region: &Value| list(&region["replicas"]).iter().map(|r| r["tick"].as_u64()).max();
+    list(&status["regions"]).iter().filter_map(ticks).collect()
+}
+
+/// Step 2: the lost servers start on empty folders, catch up, and get no further.
+fn start_empty_and_see_the_halt(shell: &Shell, servers: &mut Servers, lost: &[u16]) {
+    lost.iter().for_each(|server| servers.serve(*server));
+    for server in lost {
+        let halted = (503, "region 0: rejoining\nregion 1: rejoining\n".to_owned());
+        eventually(|| (servers.get(*server, "/healthz") == halted).then_some(()));
+    }
+    let before = shell.ends_with(1, "status --json").json();
+    thread::sleep(Duration::from_secs(2));
+    assert_eq!(highest_ticks(&shell.ends_with(1, "status --json").json()), highest_ticks(&before));
+    assert_eq!(shell.ends_with(1, "status").out.matches("NO QUORUM").count(), 2);
+}
+
+/// Step 4.
+fn trust(shell: &Shell, servers: &mut Servers, server: u16, regions: &str) {
+    let line = format!("trust-disk {regions} {}", key(server));
+    shell.fails(&line, "AND NO MORE");
+    shell.fails(&format!("{line} --agreed"), "another server is using the data folder");
+    servers.stop(server);
+    shell.fails(&format!("{line} 9 --agreed"), "no forgotten votes in region 9");
+    assert!(shell.ok(&format!("{line} --agreed")).contains("will vote in region"));
+    servers.serve(server);
+}
+
+/// Loses these disks, and trusts each of `trusted` in its regions.
+fn lose_and_revive(f: u16, lost: &[u16], trusted: &[(u16, &str)]) {
+    let shell = with_world(&format!("{WORLD} -f {f}"));
+    let mut servers = Servers::start(&shell, 3 * f + 1);
+    let exercise = Exercise::start(&shell);
+    servers.lose_disks(lost);
+    start_empty_and_see_the_halt(&shell, &mut servers, lost);
+    trusted.iter().for_each(|(server, regions)| trust(&shell, &mut servers, *server, regions));
+    servers.await_all_healthy();
+    exercise.finish();
+    for proof in list(&all_voting(&shell)["evidence"]) {
+        let [culprit] = list(&proof["culprits"]) else { panic!("{proof}") };
+        assert!(trusted.iter().any(|(server, _)| culprit["server"] == *server), "{proof}");
+    }
+}
+
+#[test]
+fn two_lost_disks_of_four_halt_the_groups_until_one_is_trusted() {
+    lose_and_revive(1, &[0, 1], &[(0, "0 1")]);
+}
+
+#[test]
+fn each_group_may_trust_another_server() {
+    lose_and_revive(1, &[1, 3], &[(3, "0"), (1, "1")]);
+}
+
+#[test]
+fn four_lost_disks_of_seven_need_two_to_be_trusted() {
+    lose_and_revive(2, &[0, 1, 2, 3], &[(1, "0 1"), (2, "0 1")]);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_full_disk_stops_its_server_and_loses_nothing() {
+    use rustix::process::{Pid, Resource, Rlimit, prlimit};
+
+    let shell = with_world(WORLD);
+    let mut servers = Servers::start(&shell, 4);
+    let exercise = Exercise::start(&shell);
+    // The world goes on without the first, and waits after the second.
+    for server in [0, 1] {
+        exercise.await_progress();
+        let process = servers.process(server);
+        let full = Rlimit { current: Some(256 << 10), maximum: Some(256 << 10) };
+        prlimit(Pid::from_raw(process.id().cast_signed()), Resource::Fsize, full).unwrap();
+        assert_eq!(process.wait().code(), Some(2));
+        let words = servers.last_words(server);
+        assert!(words.contains("the disk failed") && words.contains("File too large"), "{words}");
+    }
+    // So that the newest ticks can come back only from the disk that filled, and one other.
+    servers.lose_disks(&[2]);
+    drop(servers.process(3));
+    (0..4).for_each(|server| servers.serve(server));
+    servers.await_all_healthy();
+    exercise.finish();
+    assert_eq!(all_voting(&shell)["evidence"], json!([]));
+}
