@@ -84,9 +84,14 @@ fn lose_and_revive(f: u16, lost: &[u16], trusted: &[(u16, &str)]) {
     trusted.iter().for_each(|(server, regions)| trust(&shell, &mut servers, *server, regions));
     servers.await_all_healthy();
     exercise.finish();
+    let recorded = shell.json("audit kept")["evidence"].clone();
     for proof in list(&all_voting(&shell)["evidence"]) {
         let [culprit] = list(&proof["culprits"]) else { panic!("{proof}") };
         assert!(trusted.iter().any(|(server, _)| culprit["server"] == *server), "{proof}");
+        let is_it = |kept: &Value| {
+            kept["region"] == proof["region"] && kept["servers"] == json!([culprit["server"]])
+        };
+        assert!(list(&recorded).iter().any(is_it), "{proof} is not in {recorded}");
     }
 }
 

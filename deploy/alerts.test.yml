@@ -1,0 +1,117 @@
+rule_files: [alerts.yml]
+evaluation_interval: 10s
+
+tests:
+  - name: a restart, a change of leader and a short hold wake nobody
+    interval: 10s
+    input_series:
+      - { series: 'up{job="baton-server", instance="a"}', values: 1 0 0 1x30 }
+      - { series: 'up{job="another", instance="b"}', values: 0x33 }
+      - { series: 'baton_server_reading_age_seconds{instance="a"}', values: 0.9x33 }
+      - { series: 'baton_server_region_lag_seconds{instance="a", region="0"}', values: 0 _ _ 20 3 0x28 }
+      - { series: 'baton_server_region_standing{instance="a", region="0", standing="voting"}', values: 1 _ _ 0 0 1x28 }
+      - { series: 'baton_server_region_standing{instance="a", region="0", standing="rejoining"}', values: 0x33 }
+      - { series: 'baton_server_region_leader_changes_total{instance="a", region="0"}', values: 50 _ _ 0 1x29 }
+      - { series: 'baton_server_border_held{instance="a", region="0", neighbour="1"}', values: 0 _ _ 9 9 0x28 }
+      - { series: 'baton_server_border_frozen{instance="a", region="0", neighbour="1"}', values: 0x33 }
+      - { series: 'baton_server_paths_total{instance="a", path="votes_forgotten"}', values: 0x33 }
+      - { series: 'baton_server_paths_total{instance="a", path="leader_late"}', values: 0+1x33 }
+      - { series: 'baton_gateway_region_ok{instance="g", region="0"}', values: 1 0 1x31 }
+      - { series: 'baton_gateway_unreachable_servers{instance="g"}', values: 0 1 1 0x30 }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[10m])', eval_time: 5m, exp_samples: [] }
+
+  - name: servers that are down, stuck or on an old disk
+    interval: 10s
+    input_series:
+      - { series: 'up{job="baton-server", instance="a"}', values: 1 0x30 }
+      - { series: 'baton_server_reading_age_seconds{instance="b"}', values: 1+10x30 }
+      - { series: 'baton_server_paths_total{instance="c", path="votes_forgotten"}', values: 3x99 }
+      - { series: 'baton_server_paths_total{instance="d", path="votes_forgotten"}', values: 0x70 3x28 }
+      - { series: 'baton_gateway_unreachable_servers{instance="g"}', values: 2x30 }
+    alert_rule_test:
+      - alertname: BatonDown
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical, job: baton-server, instance: a }
+            exp_annotations: { summary: baton-server at a does not answer, runbook: a-server-has-stopped }
+      - alertname: BatonServerStuck
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: b }
+            exp_annotations: { summary: "b is stuck, most likely on its disk", runbook: a-server-has-stopped }
+      - alertname: BatonServersUnreachable
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: g }
+            exp_annotations: { summary: 2 servers do not answer g, runbook: a-server-has-stopped }
+      - alertname: BatonVotesForgotten
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: c, path: votes_forgotten }
+            exp_annotations: { summary: "c has an old disk, or another server has its key", runbook: replace-a-disk }
+      - alertname: BatonVotesForgotten
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: d, path: votes_forgotten }
+            exp_annotations: { summary: "d has an old disk, or another server has its key", runbook: replace-a-disk }
+
+  - name: halted groups, and the neighbour that waits for them
+    interval: 10s
+    input_series:
+      - { series: 'baton_server_region_lag_seconds{instance="a", region="0"}', values: 0+10x30 }
+      - { series: 'baton_server_region_lag_seconds{instance="a", region="1"}', values: 0+10x30 }
+      - { series: 'baton_server_region_lag_seconds{instance="a", region="2"}', values: 0x30 }
+      - { series: 'baton_server_region_standing{instance="a", region="0", standing="voting"}', values: 0x30 }
+      - { series: 'baton_server_border_held{instance="a", region="2", neighbour="1"}', values: 40x30 }
+      - { series: 'baton_server_border_held{instance="b", region="2", neighbour="1"}', values: 41x30 }
+      - { series: 'baton_gateway_region_ok{instance="g", region="0"}', values: 0x30 }
+      - { series: 'baton_gateway_region_ok{instance="g", region="1"}', values: 0x30 }
+    alert_rule_test:
+      - alertname: BatonTicksLate
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations: { summary: 2 regions are over 2 s behind on a, runbook: late-ticks-and-held-borders }
+      - alertname: BatonNotVoting
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: a does not vote in 1 regions, runbook: replace-a-disk }
+      - alertname: BatonBorderHeld
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: warning, region: "2", neighbour: "1" }
+            exp_annotations: { summary: Region 2 holds 41 at its border with 1, runbook: late-ticks-and-held-borders }
+      - alertname: BatonRegionsUnwell
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: g }
+            exp_annotations:
+              summary: 2 regions are late or out of reach, as seen from g
+              runbook: late-ticks-and-held-borders
+
+  - name: a liar is named once, however many hold the proof
+    interval: 10s
+    input_series:
+      - { series: 'baton_server_evidence{instance="a", server="2", agency="fire", offence="fork"}', values: 1x30 }
+      - { series: 'baton_server_evidence{instance="b", server="2", agency="fire", offence="equivocation"}', values: 1x30 }
+      - { series: 'baton_gateway_evidence{instance="g", server="2", agency="fire"}', values: 2x30 }
+      - { series: 'baton_server_border_frozen{instance="a", region="0", neighbour="1"}', values: 0 1x29 }
+      - { series: 'baton_server_region_leader_changes_total{instance="a", region="1"}', values: 0+1x30 }
+    alert_rule_test:
+      - alertname: BatonMisbehaviourProven
+        eval_time: 0s
+        exp_alerts:
+          - exp_labels: { severity: critical, server: "2", agency: fire }
+            exp_annotations: { summary: Server 2 of fire is proven to have lied, runbook: read-evidence }
+      - alertname: BatonBorderFrozen
+        eval_time: 10s
+        exp_alerts:
+          - exp_labels: { severity: critical, region: "0", neighbour: "1" }
+            exp_annotations: { summary: "Region 1 has forked, and 0 has frozen their border", runbook: a-frozen-border }
+      - alertname: BatonLeadersChurn
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: { severity: warning, region: "1" }
+            exp_annotations: { summary: Region 1 keeps changing its leader, runbook: late-ticks-and-held-borders }

@@ -1,0 +1,95 @@
+# Each `runbook` is a section of docs/operating.md. `promtool test rules alerts.test.yml` tests these.
+groups:
+  - name: baton-server
+    rules:
+      - alert: BatonDown
+        expr: up{job=~"baton-server|baton-gateway"} == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.job }} at {{ $labels.instance }} does not answer"
+          runbook: a-server-has-stopped
+
+      - alert: BatonServerStuck
+        expr: baton_server_reading_age_seconds > 5
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is stuck, most likely on its disk"
+          runbook: a-server-has-stopped
+
+      # One alert for a server, not one for each of its many regions.
+      - alert: BatonTicksLate
+        expr: count by (instance) (baton_server_region_lag_seconds > 2)
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} regions are over 2 s behind on {{ $labels.instance }}"
+          runbook: late-ticks-and-held-borders
+
+      - alert: BatonNotVoting
+        expr: count by (instance) (baton_server_region_standing{standing="voting"} == 0)
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not vote in {{ $value }} regions"
+          runbook: replace-a-disk
+
+      - alert: BatonBorderHeld
+        expr: max by (region, neighbour) (baton_server_border_held) > 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "Region {{ $labels.region }} holds {{ $value }} at its border with {{ $labels.neighbour }}"
+          runbook: late-ticks-and-held-borders
+
+      - alert: BatonLeadersChurn
+        expr: max by (region) (increase(baton_server_region_leader_changes_total[5m])) > 10
+        labels: { severity: warning }
+        annotations:
+          summary: "Region {{ $labels.region }} keeps changing its leader"
+          runbook: late-ticks-and-held-borders
+
+      - alert: BatonVotesForgotten
+        # The second half is for a count that had already risen at the first scrape.
+        expr: >
+          increase(baton_server_paths_total{path="votes_forgotten"}[10m]) > 0
+          or (baton_server_paths_total{path="votes_forgotten"} > 0
+              unless baton_server_paths_total{path="votes_forgotten"} offset 10m)
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has an old disk, or another server has its key"
+          runbook: replace-a-disk
+
+      - alert: BatonBorderFrozen
+        expr: max by (region, neighbour) (baton_server_border_frozen) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "Region {{ $labels.neighbour }} has forked, and {{ $labels.region }} has frozen their border"
+          runbook: a-frozen-border
+
+      - alert: BatonMisbehaviourProven
+        expr: max by (server, agency) ({__name__=~"baton_(server|gateway)_evidence"}) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Server {{ $labels.server }} of {{ $labels.agency }} is proven to have lied"
+          runbook: read-evidence
+
+  # A gateway sees every agency's servers, which its own agency cannot scrape.
+  - name: baton-gateway
+    rules:
+      - alert: BatonRegionsUnwell
+        expr: count by (instance) (baton_gateway_region_ok == 0)
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} regions are late or out of reach, as seen from {{ $labels.instance }}"
+          runbook: late-ticks-and-held-borders
+
+      - alert: BatonServersUnreachable
+        expr: baton_gateway_unreachable_servers > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} servers do not answer {{ $labels.instance }}"
+          runbook: a-server-has-stopped

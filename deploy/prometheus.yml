@@ -1,0 +1,12 @@
+# For a Prometheus on the same machine. The alerts depend on the names of these jobs.
+global:
+  scrape_interval: 5s
+  evaluation_interval: 5s
+
+rule_files: [alerts.yml]
+
+scrape_configs:
+  - job_name: baton-server
+    static_configs: [{ targets: ["127.0.0.1:9400"] }]
+  - job_name: baton-gateway
+    static_configs: [{ targets: ["127.0.0.1:8400"] }]

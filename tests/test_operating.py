@@ -1,0 +1,82 @@
+"""What operators are given: a server's metrics, the alerts on them, and the systemd units."""
+
+import re
+import socket
+import subprocess
+import urllib.request
+
+import pytest
+
+from conftest import BATON, PATIENCE_S, ROOT, Process, eventually, need
+
+DEPLOY = ROOT / "deploy"
+
+
+def check(program: str, *arguments: object, given: str = "") -> str:
+    line = [need(program), *map(str, arguments)]
+    done = subprocess.run(line, input=given, capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+    return done.stdout + done.stderr
+
+
+def scrape(url: str) -> str:
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with direct.open(url, timeout=PATIENCE_S) as response:
+        return response.read().decode()
+
+
+@pytest.fixture(scope="module")
+def metrics_url(world) -> str:
+    """Of server 0, once it is healthy."""
+    world.servers[0].kill()
+    key = world.folder / "keys" / "agency-0.server-0.key"
+    options = ["--world", world.folder, "--key", key, "--metrics", "127.0.0.1:0"]
+    server = Process(world.folder.parent / "metrics.log", "serve", *options)
+    world.cleanup.callback(server.kill)
+    server.line()
+    url = server.line().split()[-1]
+    eventually(lambda: "baton_server_healthy 1\n" in scrape(url), "the server to be healthy")
+    return url
+
+
+def test_promtool_accepts_a_servers_metrics(metrics_url):
+    text = scrape(metrics_url)
+    check("promtool", "check", "metrics", given=text)
+    assert len(re.findall(r'region_standing\{region="\d",standing="voting"\} 1\n', text)) == 4
+    assert scrape(metrics_url.replace("/metrics", "/healthz")) == "ok\n"
+
+
+def test_silent_endless_and_garbled_requests_do_not_stop_the_metrics(metrics_url):
+    host, port = metrics_url.split("/")[2].split(":")
+    for request in [b"", b"GET /" + b"x" * 20_000, b"\xff\x00\r\n\r\n"]:
+        with socket.create_connection((host, int(port))) as stranger:
+            stranger.sendall(request)
+            assert "baton_server_info" in scrape(metrics_url)
+
+
+def test_promtool_passes_the_alerts():
+    check("promtool", "check", "config", DEPLOY / "prometheus.yml")
+    check("promtool", "test", "rules", DEPLOY / "alerts.test.yml")
+
+
+def test_every_alert_is_tested_has_a_runbook_and_reads_metrics_that_exist(metrics_url, gateway):
+    alerts = (DEPLOY / "alerts.yml").read_text()
+    tested = re.findall(r"alertname: (\w+)", (DEPLOY / "alerts.test.yml").read_text())
+    assert set(re.findall(r"alert: (\w+)", alerts)) == set(tested)
+    headings = re.findall(r"^#+ (.+)", (ROOT / "docs" / "operating.md").read_text(), re.MULTILINE)
+    anchors = {heading.lower().replace(" ", "-") for heading in headings}
+    assert set(re.findall(r"runbook: (\S+)", alerts)) <= anchors
+    served = scrape(metrics_url) + scrape(f"{gateway.url}/metrics")
+    read = set(re.findall(r"baton_(?:server|gateway)_\w+", alerts))
+    assert read and read <= set(re.findall(r"^\w+", served, re.MULTILINE))
+
+
+@pytest.mark.parametrize("name", ["baton-server.service", "baton-gateway.service"])
+def test_systemd_accepts_the_unit_and_baton_its_options(name, tmp_path):
+    unit = tmp_path / name
+    unit.write_text((DEPLOY / name).read_text().replace("/usr/local/bin/baton", BATON))
+    assert name not in check("systemd-analyze", "verify", unit)
+    # Exposure is out of 100, and a unit with no hardening has 96.
+    check("systemd-analyze", "security", "--offline=true", "--threshold=20", unit)
+    command = re.search(r"ExecStart=(.+)", unit.read_text())[1].split()
+    assert "Usage:" in check(*command, "--help")

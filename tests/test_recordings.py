@@ -1,0 +1,113 @@
+"""A bus crosses a border with its riders, and other people's tools read the record of it."""
+
+import json
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+import duckdb
+import pytest
+
+from conftest import BATON, PATIENCE_S, eventually, need
+
+
+def baton(*arguments: object) -> dict:
+    line = [BATON, *map(str, arguments), "--json"]
+    done = subprocess.run(line, capture_output=True, text=True, timeout=2 * PATIENCE_S)
+    assert done.returncode == 0, done.stdout + done.stderr
+    return json.loads(done.stdout)
+
+
+@dataclass
+class Trip:
+    recording: Path
+    bus: int
+    riders: list[int]
+    # By then the first rider has got off, and the bus has stopped.
+    last_tick: int
+
+
+@pytest.fixture(scope="module")
+def trip(world, tmp_path_factory) -> Trip:
+    def ask(*arguments: object) -> dict:
+        return baton(*arguments, "--world", world.folder, "--timeout", PATIENCE_S)
+
+    bus = ask("send", "spawn", "vehicle", "--at", "990,500", "--attributes", "bus")["entity"]
+    riders = [ask("send", "spawn", "person", "--at", "985,505")["entity"] for _ in range(3)]
+    for rider in riders:
+        ask("send", "board", rider, bus)
+    ask("send", "drive", bus, "--speed", 20, "--to", "1010,500")
+    eventually(lambda: ask("where", bus)["entity"]["at_m"] == [1010, 500], "the bus to arrive")
+    last_tick = ask("send", "alight", riders[0])["certificate"]["tick"]
+    recording = tmp_path_factory.mktemp("trip") / "kept"
+    assert ask("record", recording, "--until", last_tick)["ticks"][0] == 0
+    return Trip(recording, bus, riders, last_tick)
+
+
+def test_a_riders_chain_is_proven_by_the_handoff_of_its_bus(trip):
+    findings = baton("audit", trip.recording)
+    assert (findings["entities"], findings["handoffs"]["done"]) == (4, 1)
+    _, crossing = baton("custody", trip.bus, trip.recording)["owners"]
+    assert (crossing["from"], crossing["region"], crossing["aboard"]) == (0, 1, None)
+    assert crossing["release"]["tick"] < crossing["accept"]["tick"] == crossing["since"]
+    assert all(len(crossing[side]["signers"]) >= 3 for side in ["release", "accept"])
+    for rider in trip.riders:
+        born, carried = baton("custody", rider, trip.recording)["owners"]
+        assert (born["by"], born["region"]) == ("spawn", 0)
+        assert carried == {**crossing, "aboard": trip.bus}
+
+
+def test_duckdb_finds_one_owner_at_every_tick_and_the_riders_with_the_bus(trip, tmp_path):
+    file = tmp_path / "trip.parquet"
+    exported = baton("export", trip.recording, file, "--to", trip.last_tick)
+    database = duckdb.connect()
+    database.read_parquet(str(file)).create_view("trip")
+
+    def rows(query: str, *values: object) -> list[tuple]:
+        return database.execute(query, values).fetchall()
+
+    assert rows("select count(*) from trip") == [(exported["rows"],)]
+    for entity in [trip.bus, *trip.riders]:
+        born, crossed = (o["since"] for o in baton("custody", entity, trip.recording)["owners"])
+        owners = [(tick, int(tick >= crossed)) for tick in range(born, trip.last_tick + 1)]
+        assert rows("select tick, region from trip where entity = ? order by 1", entity) == owners
+
+    apart = """select count(*) > 0, count(*) filter ((r.x_m, r.region) != (bus.x_m, bus.region))
+               from trip r join trip bus on (r.aboard, r.tick) = (bus.entity, bus.tick)"""
+    assert rows(apart) == [(True, 0)]
+    end = "select kind, status, aboard, hops, attributes from trip where tick = ? order by entity"
+    assert rows(end, trip.last_tick) == [
+        ("vehicle", "free", None, 1, b"bus"),
+        ("person", "free", None, 1, b""),
+        *2 * [("person", "aboard", trip.bus, 1, b"")],
+    ]
+    assert rows("select count(distinct epoch_ms(time) - 50 * tick) from trip") == [(1,)]
+
+
+def test_duckdb_reads_an_export_of_many_row_groups(make_world, tmp_path):
+    world = make_world("--population", 10_000)
+    baton("record", tmp_path / "kept", "--world", world.folder, "--until", 30)
+    file = tmp_path / "town.parquet"
+    baton("export", tmp_path / "kept", file, "--to", 30)
+    census = f"select tick, count(*), count(distinct entity) from '{file}' group by 1 order by 1"
+    assert duckdb.sql(census).fetchall() == [(tick, 10_000, 10_000) for tick in range(31)]
+    groups = f"select num_row_groups > 1 from parquet_file_metadata('{file}')"
+    assert duckdb.sql(groups).fetchall() == [(True,)]
+
+
+def test_gdal_opens_the_geojson_and_finds_the_bus_on_the_earth(trip, tmp_path):
+    def ogrinfo(*arguments: object) -> str:
+        line = [need("ogrinfo"), "-al", *map(str, arguments), file]
+        done = subprocess.run(line, capture_output=True, text=True, check=True)
+        assert not done.stderr
+        return done.stdout
+
+    file = tmp_path / "trip.geojson"
+    exported = baton("export", trip.recording, file, "--to", trip.last_tick)
+    summary = ogrinfo("-so")
+    for line in [f"Feature Count: {exported['rows']}", "Geometry: Point", "time: DateTime"]:
+        assert line in summary
+    # 1,010 m east and 500 m north of 150.1 E, 33.5 S, give or take a metre.
+    about = ["-spat", 150.11086, -33.49550, 150.11088, -33.49548]
+    found = ogrinfo(*about, "-where", f"tick = {trip.last_tick} and kind = 'vehicle'")
+    assert found.count("OGRFeature") == 1 and "region (Integer) = 1" in found
