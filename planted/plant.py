@@ -21,24 +21,28 @@ SEEDS_AT_ONCE = 200
 SEEDS_MAX = 10_000
 
 
-def planted(bug):
-    """Each file that the bug changes, with its new text. Exits if an edit no longer applies."""
-    texts = {}
+def read_sources():
+    listed = ["git", "ls-files", "--cached", "--others", "--exclude-standard"]
+    files = subprocess.check_output(listed, cwd=ROOT, text=True).splitlines()
+    return {file: (ROOT / file).read_bytes() for file in files}
+
+
+def planted(bug, sources):
+    """The sources with the bug in them. Exits if an edit no longer applies."""
+    sources = dict(sources)
     for edit in bug["edit"]:
         name = edit["file"]
         pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", edit["old"])))
-        text = texts.get(name) or (ROOT / name).read_text()
-        texts[name], matches = re.subn(pattern, lambda _: edit["new"], text)
+        text, matches = re.subn(pattern, lambda _: edit["new"], sources[name].decode())
+        sources[name] = text.encode()
         if matches != 1:
             sys.exit(f"cannot plant {bug['name']}: {name} has {matches} of `{edit['old']}`")
-    return texts
+    return sources
 
 
-def build(changes, name):
-    """Builds the tree with these changes, and gives the program."""
-    listed = ["git", "ls-files", "--cached", "--others", "--exclude-standard"]
-    for file in subprocess.check_output(listed, cwd=ROOT, text=True).splitlines():
-        wanted = changes[file].encode() if file in changes else (ROOT / file).read_bytes()
+def build(sources, name):
+    """Builds these sources, and gives the program."""
+    for file, wanted in sources.items():
         copy = TREE / file
         # A file that is left alone is not compiled again.
         if not copy.exists() or copy.read_bytes() != wanted:
@@ -82,13 +86,14 @@ def main():
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     options = parser.parse_args()
     bugs = tomllib.loads((ROOT / "planted" / "bugs.toml").read_text())["bug"]
-    plants = {bug["name"]: planted(bug) for bug in bugs if options.only in bug["name"]}
+    sources = read_sources()
+    plants = {bug["name"]: planted(bug, sources) for bug in bugs if options.only in bug["name"]}
     if not plants:
         sys.exit(f"no bug's name has `{options.only}` in it")
-    sound = build({}, "sound")
+    sound = build(sources, "sound")
     missed = 0
-    for name, changes in plants.items():
-        catch = hunt(build(changes, "planted"), sound, options.jobs)
+    for name, changed in plants.items():
+        catch = hunt(build(changed, "planted"), sound, options.jobs)
         missed += catch is None
         print(f"caught  {name}\n        {catch}" if catch else f"MISSED  {name}", flush=True)
     sys.exit(1 if missed else 0)

@@ -35,6 +35,7 @@ impl Chronicle {
     }
 
     fn on_event(&mut self, region: RegionId, tick: Tick, event: &Event) {
+        tracing::trace!(%region, %tick, ?event);
         let seen = match *event {
             Event::Released { to, number, .. } => {
                 self.open.insert((region, to, number), tick);
