@@ -22,6 +22,18 @@ struct Load {
     bytes: usize,
 }
 
+impl Load {
+    fn fits(&self, command: &Command, quota: usize) -> bool {
+        self.list.len() < quota
+            && self.bytes + encoded_len(command) + ENVELOPE_BYTES <= COMMANDS_BYTES_MAX
+    }
+
+    fn push(&mut self, command: Command) {
+        self.bytes += encoded_len(&command);
+        self.list.push(command);
+    }
+}
+
 type Loads = BTreeMap<(AgencyId, RegionId), Load>;
 
 impl Commander {
@@ -60,9 +72,9 @@ impl Commander {
     }
 
     /// Takes what fits the agencies' quotas, the queue that has waited longest first.
-    fn load(&mut self, now: Now, aim: Tick, peers: &mut Peers) -> Loads {
+    fn load(&mut self, now: Now, by_clock: Tick, peers: &mut Peers) -> Loads {
         let ready = self.queues.iter_mut().filter_map(|(key, queue)| {
-            let aim = self.watches.aim(queue.place.region, aim);
+            let aim = self.watches.aim(queue.place.region, by_clock);
             Some((queue.next(aim)?.number, aim, key, queue))
         });
         let mut ready: Vec<_> = ready.collect();
@@ -74,18 +86,22 @@ impl Commander {
                 continue;
             }
             let quota = self.world.agencies[key.agency.index()].commands_max as usize;
-            let load = loads.entry((key.agency, queue.place.region)).or_default();
-            while let Some(command) = queue.next(aim).filter(|_| load.list.len() < quota) {
-                if load.bytes + encoded_len(command) + ENVELOPE_BYTES > COMMANDS_BYTES_MAX {
-                    break;
+            for region in queue.haunts() {
+                let load = loads.entry((key.agency, region)).or_default();
+                if let Some(command) = queue.next(aim).filter(|command| load.fits(command, quota)) {
+                    let after = key.replay.and(command.after);
+                    load.push(Command { after, ..command.clone() });
+                    queue.haunt(region, self.watches.aim(region, by_clock));
                 }
+            }
+            let load = loads.entry((key.agency, queue.place.region)).or_default();
+            while let Some(command) = queue.next(aim).filter(|command| load.fits(command, quota)) {
                 let mut command = command.clone();
                 let before = queue.advance(aim);
                 if key.replay.is_none() {
                     command.after = before;
                 }
-                load.bytes += encoded_len(&command);
-                load.list.push(command);
+                load.push(command);
             }
         }
         loads.retain(|_, load| !load.list.is_empty());

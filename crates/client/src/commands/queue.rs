@@ -17,6 +17,10 @@ const TRIAL_WINDOW: usize = 128;
 /// A handoff normally takes this few ticks, so these first tries follow each other at once.
 const PROMPT_TRIES: u32 = 3;
 const PROBE_TICKS: u32 = 20;
+/// A command that has been sent this often may be chasing an entity that crosses to and fro.
+const CHASE_COPIES: u32 = 2 * PROMPT_TRIES;
+/// Four regions can meet at a corner.
+const HAUNTS_MAX: usize = 3;
 /// A search is given this long to correct the place before the old one is tried again.
 const SEARCH_TICKS: u32 = 4;
 /// The region's ticks, not the clock's, after which an unanswered command counts as lost. It
@@ -207,6 +211,24 @@ impl Queue {
         let command = &self.pending.get(self.in_flight)?.command;
         (self.in_flight < window && aim >= self.not_before.max(command.valid_from))
             .then_some(command)
+    }
+
+    /// The other regions to send the first command to, along with its place. A client that only
+    /// follows an entity can stay one border behind it for ever.
+    pub fn haunts(&self) -> Vec<RegionId> {
+        let head = self
+            .pending
+            .front()
+            .filter(|head| self.in_flight == 0 && head.copies.count >= CHASE_COPIES);
+        let tried = head
+            .into_iter()
+            .flat_map(|head| head.copies.aims.iter().rev().map(|(region, _)| *region));
+        tried.filter(|region| *region != self.place.region).take(HAUNTS_MAX).collect()
+    }
+
+    /// Marks the first command as sent to one of its [`Queue::haunts`].
+    pub fn haunt(&mut self, region: RegionId, aim: Tick) {
+        self.pending[0].copies.add(region, aim);
     }
 
     /// Marks [`Queue::next`] as sent, and gives the number of the unanswered command before it.
