@@ -86,7 +86,8 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub const PULSE_EVERY: Duration = Duration::from_millis(200);
+    /// Not a whole number of ticks, or every sample could meet the same busy moment of a tick.
+    pub const PULSE_EVERY: Duration = Duration::from_millis(193);
     const SAMPLES: usize = 8;
     const LAG_MAX: Duration = Duration::from_millis(500);
     const LAG_FADES_IN: Duration = Duration::from_millis(400);

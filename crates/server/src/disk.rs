@@ -9,6 +9,10 @@ use std::{
     sync::{Arc, Mutex, MutexGuard},
 };
 
+use baton_transport::now;
+
+use crate::shell::SLOW;
+
 /// Writes of whole pages are the cheapest, and cannot tear what is beside them.
 pub(crate) const PAGE: usize = 4_096;
 
@@ -61,6 +65,17 @@ fn open_direct(path: &Path) -> Option<File> {
 #[cfg(not(target_os = "linux"))]
 fn open_direct(_: &Path) -> Option<File> {
     None
+}
+
+/// Tells the operator when it is the disk that holds a server up.
+fn timed(operation: &str, file: &str, run: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    let began = now().steady;
+    let result = run();
+    let took = now().steady - began;
+    if took > SLOW {
+        tracing::info!(operation, file, ?took, "the disk was slow");
+    }
+    result
 }
 
 impl Folder {
@@ -139,14 +154,15 @@ impl Disk for Folder {
                 let start = copy.as_ptr().align_offset(PAGE);
                 copy.resize(start, 0);
                 copy.extend_from_slice(bytes);
-                direct.write_all_at(&copy[start..], offset)
+                timed("write", name, || direct.write_all_at(&copy[start..], offset))
             }
             None => file.cached.write_all_at(bytes, offset),
         }
     }
 
     fn sync(&self, name: &str) -> io::Result<()> {
-        self.file(name, false)?.cached.sync_data()?;
+        let file = self.file(name, false)?;
+        timed("sync", name, || file.cached.sync_data())?;
         let new = self.files().new.remove(name);
         if new { self.directory.sync_all() } else { Ok(()) }
     }

@@ -17,6 +17,9 @@ use crate::{Job, ServerError};
 /// How long the disk is left to the log between pieces of bulk.
 const REST: Duration = Duration::from_millis(5);
 
+/// Worth an operator's attention, since mates will soon give up on a leader that is this slow.
+pub(crate) const SLOW: Duration = Duration::from_millis(25);
+
 /// A server's state machine, as its shell sees it.
 pub trait Machine {
     /// The servers to stay connected to.
@@ -41,13 +44,20 @@ pub fn serve(
     let worker = move || queue.into_iter().for_each(|job| job.run(&mut || thread::sleep(REST)));
     thread::Builder::new().name("disk".into()).spawn(worker)?;
     connect(&machine, &mut endpoint);
-    let (mut events, mut next_step) = (Vec::new(), Moment(0));
+    let (mut events, mut next_step) = (Vec::new(), now().steady);
     while !stop.load(Ordering::Relaxed) {
-        endpoint.poll(next_step, &mut events);
+        let due = next_step;
+        endpoint.poll(due, &mut events);
         let arrived = now();
         events.drain(..).for_each(|event| machine.handle(arrived, event, &mut endpoint));
         next_step = machine.step(now(), &mut endpoint)?;
         endpoint.flush();
+        let done = now().steady;
+        // It may have been kept from waking, too.
+        let (took, overslept) = (done - arrived.steady, arrived.steady - due);
+        if took + overslept > SLOW {
+            tracing::info!(?took, ?overslept, "the server was held up");
+        }
         while let Some(job) = machine.take_job() {
             jobs.send(job).expect("the disk thread runs for as long as the server does");
         }

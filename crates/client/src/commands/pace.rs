@@ -8,11 +8,13 @@ use baton_protocol::*;
 const LEAD_MIN: i64 = PROPOSAL_LEAD.as_micros() as i64 + 1_000;
 const LEAD_FIRST: i64 = LEAD_MIN + 4_000;
 const LEAD_MAX: i64 = 100_000;
-/// A tick's worth of misses adds this much to the lead, and of hits takes this part of it off.
-/// A short lead settles where one command in 200 misses; a long one, which costs every command
-/// more, puts up with more misses.
-const LEAD_RISE: i64 = 4_000;
-const LEAD_FALL_DIVISOR: i64 = 500;
+/// What a tick's worth of misses adds to the lead, and of hits takes off. They balance when one
+/// command in 400 misses, which keeps the misses out of the 99th percentile.
+const LEAD_RISE: i64 = 2_000;
+const LEAD_FALL: i64 = LEAD_RISE / 400;
+/// A lead above this costs every command dear, and is mostly the memory of a fault. So it also
+/// loses a hundredth of the excess in each tick.
+const LEAD_USUAL: i64 = LEAD_MIN + 9_000;
 /// A command that is later than this met a stall or a quota, which no lead would have helped.
 const NEAR_MISS_TICKS: u32 = 2;
 
@@ -71,9 +73,9 @@ impl Pace {
             return None;
         }
         let (hits, misses) = (mem::take(&mut self.hits), mem::take(&mut self.misses));
-        let fall = self.lead_us / LEAD_FALL_DIVISOR;
-        let change = (misses * LEAD_RISE - hits * fall) / (hits + misses).max(1);
-        self.lead_us = (self.lead_us + change).clamp(LEAD_MIN, LEAD_MAX);
+        let change = (misses * LEAD_RISE - hits * LEAD_FALL) / (hits + misses).max(1);
+        let fading = (self.lead_us - LEAD_USUAL).max(0) / 100;
+        self.lead_us = (self.lead_us + change - fading).clamp(LEAD_MIN, LEAD_MAX);
         let flushed = self.aim;
         self.resume(now);
         self.aim = self.aim.max(flushed.next());
