@@ -50,6 +50,7 @@ pub enum Command {
     InitDisks(init_disks::InitDisks),
     TrustDisk(trust_disk::TrustDisk),
     Share(drill::Share),
+    Drive(drill::Drive),
     #[command(hide = true)]
     DrillServer(drill::DrillServer),
 }
@@ -68,6 +69,7 @@ impl Command {
         match self {
             Self::Run(command) => command.run(),
             Self::Share(command) => command.run(),
+            Self::Drive(command) => command.run(),
             Self::DrillServer(command) => command.run(),
             Self::Init(command) => command.run(),
             Self::Up(command) => command.run(),

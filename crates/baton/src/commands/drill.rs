@@ -1,4 +1,4 @@
-//! `baton run`, `baton share`, and the server processes that they start.
+//! `baton run`, `baton share`, `baton drive`, and the server processes that they start.
 
 use std::{
     fs::File,
@@ -15,7 +15,7 @@ use std::{
 use anyhow::{Context, Result, bail};
 use baton_drill::{
     report::Report,
-    run::{self, Machines, Options, Servers},
+    run::{self, Drivers, Machines, Options, Servers},
     scenario::{Override, Scenario},
     victim::{self, Role},
 };
@@ -36,6 +36,8 @@ A missed bound does not change that. docs/scenarios.md describes scenarios and r
 pub struct Run {
     #[command(flatten)]
     script: Script,
+    #[command(flatten)]
+    report: ReportFile,
     /// Keep what the clients sent and received here, for `baton audit`
     #[arg(long, value_name = "FOLDER")]
     record: Option<PathBuf>,
@@ -48,6 +50,30 @@ pub struct Run {
     /// The start that those shares were given
     #[arg(long, value_name = "UNIX_SECONDS", requires = "machines")]
     start: Option<u32>,
+    /// Only judge, and leave the load to this many `baton drive` on other machines
+    #[arg(long, value_name = "N", requires = "machines", value_parser = clap::value_parser!(u16).range(1..))]
+    drivers: Option<u16>,
+    /// Where those drivers call
+    #[arg(long, value_name = "ADDRESS", requires = "drivers", default_value = "0.0.0.0:7300")]
+    listen: SocketAddr,
+}
+
+/// Put one part of a scenario's load on its servers, for a `baton run --drivers` on another machine
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example, with the same scenario, list and start as the shares:
+  baton run evacuation.toml --machines machines.txt --start 1800000000 --drivers 2
+  baton drive evacuation.toml --machines machines.txt --start 1800000000 --judge judge.example:7300
+
+The judge gives each driver a part of the map, and its report covers them all.")]
+pub struct Drive {
+    #[command(flatten)]
+    script: Script,
+    #[command(flatten)]
+    venue: Venue,
+    /// Where `baton run` listens
+    #[arg(long, value_name = "HOST:PORT")]
+    judge: String,
 }
 
 /// Run one machine's share of a scenario's servers, for a `baton run` on another machine
@@ -61,12 +87,10 @@ The same command again restarts the servers on the disks that they have. Its rep
 pub struct Share {
     #[command(flatten)]
     script: Script,
-    /// One machine on each line: host, or host:port for a first port other than 7400
-    #[arg(long, value_name = "FILE")]
-    machines: PathBuf,
-    /// When the world starts; leave time to make its entities and write its disks
-    #[arg(long, value_name = "UNIX_SECONDS")]
-    start: u32,
+    #[command(flatten)]
+    report: ReportFile,
+    #[command(flatten)]
+    venue: Venue,
     /// This machine's place in the list, from 0
     #[arg(long, value_name = "N")]
     machine: usize,
@@ -95,19 +119,35 @@ pub struct DrillServer {
 struct Script {
     /// The scenario's file
     scenario: PathBuf,
-    /// Write the report here, as JSON
-    #[arg(long, value_name = "FILE")]
-    report: Option<PathBuf>,
     /// Override a key of the scenario, such as world.servers=12
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<Override>,
+}
+
+#[derive(clap::Args)]
+struct Venue {
+    /// One machine on each line: host, or host:port for a first port other than 7400
+    #[arg(long, value_name = "FILE")]
+    machines: PathBuf,
+    /// When the world starts; leave time to make its entities and write its disks
+    #[arg(long, value_name = "UNIX_SECONDS")]
+    start: u32,
+}
+
+#[derive(clap::Args)]
+struct ReportFile {
+    /// Write the report here, as JSON
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
 }
 
 impl Script {
     fn read(&self) -> Result<Scenario> {
         Ok(Scenario::read(&self.scenario, &self.set)?)
     }
+}
 
+impl ReportFile {
     fn publish(&self, report: &impl Serialize) -> Result<()> {
         let Some(path) = &self.report else { return Ok(()) };
         let json = serde_json::to_string_pretty(report)?;
@@ -120,14 +160,17 @@ impl Run {
     pub fn run(self) -> Result<ExitCode> {
         let scenario = self.script.read()?;
         let servers = match self.machines.zip(self.start) {
-            Some((list, start)) => Servers::Elsewhere(machines(&list, start)?),
+            Some((list, start)) => Servers::Elsewhere {
+                machines: machines(&list, start)?,
+                drivers: self.drivers.map(|count| Drivers { count, listen: self.listen }),
+            },
             None => Servers::Here { keep: self.keep },
         };
         // A bad path shows before the run, and no earlier report can pass for this one's.
         let unfinished = Report::unmade(&scenario, "the run did not finish");
-        self.script.publish(&unfinished)?;
+        self.report.publish(&unfinished)?;
         let report = run::run(scenario, &Options { record: self.record, servers }, &*stop_flag()?)?;
-        self.script.publish(&report)?;
+        self.report.publish(&report)?;
         // The exit code is the verdict, whether or not anyone is still reading.
         let _ = writeln!(std::io::stdout(), "\n{report}");
         Ok(report.exit_code().into())
@@ -137,16 +180,24 @@ impl Run {
 impl Share {
     pub fn run(self) -> Result<ExitCode> {
         let share = run::Share {
-            machines: machines(&self.machines, self.start)?,
+            machines: machines(&self.venue.machines, self.venue.start)?,
             machine: self.machine,
             folder: self.dir,
             plays_faults: !self.no_faults,
         };
-        let publish = |report: &_| self.script.publish(report);
+        let publish = |report: &_| self.report.publish(report);
         let report = run::run_share(self.script.read()?, &share, &*stop_flag()?, publish)?;
         if !report.problems.is_empty() {
             bail!("{}", report.problems.join("\n"));
         }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+impl Drive {
+    pub fn run(self) -> Result<ExitCode> {
+        let machines = machines(&self.venue.machines, self.venue.start)?;
+        run::drive(self.script.read()?, &machines, &self.judge, &*stop_flag()?)?;
         Ok(ExitCode::SUCCESS)
     }
 }

@@ -58,3 +58,25 @@ fn shares_play_their_own_faults_and_one_restarts_unannounced() {
         assert!(drill.report(&format!("{n}.json")).figure("cost.server_rss_mb") > 0.0);
     }
 }
+
+#[test]
+fn drivers_divide_the_load_and_one_judge_checks_all_of_it() {
+    let drill = Drill::new("", &["warmup_s=5"]);
+    let ports = Ports::reserve(5).unwrap();
+    let (judge, servers) = ports.addresses().split_first().unwrap();
+    let list: String = servers.iter().map(|address| format!("{address}\n")).collect();
+    fs::write(drill.path("machines.txt"), list).unwrap();
+    let (judge, start_s) = (judge.to_string(), now().unix_us / 1_000_000 + 3);
+    let common = ["--machines", "machines.txt", "--start", &start_s.to_string()];
+    let boot =
+        |verb, own: &[&str]| Machine(drill.baton(verb).args(common).args(own).spawn().unwrap());
+    let _shares = ["0", "1", "2", "3"].map(|n| boot("share", &["--machine", n, "--dir", n]));
+    let mut stranger = boot("drive", &["--judge", &judge, "--set", "seed=4"]);
+    let mut drivers = [(); 3].map(|()| boot("drive", &["--judge", &judge]));
+
+    let report = drill.pass(&[&common[..], &["--drivers", "3", "--listen", &judge]].concat());
+    assert_eq!(report.figure("commands.offered"), 400.0, "each is offered by one driver");
+    assert_eq!(report.figure("tick_lag_ms.count"), 4.0 * 80.0);
+    assert!(drivers.iter_mut().all(|driver| driver.0.wait().unwrap().success()));
+    assert!(!stranger.0.wait().unwrap().success());
+}

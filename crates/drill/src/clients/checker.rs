@@ -1,18 +1,20 @@
 //! Feeds the audit, and the recording if there is one.
 
-use std::sync::{Arc, mpsc::Receiver};
+use std::sync::{atomic::Ordering::Relaxed, mpsc::Receiver};
 
 use anyhow::Result;
 use baton_audit::{Auditor, Entry, Findings, Recorder};
-use baton_protocol::World;
+
+use super::Shared;
 
 pub(super) fn run(
-    world: Arc<World>,
+    shared: &Shared,
     entries: Receiver<Entry>,
     mut recorder: Option<Recorder>,
 ) -> Result<Findings> {
-    let mut auditor = Auditor::new(world);
+    let mut auditor = Auditor::new(shared.stage.world.clone());
     for entry in entries {
+        shared.backlog.fetch_sub(1, Relaxed);
         if let Some(recorder) = &mut recorder {
             recorder.append(&entry)?;
         }

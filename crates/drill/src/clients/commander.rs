@@ -11,6 +11,7 @@ use baton_audit::{Entry, Fate, Flaw, Intent};
 use baton_client::{Answer, Issued, News};
 use baton_protocol::{CommandId, Now, RegionId, Tick};
 use baton_transport::now;
+use borsh::{BorshDeserialize, BorshSerialize};
 use rustc_hash::FxHashMap;
 
 use super::{
@@ -30,11 +31,21 @@ const PACE: Duration = Duration::from_millis(1);
 const REPLAYABLE_MAX: usize = 256;
 
 /// Of the commands that were due in the timed part; `unanswered` is of the warm-up too.
-#[derive(Default)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Tally {
     pub counts: CommandCounts,
     /// Until each acknowledgement.
     pub waits_us: Vec<i64>,
+}
+
+impl Tally {
+    pub(super) fn add(&mut self, Self { counts, waits_us }: Self) {
+        self.counts.offered += counts.offered;
+        self.counts.acknowledged += counts.acknowledged;
+        self.counts.rejected += counts.rejected;
+        self.counts.unanswered += counts.unanswered;
+        self.waits_us.extend(waits_us);
+    }
 }
 
 struct Pending {

@@ -17,7 +17,7 @@ use super::{
 use crate::Stage;
 
 /// A block, and when it was in hand and verified.
-type Arrival = (Arc<VerifiedBlock>, i64);
+pub(super) type Arrival = (Arc<VerifiedBlock>, i64);
 
 pub(super) fn run(desk: &Desk, regions: Vec<RegionId>, blocks: Sender<Arrival>) -> Result<()> {
     let mut post = Post::reader(desk.stage(), AgencyId(0), None)?;

@@ -5,6 +5,7 @@ mod summary;
 
 use std::collections::BTreeMap;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 pub use latency::Latency;
 use serde::Serialize;
 use serde_json::Value;
@@ -55,7 +56,7 @@ pub struct Handoffs {
     pub peak_per_s: u64,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct CommandCounts {
     pub offered: u64,
     pub acknowledged: u64,

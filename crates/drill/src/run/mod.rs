@@ -20,14 +20,16 @@ use anyhow::{Context, Result, ensure};
 use baton_audit::{Coverage, Recorder};
 use baton_protocol::ServerId;
 use baton_setup::{Ports, WorldFolder};
+use bytes::Bytes;
 use director::{Director, Phase};
 pub use machines::Machines;
 use progress::Progress;
 pub use share::{Share, ShareReport, run_share};
 
+pub use crate::clients::Drivers;
 use crate::{
     Draft, Stage,
-    clients::Clients,
+    clients::{self, Clients},
     faults::Turn,
     fleet::{self, Fleet},
     measure::HEALED_TICKS,
@@ -48,7 +50,8 @@ pub enum Servers {
     /// Started here. Their disks and logs go in this folder and stay, or else in a temporary one.
     Here { keep: Option<PathBuf> },
     /// Started by `baton share` on each of these machines.
-    Elsewhere(Machines),
+    /// With `drivers`, the load comes from `baton drive` on others again, and this one only judges.
+    Elsewhere { machines: Machines, drivers: Option<Drivers> },
 }
 
 /// An error means that the run could not be made. When this returns, no server is left running.
@@ -57,15 +60,19 @@ pub fn run(scenario: Scenario, options: &Options, stop: &AtomicBool) -> Result<R
     progress.say(&format!("{}: making the world", scenario.name));
     let count = scenario.world.servers;
     match &options.servers {
-        Servers::Elsewhere(machines) => {
-            let addresses = machines.addresses(&scenario.world)?;
-            let (draft, genesis) = Draft::new(scenario, |_| true)?;
-            let stage = Arc::new(draft.open(machines.start_unix_ms, addresses)?);
-            ensure!(now_us() < stage.timed().start_us, "the warm-up is over already: start later");
+        Servers::Elsewhere { machines, drivers } => {
+            let (stage, genesis) = stage_on(machines, scenario, true)?;
             let recorder =
                 options.record.as_deref().map(|dir| recorder(&stage, dir)).transpose()?;
             let director = Director::new(&stage, None, i64::MIN)?;
-            play(&stage, director, Clients::start(&stage, genesis, recorder)?, progress, stop)
+            let lines = drivers.map_or(Ok(Vec::new()), |drivers| drivers.gather(&stage, stop))?;
+            play(
+                &stage,
+                director,
+                Clients::start(&stage, genesis, recorder, lines)?,
+                progress,
+                stop,
+            )
         }
         Servers::Here { keep } => {
             let temporary = tempfile::Builder::new().prefix("baton-run-").tempdir()?;
@@ -84,9 +91,38 @@ pub fn run(scenario: Scenario, options: &Options, stop: &AtomicBool) -> Result<R
             let listeners = servers.into_iter().zip(ports.addresses().iter().copied()).collect();
             let director =
                 Director::new(&stage, Some(Fleet::new(&stage, root, listeners)), i64::MIN)?;
-            play(&stage, director, Clients::start(&stage, genesis, recorder)?, progress, stop)
+            play(
+                &stage,
+                director,
+                Clients::start(&stage, genesis, recorder, Vec::new())?,
+                progress,
+                stop,
+            )
         }
     }
+}
+
+/// `baton drive`: one part of the load of a run that is judged at this address.
+pub fn drive(
+    scenario: Scenario,
+    machines: &Machines,
+    judge: &str,
+    stop: &AtomicBool,
+) -> Result<()> {
+    let (stage, _) = stage_on(machines, scenario, false)?;
+    clients::drive(&stage, judge, stop)
+}
+
+fn stage_on(
+    machines: &Machines,
+    scenario: Scenario,
+    keep_genesis: bool,
+) -> Result<(Arc<Stage>, Vec<Bytes>)> {
+    let addresses = machines.addresses(&scenario.world)?;
+    let (draft, genesis) = Draft::new(scenario, |_| keep_genesis)?;
+    let stage = Arc::new(draft.open(machines.start_unix_ms, addresses)?);
+    ensure!(now_us() < stage.timed().start_us, "the warm-up is over already: start later");
+    Ok((stage, genesis))
 }
 
 /// The start is part of the world's id, and so must be chosen before the disks are written and

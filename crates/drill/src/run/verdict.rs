@@ -37,7 +37,6 @@ pub(super) fn report(
         findings.violations.extract_if(.., |v| v.kind == baton_audit::Breach::Uncheckable);
     problems.extend(unchecked.map(|violation| violation.message));
     let violations = std::mem::take(&mut findings.violations);
-    let sum = |of: fn(&CommandCounts) -> u64| commands.iter().map(|tally| of(&tally.counts)).sum();
     let mut report = Report {
         name: stage.scenario.name.clone(),
         seed: stage.scenario.seed,
@@ -49,14 +48,8 @@ pub(super) fn report(
         servers: stage.world.servers.len(),
         ticks_checked: findings.ticks_checked.into(),
         flow: measure.flow(stage.timed(), |id| stage.census.in_stampede(id)),
-        commands: CommandCounts {
-            offered: sum(|counts| counts.offered),
-            acknowledged: sum(|counts| counts.acknowledged),
-            rejected: sum(|counts| counts.rejected),
-            unanswered: sum(|counts| counts.unanswered),
-            lost: findings.commands.lost,
-        },
-        command_ms: commands.iter().flat_map(|tally| tally.waits_us.iter().copied()).collect(),
+        commands: CommandCounts { lost: findings.commands.lost, ..commands.counts },
+        command_ms: commands.waits_us.into_iter().collect(),
         faults,
         cost,
         expect: Vec::new(),

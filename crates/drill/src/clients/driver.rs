@@ -1,0 +1,126 @@
+//! The clients that put the load on one part of the map, and time it: commanders, observers and watchers.
+
+use std::{
+    num::NonZero,
+    sync::{atomic::Ordering::Relaxed, mpsc::Sender},
+    thread::{self, JoinHandle},
+};
+
+use anyhow::Result;
+use baton_audit::WatcherId;
+use baton_protocol::{RegionId, World};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{
+    Desk, Tally,
+    commander::{self, Remit},
+    join,
+    observer::{self, Arrival},
+    watcher,
+};
+use crate::{Stage, traffic};
+
+/// An observer checks a tick's signatures one after another, and the last block's wait counts as
+/// the world's. This many regions have some twenty signers, which is a millisecond's worth.
+const REGIONS_PER_OBSERVER: usize = 24;
+/// Few, because a server checks a signature a tick for each agency of each commander.
+const REGIONS_PER_COMMANDER: usize = 512;
+/// At this rate a commander's thread is idle for most of each tick.
+const COMMANDS_PER_S_EACH: f64 = 10_000.0;
+
+/// One of `count` equal parts of the map.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct Part {
+    pub number: u16,
+    pub count: u16,
+}
+
+impl Part {
+    pub const WHOLE: Self = Self { number: 0, count: 1 };
+
+    /// In order of their groups. Regions with the same group touch, and have the same signers, whose
+    /// signatures are checked once. So a driver talks to few servers, and a server to few drivers.
+    fn regions(self, world: &World) -> Vec<RegionId> {
+        let mut regions: Vec<_> = world.region_ids().collect();
+        regions.sort_by_key(|region| &world.region(*region).servers);
+        let edge = |number: usize| number * regions.len() / usize::from(self.count);
+        let number = usize::from(self.number);
+        regions[edge(number)..edge(number + 1)].to_vec()
+    }
+}
+
+/// Threads that run until the desk closes.
+#[derive(Default)]
+pub(super) struct Driver {
+    pub commanders: Vec<JoinHandle<Result<Tally>>>,
+    pub readers: Vec<JoinHandle<Result<()>>>,
+}
+
+impl Driver {
+    /// It commands the entities that start in its part, wherever they go.
+    pub fn start(desk: &Desk, part: Part, blocks: &Sender<Arrival>) -> Result<Self> {
+        let stage = desk.stage();
+        let mut regions = part.regions(&stage.world);
+        let mut driver = Self::default();
+        for shard in shards(&regions, REGIONS_PER_OBSERVER) {
+            let blocks = blocks.clone();
+            driver.readers.push(desk.spawn("observer", |desk| observer::run(desk, shard, blocks))?);
+        }
+        regions.sort();
+        for remit in remits(stage, &regions) {
+            desk.shared.busy_commanders.fetch_add(1, Relaxed);
+            driver.commanders.push(desk.spawn("commander", |desk| commander::run(desk, remit))?);
+        }
+        for (watch, id) in traffic::watches(stage).into_iter().zip(0..) {
+            if watch.regions.first().is_some_and(|centre| regions.contains(centre)) {
+                driver.watch(desk, WatcherId(id), watch.into())?;
+            }
+        }
+        Ok(driver)
+    }
+
+    pub fn watch(&mut self, desk: &Desk, id: WatcherId, duty: watcher::Duty) -> Result<()> {
+        self.readers.push(desk.spawn("watcher", move |desk| watcher::run(desk, id, duty))?);
+        Ok(())
+    }
+
+    /// Returns the commanders' tally, and why any client gave up.
+    pub fn join(self) -> (Tally, Vec<anyhow::Error>) {
+        let (mut tally, mut failures) = (Tally::default(), Vec::new());
+        for commander in self.commanders {
+            match join(commander) {
+                Ok(more) => tally.add(more),
+                Err(failure) => failures.push(failure),
+            }
+        }
+        failures.extend(self.readers.into_iter().filter_map(|reader| join(reader).err()));
+        (tally, failures)
+    }
+}
+
+/// Commanders divide the map between them, and then, if each would still be too busy, the agencies.
+/// That costs a server no more signatures, as dividing the map more finely would.
+fn remits(stage: &Stage, regions: &[RegionId]) -> Vec<Remit> {
+    if traffic::Traffic::new(stage).next_due().is_none() {
+        return Vec::new();
+    }
+    let places = shards(regions, REGIONS_PER_COMMANDER);
+    let share = regions.len() as f64 / stage.world.regions.len() as f64;
+    let per_s: f64 = stage.scenario.commands.iter().map(|flow| share * flow.per_s).sum();
+    let wanted = (per_s / places.len() as f64 / COMMANDS_PER_S_EACH).ceil() as usize;
+    let lanes = wanted.min(threads_max() / places.len()).clamp(1, stage.world.agencies.len());
+    let divide =
+        |homes: Vec<_>| (0..lanes).map(move |lane| Remit { homes: homes.clone(), lane, lanes });
+    places.into_iter().flat_map(divide).collect()
+}
+
+/// Equal shares of about `each` regions, or larger ones on a small machine.
+fn shards(regions: &[RegionId], each: usize) -> Vec<Vec<RegionId>> {
+    let count = regions.len().div_ceil(each).min(threads_max());
+    regions.chunks(regions.len().div_ceil(count)).map(<[_]>::to_vec).collect()
+}
+
+/// Of one kind of client: half of the cores.
+fn threads_max() -> usize {
+    thread::available_parallelism().map_or(1, NonZero::get).div_ceil(2)
+}
