@@ -15,7 +15,7 @@ use crate::{
     filter::Filter,
     live::{Atlas, Census, Picture, Watch},
     metrics::Metrics,
-    seen::{self, Seen},
+    seen::Seen,
     status::Surveyor,
     work::{Turn, Turns, blocking, produced},
 };
@@ -174,8 +174,7 @@ pub struct Present {
 
 impl Present {
     fn new(world: &World, picture: &Picture, filter: &Filter, limit: usize) -> Self {
-        let mut all = picture.entities(filter);
-        seen::sample(&mut all, limit);
+        let (all, _) = picture.entities(filter, limit);
         let entities = all.iter().map(|seen| outgoing::entity(world, seen)).collect();
         Self { tick: picture.tick(), entities, stale: picture.stale(&filter.regions) }
     }

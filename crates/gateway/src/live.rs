@@ -10,6 +10,7 @@ mod changes;
 mod density;
 mod picture;
 mod pump;
+mod sample;
 mod sheet;
 #[cfg(test)]
 mod tests;

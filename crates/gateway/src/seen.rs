@@ -60,16 +60,3 @@ pub fn velocity(entity: &Entity, tick: Tick) -> Velocity {
     let moves = entity.status == Status::Free && (since..until).contains(&tick);
     if moves { velocity } else { Velocity::default() }
 }
-
-/// Keeps at most `limit`: fire and aircraft first, then those whose ids hash lowest. So the sample
-/// is even, and an entity stays in it from one request to the next.
-pub fn sample(seen: &mut Vec<Seen>, limit: usize) {
-    if seen.len() > limit {
-        seen.select_nth_unstable_by_key(limit, |Seen { entity, .. }| {
-            // Fibonacci hashing, which spreads the serial numbers of each birth region evenly.
-            let hash = entity.id.0.wrapping_mul(0x9E37_79B9_7F4A_7C15);
-            (matches!(entity.kind, Kind::Person | Kind::Vehicle), hash)
-        });
-        seen.truncate(limit);
-    }
-}

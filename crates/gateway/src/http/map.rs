@@ -21,7 +21,7 @@ use crate::{
     error::{Error, Result},
     filter::Filter,
     live::{Density, Picture},
-    seen::{self, Seen},
+    seen::Seen,
     work::blocking,
 };
 
@@ -63,9 +63,7 @@ pub async fn view(State(gateway): Shared, mut params: Params) -> Result<Response
 
 /// The widest columns come first, so that each is aligned.
 fn packed(world: &World, picture: &Picture, filter: &Filter, limit: usize) -> Vec<u8> {
-    let mut rows = picture.entities(filter);
-    let total = rows.len();
-    seen::sample(&mut rows, limit);
+    let (mut rows, total) = picture.entities(filter, limit);
     let tick = picture.tick();
     let is_stale = |row: &Seen| row.tick < tick;
     rows.iter_mut().filter(|row| is_stale(row)).for_each(|row| row.velocity = Velocity::default());

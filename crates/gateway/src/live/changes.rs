@@ -4,7 +4,7 @@ use baton_protocol::*;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::{Picture, picture::newest_of_each};
+use super::Picture;
 use crate::{filter::Filter, seen::Seen};
 
 pub struct Changes {
@@ -56,8 +56,7 @@ impl Changes {
                 }
             }
         }
-        let frozen = self.filter.regions.iter().flat_map(|region| picture.crossing(*region));
-        let frozen = newest_of_each(frozen);
+        let frozen = picture.frozen(&self.filter);
         let mut candidates = std::mem::take(&mut self.touched);
         for id in self.crossing.drain(..).chain(frozen.keys().copied()) {
             candidates.entry(id).or_default();

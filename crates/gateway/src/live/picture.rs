@@ -11,7 +11,7 @@ use baton_client::{Error, VerifiedBlock};
 use baton_protocol::*;
 use rustc_hash::FxHashMap;
 
-use super::sheet::Sheet;
+use super::{sample::Sample, sheet::Sheet};
 use crate::{api, filter::Filter, seen::Seen};
 
 /// What has come for one region.
@@ -94,7 +94,7 @@ impl Picture {
     }
 
     /// The frozen entities that are still this region's, as far as the picture knows.
-    pub(super) fn crossing(&self, region: RegionId) -> impl Iterator<Item = Seen<'_>> {
+    fn crossing(&self, region: RegionId) -> impl Iterator<Item = Seen<'_>> {
         self.sheet(region).into_iter().flat_map(move |sheet| {
             let is_taken = move |to, number| {
                 self.sheet(to).is_some_and(|there| there.has_accepted(region, number))
@@ -104,30 +104,35 @@ impl Picture {
         })
     }
 
-    /// All that passes the filter, each entity once.
-    pub fn entities(&self, filter: &Filter) -> Vec<Seen<'_>> {
-        let sheets = filter.regions.iter().filter_map(|region| self.sheet(*region));
-        let (fresh, stale): (Vec<_>, Vec<_>) = sheets.partition(|sheet| sheet.tick() == self.tick);
-        // Only these can have a newer copy elsewhere. They are few, so the rest need no table.
-        let crossing = filter.regions.iter().flat_map(|region| self.crossing(*region));
-        let mut doubtful = newest_of_each(stale.into_iter().flat_map(Sheet::live).chain(crossing));
-        let mut all = Vec::new();
-        for seen in fresh.into_iter().flat_map(Sheet::live) {
-            doubtful.remove(&seen.entity.id);
-            all.extend(filter.passes(&seen).then_some(seen));
+    /// A [`Sample`] of what passes the filter, each entity once, and how many passed.
+    pub fn entities(&self, filter: &Filter, limit: usize) -> (Vec<Seen<'_>>, usize) {
+        let mut sample = Sample::new(limit);
+        let mut frozen = self.frozen(filter);
+        for sheet in filter.regions.iter().filter_map(|region| self.sheet(*region)) {
+            for seen in sheet.live() {
+                // It has left through a region outside the picture, and is back.
+                let Entity { id, hops, .. } = seen.entity;
+                if frozen.get(id).is_some_and(|older| older.entity.hops < *hops) {
+                    frozen.remove(id);
+                }
+                if filter.passes(&seen) {
+                    sample.offer(seen);
+                }
+            }
         }
-        all.extend(doubtful.into_values().filter(|seen| filter.passes(seen)));
-        all
+        frozen.into_values().filter(|seen| filter.passes(seen)).for_each(|seen| sample.offer(seen));
+        sample.finish()
     }
-}
 
-pub fn newest_of_each<'a>(copies: impl Iterator<Item = Seen<'a>>) -> FxHashMap<EntityId, Seen<'a>> {
-    let mut newest = FxHashMap::default();
-    for seen in copies {
-        let best = newest.entry(seen.entity.id).or_insert(seen);
-        if best.entity.hops < seen.entity.hops {
-            *best = seen;
+    /// The newest frozen copy of each entity that is crossing out of the filter's regions.
+    pub(super) fn frozen(&self, filter: &Filter) -> FxHashMap<EntityId, Seen<'_>> {
+        let mut newest = FxHashMap::default();
+        for seen in filter.regions.iter().flat_map(|region| self.crossing(*region)) {
+            let best = newest.entry(seen.entity.id).or_insert(seen);
+            if best.entity.hops < seen.entity.hops {
+                *best = seen;
+            }
         }
+        newest
     }
-    newest
 }

@@ -154,7 +154,13 @@ fn everyone_is_shown_once_however_regions_stall_and_under_their_owner_when_none_
         watch(&history, &filter, dice, |picture, table| {
             let (truth, tick) = (&history.owners[picture.tick().0 as usize], picture.tick());
             assert!(table.keys().eq(truth.keys()), "seed {seed}, tick {tick}: someone is missing");
-            assert_eq!(owners(&picture.entities(&filter)), *table, "seed {seed}, tick {tick}");
+            assert_eq!(
+                owners(&picture.entities(&filter, 1_000).0),
+                *table,
+                "seed {seed}, tick {tick}"
+            );
+            let few = owners(&picture.entities(&filter, 5).0);
+            assert!(few.iter().all(|(id, owner)| table[id] == *owner), "seed {seed}, tick {tick}");
             if picture.stale(&filter.regions).is_empty() {
                 assert_eq!(table, truth, "seed {seed}, tick {tick}");
                 level += 1;
@@ -181,7 +187,11 @@ fn a_watch_of_an_area_is_exact_whenever_it_can_be_resumed() {
         watch(&history, &filter, dice, |picture, table| {
             if picture.stale(&filter.regions).is_empty() {
                 let tick = picture.tick();
-                assert_eq!(owners(&picture.entities(&filter)), *table, "seed {seed}, tick {tick}");
+                assert_eq!(
+                    owners(&picture.entities(&filter, 1_000).0),
+                    *table,
+                    "seed {seed}, tick {tick}"
+                );
                 shown += table.len();
             }
         });

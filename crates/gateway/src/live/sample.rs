@@ -1,0 +1,61 @@
+//! At most so many of the entities that are offered, in memory for no more than twice that.
+//!
+//! Fire and aircraft come first, then those whose ids hash lowest. So the sample is even, an entity
+//! stays in it from one request to the next, and two copies of one entity sort side by side.
+
+use std::cmp::Reverse;
+
+use baton_protocol::Kind;
+
+use crate::seen::Seen;
+
+type Rank = (bool, u64);
+
+pub struct Sample<'a> {
+    limit: usize,
+    kept: Vec<Seen<'a>>,
+    /// Nothing that ranks after this can be in the sample.
+    cutoff: Rank,
+    offered: usize,
+}
+
+fn rank(Seen { entity, .. }: &Seen) -> Rank {
+    // Fibonacci hashing, which is one-to-one and spreads each birth region's serials evenly.
+    let hash = entity.id.0.wrapping_mul(0x9E37_79B9_7F4A_7C15);
+    (matches!(entity.kind, Kind::Person | Kind::Vehicle), hash)
+}
+
+impl<'a> Sample<'a> {
+    pub fn new(limit: usize) -> Self {
+        Self { limit, kept: Vec::new(), cutoff: (true, u64::MAX), offered: 0 }
+    }
+
+    pub fn offer(&mut self, seen: Seen<'a>) {
+        self.offered += 1;
+        if rank(&seen) <= self.cutoff {
+            self.kept.push(seen);
+            if self.kept.len() > 2 * self.limit {
+                self.thin();
+            }
+        }
+    }
+
+    /// Drops all copies of an entity or none, so that an old one is never left to stand for it.
+    fn thin(&mut self) {
+        self.cutoff = rank(self.kept.select_nth_unstable_by_key(self.limit, rank).1);
+        self.kept.retain(|seen| rank(seen) <= self.cutoff);
+    }
+
+    /// The newest copy of each, and how many were offered.
+    pub fn finish(mut self) -> (Vec<Seen<'a>>, usize) {
+        if self.kept.len() > self.limit {
+            self.thin();
+        }
+        self.kept.sort_by_cached_key(|seen| (rank(seen), Reverse(seen.entity.hops)));
+        let copies = self.kept.len();
+        self.kept.dedup_by_key(|seen| seen.entity.id);
+        let total = self.offered - (copies - self.kept.len());
+        self.kept.truncate(self.limit);
+        (self.kept, total)
+    }
+}
