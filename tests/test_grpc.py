@@ -164,6 +164,24 @@ def test_a_watch_matches_the_snapshot_of_each_tick_and_resumes_on_another_gatewa
         )
 
 
+def test_a_reader_that_stops_holds_up_nobody_and_misses_nothing(make_world):
+    gateway = make_world("--tick-hz", 100).gateway()
+    call = connect(gateway)
+    heavy = [{"spawn": {**it["spawn"], "attributes": "QUFB" * 1000}} for it in patrols(200)]
+    everyone, table = set(spawn_all(call, heavy)), {}
+    slow = connect(gateway)("Watch", {})
+    apply(table, last := next(slow))
+
+    # Further than the sockets and the gateway's own queues can hold for it.
+    far = last.tick + 700
+    assert any(update.tick > far for update in call("Watch", {"every_ticks": 50}))
+    while last.tick <= far:
+        update = next(slow)
+        assert not update.reset and update.tick == last.tick + (not last.more)
+        apply(table, last := update)
+        assert update.more or set(table) == everyone
+
+
 def test_a_region_that_stops_is_said_to_be_so_and_loses_nobody(make_world):
     world = make_world("--servers", 8, "--agencies", 8, "--grid", "2x1", "--size", "2000x2000")
     gateway = world.gateway()

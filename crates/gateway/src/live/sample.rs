@@ -3,8 +3,6 @@
 //! Fire and aircraft come first, then those whose ids hash lowest. So the sample is even, an entity
 //! stays in it from one request to the next, and two copies of one entity sort side by side.
 
-use std::cmp::Reverse;
-
 use baton_protocol::Kind;
 
 use crate::seen::Seen;
@@ -13,7 +11,8 @@ type Rank = (bool, u64);
 
 pub struct Sample<'a> {
     limit: usize,
-    kept: Vec<Seen<'a>>,
+    /// With their ranks, so that sorting does not visit entities all over memory.
+    kept: Vec<(Rank, Seen<'a>)>,
     /// Nothing that ranks after this can be in the sample.
     cutoff: Rank,
     offered: usize,
@@ -32,8 +31,9 @@ impl<'a> Sample<'a> {
 
     pub fn offer(&mut self, seen: Seen<'a>) {
         self.offered += 1;
-        if rank(&seen) <= self.cutoff {
-            self.kept.push(seen);
+        let rank = rank(&seen);
+        if rank <= self.cutoff {
+            self.kept.push((rank, seen));
             if self.kept.len() > 2 * self.limit {
                 self.thin();
             }
@@ -42,8 +42,8 @@ impl<'a> Sample<'a> {
 
     /// Drops all copies of an entity or none, so that an old one is never left to stand for it.
     fn thin(&mut self) {
-        self.cutoff = rank(self.kept.select_nth_unstable_by_key(self.limit, rank).1);
-        self.kept.retain(|seen| rank(seen) <= self.cutoff);
+        self.cutoff = self.kept.select_nth_unstable_by_key(self.limit, |(rank, _)| *rank).1.0;
+        self.kept.retain(|(rank, _)| *rank <= self.cutoff);
     }
 
     /// The newest copy of each, and how many were offered.
@@ -51,11 +51,11 @@ impl<'a> Sample<'a> {
         if self.kept.len() > self.limit {
             self.thin();
         }
-        self.kept.sort_by_cached_key(|seen| (rank(seen), Reverse(seen.entity.hops)));
+        let newest_first = |a: &Seen, b: &Seen| b.entity.hops.cmp(&a.entity.hops);
+        self.kept.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| newest_first(&a.1, &b.1)));
         let copies = self.kept.len();
-        self.kept.dedup_by_key(|seen| seen.entity.id);
+        self.kept.dedup_by_key(|(rank, _)| *rank);
         let total = self.offered - (copies - self.kept.len());
-        self.kept.truncate(self.limit);
-        (self.kept, total)
+        (self.kept.into_iter().take(self.limit).map(|(_, seen)| seen).collect(), total)
     }
 }
