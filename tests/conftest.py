@@ -116,6 +116,8 @@ class World:
     def __init__(self, folder: Path, cleanup: contextlib.ExitStack, *options: object) -> None:
         self.folder = folder / "world"
         self.cleanup = cleanup
+        # Hundreds of megabytes, which pytest would keep for three runs. The logs stay.
+        cleanup.callback(shutil.rmtree, self.folder / "data", ignore_errors=True)
         init = ["init", self.folder, "--port", free_ports(), "--origin", "150.1,-33.5", *options]
         subprocess.run([BATON, *map(str, init)], check=True, stdout=subprocess.DEVNULL)
         self.servers: dict[int, Process] = {}
