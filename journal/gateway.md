@@ -39,7 +39,7 @@ aircraft to follow. Each region's tick is in the answer.
 
 ## The view
 
-The first view (until 7ba928e) gathered everything in the box, with a table of the entities of stale
+The first view (until 363c0fe) gathered everything in the box, with a table of the entities of stale
 regions. That is slowest just when the gateway is behind: 625,000 entities in 64 regions took 2.1 s a
 request with 52 regions stale, holding the lock that the mirrors needed in order to catch up. It now
 keeps only the best ranks as it scans, and looks for copies among those: 0.8 s, with none stale. On nine
