@@ -25,7 +25,7 @@ use std::{
 
 use anyhow::{Result, anyhow, ensure};
 use baton_audit::{Entry, Findings, Recorder, WatcherId};
-use baton_protocol::Tick;
+use baton_protocol::{CertifiedBlock, Event, Header, Round, Tick};
 use bytes::Bytes;
 pub use commander::Tally;
 use driver::{Driver, Part};
@@ -79,6 +79,19 @@ impl Desk {
 
     fn is_open(&self) -> bool {
         !self.shared.stop.load(Relaxed)
+    }
+
+    /// Gives a block to the ledger and to the audit.
+    fn enter(&self, block: CertifiedBlock, ticks: &[(Tick, Vec<Event>)], held_us: i64) {
+        let Header { region, first_tick, last_tick, leader, .. } = **block.header();
+        let round = block.commit.certificate.round;
+        if round > Round(0) || last_tick > first_tick {
+            let late_ms = (held_us - self.stage().world.due_us(first_tick)) / 1_000;
+            tracing::debug!(%region, %first_tick, %last_tick, ?round, ?leader, late_ms, "an uneasy block");
+        }
+        let events = ticks.iter().flat_map(|(_, events)| events);
+        self.shared.ledger().enter(block.header(), events, held_us);
+        self.record(Entry::Block(block));
     }
 
     /// If the audit has failed, its own thread says why.

@@ -42,8 +42,7 @@ pub(super) fn run(desk: &Desk, regions: Vec<RegionId>, blocks: Sender<Arrival>) 
 
 pub(super) fn keep_ledger(desk: &Desk, blocks: Receiver<Arrival>) -> Result<()> {
     for (block, at_us) in blocks {
-        desk.shared.ledger().enter(block.header(), block.events().map(|(_, event)| event), at_us);
-        desk.record(Entry::Block(block.certified.clone().into_inner()));
+        desk.enter(block.certified.clone().into_inner(), &block.ticks, at_us);
     }
     Ok(())
 }

@@ -106,11 +106,10 @@ pub(super) fn hear(desk: &Desk, line: TcpStream) -> Result<Tally> {
         match Dispatch::deserialize_reader(&mut line).context("its line broke")? {
             Dispatch::Entry(entry) => desk.record(entry),
             Dispatch::Block { block, held_us } => {
-                let header = block.header();
-                ensure!(desk.stage().world.has_region(header.region), "it sent a stray block");
+                let region = block.header().region;
+                ensure!(desk.stage().world.has_region(region), "it sent a stray block");
                 let ticks = block.ticks()?;
-                shared.ledger().enter(header, ticks.iter().flat_map(|(_, all)| all), held_us);
-                desk.record(Entry::Block(block));
+                desk.enter(block, &ticks, held_us);
             }
             Dispatch::Progress { new_answers, all_answered } => {
                 shared.answers.fetch_add(new_answers, Relaxed);
