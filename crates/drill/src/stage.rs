@@ -4,9 +4,10 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use baton_audit::Coverage;
 use baton_protocol::*;
-use baton_setup::{Group, Site, place, place_mingled};
+use baton_setup::{Group, Site, WorldFolder, place, place_mingled};
 use bytes::Bytes;
 use rayon::prelude::*;
 
@@ -37,6 +38,8 @@ pub struct Stage {
     pub world: Arc<World>,
     pub server_keys: Vec<SecretKey>,
     pub agency_keys: Vec<SecretKey>,
+    /// Whether clients other than the drill's own command this world.
+    pub has_guests: bool,
 }
 
 impl Draft {
@@ -101,7 +104,16 @@ impl Draft {
             servers: server_keys.iter().zip(addresses).zip(0..).map(server).collect(),
             regions,
         })?);
-        Ok(Stage { scenario, map, census, cast, world, server_keys, agency_keys })
+        Ok(Stage {
+            scenario,
+            map,
+            census,
+            cast,
+            world,
+            server_keys,
+            agency_keys,
+            has_guests: false,
+        })
     }
 }
 
@@ -123,6 +135,32 @@ fn placement(scenario: &Scenario, map: &Map, census: &Census) -> Result<(Vec<Gro
 }
 
 impl Stage {
+    /// A world that was made elsewhere, for guests to command. The folder must have every key.
+    pub fn adopt(scenario: Scenario, world: Arc<World>, folder: &WorldFolder) -> Result<Self> {
+        let in_turn = |server: ServerId| {
+            world.servers[server.index()].agency.0 == server.0 % scenario.world.agencies
+        };
+        ensure!(world.server_ids().all(in_turn), "a drill needs as many servers from each agency");
+        let map = Map::in_one_row(world.regions.iter().map(|plan| plan.bounds).collect());
+        let group = |plan: &RegionPlan| Group {
+            servers: plan.servers.clone(),
+            first_leader: plan.first_leader,
+        };
+        let cast = faults::cast(&scenario, &map, &Vec::from_iter(world.regions.iter().map(group)))?;
+        let keys = |party: fn(u16) -> Party, count: u16| {
+            (0..count).map(|n| folder.read_key(&world, party(n))).collect::<Result<_, _>>()
+        };
+        let server_keys = keys(|n| Party::Server(ServerId(n)), scenario.world.servers)?;
+        let agency_keys = keys(|n| Party::Agency(AgencyId(n)), scenario.world.agencies)?;
+        let census = Census::of(&scenario, &map);
+        Ok(Self { scenario, map, census, cast, world, server_keys, agency_keys, has_guests: true })
+    }
+
+    /// The drill does not see what guests send.
+    pub fn coverage(&self) -> Coverage {
+        if self.has_guests { Coverage::Passive } else { Coverage::Complete }
+    }
+
     /// The Unix time that is this long after the world's start.
     pub fn unix_us(&self, elapsed: Duration) -> i64 {
         self.world.due_us(Tick(0)) + elapsed.as_micros() as i64

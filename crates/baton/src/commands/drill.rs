@@ -20,6 +20,7 @@ use baton_drill::{
     victim::{self, Role},
 };
 use baton_protocol::ServerId;
+use baton_setup::WorldFolder;
 use serde::Serialize;
 
 use crate::stop;
@@ -30,6 +31,7 @@ use crate::stop;
 Examples:
   baton run scenarios/small.toml --report small.json
   baton run scenarios/blackout.toml --set seed=5 --record kept
+  baton run faults.toml --world town --record kept
 
 Exits with 0 if every promise held, 1 if one broke, and 2 if the run could not be made or checked.
 A missed bound does not change that. docs/scenarios.md describes scenarios and reports.")]
@@ -44,6 +46,10 @@ pub struct Run {
     /// Keep the servers' disks and logs here [default: a temporary folder]
     #[arg(long, value_name = "FOLDER", conflicts_with = "machines")]
     keep: Option<PathBuf>,
+    /// Play the faults on this new world, in place of `baton up`, while gateways and other guests
+    /// command it. It runs until SIGTERM or Ctrl-C, and the scenario has no [world] of its own
+    #[arg(long, value_name = "FOLDER", conflicts_with_all = ["keep", "machines"])]
+    world: Option<PathBuf>,
     /// Start no servers, and drive those that `baton share` runs on these machines
     #[arg(long, value_name = "FILE", requires = "start")]
     machines: Option<PathBuf>,
@@ -158,7 +164,13 @@ impl ReportFile {
 
 impl Run {
     pub fn run(self) -> Result<ExitCode> {
-        let scenario = self.script.read()?;
+        let Script { scenario: path, set, .. } = &self.script;
+        let adopt = |root| WorldFolder::new(root).read_world().map(Arc::new);
+        let adopted = self.world.as_ref().map(adopt).transpose()?;
+        let scenario = match &adopted {
+            Some(world) => Scenario::read_for(world, path, set)?,
+            None => self.script.read()?,
+        };
         let servers = match self.machines.zip(self.start) {
             Some((list, start)) => Servers::Elsewhere {
                 machines: machines(&list, start)?,
@@ -169,7 +181,11 @@ impl Run {
         // A bad path shows before the run, and no earlier report can pass for this one's.
         let unfinished = Report::unmade(&scenario, "the run did not finish");
         self.report.publish(&unfinished)?;
-        let report = run::run(scenario, &Options { record: self.record, servers }, &*stop_flag()?)?;
+        let (record, stop) = (self.record, stop_flag()?);
+        let report = match adopted.zip(self.world) {
+            Some((world, root)) => run::host(scenario, world, &root, record.as_deref(), &stop)?,
+            None => run::run(scenario, &Options { record, servers }, &stop)?,
+        };
         self.report.publish(&report)?;
         // The exit code is the verdict, whether or not anyone is still reading.
         let _ = writeln!(std::io::stdout(), "\n{report}");

@@ -3,6 +3,7 @@
 mod agencies;
 mod bad_input;
 mod exercise;
+mod guests;
 mod local_world;
 mod operating;
 mod recordings;

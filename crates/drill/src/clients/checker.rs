@@ -12,7 +12,7 @@ pub(super) fn run(
     entries: Receiver<Entry>,
     mut recorder: Option<Recorder>,
 ) -> Result<Findings> {
-    let mut auditor = Auditor::new(shared.stage.world.clone());
+    let mut auditor = Auditor::with_coverage(shared.stage.world.clone(), shared.stage.coverage());
     for entry in entries {
         shared.backlog.fetch_sub(1, Relaxed);
         if let Some(recorder) = &mut recorder {

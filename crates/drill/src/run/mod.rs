@@ -1,6 +1,7 @@
 //! `baton run`: start a scenario's servers, play it, drain it, and report what the clients saw.
 
 mod director;
+mod hosting;
 mod machines;
 mod progress;
 mod share;
@@ -17,11 +18,12 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use baton_audit::{Coverage, Recorder};
+use baton_audit::Recorder;
 use baton_protocol::ServerId;
 use baton_setup::{Ports, WorldFolder};
 use bytes::Bytes;
 use director::{Director, Phase};
+pub use hosting::host;
 pub use machines::Machines;
 use progress::Progress;
 pub use share::{Share, ShareReport, run_share};
@@ -66,13 +68,8 @@ pub fn run(scenario: Scenario, options: &Options, stop: &AtomicBool) -> Result<R
                 options.record.as_deref().map(|dir| recorder(&stage, dir)).transpose()?;
             let director = Director::new(&stage, None, i64::MIN)?;
             let lines = drivers.map_or(Ok(Vec::new()), |drivers| drivers.gather(&stage, stop))?;
-            play(
-                &stage,
-                director,
-                Clients::start(&stage, genesis, recorder, lines)?,
-                progress,
-                stop,
-            )
+            let clients = Clients::start(&stage, genesis, recorder, lines)?;
+            play(&stage, director, clients, progress, stop, |_, _| Ok(stage.timed().end_us))
         }
         Servers::Here { keep } => {
             let temporary = tempfile::Builder::new().prefix("baton-run-").tempdir()?;
@@ -91,13 +88,8 @@ pub fn run(scenario: Scenario, options: &Options, stop: &AtomicBool) -> Result<R
             let listeners = servers.into_iter().zip(ports.addresses().iter().copied()).collect();
             let director =
                 Director::new(&stage, Some(Fleet::new(&stage, root, listeners)), i64::MIN)?;
-            play(
-                &stage,
-                director,
-                Clients::start(&stage, genesis, recorder, Vec::new())?,
-                progress,
-                stop,
-            )
+            let clients = Clients::start(&stage, genesis, recorder, Vec::new())?;
+            play(&stage, director, clients, progress, stop, |_, _| Ok(stage.timed().end_us))
         }
     }
 }
@@ -132,22 +124,24 @@ fn head_start(servers: u16, making: Duration) -> Duration {
 }
 
 fn recorder(stage: &Stage, dir: &Path) -> Result<Recorder> {
-    let recorder = Recorder::create(&stage.world, dir, Coverage::Complete)?;
+    let recorder = Recorder::create(&stage.world, dir, stage.coverage())?;
     WorldFolder::new(dir).write_world(&stage.world)?;
     Ok(recorder)
 }
 
+/// `attend` is called at every step. It may add to the run, and returns when the run is to end.
 fn play(
     stage: &Stage,
     mut director: Director,
     mut clients: Clients,
     mut progress: Progress,
     stop: &AtomicBool,
+    mut attend: impl FnMut(&mut Director, &Clients) -> Result<i64>,
 ) -> Result<Report> {
-    let deadline_us = stage.unix_us(stage.scenario.timed().end + DRAIN);
+    let mut end_us = stage.timed().end_us;
     while director.schedule.next_due_us().is_some()
         || director.phase != Phase::Drain
-        || !(is_drained(stage, &clients) || now_us() >= deadline_us)
+        || !(is_drained(stage, &clients, end_us) || now_us() >= end_us + DRAIN.as_micros() as i64)
     {
         ensure!(!stop.load(Relaxed), "interrupted");
         thread::sleep(director.wait());
@@ -159,7 +153,16 @@ fn play(
                 clients.attach_to_liars(episode)?;
             }
         }
-        progress.show(stage, director.phase, &clients);
+        end_us = attend(&mut director, &clients)?;
+        progress.show(
+            stage,
+            if director.phase == Phase::Drain && now_us() < end_us {
+                Phase::Timed
+            } else {
+                director.phase
+            },
+            &clients,
+        );
     }
     progress.say("checking what the clients saw");
     let closing = clients.close();
@@ -173,9 +176,9 @@ fn play(
 }
 
 /// Whether all that was due by the end is finished, and every region is back with the clock.
-fn is_drained(stage: &Stage, clients: &Clients) -> bool {
+fn is_drained(stage: &Stage, clients: &Clients, end_us: i64) -> bool {
     let (ledger, world) = (clients.ledger(), &stage.world);
-    let end = world.tick_at(stage.timed().end_us);
+    let end = world.tick_at(end_us);
     let held = ledger.common_tick();
     held > end
         && (stage.scenario.faults.is_empty() || world.tick_at(now_us()).since(held) <= HEALED_TICKS)

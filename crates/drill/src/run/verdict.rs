@@ -43,7 +43,7 @@ pub(super) fn report(
         ok: violations.is_empty() && problems.is_empty(),
         violations,
         problems,
-        entities: stage.census.total(),
+        entities: if stage.has_guests { findings.entities } else { stage.census.total() },
         regions: stage.world.regions.len(),
         servers: stage.world.servers.len(),
         ticks_checked: findings.ticks_checked.into(),

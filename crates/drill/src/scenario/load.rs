@@ -2,6 +2,7 @@
 
 use std::{path::Path, str::FromStr};
 
+use baton_protocol::World;
 use baton_setup::{FileError, TomlFile};
 use toml::{Table, Value};
 
@@ -67,6 +68,30 @@ impl Override {
 impl Scenario {
     pub fn read(path: &Path, overrides: &[Override]) -> Result<Self, FileError> {
         Self::parse(path, TomlFile::read(path)?.text(), overrides)
+    }
+
+    /// For a world that was made elsewhere, which stands in for the `[world]` table.
+    pub fn read_for(world: &World, path: &Path, overrides: &[Override]) -> Result<Self, FileError> {
+        let file = TomlFile::read(path)?;
+        let tables: Table = file.parse()?;
+        let given = |key: &&str| {
+            tables.contains_key(*key) || overrides.iter().any(|change| change.path[0] == *key)
+        };
+        if let Some(key) = ["world", "crowd", "stampede"].into_iter().find(given) {
+            return Err(file.error_at(key, "cannot go with --world, which has its own"));
+        }
+        // It goes last, so that errors keep their lines. Nothing is placed by the regions' size.
+        let text = format!(
+            "{}\n[world]\nregions = [{}, 1]\nregion_size_m = 1\ntick_hz = {}\nf = {}\n\
+             agencies = {}\nservers = {}\n",
+            file.text(),
+            world.regions.len(),
+            world.tick_hz,
+            world.f,
+            world.agencies.len(),
+            world.servers.len(),
+        );
+        Self::parse(path, &text, overrides)
     }
 
     /// `path` is only for the errors.

@@ -38,6 +38,11 @@ impl Map {
         Self { columns, rects }
     }
 
+    /// A map that was cut elsewhere has no columns and rows, so its region n is `[n, 0]`.
+    pub fn in_one_row(rects: Vec<Rect>) -> Self {
+        Self { columns: rects.len() as u16, rects }
+    }
+
     pub fn rects(&self) -> &[Rect] {
         &self.rects
     }
