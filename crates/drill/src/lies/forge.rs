@@ -81,7 +81,12 @@ impl Trick for Forge {
         let mut commit = (*block.commit).clone();
         match scene.roll(4) {
             0 => commit.certificate.seals.truncate(scene.pen.world.quorum() - 1),
-            1 => commit.certificate.seals[1] = commit.certificate.seals[0].clone(),
+            // Another lie may have been at the certificate already, and left fewer.
+            1 => {
+                if let [first, second, ..] = &mut commit.certificate.seals[..] {
+                    *second = first.clone();
+                }
+            }
             2 => commit.certificate.round = commit.certificate.round.next(),
             _ => {
                 let region = commit.header.region;
