@@ -157,7 +157,10 @@ pub enum Rejection {
     Malformed,
     #[error("the agency has as many entities in that region as its quota allows")]
     OverQuota,
-    #[error("the entity cannot do that now: check who is aboard what, and where")]
+    #[error(
+        "the entity cannot do that now: a person can board a vehicle with room, within 100 m and \
+         in the same region, and a rider must alight before being driven"
+    )]
     Impossible,
 }
 
