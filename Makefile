@@ -13,15 +13,16 @@ test:
 test-clients:
 	cargo build --locked --package baton
 	@if $(MAKE) --no-print-directory .venv/installed; then \
-		.venv/bin/ruff check tests && .venv/bin/ruff format --check tests && \
+		.venv/bin/ruff check tests python && .venv/bin/ruff format --check tests python && \
+		(cd python && ../.venv/bin/mypy) && \
 		.venv/bin/pytest -q -rs tests; \
 	else \
 		echo "SKIPPED tests/: it needs Python 3.11 or later with venv, and PyPI"; test -z "$$CI"; \
 	fi
 
-.venv/installed: tests/requirements.txt
+.venv/installed: tests/requirements.txt python/pyproject.toml $(wildcard proto/baton/v1/*)
 	python3 -m venv .venv
-	.venv/bin/pip install --quiet --requirement $<
+	.venv/bin/pip install --quiet --requirement $< --editable './python[dev]'
 	touch $@
 
 demo: build

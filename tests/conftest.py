@@ -82,7 +82,8 @@ class Gateway(Process):
     """`url` is for HTTP, `address` for gRPC, and `cot` the host and port of `--cot`."""
 
     def __init__(self, log: Path, *arguments: object) -> None:
-        super().__init__(log, "gateway", "--listen", "127.0.0.1:0", *arguments)
+        anywhere = [] if "--listen" in arguments else ["--listen", "127.0.0.1:0"]
+        super().__init__(log, "gateway", *anywhere, *arguments)
         self.url = self.line().split()[-1]
         self.address = self.url.partition("://")[2]
         if "--cot" in arguments:

@@ -1,0 +1,38 @@
+"""Command and watch a Baton world through your agency's gateway. Begin with `connect`."""
+
+from .commands import (
+    Alight,
+    Answer,
+    Board,
+    Close,
+    Command,
+    Drive,
+    Receipt,
+    Retire,
+    Set,
+    Spawn,
+    Steer,
+)
+from .entities import Entity, Kind, State
+from .errors import (
+    BatonError,
+    ForbiddenError,
+    ImpossibleError,
+    InvalidError,
+    NotFoundError,
+    OutcomeUnknownError,
+    UnavailableError,
+)
+from .gateway import Gateway, connect
+from .places import Area, LonLat, Metres, Place
+from .plans import Coast, Goto, Orbit, Patrol, Plan, Route, Stop, Wander
+from .watch import Update, Watch
+from .world import World
+
+__all__ = [
+    "Alight", "Answer", "Area", "BatonError", "Board", "Close", "Coast", "Command", "Drive",
+    "Entity", "ForbiddenError", "Gateway", "Goto", "ImpossibleError", "InvalidError", "Kind",
+    "LonLat", "Metres", "NotFoundError", "Orbit", "OutcomeUnknownError", "Patrol", "Place", "Plan",
+    "Receipt", "Retire", "Route", "Set", "Spawn", "State", "Steer", "Stop", "UnavailableError",
+    "Update", "Wander", "Watch", "World", "connect",
+]  # fmt: skip

@@ -1,0 +1,160 @@
+"""What an agency tells the world to do, and what it hears back. Each takes effect at most once."""
+
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
+
+from .entities import Kind, encode_kind
+from .errors import BatonError, InvalidError, OutcomeUnknownError, error_for
+from .places import Place, encode_place
+from .plans import Plan, Stop, encode_plan
+from .v1 import command_pb2 as wire
+
+# Well inside the gateway's limits for one message, and small enough to be worked on side by side.
+BATCH_COMMANDS = 2_000
+BATCH_BYTES = 1 << 20
+
+
+@dataclass(frozen=True)
+class Spawn:
+    """A new entity of our agency. Attributes that are text are its name on maps."""
+
+    kind: Kind
+    at: Place
+    speed_mps: float = 0
+    plan: Plan = Stop()  # noqa: RUF009 (it is frozen)
+    attributes: bytes | str = b""
+
+
+@dataclass(frozen=True)
+class Drive:
+    """A new speed and plan, from where it is now."""
+
+    id: int
+    speed_mps: float
+    plan: Plan
+
+
+@dataclass(frozen=True)
+class Steer:
+    """A new heading, clockwise from north, until its plan next turns it."""
+
+    id: int
+    heading_deg: float
+
+
+@dataclass(frozen=True)
+class Set:
+    """New attributes, of at most 4,096 bytes."""
+
+    id: int
+    attributes: bytes | str
+
+
+@dataclass(frozen=True)
+class Retire:
+    """Takes it out of the world. A vehicle's riders are left where it stood."""
+
+    id: int
+
+
+@dataclass(frozen=True)
+class Board:
+    """A person boards any agency's vehicle or aircraft, within 100 m and in the same region."""
+
+    id: int
+    vehicle: int
+
+
+@dataclass(frozen=True)
+class Alight:
+    """A rider gets off, and stands where the vehicle is."""
+
+    id: int
+
+
+@dataclass(frozen=True)
+class Close:
+    """From now on the region refuses exactly these kinds. Only its steward may."""
+
+    region: int
+    kinds: Sequence[Kind]
+
+
+Command = Spawn | Drive | Steer | Set | Retire | Board | Alight | Close
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """Where and when a command took effect, as that region has certified."""
+
+    region: int
+    tick: int
+    entity: int | None
+    """For a spawn, the new one. Only a `Close` has none."""
+
+    @property
+    def id(self) -> int:
+        """The entity, for a command that has one."""
+        if self.entity is None:
+            raise InvalidError("closing a region takes effect on no entity")
+        return self.entity
+
+
+Answer = Receipt | BatonError
+
+
+def _as_bytes(attributes: bytes | str) -> bytes:
+    return attributes.encode() if isinstance(attributes, str) else attributes
+
+
+def _encode(command: Command) -> wire.Command:
+    match command:
+        case Spawn(kind, at, speed_mps, plan, attributes):
+            spawn = wire.Spawn(
+                kind=encode_kind(kind),
+                at=encode_place(at),
+                speed_mps=speed_mps,
+                plan=encode_plan(plan),
+                attributes=_as_bytes(attributes),
+            )
+            return wire.Command(spawn=spawn)
+        case Drive(entity, speed_mps, plan):
+            drive = wire.Drive(id=entity, speed_mps=speed_mps, plan=encode_plan(plan))
+            return wire.Command(drive=drive)
+        case Steer(entity, heading_deg):
+            return wire.Command(steer=wire.Steer(id=entity, heading_deg=heading_deg))
+        case Set(entity, attributes):
+            return wire.Command(set=wire.Set(id=entity, attributes=_as_bytes(attributes)))
+        case Retire(entity):
+            return wire.Command(retire=wire.Retire(id=entity))
+        case Board(entity, vehicle):
+            return wire.Command(board=wire.Board(id=entity, vehicle=vehicle))
+        case Alight(entity):
+            return wire.Command(alight=wire.Alight(id=entity))
+        case Close(region, kinds):
+            return wire.Command(close=wire.Close(region=region, kinds=map(encode_kind, kinds)))
+    raise InvalidError(f"{command!r} is not a command, such as Spawn(...) or Drive(...)")
+
+
+def encode_batches(commands: Iterable[Command]) -> Iterator[wire.Commands]:
+    batch, size = wire.Commands(), 0
+    for command in commands:
+        try:
+            encoded = _encode(command)
+        except (TypeError, ValueError) as error:
+            raise InvalidError(f"{type(command).__name__}: {error}") from None
+        batch.commands.append(encoded)
+        size += encoded.ByteSize()
+        if len(batch.commands) == BATCH_COMMANDS or size >= BATCH_BYTES:
+            yield batch
+            batch, size = wire.Commands(), 0
+    if batch.commands:
+        yield batch
+
+
+def decode_answer(answer: wire.Answer) -> Answer:
+    if answer.outcome == wire.OUTCOME_APPLIED:
+        return Receipt(answer.region, answer.tick, answer.id if answer.HasField("id") else None)
+    if answer.outcome == wire.OUTCOME_REJECTED:
+        return error_for(answer.code, answer.message)
+    return OutcomeUnknownError(answer.message)

@@ -1,0 +1,93 @@
+"""What lives in the world."""
+
+from collections.abc import Iterable
+from typing import Literal, NamedTuple, get_args
+
+from .errors import InvalidError
+from .places import Area, LonLat, Metres, encode_area
+from .v1 import entity_pb2 as wire
+
+Kind = Literal["person", "vehicle", "aircraft", "fire"]
+State = Literal["free", "crossing", "held", "refused", "aboard"]
+
+# By their numbers on the wire.
+KINDS: dict[int, Kind] = {wire.Kind.Value(f"KIND_{k.upper()}"): k for k in get_args(Kind)}
+STATES: dict[int, State] = {wire.State.Value(f"STATE_{s.upper()}"): s for s in get_args(State)}
+
+
+class Entity(NamedTuple):
+    """An entity as it was at `tick`. It keeps its velocity until it is next reported."""
+
+    id: int
+    kind: Kind
+    agency: str
+    """Who commands it. That never changes."""
+    region: int
+    """Who owns it."""
+    tick: int
+    x_m: float
+    y_m: float
+    lon: float
+    lat: float
+    vx_mps: float
+    vy_mps: float
+    state: State
+    to: int | None
+    """The region beyond the border, if it is crossing, held or refused."""
+    vehicle: int | None
+    """What it is aboard."""
+    hops: int
+    """Handoffs so far."""
+    attributes: bytes
+
+    @property
+    def metres(self) -> Metres:
+        return Metres(self.x_m, self.y_m)
+
+    @property
+    def lon_lat(self) -> LonLat:
+        return LonLat(self.lon, self.lat)
+
+    @property
+    def is_moving(self) -> bool:
+        return bool(self.vx_mps or self.vy_mps)
+
+
+def decode_entity(entity: wire.Entity) -> Entity:
+    return Entity(
+        entity.id,
+        KINDS[entity.kind],
+        entity.agency,
+        entity.region,
+        entity.tick,
+        entity.x_m,
+        entity.y_m,
+        entity.lon,
+        entity.lat,
+        entity.vx_mps,
+        entity.vy_mps,
+        STATES[entity.state],
+        entity.to if entity.HasField("to") else None,
+        entity.vehicle if entity.HasField("vehicle") else None,
+        entity.hops,
+        entity.attributes,
+    )
+
+
+def encode_kind(kind: Kind) -> wire.Kind.ValueType:
+    if kind not in KINDS.values():
+        raise InvalidError(f"{kind!r} is not a kind: there are {', '.join(KINDS.values())}")
+    return wire.Kind.Value(f"KIND_{kind.upper()}")
+
+
+def encode_filter(
+    area: Area | None, regions: Iterable[int], kinds: Iterable[Kind], agencies: Iterable[str]
+) -> wire.Filter:
+    if isinstance(kinds, str) or isinstance(agencies, str):
+        raise InvalidError('kinds and agencies are lists, such as kinds=["vehicle"]')
+    return wire.Filter(
+        area=encode_area(area) if area else None,
+        regions=regions,
+        kinds=map(encode_kind, kinds),
+        agencies=agencies,
+    )

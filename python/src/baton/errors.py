@@ -1,0 +1,66 @@
+"""What can go wrong, sorted by what to do about it. Messages say what to change."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import grpc
+
+
+class BatonError(Exception):
+    """Anything that the gateway refused or could not do."""
+
+
+class InvalidError(BatonError, ValueError):
+    """A value is missing, unknown or out of range."""
+
+
+class ForbiddenError(BatonError):
+    """The token is wrong, or the entity or region is another agency's."""
+
+
+class NotFoundError(BatonError, LookupError):
+    """There is no such entity, or it has been retired."""
+
+
+class ImpossibleError(BatonError):
+    """It had no effect, and may work later: the bus is too far off, or a quota is used up."""
+
+
+class UnavailableError(BatonError, ConnectionError):
+    """The gateway, or a region that it needs, cannot be reached."""
+
+
+class OutcomeUnknownError(BatonError):
+    """A command has no answer. It may have taken effect, or may yet: do not just send it again."""
+
+
+_Status = grpc.StatusCode
+# The table of errors in docs/gateway.md.
+_KINDS: dict[type[BatonError], tuple[str | grpc.StatusCode, ...]] = {
+    InvalidError: ("invalid", "out_of_range", _Status.INVALID_ARGUMENT, _Status.OUT_OF_RANGE),
+    ForbiddenError: ("forbidden", _Status.PERMISSION_DENIED, _Status.UNAUTHENTICATED),
+    NotFoundError: ("not_found", "retired", _Status.NOT_FOUND),
+    ImpossibleError: ("impossible", "expired", "exhausted", _Status.RESOURCE_EXHAUSTED),
+    UnavailableError: ("unavailable", _Status.UNAVAILABLE),
+    OutcomeUnknownError: ("unknown",),
+}
+
+
+def error_for(code: str | grpc.StatusCode, message: str) -> BatonError:
+    return next((kind for kind, codes in _KINDS.items() if code in codes), BatonError)(message)
+
+
+def from_call(error: grpc.RpcError, address: str) -> BatonError:
+    code, message = error.code(), error.details() or error.code().name
+    if code == _Status.UNAVAILABLE:
+        message = f"the gateway at {address} cannot serve this: {message}"
+    return error_for(code, message)
+
+
+@contextmanager
+def plainly(address: str) -> Iterator[None]:
+    """Turns gRPC's errors into ours."""
+    try:
+        yield
+    except grpc.RpcError as error:
+        raise from_call(error, address) from None

@@ -1,0 +1,179 @@
+"""The connection to an agency's gateway, which signs our commands and verifies all that we read."""
+
+import os
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING, Self
+
+import grpc
+
+from . import commands
+from .commands import Answer, Command, Receipt
+from .entities import Entity, Kind, decode_entity, encode_filter
+from .errors import BatonError, InvalidError, OutcomeUnknownError, UnavailableError, plainly
+from .places import Area, Place
+from .plans import Route
+from .v1 import gateway_pb2 as wire
+from .v1.gateway_pb2_grpc import GatewayStub
+from .watch import Watch
+from .world import World, decode_world
+
+if TYPE_CHECKING:
+    import pandas as pd
+
+OPTIONS = [
+    ("grpc.max_receive_message_length", 64 << 20),
+    # The default grows to two minutes, and a gateway restarts in a second.
+    ("grpc.max_reconnect_backoff_ms", 1_000),
+]
+
+
+def connect(
+    address: str | None = None,
+    *,
+    token: str | None = None,
+    ca_file: str | os.PathLike[str] | None = None,
+    timeout_s: float = 10,
+) -> "Gateway":
+    """Connects to `host:port`, by default `$BATON_GATEWAY` or else `localhost:8400`.
+
+    With a `token`, a `ca_file` or an `https://` address it uses TLS, so a token is never sent in
+    the clear. `ca_file` names whom to trust, if not the usual authorities.
+    """
+    address = address or os.environ.get("BATON_GATEWAY") or "localhost:8400"
+    scheme, _, target = address.rstrip("/").rpartition("://")
+    if scheme == "https" or token or ca_file:
+        trust = grpc.ssl_channel_credentials(Path(ca_file).read_bytes() if ca_file else None)
+        if token:
+            bearer = grpc.access_token_call_credentials(token)
+            trust = grpc.composite_channel_credentials(trust, bearer)
+        channel = grpc.secure_channel(target, trust, OPTIONS)
+    else:
+        # Only a gateway on this machine goes without TLS, and no proxy can reach that.
+        channel = grpc.insecure_channel(target, [*OPTIONS, ("grpc.enable_http_proxy", 0)])
+    try:
+        return Gateway(channel, target, timeout_s)
+    except BatonError:
+        channel.close()
+        raise
+
+
+class Gateway:
+    """Made by `connect`. Threads may share one."""
+
+    def __init__(self, channel: grpc.Channel, address: str, timeout_s: float) -> None:
+        self._channel, self._address, self._stub = channel, address, GatewayStub(channel)
+        with plainly(address):
+            try:
+                world = self._stub.GetWorld(wire.GetWorldRequest(), timeout=timeout_s)
+            except grpc.RpcError as error:
+                if error.code() in (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.DEADLINE_EXCEEDED):
+                    raise UnavailableError(
+                        f"no gateway answers at {address}: is `baton gateway` running there? "
+                        f"({error.details()})"
+                    ) from None
+                raise
+        self.world: World = decode_world(world)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._channel.close()
+
+    def spawn(self, kind: Kind, at: Place, *, attributes: bytes | str = b"") -> int:
+        """Makes an entity that stands still, and returns its id."""
+        return self.send(commands.Spawn(kind, at, attributes=attributes)).id
+
+    def route(self, entity: int, waypoints: Sequence[Place], *, speed_mps: float) -> Receipt:
+        """Sends it through the waypoints. This returns when it has set off."""
+        return self.send(commands.Drive(entity, speed_mps, Route(waypoints)))
+
+    def board(self, person: int, vehicle: int) -> Receipt:
+        return self.send(commands.Board(person, vehicle))
+
+    def alight(self, person: int) -> Receipt:
+        return self.send(commands.Alight(person))
+
+    def retire(self, entity: int) -> Receipt:
+        return self.send(commands.Retire(entity))
+
+    def send(self, command: Command) -> Receipt:
+        """Waits until the command is certified, and raises unless it took effect."""
+        return self.send_all([command])[0]
+
+    def send_all(self, batch: Iterable[Command]) -> list[Receipt]:
+        """As `try_all`, but raises the first failure. The others take effect all the same."""
+        answers = self.try_all(batch)
+        failures = [(n, each) for n, each in enumerate(answers) if isinstance(each, BatonError)]
+        if failures:
+            place, first = failures[0]
+            if len(answers) > 1:
+                first.add_note(
+                    f"That is command {place}; {len(failures)} of {len(answers)} failed."
+                )
+            raise first
+        return [answer for answer in answers if isinstance(answer, Receipt)]
+
+    def try_all(self, batch: Iterable[Command]) -> list[Answer]:
+        """Sends any number of commands at once, and returns each one's receipt or error, in order.
+
+        A bad one holds up no other. Those for one entity take effect in the order given.
+        """
+        # Encoded first, so that nothing is sent if one of them is not a command at all.
+        messages = list(commands.encode_batches(batch))
+        answers: list[Answer] = []
+        try:
+            for reply in self._stub.SendMany(iter(messages)):
+                answers.extend(map(commands.decode_answer, reply.answers))
+            why = "it ended the call"
+        except grpc.RpcError as error:
+            why = error.details() or error.code().name
+        unanswered = sum(len(message.commands) for message in messages) - len(answers)
+        lost = f"the gateway at {self._address} gave no answer, so this may yet take effect: {why}"
+        return answers + [OutcomeUnknownError(lost) for _ in range(unanswered)]
+
+    def find(self, entity: int) -> Entity:
+        """An entity as it is now, wherever it is."""
+        if entity < 0:
+            raise InvalidError(f"{entity} is not an entity's id")
+        with plainly(self._address):
+            return decode_entity(self._stub.Find(wire.FindRequest(id=entity, handoffs=0)).entity)
+
+    def snapshot(
+        self,
+        area: Area | None = None,
+        *,
+        regions: Iterable[int] = (),
+        kinds: Iterable[Kind] = (),
+        agencies: Iterable[str] = (),
+        tick: int | None = None,
+    ) -> "pd.DataFrame":
+        """Entities at one tick, by default now: a row for each, by id, with `attrs["tick"]`.
+
+        It raises `UnavailableError` rather than guess at a region. It needs the `frames` extra.
+        """
+        from .frames import frame
+
+        wanted = encode_filter(area, regions, kinds, agencies)
+        with plainly(self._address):
+            parts = list(self._stub.SnapshotColumns(wire.SnapshotRequest(filter=wanted, tick=tick)))
+        return frame(parts, self.world.agencies)
+
+    def watch(
+        self,
+        area: Area | None = None,
+        *,
+        regions: Iterable[int] = (),
+        kinds: Iterable[Kind] = (),
+        agencies: Iterable[str] = (),
+        every_ticks: int = 1,
+        patience_s: float = 30,
+    ) -> Watch:
+        """A snapshot and then each tick's changes. A slow reader should ask for fewer, merged."""
+        wanted = encode_filter(area, regions, kinds, agencies)
+        request = wire.WatchRequest(filter=wanted, every_ticks=every_ticks)
+        return Watch(self._stub, self._address, request, patience_s)

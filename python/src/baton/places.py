@@ -1,0 +1,46 @@
+"""Where things are. A place says which kind it is, so degrees are never taken for metres."""
+
+from dataclasses import dataclass
+
+from .errors import InvalidError
+from .v1 import entity_pb2 as wire
+
+
+@dataclass(frozen=True, slots=True)
+class Metres:
+    """East and north of the world's south-west corner."""
+
+    x: float
+    y: float
+
+
+@dataclass(frozen=True, slots=True)
+class LonLat:
+    """Degrees, on WGS 84."""
+
+    lon: float
+    lat: float
+
+
+Place = Metres | LonLat
+
+
+@dataclass(frozen=True, slots=True)
+class Area:
+    """A rectangle. It holds its south and west edges, and not the others."""
+
+    south_west: Place
+    north_east: Place
+
+
+def encode_place(place: Place) -> wire.Place:
+    if isinstance(place, LonLat):
+        return wire.Place(lon=place.lon, lat=place.lat)
+    if isinstance(place, Metres):
+        return wire.Place(x_m=place.x, y_m=place.y)
+    raise InvalidError(f"{place!r} is not a place: write Metres(x, y) or LonLat(lon, lat)")
+
+
+def encode_area(area: Area) -> wire.Area:
+    corners = encode_place(area.south_west), encode_place(area.north_east)
+    return wire.Area(south_west=corners[0], north_east=corners[1])

@@ -1,0 +1,99 @@
+"""Following part of the world: a snapshot and then changes, kept as a table by id."""
+
+import threading
+import time
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from types import MappingProxyType
+from typing import Self
+
+import grpc
+
+from .entities import Entity, decode_entity
+from .errors import from_call
+from .v1 import gateway_pb2 as wire
+from .v1.gateway_pb2_grpc import GatewayStub
+
+RETRY_S = 0.25
+
+
+@dataclass(frozen=True)
+class Update:
+    """One whole tick, or `every_ticks` of them."""
+
+    tick: int
+    entities: Mapping[int, Entity]
+    """All that is watched, each once. It is the watch's own table, so copy it to keep it."""
+    changed: list[Entity]
+    gone: list[int]
+    """Retired, or out of the area."""
+    stale: dict[int, int | None]
+    """Regions that are behind, with the last tick known of each. Their entities are as then."""
+    reset: bool
+    """It is a whole snapshot: the first update, or one for a reader that fell minutes behind."""
+
+
+class Watch:
+    """An iterator of updates. Nothing waits for its reader, who just falls behind.
+
+    If the gateway goes away it is tried again for `patience_s`, and the watch goes on where it was.
+    """
+
+    def __init__(
+        self, stub: GatewayStub, address: str, request: wire.WatchRequest, patience_s: float
+    ) -> None:
+        self._stub, self._address = stub, address
+        self._request, self._patience_s = request, patience_s
+        self._table: dict[int, Entity] = {}
+        self._closed = threading.Event()
+        self._call = stub.Watch(request)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Ends the iteration. Any thread may call it."""
+        self._closed.set()
+        self._call.cancel()
+
+    def __iter__(self) -> Iterator[Update]:
+        return self
+
+    def __next__(self) -> Update:
+        give_up = None
+        while not self._closed.is_set():
+            try:
+                return self._apply(self._read_tick())
+            except grpc.RpcError as error:
+                if self._closed.is_set():
+                    break
+                give_up = give_up or time.monotonic() + self._patience_s
+                if error.code() != grpc.StatusCode.UNAVAILABLE or time.monotonic() >= give_up:
+                    raise from_call(error, self._address) from None
+            self._closed.wait(RETRY_S)
+            self._call = self._stub.Watch(self._request)
+        self._call.cancel()
+        raise StopIteration
+
+    def _read_tick(self) -> list[wire.Update]:
+        """A tick that is cut short is dropped whole, so the table never shows half of one."""
+        parts = [next(self._call)]
+        while parts[-1].more:
+            parts.append(next(self._call))
+        return parts
+
+    def _apply(self, parts: list[wire.Update]) -> Update:
+        last, reset = parts[-1], any(part.reset for part in parts)
+        changed = [decode_entity(entity) for part in parts for entity in part.entities]
+        gone = {entity for part in parts for entity in part.gone}
+        if reset:
+            gone = self._table.keys() - (entity.id for entity in changed)
+        self._table.update((entity.id, entity) for entity in changed)
+        for entity in gone:
+            self._table.pop(entity, None)
+        self._request.resume = last.cursor
+        stale = {each.region: each.tick if each.HasField("tick") else None for each in last.stale}
+        return Update(last.tick, MappingProxyType(self._table), changed, sorted(gone), stale, reset)

@@ -1,0 +1,42 @@
+"""What never changes about a world."""
+
+import math
+import time
+from dataclasses import dataclass
+
+from .places import Metres
+from .v1 import entity_pb2, world_pb2
+
+
+@dataclass(frozen=True)
+class World:
+    id: str
+    """The hash of the world file."""
+    name: str
+    agency: str
+    """The agency that this gateway acts for."""
+    agencies: tuple[str, ...]
+    start_unix_ms: int
+    tick_hz: int
+    regions: tuple[tuple[Metres, Metres], ...]
+    """Each region's south-west and north-east corners."""
+
+    def tick_due(self) -> int:
+        """The newest tick that is due, by this machine's clock."""
+        return math.floor((time.time() - self.start_unix_ms / 1_000) * self.tick_hz)
+
+
+def decode_world(world: world_pb2.World) -> World:
+    def corners(area: entity_pb2.Area) -> tuple[Metres, Metres]:
+        low, high = area.south_west, area.north_east
+        return Metres(low.x_m, low.y_m), Metres(high.x_m, high.y_m)
+
+    return World(
+        id=world.id,
+        name=world.name,
+        agency=world.agency,
+        agencies=tuple(world.agencies),
+        start_unix_ms=world.start_unix_ms,
+        tick_hz=world.tick_hz,
+        regions=tuple(corners(region.bounds) for region in world.regions),
+    )

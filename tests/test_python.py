@@ -1,0 +1,232 @@
+"""The Python package, against real servers and gateways."""
+
+import os
+import re
+import signal
+import subprocess
+import sys
+import threading
+from itertools import islice
+
+import baton
+import pytest
+from baton import Area, Board, Coast, Drive, Goto, LonLat, Metres, Set, Spawn, Wander
+
+from conftest import PATIENCE_S, ROOT, eventually, free_ports
+
+README = re.findall(r"```python\n(.*?)```", (ROOT / "python/README.md").read_text(), re.DOTALL)
+
+
+@pytest.fixture
+def ours(gateway):
+    with baton.connect(gateway.url) as connection:
+        yield connection
+
+
+def run(code, gateway):
+    """Its lines of output."""
+    env = {**os.environ, "BATON_GATEWAY": gateway.address}
+    command = [sys.executable, "-c", code]
+    return subprocess.check_output(command, env=env, text=True, timeout=PATIENCE_S).splitlines()
+
+
+def until(watch, check):
+    """The first update that passes, within a minute of the world's time."""
+    for update in islice(watch, 20 * PATIENCE_S):
+        if check(update):
+            return update
+    pytest.fail("no update passed")
+
+
+def test_the_readme_spawns_routes_and_watches_in_ten_lines(gateway):
+    assert len(README[0].splitlines()) == 10
+    assert run(README[0], gateway)[-1].endswith("region 3, 2 handoffs")
+
+
+def test_the_readme_fills_a_bus(gateway):
+    lines = [line.split() for line in run(README[1], gateway)]
+    assert ["aboard", "39"] in lines and ["free", "1"] in lines
+
+
+def test_commands_in_bulk_are_answered_in_order_and_come_back_as_a_frame(make_world):
+    with baton.connect(make_world().gateway().address) as ours:
+        places = [Metres(n % 100 * 20, n // 100 * 16) for n in range(12_000)]
+        spawns = (Spawn("person", place, attributes=str(n)) for n, place in enumerate(places))
+        receipts = ours.send_all(spawns)
+        tick = max(receipt.tick for receipt in receipts)
+        frame = ours.snapshot(tick=tick)
+        assert frame.attrs["tick"] == tick and len(frame) == 12_000
+
+        frame = frame.loc[[receipt.id for receipt in receipts]]
+        assert list(map(Metres, frame.x_m, frame.y_m)) == places
+        assert list(frame.attributes) == [b"%d" % n for n in range(12_000)]
+        assert list(frame.region) == [receipt.region for receipt in receipts]
+        assert set(zip(frame.kind, frame.agency, frame.state, strict=True)) == {
+            ("person", "agency-0", "free")
+        }
+        assert frame.vehicle.isna().all()
+
+        corner = Area(Metres(0, 0), Metres(100, 32))
+        assert len(ours.snapshot(corner, tick=tick)) == 10
+        nothing = ours.snapshot(kinds=["fire"])
+        assert nothing.empty and list(nothing.columns) == list(frame.columns)
+
+
+def test_a_bad_command_holds_up_no_other_and_an_entity_obeys_in_order(ours):
+    truck = ours.spawn("vehicle", Metres(500, 500))
+    names = [Set(truck, f"name {n}") for n in range(3_000)]
+    answers = ours.try_all([*names[:2_500], Spawn("person", Metres(-1, 0)), *names[2_500:]])
+    assert isinstance(answers.pop(2_500), baton.InvalidError)
+    assert {answer.id for answer in answers} == {truck} and len(answers) == 3_000
+    assert ours.snapshot(tick=answers[-1].tick).attributes[truck] == b"name 2999"
+
+
+def test_every_plan_and_command_reaches_the_world(ours):
+    here, there = Metres(300, 300), LonLat(150.105, -33.495)
+    plans = [Goto(there), baton.Route([there]), Coast(90), Wander(5), baton.Patrol(here, there)]
+    plans += [baton.Orbit(there, 100), baton.Stop()]
+    receipts = ours.send_all(Spawn("aircraft", here, 0.5, plan) for plan in plans)
+    steered = ours.send(baton.Steer(receipts[2].id, 180))
+    frame = ours.snapshot(tick=steered.tick).loc[[receipt.id for receipt in receipts]]
+    assert list((frame.vx_mps != 0) | (frame.vy_mps != 0)) == [True] * 6 + [False]
+    assert frame.vy_mps[steered.id] == pytest.approx(-0.5)
+
+    def close(region):
+        return ours.try_all([baton.Close(region, ["fire"]), baton.Close(region, [])])[1]
+
+    answers = [close(region) for region in range(len(ours.world.regions))]
+    assert {type(answer) for answer in answers} == {baton.Receipt, baton.ForbiddenError}
+
+
+def test_riders_cross_with_another_agencys_bus_and_alight(world, ours):
+    stop, terminus = Metres(980, 200), Metres(1020, 200)
+    riders = [receipt.id for receipt in ours.send_all([Spawn("person", stop)] * 5)]
+    with baton.connect(world.gateway(agency="agency-1").address) as theirs:
+        bus = theirs.spawn("vehicle", stop)
+        boarded = ours.send_all(Board(rider, bus) for rider in riders)
+        with ours.watch() as watch:
+            until(watch, lambda update: update.tick >= max(each.tick for each in boarded))
+            theirs.route(bus, [terminus], speed_mps=40)
+
+            def has_arrived(update):
+                together = {update.entities[each].region for each in [bus, *riders]}
+                assert len(together) == 1
+                return update.entities[bus].metres == terminus
+
+            until(watch, has_arrived)
+    frame = ours.snapshot(tick=ours.alight(riders[0]).tick).loc[riders]
+    assert list(frame.state) == ["free"] + ["aboard"] * 4
+    assert list(frame.vehicle.fillna(-1)) == [-1] + [bus] * 4
+    assert set(zip(frame.x_m, frame.region, frame.hops, strict=True)) == {(1020, 1, 1)}
+
+
+def test_errors_say_what_to_change(world, ours):
+    person, bus = ours.spawn("person", Metres(10, 10)), ours.spawn("vehicle", Metres(900, 900))
+    with pytest.raises(baton.InvalidError, match="outside the world"):
+        ours.spawn("vehicle", Metres(2500, 40))
+    with pytest.raises(baton.InvalidError, match=r"write Metres\(x, y\) or LonLat"):
+        ours.spawn("vehicle", (10, 10))
+    with pytest.raises(baton.InvalidError, match="there are person, vehicle"):
+        ours.watch(kinds=["truck"])
+    with pytest.raises(baton.InvalidError, match="nobody"):
+        next(ours.watch(agencies=["nobody"]))
+    with pytest.raises(baton.InvalidError, match="tick"):
+        ours.snapshot(tick=10**9)
+    with pytest.raises(baton.ImpossibleError, match="100 m"):
+        ours.board(person, bus)
+    theirs = baton.connect(world.gateway(agency="agency-1").address)
+    with theirs, pytest.raises(baton.ForbiddenError, match="agency"):
+        theirs.retire(bus)
+    ours.retire(bus)
+    with pytest.raises(baton.NotFoundError, match="retired") as raised:
+        ours.send_all([Set(person, "Ann"), Drive(bus, 1, Coast(0))])
+    assert raised.value.__notes__ == ["That is command 1; 1 of 2 failed."]
+    with pytest.raises(baton.UnavailableError, match="is `baton gateway` running"):
+        baton.connect(f"127.0.0.1:{free_ports()}")
+
+
+def test_a_command_with_no_answer_is_not_called_a_failure(make_world):
+    world = make_world()
+    ours = baton.connect(world.gateway("--timeout", 1).address)
+    witness = baton.connect(world.gateway().address)
+    with ours, witness:
+        truck = witness.spawn("vehicle", Metres(10, 10))
+        for server in (0, 1):
+            world.servers[server].pause()
+        with pytest.raises(baton.OutcomeUnknownError, match="may still take effect"):
+            ours.send(Set(truck, "late"))
+        with pytest.raises(baton.UnavailableError, match="region"):
+            ours.snapshot()
+        for server in (0, 1):
+            world.servers[server].resume()
+        eventually(lambda: witness.find(truck).attributes == b"late", "the command's effect")
+
+
+def test_a_token_goes_over_tls(world, credentials):
+    tls = ["--tls-cert", credentials.certificate, "--tls-key", credentials.key]
+    address = world.gateway("--token-file", credentials.token_file, *tls).address
+    with baton.connect(address, token=credentials.token, ca_file=credentials.authority) as ours:
+        assert ours.world.agency == "agency-0"
+    with pytest.raises(baton.ForbiddenError, match="TOKEN"):
+        baton.connect(address, token="wrong", ca_file=credentials.authority)
+
+
+def test_a_watch_outlasts_its_gateway_and_any_thread_can_end_it(make_world):
+    world, listen = make_world(), ("--listen", f"127.0.0.1:{free_ports()}")
+    first = world.gateway(*listen)
+    with baton.connect(first.address) as ours, baton.connect(world.gateway().address) as other:
+        leaves, watch = ours.spawn("vehicle", Metres(10, 10)), ours.watch()
+        until(watch, lambda update: leaves in update.entities)
+        first.kill()
+        other.retire(leaves)
+        comes = other.spawn("vehicle", Metres(20, 20))
+        world.gateway(*listen)
+        assert list(until(watch, lambda update: comes in update.entities).entities) == [comes]
+
+        threading.Timer(0.2, watch.close).start()
+        assert len(list(islice(watch, 20 * PATIENCE_S))) < 20 * PATIENCE_S
+
+
+SIMULATOR = """
+import os, signal, baton
+
+with baton.connect() as gateway:
+    swarm = [baton.Spawn("vehicle", baton.Metres(1000, 1000), 30, baton.Wander(0.2), bytes(500))]
+    spawned = max(receipt.tick for receipt in gateway.send_all(swarm * 1000))
+    updates = (update for update in gateway.watch() if update.tick >= spawned)
+    next(updates)
+    os.kill(os.getpid(), signal.SIGSTOP)
+    wanted = int(input())
+    for update in updates:
+        assert len(update.entities) == 1000
+        if update.tick >= wanted:
+            print(sum(entity.hops for entity in update.entities.values()), update.tick)
+            break
+"""
+
+
+def test_a_slow_simulator_never_slows_a_tick(make_world):
+    """The slowest simulator is one that is frozen. If anything waited for it, this would hang."""
+    gateway = make_world().gateway()
+    env, pipe = {**os.environ, "BATON_GATEWAY": gateway.address}, subprocess.PIPE
+    frozen = subprocess.Popen([sys.executable, "-c", SIMULATOR], env=env, stdin=pipe, stdout=pipe)
+    try:
+        assert os.WIFSTOPPED(os.waitpid(frozen.pid, os.WUNTRACED)[1])
+        with baton.connect(gateway.address) as ours, ours.watch() as watch:
+            # More than all the buffers between the gateway and the simulator can hold.
+            unread = 0
+            for update in islice(watch, 20 * PATIENCE_S):
+                unread += sum(len(entity.attributes) for entity in update.changed)
+                if unread > 25e6 and not update.stale:
+                    break
+            assert unread > 25e6
+            due = ours.world.tick_due()
+            truck = next(iter(update.entities))
+            eventually(lambda: ours.send(Set(truck, "on time")).tick >= due, "the tick now due")
+
+            frozen.send_signal(signal.SIGCONT)
+            hops, tick = map(int, frozen.communicate(b"%d\n" % due, PATIENCE_S)[0].split())
+            assert hops == ours.snapshot(tick=tick).hops.sum() > 0
+    finally:
+        frozen.kill()
+        frozen.wait()
