@@ -1,0 +1,1 @@
+"""A fire evacuation, played by four agencies through their own gateways. See README.md."""
