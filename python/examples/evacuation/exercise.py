@@ -7,7 +7,7 @@ from itertools import dropwhile
 
 import numpy as np
 
-from baton import Command, Gateway, Receipt, Update
+from baton import Command, Gateway, Receipt, UnavailableError, Update
 
 from .agencies import Agency, Aviation, Council, FireService, Transport
 from .geo import globe
@@ -17,6 +17,7 @@ from .town import Rules, Town
 
 ACT_EVERY_TICKS = 5
 SAY_EVERY_S = 900
+STALE_TICKS_MAX = 6_000
 
 
 @dataclass(frozen=True)
@@ -96,7 +97,8 @@ class Exercise:
         mustered = council.world.tick_due() + 1
         dispatch = Dispatch()
         with council.watch() as watch:
-            for update in dropwhile(lambda early: early.stale or early.tick < mustered, watch):
+            updates = map(_unless_lost, watch)
+            for update in dropwhile(lambda early: early.stale or early.tick < mustered, updates):
                 self._roll_call.call(update)
                 now_s = (update.tick - first_tick) / council.world.tick_hz * self._rules.speed_up
                 if now_s < 0 or update.tick % ACT_EVERY_TICKS:
@@ -147,6 +149,13 @@ class Exercise:
             handoffs={str(agency): int(hops) for agency, hops in by_agency.sum().items()},
             roll=self._roll_call.roll,
         )
+
+
+def _unless_lost(update: Update) -> Update:
+    for region, tick in update.stale.items():
+        if update.tick - (tick or 0) > STALE_TICKS_MAX:
+            raise UnavailableError(f"region {region} has stopped: see the servers' logs")
+    return update
 
 
 def _travelling(update: Update) -> int:

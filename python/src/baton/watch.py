@@ -10,7 +10,7 @@ from typing import Self
 import grpc
 
 from .entities import Entity, decode_entity
-from .errors import from_call
+from .errors import UnavailableError, from_call
 from .v1 import gateway_pb2 as wire
 from .v1.gateway_pb2_grpc import GatewayStub
 
@@ -68,13 +68,15 @@ class Watch:
             try:
                 return self._apply(self._read_tick())
             except grpc.RpcError as error:
-                if self._closed.is_set():
-                    break
-                give_up = give_up or time.monotonic() + self._patience_s
-                if error.code() != grpc.StatusCode.UNAVAILABLE or time.monotonic() >= give_up:
-                    raise from_call(error, self._address) from None
-            self._closed.wait(RETRY_S)
-            self._call = self._stub.Watch(self._request)
+                failure = from_call(error, self._address)
+            except StopIteration:
+                failure = UnavailableError(f"the gateway at {self._address} ended the watch")
+            give_up = give_up or time.monotonic() + self._patience_s
+            is_final = not isinstance(failure, UnavailableError) or time.monotonic() >= give_up
+            if is_final and not self._closed.is_set():
+                raise failure
+            if not self._closed.wait(RETRY_S):
+                self._call = self._stub.Watch(self._request)
         self._call.cancel()
         raise StopIteration
 
