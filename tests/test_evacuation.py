@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 from types import SimpleNamespace
@@ -28,6 +29,7 @@ def evacuate(folder, *arguments):
     command = [sys.executable, EXAMPLES / "evacuate.py", "--baton", BATON, "--keep", folder]
     env = {**os.environ, "BATON_TOWN": ""}
     subprocess.run([*command, *map(str, arguments)], env=env, check=True, timeout=900)
+    shutil.rmtree(folder / "world" / "data")  # pytest would keep gigabytes of disks.
     outcome = SimpleNamespace(**json.loads((folder / "exercise.json").read_text()))
     assert outcome.roll["ticks_with_all"] == outcome.roll["ticks"] > 0
     assert outcome.found == outcome.spawned
