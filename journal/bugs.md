@@ -53,3 +53,61 @@
   booked as the leader's lateness. On a 30 ms network it used up the leader's credit in a second.
 - **Fix.** One round trip of asking is not held against the leader, and one agency's share of a block is
   never more than one `Want` can name.
+
+## A pause made a replica wait sixteen seconds for an answer
+
+- **Found** by simulator seed 161, at `0100d7c`: a region was still stalled 15 s after the healing.
+- **Cause.** The pulses that queued up during the pause all seemed to have taken seconds, and together they pushed
+  out every true sample of the round trip. A fetch was then given a deadline from that figure, and its source died.
+- **Fix.** Pulses that come in a heap count as one, and a deadline shrinks when the estimate does.
+
+## After an outage, ticks were trimmed before a waiting client could read them
+
+- **Found** by seeds 187 and 215, at `0100d7c`: a client that had never been cut off was told `Trimmed`.
+- **Cause.** `keep_ticks` was counted in the region's ticks alone. A region that catches up commits that many in a moment.
+- **Fix.** A block is also kept for that long by the clock, from when it was logged.
+
+## One replica with a certificate could halt its group
+
+- **Found** by seed 608, at `108acc2`.
+- **Cause.** One replica alone committed a height, showed its certificate, and lost its disk. A replica does not vote
+  at a height that is proven decided, so the others only asked for the block, from mates that had not committed it either.
+  They all held it, as their lock. One liar could have done this at will.
+- **Fix.** A certificate for the present height decides it, and the block comes from the ballot, the lock or a mate's.
+
+## A crash just after a round change halted a group
+
+- **Found** by seed 1356, at `108acc2`.
+- **Cause.** The votes that took a replica to a new round were logged with its prevote. A proposer signs its proposal
+  first. One that crashed in between came back in the new round with nothing to show why, and one of those votes had been a liar's, for it alone.
+- **Fix.** They are logged with the first thing that it signs in the round.
+
+## One failed disk job made an intact server give up its votes
+
+- **Found** by seeds 4969 and 6764, before `e63ee03`, and then again by a sweep of disk errors alone.
+- **Cause.** Jobs went on until the server noticed the failure. One old segment could stay while the next was removed, and
+  a hole in the log is damage.
+- **Fix.** No job runs after one has failed. A power loss could make the same hole, on every server at once, because
+  removing a file was not durable. That was found by reading, while writing the simulated disk.
+
+## A fork could go unnoticed for good, and stall a sound neighbour
+
+- **Found** by seeds 2346 and 4861, before `e63ee03`, and then by 3 of 300 seeds that were all forks.
+- **Cause.** Heads were compared by height, but two branches put different numbers of ticks in a block, and drift apart.
+  The one behind then took the other's checkpoint, and no trace was left. A neighbour whose replicas had
+  read different branches could agree on no block.
+- **Fix.** Two headers that share a tick are proof too, and heads are shown by tick, since both branches follow the clock.
+  A replica shows its head before it gives up its chain for a checkpoint. Then 1,000 of 1,000 such seeds passed.
+
+## An entity that crossed to and fro could never be commanded
+
+- **Found** by seed 2572, at `cf85f21`: five commands were unanswered after 15 s, one of them a `Retire`.
+- **Cause.** The entity patrolled over a border every two ticks. The client took two ticks to follow each `Crossing`.
+- **Fix.** After six copies, a command also goes to the other regions in which it has been tried.
+
+## The simulator blamed the servers for a rogue agency's own flood
+
+- **Found** by seed 3126. Seed 4853 had failed in the same way.
+- **Cause.** A flooding liar holds its agency's key, and spent that agency's quota. The same agency was one of those
+  that commanded, and its commands starved. Nothing promises otherwise: the simulator was wrong.
+- **Fix.** The agencies that command have no servers. Every one of their commands must still be answered.

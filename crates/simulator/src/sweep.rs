@@ -30,8 +30,8 @@ pub struct Summary {
     /// Of all the seeds that passed, in any order.
     pub digest: Hash,
     pub tally: Tally,
-    /// The longest that any world took to recover after the healing.
-    pub slowest_recovery: Duration,
+    /// The longest that any world took to recover after the healing, and its seed.
+    pub slowest_recovery: (Duration, u64),
 }
 
 /// A release build aborts once a panic's hook returns. So the hook reports, and does not return.
@@ -80,7 +80,7 @@ pub fn sweep(
         let (seed, result) = reported.recv_timeout(HUNG).unwrap_or_else(hung);
         running.retain(|other| *other != seed);
         match result {
-            Ok(passed) => summary.add(&passed),
+            Ok(passed) => summary.add(seed, &passed),
             Err(failure) => {
                 on_failure(seed, &failure);
                 summary.failures.insert(seed, failure);
@@ -90,10 +90,10 @@ pub fn sweep(
 }
 
 impl Summary {
-    fn add(&mut self, passed: &Passed) {
+    fn add(&mut self, seed: u64, passed: &Passed) {
         self.passed += 1;
         self.digest.0.iter_mut().zip(passed.digest.0).for_each(|(byte, other)| *byte ^= other);
         self.tally += &passed.tally;
-        self.slowest_recovery = self.slowest_recovery.max(passed.recovery);
+        self.slowest_recovery = self.slowest_recovery.max((passed.recovery, seed));
     }
 }

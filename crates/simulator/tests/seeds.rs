@@ -1,8 +1,13 @@
-//! A few hundred seeds, and the same run from the same seed.
+//! A few hundred seeds, every seed that ever failed, and the same run from the same seed.
 
 use std::thread;
 
 use baton_simulator::{Summary, simulate, sweep};
+
+/// `journal/bugs.md` says what each found. Any change to the system or to the draws can steer a
+/// seed away from its bug, so these are a cheap second look, and no substitute for a long sweep.
+const ONCE_FAILED: &[u64] =
+    &[161, 187, 215, 608, 1_356, 2_346, 2_572, 3_126, 4_853, 4_861, 4_969, 6_764];
 
 fn pass(seeds: impl IntoIterator<Item = u64>) -> Summary {
     let summary = sweep(seeds, thread::available_parallelism().unwrap(), |seed, failure| {
@@ -13,8 +18,18 @@ fn pass(seeds: impl IntoIterator<Item = u64>) -> Summary {
 }
 
 #[test]
-fn the_first_seeds_pass() {
-    assert_eq!(pass(0..150).passed, 150);
+fn the_first_seeds_pass_and_meet_every_fault() {
+    let summary = pass(0..300);
+    assert_eq!(summary.passed, 300);
+    for (name, count) in summary.tally.counts() {
+        let is_drawn = name.starts_with("fault.") || name.starts_with("plot.");
+        assert!(count > 0 || !is_drawn, "{name} never happened");
+    }
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    assert_eq!(pass(ONCE_FAILED.iter().copied()).passed, ONCE_FAILED.len() as u64);
 }
 
 #[test]

@@ -43,6 +43,7 @@ struct Simulated {
     failed: BTreeMap<u64, String>,
     digest: Hash,
     slowest_recovery_ms: u128,
+    slowest_seed: u64,
     counts: BTreeMap<String, u64>,
 }
 
@@ -60,7 +61,8 @@ impl Simulate {
             passed: summary.passed,
             failed: summary.failures.iter().map(|(seed, why)| (*seed, why.to_string())).collect(),
             digest: summary.digest,
-            slowest_recovery_ms: summary.slowest_recovery.as_millis(),
+            slowest_recovery_ms: summary.slowest_recovery.0.as_millis(),
+            slowest_seed: summary.slowest_recovery.1,
             counts: summary.tally.counts().collect(),
         })?;
         Ok(exit_code(summary.failures.is_empty()))
@@ -74,7 +76,11 @@ impl fmt::Display for Simulated {
         if self.passed > 1 && !missed.is_empty() {
             writeln!(f, "NEVER REACHED\t{}", listed(missed.iter().map(|(name, _)| name)))?;
         }
-        writeln!(f, "slowest recovery\t{} ms", self.slowest_recovery_ms)?;
+        writeln!(
+            f,
+            "slowest recovery\t{} ms, in seed {}",
+            self.slowest_recovery_ms, self.slowest_seed
+        )?;
         writeln!(f, "digest\t{:.16}", self.digest)?;
         writeln!(f, "passed\t{}", self.passed)?;
         if self.failed.is_empty() {
