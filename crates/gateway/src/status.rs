@@ -134,7 +134,8 @@ fn region(
         };
         let (held, open) = (vouched(|it| it.held)?, vouched(|it| it.open)?);
         let (to, frozen) = (neighbour.0.into(), vouched(|it| it.frozen.into())? > 0);
-        (held > 0 || frozen).then_some(api::HeldBorder { to, held, open, frozen })
+        let overdue = vouched(|it| it.overdue.into())? > 0;
+        (held > 0 || overdue || frozen).then_some(api::HeldBorder { to, held, open, frozen })
     };
     let backers = |seat: &Seat| replicas.iter().filter(|it| it.leader == *seat).count();
     let leader = replicas.iter().map(|it| it.leader).max_by_key(backers);
@@ -166,7 +167,13 @@ mod tests {
             leader: Seat(leader),
             leader_changes: 0,
             entities,
-            borders: vec![BorderStatus { neighbour: RegionId(1), open: 0, held, frozen: false }],
+            borders: vec![BorderStatus {
+                neighbour: RegionId(1),
+                open: 0,
+                held,
+                overdue: false,
+                frozen: false,
+            }],
         };
         Some(Report { replicas: vec![replica; 3], convictions: Vec::new(), false_evidence: 0 })
     }

@@ -144,5 +144,7 @@ pub struct BorderStatus {
     /// Releases that are not settled, and entities that wait for room.
     pub open: u64,
     pub held: u64,
+    /// H5: a release has waited so long for its verdict that whoever comes next is held.
+    pub overdue: bool,
     pub frozen: bool,
 }

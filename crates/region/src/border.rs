@@ -112,12 +112,16 @@ impl Border {
 
     /// H5.
     pub fn has_room(&self, limits: &Limits, now: Tick) -> bool {
-        let overdue = |oldest: &Hashed<Batch>| now.since(oldest.tick) >= limits.open_ticks;
         !self.staged.frozen
             && self.open_count() < limits.open_releases.into()
-            && !self.batch(self.staged.open_batch).is_some_and(overdue)
+            && !self.is_overdue(limits, now)
             && self.releases.len() < BATCH_RELEASES_MAX
             && self.release_bytes < BATCH_BYTES_FULL
+    }
+
+    pub fn is_overdue(&self, limits: &Limits, now: Tick) -> bool {
+        let oldest = self.batch(self.staged.open_batch);
+        oldest.is_some_and(|oldest| now.since(oldest.tick) >= limits.open_ticks)
     }
 
     /// The number that our next release will have.

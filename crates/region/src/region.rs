@@ -184,7 +184,8 @@ impl Region {
         let status = |border: &Border| {
             let BorderState { neighbour, frozen, .. } = *border.state();
             let held = self.state.population.held_count(neighbour);
-            BorderStatus { neighbour, open: border.open_count(), held, frozen }
+            let overdue = border.is_overdue(&self.world.limits, self.tip.tick);
+            BorderStatus { neighbour, open: border.open_count(), held, overdue, frozen }
         };
         self.state.borders.iter().map(status).collect()
     }

@@ -138,9 +138,18 @@ fn no_timer_returns_an_entity_and_a_late_one_goes_on_from_where_it_froze() {
 }
 
 #[test]
+fn a_border_is_overdue_even_with_nobody_held_behind_its_release() {
+    let mut land = Land::with(&[eastbound(Person, 1)], |charter| charter.limits.open_ticks = 4);
+    land.cut.insert((A, B));
+    land.run(5);
+    let status = BorderStatus { neighbour: B, open: 1, held: 0, overdue: true, frozen: false };
+    assert_eq!(land.regions[0].border_statuses()[0], status);
+}
+
+#[test]
 fn a_held_entity_crosses_when_there_is_room_and_does_not_teleport() {
     let mut land = jammed();
-    let status = BorderStatus { neighbour: B, open: 1, held: 1, frozen: false };
+    let status = BorderStatus { neighbour: B, open: 1, held: 1, overdue: false, frozen: false };
     assert_eq!(land.regions[0].border_statuses()[0], status);
     land.cut.clear();
     land.run(3);

@@ -12,7 +12,13 @@ fn report(standing: Standing, tick: u32, held: u64) -> Report {
         leader: Seat(1),
         leader_changes: 0,
         entities: 5,
-        borders: vec![BorderStatus { neighbour: RegionId(1), open: 0, held, frozen: false }],
+        borders: vec![BorderStatus {
+            neighbour: RegionId(1),
+            open: 0,
+            held,
+            overdue: false,
+            frozen: false,
+        }],
     };
     Report { replicas: vec![replica], convictions: Vec::new(), false_evidence: 0 }
 }

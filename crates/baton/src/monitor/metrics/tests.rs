@@ -19,7 +19,13 @@ fn reading(fixture: &Fixture, standing: Standing, tick: u32) -> Reading {
         leader: Seat(1),
         leader_changes: 4,
         entities: 9,
-        borders: vec![BorderStatus { neighbour: RegionId(1), open: 7, held: 6, frozen: true }],
+        borders: vec![BorderStatus {
+            neighbour: RegionId(1),
+            open: 7,
+            held: 6,
+            overdue: true,
+            frozen: true,
+        }],
     };
     let evidence = vec![Evidence::Equivocation(Box::new([say(None), say(Some(Hash([1; 32])))]))];
     Reading {
