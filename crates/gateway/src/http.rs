@@ -19,7 +19,7 @@ use baton_protocol::{Tick, World};
 use futures_util::{Stream, StreamExt, stream};
 pub use request::Params;
 use request::Payload;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::{
     Gateway,
@@ -33,7 +33,7 @@ use crate::{
 
 type Shared = State<Arc<Gateway>>;
 
-pub fn routes(gateway: Arc<Gateway>, web: Option<PathBuf>) -> Router {
+pub fn routes(gateway: Arc<Gateway>, web: Option<PathBuf>, backdrop: Option<Value>) -> Router {
     let no_route = async |uri: Uri| {
         Code::NotFound.because(format!("there is no {}: see docs/gateway.md", uri.path()))
     };
@@ -50,6 +50,7 @@ pub fn routes(gateway: Arc<Gateway>, web: Option<PathBuf>) -> Router {
         .route("/v1/cot", get(cursor_on_target))
         .route("/v1/view", get(map::view))
         .route("/v1/density", get(map::density))
+        .route("/v1/backdrop.geojson", map::backdrop(backdrop))
         .route("/v1/{*other}", any(no_route))
         .route("/healthz", get(health))
         .route("/metrics", get(scrape))

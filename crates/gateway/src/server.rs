@@ -35,6 +35,8 @@ pub struct Settings {
     pub tls: Option<Tls>,
     /// The map's files. The default is the `web/dist` beside the build.
     pub web: Option<PathBuf>,
+    /// GeoJSON for the map to draw under the entities.
+    pub backdrop: Option<serde_json::Value>,
     pub cot: Option<Cot>,
     /// The caller's own, behind the same guard.
     pub routes: Router,
@@ -72,7 +74,15 @@ pub enum StartError {
 
 impl Settings {
     pub fn new(listen: SocketAddr) -> Self {
-        Self { listen, token: None, tls: None, web: None, cot: None, routes: Router::new() }
+        Self {
+            listen,
+            token: None,
+            tls: None,
+            web: None,
+            backdrop: None,
+            cot: None,
+            routes: Router::new(),
+        }
     }
 
     fn check(&self) -> Result<(), StartError> {
@@ -106,13 +116,13 @@ pub struct Server {
 impl Server {
     pub fn start(gateway: Arc<Gateway>, settings: Settings) -> Result<Self, StartError> {
         settings.check()?;
-        let Settings { listen, token, tls, web, cot, routes } = settings;
+        let Settings { listen, token, tls, web, backdrop, cot, routes } = settings;
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let runtime = runtime.worker_threads(WORKER_THREADS).enable_all().build()?;
         let inside = runtime.enter();
         let cot_address = cot.map(|cot| start_cot(&gateway, &cot, tls.as_ref())).transpose()?;
 
-        let app = http::routes(gateway.clone(), web)
+        let app = http::routes(gateway.clone(), web, backdrop)
             .merge(grpc::routes(gateway.clone()))
             .merge(routes)
             .layer(middleware::from_fn_with_state(Guard::new(token.as_deref()), guard::admit))

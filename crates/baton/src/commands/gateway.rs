@@ -4,11 +4,11 @@ use std::{
     fs,
     io::{self, Write},
     net::SocketAddr,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::ExitCode,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use baton_gateway::{Cot, Server, Settings, Tls};
 
 use crate::{connection::Connection, stop};
@@ -38,6 +38,9 @@ pub struct Gateway {
     /// The map's files [default: the web/dist beside the build]
     #[arg(long, value_name = "FOLDER")]
     web: Option<PathBuf>,
+    /// GeoJSON of roads, water and names for the map to draw under the entities: see docs/map.md
+    #[arg(long, value_name = "FILE")]
+    backdrop: Option<PathBuf>,
     /// Also stream Cursor-on-Target here, over TCP. Beyond loopback it needs --cot-client-ca
     #[arg(long, value_name = "IP:PORT")]
     cot: Option<SocketAddr>,
@@ -61,6 +64,7 @@ impl Gateway {
             token: self.token_file.map(read).transpose()?.map(|token| token.trim().to_owned()),
             tls: self.tls_cert.zip(self.tls_key).map(|(certificate, key)| Tls { certificate, key }),
             web: self.web,
+            backdrop: self.backdrop.as_deref().map(read_backdrop).transpose()?,
             cot: self.cot.map(|listen| Cot {
                 listen,
                 filter: self.cot_filter.unwrap_or_default(),
@@ -83,4 +87,12 @@ impl Gateway {
         server.wait()?;
         Ok(ExitCode::SUCCESS)
     }
+}
+
+fn read_backdrop(path: &Path) -> Result<serde_json::Value> {
+    let name = || path.display().to_string();
+    let json: serde_json::Value =
+        serde_json::from_slice(&fs::read(path).with_context(name)?).with_context(name)?;
+    ensure!(json["features"].is_array(), "{}: expected a GeoJSON FeatureCollection", name());
+    Ok(json)
 }

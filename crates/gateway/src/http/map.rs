@@ -4,12 +4,14 @@ use std::path::PathBuf;
 
 use axum::{
     Json, Router,
+    body::Bytes,
     extract::State,
     http::{StatusCode, Uri, header::CONTENT_TYPE},
     response::{Html, IntoResponse, Response},
-    routing::get,
+    routing::{MethodRouter, get},
 };
 use baton_protocol::{Velocity, World};
+use serde_json::{Value, json};
 use tower_http::services::ServeDir;
 
 use super::{Params, Shared};
@@ -42,6 +44,13 @@ pub fn files(folder: Option<PathBuf>) -> Router {
         Some(folder) => Router::new().fallback_service(ServeDir::new(folder).fallback(unbuilt)),
         None => Router::new().fallback_service(unbuilt),
     }
+}
+
+/// With none given, it has no features.
+pub fn backdrop<S: Clone + Send + Sync + 'static>(given: Option<Value>) -> MethodRouter<S> {
+    let features = given.unwrap_or_else(|| json!({"type": "FeatureCollection", "features": []}));
+    let bytes = Bytes::from(features.to_string());
+    get(async move || ([(CONTENT_TYPE, "application/geo+json")], bytes))
 }
 
 /// The program is `target/PROFILE/baton` in a checkout, or has a `web` folder next to it.

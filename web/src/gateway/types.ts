@@ -1,0 +1,127 @@
+/** The gateway's JSON, as far as the map reads it. `proto/` says what each field means. */
+
+export const KINDS = ["person", "vehicle", "aircraft", "fire"] as const;
+export type Kind = (typeof KINDS)[number];
+
+export interface Place {
+  x_m: number;
+  y_m: number;
+  lon: number;
+  lat: number;
+}
+
+export interface Area {
+  south_west: Place;
+  north_east: Place;
+}
+
+export interface Server {
+  server: number;
+  agency: string;
+}
+
+export interface Region {
+  region: number;
+  bounds: Area;
+  group: Server[];
+}
+
+export interface World {
+  id: string;
+  name: string;
+  agency: string;
+  start_unix_ms: number;
+  tick_hz: number;
+  f: number;
+  bounds: Area;
+  agencies: string[];
+  servers: Server[];
+  regions: Region[];
+}
+
+export interface HeldBorder {
+  to: number;
+  held: number;
+  open: number;
+  frozen: boolean;
+}
+
+export interface RegionStatus {
+  region: number;
+  health: "ok" | "lagging" | "no_quorum" | "unreachable";
+  lag_ms: number | null;
+  leader: Server | null;
+  entities: number | null;
+  held_borders: HeldBorder[];
+}
+
+export interface Evidence {
+  region: number;
+  offence: string;
+  culprits: Server[];
+  seen_tick: number;
+}
+
+export interface Status {
+  tick_due: number;
+  regions: RegionStatus[];
+  unreachable: Server[];
+  evidence: Evidence[];
+}
+
+export interface Entity extends Place {
+  id: number;
+  kind: Kind;
+  agency: string;
+  region: number;
+  tick: number;
+  vx_mps: number;
+  vy_mps: number;
+  state: "free" | "crossing" | "held" | "refused" | "aboard";
+  to: number | null;
+  vehicle: number | null;
+  hops: number;
+  attributes: string;
+}
+
+export interface Certificate {
+  region: number;
+  tick: number;
+  header: string;
+  signers: Server[];
+}
+
+export interface Handoff {
+  number: number;
+  release: Certificate;
+  accept: Certificate;
+}
+
+export interface Found {
+  entity: Entity;
+  owners: Server[];
+  handoffs: Handoff[];
+}
+
+export interface Density {
+  bbox: [number, number, number, number];
+  bbox_m: [number, number, number, number];
+  columns: number;
+  rows: number;
+  counts: number[];
+  fire: number[];
+  regions: { region: number; tick: number; live: boolean }[];
+  loading: number[];
+}
+
+/** Only `baton demo` has this. */
+export interface Demo {
+  /** The stunts that are going on, and so cannot be started. */
+  busy: Stunt[];
+  /** What is being done to the world now. */
+  doing: string[];
+  finishing: boolean;
+  verdict: { ok: boolean; summary: string } | null;
+}
+
+export type Stunt = "stampede" | "lie" | "cut";

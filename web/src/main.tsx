@@ -1,0 +1,82 @@
+/** The page: waits for the gateway, then lays out the map and its panels. */
+
+import "@fontsource-variable/inter/wght.css";
+import "maplibre-gl/dist/maplibre-gl.css";
+import "./style/page.css";
+import "./style/map.css";
+import "./style/panels.css";
+import type { FeatureCollection } from "geojson";
+import type { MapLibreMap } from "maplibre-gl";
+import { render } from "preact";
+import { useEffect, useRef, useState } from "preact/hooks";
+import { getJson, poll } from "./gateway/http";
+import type { Demo, Status, World } from "./gateway/types";
+import { openMap } from "./map/canvas";
+import { Labels } from "./map/Labels";
+import { Picture } from "./model/picture";
+import { DemoControls } from "./panels/DemoControls";
+import { EntityCard } from "./panels/EntityCard";
+import { Header } from "./panels/Header";
+import { Legend } from "./panels/Legend";
+import { Log } from "./panels/Log";
+import { Liars, Servers } from "./panels/Servers";
+
+interface Props {
+  picture: Picture;
+  backdrop: FeatureCollection;
+}
+
+function MapPane({ picture, backdrop }: Props) {
+  const container = useRef<HTMLDivElement>(null);
+  const [map, setMap] = useState<MapLibreMap | null>(null);
+  const [problem, setProblem] = useState<string | null>(null);
+  useEffect(() => {
+    try {
+      if (container.current) setMap(openMap(container.current, picture, backdrop));
+    } catch (error) {
+      setProblem(`The map needs WebGL 2, and could not start: ${error}`);
+    }
+  }, [picture, backdrop]);
+  return (
+    <main>
+      <div class="canvas" ref={container} />
+      {map && <Labels {...{ picture, map, backdrop }} />}
+      {problem && <p class="notice">{problem}</p>}
+    </main>
+  );
+}
+
+function Page({ picture, backdrop, demo }: Props & { demo: Demo | null }) {
+  return (
+    <>
+      <Header picture={picture} />
+      <MapPane picture={picture} backdrop={backdrop} />
+      <Legend picture={picture} />
+      <aside>
+        {demo && <DemoControls first={demo} />}
+        <Liars picture={picture} />
+        <EntityCard picture={picture} />
+        <Servers picture={picture} />
+        <Log picture={picture} />
+      </aside>
+    </>
+  );
+}
+
+const stopWaiting = poll({
+  everyMs: 1000,
+  ask: () =>
+    Promise.all([
+      getJson<World>("v1/world"),
+      getJson<Status>("v1/status"),
+      getJson<FeatureCollection>("v1/backdrop.geojson"),
+      getJson<Demo>("demo").catch(() => null),
+    ]),
+  take: ([world, status, backdrop, demo]) => {
+    stopWaiting();
+    document.title = `${world.name} · Baton`;
+    render(<Page picture={new Picture(world, status)} {...{ backdrop, demo }} />, document.body);
+  },
+  fail: (problem) =>
+    render(<p class="notice">Waiting for the gateway: {problem}</p>, document.body),
+});

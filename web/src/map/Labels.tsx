@@ -1,0 +1,95 @@
+/** The words on the map, and the hatching of stale regions. They are HTML, so no glyphs are needed. */
+
+import type { FeatureCollection } from "geojson";
+import type { MapLibreMap } from "maplibre-gl";
+import type { Region } from "../gateway/types";
+import { CONDITION_WORDS } from "../model/condition";
+import { type Box, boxOf, degreesOf, overlap, type Pair } from "../model/geometry";
+import type { Picture } from "../model/picture";
+import { figure, lag } from "../model/words";
+import { ServerTag } from "../panels/ServerTag";
+import { borderOf } from "./borders";
+
+/** The least width of a region on the screen for its whole label, and for its number and lag. */
+const FULL_LABEL_PX = 210;
+const SHORT_LABEL_PX = 64;
+/** A held border has its count on it if it is this long. */
+const HOLD_LABEL_PX = 110;
+
+interface Props {
+  picture: Picture;
+  map: MapLibreMap;
+}
+
+export function Labels({ picture, map, backdrop }: Props & { backdrop: FeatureCollection }) {
+  const box = picture.camera.value?.box;
+  const shown = picture.world.regions.filter(({ bounds }) => box && overlap(boxOf(bounds), box));
+  const names = backdrop.features.map(({ geometry, properties }) => {
+    if (geometry?.type !== "Point" || !properties?.name) return null;
+    const { x, y } = map.project(geometry.coordinates as Pair);
+    return (
+      <span class="place" key={`${geometry.coordinates}`} style={pixels({ left: x, top: y })}>
+        {String(properties.name)}
+      </span>
+    );
+  });
+  return (
+    <div class="labels">
+      {names}
+      {shown.map((region) => (
+        <RegionLabel key={region.region} {...{ picture, map, region }} />
+      ))}
+      {picture.holds.value.map((hold) => {
+        const { left, top, width, height } = onScreen(map, borderOf(picture.world, hold));
+        const middle = { left: left + width / 2, top: top + height / 2 };
+        return (
+          width + height >= HOLD_LABEL_PX && (
+            <span class="hold" key={`${hold.between}`} style={pixels(middle)}>
+              {hold.frozen ? "frozen" : `${figure(hold.waiting)} held`}
+            </span>
+          )
+        );
+      })}
+    </div>
+  );
+}
+
+function RegionLabel({ picture, map, region: { region, bounds } }: Props & { region: Region }) {
+  const place = onScreen(map, degreesOf(bounds));
+  const condition = picture.conditions.value[region];
+  const { leader, lag_ms } = picture.status.value.regions[region];
+  const isOwner = picture.found.value?.entity.region === region;
+  const isKnown = condition !== "silent" && lag_ms !== null;
+  if (condition === "ok" && place.width < SHORT_LABEL_PX) return null;
+  return (
+    <div
+      class={`region ${condition === "ok" ? "live" : "stale"} ${isOwner ? "owner" : ""}`}
+      style={pixels(place)}
+      data-region={region}
+    >
+      {place.width >= SHORT_LABEL_PX && (
+        <span class={`tag ${place.width < FULL_LABEL_PX ? "short" : ""}`}>
+          <b>{region}</b>
+          {isKnown && leader && <ServerTag picture={picture} server={leader} />}
+          {isKnown && <span class="lag">{lag(lag_ms)}</span>}
+        </span>
+      )}
+      {condition !== "ok" && place.width >= FULL_LABEL_PX && (
+        <span class="why">stale: {CONDITION_WORDS[condition]}</span>
+      )}
+    </div>
+  );
+}
+
+function pixels(lengths: Record<string, number>): Record<string, string> {
+  return Object.fromEntries(Object.entries(lengths).map(([name, px]) => [name, `${px}px`]));
+}
+
+/** The part of a box that is on the screen, so that a region's label stays in sight. */
+function onScreen(map: MapLibreMap, [west, south, east, north]: Box) {
+  const [a, b] = [map.project([west, north]), map.project([east, south])];
+  const { width, height } = map.getCanvas().style;
+  const screen: Box = [-2, -2, Number.parseFloat(width) + 2, Number.parseFloat(height) + 2];
+  const [left, top, right, bottom] = overlap([a.x, a.y, b.x, b.y], screen) ?? [0, 0, 0, 0];
+  return { left, top, width: right - left, height: bottom - top };
+}

@@ -1,0 +1,74 @@
+/** Puts MapLibre and deck.gl on the page. MapLibre has the camera and the ground, which are still. */
+
+import type { Layer } from "@deck.gl/core";
+import { MapLibreOverlay } from "@deck.gl/maplibre";
+import { computed } from "@preact/signals";
+import type { FeatureCollection } from "geojson";
+import { MapLibreMap, NavigationControl, ScaleControl, setWorkerUrl } from "maplibre-gl";
+import workerUrl from "maplibre-gl/dist/maplibre-gl-worker.mjs?worker&url";
+import { degreesOf, type Pair } from "../model/geometry";
+import type { Picture } from "../model/picture";
+import { holdLayers, outlineLayer } from "./borders";
+import { densityLayer } from "./density";
+import { entityLayers } from "./entities";
+import { groundStyle } from "./ground";
+
+/** How near a click must be to an entity. */
+const REACH_PX = 28;
+
+export function openMap(container: HTMLElement, picture: Picture, backdrop: FeatureCollection) {
+  setWorkerUrl(workerUrl);
+  const map = new MapLibreMap({
+    container,
+    style: groundStyle(picture.world, backdrop),
+    // The camera is kept in the address, so that a wall can be set to one place.
+    hash: true,
+    ...(location.hash ? {} : { bounds: degreesOf(picture.world.bounds) }),
+    fitBoundsOptions: { padding: 14 },
+    attributionControl: false,
+    renderWorldCopies: false,
+    dragRotate: false,
+    maxPitch: 0,
+    maxZoom: 20,
+  });
+  // North stays up: the box that is fetched, and the labels, rely on it.
+  map.touchZoomRotate.disableRotation();
+  map.keyboard.disableRotation();
+  map.addControl(new ScaleControl(), "bottom-right");
+  map.addControl(new NavigationControl({ showCompass: false }), "bottom-right");
+
+  const look = () => {
+    const corners = map.getBounds().toArray() as Pair[];
+    const [[west, south], [east, north]] = corners.map((at) => picture.projection.metres(at));
+    const metresPerPixel = (east - west) / container.clientWidth;
+    picture.camera.value = { box: [west, south, east, north], metresPerPixel };
+  };
+  look();
+  map.on("move", look);
+  map.on("click", ({ lngLat }) => {
+    const at = picture.projection.metres(lngLat.toArray());
+    const reachM = REACH_PX * (picture.camera.value?.metresPerPixel ?? 0);
+    picture.selected.value =
+      picture.reckoning.value?.nearest(at, reachM, performance.now()) ?? null;
+  });
+  animate(map, picture);
+  return map;
+}
+
+function animate(map: MapLibreMap, picture: Picture) {
+  const overlay = new MapLibreOverlay({ deviceProps: { webgl: { antialias: false } } });
+  map.addControl(overlay);
+  const moving = entityLayers(picture);
+  const density = computed(() => picture.density.value && densityLayer(picture.density.value));
+  const outlines = outlineLayer(picture.world);
+  const held = computed(() => holdLayers(picture.world, picture.holds.value));
+  let shown: Layer[] = [];
+  const frame = () => {
+    const layers = [density.value ?? [], outlines, moving(performance.now()), held.value].flat();
+    // Setting them draws them, and density stands still for a second at a time.
+    if (layers.some((layer, n) => layer !== shown[n])) overlay.setProps({ layers });
+    shown = layers;
+    requestAnimationFrame(frame);
+  };
+  frame();
+}

@@ -1,0 +1,70 @@
+/** The entities of one kind in a view, as the arrays that the graphics card draws from. */
+
+import { KINDS, type Kind } from "../gateway/types";
+import { STALE, State, type View } from "../gateway/view";
+import type { Condition } from "../model/condition";
+import type { Pair } from "../model/geometry";
+import { isWaiting, type Positions } from "../model/reckoning";
+import { agencyColour, FIRE, HELD, PERSON, type Rgb, STALE_GREY } from "./palette";
+
+/** An agency with no more vehicles in view than this has them drawn larger: engines among cars. */
+const FEW = 120;
+const FEW_SCALE = 2.1;
+
+const PARKED_SCALE = 0.7;
+const PARKED_ALPHA = 70;
+
+export class Flock {
+  readonly length: number;
+  readonly attributes;
+  private readonly rows: number[] = [];
+
+  constructor(view: View, kind: Kind, conditions: Condition[]) {
+    const code = KINDS.indexOf(kind) + 1;
+    const heads: number[] = [];
+    for (let row = 0; row < view.kind.length; row++) {
+      if (view.kind[row] !== code || view.state[row] % STALE === State.aboard) continue;
+      this.rows.push(row);
+      heads[view.agency[row]] = (heads[view.agency[row]] ?? 0) + 1;
+    }
+    const isFew = (row: number) => kind === "vehicle" && heads[view.agency[row]] <= FEW;
+    // The few come last, and so on top.
+    this.rows = [...this.rows.filter((row) => !isFew(row)), ...this.rows.filter(isFew)];
+
+    this.length = this.rows.length;
+    const colours = new Uint8Array(4 * this.length).fill(255);
+    const [angles, sizes] = [new Float32Array(this.length), new Float32Array(this.length)];
+    this.rows.forEach((row, n) => {
+      const isStale = view.state[row] >= STALE || conditions[view.region[row]] !== "ok";
+      colours.set(isStale ? STALE_GREY : liveColour(view, row, kind), 4 * n);
+      angles[n] = (Math.atan2(-view.vx[row], view.vy[row]) * 180) / Math.PI;
+      const isParked = kind === "vehicle" && view.vx[row] === 0 && view.vy[row] === 0;
+      const recedes = isParked && !isFew(row) && view.state[row] === State.free;
+      sizes[n] = isFew(row) ? FEW_SCALE : recedes ? PARKED_SCALE : 1;
+      if (recedes) colours[4 * n + 3] = PARKED_ALPHA;
+    });
+    this.attributes = {
+      getPosition: { value: new Float32Array(2 * this.length), size: 2 },
+      getColor: { value: colours, size: 4, normalized: true },
+      getAngle: { value: angles, size: 1 },
+      getSize: { value: sizes, size: 1 },
+    };
+  }
+
+  /** In degrees from the world's corner: whole longitudes are too coarse in 32 bits. */
+  moveTo(positions: Positions, [east, north]: Pair) {
+    const { value, size } = this.attributes.getPosition;
+    for (let n = 0; n < this.length; n++) {
+      value[2 * n] = positions.x(this.rows[n]) * east;
+      value[2 * n + 1] = positions.y(this.rows[n]) * north;
+    }
+    // deck.gl uploads an attribute again when its wrapper is new.
+    this.attributes.getPosition = { value, size };
+  }
+}
+
+function liveColour(view: View, row: number, kind: Kind): Rgb {
+  if (isWaiting(view.state[row])) return HELD;
+  if (kind === "person") return PERSON;
+  return kind === "fire" ? FIRE : agencyColour(view.agency[row]);
+}

@@ -1,0 +1,48 @@
+/** What a controller is told about the regions and borders. Nothing is called live on old word. */
+
+import type { RegionStatus, Status } from "../gateway/types";
+
+/** `silent`: the gateway itself is not answering. `behind`: it answers, but without this region. */
+export type Condition = RegionStatus["health"] | "behind" | "silent";
+
+export const CONDITION_WORDS: Record<Condition, string> = {
+  ok: "live",
+  lagging: "lagging",
+  no_quorum: "no quorum",
+  unreachable: "unreachable",
+  behind: "not heard from",
+  silent: "no contact",
+};
+
+/** By region. `unheard` are those that the newest view calls stale. */
+export function conditions(status: Status, inContact: boolean, unheard: number[]): Condition[] {
+  return status.regions.map(({ region, health }) => {
+    if (!inContact) return "silent";
+    return health === "ok" && unheard.includes(region) ? "behind" : health;
+  });
+}
+
+/** Both directions of a border at once. */
+export interface Hold {
+  between: [number, number];
+  waiting: number;
+  frozen: boolean;
+}
+
+export function holds(status: Status): Hold[] {
+  const found = new Map<string, Hold>();
+  for (const { region, held_borders } of status.regions) {
+    for (const { to, held, open, frozen } of held_borders) {
+      const between: Hold["between"] = [Math.min(region, to), Math.max(region, to)];
+      const hold = found.get(`${between}`) ?? { between, waiting: 0, frozen: false };
+      hold.waiting += held + open;
+      hold.frozen ||= frozen;
+      found.set(`${between}`, hold);
+    }
+  }
+  return [...found.values()];
+}
+
+export function liars(status: Status): Set<number> {
+  return new Set(status.evidence.flatMap(({ culprits }) => culprits.map(({ server }) => server)));
+}

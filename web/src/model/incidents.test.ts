@@ -1,0 +1,46 @@
+import { expect, test } from "vitest";
+import type { RegionStatus, Status } from "../gateway/types";
+import { conditions, holds } from "./condition";
+import { incidents } from "./incidents";
+
+const POLICE = { server: 0, agency: "police" };
+const FIRE = { server: 1, agency: "fire" };
+
+function status(changes: Partial<RegionStatus>[], more: Partial<Status> = {}): Status {
+  const well = { health: "ok" as const, lag_ms: 0, leader: POLICE, entities: 5, held_borders: [] };
+  const regions = [0, 1].map((region) => ({ region, ...well, ...changes[region] }));
+  return { tick_due: 40, regions, unreachable: [], evidence: [], ...more };
+}
+
+const told = (before: Status | null, now: Status) => incidents(before, now).map(({ text }) => text);
+const heldTo = (to: number) => ({ held_borders: [{ to, held: 3, open: 1, frozen: false }] });
+
+test("a region is live only if the status, the view and the gateway all are", () => {
+  expect(conditions(status([]), true, [1])).toEqual(["ok", "behind"]);
+  expect(conditions(status([{ health: "no_quorum" }]), true, [])).toEqual(["no_quorum", "ok"]);
+  expect(conditions(status([]), false, [])).toEqual(["silent", "silent"]);
+});
+
+test("a border's two directions are one hold", () => {
+  expect(holds(status([heldTo(1), heldTo(0)]))).toEqual([
+    { between: [0, 1], waiting: 8, frozen: false },
+  ]);
+});
+
+test("a death, a new leader and a lie are each told once", () => {
+  const evidence = [{ region: 0, offence: "equivocation", culprits: [POLICE], seen_tick: 30 }];
+  const after = status([{ leader: FIRE }, { leader: FIRE }], { unreachable: [POLICE], evidence });
+  expect(told(status([]), after)).toEqual([
+    "server 0 (police) stopped answering",
+    "server 1 (fire) took the lead in regions 0, 1",
+    "server 0 (police) caught lying: equivocation",
+  ]);
+  expect(told(after, after)).toEqual([]);
+});
+
+test("a held border is not called open because its region has gone silent", () => {
+  const held = status([heldTo(1)]);
+  expect(told(null, held)).toEqual(["crossings are being held"]);
+  expect(told(held, status([{ health: "unreachable" }]))).toEqual(["region 0: unreachable"]);
+  expect(told(held, status([]))).toEqual(["every border is open again"]);
+});

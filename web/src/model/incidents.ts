@@ -1,0 +1,76 @@
+/** The log: what changed from one status to the next. */
+
+import type { RegionStatus, Server, Status } from "../gateway/types";
+import { CONDITION_WORDS, holds } from "./condition";
+import { count, regionNames, serverName } from "./words";
+
+export interface Incident {
+  tick: number;
+  tone: "good" | "plain" | "held" | "bad" | "lie";
+  text: string;
+}
+
+type Finding = [Incident["tone"], string];
+
+/** With no status before, all that is wrong is news. */
+export function incidents(before: Status | null, now: Status): Incident[] {
+  const findings = [servers, leaders, regions, borders, lies].flatMap((of) => of(before, now));
+  return findings.map(([tone, text]) => ({ tick: now.tick_due, tone, text }));
+}
+
+function servers(before: Status | null, now: Status): Finding[] {
+  const [was, is] = [before?.unreachable ?? [], now.unreachable];
+  const tell = (these: Server[], notIn: Server[], tone: Finding[0], what: string): Finding[] => {
+    const changed = these.filter(({ server }) => !notIn.some((other) => other.server === server));
+    const who = changed.length > 2 ? [count(changed.length, "server")] : changed.map(serverName);
+    return who.map((name) => [tone, `${name} ${what}`]);
+  };
+  return [...tell(is, was, "bad", "stopped answering"), ...tell(was, is, "good", "came back")];
+}
+
+function leaders(before: Status | null, now: Status): Finding[] {
+  const taken = regionsBy(now, ({ region, leader }) => {
+    const was = before?.regions[region].leader;
+    return leader && was && leader.server !== was.server ? serverName(leader) : null;
+  });
+  return taken.map(([leader, which]) => [
+    "plain",
+    `${leader} took the lead in ${regionNames(which)}`,
+  ]);
+}
+
+function regions(before: Status | null, now: Status): Finding[] {
+  const changed = regionsBy(now, ({ region, health }) =>
+    health === (before?.regions[region].health ?? "ok") ? null : health,
+  );
+  return changed.map(([health, which]) => [
+    health === "ok" ? "good" : "bad",
+    `${regionNames(which)}: ${CONDITION_WORDS[health]}`,
+  ]);
+}
+
+function borders(before: Status | null, now: Status): Finding[] {
+  const [was, is] = [before ? holds(before).length : 0, holds(now).length];
+  if (was === 0 && is > 0) return [["held", "crossings are being held"]];
+  // A region that cannot be reached reports no borders, which does not make them open.
+  const allHeard = now.regions.every(({ health }) => health !== "unreachable");
+  return was > 0 && is === 0 && allHeard ? [["good", "every border is open again"]] : [];
+}
+
+function lies(before: Status | null, now: Status): Finding[] {
+  const charges = (status: Status | null) =>
+    (status?.evidence ?? []).map(
+      ({ culprits, offence }) => `${culprits.map(serverName).join(", ")} caught lying: ${offence}`,
+    );
+  const known = new Set(charges(before));
+  return [...new Set(charges(now))].filter((text) => !known.has(text)).map((text) => ["lie", text]);
+}
+
+function regionsBy<K>(status: Status, keyOf: (region: RegionStatus) => K | null): [K, number[]][] {
+  const groups = new Map<K, number[]>();
+  for (const region of status.regions) {
+    const key = keyOf(region);
+    if (key !== null) groups.set(key, [...(groups.get(key) ?? []), region.region]);
+  }
+  return [...groups];
+}

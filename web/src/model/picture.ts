@@ -1,0 +1,184 @@
+/** All that the page knows and has been asked to show, kept up to date from the gateway. */
+
+import { computed, effect, signal } from "@preact/signals";
+import { getJson, poll, request } from "../gateway/http";
+import {
+  type Density,
+  type Found,
+  KINDS,
+  type Kind,
+  type Status,
+  type World,
+} from "../gateway/types";
+import { decodeView } from "../gateway/view";
+import { conditions, holds, liars } from "./condition";
+import { fitsAsEntities } from "./detail";
+import { type Box, boxOf, overlap, Projection } from "./geometry";
+import { type Incident, incidents } from "./incidents";
+import { Reckoning } from "./reckoning";
+
+const STATUS_EVERY_MS = 500;
+const VIEW_EVERY_MS = 250;
+const DENSITY_EVERY_MS = 1000;
+/** Finding an entity costs its region a snapshot, so it is done seldom unless the view shows news. */
+const FOUND_EVERY_MS = 5000;
+/** What has not been renewed for this long is shown as stale. */
+const FRESH_MS = 3000;
+const VIEW_LIMIT = 40_000;
+const DENSITY_CELL_PX = 7;
+const DENSITY_CELLS_MAX = 512;
+const LOG_LINES = 100;
+
+export interface Camera {
+  /** What is on the screen, in metres. */
+  box: Box;
+  metresPerPixel: number;
+}
+
+export class Picture {
+  readonly projection: Projection;
+
+  readonly camera = signal<Camera | null>(null);
+  readonly kinds = signal<readonly Kind[]>(KINDS);
+  readonly wantsDensity = signal(false);
+  readonly selected = signal<number | null>(null);
+
+  readonly status;
+  readonly log = signal<Incident[]>([]);
+  /** At most one of these two is set. */
+  readonly reckoning = signal<Reckoning | null>(null);
+  readonly density = signal<Density | null>(null);
+  readonly found = signal<Found | null>(null);
+  readonly viewProblem = signal<string | null>(null);
+  readonly foundProblem = signal<string | null>(null);
+
+  private readonly statusAge = new Freshness();
+  private readonly viewAge = new Freshness();
+  readonly inContact = computed(() => this.statusAge.isFresh.value && this.viewAge.isFresh.value);
+  readonly conditions = computed(() => {
+    const unheard = this.unheard.value.split(",").filter(Boolean).map(Number);
+    return conditions(this.status.value, this.inContact.value, unheard);
+  });
+  readonly holds = computed(() => holds(this.status.value));
+  readonly liars = computed(() => liars(this.status.value));
+  /** As text, so that what depends on it is not redone for every view. */
+  private readonly unheard = computed(() => this.reckoning.value?.view.staleRegions.join() ?? "");
+  /** It changes when the selected entity's owner or state does. */
+  private readonly sighting = computed(() => {
+    const [id, reckoning] = [this.selected.value, this.reckoning.value];
+    if (id === null) return null;
+    const row = reckoning?.rowOf(id) ?? -1;
+    return `${id} ${reckoning?.view.region[row]} ${reckoning?.view.state[row]}`;
+  });
+  private readonly showsEntities = computed(() => {
+    const box = this.camera.value?.box;
+    return !box || (!this.wantsDensity.value && fitsAsEntities(this.world, this.status.value, box));
+  });
+
+  constructor(
+    readonly world: World,
+    status: Status,
+  ) {
+    this.projection = new Projection(world);
+    this.status = signal(status);
+    this.log.value = incidents(null, status);
+    this.followStatus();
+    effect(() => (this.showsEntities.value ? this.followEntities() : this.followDensity()));
+    this.selected.subscribe(() => {
+      this.found.value = this.foundProblem.value = null;
+    });
+    effect(() => this.follow(this.sighting.value));
+  }
+
+  private followStatus() {
+    const take = (status: Status) => {
+      const news = incidents(this.status.peek(), status);
+      if (news.length > 0) this.log.value = [...news, ...this.log.peek()].slice(0, LOG_LINES);
+      this.status.value = status;
+      this.statusAge.renew();
+    };
+    poll({ everyMs: STATUS_EVERY_MS, ask: () => getJson<Status>("v1/status"), take });
+  }
+
+  private followEntities() {
+    const ask = async (filter: string) =>
+      decodeView(await (await request(`v1/view?${filter}&limit=${VIEW_LIMIT}`)).arrayBuffer());
+    return this.followScreen(VIEW_EVERY_MS, ask, (view) => {
+      const before = this.reckoning.peek() ?? undefined;
+      this.reckoning.value = view && new Reckoning(view, performance.now(), before);
+      this.density.value = null;
+    });
+  }
+
+  private followDensity() {
+    const ask = (filter: string, { box, metresPerPixel }: Camera) => {
+      const cells = (metres: number) =>
+        Math.min(Math.ceil(metres / metresPerPixel / DENSITY_CELL_PX), DENSITY_CELLS_MAX);
+      const [columns, rows] = [cells(box[2] - box[0]), cells(box[3] - box[1])];
+      return getJson<Density>(`v1/density?${filter}&columns=${columns}&rows=${rows}`);
+    };
+    return this.followScreen(DENSITY_EVERY_MS, ask, (density) => {
+      this.density.value = density;
+      this.reckoning.value = null;
+    });
+  }
+
+  /** Keeps asking for the part of the world that is on the screen. `take` gets null if none is. */
+  private followScreen<T>(
+    everyMs: number,
+    ask: (filter: string, camera: Camera) => Promise<T>,
+    take: (answer: T | null) => void,
+  ) {
+    return poll({
+      everyMs,
+      ask: async () => {
+        const [camera, kinds] = [this.camera.peek(), this.kinds.peek()];
+        const box = camera && overlap(camera.box, boxOf(this.world.bounds));
+        if (!box || box[0] === box[2] || box[1] === box[3] || kinds.length === 0) return null;
+        return ask(`bbox_m=${box}&kind=${kinds}`, { ...camera, box });
+      },
+      take: (answer) => {
+        take(answer);
+        this.viewProblem.value = null;
+        this.viewAge.renew();
+      },
+      fail: (problem) => {
+        this.viewProblem.value = problem;
+      },
+    });
+  }
+
+  private follow(sighting: string | null) {
+    if (sighting === null) return;
+    const id = this.selected.peek();
+    return poll({
+      everyMs: FOUND_EVERY_MS,
+      ask: () => getJson<Found>(`v1/entities/${id}?handoffs=5`),
+      take: (found) => {
+        this.found.value = found;
+        this.foundProblem.value = null;
+      },
+      fail: (problem) => {
+        this.foundProblem.value = problem;
+      },
+    });
+  }
+}
+
+/** Goes stale by itself, so that a request that hangs counts the same as one that fails. */
+class Freshness {
+  readonly isFresh = signal(true);
+  private timer?: ReturnType<typeof setTimeout>;
+
+  constructor() {
+    this.renew();
+  }
+
+  renew() {
+    clearTimeout(this.timer);
+    this.isFresh.value = true;
+    this.timer = setTimeout(() => {
+      this.isFresh.value = false;
+    }, FRESH_MS);
+  }
+}

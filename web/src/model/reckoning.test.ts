@@ -1,0 +1,71 @@
+import { expect, test } from "vitest";
+import { State, type View } from "../gateway/view";
+import { EASE_MS, HORIZON_MS, Reckoning } from "./reckoning";
+
+/** The world's clock is nowhere near the page's, which starts at zero. */
+const EPOCH_MS = 1_800_000_000_000;
+
+type Row = { id: number; x: number; vx: number; state?: number; kind?: number };
+
+function viewAt(ms: number, ...rows: Row[]): View {
+  const zeros = new Float32Array(rows.length);
+  return {
+    tick: ms / 50,
+    dueUnixMs: EPOCH_MS + ms,
+    matched: rows.length,
+    id: Float64Array.from(rows, ({ id }) => id),
+    x: Float32Array.from(rows, ({ x }) => x),
+    y: zeros,
+    vx: Float32Array.from(rows, ({ vx }) => vx),
+    vy: zeros,
+    agency: Uint16Array.from(zeros),
+    region: Uint16Array.from(zeros),
+    staleRegions: new Uint16Array(),
+    loadingRegions: new Uint16Array(),
+    kind: Uint8Array.from(rows, ({ kind }) => kind ?? 1),
+    state: Uint8Array.from(rows, ({ state }) => state ?? State.free),
+  };
+}
+
+test("an entity goes on at its velocity, but only as far as the horizon", () => {
+  const reckoning = new Reckoning(viewAt(0, { id: 7, x: 100, vx: 10 }), 0);
+  expect(reckoning.at(250).x(0)).toBeCloseTo(102.5);
+  expect(reckoning.at(60_000).x(0)).toBeCloseTo(100 + (10 * HORIZON_MS) / 1000);
+});
+
+test("one that is held is never drawn over the border", () => {
+  const reckoning = new Reckoning(viewAt(0, { id: 7, x: 999, vx: 10, state: State.held }), 0);
+  expect(reckoning.at(500).x(0)).toBe(999);
+});
+
+test("a turn is eased into, whichever row the entity is in now", () => {
+  const first = new Reckoning(viewAt(0, { id: 7, x: 100, vx: 10 }), 0);
+  const turned = viewAt(500, { id: 3, x: 0, vx: 0 }, { id: 7, x: 101, vx: -10 });
+  const second = new Reckoning(turned, 500, first);
+  expect(second.at(500).x(1)).toBeCloseTo(first.at(500).x(0));
+  expect(second.at(500 + EASE_MS).x(1)).toBeCloseTo(101 - (10 * EASE_MS) / 1000);
+});
+
+test("a real jump is not drawn as a journey", () => {
+  const first = new Reckoning(viewAt(0, { id: 7, x: 100, vx: 10 }), 0);
+  const second = new Reckoning(viewAt(500, { id: 7, x: 900, vx: 10 }), 500, first);
+  expect(second.at(500).x(0)).toBe(900);
+});
+
+test("a view that was slow to arrive does not set time back", () => {
+  const first = new Reckoning(viewAt(0, { id: 7, x: 100, vx: 10 }), 0);
+  const late = new Reckoning(viewAt(250, { id: 7, x: 102.5, vx: 10 }), 450, first);
+  expect(late.at(900).x(0)).toBeCloseTo(109, 0);
+});
+
+test("a click takes what is drawn there now, and an aircraft before the crowd below", () => {
+  const rows = [
+    { id: 1, x: 105, vx: 0 },
+    { id: 2, x: 50, vx: 100, kind: 3 },
+    { id: 3, x: 300, vx: 0, state: State.aboard },
+  ];
+  const reckoning = new Reckoning(viewAt(0, ...rows), 0);
+  expect(reckoning.nearest([105, 0], 20, 0)).toBe(1);
+  expect(reckoning.nearest([105, 0], 20, 500)).toBe(2);
+  expect(reckoning.nearest([300, 0], 20, 0)).toBeNull();
+});

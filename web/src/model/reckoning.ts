@@ -1,0 +1,109 @@
+/**
+ * Dead reckoning. Views come a few times a second; in between, each entity goes on at its
+ * velocity. When the next view shows that it has turned, the error is eased out, not jumped.
+ */
+
+import { KINDS } from "../gateway/types";
+import { State, type View } from "../gateway/view";
+import type { Pair } from "./geometry";
+import { Rows } from "./rows";
+
+/** Nothing is guessed further ahead than this. */
+export const HORIZON_MS = 1000;
+export const EASE_MS = 400;
+/** An error of more than this many seconds' travel is a real jump, such as after a stall. */
+const JUMP_S = 3;
+/** How fast the estimate of the clocks' offset gives way, if views keep coming later than it. */
+const DRIFT = 0.05;
+/** As shares of a click's reach: an aircraft can be picked from over a crowd. */
+const HANDICAPS = { aircraft: 0, vehicle: 0.3, person: 0.5, fire: 0.5 };
+
+export class Reckoning {
+  /** This page's clock less the world's, plus the quickest delivery. The clocks need not agree. */
+  private readonly offsetMs: number;
+  readonly errorX: Float32Array;
+  readonly errorY: Float32Array;
+  private readonly rows: Rows;
+
+  constructor(
+    readonly view: View,
+    readonly arrivedMs: number,
+    before?: Reckoning,
+  ) {
+    const seenMs = arrivedMs - view.dueUnixMs;
+    const knownMs = before?.offsetMs ?? seenMs;
+    this.offsetMs = Math.min(seenMs, knownMs + DRIFT * (seenMs - knownMs));
+    this.errorX = new Float32Array(view.id.length);
+    this.errorY = new Float32Array(view.id.length);
+    this.rows = new Rows(view.id);
+    if (before) this.easeFrom(before);
+  }
+
+  private easeFrom(before: Reckoning) {
+    const { id, vx, vy } = this.view;
+    const [old, fresh] = [before.at(this.arrivedMs), this.at(this.arrivedMs)];
+    for (let row = 0; row < id.length; row++) {
+      const was = before.rowOf(id[row]);
+      if (was === undefined) continue;
+      const dx = old.x(was) - fresh.x(row);
+      const dy = old.y(was) - fresh.y(row);
+      const speed2 =
+        vx[row] ** 2 + vy[row] ** 2 + before.view.vx[was] ** 2 + before.view.vy[was] ** 2;
+      if (dx * dx + dy * dy > speed2 * JUMP_S ** 2) continue;
+      this.errorX[row] = dx;
+      this.errorY[row] = dy;
+    }
+  }
+
+  rowOf(id: number): number | undefined {
+    return this.rows.of(id);
+  }
+
+  /** Where to draw each row at this time, in metres. */
+  at(nowMs: number): Positions {
+    const aheadS = Math.min(nowMs - this.offsetMs - this.view.dueUnixMs, HORIZON_MS) / 1000;
+    const errorLeft = Math.max(0, 1 - (nowMs - this.arrivedMs) / EASE_MS);
+    return new Positions(this, aheadS, errorLeft);
+  }
+
+  /** The id of the entity that is drawn nearest this point, if any is within reach. */
+  nearest([x, y]: Pair, reachM: number, nowMs: number): number | null {
+    const positions = this.at(nowMs);
+    let [found, nearestM] = [null as number | null, reachM];
+    for (const [row, id] of this.view.id.entries()) {
+      if (this.view.state[row] === State.aboard) continue;
+      const distanceM =
+        Math.hypot(positions.x(row) - x, positions.y(row) - y) +
+        reachM * HANDICAPS[KINDS[this.view.kind[row] - 1]];
+      if (distanceM < nearestM) [found, nearestM] = [id, distanceM];
+    }
+    return found;
+  }
+}
+
+/** Methods, because closures made anew for each frame are not inlined into the loops that call them. */
+export class Positions {
+  constructor(
+    private readonly of: Reckoning,
+    private readonly aheadS: number,
+    private readonly errorLeft: number,
+  ) {}
+
+  x(row: number): number {
+    const { view, errorX } = this.of;
+    return view.x[row] + view.vx[row] * this.seconds(row) + errorX[row] * this.errorLeft;
+  }
+
+  y(row: number): number {
+    const { view, errorY } = this.of;
+    return view.y[row] + view.vy[row] * this.seconds(row) + errorY[row] * this.errorLeft;
+  }
+
+  private seconds(row: number): number {
+    return isWaiting(this.of.view.state[row]) ? 0 : this.aheadS;
+  }
+}
+
+export function isWaiting(state: number): boolean {
+  return state === State.held || state === State.refused;
+}

@@ -1,0 +1,55 @@
+/** The visitor's buttons. Only `baton demo` has the routes behind them; elsewhere they never show. */
+
+import { useEffect, useState } from "preact/hooks";
+import { getJson, poll, post } from "../gateway/http";
+import type { Demo, Stunt } from "../gateway/types";
+
+const STUNTS: [Stunt, string][] = [
+  ["stampede", "Start a stampede"],
+  ["lie", "Make a leader lie"],
+  ["cut", "Cut the network"],
+];
+
+export function DemoControls({ first }: { first: Demo }) {
+  const [demo, setDemo] = useState(first);
+  const [problem, setProblem] = useState<string | null>(null);
+  // Being asked is how the demo knows that someone is still watching.
+  useEffect(() => poll({ everyMs: 400, ask: () => getJson<Demo>("demo"), take: setDemo }), []);
+  const button = (path: string, label: string, isBusy: boolean) => {
+    const press = () =>
+      post(`demo/${path}`).then(
+        () => setProblem(null),
+        (error: Error) => setProblem(error.message),
+      );
+    return (
+      <button
+        key={path}
+        type="button"
+        class={path}
+        disabled={isBusy || demo.finishing}
+        onClick={press}
+      >
+        {label}
+      </button>
+    );
+  };
+  const idle = demo.finishing
+    ? "Finishing, and auditing every tick…"
+    : "Click anything that moves to see who holds it.";
+  return (
+    <section class="demo">
+      <h2>Try to break it</h2>
+      <div class="buttons">
+        {STUNTS.map(([stunt, label]) => button(stunt, label, demo.busy.includes(stunt)))}
+        {button("finish", "Finish and audit", false)}
+      </div>
+      {demo.verdict ? (
+        <output class={demo.verdict.ok ? "good" : "bad"}>{demo.verdict.summary}</output>
+      ) : (
+        <output class={demo.doing.length > 0 ? "doing" : "quiet"}>
+          {problem ?? (demo.doing.join(" ") || idle)}
+        </output>
+      )}
+    </section>
+  );
+}

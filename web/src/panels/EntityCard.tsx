@@ -1,0 +1,114 @@
+/** The entity that was clicked: who commands it, who owns it, and who signed its handoffs. */
+
+import type { Certificate, Entity, Found, Server } from "../gateway/types";
+import { agencyCss } from "../map/palette";
+import type { Picture } from "../model/picture";
+import { count, entityName, figure, timeOf } from "../model/words";
+import { KindSymbol } from "./Legend";
+import { AgencyTag, ServerTag } from "./ServerTag";
+
+export function EntityCard({ picture }: { picture: Picture }) {
+  const [id, found] = [picture.selected.value, picture.found.value];
+  if (id === null) return null;
+  const close = () => {
+    picture.selected.value = null;
+  };
+  const entity = found?.entity;
+  const isLive =
+    entity && !picture.foundProblem.value && picture.conditions.value[entity.region] === "ok";
+  const hasColour = entity?.kind === "vehicle" || entity?.kind === "aircraft";
+  return (
+    <section class="entity">
+      <div class="name">
+        {entity && (
+          <KindSymbol
+            kind={entity.kind}
+            colour={hasColour ? agencyCss(picture.world, entity.agency) : undefined}
+          />
+        )}
+        <div>
+          <h3>{entity ? (entityName(entity) ?? entity.kind) : "Asking its region…"}</h3>
+          <p>
+            id {id}
+            {entity && isLive && ` · ${doing(entity)} at ${timeOf(picture.world, entity.tick)}`}
+          </p>
+        </div>
+        <button type="button" aria-label="Close" onClick={close}>
+          ×
+        </button>
+      </div>
+      {entity && !isLive && (
+        <p class="problem">Stale: as it was at {timeOf(picture.world, entity.tick)}.</p>
+      )}
+      {picture.foundProblem.value && <p class="problem">{picture.foundProblem.value}</p>}
+      {found && <Custody picture={picture} found={found} />}
+    </section>
+  );
+}
+
+function doing({ state, to, vehicle, vx_mps, vy_mps }: Entity): string {
+  const kmh = Math.round(Math.hypot(vx_mps, vy_mps) * 3.6);
+  return {
+    free: kmh > 0 ? `${kmh} km/h` : "standing",
+    crossing: `crossing to region ${to}`,
+    held: `held at the border with region ${to}`,
+    refused: `refused by region ${to}`,
+    aboard: `aboard ${vehicle}`,
+  }[state];
+}
+
+function Custody({
+  picture,
+  found: { entity, owners, handoffs },
+}: {
+  picture: Picture;
+  found: Found;
+}) {
+  const servers = (list: Server[]) => (
+    <span class="signers">
+      {list.map((server) => (
+        <ServerTag key={server.server} picture={picture} server={server} />
+      ))}
+    </span>
+  );
+  const signed = (what: string, { header, tick, signers }: Certificate) => (
+    <>
+      <dt title={`tick ${figure(tick)}, block ${header}`}>{what}</dt>
+      <dd>{servers(signers)}</dd>
+    </>
+  );
+  const shown = handoffs.length < entity.hops ? `, the last ${handoffs.length} shown` : "";
+  return (
+    <>
+      <dl>
+        <dt>Commanded by</dt>
+        <dd class="commander">
+          <AgencyTag picture={picture} agency={entity.agency} />
+        </dd>
+        <dt>Owned by</dt>
+        <dd class="owner">
+          <b>Region {entity.region}</b>
+          {servers(owners)}
+        </dd>
+      </dl>
+      <h2>{entity.hops === 0 ? "No handoffs yet" : count(entity.hops, "handoff") + shown}</h2>
+      <ol class="handoffs">
+        {handoffs.map(({ release, accept }) => (
+          <li key={accept.tick}>
+            <b>
+              Region {release.region} → {accept.region}
+            </b>
+            <time>
+              {timeOf(picture.world, accept.tick)} · tick {figure(release.tick)} →{" "}
+              {figure(accept.tick)}
+            </time>
+            <dl>
+              {signed("released", release)}
+              {signed("accepted", accept)}
+            </dl>
+          </li>
+        ))}
+      </ol>
+    </>
+  );
+}

@@ -1,0 +1,58 @@
+/** The line across the top: how the world is, in words and figures that read from across a room. */
+
+import type { Picture } from "../model/picture";
+import { count, figure, lag, roughly, timeOf } from "../model/words";
+
+export function Header({ picture }: { picture: Picture }) {
+  const { world } = picture;
+  const { regions, unreachable, tick_due } = picture.status.value;
+  const live = picture.conditions.value.filter((condition) => condition === "ok").length;
+  const held = picture.holds.value.length;
+  const lags = regions.flatMap(({ lag_ms }) => lag_ms ?? []);
+  // Regions count at their own ticks, and leave out those frozen at a border, so the sum is rough.
+  const counts = regions.flatMap(({ entities, held_borders }) => [
+    entities ?? 0,
+    ...held_borders.map(({ open }) => open),
+  ]);
+  const entities = counts.reduce((sum, n) => sum + n, 0);
+  const allHeard = lags.length === regions.length;
+  const answering = world.servers.length - unreachable.length;
+  const [tone, headline] = summary(picture, regions.length - live);
+  const stat = (name: string, value: string, warning: string | false = false) => (
+    <div class={picture.inContact.value ? warning || "" : "unknown"}>
+      <dt>{name}</dt>
+      <dd>{picture.inContact.value ? value : "?"}</dd>
+    </div>
+  );
+  return (
+    <header>
+      <img src="icon.svg" alt="" />
+      <div class="title">
+        <h1>{world.name}</h1>
+        <p>
+          Baton · {world.agency}’s gateway · world {world.id.slice(0, 8)}
+        </p>
+      </div>
+      <output class={`headline ${tone}`}>{headline}</output>
+      <dl>
+        {stat("entities", `${allHeard ? "" : "≥ "}${roughly(entities)}`)}
+        {stat("regions live", `${live} / ${regions.length}`, live < regions.length && "bad")}
+        {stat(
+          "servers up",
+          `${answering} / ${world.servers.length}`,
+          unreachable.length > 0 && "bad",
+        )}
+        {stat("borders held", figure(held), held > 0 && "held")}
+        {stat("worst lag", allHeard ? lag(Math.max(...lags)) : "?", live < regions.length && "bad")}
+        {stat(`tick ${figure(tick_due)}`, timeOf(world, tick_due))}
+      </dl>
+    </header>
+  );
+}
+
+function summary(picture: Picture, stale: number): [string, string] {
+  const held = picture.holds.value.length;
+  if (!picture.inContact.value) return ["bad", "No contact with the gateway"];
+  if (stale > 0) return ["bad", `${count(stale, "region")} stale`];
+  return held > 0 ? ["held", `${count(held, "border")} held`] : ["good", "All regions live"];
+}

@@ -1,0 +1,71 @@
+/** What the symbols mean and how much is shown. Each kind can be switched off. */
+
+import { KINDS, type Kind } from "../gateway/types";
+import { DENSITY_SCALE } from "../map/density";
+import { agencyColour, css, DENSITY_RAMP, FIRE, PERSON } from "../map/palette";
+import { SYMBOLS } from "../map/symbols";
+import type { Picture } from "../model/picture";
+import { count, figure } from "../model/words";
+
+const NAMES = { person: "People", vehicle: "Vehicles", aircraft: "Aircraft", fire: "Fire" };
+const COLOURS = { person: PERSON, vehicle: agencyColour(0), aircraft: agencyColour(0), fire: FIRE };
+
+export function KindSymbol({ kind, colour = css(COLOURS[kind]) }: { kind: Kind; colour?: string }) {
+  return (
+    <svg viewBox="0 0 64 64" class={`symbol ${kind}`} aria-hidden="true">
+      <path d={SYMBOLS[kind]} fill={colour} />
+    </svg>
+  );
+}
+
+export function Legend({ picture }: { picture: Picture }) {
+  const { kinds, wantsDensity } = picture;
+  const toggle = (kind: Kind) => {
+    kinds.value = KINDS.filter((other) => kinds.value.includes(other) !== (other === kind));
+  };
+  const toggleDensity = () => {
+    wantsDensity.value = !wantsDensity.value;
+  };
+  return (
+    <footer>
+      {KINDS.map((kind) => (
+        <button
+          key={kind}
+          type="button"
+          aria-pressed={kinds.value.includes(kind)}
+          onClick={() => toggle(kind)}
+        >
+          <KindSymbol kind={kind} /> {NAMES[kind]}
+        </button>
+      ))}
+      <button type="button" aria-pressed={wantsDensity.value} onClick={toggleDensity}>
+        <i
+          class="ramp"
+          style={{ background: `linear-gradient(90deg, ${DENSITY_RAMP.map(css)})` }}
+        />
+        Density
+        {picture.density.value && <small>{DENSITY_SCALE.map(figure).join(" to ")} per km²</small>}
+      </button>
+      <span class="key held">Held at a border</span>
+      <span class="key stale">Stale</span>
+      <output>{picture.viewProblem.value ?? coverage(picture)}</output>
+    </footer>
+  );
+}
+
+function coverage({ reckoning, density, status, world }: Picture): string {
+  const loading = (n: number) => (n > 0 ? ` · loading ${count(n, "region")}` : "");
+  if (density.value) {
+    const oldest = Math.min(
+      status.value.tick_due,
+      ...density.value.regions.map(({ tick }) => tick),
+    );
+    const ageS = Math.ceil((status.value.tick_due - oldest) / world.tick_hz);
+    const counted = density.value.counts.concat(density.value.fire).reduce((a, b) => a + b, 0);
+    return `${figure(counted)} in view, as of up to ${ageS} s ago${loading(density.value.loading.length)}`;
+  }
+  if (!reckoning.value) return "";
+  const { id, matched, loadingRegions } = reckoning.value.view;
+  const sample = id.length < matched ? `A sample of ${figure(id.length)} of ` : "";
+  return `${sample}${figure(matched)} in view${loading(loadingRegions.length)}`;
+}
