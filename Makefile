@@ -1,13 +1,30 @@
-.PHONY: build test test-clients planted demo bench
+.PHONY: build web test test-web test-clients planted demo bench
 
 build:
 	cargo build --release --locked
+
+# The live map, which the gateway serves.
+web: web/dist/index.html
+
+web/dist/index.html: web/node_modules/.package-lock.json $(shell find web/src web/public) web/index.html web/vite.config.js
+	cd web && npm run --silent build
+
+web/node_modules/.package-lock.json: web/package-lock.json
+	@command -v npm >/dev/null || { echo "Node is not installed: the map needs 20.19 or later"; exit 1; }
+	cd web && npm ci --loglevel=error
 
 test:
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	cargo test --workspace --locked
-	$(MAKE) test-clients
+	$(MAKE) test-web test-clients
+
+test-web:
+	@if $(MAKE) --no-print-directory web/node_modules/.package-lock.json; then \
+		$(MAKE) --no-print-directory web && cd web && npm run --silent check; \
+	else \
+		echo "SKIPPED web/: it needs Node 20.19 or later, and npm's registry"; test -z "$$CI"; \
+	fi
 
 # Third-party clients against a running cluster. Each test that is skipped says what it lacks.
 test-clients:
@@ -25,8 +42,10 @@ test-clients:
 	.venv/bin/pip install --quiet --requirement $< --editable './python[dev]'
 	touch $@
 
+# It goes on for as long as its map is open. `make demo STAY=1` goes on until Ctrl-C.
 demo: build
-	target/release/baton run scenarios/demo.toml
+	@$(MAKE) --no-print-directory --silent web || echo "The map could not be built."
+	target/release/baton demo $(if $(STAY),--stay)
 
 # The standard scenarios that fit on one machine. Every one is run, whatever became of those before.
 BENCH = small evacuation wan stampede split rogue-agency blackout

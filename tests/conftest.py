@@ -18,13 +18,15 @@ import time
 import urllib.request
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, NoReturn, TypeVar
 
 import pytest
 import trustme
+from playwright.sync_api import Page, expect, sync_playwright
 
 ROOT = Path(__file__).resolve().parent.parent
 BATON = os.environ.get("BATON") or str(ROOT / "target" / "debug" / "baton")
+MAP = ROOT / "web" / "dist"
 # Long, because it bounds only how long a failing test takes.
 PATIENCE_S = 60
 
@@ -44,7 +46,11 @@ def need(program: str) -> str:
     """The path of a third-party program. Without it the test is skipped, or in CI fails."""
     if path := shutil.which(program):
         return path
-    (pytest.fail if os.environ.get("CI") else pytest.skip)(f"{program} is not installed")
+    return lacking(f"{program} is not installed")
+
+
+def lacking(what: str) -> NoReturn:
+    (pytest.fail if os.environ.get("CI") else pytest.skip)(what)
 
 
 class Process:
@@ -166,6 +172,24 @@ def world(tmp_path_factory: pytest.TempPathFactory) -> Iterator[World]:
 @pytest.fixture(scope="module")
 def gateway(world: World) -> Gateway:
     return world.gateway()
+
+
+@pytest.fixture
+def page() -> Iterator[Page]:
+    """A tab in headless Chromium, which draws in software. An error on the page fails the test."""
+    if not (MAP / "index.html").exists():
+        lacking("the map is not built: run `make web`")
+    browser = need(os.environ.get("CHROMIUM", "chromium"))
+    with sync_playwright() as playwright:
+        in_software = ["--use-angle=swiftshader", "--enable-unsafe-swiftshader"]
+        chromium = playwright.chromium.launch(executable_path=browser, args=in_software)
+        tab = chromium.new_page(viewport={"width": 1280, "height": 800})
+        tab.set_default_timeout(PATIENCE_S * 1000)
+        expect.set_options(timeout=PATIENCE_S * 1000)
+        errors = []
+        tab.on("pageerror", lambda error: errors.append(error))
+        yield tab
+    assert errors == []
 
 
 class Credentials:

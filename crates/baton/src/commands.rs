@@ -28,6 +28,7 @@ use tracing::level_filters::LevelFilter;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Demo(drill::Demo),
     Run(drill::Run),
     Init(init::Init),
     Up(up::Up),
@@ -67,6 +68,7 @@ impl Command {
 
     pub fn run(self) -> Result<ExitCode> {
         match self {
+            Self::Demo(command) => command.run(),
             Self::Run(command) => command.run(),
             Self::Share(command) => command.run(),
             Self::Drive(command) => command.run(),

@@ -41,10 +41,24 @@ impl Client {
         key: &SecretKey,
         options: Options,
     ) -> Result<Self, Error> {
+        Self::start(world, key, std::slice::from_ref(key), options)
+    }
+
+    /// One that proves who it is to the servers, but signs no commands.
+    pub fn connect_to_read(world: Arc<World>, key: &SecretKey) -> Result<Self, Error> {
+        Self::start(world, key, &[], Options::new(ClientId(0)))
+    }
+
+    fn start(
+        world: Arc<World>,
+        key: &SecretKey,
+        signers: &[SecretKey],
+        options: Options,
+    ) -> Result<Self, Error> {
         let Some(Party::Agency(agency)) = world.party_with(&key.public()) else {
             return Err(Error::NotAnAgency);
         };
-        let session = Session::new(world.clone(), std::slice::from_ref(key), options)?;
+        let session = Session::new(world.clone(), signers, options)?;
         let endpoint = Endpoint::new(world.clone(), key, None)
             .map_err(|error| Error::Network(error.to_string()))?;
         let waker = endpoint.waker();

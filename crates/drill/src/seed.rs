@@ -18,6 +18,7 @@ pub(crate) enum Purpose {
     Damage,
     Jitter,
     Lie,
+    Town,
 }
 
 impl Purpose {

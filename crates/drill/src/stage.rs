@@ -48,13 +48,23 @@ impl Draft {
         scenario: Scenario,
         keep: impl Fn(&[ServerId]) -> bool + Sync,
     ) -> Result<(Self, Vec<Bytes>)> {
+        Self::with_extras(scenario, &[], keep)
+    }
+
+    /// With more entities, by region, than the scenario has.
+    pub(crate) fn with_extras(
+        scenario: Scenario,
+        extras: &[Vec<Entity>],
+        keep: impl Fn(&[ServerId]) -> bool + Sync,
+    ) -> Result<(Self, Vec<Bytes>)> {
         let setting = &scenario.world;
         let map = Map::of(setting);
-        let census = Census::of(&scenario, &map);
+        let census = Census::of(&scenario, &map).with_extras(extras);
         let (groups, cast) = placement(&scenario, &map, &census)?;
         let populate = |(n, group): (usize, Group)| {
             let region = RegionId(n as u16);
-            let bytes = encode(&population::genesis(&scenario, &map, &census, region));
+            let extras = extras.get(n).map_or(&[][..], Vec::as_slice);
+            let bytes = encode(&population::genesis(&scenario, &map, &census, region, extras));
             let id = CheckpointId::of(Height(0), Tick(0), &bytes);
             let kept = if keep(&group.servers) { bytes.into() } else { Bytes::new() };
             (group.into_plan(map.rect(region), AgencyId(region.0 % setting.agencies), id), kept)
@@ -83,7 +93,7 @@ impl Draft {
         let server_keys = keys(Purpose::ServerKey, setting.servers);
         let agency_keys = keys(Purpose::AgencyKey, setting.agencies);
         let agency = |(n, key): (usize, &SecretKey)| Agency {
-            name: format!("agency-{n}"),
+            name: setting.agency_names.get(n).cloned().unwrap_or_else(|| format!("agency-{n}")),
             key: key.public(),
             entities_max: setting.quotas.entities_max,
             commands_max: setting.quotas.commands_max,

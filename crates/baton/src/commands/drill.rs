@@ -1,4 +1,4 @@
-//! `baton run`, `baton share`, `baton drive`, and the server processes that they start.
+//! `baton demo`, `run`, `share` and `drive`, and the server processes that they start.
 
 use std::{
     fs::File,
@@ -24,6 +24,24 @@ use baton_setup::WorldFolder;
 use serde::Serialize;
 
 use crate::stop;
+
+/// Evacuate a small town on real servers while a leader dies and the network splits, with a live map
+#[derive(clap::Args)]
+#[command(after_help = "\
+With nobody watching it takes 40 seconds. While the map is open it goes on, for up to 20 minutes,
+and the page can start a stampede, make a leader lie and cut the network. It ends with the audit's
+verdict, and exits as `baton run` does.")]
+pub struct Demo {
+    /// The map's files, which `make web` builds. Without them the demo has no map
+    #[arg(long, value_name = "FOLDER", default_value = "web/dist")]
+    web: PathBuf,
+    /// The map's port on 127.0.0.1 [default: 8400, or any free one]
+    #[arg(long)]
+    port: Option<u16>,
+    /// Go on until Ctrl-C, even with nobody watching
+    #[arg(long)]
+    stay: bool,
+}
 
 /// Play a scenario on real servers, check what the clients saw, and report
 #[derive(clap::Args)]
@@ -162,6 +180,18 @@ impl ReportFile {
     }
 }
 
+impl Demo {
+    pub fn run(self) -> Result<ExitCode> {
+        let Self { web, port, stay } = self;
+        let has_map = web.join("index.html").is_file();
+        if !has_map {
+            eprintln!("there is no map in {}, so the demo runs without one", web.display());
+        }
+        let demo = run::Demo { web: has_map.then_some(web), port, stay };
+        Ok(conclude(&run::run_demo(&demo, &*stop_flag()?)?))
+    }
+}
+
 impl Run {
     pub fn run(self) -> Result<ExitCode> {
         let Script { scenario: path, set, .. } = &self.script;
@@ -187,9 +217,7 @@ impl Run {
             None => run::run(scenario, &Options { record, servers }, &stop)?,
         };
         self.report.publish(&report)?;
-        // The exit code is the verdict, whether or not anyone is still reading.
-        let _ = writeln!(std::io::stdout(), "\n{report}");
-        Ok(report.exit_code().into())
+        Ok(conclude(&report))
     }
 }
 
@@ -223,6 +251,12 @@ impl DrillServer {
         let Self { root, server, listen, runner, plain } = self;
         victim::serve(&Role { root, server, listen, runner, plain }).map(|()| ExitCode::SUCCESS)
     }
+}
+
+/// The exit code is the verdict, whether or not anyone is still reading.
+fn conclude(report: &Report) -> ExitCode {
+    let _ = writeln!(std::io::stdout(), "\n{report}");
+    report.exit_code().into()
 }
 
 fn machines(list: &Path, start_s: u32) -> Result<Machines> {

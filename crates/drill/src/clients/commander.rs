@@ -98,6 +98,11 @@ pub(super) fn run(desk: &Desk, remit: Remit) -> Result<Tally> {
                 commander.offer(now, offer)?;
             }
         }
+        let improvised = std::mem::take(&mut *desk.shared.improvised());
+        if !improvised.is_empty() && !std::mem::replace(&mut busy, true) {
+            desk.shared.busy_commanders.fetch_add(1, Relaxed);
+        }
+        improvised.into_iter().try_for_each(|offer| commander.offer(now, offer))?;
         let until = |due| Duration::from_micros((stage.unix_us(due) - now.unix_us).max(0) as u64);
         commander.post.turn(traffic.next_due().map_or(GLANCE, until).clamp(PACE, GLANCE));
         commander.take_answers();

@@ -32,7 +32,7 @@ use driver::{Driver, Part};
 pub use observer::Scout;
 pub use relay::{Drivers, drive};
 
-use crate::{Stage, faults::Episode, measure::Ledger};
+use crate::{Stage, faults::Episode, measure::Ledger, traffic::Offer};
 
 /// Of one fault's liars, this many get a watcher of their own.
 const LIARS_WATCHED_MAX: usize = 64;
@@ -46,6 +46,8 @@ struct Shared {
     answers: AtomicU64,
     /// Entries that the audit has yet to take.
     backlog: AtomicUsize,
+    /// Commands beyond the scenario's, for whichever commander comes first.
+    improvised: Mutex<Vec<Offer>>,
     /// Set when the world has been drained: the tick of the last snapshot.
     finale: OnceLock<Tick>,
     stop: AtomicBool,
@@ -65,6 +67,7 @@ impl Desk {
             ledger: Mutex::new(Ledger::new(stage.world.clone())),
             busy_commanders: AtomicU64::new(0),
             answers: AtomicU64::new(0),
+            improvised: Mutex::default(),
             backlog: AtomicUsize::new(0),
             finale: OnceLock::new(),
             stop: AtomicBool::new(false),
@@ -173,6 +176,11 @@ impl Clients {
         })
     }
 
+    /// The scenario must have commands of its own, or there is no commander to send these.
+    pub fn improvise(&self, offers: impl Iterator<Item = Offer>) {
+        self.desk.shared.improvised().extend(offers);
+    }
+
     pub fn ledger(&self) -> MutexGuard<'_, Ledger> {
         self.desk.shared.ledger()
     }
@@ -236,6 +244,10 @@ impl Drop for Closer {
 }
 
 impl Shared {
+    fn improvised(&self) -> MutexGuard<'_, Vec<Offer>> {
+        self.improvised.lock().expect("no thread panics with the commands in hand")
+    }
+
     fn ledger(&self) -> MutexGuard<'_, Ledger> {
         self.ledger.lock().expect("no thread panics with the ledger in hand")
     }

@@ -4,8 +4,8 @@ use std::collections::{BTreeSet, VecDeque};
 
 use baton_protocol::{RegionId, ServerId};
 
-use super::Episode;
-use crate::{Stage, measure::Window};
+use super::{Cast, Episode};
+use crate::{Stage, measure::Window, scenario::Fault};
 
 /// Undoings sort first, so that faults that follow each other directly do not overlap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,6 +16,9 @@ pub enum Turn {
 
 pub struct Schedule<'a> {
     stage: &'a Stage,
+    /// The scenario's, and then any that were added.
+    faults: Vec<Fault>,
+    cast: Cast,
     turns: VecDeque<(i64, Turn)>,
     episodes: Vec<Episode>,
 }
@@ -31,7 +34,21 @@ impl<'a> Schedule<'a> {
             }
         }
         turns.sort();
-        Self { stage, turns: turns.into(), episodes: Vec::new() }
+        let (faults, cast) = (stage.scenario.faults.clone(), stage.cast.clone());
+        Self { stage, faults, cast, turns: turns.into(), episodes: Vec::new() }
+    }
+
+    /// A fault that the scenario does not have. `window` takes the place of its own times.
+    pub fn add(&mut self, fault: Fault, who: Option<BTreeSet<ServerId>>, window: Window) {
+        let n = self.faults.len();
+        self.faults.push(fault);
+        self.cast.push(who);
+        self.turns.extend([(window.start_us, Turn::Start(n)), (window.end_us, Turn::Undo(n))]);
+        self.turns.make_contiguous().sort();
+    }
+
+    pub fn fault_count(&self) -> usize {
+        self.faults.len()
     }
 
     pub fn next_due_us(&self) -> Option<i64> {
@@ -47,10 +64,10 @@ impl<'a> Schedule<'a> {
         for turn in &turns {
             match *turn {
                 Turn::Start(number) => {
-                    let fault = self.stage.scenario.faults[number].clone();
+                    let fault = self.faults[number].clone();
                     let target = fault.who.region().map(|cell| self.stage.map.region(cell));
                     let leader = || target.map(&leader_of).into_iter().collect();
-                    let who = self.stage.cast[number].clone().unwrap_or_else(leader);
+                    let who = self.cast[number].clone().unwrap_or_else(leader);
                     let window = Window { start_us: now_us, end_us: i64::MAX };
                     self.episodes.push(Episode { number, fault, who, target, window });
                     self.episodes.sort_by_key(|episode| episode.number);

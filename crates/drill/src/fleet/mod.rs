@@ -194,8 +194,8 @@ impl<'a> Fleet<'a> {
     }
 
     /// What the liars have logged, by fault.
-    pub fn acts(&self) -> Vec<u64> {
-        let mut acts = vec![0; self.stage.scenario.faults.len()];
+    pub fn acts(&self, schedule: &Schedule) -> Vec<u64> {
+        let mut acts = vec![0; schedule.fault_count()];
         for server in self.listeners.keys() {
             let log = fs::read_to_string(self.launch(*server).acts_file()).unwrap_or_default();
             // A liar may be killed in the middle of a line.

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use baton_protocol::{AgencyId, EntityId, RegionId};
+use baton_protocol::{AgencyId, Entity, EntityId, RegionId};
 use rand::seq::SliceRandom;
 
 use crate::{
@@ -17,6 +17,8 @@ pub struct Census {
     members: Vec<Vec<Range<u32>>>,
     /// For each region, how many belong to crowds, and how many to stampedes.
     counts: Vec<(u32, u32)>,
+    /// For each region, how many more it was given, beyond the scenario's.
+    extras: Vec<u32>,
     commanders: Vec<Option<AgencyId>>,
     agencies: u16,
 }
@@ -35,18 +37,23 @@ impl Census {
         Self {
             counts: map.regions().map(count).collect(),
             members,
+            extras: Vec::new(),
             commanders: scenario.crowds.iter().map(|crowd| crowd.agency.map(AgencyId)).collect(),
             agencies: scenario.world.agencies,
         }
     }
 
+    pub fn with_extras(self, extras: &[Vec<Entity>]) -> Self {
+        Self { extras: extras.iter().map(|region| region.len() as u32).collect(), ..self }
+    }
+
     pub fn total(&self) -> u64 {
-        self.counts.iter().map(|(crowds, stampedes)| u64::from(crowds + stampedes)).sum()
+        (0..self.counts.len()).map(|n| u64::from(self.head_count(RegionId(n as u16)))).sum()
     }
 
     pub fn head_count(&self, region: RegionId) -> u32 {
         let (crowds, stampedes) = self.counts[region.index()];
-        crowds + stampedes
+        crowds + stampedes + self.extras.get(region.index()).unwrap_or(&0)
     }
 
     /// The numbers, within the crowd, of its members that start in this region.

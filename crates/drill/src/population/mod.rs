@@ -5,17 +5,26 @@ mod crowd;
 mod stampede;
 #[cfg(test)]
 mod tests;
+mod town;
 
 use baton_protocol::{Checkpoint, Entity, EntityId, RegionId};
 pub use census::Census;
 pub(crate) use crowd::{attributes, heading, newcomer};
+pub(crate) use town::{TOWN_LIFE, Town};
 
 use crate::{
     scenario::{Map, Scenario},
     seed::Purpose,
 };
 
-pub fn genesis(scenario: &Scenario, map: &Map, census: &Census, region: RegionId) -> Checkpoint {
+/// `extras` come after the scenario's own.
+pub fn genesis(
+    scenario: &Scenario,
+    map: &Map,
+    census: &Census,
+    region: RegionId,
+    extras: &[Entity],
+) -> Checkpoint {
     let mut entities: Vec<Entity> = Vec::with_capacity(census.head_count(region) as usize);
     for (n, table) in scenario.crowds.iter().enumerate() {
         let mut rng = Purpose::Crowd.rng(scenario.seed, n << 16 | region.index());
@@ -31,5 +40,6 @@ pub fn genesis(scenario: &Scenario, map: &Map, census: &Census, region: RegionId
             entities.extend(stampede::people(table, scenario, map, rng));
         }
     }
+    entities.extend_from_slice(extras);
     Checkpoint::genesis(region, entities)
 }

@@ -9,7 +9,8 @@ use crate::{
 };
 
 fn entities(stage: &Stage) -> Vec<Entity> {
-    let region = |region| genesis(&stage.scenario, &stage.map, &stage.census, region).residents;
+    let region =
+        |region| genesis(&stage.scenario, &stage.map, &stage.census, region, &[]).residents;
     stage.map.regions().flat_map(region).map(|resident| resident.entity).collect()
 }
 

@@ -1,5 +1,6 @@
 //! `baton run`: start a scenario's servers, play it, drain it, and report what the clients saw.
 
+mod demo;
 mod director;
 mod hosting;
 mod machines;
@@ -19,9 +20,9 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use baton_audit::Recorder;
-use baton_protocol::ServerId;
 use baton_setup::{Ports, WorldFolder};
 use bytes::Bytes;
+pub use demo::{Demo, run_demo};
 use director::{Director, Phase};
 pub use hosting::host;
 pub use machines::Machines;
@@ -60,7 +61,6 @@ pub enum Servers {
 pub fn run(scenario: Scenario, options: &Options, stop: &AtomicBool) -> Result<Report> {
     let progress = Progress::new();
     progress.say(&format!("{}: making the world", scenario.name));
-    let count = scenario.world.servers;
     match &options.servers {
         Servers::Elsewhere { machines, drivers } => {
             let (stage, genesis) = stage_on(machines, scenario, true)?;
@@ -74,20 +74,12 @@ pub fn run(scenario: Scenario, options: &Options, stop: &AtomicBool) -> Result<R
         Servers::Here { keep } => {
             let temporary = tempfile::Builder::new().prefix("baton-run-").tempdir()?;
             let root = keep.as_deref().unwrap_or(temporary.path());
-            let ports =
-                Ports::reserve(count.into()).context("cannot find ports for the servers")?;
-            let began = Instant::now();
-            let (draft, genesis) = Draft::new(scenario, |_| true)?;
-            let start_us = now_us() + head_start(count, began.elapsed()).as_micros() as i64;
-            let addresses = ports.addresses().iter().map(ToString::to_string).collect();
-            let stage = Arc::new(draft.open(start_us as u64 / 1_000, addresses)?);
+            let count = scenario.world.servers;
+            let here = set_up_here(count, root, || Draft::new(scenario, |_| true))?;
+            let Here { stage, genesis, ports } = here;
             let recorder =
                 options.record.as_deref().map(|dir| recorder(&stage, dir)).transpose()?;
-            let servers: Vec<ServerId> = stage.world.server_ids().collect();
-            fleet::provision(&stage, root, &servers, &genesis)?;
-            let listeners = servers.into_iter().zip(ports.addresses().iter().copied()).collect();
-            let director =
-                Director::new(&stage, Some(Fleet::new(&stage, root, listeners)), i64::MIN)?;
+            let director = Director::new(&stage, Some(fleet_on(&ports, &stage, root)), i64::MIN)?;
             let clients = Clients::start(&stage, genesis, recorder, Vec::new())?;
             play(&stage, director, clients, progress, stop, |_, _| Ok(stage.timed().end_us))
         }
@@ -115,6 +107,36 @@ fn stage_on(
     let stage = Arc::new(draft.open(machines.start_unix_ms, addresses)?);
     ensure!(now_us() < stage.timed().start_us, "the warm-up is over already: start later");
     Ok((stage, genesis))
+}
+
+/// A world whose servers' disks are ready on this machine.
+struct Here {
+    stage: Arc<Stage>,
+    genesis: Vec<Bytes>,
+    ports: Ports,
+}
+
+fn set_up_here(
+    count: u16,
+    root: &Path,
+    draft: impl FnOnce() -> Result<(Draft, Vec<Bytes>)>,
+) -> Result<Here> {
+    let ports = Ports::reserve(count.into()).context("cannot find ports for the servers")?;
+    let began = Instant::now();
+    let (draft, genesis) = draft()?;
+    let start_us = now_us() + head_start(count, began.elapsed()).as_micros() as i64;
+    let addresses = ports.addresses().iter().map(ToString::to_string).collect();
+    let stage = Arc::new(draft.open(start_us as u64 / 1_000, addresses)?);
+    fleet::provision(&stage, root, &Vec::from_iter(stage.world.server_ids()), &genesis)?;
+    Ok(Here { stage, genesis, ports })
+}
+
+fn fleet_on<'a>(ports: &Ports, stage: &'a Stage, root: &Path) -> Fleet<'a> {
+    Fleet::new(
+        stage,
+        root,
+        stage.world.server_ids().zip(ports.addresses().iter().copied()).collect(),
+    )
 }
 
 /// The start is part of the world's id, and so must be chosen before the disks are written and
@@ -168,7 +190,7 @@ fn play(
     let closing = clients.close();
     let Director { schedule, mut fleet, cost, .. } = director;
     fleet.iter_mut().for_each(Fleet::look);
-    let servers = fleet.map(|fleet| (fleet.crashes(), fleet.acts()));
+    let servers = fleet.map(|fleet| (fleet.crashes(), fleet.acts(&schedule)));
     let (crashes, acts) =
         servers.map_or((Vec::new(), None), |(crashes, acts)| (crashes, Some(acts)));
     let harvest = closing.harvest(stop)?;

@@ -78,7 +78,7 @@ pub fn run_share(
     let report = |director: &Director| ShareReport {
         servers: servers.clone(),
         cost: director.cost.clone(),
-        acts: director.fleet.iter().flat_map(Fleet::acts).collect(),
+        acts: director.fleet.iter().flat_map(|fleet| fleet.acts(&director.schedule)).collect(),
         problems: director.fleet.iter().flat_map(Fleet::crashes).collect(),
     };
     let end_us = stage.unix_us(stage.scenario.timed().end + DRAIN + LINGER);

@@ -108,6 +108,8 @@ impl Table<'_> {
             );
             self.require(count >= seats, key, problem)?;
         }
+        let named = [0, world.agencies.into()].contains(&world.agency_names.len());
+        self.require(named, "agency_names", format!("must name all {}", world.agencies))?;
         let [longitude, latitude] = world.origin;
         let problem = "must be a longitude within 180 and a latitude within 85 degrees";
         self.require(longitude.abs() <= 180.0 && latitude.abs() <= 85.0, "origin", problem)?;

@@ -57,6 +57,8 @@ pub struct Setting {
     pub tick_hz: u32,
     pub f: u8,
     pub agencies: u16,
+    #[serde(default)]
+    pub agency_names: Vec<String>,
     pub servers: u16,
     #[serde(default)]
     pub origin: [f64; 2],

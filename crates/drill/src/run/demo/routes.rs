@@ -1,0 +1,81 @@
+//! What the demo adds to its gateway. `baton gateway` has none of these routes, and a real server
+//! has no means to obey them.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use baton_gateway::axum::{
+    Json, Router,
+    extract::{Path, State},
+    http::StatusCode,
+    routing::{get, post},
+};
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use super::{now_us, stunts::Stunt};
+
+/// Where the page and the demo leave word for each other. The page reads it as JSON.
+#[derive(Default, Serialize)]
+pub(super) struct Notices {
+    /// The stunts that cannot be started now.
+    pub busy: Vec<Stunt>,
+    /// A sentence for each thing that is being done to the world.
+    pub doing: Vec<String>,
+    pub finishing: bool,
+    pub verdict: Option<Verdict>,
+    #[serde(skip)]
+    pub asked: Option<Stunt>,
+    /// When a page last read this.
+    #[serde(skip)]
+    pub read_us: Option<i64>,
+}
+
+#[derive(Serialize)]
+pub(super) struct Verdict {
+    pub ok: bool,
+    pub summary: String,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Board(Arc<Mutex<Notices>>);
+
+impl Board {
+    pub fn lock(&self) -> MutexGuard<'_, Notices> {
+        self.0.lock().expect("no thread panics at the board")
+    }
+
+    pub fn routes(&self) -> Router {
+        Router::new()
+            .route("/demo", get(read))
+            .route("/demo/finish", post(finish))
+            .route("/demo/{stunt}", post(ask))
+            .with_state(self.clone())
+    }
+}
+
+async fn read(State(board): State<Board>) -> Json<Value> {
+    let mut notices = board.lock();
+    notices.read_us = Some(now_us());
+    Json(json!(*notices))
+}
+
+async fn finish(State(board): State<Board>) -> StatusCode {
+    board.lock().finishing = true;
+    StatusCode::ACCEPTED
+}
+
+async fn ask(
+    State(board): State<Board>,
+    Path(stunt): Path<Stunt>,
+) -> Result<StatusCode, (StatusCode, Json<Value>)> {
+    let mut notices = board.lock();
+    let message = if notices.finishing {
+        "The demo is finishing."
+    } else if notices.asked.is_some() || notices.busy.contains(&stunt) {
+        "One thing at a time: try again in a moment."
+    } else {
+        notices.asked = Some(stunt);
+        return Ok(StatusCode::ACCEPTED);
+    };
+    Err((StatusCode::CONFLICT, Json(json!({"error": {"code": "impossible", "message": message}}))))
+}

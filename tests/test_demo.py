@@ -1,0 +1,55 @@
+"""`baton demo`, left alone and with a visitor."""
+
+import re
+import subprocess
+
+from playwright.sync_api import expect
+
+from conftest import BATON, MAP, PATIENCE_S, eventually
+
+VERDICT = "audit: every promise held"
+
+
+def test_with_no_map_and_no_visitor_it_plays_its_faults_and_ends(tmp_path):
+    command = [BATON, "demo", "--web", tmp_path]
+    demo = subprocess.run(command, capture_output=True, text=True, timeout=3 * PATIENCE_S)
+    assert demo.returncode == 0, demo.stdout + demo.stderr
+    assert "runs without one" in demo.stderr
+    assert re.search(r"fault 0, kill, .* [1-9]\d* leader changes", demo.stdout)
+    assert re.search(r"fault 1, split, .*\n.* healed \d", demo.stdout)
+    assert demo.stdout.splitlines()[-1].startswith(VERDICT)
+
+
+def test_a_visitor_cannot_break_it(page, tmp_path, request):
+    log = tmp_path / "demo.log"
+    with log.open("w") as output:
+        command = [BATON, "demo", "--web", MAP, "--port", "0"]
+        demo = subprocess.Popen(command, stdout=output, stderr=output)
+    request.addfinalizer(demo.kill)
+    url = eventually(lambda: re.search(r"The live map: (\S+)\n", log.read_text()), "the address")[1]
+    page.goto(url)
+
+    page.get_by_role("button", name="Start a stampede").click()
+    expect(page.locator(".demo output")).to_contain_text("running over a border")
+    eventually(lambda: "fault 1 is undone" in log.read_text(), "the scenario's own faults")
+
+    page.get_by_role("button", name="Make a leader lie").click()
+    liar = eventually(lambda: re.search(r"lie: equivocate, server (\d)", log.read_text()), "a lie")
+    agency = ["council", "fire", "police", "ambulance"][int(liar[1]) % 4]
+    expect(page.locator(".liars b")).to_have_text([f"server {liar[1]} ({agency})"])
+
+    page.get_by_role("button", name="Cut the network").click()
+    expect(page.locator(".headline")).to_have_text(re.compile(r"\d borders? held"))
+    # It would be a command that the audit was never told of.
+    spawn = {"spawn": {"kind": "person", "at": {"x_m": 5, "y_m": 5}}}
+    assert page.request.post(f"{url}/v1/command", data=spawn).status == 403
+
+    page.get_by_role("button", name="Finish and audit").click()
+    expect(page.locator(".demo output")).to_contain_text("Every promise held")
+    assert demo.wait(PATIENCE_S) == 0, log.read_text()
+    said = log.read_text()
+    assert "fault 3, split" in said
+    assert re.search(rf"proven: equivocation .* by server {liar[1]} of {agency}", said)
+    assert said.splitlines()[-1].startswith(VERDICT)
+    handoffs = re.search(r"through (\d+) handoffs", page.locator(".demo output").text_content())
+    assert int(handoffs[1]) > 4000, "the whole crowd crossed"

@@ -1,0 +1,163 @@
+"""The live map in headless Chromium, served by a real gateway. What is drawn is read as pixels."""
+
+import io
+import json
+import re
+from urllib.error import HTTPError
+from urllib.parse import parse_qs, urlsplit
+
+import pytest
+from PIL import Image
+from playwright.sync_api import expect
+
+from conftest import MAP, eventually
+
+# From web/src/map/palette.ts. Vehicles and aircraft have their agency's colour.
+AGENCY_1 = (255, 107, 112)
+HELD = (255, 209, 64)
+
+
+def on_screen(page, x_m, y_m):
+    """By region 0's frame, which is the square kilometre in the south-west."""
+    box = page.locator('.region[data-region="0"]').bounding_box()
+    return box["x"] + box["width"] * x_m / 1000, box["y"] + box["height"] * (1 - y_m / 1000)
+
+
+def shows(page, colour, x_m, y_m):
+    return any(
+        all(abs(a - b) < 20 for a, b in zip(colour, seen, strict=True))
+        for seen in colours_near(page, x_m, y_m)
+    )
+
+
+def colours_near(page, x_m, y_m):
+    x, y = on_screen(page, x_m, y_m)
+    shot = page.screenshot(clip={"x": x - 10, "y": y - 10, "width": 20, "height": 20})
+    return [colour for _, colour in Image.open(io.BytesIO(shot)).convert("RGB").getcolors(1000)]
+
+
+def goto(x_m, y_m):
+    return {"goto": {"x_m": x_m, "y_m": y_m}}
+
+
+def names(servers):
+    return [f"{server['agency']} #{server['server']}" for server in servers]
+
+
+def test_it_shows_the_world_and_asks_nobody_else(make_world, page, tmp_path):
+    backdrop = tmp_path / "backdrop.geojson"
+    point = {"type": "Point", "coordinates": [150.105, -33.485]}
+    place = {"type": "Feature", "properties": {"name": "Hill End"}, "geometry": point}
+    backdrop.write_text(json.dumps({"type": "FeatureCollection", "features": [place]}))
+    world = make_world("--name", "Test Town")
+    gateway = world.gateway("--web", MAP, "--backdrop", backdrop, agency="agency-1")
+    gateway.spawn("aircraft", 700, 500)
+    gateway.spawn("fire", 500, 1200)
+    asked = []
+    page.on("request", lambda request: asked.append(request.url))
+
+    page.goto(gateway.url)
+    expect(page.locator("h1")).to_have_text("Test Town")
+    expect(page.locator("footer output")).to_have_text("2 in view")
+    expect(page.locator(".place")).to_have_text("Hill End")
+    number_leader_and_lag = [re.compile(rf"^{n}agency-\d #\d\d+ ms$") for n in range(4)]
+    expect(page.locator(".region.live")).to_have_text(number_leader_and_lag)
+    eventually(lambda: shows(page, AGENCY_1, 700, 500), "the aircraft to be drawn")
+    eventually(lambda: any(r > 120 > 2 * b for r, _, b in colours_near(page, 500, 1200)), "fire")
+    page.get_by_role("button", name="Aircraft").click()
+    expect(page.locator("footer output")).to_have_text("1 in view")
+
+    assert {urlsplit(url).netloc for url in asked if url.startswith("http")} == {gateway.address}
+    expect(page.locator(".demo")).to_have_count(0)
+    with pytest.raises(HTTPError) as refusal:
+        gateway.open("/demo/cut", {})
+    assert refusal.value.code in (404, 405)
+
+
+def test_a_click_on_a_truck_shows_its_custody(make_world, page):
+    world = make_world()
+    gateway, theirs = world.gateway("--web", MAP), world.gateway(agency="agency-1")
+    truck = theirs.spawn("vehicle", 700, 500, attributes=b"Truck 7".hex())
+    page.goto(gateway.url)
+    eventually(lambda: shows(page, AGENCY_1, 700, 500), "the truck to be drawn")
+    page.mouse.click(*on_screen(page, 700, 500))
+    card = page.locator(".entity")
+    expect(card.locator("h3")).to_have_text("Truck 7")
+    expect(card.locator(".commander")).to_have_text("agency-1")
+    expect(card.locator(".owner b")).to_have_text("Region 0")
+
+    theirs.send(drive={"id": truck, "speed_mps": 400, "plan": goto(1300, 500)})
+    eventually(lambda: shows(page, AGENCY_1, 1300, 500), "the truck to be drawn over the border")
+    assert not shows(page, AGENCY_1, 700, 500)
+    found = gateway.json(f"/v1/entities/{truck}")
+    (handoff,) = found["handoffs"]
+    expect(card.locator(".owner b")).to_have_text("Region 1")
+    expect(card.locator(".owner .server")).to_have_text(names(found["owners"]))
+    expect(card.locator(".handoffs b")).to_have_text(["Region 0 → 1"])
+    ticks = f"tick {handoff['release']['tick']:,} → {handoff['accept']['tick']:,}"
+    expect(card.locator(".handoffs time")).to_contain_text(ticks)
+    # Replicas may hold different quorums' signatures for the same block.
+    regions = gateway.json("/v1/world")["regions"][:2]
+    for region, signers in zip(regions, card.locator(".handoffs .signers").all(), strict=True):
+        shown = set(signers.locator(".server").all_text_contents())
+        assert len(shown) >= 3
+        assert shown <= set(names(region["group"]))
+
+
+def test_what_cannot_be_reached_is_stale_and_its_border_held(make_world, page):
+    world = make_world("--grid", "2x1", "--servers", 8)
+    gateway = world.gateway("--web", MAP, agency="agency-1")
+    west, east = ({it["server"] for it in r["group"]} for r in gateway.json("/v1/world")["regions"])
+    assert not west & east
+    gateway.spawn("vehicle", 1500, 300)
+    page.goto(gateway.url)
+    expect(page.locator(".headline")).to_have_text("All regions live")
+    eventually(lambda: shows(page, AGENCY_1, 1500, 300), "the truck to be drawn")
+
+    for server in east:
+        world.servers[server].pause()
+    expect(page.locator(".region.stale .why")).to_have_text(["stale: unreachable"])
+    expect(page.locator(".region.stale")).to_have_attribute("data-region", "1")
+    expect(page.locator(".chip.down")).to_have_count(4)
+    eventually(lambda: not shows(page, AGENCY_1, 1500, 300), "the truck to lose its colour")
+    gateway.spawn("vehicle", 990, 800, speed_mps=50, plan=goto(1200, 800))
+    expect(page.locator(".hold")).to_have_text(["1 held"])
+    eventually(lambda: shows(page, HELD, 1000, 200), "the border to be drawn as held")
+
+    for server in east:
+        world.servers[server].resume()
+    expect(page.locator(".headline")).to_have_text("All regions live")
+    expect(page.locator(".log")).to_contain_text("region 1: unreachable")
+    eventually(lambda: shows(page, AGENCY_1, 1200, 800), "the held truck to cross")
+
+    # Its requests now hang, which is harder to notice than their failing.
+    gateway.pause()
+    expect(page.locator(".headline")).to_have_text("No contact with the gateway")
+    expect(page.locator(".region.live")).to_have_count(0)
+    eventually(lambda: not shows(page, AGENCY_1, 1200, 800), "the truck to lose its colour")
+
+
+def test_a_large_world_is_density_until_zoomed_in(make_world, page):
+    world = make_world("--grid", "9x8", "--population", 5000, "--tick-hz", 5)
+    gateway = world.gateway("--web", MAP)
+    boxes = []
+
+    def note(request):
+        if "/v1/view" in request.url:
+            (box,) = parse_qs(urlsplit(request.url).query)["bbox_m"]
+            boxes.append([float(side) for side in box.split(",")])
+
+    page.on("request", note)
+    page.goto(gateway.url)
+    coverage = page.locator("footer output")
+    expect(coverage).to_have_text(re.compile(r"^(4,9|5,0)\d\d in view, as of .* ago$"))
+    assert boxes == []
+
+    someone = gateway.json("/v1/snapshot")["entities"][2500]
+    page.goto(f"{gateway.url}/#15/{someone['lat']}/{someone['lon']}")
+    expect(coverage).to_have_text(re.compile(r"^[1-9][\d,]* in view$"))
+    assert boxes
+    for west, south, east, north in boxes:
+        assert west <= someone["x_m"] <= east
+        assert south <= someone["y_m"] <= north
+        assert max(east - west, north - south) < 2500
