@@ -44,27 +44,9 @@ pub struct Folder {
 
 #[derive(Default)]
 struct Files {
-    open: BTreeMap<String, Arc<Handles>>,
+    open: BTreeMap<String, Arc<File>>,
     /// Created here, and not yet in a synced directory.
     new: BTreeSet<String>,
-}
-
-struct Handles {
-    cached: File,
-    /// Goes around the page cache, which would hold minutes of log that nobody reads, and writes
-    /// back far more than a small flush changes. Not every file system has it.
-    direct: Option<File>,
-}
-
-#[cfg(target_os = "linux")]
-fn open_direct(path: &Path) -> Option<File> {
-    use std::os::unix::fs::OpenOptionsExt;
-    File::options().write(true).custom_flags(libc::O_DIRECT).open(path).ok()
-}
-
-#[cfg(not(target_os = "linux"))]
-fn open_direct(_: &Path) -> Option<File> {
-    None
 }
 
 /// Tells the operator when it is the disk that holds a server up.
@@ -102,16 +84,16 @@ impl Folder {
         self.files.lock().expect("nothing panics while holding the lock")
     }
 
-    fn file(&self, name: &str, create: bool) -> io::Result<Arc<Handles>> {
+    fn file(&self, name: &str, create: bool) -> io::Result<Arc<File>> {
         if let Some(file) = self.files().open.get(name) {
             return Ok(file.clone());
         }
         // Outside the lock: the log must not wait while a checkpoint's file is created.
         let path = self.path.join(name);
         let new = create && !path.exists();
-        let cached =
-            File::options().read(true).write(true).create(create).truncate(false).open(&path)?;
-        let file = Arc::new(Handles { cached, direct: open_direct(&path) });
+        let file =
+            File::options().read(true).write(true).create(create).truncate(false).open(path)?;
+        let file = Arc::new(file);
         let mut files = self.files();
         if files.open.len() >= Self::OPEN_MAX {
             files.open.clear();
@@ -136,7 +118,7 @@ impl Disk for Folder {
     }
 
     fn read_at(&self, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
-        let file = &self.file(name, false)?.cached;
+        let file = self.file(name, false)?;
         let mut bytes =
             vec![0; file.metadata()?.len().saturating_sub(offset).min(len as u64) as usize];
         if !bytes.is_empty() {
@@ -147,22 +129,12 @@ impl Disk for Folder {
 
     fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let file = self.file(name, true)?;
-        let whole_pages = offset.is_multiple_of(PAGE as u64) && bytes.len().is_multiple_of(PAGE);
-        match file.direct.as_ref().filter(|_| whole_pages) {
-            Some(direct) => {
-                let mut copy = Vec::<u8>::with_capacity(PAGE + bytes.len());
-                let start = copy.as_ptr().align_offset(PAGE);
-                copy.resize(start, 0);
-                copy.extend_from_slice(bytes);
-                timed("write", name, || direct.write_all_at(&copy[start..], offset))
-            }
-            None => file.cached.write_all_at(bytes, offset),
-        }
+        timed("write", name, || file.write_all_at(bytes, offset))
     }
 
     fn sync(&self, name: &str) -> io::Result<()> {
         let file = self.file(name, false)?;
-        timed("sync", name, || file.cached.sync_data())?;
+        timed("sync", name, || file.sync_data())?;
         let new = self.files().new.remove(name);
         if new { self.directory.sync_all() } else { Ok(()) }
     }

@@ -16,7 +16,7 @@ use crate::{
 /// Nothing more is queued for a client that has this much unread.
 pub(crate) const BACKLOG_BYTES_MAX: usize = 512 << 10;
 /// Old blocks are read in spurts this large and this far apart, so that new ones are not delayed.
-const SPURT_BLOCKS: usize = 128;
+const SPURT_BLOCKS: usize = 48;
 const SPURT_EVERY: Duration = Duration::from_millis(2);
 const BLOCKED_RETRY: Duration = Duration::from_millis(20);
 

@@ -56,7 +56,7 @@ pub fn serve(
         // It may have been kept from waking, too.
         let (took, overslept) = (done - arrived.steady, arrived.steady - due);
         if took + overslept > SLOW {
-            tracing::info!(?took, ?overslept, "the server was held up");
+            tracing::debug!(?took, ?overslept, "the server was held up");
         }
         while let Some(job) = machine.take_job() {
             jobs.send(job).expect("the disk thread runs for as long as the server does");

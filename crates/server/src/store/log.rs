@@ -5,15 +5,13 @@
 //! it is damage. Checks are keyed with a secret, so that bytes which a client chose, left over in a
 //! torn flush or a recycled segment, can never pass for a flush.
 
-use std::{collections::VecDeque, io, sync::Arc};
+use std::{io, sync::Arc};
 
 use baton_protocol::{decode, encode, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Disk, disk::PAGE};
 
-/// The newest flushes stay in memory, for mates and clients that are only a moment behind.
-const RECENT_BYTES: usize = 2 << 20;
 const CHECK_BYTES: usize = 16;
 const HEAD_BYTES: usize = CHECK_BYTES + 4 * 8;
 /// Each entry has its length and a CRC, for when it is read back alone.
@@ -57,8 +55,6 @@ pub(super) struct Log {
     pub serial: u64,
     /// The next flush, with room for its head.
     pending: Vec<u8>,
-    recent: VecDeque<(Place, Vec<u8>)>,
-    recent_bytes: usize,
 }
 
 impl Log {
@@ -70,15 +66,7 @@ impl Log {
         mut visit: impl FnMut(Extent, &[u8]),
     ) -> io::Result<(Self, Vec<Place>)> {
         let end = Place { segment: segments.first().copied().unwrap_or(0), offset: 0 };
-        let mut log = Self {
-            disk,
-            secret,
-            end,
-            serial: 0,
-            pending: vec![0; HEAD_BYTES],
-            recent: VecDeque::new(),
-            recent_bytes: 0,
-        };
+        let mut log = Self { disk, secret, end, serial: 0, pending: vec![0; HEAD_BYTES] };
         let (first, mut damage) = (log.end, Vec::new());
         for &segment in segments {
             let bytes = log.disk.read_at(&segment_name(segment), 0, usize::MAX)?;
@@ -160,15 +148,10 @@ impl Log {
         let name = segment_name(self.end.segment);
         self.disk.write_at(&name, self.end.offset, &self.pending)?;
         self.disk.sync(&name)?;
-        self.recent.push_back((self.end, self.pending.clone()));
-        self.recent_bytes += self.pending.len();
-        while self.recent_bytes > RECENT_BYTES {
-            self.recent_bytes -= self.recent.pop_front().map_or(0, |(_, flush)| flush.len());
-        }
         self.end.offset += self.pending.len() as u64;
         self.serial = serial;
         self.pending.truncate(HEAD_BYTES);
-        self.pending.shrink_to(RECENT_BYTES);
+        self.pending.shrink_to(2 << 20);
         Ok(())
     }
 
@@ -179,10 +162,9 @@ impl Log {
 
     /// `None` if it has rotted since it was written.
     pub fn read<T: BorshDeserialize>(&self, Extent { place, len }: Extent) -> Option<T> {
-        let recent = self.recent.iter().map(|(start, flush)| (*start, flush));
-        let mut in_memory = recent.chain([(self.end, &self.pending)]).rev();
-        if let Some((start, flush)) = in_memory.find(|(start, _)| *start <= place) {
-            return decode(parse_entry(&flush[(place.offset - start.offset) as usize..])?).ok();
+        if place >= self.end {
+            let entry = parse_entry(&self.pending[(place.offset - self.end.offset) as usize..])?;
+            return decode(entry).ok();
         }
         let bytes = self.disk.read_at(&segment_name(place.segment), place.offset, len).ok()?;
         decode(parse_entry(&bytes)?).ok()
