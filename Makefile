@@ -1,4 +1,4 @@
-.PHONY: build web test test-web test-clients planted demo bench
+.PHONY: build web test test-web test-clients planted demo bench fuzz
 
 build:
 	cargo build --release --locked
@@ -59,3 +59,10 @@ bench: build
 # Tests the tests: each bug in planted/bugs.toml must make the simulator fail. Needs Python 3.11.
 planted:
 	python3 planted/plant.py
+
+# Each target for this long, so many at a time. It needs a nightly Rust and cargo-fuzz.
+FUZZ_SECONDS = 600
+FUZZ_JOBS = 4
+
+fuzz:
+	fuzz/run $(FUZZ_SECONDS) $(FUZZ_JOBS)

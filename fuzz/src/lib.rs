@@ -1,0 +1,27 @@
+//! The fuzz targets, and the code that makes their seeds.
+//!
+//! Most inputs are scripts: encoded values one after another. Where a hash or a signature would stop
+//! a mutation at the door, [`mend`] makes it good again with the keys that the attacker would hold.
+
+pub mod disk;
+pub mod files;
+pub mod framing;
+mod mend;
+pub mod node;
+pub mod recording;
+pub mod region;
+pub mod session;
+mod town;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+pub type Seeds = Vec<Vec<u8>>;
+
+/// As many values as decode.
+fn script<T: BorshDeserialize>(mut data: &[u8]) -> impl Iterator<Item = T> {
+    std::iter::from_fn(move || T::deserialize(&mut data).ok()).take(256)
+}
+
+fn scripted<T: BorshSerialize>(steps: impl IntoIterator<Item = T>) -> Vec<u8> {
+    steps.into_iter().flat_map(|step| baton_protocol::encode(&step)).collect()
+}

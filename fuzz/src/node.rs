@@ -1,0 +1,234 @@
+//! Frames into a live group of four. With one server's and one agency's keys, the attacker must not
+//! stop the others, split them or get one convicted. With a quorum's, it must not crash one.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use baton_group::{Envelope, Message, Nudge, Want};
+use baton_protocol::*;
+use baton_server::{Node, PeerFrame, testing::Huddle};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Seeds,
+    mend::{self, Keys},
+    script, scripted,
+    town::{self, CLIENT, ROGUE, TICK, TOWN},
+};
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Step<T> {
+    wait_ms: u8,
+    /// One bit for each of the three honest servers.
+    to: u8,
+    what: T,
+}
+
+/// Keeps a script's time, and so the fuzzer's, short.
+const SCRIPT_TIME_MAX: Moment = Moment(1_500_000);
+
+fn play<T: BorshDeserialize>(
+    data: &[u8],
+    from: Link,
+    mut keys: Keys,
+    frame: fn(&Keys, T) -> Vec<u8>,
+) -> Huddle<Node> {
+    let (mut huddle, _) = town::start();
+    for Step { wait_ms, to, what } in script::<Step<T>>(data) {
+        if wait_ms > 0 && huddle.now < SCRIPT_TIME_MAX {
+            huddle.run_for(Duration::from_millis(wait_ms.into()), |_, to, frame| {
+                if to == Link::Server(ROGUE) {
+                    keys.overhear(frame);
+                }
+            });
+        }
+        let event = LinkEvent::Frame(from, frame(&keys, what).into());
+        let receivers = (0..ROGUE.0).filter(|server| to >> server & 1 == 1);
+        receivers.for_each(|server| huddle.deliver(ServerId(server), event.clone()));
+    }
+    huddle
+}
+
+/// Every honest server must come to vote, commit a tick that is not due yet, and agree on it.
+pub(crate) fn demand_health(huddle: &mut Huddle<Node>, honest: &[ServerId]) {
+    let goal = Tick((huddle.now.0 / TICK.as_micros() as u64) as u32 + 2);
+    let statuses = |huddle: &Huddle<Node>| {
+        Vec::from_iter(honest.iter().map(|server| huddle.machines[server.index()].status()))
+    };
+    let well =
+        |replica: &ReplicaStatus| replica.tick >= goal && replica.standing == Standing::Voting;
+    for waited in 0.. {
+        if statuses(huddle).iter().all(|status| status.replicas.iter().all(well)) {
+            break;
+        }
+        assert!(waited < 400, "no progress: {:#?}", statuses(huddle));
+        huddle.run_for(TICK, |_, _, _| {});
+    }
+    let mut verifier = Verifier::new(TOWN.world.clone());
+    for evidence in statuses(huddle).iter().flat_map(|status| &status.evidence) {
+        assert_eq!(evidence.verify(&mut verifier), Ok(vec![ROGUE]), "{evidence:?}");
+    }
+
+    let spy = Link::Client { agency: AgencyId(0), connection: 1 };
+    for region in TOWN.world.region_ids() {
+        let follow = encode(&Request::Follow { region, from: Some(goal) });
+        honest
+            .iter()
+            .for_each(|to| huddle.deliver(*to, LinkEvent::Frame(spy, follow.clone().into())));
+    }
+    let mut headers = BTreeMap::new();
+    huddle.run_for(Duration::from_micros(1), |_, to, frame| {
+        if let (true, Ok(Response::Block(block))) = (to == spy, decode(frame)) {
+            let header = block.header();
+            assert_eq!(
+                headers.entry((header.region, header.height)).or_insert(header.clone()),
+                header
+            );
+        }
+    });
+}
+
+const HONEST: [ServerId; 3] = [ServerId(0), ServerId(1), ServerId(2)];
+
+pub fn peer_frames(data: &[u8]) {
+    let frame = |keys: &Keys, bytes: Vec<u8>| {
+        let Ok(mut frame) = decode::<PeerFrame>(&bytes) else { return bytes };
+        if let Some(stamp) = frame.pulse.as_mut().and_then(|pulse| pulse.highest.as_mut()) {
+            stamp.signature = Signature([0; 64]);
+        }
+        frame.envelopes.iter_mut().for_each(|each| keys.message(each.region, &mut each.message));
+        encode(&frame)
+    };
+    demand_health(&mut play(data, Link::Server(ROGUE), Keys::ONE, frame), &HONEST);
+}
+
+/// A block comes with the attacker's proposal and votes for it, since no mutation would match hashes.
+fn signed(keys: &Keys, (round, mut envelope): (u8, Envelope)) -> Vec<u8> {
+    let region = envelope.region;
+    keys.message(region, &mut envelope.message);
+    let mut envelopes = Vec::new();
+    if let Message::Block(block) = &envelope.message {
+        let (height, round, value) =
+            (block.header.height, Round(round.into()), Some(block.header.hash()));
+        for kind in [ClaimKind::Proposal { polka: None }, ClaimKind::Prevote, ClaimKind::Precommit]
+        {
+            let sign =
+                |seat: &u8| keys.sign(Seat(*seat), Claim { region, height, round, kind, value });
+            let claims = keys.seats.iter().map(sign).map(Message::Claim);
+            envelopes.extend(claims.map(|message| Envelope { region, message }));
+        }
+    }
+    envelopes.push(envelope);
+    encode(&PeerFrame { pulse: None, envelopes })
+}
+
+pub fn signed_frames(data: &[u8]) {
+    demand_health(&mut play(data, Link::Server(ROGUE), Keys::ONE, signed), &HONEST);
+}
+
+pub fn certified_frames(data: &[u8]) {
+    let mut huddle = play(data, Link::Server(ROGUE), Keys::QUORUM, signed);
+    huddle.run_for(4 * TICK, |_, _, _| {});
+}
+
+pub fn requests(data: &[u8]) {
+    let frame = |_: &Keys, bytes: Vec<u8>| match decode(&bytes) {
+        Ok(Request::Commands(all)) => {
+            let resealed = all.into_iter().map(|signed| mend::commands(signed.commands));
+            encode(&Request::Commands(resealed.collect()))
+        }
+        _ => bytes,
+    };
+    demand_health(&mut play(data, CLIENT, Keys::ONE, frame), &HONEST);
+}
+
+/// Scripts that say one thing each, just before the tick in which it was truly said.
+fn timed<T: BorshSerialize>(said: impl Iterator<Item = (usize, T)>, idle: impl Fn() -> T) -> Seeds {
+    let seed = |(tick, what): (usize, T)| {
+        let mut left = (tick * 50 + 40) as u64;
+        let mut steps = Vec::new();
+        while left > 250 {
+            steps.push(Step { wait_ms: 250, to: 0, what: idle() });
+            left -= 250;
+        }
+        steps.push(Step { wait_ms: left as u8, to: 7, what });
+        scripted(steps)
+    };
+    said.map(seed).collect()
+}
+
+fn true_frames() -> impl Iterator<Item = (usize, Vec<u8>)> {
+    town::history().into_iter().enumerate().flat_map(|(tick, frames)| {
+        let kept = frames.into_iter().filter(move |(from, to, _)| {
+            *to != CLIENT
+                && (*from == ROGUE || tick >= 12)
+                && (tick < 4 || (12..18).contains(&tick))
+        });
+        kept.map(move |(.., frame)| (tick, frame.to_vec()))
+    })
+}
+
+pub fn frame_seeds() -> Seeds {
+    timed(true_frames(), Vec::new)
+}
+
+/// What one group on four servers never needs to say.
+fn rare_messages() -> Vec<Message> {
+    let blocks = town::responses().into_iter().filter_map(|response| match response {
+        Response::Block(block) if block.header().region == RegionId(1) => Some(block.commit),
+        _ => None,
+    });
+    let commit = blocks.last().unwrap();
+    let mut rival = commit.clone();
+    Keys::ONE.commit(&mut rival, |header| header.leader = Seat(0));
+    let (claim, certificate) = (commit.claim(), commit.certificate.clone());
+    let sign = |claim| Keys::ONE.sign(Seat(3), claim);
+    let (height, value) = (Height(1), Some(Hash::ZERO));
+    let proposal = Claim {
+        height,
+        kind: ClaimKind::Proposal { polka: Some(Round(0)) },
+        round: Round(4),
+        ..claim
+    };
+    vec![
+        Message::Parcel(Parcel {
+            commit: commit.clone(),
+            heads: Hashed::new(StreamHeads::default()),
+            to: RegionId(0),
+            start: Cursor::default(),
+            batches: vec![crate::region::batch()],
+            rest: vec![Hash::ZERO],
+        }),
+        Message::Polka { height, value: Hash::ZERO, certificate: certificate.clone() },
+        Message::Claim(sign(proposal)),
+        Message::Claim(sign(Claim { height, kind: ClaimKind::Accusation, ..claim })),
+        Message::Want(Want { block: value, borders: vec![RegionId(1)], ..Want::default() }),
+        Message::Nudge(Nudge { from: RegionId(1), received: 0, sent: Some(9) }),
+        Message::Commands(town::commands()),
+        Message::Evidence(Evidence::Equivocation(
+            [claim, Claim { value, ..claim }].map(sign).into(),
+        )),
+        Message::Evidence(Evidence::FalseBlock {
+            proposal: sign(proposal).into(),
+            accusers: certificate.seals,
+        }),
+        Message::Evidence(Evidence::Fork([commit, rival])),
+    ]
+}
+
+pub fn envelope_seeds() -> Seeds {
+    let common = true_frames().flat_map(|(tick, frame)| {
+        let envelopes = decode::<PeerFrame>(&frame).unwrap().envelopes;
+        envelopes.into_iter().map(move |envelope| (tick, envelope))
+    });
+    let rare = rare_messages().into_iter().flat_map(|message| {
+        [0, 1].map(|region| (0, Envelope { region: RegionId(region), message: message.clone() }))
+    });
+    let idle =
+        || (0, Envelope { region: RegionId(0), message: Message::Fetch { from: Height(0) } });
+    timed(common.chain(rare).map(|(tick, envelope)| (tick, (0_u8, envelope))), idle)
+}
+
+pub fn request_seeds() -> Seeds {
+    let all = town::requests().into_iter().chain([Request::Unfollow { region: RegionId(0) }]);
+    timed(all.flat_map(|request| [0, 14].map(|tick| (tick, encode(&request)))), Vec::new)
+}
