@@ -12,6 +12,7 @@ fn main() -> io::Result<()> {
         ("certified_frames", node::envelope_seeds()),
         ("requests", node::request_seeds()),
         ("responses", session::seeds()),
+        ("gateway", gateway::seeds()),
         ("disk", disk::seeds()),
         ("checkpoint", region::checkpoint_seeds()),
         ("stage", region::stage_seeds()),

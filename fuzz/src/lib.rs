@@ -6,6 +6,7 @@
 pub mod disk;
 pub mod files;
 pub mod framing;
+pub mod gateway;
 mod mend;
 pub mod node;
 pub mod recording;

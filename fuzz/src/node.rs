@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use baton_group::{Envelope, Message, Nudge, Want};
+use baton_group::{Envelope, Message, Nudge, Pulse, Want};
 use baton_protocol::*;
 use baton_server::{Node, PeerFrame, testing::Huddle};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -91,12 +91,21 @@ const HONEST: [ServerId; 3] = [ServerId(0), ServerId(1), ServerId(2)];
 
 pub fn peer_frames(data: &[u8]) {
     let frame = |keys: &Keys, bytes: Vec<u8>| {
-        let Ok(mut frame) = decode::<PeerFrame>(&bytes) else { return bytes };
-        if let Some(stamp) = frame.pulse.as_mut().and_then(|pulse| pulse.highest.as_mut()) {
+        // A server acts on all that comes before the first thing that does not decode.
+        let mut rest = &bytes[..];
+        let Ok((mut pulse, count)) = <(Option<Pulse>, u32)>::deserialize(&mut rest) else {
+            return bytes;
+        };
+        if let Some(stamp) = pulse.as_mut().and_then(|pulse| pulse.highest.as_mut()) {
             stamp.signature = Signature([0; 64]);
         }
-        frame.envelopes.iter_mut().for_each(|each| keys.message(each.region, &mut each.message));
-        encode(&frame)
+        let (mut frame, mut ahead) = (encode(&(pulse, count)), rest);
+        while let Ok(mut envelope) = Envelope::deserialize(&mut ahead) {
+            keys.message(envelope.region, &mut envelope.message);
+            encode_into(&envelope, &mut frame);
+            rest = ahead;
+        }
+        [&frame, rest].concat()
     };
     demand_health(&mut play(data, Link::Server(ROGUE), Keys::ONE, frame), &HONEST);
 }

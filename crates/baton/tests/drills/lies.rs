@@ -3,6 +3,8 @@
 
 use std::collections::BTreeSet;
 
+use baton_protocol::{Event, RegionId};
+
 use crate::drill::{Drill, Report, fault};
 
 const LEADER: &str = "{ leader_of = [0, 0] }";
@@ -73,4 +75,21 @@ fn f_liars_that_back_each_other_gain_nothing() {
     let faults = lie(0, 4, "seize", LEADER) + &lie(0, 4, "equivocate", "{ servers = [6] }");
     let report = Drill::new(&faults, &["world.f=2", "world.servers=7"]).pass(&[]);
     assert!(report.figure("faults.0.leader_changes") >= 1.0);
+}
+
+#[test]
+fn more_than_f_colluders_fork_a_region_and_its_borders_freeze() {
+    let colluders = lie(0, 6, "equivocate", "{ replicas_of = [0, 0], count = 2 }");
+    let sets = ["duration_s=6", "world.servers=12", "world.regions=[3, 1]"];
+    let drill = Drill::new(&colluders, &sets);
+    let run = drill.baton("run").args(["--report", "report.json", "--record", "kept"]).output();
+    assert_eq!(run.unwrap().status.code(), Some(1), "a fork breaks a promise");
+
+    let report = drill.report("report.json");
+    let liars = report.0["faults"][0]["servers"].to_string();
+    let convictions = convictions(&report);
+    let named = |[offence, servers, _]: &[String; 3]| offence.contains("fork") && *servers == liars;
+    assert!(convictions.iter().any(named), "{convictions:?}");
+    let frozen = Event::BorderFrozen(RegionId(0));
+    assert!(drill.events(RegionId(1)).iter().any(|(_, event)| *event == frozen));
 }
