@@ -1,4 +1,4 @@
-.PHONY: build web test test-web test-clients planted demo bench fuzz
+.PHONY: build web test test-web test-clients planted demo bench fuzz outsider
 
 build:
 	cargo build --release --locked
@@ -66,3 +66,12 @@ FUZZ_JOBS = 4
 
 fuzz:
 	fuzz/run $(FUZZ_SECONDS) $(FUZZ_JOBS)
+
+# The independent check: every promise, against what clients saw while servers failed under load.
+SEED = 1
+DURATION = 60
+
+outsider:
+	cargo build --locked --package baton --package baton-outsider
+	target/debug/outsider run --baton target/debug/baton --seed $(SEED) --duration $(DURATION) \
+		target/outsider/seed-$(SEED)-$$(date +%Y%m%d-%H%M%S)

@@ -1,0 +1,43 @@
+# The independent check
+
+The audit and the drill were written alongside the servers, and could share their misreadings.
+`outsider/` was written from the documents and the public interfaces alone. Its README lists the promises.
+
+## Decisions
+
+**Which chain is the truth?** One follower's stream would not show a block that the servers later
+forgot. So the final history is whatever a new client's head descends from, after the last fault, and
+every acknowledgement and every other certified header is held against that.
+
+**"It does not vote" cannot be seen in certificates**, since a forgetful server mostly votes as it would
+have anyway. So the check arranges for its vote to matter: it loses its disk while f of its mates stay
+stopped. It then hears from exactly the 2f that it needs to start, and any new tick would convict it.
+
+**Two worlds.** Killing, pausing and harming disks is done to plain `baton serve` by the checker itself,
+which then knows the order of things and can wait for a rejoin before it takes the next disk. Lies, splits
+and power loss need the drill's servers and go by the clock, so that world loses no disks: it could not
+be sure of staying within f.
+
+**Silence proves nothing by itself.** The transport will not even start with a stranger's key, and a
+world file doctored to admit one is turned away for its id. So the stranger has its own TLS client, and
+a knock counts only if the same knock with a member's key is answered.
+
+## What it found
+
+Seeds 1 to 8 (3 and 6 with f = 2), with 45 to 130 s of faults each, on a machine whose load average was
+near 100 on 32 cores. Between them: 83 million entity-ticks, 277,820 handoffs, 602,153 acknowledged
+commands (53,504 within 2 s before a blackout), 186 first answers from lost disks, and 53 spells in
+which only a forgetful server's vote was missing.
+
+One promise broke, in every seed. **The gateway answered 404 `not_found` for live entities** while servers were
+down, cut off or starting: 142 of 1,188 searches. Its document has 404 for "no such entity", and 503 for
+a region that cannot be reached. All else held.
+
+## Where the check itself was wrong
+
+- Its replayed commands were valid from tick 0, and were rejected as `UnknownEntity`. `docs/region.md` does
+  say that an entity must be born before `valid_from`. They now start at tick 1; the judge is unchanged.
+- It took any answer to a command that none of its clients had sent for a forgery, and the `flood` lie
+  gave thousands, from the flooding agency. That liar evidently holds its agency's key as well as its
+  servers', which no document said. Such an answer is now allowed only for an agency that was told to lie,
+  within 100 ticks of its lie, and only if the command had no effect.

@@ -1,0 +1,116 @@
+//! The load: clients that work while the faults are done, and put all that they see on record.
+
+mod commander;
+mod follower;
+mod gateway;
+mod reader;
+mod stranger;
+mod wire;
+
+use std::{
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, AtomicU32, Ordering::SeqCst},
+    },
+    thread,
+};
+
+use anyhow::Result;
+use baton_protocol::{RegionId, ReplicaStatus, ServerId, Standing, Tick};
+
+use crate::{
+    process::eventually,
+    record::Fact,
+    stage::{COMMANDERS, Stage},
+};
+
+/// What the clients know so far. It paces the run, and plays no part in the verdict.
+pub struct Board {
+    /// For each region: its newest tick, and the tick up to which its releases are all settled.
+    progress: Mutex<Vec<(Tick, Tick)>>,
+    /// What each server says of itself, while there is a link to it.
+    replicas: Mutex<Vec<Option<Vec<ReplicaStatus>>>>,
+    streams: AtomicU32,
+    loading: AtomicBool,
+    following: AtomicBool,
+}
+
+impl Board {
+    pub fn new(stage: &Stage) -> Self {
+        Self {
+            progress: Mutex::new(vec![Default::default(); stage.world.regions.len()]),
+            replicas: Mutex::new(vec![None; stage.world.servers.len()]),
+            streams: AtomicU32::new(0),
+            loading: AtomicBool::new(true),
+            following: AtomicBool::new(true),
+        }
+    }
+
+    pub fn head(&self, region: RegionId) -> Tick {
+        self.progress(region).0
+    }
+
+    pub fn is_linked(&self, server: ServerId) -> bool {
+        self.replicas.lock().expect("not poisoned")[server.index()].is_some()
+    }
+
+    pub fn votes_past(&self, server: ServerId, tick: Tick) -> bool {
+        let well = |r: &ReplicaStatus| r.standing == Standing::Voting && r.tick > tick;
+        let replicas = self.replicas.lock().expect("not poisoned");
+        replicas[server.index()].as_ref().is_some_and(|all| !all.is_empty() && all.iter().all(well))
+    }
+
+    fn progress(&self, region: RegionId) -> (Tick, Tick) {
+        self.progress.lock().expect("not poisoned")[region.index()]
+    }
+
+    fn is_loading(&self) -> bool {
+        self.loading.load(SeqCst)
+    }
+}
+
+/// Keeps the world under load while `faults` runs, and then waits for all that is unfinished.
+pub fn attend(stage: &Stage, board: &Board, faults: impl FnOnce() -> Result<()>) -> Result<()> {
+    let gateway = gateway::start(stage)?;
+    let archive = &stage.client(COMMANDERS[0], |_| {});
+    thread::scope(|scope| {
+        for region in stage.world.region_ids() {
+            scope.spawn(move || follower::archive(stage, board, archive, region));
+        }
+        scope.spawn(|| gateway::watch(stage, board));
+        let done = thread::scope(|load| {
+            for n in 0..=COMMANDERS.len() {
+                load.spawn(move || commander::command(stage, board, n));
+            }
+            for n in 0..3 {
+                load.spawn(move || follower::dip(stage, board, n));
+            }
+            type Work = fn(&Stage, &Board);
+            let others: [Work; 8] = [
+                reader::snapshots,
+                reader::searches,
+                wire::tap,
+                wire::echo,
+                wire::forge,
+                stranger::knock,
+                gateway::command,
+                gateway::read,
+            ];
+            for work in others {
+                load.spawn(move || work(stage, board));
+            }
+            let done = faults();
+            board.loading.store(false, SeqCst);
+            done
+        });
+        let healed = stage.tick_due();
+        stage.note(Fact::Healed);
+        if done.is_ok() {
+            eventually(|| stage.world.region_ids().all(|r| board.progress(r).1 > healed.next()));
+            follower::look_afresh(stage, board);
+        }
+        board.following.store(false, SeqCst);
+        drop(gateway);
+        done
+    })
+}

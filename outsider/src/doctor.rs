@@ -1,0 +1,212 @@
+//! Falsified records, to show that the judge can fail.
+
+use std::sync::Arc;
+
+use baton_protocol::{
+    AgencyId, CertifiedBlock, Changes, Command, Entity, Event, Order, Outcome, Refusal, Rejection,
+    Verdict as Word, decode, encode,
+};
+use rayon::prelude::*;
+
+use crate::{
+    judge::judge,
+    promise::Promise,
+    record::{Condition, Disk, Entry, Fact, Record, Sender},
+};
+
+/// `None` if the record has nothing to falsify in this way.
+type Forgery = fn(&mut Vec<Entry>) -> Option<()>;
+
+const FORGERIES: &[(&str, Promise, Forgery)] = &[
+    ("a duplicate", Promise::OneOwner, |entries| {
+        edit_event(entries, |event| match event.clone() {
+            Event::Settled { to, number, id, verdict: Word::Accept } => {
+                Some(vec![Event::Settled { to, number, id, verdict: Word::Refuse(Refusal::Full) }])
+            }
+            _ => None,
+        })
+    }),
+    ("an arrival left out", Promise::Settle, |entries| {
+        edit_event(entries, |event| matches!(event, Event::Arrived { .. }).then(Vec::new))
+    }),
+    ("a release left out", Promise::BothCertificates, |entries| {
+        edit_event(entries, |event| matches!(event, Event::Released { .. }).then(Vec::new))
+    }),
+    ("a seizure", Promise::BothCertificates, |entries| {
+        edit_event(entries, |event| {
+            let Event::Arrived { from, number, entity, riders } = event.clone() else {
+                return None;
+            };
+            let entity = Box::new(Entity { agency: AgencyId(entity.agency.0 ^ 1), ..*entity });
+            Some(vec![Event::Arrived { from, number, entity, riders }])
+        })
+    }),
+    ("an erasure", Promise::Caused, |entries| {
+        edit_event(entries, |event| match *event {
+            Event::Moved { id, .. } => Some(vec![Event::Retired(id)]),
+            _ => None,
+        })
+    }),
+    ("a command applied twice", Promise::Once, |entries| {
+        edit_event(entries, |event| is_applied(event).then(|| vec![event.clone(); 2]))
+    }),
+    ("a lost command", Promise::Durable, |entries| {
+        edit_fact(entries, |fact| {
+            let Fact::Answered { result: Ok(_), tick, .. } = fact else { return None };
+            *tick = tick.next();
+            Some(())
+        })
+    }),
+    ("a false failure", Promise::FailureIsFinal, |entries| {
+        edit_fact(entries, |fact| {
+            let Fact::Answered { result: result @ Ok(_), .. } = fact else { return None };
+            *result = Err(Rejection::Expired);
+            Some(())
+        })
+    }),
+    ("a forged command obeyed", Promise::Unforgeable, |entries| {
+        let id = applied_command(entries)?;
+        edit_fact(entries, |fact| match fact {
+            Fact::Sent { id: sent, by, .. } if *sent == id => {
+                *by = Sender::Forger;
+                Some(())
+            }
+            _ => None,
+        })
+    }),
+    ("a command for another entity", Promise::Once, |entries| {
+        let id = applied_command(entries)?;
+        edit_fact(entries, |fact| match fact {
+            Fact::Sent { id: sent, command: Command { order, .. }, .. } if *sent == id => {
+                *order = Order::Entity(Default::default(), baton_protocol::Action::Retire);
+                Some(())
+            }
+            _ => None,
+        })
+    }),
+    ("a short certificate", Promise::Certified, |entries| {
+        edit_block(entries, |block| Arc::make_mut(&mut block.commit).certificate.seals.truncate(2))
+    }),
+    ("a certificate of another round", Promise::Certified, |entries| {
+        edit_block(entries, |block| Arc::make_mut(&mut block.commit).certificate.round.0 += 1)
+    }),
+    ("a gap", Promise::InOrder, |entries| {
+        entries.remove(mid_stream(entries)?);
+        Some(())
+    }),
+    ("a rewind", Promise::InOrder, |entries| {
+        let place = mid_stream(entries)?;
+        entries.insert(place, entries[place].clone());
+        Some(())
+    }),
+    ("a snapshot with two copies", Promise::Snapshot, |entries| {
+        edit_fact(entries, |fact| {
+            let Fact::Snapshot { listed, .. } = fact else { return None };
+            listed.push(listed.first()?.clone());
+            Some(())
+        })
+    }),
+    ("a vote from an empty disk", Promise::Forgetful, |entries| {
+        edit_fact(entries, |fact| {
+            let Fact::Spell { condition: c @ Condition::Quorum, .. } = fact else { return None };
+            *c = Condition::NeedsForgetful;
+            Some(())
+        })
+    }),
+    ("an answer from an old disk", Promise::CatchesUpAfterLoss, stale_answer),
+    ("a stranger let in", Promise::Strangers, |entries| {
+        edit_fact(entries, |fact| {
+            let Fact::Knocked { stranger, .. } = fact else { return None };
+            *stranger = 1;
+            Some(())
+        })
+    }),
+    ("a watch that misses a change", Promise::GatewayWatch, |entries| {
+        edit_fact(entries, |fact| {
+            let Fact::Watched(line) = fact else { return None };
+            let mut update: serde_json::Value = serde_json::from_str(line).ok()?;
+            let fresh = update["stale"].as_array()?.is_empty();
+            update["entities"].as_array_mut().filter(|all| fresh && all.len() > 10)?.clear();
+            *line = update.to_string();
+            Some(())
+        })
+    }),
+];
+
+/// Each forgery, with how the judge described it if that added a breach of the right promise.
+pub fn doctor(record: &Record) -> Vec<(&'static str, Option<String>)> {
+    let honest = judge(record);
+    let trial = |(name, promise, forge): &(&'static str, Promise, Forgery)| {
+        let mut doctored = record.clone();
+        let caught = forge(&mut doctored.entries).and_then(|()| {
+            let verdict = judge(&doctored);
+            let (count, example) = verdict.breaches(*promise);
+            let example = example.filter(|_| count > honest.breaches(*promise).0)?;
+            Some(format!("{promise}: {example:.150}"))
+        });
+        (*name, caught)
+    };
+    FORGERIES.par_iter().map(trial).collect()
+}
+
+fn edit_fact(entries: &mut [Entry], mut edit: impl FnMut(&mut Fact) -> Option<()>) -> Option<()> {
+    entries.iter_mut().find_map(|entry| edit(&mut entry.fact))
+}
+
+fn edit_block(entries: &mut [Entry], edit: impl Fn(&mut CertifiedBlock)) -> Option<()> {
+    edit_fact(entries, |fact| {
+        let Fact::Block { block, .. } = fact else { return None };
+        edit(block);
+        Some(())
+    })
+}
+
+/// Replaces the first event that `edit` has a replacement for, in the first copy of its block.
+fn edit_event(entries: &mut [Entry], edit: impl Fn(&Event) -> Option<Vec<Event>>) -> Option<()> {
+    edit_fact(entries, |fact| {
+        let Fact::Block { block, .. } = fact else { return None };
+        let mut changes: Changes = decode(&block.changes).ok()?;
+        changes.iter_mut().find_map(|events| {
+            let (n, with) = events.iter().enumerate().find_map(|(n, e)| Some((n, edit(e)?)))?;
+            events.splice(n..=n, with);
+            Some(())
+        })?;
+        block.changes = encode(&changes).into();
+        Some(())
+    })
+}
+
+fn is_applied(event: &Event) -> bool {
+    matches!(event, Event::Answered { outcome: Outcome::Applied(_), .. })
+}
+
+fn applied_command(entries: &[Entry]) -> Option<baton_protocol::CommandId> {
+    entries.iter().find_map(|entry| match entry.fact {
+        Fact::Answered { id, result: Ok(_), .. } => Some(id),
+        _ => None,
+    })
+}
+
+/// The place of a stream's tenth block, which has an eleventh.
+fn mid_stream(entries: &[Entry]) -> Option<usize> {
+    let of_stream = |wanted| {
+        let is_ours =
+            |n: &usize| matches!(entries[*n].fact, Fact::Block { stream, .. } if stream == wanted);
+        (0..entries.len()).filter(is_ours).take(11).collect::<Vec<_>>()
+    };
+    (0..20).map(of_stream).find(|places| places.len() == 11).map(|places| places[9])
+}
+
+/// Has a server repeat, straight after it lost its disk, the first block that it ever served.
+fn stale_answer(entries: &mut Vec<Entry>) -> Option<()> {
+    let (place, robbed) =
+        entries.iter().enumerate().rev().find_map(|(n, entry)| match entry.fact {
+            Fact::Restarted { server, disk } if disk != Disk::Intact => Some((n, server)),
+            _ => None,
+        })?;
+    let first = entries
+        .iter()
+        .find(|e| matches!(e.fact, Fact::Served { server, .. } if server == robbed))?;
+    entries.insert(place + 1, first.clone());
+    Some(())
+}

@@ -1,0 +1,35 @@
+//! Holds a record against the promises. It uses the protocol's formats, and none of its checks.
+
+mod answers;
+mod chains;
+mod gateway;
+mod proof;
+mod reads;
+mod replay;
+mod servers;
+
+use baton_protocol::Tick;
+
+use self::{chains::Chains, gateway::Gateway, reads::Reads, replay::Replay};
+use crate::{promise::Verdict, record::Record};
+
+pub fn judge(record: &Record) -> Verdict {
+    let mut verdict = Verdict::default();
+    let chains = Chains::establish(record, &mut verdict);
+    chains::judge_streams(record, &mut verdict);
+    servers::judge(record, &chains, &mut verdict);
+
+    let mut reads = Reads::new(record, &chains, &mut verdict);
+    let mut gateway = Gateway::new(record, &mut verdict);
+    let mut replay = Replay::new(record, &mut verdict);
+    for tick in (0..=chains.horizon().0).map(Tick) {
+        replay.advance(tick, &chains, &mut verdict);
+        let owners = replay.owners(&mut verdict);
+        reads.judge(&replay, &owners, &mut verdict);
+        gateway.judge_reads(tick, &owners, &chains, &mut verdict);
+    }
+    reads::judge_failures(record, &replay, &mut verdict);
+    gateway.judge_answers(&replay, &chains, &mut verdict);
+    answers::judge(record, &replay, &chains, &mut verdict);
+    verdict
+}

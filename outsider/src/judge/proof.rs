@@ -1,0 +1,72 @@
+//! Certificates, checked from their bytes with code and a signature library of this crate's own.
+
+use baton_protocol::{Commit, World};
+use borsh::BorshSerialize;
+use ed25519_dalek::{Signature, VerifyingKey};
+use rustc_hash::FxHashSet;
+
+pub type Digest = [u8; 32];
+
+#[derive(Clone, Copy)]
+pub enum Domain {
+    World = 1,
+    Header = 2,
+    Changes = 4,
+    Checkpoint = 5,
+    Claim = 10,
+    TreeNode = 11,
+    Root = 12,
+}
+
+pub fn hash_bytes(domain: Domain, bytes: &[u8]) -> Digest {
+    let mut key = *b"baton hash, version 1, domain: _";
+    key[31] = domain as u8;
+    blake3::keyed_hash(&key, bytes).into()
+}
+
+pub fn hash(domain: Domain, value: &impl BorshSerialize) -> Digest {
+    hash_bytes(domain, &borsh::to_vec(value).expect("writing to memory cannot fail"))
+}
+
+pub struct Proofs<'a> {
+    world: &'a World,
+    world_id: Digest,
+    good: FxHashSet<(Digest, Digest, [u8; 64])>,
+}
+
+impl<'a> Proofs<'a> {
+    pub fn new(world: &'a World) -> Self {
+        Self { world, world_id: hash(Domain::World, &**world), good: FxHashSet::default() }
+    }
+
+    /// Whether members of the region's group from 2f+1 agencies precommitted it, in one round.
+    pub fn certifies(&mut self, commit: &Commit) -> bool {
+        const PRECOMMIT: u8 = 2;
+        let (header, certificate) = (&*commit.header, &commit.certificate);
+        let Some(plan) = self.world.regions.get(header.region.index()) else { return false };
+        let value = Some(hash(Domain::Header, header));
+        let claim = (header.region.0, header.height.0, certificate.round.0, PRECOMMIT, value);
+        let leaf = hash(Domain::Claim, &claim);
+        let mut agencies = FxHashSet::default();
+        for (seat, seal) in &certificate.seals {
+            let Some(server) = plan.servers.get(seat.index()) else { return false };
+            let server = &self.world.servers[server.index()];
+            let root = seal.path.iter().fold(leaf, |node, sibling| {
+                hash(Domain::TreeNode, &(node.min(sibling.0), node.max(sibling.0)))
+            });
+            let message = hash(Domain::Root, &(self.world_id, seal.serial, root));
+            if self.signed(server.key.0, message, seal.signature.0) {
+                agencies.insert(server.agency);
+            }
+        }
+        agencies.len() > 2 * usize::from(self.world.f)
+    }
+
+    fn signed(&mut self, key: Digest, message: Digest, signature: [u8; 64]) -> bool {
+        let verify =
+            |key: VerifyingKey| key.verify_strict(&message, &Signature::from_bytes(&signature));
+        self.good.contains(&(key, message, signature))
+            || VerifyingKey::from_bytes(&key).and_then(verify).is_ok()
+                && self.good.insert((key, message, signature))
+    }
+}

@@ -1,0 +1,238 @@
+//! H1 to H5.
+
+use std::{collections::VecDeque, iter};
+
+use baton_protocol::{
+    Entity, EntityId, Event, Motion, Point, Refusal, RegionId, Status, Tick, Verdict as Word,
+};
+
+use super::{Events, Owned, Replay, Step};
+use crate::promise::{Promise, Verdict};
+
+#[derive(Default)]
+pub struct Border {
+    judged: u64,
+    settled: u64,
+    /// The releases from number `settled` on.
+    open: VecDeque<Frozen>,
+}
+
+#[derive(Clone)]
+struct Frozen {
+    tick: Tick,
+    position: Point,
+    traveller: Entity,
+    riders: Vec<Entity>,
+    word: Option<(Tick, Word)>,
+}
+
+impl Frozen {
+    fn everyone(&self) -> impl Iterator<Item = &Entity> {
+        iter::once(&self.traveller).chain(&self.riders)
+    }
+}
+
+impl Replay<'_> {
+    fn frozen(&self) -> impl Iterator<Item = (RegionId, RegionId, &Frozen)> {
+        let borders = self.borders.iter();
+        borders.flat_map(|((from, to), border)| border.open.iter().map(|open| (*from, *to, open)))
+    }
+
+    /// H6: those that are released and not accepted are still their source's.
+    pub(super) fn in_flight(&self) -> impl Iterator<Item = Owned<'_>> {
+        let waiting =
+            self.frozen().filter(|(.., open)| !matches!(open.word, Some((_, Word::Accept))));
+        waiting.flat_map(|(region, to, open)| {
+            let (position, crossing_to) = (open.position, Some(to));
+            open.everyone().map(move |entity| Owned {
+                region,
+                entity,
+                position,
+                crossing_to,
+                unsettled: true,
+            })
+        })
+    }
+
+    pub(super) fn unsettled(&self) -> impl Iterator<Item = EntityId> {
+        self.frozen().flat_map(|(.., open)| open.everyone().map(|entity| entity.id))
+    }
+
+    pub fn judge_settled_by(&self, healed: Tick, verdict: &mut Verdict) {
+        for ((from, to), border) in &self.borders {
+            let stuck =
+                border.open.front().filter(|open| open.tick <= healed).map(|open| open.tick);
+            verdict.case(Promise::Heals, stuck.is_none(), || {
+                format!("a release of {stuck:?} from region {from} to {to} was never settled")
+            });
+        }
+    }
+}
+
+impl Step<'_, '_> {
+    fn border(&mut self, from: RegionId, to: RegionId) -> &mut Border {
+        self.replay.borders.entry((from, to)).or_default()
+    }
+
+    fn has_room(&mut self, to: RegionId) -> bool {
+        let (limits, now) = (self.replay.world.limits, self.replay.tick);
+        let open = &self.border(self.here, to).open;
+        open.len() < limits.open_releases as usize
+            && open.front().is_none_or(|oldest| now.since(oldest.tick) < limits.open_ticks)
+    }
+
+    /// Whether an entity has come to the border with `to`, or was waiting there.
+    fn is_at_border(&self, entity: &Entity, to: RegionId) -> bool {
+        match entity.status {
+            Status::Held { to: beyond, .. } => beyond == to,
+            Status::Refused { to: beyond, retry } => beyond == to && retry <= self.replay.tick,
+            _ => {
+                let world = self.replay.world;
+                let at = self.replay.along(&entity.motion, self.replay.tick);
+                let beyond = world.region(self.here).bounds.widened().clamp(at);
+                self.is_outside(entity) && world.region_at(beyond) == Some(to)
+            }
+        }
+    }
+
+    pub(super) fn hold(&mut self, id: EntityId, motion: Motion, to: RegionId, reached: Tick) {
+        let Some(entity) = self.live(id) else { return };
+        let needed = self.is_at_border(&entity, to) && !self.has_room(to);
+        self.case(Promise::Hold, needed, "it is not at that border, or there is room");
+        self.replace(Entity { motion, status: Status::Held { to, reached }, ..entity });
+    }
+
+    pub(super) fn release(&mut self, to: RegionId, number: u64, id: EntityId, motion: Motion) {
+        let Some(entity) = self.live(id) else { return };
+        let (here, tick) = (self.here, self.replay.tick);
+        let border = self.border(here, to);
+        let next = number == border.settled + border.open.len() as u64;
+        let lawful = next && self.is_at_border(&entity, to);
+        self.case(Promise::Release, lawful, "it is out of turn, or not at that border");
+        let room = self.has_room(to);
+        self.require(Promise::Hold, room, "the border has no room");
+
+        let traveller = Entity { motion, status: Status::Free, ..entity };
+        self.replace(traveller.clone());
+        let position = self.replay.position(here, &traveller);
+        let frozen = Frozen { tick, position, traveller, riders: self.riders_of(id), word: None };
+        frozen.everyone().for_each(|entity| drop(self.region_mut().live.remove(&entity.id)));
+        self.border(here, to).open.push_back(frozen);
+    }
+
+    /// H2: gives a release its verdict, and says what it held.
+    fn pronounce(
+        &mut self,
+        from: RegionId,
+        number: u64,
+        id: EntityId,
+        word: Word,
+    ) -> Option<Frozen> {
+        let now = self.replay.tick;
+        let border = self.border(from, self.here);
+        let in_turn = number == border.judged;
+        border.judged = number + 1;
+        let place = number.checked_sub(border.settled);
+        let open = place.and_then(|place| border.open.get_mut(place as usize));
+        let frozen = open.filter(|open| open.traveller.id == id).map(|open| {
+            open.word.get_or_insert((now, word));
+            open.clone()
+        });
+        let later = frozen.as_ref().is_some_and(|frozen| frozen.tick < now);
+        self.case(
+            Promise::Verdict,
+            in_turn && later,
+            "it is out of turn, or not after its release",
+        );
+        frozen
+    }
+
+    fn grounds_to_refuse(&self, frozen: &Frozen) -> Option<Refusal> {
+        let over_quota = |entity: &Entity| {
+            let coming = frozen.everyone().filter(|other| other.agency == entity.agency).count();
+            let quota = self.replay.world.agencies[entity.agency.index()].entities_max;
+            self.head_count(entity.agency) + coming > quota as usize
+        };
+        let closed = self.region().closed.contains(frozen.traveller.kind);
+        closed
+            .then_some(Refusal::Closed)
+            .or(frozen.everyone().any(over_quota).then_some(Refusal::Full))
+    }
+
+    pub(super) fn refuse(&mut self, from: RegionId, number: u64, id: EntityId, reason: Refusal) {
+        let Some(frozen) = self.pronounce(from, number, id, Word::Refuse(reason)) else { return };
+        let explained = self.grounds_to_refuse(&frozen) == Some(reason);
+        self.case(Promise::Refusal, explained, "nothing explains it");
+    }
+
+    pub(super) fn arrive(
+        &mut self,
+        from: RegionId,
+        number: u64,
+        entity: &Entity,
+        riders: &[Entity],
+    ) {
+        let now = self.replay.tick;
+        let arrivals = || iter::once(entity).chain(riders);
+        match self.pronounce(from, number, entity.id, Word::Accept) {
+            None => self.case(Promise::BothCertificates, false, "it was not released"),
+            Some(mut frozen) => {
+                let welcome = self.grounds_to_refuse(&frozen).is_none();
+                self.require(Promise::Refusal, welcome, "it should have been refused");
+                let waited = now.since(frozen.tick);
+                if waited > self.replay.world.limits.prompt_ticks {
+                    frozen.traveller.motion = frozen.traveller.motion.delayed(waited);
+                }
+                let hopped = frozen.everyone().map(|e| Entity { hops: e.hops + 1, ..e.clone() });
+                let same = hopped.eq(arrivals().cloned());
+                self.case(Promise::BothCertificates, same, "it is not as it was released");
+                for entity in arrivals() {
+                    self.replay.handoffs.entry(entity.id).or_default().push((frozen.tick, now));
+                }
+            }
+        }
+        for entity in arrivals() {
+            let new = self.region_mut().live.insert(entity.id, entity.clone()).is_none();
+            self.require(Promise::OneOwner, new, "it was here already");
+        }
+    }
+
+    pub(super) fn settle(
+        &mut self,
+        to: RegionId,
+        number: u64,
+        id: EntityId,
+        word: Word,
+        rest: &mut Events,
+    ) {
+        let (now, limits) = (self.replay.tick, self.replay.world.limits);
+        let border = self.border(self.here, to);
+        let in_turn = number == border.settled;
+        let Some(frozen) = border.open.pop_front_if(|open| in_turn && open.traveller.id == id)
+        else {
+            return self.case(Promise::Settle, false, "that is not the oldest open release");
+        };
+        border.settled += 1;
+        let backed = frozen.word.is_some_and(|(tick, said)| tick < now && said == word);
+        self.case(Promise::Settle, backed, "no earlier verdict says so");
+        if now.since(frozen.tick) >= limits.open_ticks {
+            self.case(Promise::NoTimer, backed, "no earlier verdict says so");
+        }
+        if word == Word::Accept {
+            return;
+        }
+        // It stands where it was frozen, as the `Waiting` that must follow says.
+        let mut traveller = frozen.traveller;
+        match rest.pop_front_if(|next| matches!(next, Event::Waiting { id: who, .. } if *who == id))
+        {
+            Some(&Event::Waiting { motion, status: status @ Status::Refused { .. }, .. }) => {
+                (traveller.motion, traveller.status) = (motion, status);
+                let stays = self.replay.position(self.here, &traveller) == frozen.position;
+                self.case(Promise::Caused, stays, "it teleported");
+            }
+            _ => self.require(Promise::Settle, false, "it does not wait at the border"),
+        }
+        let back = iter::once(traveller).chain(frozen.riders);
+        self.region_mut().live.extend(back.map(|entity| (entity.id, entity)));
+    }
+}

@@ -1,0 +1,107 @@
+//! How servers behaved during and after each fault.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_protocol::{Header, Height, RegionId, ServerId, Tick};
+
+use super::chains::Chains;
+use crate::{
+    promise::{Promise, Verdict},
+    record::{Condition, Disk, Fact, Record},
+};
+
+/// A signal takes a moment to land, and in that moment a server may still vote.
+const SIGNAL_TICKS: u32 = 10;
+
+/// The newest header that any client has been given, by region.
+type Newest<'a> = BTreeMap<RegionId, &'a Header>;
+
+pub fn judge(record: &Record, chains: &Chains, verdict: &mut Verdict) {
+    let world = &record.world;
+    let mut newest = Newest::new();
+    // For each replica that has yet to answer since its restart: where its group had got to.
+    let mut behind = BTreeMap::<(ServerId, RegionId), (Disk, Height)>::new();
+    for entry in &record.entries {
+        let due = world.tick_at(entry.unix_us);
+        match &entry.fact {
+            Fact::Fault(name) => verdict.fault(name),
+            Fact::Block { block, .. } => {
+                let header = &**block.header();
+                let best = newest.entry(header.region).or_insert(header);
+                *best = std::cmp::max_by_key(*best, header, |header| header.height);
+            }
+            Fact::Restarted { server, disk } => {
+                let hosted =
+                    newest.iter().filter(|(r, _)| world.region(**r).servers.contains(server));
+                behind.extend(hosted.map(|(r, header)| ((*server, *r), (*disk, header.height))));
+            }
+            Fact::Served { server, block } => {
+                let (region, height) = (block.header().region, block.header().height);
+                let Some((disk, known)) = behind.remove(&(*server, region)) else { continue };
+                let intact = disk == Disk::Intact;
+                let promise = if intact { Promise::CatchesUp } else { Promise::CatchesUpAfterLoss };
+                // A commit may be known to one replica alone. Its parent is known to a quorum.
+                verdict.case(promise, height.next() >= known, || {
+                    format!(
+                        "at tick {due} server {server} ({disk:?} disk) served height {height} of \
+                         region {region} as newest; clients had {known} before it started"
+                    )
+                });
+            }
+            Fact::Spell { region, since_us, condition } => {
+                let reached = newest.get(region).map_or(Tick(0), |header| header.last_tick);
+                let since = world.tick_at(*since_us);
+                let ticked = reached > since.plus(SIGNAL_TICKS);
+                let (promise, held) = match condition {
+                    Condition::Quorum => (Promise::TicksOn, ticked),
+                    Condition::NoQuorum => (Promise::Halts, !ticked),
+                    Condition::NeedsForgetful => (Promise::Forgetful, !ticked),
+                };
+                verdict.case(promise, held, || {
+                    format!("region {region}, {condition:?} from tick {since} to {due}, reached {reached}")
+                });
+            }
+            Fact::Recovered(result) => verdict
+                .case(Promise::Recovers, result.is_ok(), || format!("at tick {due}: {result:?}")),
+            Fact::Knocked { server, stranger, member } if stranger + member > 0 => {
+                verdict.case(Promise::Strangers, *stranger == 0, || {
+                    format!("server {server} sent a stranger {stranger} bytes")
+                });
+            }
+            Fact::Convicted(server) => {
+                let guilty = at_fault(record, chains, entry.unix_us).contains(server);
+                verdict.case(Promise::Evidence, guilty, || {
+                    format!("at tick {due} server {server} was convicted, and had done nothing")
+                });
+            }
+            _ => {}
+        }
+    }
+}
+
+/// The servers that may have lied by this time, or voted from an old disk that nobody exposed.
+fn at_fault(record: &Record, chains: &Chains, by_us: i64) -> BTreeSet<ServerId> {
+    let world = &record.world;
+    let mut faulty = BTreeSet::new();
+    for entry in &record.entries {
+        match &entry.fact {
+            Fact::Restarted { server, disk: Disk::Old } if entry.unix_us < by_us => {
+                faulty.insert(*server);
+            }
+            Fact::Lie { servers, leader_of, since_us, until_us } if *since_us < by_us => {
+                faulty.extend(servers);
+                let Some(region) = *leader_of else { continue };
+                // The drill does not say whom it took for the leader. In a stall, that is the
+                // builder of the last block before it.
+                let first = chains.at_tick(region, world.tick_at(*since_us).minus(world.tick_hz));
+                let last = chains.at_tick(region, world.tick_at(*until_us));
+                let height = |header: Option<&Header>| header.map_or(0, |header| header.height.0);
+                let heights = height(first).saturating_sub(1)..=height(last);
+                let headers = heights.filter_map(|height| chains.at_height(region, height));
+                faulty.extend(headers.filter_map(|header| world.server_at(region, header.leader)));
+            }
+            _ => {}
+        }
+    }
+    faulty
+}
