@@ -44,7 +44,8 @@ test-clients:
 
 # It goes on for as long as its map is open. `make demo STAY=1` goes on until Ctrl-C.
 demo: build
-	@$(MAKE) --no-print-directory --silent web || echo "The map could not be built."
+	@command -v npm >/dev/null && $(MAKE) --no-print-directory --silent web || \
+		echo "The map was not built: it needs Node 20.19 or later, and npm's registry."
 	target/release/baton demo $(if $(STAY),--stay)
 
 # The standard scenarios that fit on one machine. Every one is run, whatever became of those before.
