@@ -49,6 +49,7 @@ def drill(folder, *arguments):
     for audit in (report["audit"], json.loads(recorded)):
         assert audit["ok"] and audit["ticks_checked"] >= outcome.roll["ticks"]
         assert audit["entities"] == sum(outcome.spawned.values())
+        assert audit["commands"]["applied"] == outcome.commands
         assert {name for proof in audit["evidence"] for name in proof["agencies"]} == {"aviation"}
     return outcome
 
