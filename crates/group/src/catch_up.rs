@@ -137,8 +137,9 @@ impl CatchUp {
                 }),
             );
         } else if gained == 0 {
-            // Not at once, or two replicas could keep each other busy with empty answers.
-            self.deadline = Some(turn.now + turn.allowance());
+            // Not at once, or two replicas could keep each other busy with empty answers. And
+            // never later than it was, or a liar could hold us for good by repeating itself.
+            self.deadline = self.deadline.map(|at| at.min(turn.now + turn.allowance()));
         } else if gained < FETCH_BLOCKS
             && height.is_some_and(|height| height < self.proven_height())
         {

@@ -265,7 +265,7 @@ impl State {
             (Message::Rejoin(rejoin), Some(chain)) => {
                 chain.supply.rejoins.add(turn.now, seat, rejoin)
             }
-            (Message::Want(want), Some(chain)) => chain.answer_want(turn, from, &want),
+            (Message::Want(want), Some(chain)) => return chain.answer_want(turn, from, &want),
             (message, Some(chain)) => {
                 if let Some(height) =
                     message.height().filter(|height| *height > chain.height().next())

@@ -96,12 +96,17 @@ impl Region {
         self.tip
     }
 
+    /// Whether these inputs can make the block after the tip. It costs little, whatever they hold.
+    pub fn check(&self, leader: Seat, inputs: &Inputs) -> Result<(), InvalidBlock> {
+        let (world, region, tick) = (&*self.world, self.id, self.tip.tick);
+        Check { world, region, borders: &self.state.borders, tick }.block(leader, inputs)
+    }
+
     /// Executes the block after the tip, in place of any that is staged. An invalid block changes
     /// nothing: even a block that was staged stays so.
     pub fn stage(&mut self, leader: Seat, inputs: &Inputs) -> Result<Staged, InvalidBlock> {
         let (world, region, tip) = (&*self.world, self.id, self.tip);
-        Check { world, region, borders: &self.state.borders, tick: tip.tick }
-            .block(leader, inputs)?;
+        self.check(leader, inputs)?;
         if self.staged.take().is_some() {
             self.state.undo(tip.tick);
         }

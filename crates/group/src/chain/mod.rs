@@ -86,8 +86,7 @@ impl Chain {
         message: Message,
     ) -> Result<Option<Evidence>, ProofError> {
         if message.height() > Some(self.ballot.height) {
-            self.early.keep(from, self.ballot.height, turn.now, message);
-            return Ok(None);
+            return self.early.keep(turn, from, self.ballot.height, message).map(|()| None);
         }
         self.enter_in_ballot(turn, turn.now, message)
     }
@@ -217,11 +216,22 @@ impl Chain {
         Ok(())
     }
 
-    pub fn answer_want(&self, turn: &mut Turn, to: ServerId, want: &Want) {
-        if let Some((block, _)) = want.block.and_then(|value| self.ballot.block(value)) {
+    pub fn answer_want(
+        &self,
+        turn: &mut Turn,
+        to: ServerId,
+        want: &Want,
+    ) -> Result<(), ProofError> {
+        let held = want.block.and_then(|value| self.ballot.block(value));
+        if let Some((block, _)) = held.filter(|(block, _)| self.is_valid(block)) {
             turn.tell(to, Message::Block(block.clone()));
         }
-        self.supply.answer(turn, to, want);
+        self.supply.answer(turn, to, want)
+    }
+
+    /// Only a valid block is bounded: any other may be too long to pass on, or built to be slow.
+    fn is_valid(&self, block: &Block) -> bool {
+        self.region.check(block.header.leader, &block.inputs).is_ok()
     }
 
     /// Whether this proof against `servers` is news about the leader, which the group should hear.

@@ -89,7 +89,10 @@ impl Chain {
         // With a polka, honest members have seen the proofs and the time come.
         let vouched = self.ballot.has_polka_for(turn, value);
         if voting.checked != Some(round) {
-            if !vouched && let Some(want) = self.supply.unproven(&block.inputs) {
+            if !vouched
+                && self.is_valid(&block)
+                && let Some(want) = self.supply.unproven(&block.inputs)
+            {
                 voting.asking = WANT_AFTER + turn.pace.round_trip;
                 return Some(want);
             }

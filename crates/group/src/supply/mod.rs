@@ -154,7 +154,7 @@ impl Supply {
         Inputs { ticks, rejoins: self.rejoins.waiting() }
     }
 
-    /// The inputs of a block for which we hold no proof, if there are any.
+    /// The inputs of a valid block for which we hold no proof, if there are any.
     pub fn unproven(&self, inputs: &Inputs) -> Option<Want> {
         let mut want = Want::default();
         let mut taken = vec![0; self.inboxes.len()];
@@ -175,22 +175,23 @@ impl Supply {
         }
         // A liar's block must not make us flood our mates. What is left out is asked for next time.
         want.commands.truncate(WANTED_MAX);
-        want.forks.truncate(WANTED_MAX);
         (want != Want::default()).then_some(want)
     }
 
-    pub fn answer(&self, turn: &mut Turn, to: ServerId, want: &Want) {
-        let wanted: BTreeSet<_> = want.commands.iter().collect();
+    pub fn answer(&self, turn: &mut Turn, to: ServerId, want: &Want) -> Result<(), ProofError> {
+        let borders = want.forks.len().max(want.borders.len());
+        if want.commands.len() > WANTED_MAX || borders > turn.me.neighbours().len() {
+            return Err(ProofError::WrongContent);
+        }
         let region = turn.me.region;
         let forks = self.forks.iter().filter(|(forked, _)| want.forks.contains(forked));
         let inboxes = self.inboxes.iter().filter(|inbox| want.borders.contains(&inbox.neighbour));
-        let entries =
-            self.pool.entries.iter().filter(|entry| wanted.contains(&entry.signed.commands.hash()));
         forks
             .map(|(_, (fork, _))| Message::Evidence(fork.clone()))
             .chain(inboxes.filter_map(|inbox| inbox.parcel(region)).map(Message::Parcel))
-            .chain(entries.map(|entry| Message::Commands(entry.signed.clone())))
+            .chain(self.pool.find(&want.commands).cloned().map(Message::Commands))
             .for_each(|message| turn.tell(to, message));
+        Ok(())
     }
 
     /// Whether the leader's block, which came at `arrived`, is unfair. Overdue inputs go to the

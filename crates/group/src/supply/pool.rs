@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_protocol::*;
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 
 use super::Wait;
 use crate::turn::Turn;
@@ -18,20 +18,34 @@ pub(crate) struct Entry {
     pub wait: Wait,
     /// The mate that passed it on, if it did not come from its client.
     via: Option<ServerId>,
+    /// Rises in order of arrival, from 1.
+    number: u64,
 }
 
 #[derive(Default)]
 pub(crate) struct Pool {
     pub entries: Vec<Entry>,
     bytes: BTreeMap<(AgencyId, Option<ServerId>), usize>,
-    /// What is waiting, or is in a block and has yet to expire. All of it was proven.
-    known: FxHashSet<Hash>,
+    /// What is waiting, or is in a block and has yet to expire. All of it was proven. Each has
+    /// the number of its entry, or 0 once it is in a block.
+    known: FxHashMap<Hash, u64>,
+    arrivals: u64,
     included: BTreeSet<(Tick, Hash)>,
 }
 
 impl Pool {
     pub fn knows(&self, commands: &Hashed<Commands>) -> bool {
-        self.known.contains(&commands.hash())
+        self.known.contains_key(&commands.hash())
+    }
+
+    /// Those of these that wait here, in order. The cost must not grow with the pool, which the
+    /// one who asks may have filled.
+    pub fn find(&self, hashes: &[Hash]) -> impl Iterator<Item = &SignedCommands> {
+        let numbers: BTreeSet<_> = hashes.iter().filter_map(|hash| self.known.get(hash)).collect();
+        numbers.into_iter().filter_map(|number| {
+            let index = self.entries.binary_search_by_key(number, |entry| entry.number).ok()?;
+            Some(&self.entries[index].signed)
+        })
     }
 
     /// Whether a block holds commands twice, or any that an earlier block held.
@@ -70,15 +84,17 @@ impl Pool {
         if *bytes < BYTES_MAX {
             let signed = turn.verifier.commands(signed)?.into_inner();
             *bytes += signed.commands.size() + ENTRY_BYTES;
-            self.known.insert(signed.commands.hash());
-            self.entries.push(Entry { signed, wait: Wait::from(turn.now), via });
+            self.arrivals += 1;
+            let number = self.arrivals;
+            self.known.insert(signed.commands.hash(), number);
+            self.entries.push(Entry { signed, wait: Wait::from(turn.now), via, number });
         }
         Ok(())
     }
 
     pub fn on_commit(&mut self, tip: Tick, inputs: &Inputs) {
         for commands in inputs.ticks.iter().flat_map(|tick| &tick.commands) {
-            self.known.insert(commands.hash());
+            self.known.insert(commands.hash(), 0);
             self.included.insert((commands.last_tick(), commands.hash()));
         }
         self.entries.retain(|Entry { signed: SignedCommands { commands, .. }, via, .. }| {

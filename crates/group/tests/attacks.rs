@@ -1,0 +1,165 @@
+//! One honest replica, and what a lying mate can send it.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_group::*;
+use baton_protocol::{testing::Fixture, *};
+use baton_region::StandardRules;
+
+const REGION: RegionId = RegionId(0);
+/// It leads, and is the first mate that we fetch from.
+const LIAR: ServerId = ServerId(0);
+const MATE: ServerId = ServerId(1);
+const ME: ServerId = ServerId(2);
+
+struct NoHistory;
+
+impl History for NoHistory {
+    fn decided(&self, _: RegionId, _: Height) -> Option<Decided> {
+        None
+    }
+
+    fn height_at(&self, _: RegionId, _: Tick) -> Option<Height> {
+        None
+    }
+
+    fn chunk(&self, _: ChunkRequest) -> Option<Chunk> {
+        None
+    }
+}
+
+struct Victim {
+    fixture: Fixture,
+    replica: Replica,
+    now: Moment,
+    verifier: Verifier,
+    peers: Peers,
+    effects: Vec<Effect>,
+}
+
+impl Victim {
+    /// At genesis, and voting.
+    fn new() -> Self {
+        let fixture = Fixture::grid(1, 1, 1);
+        let (world, genesis) = (fixture.world.clone(), fixture.genesis[0].clone());
+        let now = Now { steady: Moment(0), unix_us: world.due_us(Tick(0)) };
+        let me = Member::new(world.clone(), Arc::new(StandardRules), REGION, ME).unwrap();
+        let mut victim = Self {
+            replica: Replica::new(me, now, Fence::Above(Height(0)), Pledges::default(), Hash::ZERO),
+            now: now.steady,
+            peers: Peers::new(world.mates_of(ME)),
+            verifier: Verifier::new(world),
+            effects: Vec::new(),
+            fixture,
+        };
+        victim.call(|replica, context| replica.restore(context, &genesis)).unwrap();
+        for mate in [LIAR, MATE] {
+            let pulse = victim.peers.pulse(mate, now, None);
+            victim.peers.on_pulse(mate, now.steady, &pulse);
+            victim.hear(mate, Message::Head { commit: None, ask: false }).unwrap();
+        }
+        assert_eq!(victim.replica.standing(), Standing::Voting);
+        victim
+    }
+
+    fn call<T>(&mut self, call: impl FnOnce(&mut Replica, Context) -> T) -> T {
+        let Self { replica, now, verifier, peers, effects, .. } = self;
+        call(replica, Context { now: *now, verifier, peers, history: &NoHistory, effects })
+    }
+
+    fn hear(&mut self, from: ServerId, message: Message) -> Result<(), ProofError> {
+        [LIAR, MATE].into_iter().for_each(|mate| self.peers.on_frame(mate, self.now));
+        let result = self.call(|replica, context| replica.on_message(context, from, message));
+        self.call(Replica::advance);
+        result
+    }
+
+    fn told(&self, mate: ServerId) -> impl Iterator<Item = &Message> {
+        self.effects.iter().filter_map(move |effect| match effect {
+            Effect::Send(to, envelope) if to.contains(&mate) => Some(&envelope.message),
+            _ => None,
+        })
+    }
+
+    fn lie(&self, height: u32, kind: ClaimKind, value: Hash) -> SignedClaim {
+        let (height, value) = (Height(height), Some(value));
+        self.fixture.sign(Seat(0), Claim { region: REGION, height, round: Round(0), kind, value })
+    }
+}
+
+#[test]
+fn empty_answers_cannot_keep_a_replica_from_asking_another_mate() {
+    let mut victim = Victim::new();
+    let head = victim.fixture.certify(Header { height: Height(5), ..Header::default() });
+    victim.hear(MATE, Message::Head { commit: Some(Arc::new(head)), ask: false }).unwrap();
+    let is_fetch = |message: &Message| matches!(message, Message::Fetch { .. });
+    assert!(victim.told(LIAR).any(is_fetch) && !victim.told(MATE).any(is_fetch));
+
+    for _ in 0..2_000 {
+        victim.now = victim.now + Duration::from_millis(1);
+        victim.hear(LIAR, Message::Fetched { blocks: Vec::new(), head: None }).unwrap();
+    }
+    assert!(victim.told(MATE).any(is_fetch));
+}
+
+#[test]
+fn signatures_for_a_later_height_are_checked_while_their_sender_can_be_charged() {
+    let mut victim = Victim::new();
+    let signed = victim.lie(2, ClaimKind::Prevote, Hash::ZERO);
+    victim.hear(LIAR, Message::Claim(signed.clone())).unwrap();
+    assert_eq!(victim.verifier.checks(), 1);
+
+    let seals = (0..3).map(|seat| (Seat(seat), signed.seal.clone())).collect();
+    let certificate = Certificate { round: Round(0), seals };
+    let polka = Message::Polka { height: Height(2), value: Hash::ZERO, certificate };
+    assert_eq!(victim.hear(LIAR, polka), Err(ProofError::BadSignature));
+    let forged = Message::Claim(SignedClaim { seat: Seat(1), ..signed });
+    assert_eq!(victim.hear(LIAR, forged), Err(ProofError::BadSignature));
+}
+
+#[test]
+fn an_invalid_block_is_accused_at_once_and_neither_asked_about_nor_passed_on() {
+    let mut victim = Victim::new();
+    let batch = Batch { tick: Tick(0), consumed: 0, verdicts: Vec::new(), releases: Vec::new() };
+    let batches = (1..2_000).map(|from| (RegionId(from), Hashed::new(batch.clone()))).collect();
+    let tick = TickInputs { batches, ..TickInputs::default() };
+    let inputs = Inputs { ticks: vec![tick], rejoins: Vec::new() };
+    let header = Header { height: Height(1), inputs: inputs.hash(), ..Header::default() };
+    let (value, header) = (header.hash(), Hashed::new(header));
+    let proposal = victim.lie(1, ClaimKind::Proposal { polka: None }, value);
+    victim.hear(LIAR, Message::Claim(proposal)).unwrap();
+    victim.hear(LIAR, Message::Block(Arc::new(Block { header, inputs }))).unwrap();
+
+    victim.now = victim.now + Duration::from_millis(5);
+    victim.hear(MATE, Message::Want(Want { block: Some(value), ..Want::default() })).unwrap();
+    assert!(!victim.told(MATE).any(|told| matches!(told, Message::Want(_) | Message::Block(_))));
+    let accuses =
+        |effect: &Effect| matches!(effect, Effect::Sign(Claim { kind: ClaimKind::Accusation, .. }));
+    assert!(victim.effects.iter().any(accuses));
+}
+
+#[test]
+fn a_want_gets_what_it_names_once_and_in_order_unless_it_is_too_long() {
+    let mut victim = Victim::new();
+    let sign = |number| {
+        let order = Order::Entity(EntityId(0), Action::Alight);
+        let (valid_from, valid_until) = (Tick(90), Tick(99));
+        let list = vec![Command { number, after: None, valid_from, valid_until, order }];
+        let (agency, client) = (AgencyId(0), ClientId(0));
+        let commands = Commands { region: REGION, agency, client, tick: valid_from, list };
+        let Fixture { world, agency_keys, .. } = &victim.fixture;
+        let seal = Seal::all(&agency_keys[0], world.id(), 1, &[commands.hash()]).remove(0);
+        SignedCommands { commands: Hashed::new(commands), seal }
+    };
+    let all = [1, 2, 3].map(sign);
+    for signed in all.clone() {
+        victim.call(|replica, context| replica.on_commands(context, signed)).unwrap();
+    }
+    let want = |commands| Message::Want(Want { commands, ..Want::default() });
+    let [first, _, last] = all.each_ref().map(|signed| signed.commands.hash());
+    victim.hear(MATE, want(vec![last, Hash::ZERO, first, last])).unwrap();
+    let answers = victim.told(MATE).filter(|told| matches!(told, Message::Commands(_)));
+    assert!(answers.cloned().eq([0, 2].map(|n| Message::Commands(all[n].clone()))));
+
+    assert_eq!(victim.hear(LIAR, want(vec![first; 2_000])), Err(ProofError::WrongContent));
+}
