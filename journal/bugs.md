@@ -111,3 +111,39 @@
 - **Cause.** A flooding liar holds its agency's key, and spent that agency's quota. The same agency was one of those
   that commanded, and its commands starved. Nothing promises otherwise: the simulator was wrong.
 - **Fix.** The agencies that command have no servers. Every one of their commands must still be answered.
+
+## A liar could keep a replica from ever catching up
+
+- **Found** by reading as an attacker, as were the next few.
+- **Cause.** An empty answer to a `Fetch` set the time at which to ask the next mate, and so did each further one.
+  With one honest replica held behind, the liar had only to stop voting to halt the group.
+- **Fix.** An empty answer can only bring that time forward.
+- **Test.** `empty_answers_cannot_keep_a_replica_from_asking_another_mate`.
+
+## Signatures for a later height were checked at nobody's expense
+
+- **Cause.** Early votes were kept unchecked, and checked when their height came, outside any sender's account. A false
+  one drew no penalty. So a mate could buy 64 checks for each region and height, for a thirtieth of their price.
+- **Fix.** They are checked on arrival, and the verifier remembers them.
+- **Test.** `signatures_for_a_later_height_are_checked_while_their_sender_can_be_charged`.
+
+## A block was worked on before it was known to be valid
+
+- **Cause.** Followers looked for a block's proofs first, which is quadratic in the regions that it names: 65,536, if it
+  likes. And they passed on any block that had been proposed, even one so long that the mate who asked would penalise them for it.
+- **Fix.** Validity comes first. An invalid block is accused at once, and goes no further.
+- **Test.** `an_invalid_block_is_accused_at_once_and_neither_asked_about_nor_passed_on`.
+
+## An empty `Want` searched the whole pool
+
+- **Cause.** An agency can fill the pool with thousands of commands for a later tick, and its server could then have them
+  all looked through for the price of one message. A `Want` was bounded where it was sent, and not where it was received.
+- **Fix.** The pool is indexed, and a `Want` that is too long is penalised.
+- **Test.** `a_want_gets_what_it_names_once_and_in_order_unless_it_is_too_long`.
+
+## Followers that never read cost the server, and not their agency
+
+- **Cause.** Each `Follow` made the server go through every follower that was behind, and so did each block, free of charge.
+  An agency may have 2,048 connections, each following every region. 1,500 requests bought 1,128,750 looks.
+- **Fix.** Each look is charged, and an agency with no budget is stepped over whole.
+- **Test.** `an_agency_pays_for_every_look_at_its_stalled_followers_and_holds_up_no_other`.

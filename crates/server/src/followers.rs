@@ -1,10 +1,7 @@
 //! Clients that follow regions. Each is only a position: one that reads slowly is later served
 //! from the log, so it costs no memory and misses nothing.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, ops::Bound, time::Duration};
 
 use baton_protocol::*;
 
@@ -20,32 +17,46 @@ const SPURT_BLOCKS: usize = 48;
 const SPURT_EVERY: Duration = Duration::from_millis(2);
 const BLOCKED_RETRY: Duration = Duration::from_millis(20);
 
+type Follower = (Link, RegionId);
+
+/// Each follower is in one of the two maps, with the next tick that it is owed.
 #[derive(Default)]
 pub(crate) struct Followers {
-    /// The next tick that each is owed.
-    positions: BTreeMap<RegionId, BTreeMap<Link, Tick>>,
-    /// Those that may be owed a tick that is already committed.
-    behind: BTreeSet<(RegionId, Link)>,
+    /// Those that wait for a new block.
+    level: BTreeMap<RegionId, BTreeMap<Link, Tick>>,
+    /// Those that are owed a committed one. An agency's lie together, and cost nothing while it
+    /// has no budget, however many they are.
+    behind: BTreeMap<Follower, Tick>,
     /// The last one served in the previous spurt, so that all get their turn.
-    served: Option<(RegionId, Link)>,
+    served: Option<Follower>,
     next_spurt: Moment,
 }
 
 impl Followers {
-    pub fn follow(&mut self, link: Link, region: RegionId, from: Tick) {
-        self.positions.entry(region).or_default().insert(link, from.max(Tick(1)));
-        self.behind.insert((region, link));
+    /// `tip` is the region's newest tick.
+    pub fn follow(&mut self, link: Link, region: RegionId, from: Tick, tip: Tick) {
+        self.place((link, region), from.max(Tick(1)), tip);
         self.next_spurt = Moment(0);
     }
 
+    fn place(&mut self, (link, region): Follower, next: Tick, tip: Tick) {
+        self.unfollow(link, region);
+        if next > tip {
+            self.level.entry(region).or_default().insert(link, next);
+        } else {
+            self.behind.insert((link, region), next);
+        }
+    }
+
     pub fn unfollow(&mut self, link: Link, region: RegionId) {
-        self.positions.get_mut(&region).and_then(|positions| positions.remove(&link));
-        self.behind.remove(&(region, link));
+        self.level.get_mut(&region).and_then(|level| level.remove(&link));
+        self.behind.remove(&(link, region));
     }
 
     pub fn forget(&mut self, link: Link) {
-        self.positions.values_mut().for_each(|positions| positions.retain(|held, _| *held != link));
-        self.behind.retain(|(_, held)| *held != link);
+        self.level.values_mut().for_each(|level| _ = level.remove(&link));
+        let all = (link, RegionId(0))..=(link, RegionId(u16::MAX));
+        self.behind.extract_if(all, |_, _| true).for_each(drop);
     }
 
     pub fn on_block(
@@ -56,24 +67,24 @@ impl Followers {
         out: &mut dyn Outlet,
     ) {
         let Header { region, first_tick, last_tick, .. } = **block.header();
-        let Some(positions) =
-            self.positions.get_mut(&region).filter(|positions| !positions.is_empty())
-        else {
+        let Some(level) = self.level.get_mut(&region).filter(|level| !level.is_empty()) else {
             return;
         };
         let frame = encode(&Response::Block(block));
-        for (link, next) in positions.iter_mut().filter(|(_, next)| **next <= last_tick) {
-            if *next >= first_tick
+        level.retain(|link, next| {
+            if (first_tick..=last_tick).contains(next)
                 && out.backlog(*link) < BACKLOG_BYTES_MAX
                 && budgets.allows(*link, now)
             {
                 budgets.charge(*link, now, Work::of(3, frame.len(), 0));
                 out.send(*link, &frame);
                 *next = last_tick.next();
-            } else {
-                self.behind.insert((region, *link));
             }
-        }
+            if *next <= last_tick {
+                self.behind.insert((*link, region), *next);
+            }
+            *next > last_tick
+        });
     }
 
     /// Serves those that are behind the tick that `tip` gives, and returns when to do so again.
@@ -86,15 +97,21 @@ impl Followers {
         out: &mut dyn Outlet,
     ) -> Moment {
         if now >= self.next_spurt && !self.behind.is_empty() {
-            let mut queue: Vec<_> = self.behind.iter().copied().collect();
-            let first = queue.partition_point(|follower| Some(*follower) <= self.served);
-            queue.rotate_left(first);
             let mut blocks = 0;
-            for (region, link) in queue {
+            // Those after the last one served, and then those up to it.
+            let laps = [(self.served, None), (None, self.served)];
+            for (mut after, last) in laps.into_iter().take(1 + usize::from(self.served.is_some())) {
                 while blocks < SPURT_BLOCKS
-                    && self.serve(now, (region, link), tip(region), store, budgets, out)
+                    && let Some(follower @ (link, region)) = self.first_behind(after)
+                    && last.is_none_or(|last| follower <= last)
                 {
-                    (blocks, self.served) = (blocks + 1, Some((region, link)));
+                    if !budgets.allows_bulk(link, now) {
+                        after = Some(last_of_agency(link));
+                    } else if self.serve(now, follower, tip(region), store, budgets, out) {
+                        (blocks, self.served) = (blocks + 1, Some(follower));
+                    } else {
+                        after = Some(follower);
+                    }
                 }
             }
             self.next_spurt = now + if blocks > 0 { SPURT_EVERY } else { BLOCKED_RETRY };
@@ -102,28 +119,28 @@ impl Followers {
         if self.behind.is_empty() { Moment::NEVER } else { self.next_spurt }
     }
 
-    /// Sends one follower its next block, and returns whether it did.
+    fn first_behind(&self, after: Option<Follower>) -> Option<Follower> {
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        self.behind.range((start, Bound::Unbounded)).next().map(|(follower, _)| *follower)
+    }
+
+    /// Sends one follower that is behind its next block, and returns whether it did.
     fn serve(
         &mut self,
         now: Moment,
-        (region, link): (RegionId, Link),
+        follower @ (link, region): Follower,
         tip: Tick,
         store: &Store,
         budgets: &mut Budgets,
         out: &mut dyn Outlet,
     ) -> bool {
-        let position =
-            self.positions.get_mut(&region).and_then(|positions| positions.get_mut(&link));
-        let Some(next) = position.filter(|next| **next <= tip) else {
-            self.behind.remove(&(region, link));
-            return false;
-        };
-        if out.backlog(link) >= BACKLOG_BYTES_MAX || !budgets.allows_bulk(link, now) {
+        if out.backlog(link) >= BACKLOG_BYTES_MAX {
+            budgets.charge(link, now, Work::of(1, 0, 0));
             return false;
         }
-        match store.block_at(region, *next) {
+        match store.block_at(region, self.behind[&follower]) {
             Ok(block) => {
-                *next = block.header().last_tick.next();
+                self.place(follower, block.header().last_tick.next(), tip);
                 let frame = encode(&Response::Block(block));
                 budgets.charge(link, now, Work::of(10, 2 * frame.len(), 0));
                 out.send(link, &frame);
@@ -139,4 +156,13 @@ impl Followers {
             }
         }
     }
+}
+
+/// No follower of the link's agency sorts after this.
+fn last_of_agency(link: Link) -> Follower {
+    let link = match link {
+        Link::Client { agency, .. } => Link::Client { agency, connection: u64::MAX },
+        Link::Server(_) => link,
+    };
+    (link, RegionId(u16::MAX))
 }

@@ -25,8 +25,8 @@ impl Node {
             _ if out.backlog(link) > 8 * BACKLOG_BYTES_MAX => return,
             Request::Follow { region, from } => match self.serving(region) {
                 Ok(replica) => {
-                    let from = from.or(replica.tip().map(|tip| tip.tick)).unwrap_or_default();
-                    return self.followers.follow(link, region, from);
+                    let tip = replica.tip().map_or(Tick(0), |tip| tip.tick);
+                    return self.followers.follow(link, region, from.unwrap_or(tip), tip);
                 }
                 Err(why) => Response::Unavailable { region, topic: Topic::Blocks, why },
             },
