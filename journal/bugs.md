@@ -147,3 +147,12 @@
   An agency may have 2,048 connections, each following every region. 1,500 requests bought 1,128,750 looks.
 - **Fix.** Each look is charged, and an agency with no budget is stepped over whole.
 - **Test.** `an_agency_pays_for_every_look_at_its_stalled_followers_and_holds_up_no_other`.
+
+## An agency could depose an honest leader by saving up commands
+
+- **Found** by reading, and shown by the test: 1,500 commands for one tick, given to the leader alone and always within budget, deposed it.
+- **Cause.** Commands were pooled up to 100 ticks early, and paid for then. When their tick came, an honest server had to
+  pass them all on at once, which is far more than its mates let it send. The tenfold price bounds a rate, and this was a burst.
+- **Fix.** Commands are pooled only in the last 120 ms and a round trip. Earlier ones wait in `server/src/node/postdated.rs`,
+  and are paid for again when they leave it. Dropping them would have shut out every client with a fast clock.
+- **Tests.** `commands_saved_up_for_one_tick_depose_nobody`, `a_command_from_a_fast_clock_is_answered_at_its_tick`.

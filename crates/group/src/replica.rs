@@ -110,12 +110,19 @@ impl Replica {
         }
     }
 
+    /// Commands that come too early are not taken. Then it returns when to offer them again,
+    /// unless that is further off than they may wait.
     pub fn on_commands(
         &mut self,
         context: Context,
-        signed: SignedCommands,
-    ) -> Result<(), ProofError> {
-        self.state.on_commands(&mut Turn::new(&self.me, self.pace, context), None, signed)
+        signed: &SignedCommands,
+    ) -> Result<Option<Moment>, ProofError> {
+        let turn = &mut Turn::new(&self.me, self.pace, context);
+        let (tick, present) = (signed.commands.tick, turn.tick_at(turn.now));
+        match turn.pooling_time(tick) {
+            at if at > turn.now => Ok((tick.since(present) <= COMMANDS_LIFE_TICKS).then_some(at)),
+            _ => self.state.on_commands(turn, None, signed.clone()).map(|()| None),
+        }
     }
 
     /// Answers an [`Effect::Sign`].

@@ -25,7 +25,16 @@ const HEAVY_STEPS_MAX: usize = 3;
 /// What the neighbours' batches of the previous tick need, besides the network, to reach a leader.
 const DELIVERY: Duration = Duration::from_millis(10);
 
+/// A little more than the most by which a client sends ahead of its tick.
+const COMMANDS_LEAD: Duration = Duration::from_millis(120);
+
 impl Turn<'_> {
+    /// From when commands for this tick may be pooled. They are passed on all together when it
+    /// comes, so an agency that could save them up would spend an honest server's budget at once.
+    pub fn pooling_time(&self, tick: Tick) -> Moment {
+        self.due(tick) - (COMMANDS_LEAD + self.pace.round_trip)
+    }
+
     fn one_way(&self) -> Duration {
         self.pace.round_trip / 2
     }

@@ -143,7 +143,7 @@ fn a_want_gets_what_it_names_once_and_in_order_unless_it_is_too_long() {
     let mut victim = Victim::new();
     let sign = |number| {
         let order = Order::Entity(EntityId(0), Action::Alight);
-        let (valid_from, valid_until) = (Tick(90), Tick(99));
+        let (valid_from, valid_until) = (Tick(2), Tick(9));
         let list = vec![Command { number, after: None, valid_from, valid_until, order }];
         let (agency, client) = (AgencyId(0), ClientId(0));
         let commands = Commands { region: REGION, agency, client, tick: valid_from, list };
@@ -152,7 +152,7 @@ fn a_want_gets_what_it_names_once_and_in_order_unless_it_is_too_long() {
         SignedCommands { commands: Hashed::new(commands), seal }
     };
     let all = [1, 2, 3].map(sign);
-    for signed in all.clone() {
+    for signed in &all {
         victim.call(|replica, context| replica.on_commands(context, signed)).unwrap();
     }
     let want = |commands| Message::Want(Want { commands, ..Want::default() });

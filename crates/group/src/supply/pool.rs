@@ -75,8 +75,7 @@ impl Pool {
         let sound = commands.region == turn.me.region
             && (1..=quota as usize).contains(&commands.list.len())
             && commands.size() <= COMMANDS_BYTES_MAX;
-        let timely = commands.last_tick() > tip
-            && commands.tick <= turn.tick_at(turn.now).plus(COMMANDS_LIFE_TICKS);
+        let timely = commands.last_tick() > tip && turn.now >= turn.pooling_time(commands.tick);
         if !sound || !timely || self.knows(commands) {
             return Ok(());
         }

@@ -74,26 +74,32 @@ impl Node {
             .ok_or(Unavailable::CatchingUp)
     }
 
+    pub(super) fn take_postdated(&mut self, now: Moment, out: &mut dyn Outlet) {
+        while let Some((link, signed)) = self.postdated.take_due(now) {
+            if self.budgets.allows(link, now) {
+                self.on_commands(now, link, [signed], out);
+            }
+        }
+    }
+
     fn on_commands(
         &mut self,
         now: Moment,
         link: Link,
-        all: Vec<SignedCommands>,
+        all: impl IntoIterator<Item = SignedCommands>,
         out: &mut dyn Outlet,
     ) {
         for signed in all {
             let (checks, region) = (self.verifier.checks(), signed.commands.region);
-            let bytes = signed.commands.size();
             let result = self.with_replica(region, now, out, |replica, context| {
-                replica.on_commands(context, signed)
+                replica.on_commands(context, &signed)
             });
-            self.budgets.charge(
-                link,
-                now,
-                Work::of_commands(bytes, self.verifier.checks() - checks),
-            );
-            if let Some((Err(why), _)) = result {
-                return self.penalise(link, now, &why);
+            let work = Work::of_commands(signed.commands.size(), self.verifier.checks() - checks);
+            self.budgets.charge(link, now, work);
+            match result {
+                Some((Err(why), _)) => return self.penalise(link, now, &why),
+                Some((Ok(Some(until)), _)) => self.postdated.keep(until, link, signed),
+                Some((Ok(None), _)) | None => {}
             }
             if !self.budgets.allows(link, now) {
                 return;

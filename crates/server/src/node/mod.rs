@@ -3,6 +3,7 @@
 
 mod clients;
 mod peers;
+mod postdated;
 mod serials;
 
 use std::{
@@ -16,6 +17,7 @@ use baton_group::{
 };
 use baton_protocol::*;
 use baton_region::Rules;
+use postdated::Postdated;
 use serials::Serials;
 
 use crate::{
@@ -57,6 +59,7 @@ pub struct Node {
     peers: Peers,
     post: Post,
     followers: Followers,
+    postdated: Postdated,
     budgets: Budgets,
     effects: Vec<Effect>,
     /// From one of our replicas to another.
@@ -101,6 +104,7 @@ impl Node {
             peers: Peers::new(world.mates_of(me)),
             post: Post::default(),
             followers: Followers::default(),
+            postdated: Postdated::default(),
             budgets: Budgets::default(),
             effects: Vec::new(),
             local: VecDeque::new(),
@@ -318,7 +322,8 @@ impl Machine for Node {
                 mem::replace(&mut self.serial_at_pulse, self.store.serial()) == self.store.serial();
             must_flush |= idle && self.store.unflushed_bytes() > 0;
         }
-        let alarm = self.take_turns(now.steady, out);
+        self.take_postdated(now.steady, out);
+        let alarm = self.take_turns(now.steady, out).min(self.postdated.next_due());
         let tip = |region| self.replicas[&region].replica.tip().map_or(Tick(0), |tip| tip.tick);
         let spurt = self.followers.advance(now.steady, tip, &self.store, &mut self.budgets, out);
         self.needed = alarm.min(spurt).min(self.next_pulse);

@@ -1,0 +1,113 @@
+//! What one agency's clients can cost honest servers.
+
+use std::{cell::Cell, sync::Arc, time::Duration};
+
+use baton_protocol::{testing::Fixture, *};
+use baton_server::{
+    Machine, Node,
+    testing::{self, Huddle, MemoryDisk},
+};
+
+const HOG: AgencyId = AgencyId(0);
+const TICK: Duration = Duration::from_millis(50);
+
+fn huddle(fixture: &Fixture) -> Huddle<Node> {
+    Huddle::new(fixture.world.clone(), |server| {
+        let disk = Arc::new(MemoryDisk::default());
+        testing::init_disk(fixture, server, disk.clone());
+        testing::start(fixture, server, disk, Moment(0)).unwrap()
+    })
+}
+
+/// The hog's connections are all full. It counts how often they are looked at.
+#[derive(Default)]
+struct Clogged {
+    looks: Cell<usize>,
+    blocks_sent: usize,
+}
+
+impl Outlet for Clogged {
+    fn send(&mut self, to: Link, frame: &[u8]) {
+        let is_block = || matches!(decode(frame), Ok(Response::Block(_)));
+        self.blocks_sent += usize::from(matches!(to, Link::Client { .. }) && is_block());
+    }
+
+    fn backlog(&self, to: Link) -> usize {
+        let is_hog = matches!(to, Link::Client { agency: HOG, .. });
+        self.looks.update(|looks| looks + usize::from(is_hog));
+        if is_hog { 1 << 20 } else { 0 }
+    }
+}
+
+#[test]
+fn an_agency_pays_for_every_look_at_its_stalled_followers_and_holds_up_no_other() {
+    let fixture = Fixture::grid(1, 1, 1);
+    let mut huddle = huddle(&fixture);
+    huddle.run_for(Duration::from_millis(270), |_, _, _| {});
+    let (node, now) = (&mut huddle.machines[0], testing::at(&fixture.world, huddle.now));
+    let height = node.status().replicas[0].height;
+    assert!(height > Height(0));
+
+    let mut out = Clogged::default();
+    let request = encode(&Request::Follow { region: RegionId(0), from: Some(Tick(1)) });
+    let hogs = (0..1_500).map(|connection| Link::Client { agency: HOG, connection });
+    for link in hogs.chain([Link::Client { agency: AgencyId(1), connection: 0 }]) {
+        node.handle(now, LinkEvent::Frame(link, request.clone().into()), &mut out);
+        node.step(now, &mut out).unwrap();
+    }
+    // No time has passed, so this is all from one saved-up budget. Unpaid, it is over a million.
+    assert!(out.looks.get() < 20_000, "{} looks", out.looks.get());
+    assert_eq!(out.blocks_sent, height.0 as usize);
+}
+
+/// One command for a tick, under a signature of its own.
+fn commands_for(fixture: &Fixture, tick: Tick, number: u64) -> Vec<u8> {
+    let order = Order::Entity(EntityId(0), Action::Alight);
+    let list = vec![Command { number, after: None, valid_from: tick, valid_until: tick, order }];
+    let commands = Commands { region: RegionId(0), agency: HOG, client: ClientId(0), tick, list };
+    let key = &fixture.agency_keys[HOG.index()];
+    let seal = Seal::all(key, fixture.world.id(), 1, &[commands.hash()]).remove(0);
+    encode(&Request::Commands(vec![SignedCommands { commands: Hashed::new(commands), seal }]))
+}
+
+#[test]
+fn commands_saved_up_for_one_tick_depose_nobody() {
+    let (leader, followers) = ([ServerId(0)], [ServerId(1), ServerId(2)]);
+    for given_to in [&leader[..], &followers[..]] {
+        let fixture = Fixture::grid(1, 1, 1);
+        let mut huddle = huddle(&fixture);
+        let client = Link::Client { agency: HOG, connection: 0 };
+        // Always within the agency's budget.
+        for number in 0..1_500 {
+            if number % 30 == 0 {
+                huddle.run_for(TICK, |_, _, _| {});
+            }
+            let frame = LinkEvent::Frame(client, commands_for(&fixture, Tick(60), number).into());
+            given_to.iter().for_each(|server| huddle.deliver(*server, frame.clone()));
+        }
+        huddle.run_for(30 * TICK, |_, _, _| {});
+        let status = &huddle.machines[3].status().replicas[0];
+        assert_eq!((status.leader_changes, status.tick), (0, Tick(79)), "given to {given_to:?}");
+    }
+}
+
+#[test]
+fn a_command_from_a_fast_clock_is_answered_at_its_tick() {
+    let fixture = Fixture::grid(1, 1, 1);
+    let mut huddle = huddle(&fixture);
+    huddle.run_for(TICK, |_, _, _| {});
+    let client = Link::Client { agency: HOG, connection: 0 };
+    let follow = encode(&Request::Follow { region: RegionId(0), from: Some(Tick(60)) });
+    for request in [follow, commands_for(&fixture, Tick(60), 1)] {
+        huddle.deliver(ServerId(0), LinkEvent::Frame(client, request.into()));
+    }
+    let mut ticks = Vec::new();
+    huddle.run_for(60 * TICK, |_, to, frame| {
+        if to == client
+            && let Ok(Response::Block(block)) = decode(frame)
+        {
+            ticks.extend(block.ticks().unwrap());
+        }
+    });
+    assert!(matches!(&ticks[..], [(Tick(60), it)] if matches!(it[..], [Event::Answered { .. }])));
+}
