@@ -156,3 +156,11 @@
 - **Fix.** Commands are pooled only in the last 120 ms and a round trip. Earlier ones wait in `server/src/node/postdated.rs`,
   and are paid for again when they leave it. Dropping them would have shut out every client with a fast clock.
 - **Tests.** `commands_saved_up_for_one_tick_depose_nobody`, `a_command_from_a_fast_clock_is_answered_at_its_tick`.
+
+## One agency could make a block that no client can receive
+
+- **Cause.** A `Set` of some 40 bytes causes an event with the whole entity in it, which is over 8 KB with a long route.
+  The default quota of 10,000 commands in a tick made that over 80 MB, and a frame holds 64 MiB. Every follower of the
+  region would have stopped at that block, and with them every answer.
+- **Fix.** Each agency has a share of a block's events. Past it, its commands are `Busy` until the next block.
+- **Test.** `small_commands_on_a_large_entity_use_up_only_their_agencys_share_of_one_block`.

@@ -14,6 +14,9 @@ pub const BLOCK_TICKS_MAX: u32 = 40;
 pub const PROPOSAL_LEAD: Duration = Duration::from_millis(13);
 /// The most that a block's batches and commands may take together, encoded.
 pub const BLOCK_INPUT_BYTES_MAX: usize = 12 << 20;
+/// Agencies share this equally, for the events of their commands to entities in one block. A
+/// command of thirty bytes can cause an event of twelve thousand, and a block must fit in a frame.
+pub const BLOCK_COMMANDED_BYTES_MAX: usize = 16 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Header {

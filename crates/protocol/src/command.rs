@@ -134,7 +134,8 @@ pub enum Obstacle {
     OutOfOrder,
     /// `valid_from` is still to come.
     Early,
-    /// Too many other clients have commanded the entity lately.
+    /// Too many other clients have commanded the entity lately, or the agency has used up its
+    /// share of this block's events.
     Busy,
 }
 

@@ -35,11 +35,15 @@ impl Execution<'_> {
         match &command.order {
             Order::Entity(target, action) => {
                 let slot = self.find_target(*target, id, command)?;
+                defer_if(self.has_used_its_share(id.agency), Obstacle::Busy)?;
                 self.raise_mark(slot, id, command)?;
                 reject_if(!ranges::action(self.world, action), Rejection::Malformed)?;
                 reject_if(!self.is_possible(slot, action), Rejection::Impossible)?;
                 self.acknowledge(id, Some(*target));
+                let before = self.events.bytes();
                 self.act(slot, action);
+                let caused = self.events.bytes() - before;
+                *self.events.commanded.entry(id.agency).or_default() += caused;
             }
             Order::Spawn(spawn) => {
                 reject_if(!self.bounds.contains(spawn.at), Rejection::Malformed)?;
@@ -64,6 +68,11 @@ impl Execution<'_> {
             }
         }
         Ok(())
+    }
+
+    fn has_used_its_share(&self, agency: AgencyId) -> bool {
+        let share = BLOCK_COMMANDED_BYTES_MAX / self.world.agencies.len();
+        self.events.commanded.get(&agency).is_some_and(|bytes| *bytes >= share)
     }
 
     fn acknowledge(&mut self, command: CommandId, entity: Option<EntityId>) {

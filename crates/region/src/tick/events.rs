@@ -1,6 +1,8 @@
 //! A block's [`Changes`](baton_protocol::Changes), encoded as they happen.
 
-use baton_protocol::{Event, encode_into};
+use std::collections::BTreeMap;
+
+use baton_protocol::{AgencyId, Event, encode_into};
 use bytes::Bytes;
 
 use crate::scratch::recycle;
@@ -11,11 +13,14 @@ pub(crate) struct Events {
     /// Where this tick's count of events goes, and that count so far.
     count_at: usize,
     count: u32,
+    /// The bytes that each agency's commands to entities have caused.
+    pub(super) commanded: BTreeMap<AgencyId, usize>,
 }
 
 impl Events {
     pub fn begin_block(&mut self, ticks: usize) {
         recycle(&mut self.bytes);
+        self.commanded.clear();
         encode_into(&(ticks as u32), &mut self.bytes);
     }
 
@@ -27,6 +32,10 @@ impl Events {
     pub(super) fn push(&mut self, event: &Event) {
         self.count += 1;
         encode_into(event, &mut self.bytes);
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.bytes.len()
     }
 
     pub(super) fn end_tick(&mut self) {

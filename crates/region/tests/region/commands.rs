@@ -200,3 +200,25 @@ fn steering_does_not_start_what_stands_still() {
     land.run(10);
     assert_eq!([FIRST, SECOND].map(|id| land.position(id)), [metres(10, 10), metres(50, 52)]);
 }
+
+#[test]
+fn small_commands_on_a_large_entity_use_up_only_their_agencys_share_of_one_block() {
+    let route = Plan::Route(vec![metres(20, 20); WAYPOINTS_MAX].into());
+    let large = at_speed(Vehicle, metres(10, 10), 1, route);
+    let theirs = Entity { agency: AgencyId(1), ..large.clone() };
+    let mut land = Land::new(&[large, theirs]);
+    let commands = Vec::from_iter((0..1_000).map(|_| land.command(set(FIRST, 1))));
+    commands.iter().for_each(|command| land.queue(A, 0, 1, command));
+    let other = land.command(set(SECOND, 1));
+    assert_eq!(land.send_as(A, 1, 1, &other), Applied(Some(SECOND)));
+
+    let share = BLOCK_COMMANDED_BYTES_MAX / land.fixture.world.agencies.len();
+    let bytes = land.history[A.index()][0].staged.changes.len();
+    assert!((share..share + (64 << 10)).contains(&bytes), "{bytes}");
+    let outcomes = land.seen(A, |event| match event {
+        Event::Answered { outcome, .. } => Some(*outcome),
+        _ => None,
+    });
+    let applied = outcomes.iter().position(|(_, it)| *it == TryAgain(Busy)).unwrap();
+    assert_eq!(land.send(A, &commands[applied]), Applied(Some(FIRST)));
+}
