@@ -164,3 +164,9 @@
   region would have stopped at that block, and with them every answer.
 - **Fix.** Each agency has a share of a block's events. Past it, its commands are `Busy` until the next block.
 - **Test.** `small_commands_on_a_large_entity_use_up_only_their_agencys_share_of_one_block`.
+
+## Empty frames cost nothing to send and much to take
+
+- **Cause.** Reading was rationed in bytes, and an empty frame takes four. One poll could bring a quarter of a million.
+- **Fix.** Frames count towards the clients' ration, and each connection has so many in a sweep.
+- **Test.** `empty_frames_buy_no_more_of_a_poll_than_full_ones`.

@@ -32,6 +32,10 @@ pub const AGENCY_BYTES_MAX: usize = 128 << 20;
 pub const ACCEPTS_PER_POLL: usize = 16;
 /// From all clients and strangers together, so that many connections buy no more than a few.
 pub const CLIENT_BYTES_PER_POLL: usize = 1 << 20;
+/// What each frame counts for towards that, besides its bytes: even an empty one must be handled.
+pub const FRAME_WEIGHT: usize = 128;
+/// No connection is read any further in a sweep that has brought this many frames from it.
+pub const SWEEP_FRAMES: usize = 1 << 15;
 
 /// The limits that depend on who is at the other end.
 #[derive(Debug)]

@@ -85,6 +85,7 @@ pub struct Connection {
     writable: bool,
     hung_up: bool,
     read_since_sweep: usize,
+    frames_since_sweep: usize,
     idle_sweeps: u32,
     /// Since we heard from it; or, until it is up, since it began.
     silent_sweeps: u32,
@@ -112,6 +113,7 @@ impl Connection {
             writable: false,
             hung_up: false,
             read_since_sweep: 0,
+            frames_since_sweep: 0,
             idle_sweeps: 0,
             silent_sweeps: 0,
         }
@@ -136,7 +138,9 @@ impl Connection {
     }
 
     pub fn wants_read(&self) -> bool {
-        self.readable && self.read_since_sweep < self.allowance().sweep_bytes
+        self.readable
+            && self.read_since_sweep < self.allowance().sweep_bytes
+            && self.frames_since_sweep < bounds::SWEEP_FRAMES
     }
 
     pub fn wants_write(&self) -> bool {
@@ -176,7 +180,10 @@ impl Connection {
         let limit = self.allowance().frame_bytes;
         let mut reader = self.session.reader();
         while let Ok(bytes @ [_, ..]) = reader.fill_buf() {
-            self.inbox.take_in(bytes, limit, |frame| events.push(LinkEvent::Frame(link, frame)))?;
+            self.inbox.take_in(bytes, limit, |frame| {
+                self.frames_since_sweep += 1;
+                events.push(LinkEvent::Frame(link, frame));
+            })?;
             let count = bytes.len();
             reader.consume(count);
         }
@@ -233,6 +240,7 @@ impl Connection {
 
     pub fn sweep(&mut self) -> Result<(), Ending> {
         let heard = std::mem::take(&mut self.read_since_sweep) > 0 || self.readable;
+        self.frames_since_sweep = 0;
         self.silent_sweeps += 1;
         let (patience, ending) = match self.stage {
             Stage::Stranger => (bounds::HANDSHAKE_SWEEPS_MAX, Ending::SlowHandshake),

@@ -253,13 +253,16 @@ impl Endpoint {
             }
             connection.in_read_line = false;
             let taken = connection.read(&mut scratch).and_then(|wire| {
-                if !is_server {
-                    client_budget = client_budget.saturating_sub(wire.len());
-                }
                 if let Stage::Up(Link::Server(server)) = stage {
                     self.muffled.note_read(server, wire.len(), steady);
                 }
-                self.take_in(token, wire)
+                let before = self.events.len();
+                let taken = self.take_in(token, wire);
+                if !is_server {
+                    let weight = wire.len() + (self.events.len() - before) * bounds::FRAME_WEIGHT;
+                    client_budget = client_budget.saturating_sub(weight);
+                }
+                taken
             });
             if let Err(ending) = taken {
                 self.close(token, ending);

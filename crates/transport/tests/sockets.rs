@@ -261,3 +261,22 @@ fn a_poll_lasts_until_its_deadline_or_its_waker() {
     endpoint.poll(Moment::NEVER, &mut events);
     assert_eq!(events, []);
 }
+
+#[test]
+fn empty_frames_buy_no_more_of_a_poll_than_full_ones() {
+    const FRAMES: usize = 10_000;
+    let (stage, mut server) = Stage::listening(1);
+    let mut clients = Vec::from_iter((0..8).map(|_| stage.client_of(&mut server, 0).0));
+    for client in &mut clients {
+        (0..FRAMES).for_each(|_| client.endpoint.send(S1, b""));
+        client.endpoint.flush();
+    }
+    let (mut total, mut most) = (0, 0);
+    let mut all = Vec::from_iter([&mut server].into_iter().chain(&mut clients));
+    until(&mut all, |all| {
+        let now = all[0].events.len();
+        (total, most) = (now, most.max(now - total));
+        total >= 8 * FRAMES
+    });
+    assert!(most <= 2 * FRAMES, "{most} frames in one poll");
+}
