@@ -170,3 +170,9 @@
 - **Cause.** Reading was rationed in bytes, and an empty frame takes four. One poll could bring a quarter of a million.
 - **Fix.** Frames count towards the clients' ration, and each connection has so many in a sweep.
 - **Test.** `empty_frames_buy_no_more_of_a_poll_than_full_ones`.
+
+## A mirror took a lying neighbour's refusal over the live copy
+
+- **Cause.** When a neighbour refuses what has already come back, the region keeps the live copy. `Mirror` put the old
+  frozen one in its place, and so showed what the region does not hold. It takes more than f liars next door.
+- **Test.** `a_refusal_of_what_has_come_back_leaves_the_live_copy_standing`.

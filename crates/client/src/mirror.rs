@@ -155,7 +155,9 @@ impl Mirror {
             }
             Event::Settled { to, number, verdict, .. } => {
                 let Frozen { entity, riders, .. } = self.frozen.remove(&(*to, *number))?;
-                if *verdict != Verdict::Accept {
+                // Only a neighbour that lies can refuse what has come back. The live copy stands.
+                let is_back = riders.iter().chain([&entity]).any(|it| self.get(it.id).is_some());
+                if *verdict != Verdict::Accept && !is_back {
                     riders.into_iter().chain([entity]).for_each(|entity| self.put(entity));
                 }
             }
@@ -190,5 +192,44 @@ impl Mirror {
         let (to, number) = key;
         let position = self.bounds.clamp(entity.motion.position(at, self.tick_hz));
         self.frozen.insert(key, Frozen { to, number, released_at: at, position, entity, riders });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::testing::Fixture;
+
+    use super::*;
+
+    #[test]
+    fn a_refusal_of_what_has_come_back_leaves_the_live_copy_standing() {
+        let motion = Motion::still(Point::default(), Tick(0));
+        let (id, to) = (EntityId(0), RegionId(1));
+        let entity = Entity {
+            id,
+            kind: Kind::Vehicle,
+            agency: AgencyId(0),
+            born: Tick(0),
+            hops: 0,
+            speed: 0,
+            plan: Plan::Stop,
+            motion,
+            status: Status::Free,
+            attributes: Attributes::default(),
+        };
+        let Fixture { world, mut genesis, .. } =
+            Fixture::with(2, 1, 1, |_, _| vec![entity.clone()], |_| {});
+        let genesis = VerifiedCheckpoint::genesis(&world, RegionId(0), genesis.remove(0)).unwrap();
+        let mut mirror = Mirror::new(&world, genesis);
+
+        let back = Entity { hops: 2, ..entity };
+        for event in [
+            Event::Released { to, number: 0, id, reached: Tick(0), motion },
+            Event::Arrived { from: to, number: 0, entity: back.clone().into(), riders: Vec::new() },
+            Event::Settled { to, number: 0, id, verdict: Verdict::Refuse(Refusal::Closed) },
+        ] {
+            mirror.on_event(&event).unwrap();
+        }
+        assert_eq!((mirror.get(id), mirror.frozen().len()), (Some(&back), 0));
     }
 }
