@@ -157,7 +157,7 @@ impl Judge {
 
     /// For a run that has failed already: what the audit has seen may be the cause.
     pub fn first_violation(self) -> Option<Violation> {
-        self.auditor.finish().violations.into_iter().next()
+        self.auditor.finish().violations.into_iter().find(|found| found.kind != Breach::Uncheckable)
     }
 
     /// The audit's findings, and the demands that only the whole run can meet.

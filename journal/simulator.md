@@ -1,0 +1,67 @@
+# The simulator
+
+**The problem.** Most of the code for recovery runs only when two or three faults meet within milliseconds. Drills on
+real processes reach few such meetings, and cannot repeat one. So `baton simulate` runs the servers' `Node`, the client's
+`Session` and the drill's liars in one thread, and one seed decides everything else. `bugs.md` lists what it found.
+
+## What a seed is
+
+Two to five uneven regions on 4 to 14 servers; f is 1 in nine seeds of ten, and otherwise 2 or 3. The limits are so low that
+checkpoints, trimming, recycled segments, holds and quotas all happen within seconds. Faults strike for 4 to 9 s. Then the
+world has 15 s to become healthy, and must stay so for 1.2 s: every region and honest replica on the clock and voting, no old
+release open, every command answered, and a snapshot of the whole world given. A backlog of commands also gets the ticks
+that its quota alone demands: with a quota of 2, draining 135 took most of the 15 s, through nobody's fault.
+
+| plot | seeds | what else is demanded |
+| --- | --- | --- |
+| storm | 88% | a few of 24 kinds of fault, often; after the healing, up to f of a group may stay dead or lying |
+| calm | 8% | one liar at most: no honest leader is deposed, and a lying one is |
+| fork | 4% | f+1 twins fork a region: it is proven, and the neighbours freeze their borders and tick on |
+
+Throughout, the wire is read: an honest server signs once in a slot, honest commits agree, and each rests on 2f+1 votes that
+were really cast. No honest server is convicted, spins, or gives up its votes with an intact disk. Then the audit has its say.
+
+## Signatures
+
+A seed makes thousands of signatures, and each is checked by several servers and clients. One cache for all the verifiers
+would still leave the signing and the first check, so it was not built. Instead 99 seeds in 100 sign with a keyed hash of the
+public key and the message (`testing::use_stand_in_signatures`). Everything above the curve operation is the real code: trees,
+domains, serials, quorums, and the budgets that count checks. It is forgeable, which matters to no liar here, as they sign only
+with their own keys. Only code can turn it on, and a real world rejects it. The other seed uses Ed25519.
+
+A seed costs about a quarter of a CPU-second: 1,500 seeds took 395 s, built without LTO, on a machine with twice as
+many busy threads as cores. The profile is flat: BLAKE3 about 12%, allocation and copying about 15%.
+
+## Lessons
+
+- **Twins need blinkers.** They are one `Machine` that holds two nodes. A peer's pulse
+  would show each twin the other's signatures, and both would stop voting, so that field is taken out of what they hear.
+- **A blunt planted bug proves little.** Lowering `World::quorum` stopped every region at tick 0. It was caught, for the
+  wrong reason, and was replaced with one that shortens only the quorums of certificates.
+
+## Planted bugs
+
+`make planted` applies `planted/bugs.toml` to a copy of the tree, one bug at a time. A seed counts only if it passes without the bug.
+
+| bug | of seeds 0..200, fail | by what |
+| --- | --- | --- |
+| a quorum one short | 200 | the wire: a commit rests on two votes |
+| a refund on timeout | 76 | the audit: `EarlySettlement` |
+| a verdict at a tick earlier than its release's | 136 | the audit: `EarlyVerdict` |
+| a replayed batch accepted | 2 | a release stays open, and the audit: `ConsumedOutOfOrder` |
+| a vote sent before the sync | 72 | the wire, in 20: two signatures in one slot. In the rest, a server gives up its votes |
+| voting straight after a wipe | 4 | the wire: two signatures in one slot |
+| a signature not bound to its region | 2 | an honest server is convicted |
+| a signature not bound to its round | 2 | an honest server is convicted |
+| a lock forgotten in a crash | 30 | a region stalls; in an earlier run, honest replicas committed two headers |
+
+A signature's binding is tested by a liar that passes off two true votes from different regions, or rounds, as one slot's.
+
+## What it does not reach
+
+- The transport and the real `Folder`. The network here is a model of the one, and the disk of the other's promises.
+- Size and overload: a turn takes no time beyond its syncs, no block is ever full, and a checkpoint is one chunk.
+- Rot under a running server. Corruption strikes a stopped one, and a hit on the log's last flush counts as a rollback.
+- `trust_disk`, and more than f forgotten disks.
+- A forked region's entities: after a fork, the audit is asked only to find the fork. And colluders who certify two streams, but
+  never show two headers for one tick or height, could still stall a neighbour whose replicas have read different ones.
