@@ -176,3 +176,10 @@
 - **Cause.** When a neighbour refuses what has already come back, the region keeps the live copy. `Mirror` put the old
   frozen one in its place, and so showed what the region does not hold. It takes more than f liars next door.
 - **Test.** `a_refusal_of_what_has_come_back_leaves_the_live_copy_standing`.
+
+## Every server in the world had a budget at every other
+
+- **Cause.** Any member may connect, and each server that did got a quarter of a core. So an agency's hold on an honest
+  server grew with the size of the world.
+- **Fix.** Only mates and neighbours are listened to. An agency still has a budget for each of those that it runs.
+- **Test.** `a_server_that_is_neither_mate_nor_neighbour_gets_no_work_done`.

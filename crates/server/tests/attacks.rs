@@ -1,10 +1,11 @@
-//! What one agency's clients can cost honest servers.
+//! What one agency can cost honest servers.
 
 use std::{cell::Cell, sync::Arc, time::Duration};
 
+use baton_group::{Envelope, Message};
 use baton_protocol::{testing::Fixture, *};
 use baton_server::{
-    Machine, Node,
+    Machine, Node, PeerFrame,
     testing::{self, Huddle, MemoryDisk},
 };
 
@@ -110,4 +111,28 @@ fn a_command_from_a_fast_clock_is_answered_at_its_tick() {
         }
     });
     assert!(matches!(&ticks[..], [(Tick(60), it)] if matches!(it[..], [Event::Answered { .. }])));
+}
+
+#[test]
+fn a_server_that_is_neither_mate_nor_neighbour_gets_no_work_done() {
+    let (key, address) = (SecretKey::from_seed([77; 32]).public(), "127.0.0.1:1".into());
+    let add = |charter: &mut Charter| charter.servers.push(Server { agency: HOG, key, address });
+    let fixture = Fixture::with(1, 1, 1, |_, _| Vec::new(), add);
+    let disk = Arc::new(MemoryDisk::default());
+    testing::init_disk(&fixture, ServerId(1), disk.clone());
+    let mut node = testing::start(&fixture, ServerId(1), disk, Moment(0)).unwrap();
+    let now = testing::at(&fixture.world, Moment(0));
+
+    let (region, height, round, kind) = (RegionId(0), Height(1), Round(0), ClaimKind::Prevote);
+    let vote = |value| fixture.sign(Seat(0), Claim { region, height, round, kind, value });
+    let values = [Hash([1; 32]), Hash([2; 32])];
+    let evidence = Evidence::Equivocation(values.map(Some).map(vote).into());
+    let envelopes = vec![Envelope { region, message: Message::Evidence(evidence) }];
+    let frame = encode(&PeerFrame { pulse: None, envelopes });
+    let held = [ServerId(4), ServerId(0)].map(|from| {
+        let event = LinkEvent::Frame(Link::Server(from), frame.clone().into());
+        node.handle(now, event, &mut Clogged::default());
+        node.status().evidence.len()
+    });
+    assert_eq!(held, [0, 1]);
 }

@@ -56,6 +56,8 @@ pub struct Node {
     store: Store,
     serials: Serials,
     verifier: Verifier,
+    /// Our mates, and the servers of our regions' neighbours. No other has anything to tell us.
+    contacts: BTreeSet<ServerId>,
     peers: Peers,
     post: Post,
     followers: Followers,
@@ -86,6 +88,12 @@ impl Outlet for Nowhere {
     }
 }
 
+fn contacts_of(world: &World, me: ServerId) -> BTreeSet<ServerId> {
+    let near = |region| world.neighbours(region).iter().copied().chain([region]);
+    let servers = world.hosted_by(me).flat_map(near).flat_map(|it| &world.region(it).servers);
+    servers.copied().filter(|server| *server != me).collect()
+}
+
 impl Node {
     /// Reads the disk, and brings every replica back to where the log left it.
     pub fn start(config: Config, now: Now) -> Result<Self, ServerError> {
@@ -101,6 +109,7 @@ impl Node {
             serial_at_pulse: 0,
             store,
             verifier: Verifier::new(world.clone()),
+            contacts: contacts_of(&world, me),
             peers: Peers::new(world.mates_of(me)),
             post: Post::default(),
             followers: Followers::default(),
@@ -287,18 +296,14 @@ impl Node {
 
 impl Machine for Node {
     fn peers(&self) -> Vec<ServerId> {
-        let regions = self
-            .replicas
-            .keys()
-            .flat_map(|region| self.world.neighbours(*region).iter().chain([region]));
-        let servers: BTreeSet<_> =
-            regions.flat_map(|region| &self.world.region(*region).servers).copied().collect();
-        servers.into_iter().filter(|server| *server != self.me).collect()
+        self.contacts.iter().copied().collect()
     }
 
     fn handle(&mut self, now: Now, event: LinkEvent, out: &mut dyn Outlet) {
         self.needed = self.needed.min(now.steady);
         match event {
+            // Or an agency would have a budget here for every server that it runs anywhere.
+            LinkEvent::Frame(Link::Server(from), _) if !self.contacts.contains(&from) => {}
             LinkEvent::Frame(link, _) if !self.budgets.allows(link, now.steady) => {}
             LinkEvent::Frame(Link::Server(from), frame) => {
                 self.on_peer_frame(now, from, &frame, out)
