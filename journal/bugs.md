@@ -183,3 +183,12 @@
   server grew with the size of the world.
 - **Fix.** Only mates and neighbours are listened to. An agency still has a budget for each of those that it runs.
 - **Test.** `a_server_that_is_neither_mate_nor_neighbour_gets_no_work_done`.
+
+## A live entity was reported as not existing
+
+- **Found** by the independent check, on every seed: 13 of 105 lookups through the gateway got a 404 while
+  servers were down or starting.
+- **Cause.** A search that ended with no sighting was "not found", whoever had or had not answered.
+- **Fix.** A server says which of its replicas are current. "Not found" takes a quorum of every region, twice;
+  anything less names the regions in doubt, and the gateway says 503.
+- **Test.** `make outsider`, promise G4.

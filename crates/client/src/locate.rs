@@ -12,7 +12,7 @@ use std::{
 use baton_protocol::*;
 
 use crate::{
-    Ticket,
+    Error, Ticket,
     peers::{Connection, Peers},
 };
 
@@ -40,7 +40,7 @@ pub(crate) enum Reach {
 pub(crate) struct Finding {
     pub seeker: Seeker,
     pub id: EntityId,
-    pub sighting: Option<Sighting>,
+    pub sighting: Result<Sighting, Error>,
 }
 
 #[derive(Default)]
@@ -86,6 +86,32 @@ struct Query {
     trails: BTreeMap<EntityId, Trail>,
     /// The servers that have yet to answer.
     awaited: BTreeMap<ServerId, Option<Connection>>,
+    /// The replicas that have answered, and say that they are current.
+    searched: BTreeSet<(RegionId, ServerId)>,
+}
+
+impl Query {
+    /// Silence is not absence: an entity is nowhere only if a quorum of every region says so.
+    fn conclude(&self, id: EntityId, trail: &Trail, world: &World) -> Result<Sighting, Error> {
+        trail.best.ok_or_else(|| {
+            let denies = |region, server: ServerId| {
+                let saw =
+                    trail.claims.iter().any(|(by, seen)| (*by, seen.region) == (server, region));
+                !saw && self.searched.contains(&(region, server))
+            };
+            let in_doubt = |region: &RegionId| {
+                world
+                    .region(*region)
+                    .servers
+                    .iter()
+                    .filter(|server| denies(*region, **server))
+                    .count()
+                    < world.quorum()
+            };
+            let doubts: Vec<_> = world.region_ids().filter(in_doubt).collect();
+            if doubts.is_empty() { Error::NotFound(id) } else { Error::TimedOut(doubts) }
+        })
+    }
 }
 
 #[derive(Default)]
@@ -107,18 +133,25 @@ impl Locator {
         server: ServerId,
         query: u64,
         found: Vec<(EntityId, Sighting)>,
+        current: Vec<RegionId>,
         world: &World,
     ) {
         let Some(query) = self.queries.get_mut(&query) else { return };
         if query.awaited.remove(&server).is_none() {
             return;
         }
+        if query.seeker != Seeker::Commands {
+            let seated =
+                current.into_iter().filter(|region| world.seat_of(*region, server).is_some());
+            query.searched.extend(seated.map(|region| (region, server)));
+        }
         for (id, sighting) in found {
             if let Some(trail) = query.trails.get_mut(&id)
                 && trail.add(server, sighting, world)
                 && query.seeker == Seeker::Commands
+                && let Some(sighting) = trail.best
             {
-                self.findings.push(Finding { seeker: query.seeker, id, sighting: trail.best });
+                self.findings.push(Finding { seeker: query.seeker, id, sighting: Ok(sighting) });
             }
         }
     }
@@ -130,11 +163,11 @@ impl Locator {
             }
             now.steady >= query.deadline || query.awaited.keys().all(|s| peers.is_lost(now, *s))
         };
-        for (_, Query { seeker, trails, .. }) in self.queries.extract_if(.., is_over) {
-            if seeker != Seeker::Commands {
-                let finding =
-                    |(id, trail): (_, Trail)| Finding { seeker, id, sighting: trail.best };
-                self.findings.extend(trails.into_iter().map(finding));
+        for (_, query) in self.queries.extract_if(.., is_over) {
+            let Seeker::Caller(_) = query.seeker else { continue };
+            for (&id, trail) in &query.trails {
+                let sighting = query.conclude(id, trail, peers.world());
+                self.findings.push(Finding { seeker: query.seeker, id, sighting });
             }
         }
         mem::take(&mut self.findings)
@@ -150,6 +183,7 @@ impl Locator {
                     seeker,
                     deadline: now.steady + SEARCH_TIME,
                     trails: part.iter().map(|(id, _)| (*id, Trail::default())).collect(),
+                    searched: BTreeSet::new(),
                     awaited: servers.into_iter().map(|server| (server, None)).collect(),
                 };
                 self.queries.insert(self.count, query);

@@ -185,7 +185,8 @@ impl Session {
         Ok(ticket)
     }
 
-    /// Asks all servers where an entity is: a [`News::Located`], or [`Error::NotFound`].
+    /// Asks all servers where an entity is: a [`News::Located`]; [`Error::NotFound`] if a quorum of
+    /// every region says that it is not there; or else [`Error::TimedOut`], with the regions in doubt.
     pub fn locate(&mut self, id: EntityId) -> Ticket {
         let ticket = self.ticket();
         self.locator.ask(Seeker::Caller(ticket), id, Reach::Everywhere);
@@ -273,8 +274,8 @@ impl Session {
                 self.fetches.on_offer(now, server, region, proof, peers);
             }
             Response::Chunk(chunk) => self.fetches.on_chunk(now, server, chunk, peers),
-            Response::Located { query, found } => {
-                self.locator.on_located(server, query, found, &self.world);
+            Response::Located { query, found, current } => {
+                self.locator.on_located(server, query, found, current, &self.world);
             }
             Response::Status(status) => self.surveys.on_status(server, *status, peers.verifier()),
             Response::Unavailable { region, topic: Topic::Checkpoint, why } => {
@@ -333,13 +334,13 @@ impl Session {
 
     fn on_finding(&mut self, now: Now, Finding { seeker, id, sighting }: Finding) {
         match (seeker, sighting) {
-            (Seeker::Commands, Some(sighting)) => self.commander.on_sighting(id, sighting),
-            (Seeker::Commands, None) => {}
-            (Seeker::Caller(ticket), Some(sighting)) => {
+            (Seeker::Commands, Ok(sighting)) => self.commander.on_sighting(id, sighting),
+            (Seeker::Commands, Err(_)) => {}
+            (Seeker::Caller(ticket), Ok(sighting)) => {
                 self.updates.push(now, News::Located(ticket, sighting));
             }
-            (Seeker::Caller(ticket), None) => {
-                self.updates.push(now, News::Failed(ticket, Error::NotFound(id)));
+            (Seeker::Caller(ticket), Err(why)) => {
+                self.updates.push(now, News::Failed(ticket, why));
             }
         }
     }

@@ -161,6 +161,12 @@ impl Replica {
         Some(self.state.chain.as_ref()?.region.tip())
     }
 
+    /// Whether it may answer clients, and is no more than half a second behind the clock.
+    pub fn is_current(&self, now: Moment) -> bool {
+        let recent = self.pace.tick_at(&self.me.world, now - std::time::Duration::from_millis(500));
+        self.standing() != Standing::CatchingUp && self.tip().is_some_and(|tip| tip.tick >= recent)
+    }
+
     pub fn locate(&self, id: EntityId) -> Option<Sighting> {
         let region =
             &self.state.chain.as_ref().filter(|_| self.standing() != Standing::CatchingUp)?.region;

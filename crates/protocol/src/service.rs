@@ -50,10 +50,12 @@ pub enum Response {
         proof: Option<Arc<Commit>>,
     },
     Chunk(Chunk),
-    /// Entities that were not found are left out.
+    /// Entities that were not found are left out. That means something only for the regions in
+    /// `current`, whose replicas here are up with the clock.
     Located {
         query: u64,
         found: Vec<(EntityId, Sighting)>,
+        current: Vec<RegionId>,
     },
     Status(Box<ServerStatus>),
     /// Ends a `Follow`, or answers a `FindCheckpoint` or a `Chunk`. Another replica may do better.

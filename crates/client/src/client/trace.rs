@@ -1,6 +1,6 @@
 //! Where an entity is and how it got there, with proof.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use baton_protocol::*;
 use baton_transport::now;
@@ -37,9 +37,17 @@ impl Client {
     /// [`Error::Retired`] rest on the servers' word.
     pub fn find(&self, id: EntityId, timeout: Duration) -> Result<Found, Error> {
         let deadline = now().steady + timeout;
-        let mut has_slipped = false;
+        let (mut has_slipped, mut was_missed) = (false, false);
         loop {
-            let sighting = self.locate(id).wait_for(deadline - now().steady)?;
+            let sighting = match self.locate(id).wait_for(deadline - now().steady) {
+                // It may have crossed between one region's answers and the next's.
+                Err(Error::NotFound(_) | Error::TimedOut(_))
+                    if !mem::replace(&mut was_missed, true) =>
+                {
+                    continue;
+                }
+                sighting => sighting?,
+            };
             let mut regions = vec![sighting.region];
             match sighting.presence {
                 Presence::Retired => return Err(Error::Retired { id, region: sighting.region }),

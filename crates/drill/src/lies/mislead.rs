@@ -97,7 +97,7 @@ impl Trick for Mislead {
             Response::Block(block) => false_block(scene, block),
             Response::Checkpoint { region, .. } => Some(false_checkpoint(scene, region)),
             Response::Chunk(chunk) => Some(Response::Chunk(spoiled(chunk))),
-            Response::Located { query, mut found } => {
+            Response::Located { query, mut found, current } => {
                 for (_, sighting) in &mut found {
                     let far =
                         RegionId((sighting.region.0 + 1) % scene.pen.world.regions.len() as u16);
@@ -106,7 +106,7 @@ impl Trick for Mislead {
                     sighting.presence =
                         if scene.roll(2) == 0 { Presence::Retired } else { released };
                 }
-                Some(Response::Located { query, found })
+                Some(Response::Located { query, found, current })
             }
             Response::Status(mut status) => {
                 false_status(scene, &mut status);

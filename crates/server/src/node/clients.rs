@@ -57,7 +57,14 @@ impl Node {
                         .values()
                         .filter_map(move |hosted| Some((id, hosted.replica.locate(id)?)))
                 };
-                Response::Located { query, found: ids.into_iter().flat_map(sightings).collect() }
+                let current =
+                    self.replicas.iter().filter(|(_, hosted)| hosted.replica.is_current(now));
+                let current = current.map(|(region, _)| *region).collect();
+                Response::Located {
+                    query,
+                    found: ids.into_iter().flat_map(sightings).collect(),
+                    current,
+                }
             }
             Request::Status => Response::Status(Box::new(self.status())),
         };

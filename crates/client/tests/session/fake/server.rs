@@ -98,7 +98,11 @@ impl FakeServer {
             }
             Request::Locate { query, ids } => {
                 let found = ids.into_iter().flat_map(|id| sightings(id, groups, misleads));
-                Response::Located { query, found: found.collect() }
+                Response::Located {
+                    query,
+                    found: found.collect(),
+                    current: (0..groups.len() as u16).map(RegionId).collect(),
+                }
             }
             Request::Status => {
                 let (server, evidence) = (self.id, self.evidence.clone());
