@@ -91,7 +91,7 @@ impl Peers {
     const SAMPLES: usize = 8;
     const LAG_MAX: Duration = Duration::from_millis(500);
     const LAG_FADES_IN: Duration = Duration::from_millis(400);
-    const WORST_LAG_MAX: Duration = Duration::from_millis(100);
+    const WORST_LAG_MAX: Duration = Duration::from_millis(250);
     const WORST_LAG_FADES_IN: Duration = Duration::from_secs(10);
     /// Clocks that agree this well are left alone: our estimates are no better.
     const CLOCK_SLACK_US: i64 = 2_000;

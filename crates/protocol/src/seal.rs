@@ -50,6 +50,33 @@ impl Seal {
     }
 }
 
+/// The last parent worked out at each depth. Statements that were sealed together tend to arrive
+/// together and in order, and then each shares nearly all its path with the one before.
+#[derive(Clone, Default)]
+pub(crate) struct LastPath(Vec<[Hash; 3]>);
+
+impl LastPath {
+    /// The same as [`Seal::stamp`], for a path of bounded length.
+    pub fn stamp(&mut self, seal: &Seal, leaf: Hash) -> Stamp {
+        let mut node = leaf;
+        for (depth, sibling) in seal.path.iter().enumerate() {
+            let (low, high) = (node.min(*sibling), node.max(*sibling));
+            node = match self.0.get_mut(depth) {
+                Some([a, b, above]) if (*a, *b) == (low, high) => *above,
+                held => {
+                    let above = parent(&low, &high);
+                    match held {
+                        Some(held) => *held = [low, high, above],
+                        None => self.0.push([low, high, above]),
+                    }
+                    above
+                }
+            };
+        }
+        Stamp { serial: seal.serial, root: node, signature: seal.signature }
+    }
+}
+
 /// Only membership matters, so children are sorted and a path needs no left-or-right bits.
 /// Leaves are hashed in other domains, so an inner node cannot pass for one.
 fn parent(a: &Hash, b: &Hash) -> Hash {

@@ -4,7 +4,10 @@ use std::{mem, ops::Deref, sync::Arc};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::{seal::signed_bytes, *};
+use crate::{
+    seal::{LastPath, signed_bytes},
+    *,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ProofError {
@@ -45,6 +48,8 @@ pub struct Verifier {
     older: FxHashSet<(Party, Stamp)>,
     highest: FxHashMap<Party, Stamp>,
     checks: u64,
+    /// A few, since a certificate's seals take turns among its signers.
+    last_paths: [LastPath; 4],
 }
 
 impl Verifier {
@@ -53,7 +58,7 @@ impl Verifier {
 
     pub fn new(world: Arc<World>) -> Self {
         let (recent, older, highest) = Default::default();
-        Self { world, recent, older, highest, checks: 0 }
+        Self { world, recent, older, highest, checks: 0, last_paths: Default::default() }
     }
 
     pub fn world(&self) -> &Arc<World> {
@@ -102,7 +107,9 @@ impl Verifier {
         if seal.path.len() > Seal::PATH_MAX {
             return Err(ProofError::BadSignature);
         }
-        self.stamp(signer, seal.stamp(leaf))
+        let (Party::Server(ServerId(number)) | Party::Agency(AgencyId(number))) = signer;
+        let stamp = self.last_paths[usize::from(number) % self.last_paths.len()].stamp(seal, leaf);
+        self.stamp(signer, stamp)
     }
 
     fn seated(&self, region: RegionId, seat: Seat) -> Result<Party, ProofError> {

@@ -12,9 +12,10 @@ const LEAD_MAX: i64 = 100_000;
 /// command in 400 misses, which keeps the misses out of the 99th percentile.
 const LEAD_RISE: i64 = 2_000;
 const LEAD_FALL: i64 = LEAD_RISE / 400;
-/// A lead above this costs every command dear, and is mostly the memory of a fault. So it also
-/// loses a hundredth of the excess in each tick.
-const LEAD_USUAL: i64 = LEAD_MIN + 9_000;
+/// A lead above this costs every command dear, and is mostly the memory of a fault. So after
+/// this many ticks without a miss, it also loses a fiftieth of the excess in each tick.
+const LEAD_USUAL: i64 = LEAD_MIN + 7_000;
+const CALM_TICKS: u32 = 40;
 /// A command that is later than this met a stall or a quota, which no lead would have helped.
 const NEAR_MISS_TICKS: u32 = 2;
 
@@ -25,13 +26,22 @@ pub(super) struct Pace {
     aim: Tick,
     /// The newest certified tick, which a slow clock would put in the future.
     newest: Tick,
+    last_miss: Tick,
     hits: i64,
     misses: i64,
 }
 
 impl Pace {
     pub fn new(world: Arc<World>) -> Self {
-        Self { world, lead_us: LEAD_FIRST, aim: Tick(0), newest: Tick(0), hits: 0, misses: 0 }
+        Self {
+            world,
+            lead_us: LEAD_FIRST,
+            aim: Tick(0),
+            newest: Tick(0),
+            last_miss: Tick(0),
+            hits: 0,
+            misses: 0,
+        }
     }
 
     /// The newest tick that is due or known to have happened, as `seen` has. A claim far ahead of
@@ -74,7 +84,11 @@ impl Pace {
         }
         let (hits, misses) = (mem::take(&mut self.hits), mem::take(&mut self.misses));
         let change = (misses * LEAD_RISE - hits * LEAD_FALL) / (hits + misses).max(1);
-        let fading = (self.lead_us - LEAD_USUAL).max(0) / 100;
+        if misses > 0 {
+            self.last_miss = self.aim;
+        }
+        let is_calm = self.aim.since(self.last_miss) > CALM_TICKS;
+        let fading = if is_calm { (self.lead_us - LEAD_USUAL).max(0) / 50 } else { 0 };
         self.lead_us = (self.lead_us + change - fading).clamp(LEAD_MIN, LEAD_MAX);
         let flushed = self.aim;
         self.resume(now);

@@ -155,7 +155,10 @@ impl Chain {
         // Before the world starts, a server that is missing may only be slow to boot.
         let hopeless =
             gone && self.height() > Height(0) && self.ballot.proposal(voter.round).is_none();
-        if hopeless || turn.reached(self.watch.deadline(turn, voter.round, expected)) {
+        // Once f+1 have given up, the round is lost, and the next cannot start without our vote.
+        let nil = self.ballot.claim(turn, voter.round, ClaimKind::Prevote, None);
+        let outvoted = self.ballot.count(&nil) > turn.me.world.f() && voter.round < Round(2);
+        if hopeless || outvoted || turn.reached(self.watch.deadline(turn, voter.round, expected)) {
             voting.missed_leader |= voter.round == Round(0) && voting.checked.is_none();
             turn.took(Path::LeaderLate);
             voter.give_up_on_proposal(turn, &self.ballot);

@@ -9,6 +9,9 @@ use crate::{
     budget::{Account, Work},
 };
 
+/// While this much is queued for a peer, what it asks for is probably in the queue already.
+const BULK_BACKLOG_BYTES_MAX: usize = 2 << 20;
+
 impl Node {
     pub(super) fn on_peer_frame(
         &mut self,
@@ -52,7 +55,7 @@ impl Node {
             _ => None,
         };
         let affordable = if message.asks_for_bulk() {
-            self.budgets.allows_bulk(link, now) && out.backlog(link) <= BLOCK_INPUT_BYTES_MAX
+            self.budgets.allows_bulk(link, now) && out.backlog(link) <= BULK_BACKLOG_BYTES_MAX
         } else {
             own_commands.is_none() || self.budgets.allows(Account::OwnRelays(agency), now)
         };
