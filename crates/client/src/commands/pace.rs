@@ -15,7 +15,7 @@ const LEAD_FALL: i64 = LEAD_RISE / 400;
 /// A lead above this costs every command dear, and is mostly the memory of a fault. So after
 /// this many ticks without a miss, it also loses a fiftieth of the excess in each tick.
 const LEAD_USUAL: i64 = LEAD_MIN + 7_000;
-const CALM_TICKS: u32 = 40;
+const CALM_TICKS: u32 = 80;
 /// A command that is later than this met a stall or a quota, which no lead would have helped.
 const NEAR_MISS_TICKS: u32 = 2;
 
