@@ -214,16 +214,20 @@ impl Queue {
     }
 
     /// The other regions to send the first command to, along with its place. A client that only
-    /// follows an entity can stay one border behind it for ever.
+    /// follows an entity can stay one border behind it for ever. And no event names the riders of
+    /// a vehicle that is refused, so one that does not arrive may be back where it came from.
     pub fn haunts(&self) -> Vec<RegionId> {
-        let head = self
-            .pending
-            .front()
-            .filter(|head| self.in_flight == 0 && head.copies.count >= CHASE_COPIES);
-        let tried = head
-            .into_iter()
-            .flat_map(|head| head.copies.aims.iter().rev().map(|(region, _)| *region));
-        tried.filter(|region| *region != self.place.region).take(HAUNTS_MAX).collect()
+        let Some(head) = self.pending.front().filter(|_| self.in_flight == 0) else {
+            return Vec::new();
+        };
+        let source = self.awaited_source().filter(|_| self.misses > PROMPT_TRIES);
+        let tried = head.copies.aims.iter().rev().map(|(region, _)| *region);
+        let chased = tried.filter(|region| {
+            head.copies.count >= CHASE_COPIES
+                && *region != self.place.region
+                && Some(*region) != source
+        });
+        source.into_iter().chain(chased).take(HAUNTS_MAX).collect()
     }
 
     /// Marks the first command as sent to one of its [`Queue::haunts`].
