@@ -1,8 +1,11 @@
 //! Asking servers how they are. Only the evidence in an answer can be checked, and it is.
 
+mod group;
+
 use std::collections::BTreeMap;
 
 use baton_protocol::*;
+pub use group::{GroupReport, Progress};
 
 use crate::{
     News, Ticket,

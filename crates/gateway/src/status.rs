@@ -1,13 +1,12 @@
 //! How the world is doing. The servers are asked only while someone wants to know.
 
 use std::{
-    cmp::Reverse,
     collections::BTreeMap,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use baton_client::{Client, Conviction, Report};
+use baton_client::{Client, Conviction, GroupReport, Report};
 use baton_protocol::*;
 use baton_transport::now;
 use tokio::sync::Mutex;
@@ -89,65 +88,37 @@ fn regions(
     due: Tick,
     reports: &[(ServerId, Option<Report>)],
 ) -> Vec<api::RegionStatus> {
-    // By server, so that one which repeats itself still counts once.
-    let mut said = vec![BTreeMap::new(); world.regions.len()];
-    for (server, report) in reports {
-        for replica in report.iter().flat_map(|report| &report.replicas) {
-            said[replica.region.index()].insert(server, replica);
-        }
-    }
-    let regions = world.region_ids().zip(said);
-    regions.map(|(id, said)| region(world, id, due, said.into_values().collect())).collect()
+    GroupReport::all(world, reports).iter().map(|group| region(world, due, group)).collect()
 }
 
-fn region(
-    world: &World,
-    region: RegionId,
-    due: Tick,
-    replicas: Vec<&ReplicaStatus>,
-) -> api::RegionStatus {
-    let voting = replicas.iter().filter(|replica| replica.standing == Standing::Voting).count();
+fn region(world: &World, due: Tick, group: &GroupReport) -> api::RegionStatus {
     let unreachable = api::RegionStatus {
-        region: region.0.into(),
+        region: group.region.0.into(),
         health: Health::Unreachable.into(),
-        voting: voting as u32,
+        voting: group.voting() as u32,
         ..api::RegionStatus::default()
     };
-    // Each figure is the (f+1)th highest, so at least one honest replica gives as much.
-    let vouched = |figure: &dyn Fn(&ReplicaStatus) -> u64| {
-        let mut figures = Vec::from_iter(replicas.iter().map(|replica| figure(replica)));
-        figures.sort_by_key(|figure| Reverse(*figure));
-        figures.get(world.f()).copied()
-    };
-    let Some(tick) = vouched(&|it| it.tick.0.into()).map(|tick| Tick(tick as u32)) else {
-        return unreachable;
-    };
-    let lag_ms = due.since(tick).saturating_mul(1_000) / world.tick_hz;
-    let health = match (lag_ms > LAGGING_MS, voting >= world.quorum()) {
+    let Some(progress) = group.progress(world) else { return unreachable };
+    let lag_ms = due.since(progress.tick).saturating_mul(1_000) / world.tick_hz;
+    let health = match (lag_ms > LAGGING_MS, group.voting() >= world.quorum()) {
         (false, _) => Health::Ok,
         (true, true) => Health::Lagging,
         (true, false) => Health::NoQuorum,
     };
-    let held_border = |neighbour: &RegionId| {
-        let vouched = |figure: fn(&BorderStatus) -> u64| {
-            vouched(&|it| it.borders.iter().find(|b| b.neighbour == *neighbour).map_or(0, figure))
-        };
-        let (held, open) = (vouched(|it| it.held)?, vouched(|it| it.open)?);
-        let (to, frozen) = (neighbour.0.into(), vouched(|it| it.frozen.into())? > 0);
-        let overdue = vouched(|it| it.overdue.into())? > 0;
-        (held > 0 || overdue || frozen).then_some(api::HeldBorder { to, held, open, frozen })
+    let held_border = |BorderStatus { neighbour, held, open, frozen, .. }| api::HeldBorder {
+        to: neighbour.0.into(),
+        held,
+        open,
+        frozen,
     };
-    let backers = |seat: &Seat| replicas.iter().filter(|it| it.leader == *seat).count();
-    let leader = replicas.iter().map(|it| it.leader).max_by_key(backers);
-    let leader = leader.and_then(|seat| world.server_at(region, seat));
     api::RegionStatus {
         health: health.into(),
-        tick: Some(tick.0),
+        tick: Some(progress.tick.0),
         lag_ms: Some(lag_ms),
-        leader: leader.map(|id| outgoing::server(world, id)),
-        entities: vouched(&|it| it.entities),
-        leader_changes: vouched(&|it| it.leader_changes).unwrap_or_default(),
-        held_borders: world.neighbours(region).iter().filter_map(held_border).collect(),
+        leader: progress.leader.map(|id| outgoing::server(world, id)),
+        entities: Some(progress.entities),
+        leader_changes: progress.leader_changes,
+        held_borders: progress.held_borders.into_iter().map(held_border).collect(),
         ..unreachable
     }
 }

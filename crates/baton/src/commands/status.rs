@@ -1,14 +1,9 @@
 //! `baton status`.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-    fmt,
-    process::ExitCode,
-};
+use std::{collections::BTreeSet, fmt, process::ExitCode};
 
 use anyhow::Result;
-use baton_client::Report;
+use baton_client::{GroupReport, Progress, Report};
 use baton_protocol::*;
 use baton_transport::now;
 use serde::Serialize;
@@ -25,8 +20,8 @@ use crate::{
 Example:
   baton status --world town
 
-Evidence is verified. The rest is the servers' word, taken for each region from its (f+1)th most
-advanced replica, so that f liars cannot make it look further on than it is.
+Evidence is verified. The rest is the servers' word: each figure is the (f+1)th highest in its
+group, and a leader is one that f+1 name, so that f liars cannot make any of it up.
 Exits with 1 if some region has no quorum of voting replicas.")]
 pub struct Status {
     #[command(flatten)]
@@ -50,14 +45,14 @@ struct Survey {
 struct RegionRow {
     region: RegionId,
     quorum: bool,
-    /// Absent if no replica answered.
+    /// Absent unless f+1 replicas answered.
     #[serde(flatten)]
-    progress: Option<Progress>,
+    progress: Option<ProgressView>,
     replicas: Vec<ReplicaRow>,
 }
 
 #[derive(Serialize)]
-struct Progress {
+struct ProgressView {
     tick: Tick,
     lag_ticks: u32,
     leader: Option<ServerView>,
@@ -98,60 +93,52 @@ impl Status {
 impl Survey {
     fn new(world: &World, tick_due: Tick, reports: &[(ServerId, Option<Report>)]) -> Self {
         let named = |server: &ServerId| ServerView::new(world, *server);
-        let (mut replicas, mut unreachable, mut evidence) =
-            (BTreeMap::new(), vec![], BTreeSet::new());
+        let (mut unreachable, mut evidence) = (vec![], BTreeSet::new());
         for (server, report) in reports {
             let Some(report) = report else {
                 unreachable.push(named(server));
                 continue;
             };
-            replicas.extend(report.replicas.iter().map(|said| ((said.region, *server), said)));
             evidence.extend(report.convictions.iter().map(|conviction| Proof {
                 region: conviction.evidence.region(),
                 offence: conviction.evidence.name(),
                 culprits: conviction.servers.iter().map(named).collect(),
             }));
         }
-        let row = |region| {
-            let said = |server: &ServerId| replicas.get(&(region, *server)).copied();
-            let servers = &world.region(region).servers;
-            let mut answers = Vec::from_iter(servers.iter().filter_map(said));
-            answers.sort_by_key(|answer| Reverse(answer.tick));
-            let voters = answers.iter().filter(|answer| answer.standing == Standing::Voting);
-            let replica = |server| ReplicaRow {
-                server: named(server),
-                standing: said(server).map(|answer| answer.standing),
-                tick: said(server).map(|answer| answer.tick),
-            };
-            let witness = answers.get(world.f()).or(answers.last());
-            RegionRow {
-                region,
-                quorum: voters.count() >= world.quorum(),
-                progress: witness.map(|answer| Progress::new(world, tick_due, answer)),
-                replicas: servers.iter().map(replica).collect(),
-            }
-        };
-        let regions = Vec::from_iter(world.region_ids().map(row));
+        let groups = GroupReport::all(world, reports);
+        let regions = Vec::from_iter(groups.iter().map(|it| RegionRow::new(world, tick_due, it)));
         let ok = regions.iter().all(|row| row.quorum);
         Self { world: world.id(), tick_due, ok, regions, unreachable, evidence }
     }
 }
 
-impl Progress {
-    fn new(world: &World, tick_due: Tick, replica: &ReplicaStatus) -> Self {
-        let leader = world.server_at(replica.region, replica.leader);
+impl RegionRow {
+    fn new(world: &World, tick_due: Tick, group: &GroupReport) -> Self {
+        let replica = |server: &ServerId| ReplicaRow {
+            server: ServerView::new(world, *server),
+            standing: group.replicas.get(server).map(|said| said.standing),
+            tick: group.replicas.get(server).map(|said| said.tick),
+        };
         Self {
-            tick: replica.tick,
-            lag_ticks: tick_due.since(replica.tick),
-            leader: leader.map(|server| ServerView::new(world, server)),
-            leader_changes: replica.leader_changes,
-            entities: replica.entities,
-            held_borders: replica
-                .borders
-                .iter()
-                .filter(|b| b.held > 0 || b.frozen)
-                .copied()
-                .collect(),
+            region: group.region,
+            quorum: group.voting() >= world.quorum(),
+            progress: group.progress(world).map(|it| ProgressView::new(world, tick_due, it)),
+            replicas: world.region(group.region).servers.iter().map(replica).collect(),
+        }
+    }
+}
+
+impl ProgressView {
+    fn new(world: &World, tick_due: Tick, progress: Progress) -> Self {
+        let Progress { tick, leader, leader_changes, entities, held_borders } = progress;
+        let leader = leader.map(|server| ServerView::new(world, server));
+        Self {
+            tick,
+            lag_ticks: tick_due.since(tick),
+            leader,
+            leader_changes,
+            entities,
+            held_borders,
         }
     }
 }
@@ -174,8 +161,14 @@ impl fmt::Display for Survey {
 impl fmt::Display for RegionRow {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { region, replicas, .. } = self;
+        let voting = replicas.iter().filter(|row| row.standing == Some(Standing::Voting)).count();
         let Some(progress) = &self.progress else {
-            return write!(f, "{region}\t\t\t\t\t\t0/{}\tno replica answers", replicas.len());
+            let note = if replicas.iter().all(|row| row.standing.is_none()) {
+                "no replica answers"
+            } else {
+                "NO QUORUM; too few replicas answer to be believed"
+            };
+            return write!(f, "{region}\t\t\t\t\t\t{voting}/{}\t{note}", replicas.len());
         };
         let mut notes = Vec::from_iter((!self.quorum).then(|| "NO QUORUM".to_owned()));
         for BorderStatus { neighbour, held, frozen, .. } in &progress.held_borders {
@@ -186,8 +179,7 @@ impl fmt::Display for RegionRow {
             let unwell = standing.filter(|standing| *standing != Standing::Voting);
             notes.extend(unwell.map(|s| format!("{server} is {}", word(s).replace('_', " "))));
         }
-        let Progress { tick, lag_ticks, leader, leader_changes, entities, .. } = progress;
-        let voting = replicas.iter().filter(|row| row.standing == Some(Standing::Voting)).count();
+        let ProgressView { tick, lag_ticks, leader, leader_changes, entities, .. } = progress;
         write!(
             f,
             "{region}\t{tick}\t{lag_ticks}\t{entities}\t{}\t{leader_changes}",

@@ -65,7 +65,8 @@ fn status_shows_a_lost_leader_and_an_empty_disk_rejoins() {
     assert!(signal(servers[number], "KILL"));
     eventually(|| {
         let status = shell.run("status --json").json();
-        let replaced = status["regions"][0]["leader"] != leader;
+        let successor = &status["regions"][0]["leader"];
+        let replaced = successor.is_object() && *successor != leader;
         (replaced && status["ok"] == true && status["unreachable"] == json!([leader])).then_some(())
     });
 

@@ -1,0 +1,85 @@
+//! How a region is doing, from the word of its replicas, of which f may lie.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use baton_protocol::*;
+
+use super::Report;
+
+/// What one region's replicas said.
+#[derive(Clone, Debug)]
+pub struct GroupReport<'a> {
+    pub region: RegionId,
+    /// By server, so that one which repeats itself still counts once.
+    pub replicas: BTreeMap<ServerId, &'a ReplicaStatus>,
+}
+
+/// Each figure is the (f+1)th highest, so at least one honest replica gives as much.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Progress {
+    pub tick: Tick,
+    /// The one that most replicas name, if more than f do.
+    pub leader: Option<ServerId>,
+    pub leader_changes: u64,
+    pub entities: u64,
+    /// Those that hold an entity, are overdue or are frozen.
+    pub held_borders: Vec<BorderStatus>,
+}
+
+impl<'a> GroupReport<'a> {
+    /// Sorts servers' reports into one for each region of the world, in order.
+    pub fn all(world: &World, reports: &'a [(ServerId, Option<Report>)]) -> Vec<Self> {
+        let silent = |region| Self { region, replicas: BTreeMap::new() };
+        let mut groups = Vec::from_iter(world.region_ids().map(silent));
+        for (server, report) in reports {
+            for replica in report.iter().flat_map(|report| &report.replicas) {
+                groups[replica.region.index()].replicas.insert(*server, replica);
+            }
+        }
+        groups
+    }
+
+    pub fn voting(&self) -> usize {
+        self.replicas.values().filter(|replica| replica.standing == Standing::Voting).count()
+    }
+
+    /// `None` if so few answered that all of them may be liars.
+    pub fn progress(&self, world: &World) -> Option<Progress> {
+        let borders = world.neighbours(self.region).iter().filter_map(|to| self.border(world, *to));
+        Some(Progress {
+            tick: self.vouched(world, |replica| replica.tick)?,
+            leader: self.leader(world),
+            leader_changes: self.vouched(world, |replica| replica.leader_changes)?,
+            entities: self.vouched(world, |replica| replica.entities)?,
+            held_borders: borders.filter(|it| it.held > 0 || it.overdue || it.frozen).collect(),
+        })
+    }
+
+    fn vouched<T: Ord>(&self, world: &World, figure: impl Fn(&ReplicaStatus) -> T) -> Option<T> {
+        let mut figures = Vec::from_iter(self.replicas.values().map(|it| Reverse(figure(it))));
+        figures.sort();
+        figures.into_iter().nth(world.f()).map(|Reverse(figure)| figure)
+    }
+
+    fn leader(&self, world: &World) -> Option<ServerId> {
+        let named = || self.replicas.values().map(|replica| replica.leader);
+        let backers = |seat: &Seat| named().filter(|other| other == seat).count();
+        let seat = named().max_by_key(backers).filter(|seat| backers(seat) > world.f())?;
+        world.server_at(self.region, seat)
+    }
+
+    fn border(&self, world: &World, neighbour: RegionId) -> Option<BorderStatus> {
+        let vouched = |figure: fn(&BorderStatus) -> u64| {
+            self.vouched(world, |replica| {
+                replica.borders.iter().find(|it| it.neighbour == neighbour).map_or(0, figure)
+            })
+        };
+        Some(BorderStatus {
+            neighbour,
+            open: vouched(|it| it.open)?,
+            held: vouched(|it| it.held)?,
+            overdue: vouched(|it| it.overdue.into())? > 0,
+            frozen: vouched(|it| it.frozen.into())? > 0,
+        })
+    }
+}
