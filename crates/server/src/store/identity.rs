@@ -87,14 +87,14 @@ pub fn trust_disk(
     let (mut store, _) = Store::open(world.clone(), key, disk, SEGMENT_BYTES)?;
     let has_forgotten = |shelf: &&Shelf| shelf.fence == Fence::Forgotten;
     let newest = |region: &RegionId| {
-        let shelf = store.shelves.get(region).filter(has_forgotten);
+        let shelf = store.index.shelves.get(region).filter(has_forgotten);
         let blocks = &shelf.ok_or(ServerError::NotForgotten(*region))?.blocks;
         Ok(blocks.keys().max().copied().unwrap_or_default())
     };
     let heights = regions.iter().map(newest).collect::<Result<Vec<_>, ServerError>>()?;
     // A blank disk answers for every earlier life, as it does at a start. Otherwise the first mate
     // to show one of our old stamps would make us forget again.
-    let blank = store.shelves.values().all(|shelf| has_forgotten(&shelf));
+    let blank = store.index.shelves.values().all(|shelf| has_forgotten(&shelf));
     let earlier_lives = if blank { now.unix_us.try_into().unwrap_or(0) } else { 0 };
     for (region, height) in regions.iter().zip(&heights) {
         store.append(*region, &Record::Fence(Fence::Above(*height)));

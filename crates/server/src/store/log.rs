@@ -5,12 +5,12 @@
 //! it is damage. Checks are keyed with a secret, so that bytes which a client chose, left over in a
 //! torn flush or a recycled segment, can never pass for a flush.
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
 
 use baton_protocol::{decode, encode, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Disk, disk::PAGE};
+use crate::{Disk, ServerError, disk::PAGE};
 
 const CHECK_BYTES: usize = 16;
 const HEAD_BYTES: usize = CHECK_BYTES + 4 * 8;
@@ -62,9 +62,9 @@ impl Log {
     pub fn open(
         disk: Arc<dyn Disk>,
         secret: [u8; 32],
-        segments: &[u64],
-        mut visit: impl FnMut(Extent, &[u8]),
-    ) -> io::Result<(Self, Vec<Place>)> {
+        segments: &BTreeSet<u64>,
+        mut visit: impl FnMut(Extent, &[u8]) -> Result<(), ServerError>,
+    ) -> Result<(Self, Vec<Place>), ServerError> {
         let end = Place { segment: segments.first().copied().unwrap_or(0), offset: 0 };
         let mut log = Self { disk, secret, end, serial: 0, pending: vec![0; HEAD_BYTES] };
         let (first, mut damage) = (log.end, Vec::new());
@@ -84,7 +84,7 @@ impl Log {
                 let mut at = 0;
                 while let Some(entry) = parse_entry(&body[at..]) {
                     let place = Place { segment, offset: (offset + HEAD_BYTES + at) as u64 };
-                    visit(Extent { place, len: ENTRY_HEAD_BYTES + entry.len() }, entry);
+                    visit(Extent { place, len: ENTRY_HEAD_BYTES + entry.len() }, entry)?;
                     at += ENTRY_HEAD_BYTES + entry.len();
                 }
                 offset += (HEAD_BYTES + body.len()).next_multiple_of(PAGE);
@@ -184,11 +184,12 @@ mod tests {
     use crate::Folder;
 
     fn reopen(disk: &Arc<dyn Disk>) -> (Log, Vec<u32>, usize) {
-        let segments: Vec<_> =
+        let segments =
             disk.list().unwrap().iter().filter_map(|name| segment_number(name)).collect();
         let mut entries = Vec::new();
         let (log, damage) = Log::open(disk.clone(), [7; 32], &segments, |_, entry| {
-            entries.push(decode(entry).unwrap())
+            entries.push(decode(entry).unwrap());
+            Ok(())
         })
         .unwrap();
         (log, entries, damage.len())

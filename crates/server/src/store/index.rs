@@ -1,0 +1,118 @@
+//! What the log says, kept in memory. A start rebuilds it by reading every entry.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_group::{Fence, Pledges, Record};
+use baton_protocol::*;
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{
+    log::{Extent, Log, Place},
+    shelf::Shelf,
+};
+use crate::ServerError;
+
+/// What the log holds. It is written with borrowed parts, and read back with owned ones.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) enum Entry<R = Record> {
+    Replica(RegionId, R),
+    Evidence(Evidence, Vec<ServerId>),
+    /// The damage before this place was seen, and every replica forgot its votes because of it.
+    DamageSeen(Place),
+}
+
+/// One proof is kept for each set of culprits and kind of offence, and for each forked region.
+type Offence = (Vec<ServerId>, &'static str, Option<RegionId>);
+
+pub(super) fn offence(evidence: &Evidence, servers: Vec<ServerId>) -> Offence {
+    (servers, evidence.name(), matches!(evidence, Evidence::Fork(_)).then(|| evidence.region()))
+}
+
+pub(super) struct Index {
+    pub shelves: BTreeMap<RegionId, Shelf>,
+    pub evidence: BTreeMap<Offence, Evidence>,
+    /// For each segment in use, the highest height that it holds anything about, by region.
+    pub segments: BTreeMap<u64, BTreeMap<RegionId, Height>>,
+    damage_seen: BTreeSet<Place>,
+}
+
+impl Index {
+    pub fn new(world: &World, me: ServerId) -> Self {
+        let shelf = |region| (region, Shelf::new(world.region(region).genesis));
+        Self {
+            shelves: world.hosted_by(me).map(shelf).collect(),
+            evidence: BTreeMap::new(),
+            segments: BTreeMap::new(),
+            damage_seen: BTreeSet::new(),
+        }
+    }
+
+    /// Takes an entry that an earlier life wrote, and adds what it promised to `pledges`.
+    pub fn replay(
+        &mut self,
+        extent: Extent,
+        bytes: &[u8],
+        pledges: &mut BTreeMap<RegionId, Pledges>,
+    ) -> Result<(), ServerError> {
+        match decode(bytes).map_err(ServerError::AnotherVersion)? {
+            Entry::Replica(region, record) => {
+                pledges.entry(region).or_default().note(&record);
+                self.note_record(region, &record, extent);
+            }
+            Entry::Evidence(evidence, servers) => {
+                self.evidence.insert(offence(&evidence, servers), evidence);
+            }
+            Entry::DamageSeen(place) => {
+                self.damage_seen.insert(place);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn note_record(&mut self, region: RegionId, record: &Record, extent: Extent) {
+        let shelf = self.shelves.get_mut(&region).expect("only hosted regions write to the log");
+        let height = match record {
+            Record::Fence(fence) => return shelf.fence = *fence,
+            Record::Commit { decided, .. } => {
+                shelf.add_block(&decided.commit, extent);
+                Some(decided.commit.header.height)
+            }
+            pledge => pledge.pledged_height(),
+        };
+        let highest =
+            self.segments.entry(extent.place.segment).or_default().entry(region).or_default();
+        *highest = height.unwrap_or_default().max(*highest);
+    }
+
+    pub fn note_written(&mut self, region: RegionId, height: Height) {
+        if let Some(shelf) = self.shelves.get_mut(&region) {
+            shelf.written.insert(height);
+        }
+    }
+
+    /// Damage that is new may have taken anyone's vote, so every replica forgets its own.
+    pub fn note_damage(&mut self, damage: Vec<Place>, log: &mut Log) {
+        if damage.iter().any(|place| !self.damage_seen.contains(place)) {
+            tracing::warn!(
+                "the log is damaged, so this server will not vote until its groups have let it rejoin"
+            );
+            self.shelves.values_mut().for_each(|shelf| shelf.fence = Fence::Forgotten);
+            self.damage_seen.extend(damage);
+            self.restate(log);
+        }
+    }
+
+    /// Appends again what has no height, and so must outlive every segment.
+    pub fn restate(&mut self, log: &mut Log) {
+        for (region, shelf) in &self.shelves {
+            log.append(&Entry::Replica(*region, Record::Fence(shelf.fence)));
+        }
+        for ((servers, ..), evidence) in &self.evidence {
+            log.append(&Entry::<Record>::Evidence(evidence.clone(), servers.clone()));
+        }
+        self.damage_seen.retain(|place| self.segments.contains_key(&place.segment));
+        for place in &self.damage_seen {
+            log.append(&Entry::<Record>::DamageSeen(*place));
+        }
+    }
+}
