@@ -9,7 +9,7 @@ use baton_protocol::*;
 use baton_region::Region;
 
 use crate::{
-    supply::{Supply, split_for_parcel},
+    supply::{Inbox, Supply, split_for_parcel},
     turn::Turn,
     *,
 };
@@ -21,13 +21,21 @@ pub(crate) struct Courier {
     uneasy: bool,
 }
 
-/// Our stream to a neighbour from batch `from` on, proven by `commit`, the region's newest.
-pub(crate) fn parcel(
+/// Sends a neighbour the batches that `commit` has just certified, which begin at `from`.
+pub(crate) fn deliver(
+    turn: &mut Turn,
     region: &Region,
     commit: &Arc<Commit>,
     to: RegionId,
     from: u64,
-) -> Option<Parcel> {
+) {
+    if let Some(parcel) = parcel(region, commit, to, from) {
+        turn.send(turn.me.couriers_to(to), to, Message::Parcel(parcel));
+    }
+}
+
+/// Our stream to a neighbour from batch `from` on, proven by `commit`, the region's newest.
+fn parcel(region: &Region, commit: &Arc<Commit>, to: RegionId, from: u64) -> Option<Parcel> {
     let border = region.border(to)?;
     let skipped = usize::try_from(from.checked_sub(border.outbox_start.count)?).ok()?;
     let (old, new) = border.outbox.split_at_checked(skipped).filter(|(_, new)| !new.is_empty())?;
@@ -64,15 +72,15 @@ impl Courier {
     }
 }
 
+/// Sends a neighbour what its nudge shows that it lacks, and nudges back if we lack some of its own.
 pub(crate) fn answer(
     turn: &mut Turn,
     region: &Region,
     head: Option<&Arc<Commit>>,
-    supply: &mut Supply,
+    inbox: &Inbox,
     from: ServerId,
     theirs: Nudge,
 ) {
-    let Some(inbox) = supply.inbox(theirs.from) else { return };
     let reply =
         |turn: &mut Turn, message| turn.send([from].into_iter().collect(), theirs.from, message);
     if let Some(parcel) =

@@ -1,0 +1,146 @@
+//! Claims in and out: our mates' go into the ballot, and our own go to our mates once sealed.
+
+use baton_protocol::*;
+
+use super::Chain;
+use crate::{agreement::is_proposal, turn::Turn, *};
+
+impl Chain {
+    /// Takes a claim, a block or a polka from a mate, and returns any evidence that it completes.
+    pub fn hear(
+        &mut self,
+        turn: &mut Turn,
+        from: ServerId,
+        message: Message,
+    ) -> Result<Option<Evidence>, ProofError> {
+        if message.height() > Some(self.ballot.height) {
+            return self.early.keep(turn, from, self.ballot.height, message).map(|()| None);
+        }
+        self.enter_in_ballot(turn, turn.now, message)
+    }
+
+    fn enter_in_ballot(
+        &mut self,
+        turn: &mut Turn,
+        arrived: Moment,
+        message: Message,
+    ) -> Result<Option<Evidence>, ProofError> {
+        let current = message.height() == Some(self.ballot.height);
+        match message {
+            Message::Claim(signed) if signed.claim.region != turn.me.region => {
+                Err(ProofError::Stranger)
+            }
+            Message::Claim(signed) => self.enter_claim(turn, signed),
+            Message::Block(block) if current => {
+                self.ballot.add_block(turn, block, arrived).map(|()| None)
+            }
+            Message::Polka { value, certificate, .. } if current => {
+                self.ballot.add_polka(turn, value, certificate).map(|()| None)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn enter_claim(
+        &mut self,
+        turn: &mut Turn,
+        signed: SignedClaim,
+    ) -> Result<Option<Evidence>, ProofError> {
+        let (claim, held) = (signed.claim, self.ballot.claims.len());
+        if claim.height == self.last_ballot.height {
+            return self.last_ballot.conflict(turn, signed);
+        } else if claim.height != self.ballot.height {
+            return Ok(None);
+        }
+        let evidence = self.ballot.add(turn, signed)?;
+        // A mate that prevotes another block was shown another proposal. Ours is the other half
+        // of the proof.
+        if claim.kind == ClaimKind::Prevote
+            && claim.value.is_some()
+            && self.ballot.claims.len() > held
+            && let Some(ours) = self.ballot.proposal(claim.round)
+            && ours.claim.value != claim.value
+        {
+            turn.tell_group(Message::Claim(ours.clone()));
+        }
+        Ok(evidence)
+    }
+
+    /// Enters what came before its height did, and returns any evidence in it.
+    pub fn hear_early(&mut self, turn: &mut Turn) -> Vec<Evidence> {
+        let mut evidence = Vec::new();
+        while let Some((arrived, message)) = self.early.take(self.ballot.height) {
+            evidence.extend(self.enter_in_ballot(turn, arrived, message).ok().flatten());
+        }
+        evidence
+    }
+
+    /// Takes one of our own claims, now that it is on disk and sealed.
+    pub fn on_sealed(&mut self, turn: &mut Turn, signed: SignedClaim) -> Option<Evidence> {
+        let precommitted = signed.claim.value.filter(|_| signed.claim.kind == ClaimKind::Precommit);
+        if let Some((block, _)) = precommitted.and_then(|value| self.ballot.block(value)) {
+            self.held.push((block.header.last_tick, signed));
+            return None;
+        }
+        self.send_claim(turn, signed)
+    }
+
+    /// No honest replica sends a precommit for a tick that is not due, so none is committed early.
+    /// Returns whether any have been sent at this very moment.
+    pub fn send_due_precommits(&mut self, turn: &mut Turn) -> bool {
+        while let Some(index) = self.held.iter().position(|(tick, _)| turn.reached(turn.due(*tick)))
+        {
+            let (_, signed) = self.held.remove(index);
+            self.send_claim(turn, signed);
+            self.precommitted = turn.now;
+        }
+        self.precommitted == turn.now
+    }
+
+    fn send_claim(&mut self, turn: &mut Turn, signed: SignedClaim) -> Option<Evidence> {
+        let claim = signed.claim;
+        let current = claim.height == self.ballot.height;
+        if current {
+            self.send_grounds(turn, &claim);
+        }
+        turn.tell_group(Message::Claim(signed.clone()));
+        let proposed = claim.value.filter(|_| current && is_proposal(&claim));
+        if let Some((block, _)) = proposed.and_then(|value| self.ballot.block(value)) {
+            turn.tell_group(Message::Block(block.clone()));
+        }
+        self.enter_in_ballot(turn, turn.now, Message::Claim(signed)).ok().flatten()
+    }
+
+    /// A block proposed again needs its polka. So does a lock after round 0, which a liar could
+    /// otherwise hide from the next proposer, round after round.
+    fn send_grounds(&self, turn: &mut Turn, claim: &Claim) {
+        let round = match claim.kind {
+            ClaimKind::Proposal { polka: Some(round) } => round,
+            ClaimKind::Precommit if claim.round > Round(0) => claim.round,
+            _ => return,
+        };
+        if let Some((value, certificate)) =
+            claim.value.and_then(|value| Some((value, self.ballot.polka(turn, round, value)?)))
+        {
+            turn.tell_group(Message::Polka { height: claim.height, value, certificate });
+            if is_proposal(claim) {
+                turn.took(Path::ProposedAgain);
+            }
+        }
+    }
+
+    /// Tendermint assumes that what one honest replica has heard, all will. While a height is
+    /// overdue, this makes it so.
+    pub(super) fn rebroadcast(&mut self, turn: &mut Turn) {
+        let overdue =
+            self.expected(turn, self.began, self.region.tip().tick.next()) + turn.patience();
+        if turn.reached(overdue) && turn.retry_due(&mut self.next_rebroadcast) {
+            turn.took(Path::Rebroadcast);
+            turn.tell_group(Message::Head { commit: self.head.clone(), ask: true });
+            for signed in self.ballot.around(self.ballot.round) {
+                self.send_grounds(turn, &signed.claim);
+                turn.tell_group(Message::Claim(signed.clone()));
+            }
+        }
+    }
+}

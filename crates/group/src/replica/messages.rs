@@ -1,0 +1,170 @@
+//! Where each message goes. An error means that its sender has misbehaved.
+
+use std::sync::Arc;
+
+use baton_protocol::*;
+
+use super::State;
+use crate::{catch_up, forks::Forks, turn::Turn, *};
+
+impl State {
+    /// Evidence, a neighbour's head and the borders' traffic may come from outside the group.
+    pub fn on_message(
+        &mut self,
+        turn: &mut Turn,
+        from: ServerId,
+        message: Message,
+    ) -> Result<(), ProofError> {
+        match (message, &mut self.chain) {
+            (Message::Evidence(evidence), _) => self.on_evidence(turn, Some(evidence)),
+            (Message::Head { commit: Some(head), .. }, _)
+                if head.header.region != turn.me.region =>
+            {
+                let fork = self.forks.compare_neighbour(turn, from, head)?;
+                self.on_evidence(turn, fork)
+            }
+            (Message::Parcel(parcel), Some(chain)) => chain.on_parcel(turn, from, parcel),
+            (Message::Nudge(nudge), Some(chain)) => {
+                chain.on_nudge(turn, from, nudge);
+                Ok(())
+            }
+            (Message::Parcel(_) | Message::Nudge(_), None) => Ok(()),
+            (message, _) => {
+                let seat =
+                    turn.me.world.seat_of(turn.me.region, from).ok_or(ProofError::Stranger)?;
+                self.on_mate(turn, from, seat, message)
+            }
+        }
+    }
+
+    fn on_mate(
+        &mut self,
+        turn: &mut Turn,
+        from: ServerId,
+        seat: Seat,
+        message: Message,
+    ) -> Result<(), ProofError> {
+        match (message, &mut self.chain) {
+            (Message::Head { commit, ask }, _) => return self.on_head(turn, from, commit, ask),
+            (Message::Fetch { from: height }, _) => {
+                catch_up::answer_fetch(turn, from, height, self.head())
+            }
+            (Message::Fetched { blocks, head }, _) if self.catch_up.awaits(turn, from) => {
+                return self.on_fetched(turn, blocks, head);
+            }
+            (Message::FetchChunk(request), _) if request.region == turn.me.region => {
+                if let Some(chunk) = turn.history.chunk(request) {
+                    turn.tell(from, Message::Chunk(chunk));
+                }
+            }
+            (Message::Chunk(chunk), _) if self.catch_up.awaits(turn, from) => {
+                self.on_chunk(turn, chunk)
+            }
+            (Message::Commands(signed), _) => return self.on_commands(turn, Some(from), signed),
+            (Message::Rejoin(rejoin), _) if rejoin.seat.index() >= turn.me.world.group_size() => {
+                return Err(ProofError::Stranger);
+            }
+            (Message::Rejoin(rejoin), Some(chain)) => {
+                chain.supply.rejoins.add(turn.now, seat, rejoin)
+            }
+            (Message::Want(want), Some(chain)) => return chain.answer_want(turn, from, &want),
+            (message, Some(chain)) => {
+                if let Some(height) =
+                    message.height().filter(|height| *height > chain.height().next())
+                {
+                    self.catch_up.on_rumour(turn.now, height.minus(1));
+                }
+                let evidence = chain.hear(turn, from, message)?;
+                return self.on_evidence(turn, evidence);
+            }
+            (_, None) => {}
+        }
+        Ok(())
+    }
+
+    pub fn on_commands(
+        &mut self,
+        turn: &mut Turn,
+        via: Option<ServerId>,
+        signed: SignedCommands,
+    ) -> Result<(), ProofError> {
+        let Some(chain) = &mut self.chain else { return Ok(()) };
+        chain.supply.pool.add(turn, chain.region.tip().tick, via, signed)
+    }
+
+    fn on_head(
+        &mut self,
+        turn: &mut Turn,
+        from: ServerId,
+        theirs: Option<Arc<Commit>>,
+        ask: bool,
+    ) -> Result<(), ProofError> {
+        if let Some(theirs) = theirs {
+            let fork = Forks::compare_own(turn, self.head().as_ref(), &theirs)?;
+            self.on_evidence(turn, fork)?;
+            self.catch_up.on_head(turn, self.height().unwrap_or_default(), theirs)?;
+        }
+        if ask {
+            turn.tell(from, Message::Head { commit: self.head(), ask: false });
+        } else {
+            self.admission.on_reply(turn, from, self.catch_up.proven_height());
+        }
+        Ok(())
+    }
+
+    fn on_fetched(
+        &mut self,
+        turn: &mut Turn,
+        blocks: Vec<Decided>,
+        head: Option<Arc<Commit>>,
+    ) -> Result<(), ProofError> {
+        let mut gained = 0;
+        for decided in blocks {
+            let header = &decided.commit.header;
+            let Some(tip) = self.chain.as_ref().map(|chain| chain.region.tip()) else { break };
+            if header.height <= tip.height {
+                continue;
+            }
+            if (header.region, header.height, header.parent)
+                != (turn.me.region, tip.height.next(), tip.hash)
+            {
+                break;
+            }
+            if decided.inputs.hash() != header.inputs {
+                return Err(ProofError::WrongContent);
+            }
+            turn.verifier.commit(&decided.commit)?;
+            turn.took(Path::BlocksFetched);
+            gained += u32::from(self.commit(turn, decided));
+        }
+        if let Some(head) = head {
+            self.catch_up.on_head(turn, self.height().unwrap_or_default(), head)?;
+        }
+        // If that was because we are on another branch, the mate can prove it before we leave ours.
+        if gained == 0
+            && self.head().is_some()
+            && self.height() < Some(self.catch_up.proven_height())
+        {
+            turn.tell_group(Message::Head { commit: self.head(), ask: true });
+        }
+        self.catch_up.on_fetched(turn, self.height(), gained);
+        Ok(())
+    }
+
+    fn on_chunk(&mut self, turn: &mut Turn, chunk: Chunk) {
+        // Blocks may have taken us past the checkpoint while it was on its way.
+        if self.height().is_some_and(|height| height >= chunk.request.height) {
+            return;
+        }
+        let Some((proof, bytes)) = self.catch_up.on_chunk(turn, chunk) else { return };
+        match self.load(turn, &bytes) {
+            Ok(_) => {
+                turn.took(Path::CheckpointInstalled);
+                turn.emit(Effect::Install { proof, bytes });
+            }
+            Err(why) => {
+                tracing::error!(region = %turn.me.region, %why, "a certified checkpoint is unsound")
+            }
+        }
+    }
+}

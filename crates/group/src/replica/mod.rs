@@ -1,0 +1,152 @@
+//! One replica, as its server sees it. `messages` sorts what arrives, and on each turn `state` does
+//! whatever has become possible.
+
+mod messages;
+mod state;
+
+use std::time::Duration;
+
+use baton_protocol::*;
+use baton_region::{RestoreError, Tip};
+use state::State;
+
+use crate::{admission::Admission, catch_up::CatchUp, forks::Forks, peers::Pace, turn::Turn, *};
+
+pub struct Replica {
+    me: Member,
+    pace: Pace,
+    state: State,
+}
+
+impl Replica {
+    /// A replica with what its log says of its votes, and no state yet. `nonce` must be fresh.
+    pub fn new(me: Member, now: Now, fence: Fence, pledges: Pledges, nonce: Hash) -> Self {
+        let admission = Admission::new(fence, nonce);
+        let state = State {
+            chain: None,
+            pledges,
+            admission,
+            catch_up: CatchUp::default(),
+            forks: Forks::default(),
+        };
+        Self { pace: Peers::default().pace(&me, now), me, state }
+    }
+
+    /// Loads a checkpoint from our own disk, and replays the blocks that the log has after it.
+    pub fn restore(&mut self, context: Context, checkpoint: &[u8]) -> Result<(), RestoreError> {
+        let turn = &mut Turn::new(&self.me, self.pace, context);
+        let chain = self.state.load(turn, checkpoint)?;
+        while let Some(decided) = turn.history.decided(turn.me.region, chain.height().next()) {
+            if chain.commit(turn, &decided).is_none() {
+                break;
+            }
+        }
+        chain.leader_changes = 0;
+        // So that we have a recent stamp to show each mate, even after all restart at once.
+        if let Some(head) = &chain.head {
+            turn.verifier.commit(head).ok();
+        }
+        Ok(())
+    }
+
+    pub fn build_blocks_with(&mut self, builder: Builder) {
+        self.me.builder = builder;
+    }
+
+    /// Takes the newest measurements of the group's clocks and distances.
+    pub fn observe(&mut self, peers: &Peers, now: Now) {
+        self.pace = peers.pace(&self.me, now);
+    }
+
+    /// An error means that the sender has misbehaved. Call [`Replica::advance`] afterwards.
+    pub fn on_message(
+        &mut self,
+        context: Context,
+        from: ServerId,
+        message: Message,
+    ) -> Result<(), ProofError> {
+        let turn = &mut Turn::new(&self.me, self.pace, context);
+        self.state.on_message(turn, from, message)
+    }
+
+    /// Commands that come too early are not taken. Then it returns when to offer them again,
+    /// unless that is further off than they may wait.
+    pub fn on_commands(
+        &mut self,
+        context: Context,
+        signed: &SignedCommands,
+    ) -> Result<Option<Moment>, ProofError> {
+        let turn = &mut Turn::new(&self.me, self.pace, context);
+        let (tick, present) = (signed.commands.tick, turn.tick_at(turn.now));
+        match turn.pooling_time(tick) {
+            at if at > turn.now => Ok((tick.since(present) <= COMMANDS_LIFE_TICKS).then_some(at)),
+            _ => self.state.on_commands(turn, None, signed.clone()).map(|()| None),
+        }
+    }
+
+    /// Answers an [`Effect::Sign`].
+    pub fn on_sealed(&mut self, context: Context, claim: Claim, seal: Seal) {
+        let turn = &mut Turn::new(&self.me, self.pace, context);
+        let signed = SignedClaim { claim, seat: self.me.seat, seal };
+        let evidence = self.state.chain.as_mut().and_then(|chain| chain.on_sealed(turn, signed));
+        self.state.on_evidence(turn, evidence).ok();
+    }
+
+    /// The server's disk has been shown to be old. `nonce` must be fresh.
+    pub fn forget_votes(&mut self, context: Context, nonce: Hash) {
+        self.state.admission.forget(&mut Turn::new(&self.me, self.pace, context), nonce);
+    }
+
+    /// Does all that can be done now, and returns when to call again if nothing arrives.
+    pub fn advance(&mut self, context: Context) -> Moment {
+        let turn = &mut Turn::new(&self.me, self.pace, context);
+        self.state.advance(turn);
+        turn.alarm
+    }
+
+    pub fn region(&self) -> RegionId {
+        self.me.region
+    }
+
+    pub fn fence(&self) -> Fence {
+        self.state.admission.fence()
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.state.admission.standing()
+    }
+
+    pub fn tip(&self) -> Option<Tip> {
+        Some(self.state.chain.as_ref()?.region.tip())
+    }
+
+    /// Whether it may answer clients, and is no more than half a second behind the clock.
+    pub fn is_current(&self, now: Moment) -> bool {
+        let recent = self.pace.tick_at(&self.me.world, now - Duration::from_millis(500));
+        self.standing() != Standing::CatchingUp && self.tip().is_some_and(|tip| tip.tick >= recent)
+    }
+
+    pub fn locate(&self, id: EntityId) -> Option<Sighting> {
+        let region =
+            &self.state.chain.as_ref().filter(|_| self.standing() != Standing::CatchingUp)?.region;
+        Some(Sighting {
+            region: self.me.region,
+            tick: region.tip().tick,
+            presence: region.locate(id)?,
+        })
+    }
+
+    pub fn status(&self) -> ReplicaStatus {
+        let (chain, tip) = (self.state.chain.as_ref(), self.tip());
+        ReplicaStatus {
+            region: self.me.region,
+            standing: self.standing(),
+            height: tip.map_or(Height(0), |tip| tip.height),
+            tick: tip.map_or(Tick(0), |tip| tip.tick),
+            leader: tip.map_or(Seat(0), |tip| tip.leader),
+            leader_changes: chain.map_or(0, |chain| chain.leader_changes),
+            entities: chain.map_or(0, |chain| chain.region.entity_count()),
+            borders: chain.map_or(Vec::new(), |chain| chain.region.border_statuses()),
+        }
+    }
+}
