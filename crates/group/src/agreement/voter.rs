@@ -57,11 +57,7 @@ impl Voter {
             self.feed(turn, ballot, polka_input(value, polka));
             let lock =
                 self.driver.round_state().locked.as_ref().map(|lock| (lock.value.0, lock.round));
-            assert_eq!(
-                lock,
-                Some((value, m::Round::new(polka.round.0))),
-                "the lock was not restored"
-            );
+            assert_eq!(lock, Some((value, theirs(polka.round))), "the lock was not restored");
             turn.took(Path::LockRestored);
         }
         let round = pledges.claims.iter().map(|claim| claim.round).max().unwrap_or_default();
@@ -89,7 +85,7 @@ impl Voter {
 
     pub fn propose(&mut self, turn: &Turn, ballot: &Ballot, value: Hash) {
         self.wants_block = false;
-        self.feed(turn, ballot, Input::ProposeValue(m::Round::new(self.round.0), Value(value)));
+        self.feed(turn, ballot, Input::ProposeValue(theirs(self.round), Value(value)));
     }
 
     pub fn judge(&mut self, turn: &Turn, ballot: &Ballot, claim: &Claim, valid: bool) {
@@ -97,9 +93,9 @@ impl Voter {
             return;
         };
         let proposal = Proposal {
-            round: m::Round::new(claim.round.0),
+            round: theirs(claim.round),
             value: Value(value),
-            polka: polka.map_or(m::Round::Nil, |round| m::Round::new(round.0)),
+            polka: polka.map_or(m::Round::Nil, theirs),
             address: Address(turn.me.proposer(ballot.leader, claim.round).0),
         };
         self.judged = true;
@@ -121,7 +117,7 @@ impl Voter {
             let value = held.claim.value.map_or(NilOrVal::Nil, NilOrVal::Val);
             let vote = Vote {
                 kind,
-                round: m::Round::new(held.claim.round.0),
+                round: theirs(held.claim.round),
                 value,
                 address: Address(held.seat.0),
             };
@@ -180,11 +176,7 @@ impl Voter {
     }
 
     fn expire(&mut self, turn: &Turn, ballot: &Ballot, kind: TimeoutKind) {
-        self.feed(
-            turn,
-            ballot,
-            Input::TimeoutElapsed(Timeout::new(m::Round::new(self.round.0), kind)),
-        );
+        self.feed(turn, ballot, Input::TimeoutElapsed(Timeout::new(theirs(self.round), kind)));
     }
 
     fn enter(&mut self, turn: &Turn, ballot: &Ballot, round: Round) {
@@ -192,11 +184,10 @@ impl Voter {
             (round, turn.now, false, false);
         self.timeouts.clear();
         let proposer = Address(turn.me.proposer(ballot.leader, round).0);
-        self.feed(turn, ballot, Input::NewRound(ThisHeight, m::Round::new(round.0), proposer));
+        self.feed(turn, ballot, Input::NewRound(ThisHeight, theirs(round), proposer));
     }
 
     fn feed(&mut self, turn: &Turn, ballot: &Ballot, input: Input<Tendermint>) {
-        let ours = |round: m::Round| round.as_u32().map(Round);
         for output in self.driver.process(input).expect("the ballot admits only members' claims") {
             let (round, kind, value) = match output {
                 Output::Propose(proposal) => (
@@ -234,6 +225,15 @@ impl Voter {
     }
 }
 
+/// A round as Malachite counts it.
+fn theirs(round: Round) -> m::Round {
+    m::Round::new(round.0)
+}
+
+fn ours(round: m::Round) -> Option<Round> {
+    round.as_u32().map(Round)
+}
+
 /// After f+1 votes for no block, waiting for the rest only delays the next leader. From round 2 we
 /// wait all the same, since Tendermint's proof of progress needs late polkas to be seen.
 fn is_hopeless(turn: &Turn, ballot: &Ballot, timeout: &Timeout) -> bool {
@@ -242,16 +242,16 @@ fn is_hopeless(turn: &Turn, ballot: &Ballot, timeout: &Timeout) -> bool {
     } else {
         ClaimKind::Precommit
     };
-    let early_round = timeout.round.as_u32().filter(|round| *round < 2);
+    let early_round = ours(timeout.round).filter(|round| *round < Round(2));
     early_round.is_some_and(|round| {
-        ballot.count(&ballot.claim(turn, Round(round), kind, None)) > turn.me.world.f()
+        ballot.count(&ballot.claim(turn, round, kind, None)) > turn.me.world.f()
     })
 }
 
 fn polka_input(value: Hash, polka: &Certificate) -> Input<Tendermint> {
     Input::PolkaCertificate(m::PolkaCertificate {
         height: ThisHeight,
-        round: m::Round::new(polka.round.0),
+        round: theirs(polka.round),
         value_id: value,
         polka_signatures: polka
             .seals

@@ -1,15 +1,17 @@
 //! The proven inputs that wait to enter a block. Every replica keeps them, not only the leader:
 //! a replica votes only for inputs that it holds, and notices those that the leader leaves out.
 
+mod censorship;
 mod inbox;
 mod pool;
 mod rejoins;
 mod room;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use baton_protocol::*;
 use baton_region::Region;
+use censorship::{Review, Wait};
 pub(crate) use inbox::{Inbox, split_for_parcel};
 use pool::Pool;
 use rejoins::Rejoins;
@@ -17,43 +19,7 @@ use room::Room;
 
 use crate::{turn::Turn, *};
 
-/// The most of one agency's commands that is passed on after one block.
-const RELAY_BYTES_MAX: usize = 512 << 10;
 const WANTED_MAX: usize = 1_024;
-
-/// How long an input has waited for the present leader.
-#[derive(Clone, Copy)]
-pub(crate) struct Wait {
-    since: Moment,
-    relayed: bool,
-}
-
-impl From<Moment> for Wait {
-    fn from(since: Moment) -> Self {
-        Self { since, relayed: false }
-    }
-}
-
-/// What one block's omissions amount to.
-struct Review {
-    /// An input that came after this may simply have missed the block.
-    cutoff: Moment,
-    now: Moment,
-    censored: bool,
-}
-
-impl Review {
-    /// Notes that an input was left out, and returns whether to pass it to the group. The first
-    /// time, the leader may not have had it. The second time, we gave it to the leader ourselves.
-    fn left_out(&mut self, wait: &mut Wait) -> bool {
-        let overdue = wait.since < self.cutoff;
-        if overdue {
-            self.censored |= wait.relayed;
-            *wait = Wait { since: if wait.relayed { wait.since } else { self.now }, relayed: true };
-        }
-        overdue
-    }
-}
 
 pub(crate) struct Supply {
     /// One for each border that is not frozen.
@@ -98,19 +64,6 @@ impl Supply {
             .retain(|neighbour, _| region.border(*neighbour).is_some_and(|border| !border.frozen));
         self.pool.on_commit(region.tip().tick, inputs);
         self.rejoins.on_commit(inputs);
-    }
-
-    /// A new leader answers for nothing that happened before its term.
-    pub fn begin_term(&mut self, now: Moment) {
-        let batches =
-            self.inboxes.iter_mut().flat_map(|inbox| &mut inbox.batches).map(|(_, wait)| wait);
-        let commands = self.pool.entries.iter_mut().map(|entry| &mut entry.wait);
-        let forks = self.forks.values_mut().map(|(_, wait)| wait);
-        batches
-            .chain(commands)
-            .chain(forks)
-            .chain(self.rejoins.wait())
-            .for_each(|wait| *wait = Wait::from(now));
     }
 
     /// The inputs for these ticks: all that fits, each at the first tick that may take it.
@@ -192,64 +145,5 @@ impl Supply {
             .chain(self.pool.find(&want.commands).cloned().map(Message::Commands))
             .for_each(|message| turn.tell(to, message));
         Ok(())
-    }
-
-    /// Whether the leader's block, which came at `arrived`, is unfair. Overdue inputs go to the
-    /// whole group, since deposing takes f+1, and go before our vote does: so a leader that needed
-    /// our vote has them when it builds its next block.
-    pub fn is_censored(&mut self, turn: &mut Turn, block: &Block, arrived: Moment) -> bool {
-        let Some(room) = Room::used_by(&turn.me.world, block) else { return true };
-        // They would use up their agency's room, and so excuse leaving out its new commands.
-        if self.pool.has_repeats(&block.inputs) {
-            return true;
-        }
-        let (ticks, last_tick) = (&block.inputs.ticks, block.header.last_tick);
-        let mut review =
-            Review { cutoff: arrived - turn.allowance(), now: turn.now, censored: false };
-        let overdue = self.rejoins.review(&mut review, &block.inputs);
-        let mut relays = Vec::from_iter(overdue.map(Message::Rejoin));
-        for (forked, (fork, wait)) in &mut self.forks {
-            if !ticks.iter().any(|tick| tick.forks.contains(forked)) && review.left_out(wait) {
-                relays.push(Message::Evidence(fork.clone()));
-            }
-        }
-        for inbox in &mut self.inboxes {
-            let taken = ticks
-                .iter()
-                .flat_map(|tick| &tick.batches)
-                .filter(|(from, _)| *from == inbox.neighbour)
-                .count();
-            let left = inbox
-                .batches
-                .iter_mut()
-                .skip(taken)
-                .take_while(|(batch, _)| room.fits_batch(last_tick, batch));
-            if left.fold(false, |overdue, (_, wait)| review.left_out(wait) | overdue) {
-                relays.extend(inbox.parcel(turn.me.region).map(Message::Parcel));
-            }
-        }
-        let taken: BTreeSet<_> =
-            ticks.iter().flat_map(|tick| &tick.commands).map(Hashed::hash).collect();
-        let mut relayed_bytes = BTreeMap::<AgencyId, usize>::new();
-        for entry in self
-            .pool
-            .entries
-            .iter_mut()
-            .filter(|entry| !taken.contains(&entry.signed.commands.hash()))
-        {
-            let commands = &entry.signed.commands;
-            let bytes = relayed_bytes.entry(commands.agency).or_default();
-            let fitted =
-                room.fits_commands(&turn.me.world, last_tick.min(commands.last_tick()), commands);
-            if fitted && *bytes < RELAY_BYTES_MAX && review.left_out(&mut entry.wait) {
-                *bytes += commands.size();
-                relays.push(Message::Commands(entry.signed.clone()));
-            }
-        }
-        if !relays.is_empty() {
-            turn.took(Path::InputRelayed);
-        }
-        relays.into_iter().for_each(|message| turn.tell_group(message));
-        review.censored
     }
 }
