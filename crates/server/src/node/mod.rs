@@ -1,10 +1,14 @@
 //! The server's state machine. Its rhythm is the flush: let every replica have its turn, then make
-//! all their votes durable with one sync, seal them with one signature, and send one frame to each peer.
+//! all their votes durable with one sync, seal them with one signature, and send one frame to each
+//! peer.
+//!
+//! Frames come in through `peers` and `clients`, and reach the replicas through `turns`.
 
 mod clients;
 mod peers;
 mod postdated;
 mod serials;
+mod turns;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -12,9 +16,7 @@ use std::{
     sync::Arc,
 };
 
-use baton_group::{
-    Builder, Context, Effect, Envelope, Fence, Member, Path, Peers, Record, Replica,
-};
+use baton_group::{Builder, Effect, Envelope, Fence, Member, Path, Peers, Pledges, Replica};
 use baton_protocol::*;
 use baton_region::Rules;
 use postdated::Postdated;
@@ -128,24 +130,25 @@ impl Node {
             key,
         };
         for region in regions {
-            let member =
-                Member::new(world.clone(), rules.clone(), region, me).expect("we host the region");
-            let (fence, pledges) =
-                (node.store.fence(region), pledges.remove(&region).unwrap_or_default());
-            let replica = Replica::new(member, now, fence, pledges, node.fresh_nonce());
-            node.replicas.insert(region, Hosted { replica, alarm: now.steady });
-            if let Some(checkpoint) = node.store.load_checkpoint(region) {
-                let restored =
-                    node.with_replica(region, now.steady, &mut Nowhere, |replica, context| {
-                        replica.restore(context, &checkpoint)
-                    });
-                if let Some((Err(why), _)) = restored {
-                    tracing::error!(%region, %why, "a checkpoint is unsound");
-                }
-            }
+            let member = Member::new(world.clone(), rules.clone(), region, me);
+            let pledges = pledges.remove(&region).unwrap_or_default();
+            node.host(now, region, member.expect("we host the region"), pledges);
         }
         node.paths.clear();
         Ok(node)
+    }
+
+    fn host(&mut self, now: Now, region: RegionId, member: Member, pledges: Pledges) {
+        let replica =
+            Replica::new(member, now, self.store.fence(region), pledges, self.fresh_nonce());
+        self.replicas.insert(region, Hosted { replica, alarm: now.steady });
+        let Some(checkpoint) = self.store.load_checkpoint(region) else { return };
+        let restored = self.with_replica(region, now.steady, &mut Nowhere, |replica, context| {
+            replica.restore(context, &checkpoint)
+        });
+        if let Some((Err(why), _)) = restored {
+            tracing::error!(%region, %why, "a checkpoint is unsound");
+        }
     }
 
     pub fn build_blocks_with(&mut self, builder: Builder) {
@@ -170,110 +173,6 @@ impl Node {
     /// How often each of the rarer paths has been taken since the start.
     pub fn paths(&self) -> &BTreeMap<Path, u64> {
         &self.paths
-    }
-
-    /// Calls one replica, gives it a turn in the next step, and carries out its effects. Returns
-    /// the result and the bytes that it sent, or `None` if we do not host the region.
-    fn with_replica<T>(
-        &mut self,
-        region: RegionId,
-        now: Moment,
-        out: &mut dyn Outlet,
-        call: impl FnOnce(&mut Replica, Context) -> T,
-    ) -> Option<(T, usize)> {
-        let hosted = self.replicas.get_mut(&region)?;
-        let mut effects = mem::take(&mut self.effects);
-        let context = Context {
-            now,
-            verifier: &mut self.verifier,
-            peers: &self.peers,
-            history: &self.store,
-            effects: &mut effects,
-        };
-        let result = call(&mut hosted.replica, context);
-        hosted.alarm = Moment(0);
-        let sent = effects.drain(..).map(|effect| self.carry_out(region, now, effect, out)).sum();
-        self.effects = effects;
-        Some((result, sent))
-    }
-
-    /// Returns the bytes that it sent to peers.
-    fn carry_out(
-        &mut self,
-        region: RegionId,
-        now: Moment,
-        effect: Effect,
-        out: &mut dyn Outlet,
-    ) -> usize {
-        match effect {
-            Effect::Send(to, envelope) => {
-                let sent = self.post.add(
-                    to.iter().copied().filter(|server| *server != self.me),
-                    &envelope,
-                    out,
-                );
-                self.local.extend(to.contains(&self.me).then_some(envelope));
-                return sent;
-            }
-            Effect::Log(record) => {
-                self.store.append(region, &record);
-                // A certificate needs no sync of ours: the locks behind it are on a quorum's disks.
-                if let Record::Commit { decided, changes } = record {
-                    self.followers.on_block(
-                        now,
-                        CertifiedBlock { commit: decided.commit, changes },
-                        &mut self.budgets,
-                        out,
-                    );
-                }
-            }
-            Effect::Sign(claim) => self.unsealed.push(claim),
-            Effect::Capture(capture) => self.store.capture(capture),
-            Effect::Install { proof, bytes } => self.store.install(region, proof, bytes),
-            Effect::Convict(evidence, servers) => {
-                let (offence, region) = (evidence.name(), evidence.region());
-                if self.store.add_evidence(evidence, servers.clone()) {
-                    tracing::warn!(%region, offence, ?servers, "misbehaviour is proven");
-                }
-            }
-            Effect::Took(path) => {
-                tracing::debug!(%region, ?path);
-                *self.paths.entry(path).or_default() += 1;
-            }
-        }
-        0
-    }
-
-    /// Gives a turn to each replica that needs one, until none does. Returns the next alarm.
-    fn take_turns(&mut self, now: Moment, out: &mut dyn Outlet) -> Moment {
-        loop {
-            while let Some(Envelope { region, message }) = self.local.pop_front() {
-                let me = self.me;
-                self.with_replica(region, now, out, |replica, context| {
-                    replica.on_message(context, me, message).ok()
-                });
-            }
-            let due: Vec<_> = self
-                .replicas
-                .iter()
-                .filter(|(_, hosted)| hosted.alarm <= now)
-                .map(|(region, _)| *region)
-                .collect();
-            if due.is_empty() {
-                return self
-                    .replicas
-                    .values()
-                    .map(|hosted| hosted.alarm)
-                    .min()
-                    .unwrap_or(Moment::NEVER);
-            }
-            for region in due {
-                let alarm = self
-                    .with_replica(region, now, out, Replica::advance)
-                    .map_or(Moment::NEVER, |(alarm, _)| alarm);
-                self.replicas.entry(region).and_modify(|hosted| hosted.alarm = alarm);
-            }
-        }
     }
 
     /// The only place where the server signs, and it syncs first.

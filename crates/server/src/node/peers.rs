@@ -67,11 +67,10 @@ impl Node {
         };
         let before = matches!(message, Message::Fetched { .. }).then(|| height(self));
         let (checks, reads) = (self.verifier.checks(), self.store.reads());
-        let call = |replica: &mut baton_group::Replica, context: baton_group::Context| {
+        let called = self.with_replica(region, now, out, |replica, context| {
             replica.on_message(context, from, message)
-        };
-        let (result, sent) =
-            self.with_replica(region, now, out, call).ok_or(ProofError::Stranger)?;
+        });
+        let (result, sent) = called.ok_or(ProofError::Stranger)?;
         let (checks, reads) = (self.verifier.checks() - checks, self.store.reads() - reads);
         if let Some(bytes) = own_commands {
             self.budgets.charge(Account::OwnRelays(agency), now, Work::of_commands(bytes, checks));
@@ -121,7 +120,9 @@ impl Node {
 
     pub(super) fn pulse_all(&mut self, now: Now) {
         self.next_pulse = now.steady + Peers::PULSE_EVERY;
-        Vec::from_iter(self.peers.mates()).into_iter().for_each(|mate| self.pulse(now, mate));
+        for mate in Vec::from_iter(self.peers.mates()) {
+            self.pulse(now, mate);
+        }
         for hosted in self.replicas.values_mut() {
             hosted.replica.observe(&self.peers, now);
             hosted.alarm = Moment(0);
