@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 
 use super::{
     Desk,
-    post::{GLANCE, Post},
+    station::{GLANCE, Station},
 };
 use crate::{
     Stage,
@@ -56,7 +56,7 @@ struct Pending {
 
 struct Commander<'a> {
     desk: &'a Desk,
-    post: Post,
+    station: Station,
     timed: Window,
     pending: FxHashMap<CommandId, Pending>,
     replayable: VecDeque<Issued>,
@@ -82,7 +82,7 @@ pub(super) fn run(desk: &Desk, remit: Remit) -> Result<Tally> {
     let stage = desk.stage();
     let mut commander = Commander {
         desk,
-        post: briefed_post(stage, &remit.homes)?,
+        station: briefed_post(stage, &remit.homes)?,
         timed: stage.timed(),
         pending: FxHashMap::default(),
         replayable: VecDeque::new(),
@@ -104,7 +104,7 @@ pub(super) fn run(desk: &Desk, remit: Remit) -> Result<Tally> {
         }
         improvised.into_iter().try_for_each(|offer| commander.offer(now, offer))?;
         let until = |due| Duration::from_micros((stage.unix_us(due) - now.unix_us).max(0) as u64);
-        commander.post.turn(traffic.next_due().map_or(GLANCE, until).clamp(PACE, GLANCE));
+        commander.station.turn(traffic.next_due().map_or(GLANCE, until).clamp(PACE, GLANCE));
         commander.take_answers();
         if busy && traffic.next_due().is_none() && commander.pending.is_empty() {
             busy = false;
@@ -115,25 +115,25 @@ pub(super) fn run(desk: &Desk, remit: Remit) -> Result<Tally> {
 }
 
 /// Like an agency's own tools, it knows where its entities start and watches where they go.
-fn briefed_post(stage: &Stage, homes: &[RegionId]) -> Result<Post> {
-    let mut post = Post::commander(stage)?;
+fn briefed_post(stage: &Stage, homes: &[RegionId]) -> Result<Station> {
+    let mut station = Station::commander(stage)?;
     let flows = stage.scenario.commands.iter();
     let crowds: BTreeSet<_> =
         flows.filter_map(|flow| stage.scenario.crowd_named(&flow.crowd)).collect();
     for &home in homes {
-        post.session.follow(home, Some(Tick(1)))?;
+        station.session.follow(home, Some(Tick(1)))?;
         for &crowd in &crowds {
             for member in stage.census.members(crowd, home) {
-                post.session.hint(stage.census.id(crowd, member), home, Tick(0))?;
+                station.session.hint(stage.census.id(crowd, member), home, Tick(0))?;
             }
         }
     }
-    Ok(post)
+    Ok(station)
 }
 
 impl Commander<'_> {
     fn offer(&mut self, now: Now, offer: Offer) -> Result<()> {
-        let session = &mut self.post.session;
+        let session = &mut self.station.session;
         let mut intent = offer.intent;
         let replayed = (intent == Intent::Bad(Flaw::Replay)).then(|| self.replayable.pop_front());
         let issued = match replayed {
@@ -153,7 +153,7 @@ impl Commander<'_> {
 
     fn take_answers(&mut self) {
         let held_us = now().unix_us;
-        while let Some(update) = self.post.session.next_update() {
+        while let Some(update) = self.station.session.next_update() {
             match update.news {
                 News::Answer(answer) => self.settle(answer, held_us),
                 News::Fork(proof) => self.desk.record(Entry::Evidence(proof)),

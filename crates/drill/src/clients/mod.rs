@@ -8,9 +8,9 @@ mod checker;
 mod commander;
 mod driver;
 mod observer;
-mod post;
 mod relay;
 mod sampler;
+mod station;
 mod watcher;
 
 use std::{
@@ -224,7 +224,7 @@ impl Closed {
         let Self { shared, checker, driver, closed_us, failure } = self;
         while !checker.is_finished() {
             ensure!(!stop.load(Relaxed), "interrupted");
-            thread::sleep(post::GLANCE);
+            thread::sleep(station::GLANCE);
         }
         let (commands, mut failures) = driver.join();
         failures.extend(failure);

@@ -12,7 +12,7 @@ use baton_protocol::{AgencyId, RegionId, ServerId, Tick};
 
 use super::{
     Desk,
-    post::{GLANCE, Post},
+    station::{GLANCE, Station},
 };
 use crate::Stage;
 
@@ -20,15 +20,15 @@ use crate::Stage;
 pub(super) type Arrival = (Arc<VerifiedBlock>, i64);
 
 pub(super) fn run(desk: &Desk, regions: Vec<RegionId>, blocks: Sender<Arrival>) -> Result<()> {
-    let mut post = Post::reader(desk.stage(), AgencyId(0), None)?;
+    let mut station = Station::reader(desk.stage(), AgencyId(0), None)?;
     for region in regions {
-        post.session.follow(region, Some(Tick(1)))?;
+        station.session.follow(region, Some(Tick(1)))?;
     }
     while desk.is_open() {
-        post.turn(GLANCE);
+        station.turn(GLANCE);
         // A block counts as held once it is verified, which is later than its frame's arrival.
         let held_us = baton_transport::now().unix_us;
-        while let Some(update) = post.session.next_update() {
+        while let Some(update) = station.session.next_update() {
             match update.news {
                 News::Block(_, block) => blocks.send((block, held_us))?,
                 News::Fork(proof) => desk.record(Entry::Evidence(proof)),
@@ -49,28 +49,28 @@ pub(super) fn keep_ledger(desk: &Desk, blocks: Receiver<Arrival>) -> Result<()> 
 
 /// Follows a few regions only to know their leaders, on a machine that has no other client.
 pub struct Scout {
-    post: Post,
+    station: Station,
     leaders: Vec<ServerId>,
 }
 
 impl Scout {
     pub fn new(stage: &Stage, regions: impl IntoIterator<Item = RegionId>) -> Result<Self> {
-        let mut post = Post::reader(stage, AgencyId(0), None)?;
+        let mut station = Station::reader(stage, AgencyId(0), None)?;
         for region in regions {
-            post.session.follow(region, None)?;
+            station.session.follow(region, None)?;
         }
         let leaders =
             stage.world.regions.iter().map(|plan| plan.servers[plan.first_leader.index()]);
-        Ok(Self { post, leaders: leaders.collect() })
+        Ok(Self { station, leaders: leaders.collect() })
     }
 
     /// Reads for up to this long.
     pub fn listen(&mut self, wait: std::time::Duration) {
-        self.post.turn(wait);
-        while let Some(update) = self.post.session.next_update() {
+        self.station.turn(wait);
+        while let Some(update) = self.station.session.next_update() {
             if let News::Block(_, block) = update.news
                 && let Some(leader) =
-                    self.post.session.world().server_at(block.region(), block.header().leader)
+                    self.station.session.world().server_at(block.region(), block.header().leader)
             {
                 self.leaders[block.region().index()] = leader;
             }

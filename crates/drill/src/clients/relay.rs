@@ -26,8 +26,8 @@ use super::{
     Closer, Desk, Tally,
     driver::{Driver, Part},
     observer::Arrival,
-    post::GLANCE,
     spawn,
+    station::GLANCE,
 };
 use crate::Stage;
 

@@ -11,7 +11,7 @@ use baton_transport::now;
 
 use super::{
     Desk,
-    post::{GLANCE, Post},
+    station::{GLANCE, Station},
 };
 use crate::scenario::Harm;
 
@@ -25,12 +25,12 @@ const FINALE_ENTITIES: u64 = 100_000;
 
 struct Sampler<'a> {
     desk: &'a Desk,
-    post: Post,
+    station: Station,
 }
 
 pub(super) fn run(desk: &Desk) -> Result<()> {
     let stage = desk.stage();
-    let mut sampler = Sampler { desk, post: Post::reader(stage, AgencyId(0), None)? };
+    let mut sampler = Sampler { desk, station: Station::reader(stage, AgencyId(0), None)? };
     let mut by_size: Vec<_> = stage.world.region_ids().collect();
     by_size.sort_by_key(|region| stage.census.head_count(*region));
     let (smallest, middling) = (by_size[0], by_size[by_size.len() / 2]);
@@ -63,7 +63,7 @@ impl Sampler<'_> {
             if now().unix_us >= self.desk.stage().unix_us(elapsed) {
                 return true;
             }
-            self.post.turn(GLANCE);
+            self.station.turn(GLANCE);
         }
         false
     }
@@ -84,26 +84,26 @@ impl Sampler<'_> {
     }
 
     fn snapshot(&mut self, regions: &[RegionId], tick: Option<Tick>) -> Result<()> {
-        let ticket = self.post.session.snapshot(now(), regions, tick, PATIENCE)?;
+        let ticket = self.station.session.snapshot(now(), regions, tick, PATIENCE)?;
         self.collect(ticket);
         Ok(())
     }
 
     fn checkpoint(&mut self, region: RegionId) -> Result<()> {
-        let ticket = self.post.session.checkpoint(now(), region, Tick::NEVER, PATIENCE)?;
+        let ticket = self.station.session.checkpoint(now(), region, Tick::NEVER, PATIENCE)?;
         self.collect(ticket);
         Ok(())
     }
 
     fn evidence(&mut self) -> Result<()> {
         let servers: Vec<_> = self.desk.stage().world.server_ids().collect();
-        let ticket = self.post.session.status(now(), &servers, EVIDENCE_GAP)?;
+        let ticket = self.station.session.status(now(), &servers, EVIDENCE_GAP)?;
         self.collect(ticket);
         Ok(())
     }
 
     fn collect(&mut self, ticket: Ticket) {
-        if let Some(news) = self.post.outcome(ticket, self.desk) {
+        if let Some(news) = self.station.outcome(ticket, self.desk) {
             record(self.desk, news);
         }
     }

@@ -9,9 +9,8 @@ use baton_protocol::{Moment, ServerId, Tick};
 use baton_transport::now;
 
 use super::{
-    Desk,
-    post::{GLANCE, Post},
-    sampler,
+    Desk, sampler,
+    station::{GLANCE, Station},
 };
 use crate::{Stage, faults::Episode, scenario::Lie, traffic::Watch};
 
@@ -54,12 +53,12 @@ impl Duty {
 pub(super) fn run(desk: &Desk, watcher: WatcherId, duty: Duty) -> Result<()> {
     let Duty { watch: Watch { agency, regions, mut naps }, from, until_us, prefer, snapshot } =
         duty;
-    let mut post = Post::reader(desk.stage(), agency, prefer)?;
+    let mut station = Station::reader(desk.stage(), agency, prefer)?;
     for region in &regions {
-        post.session.follow(*region, Some(from))?;
+        station.session.follow(*region, Some(from))?;
     }
     if snapshot {
-        post.session.snapshot(
+        station.session.snapshot(
             now(),
             &regions[regions.len().saturating_sub(1)..],
             None,
@@ -72,9 +71,9 @@ pub(super) fn run(desk: &Desk, watcher: WatcherId, duty: Duty) -> Result<()> {
     };
     let mut nap = plan_nap();
     while desk.is_open() && now().unix_us < until_us {
-        post.turn(GLANCE);
-        while let Some(update) = post.session.next_update() {
-            take(desk, watcher, update.news, &mut post)?;
+        station.turn(GLANCE);
+        while let Some(update) = station.session.next_update() {
+            take(desk, watcher, update.news, &mut station)?;
         }
         if let Some((_, asleep)) = nap.filter(|(start, _)| *start <= now().steady) {
             sleep_until(desk, now().steady + asleep);
@@ -84,7 +83,7 @@ pub(super) fn run(desk: &Desk, watcher: WatcherId, duty: Duty) -> Result<()> {
     Ok(())
 }
 
-fn take(desk: &Desk, watcher: WatcherId, news: News, post: &mut Post) -> Result<()> {
+fn take(desk: &Desk, watcher: WatcherId, news: News, station: &mut Station) -> Result<()> {
     match news {
         News::Block(_, block) => desk.record(Entry::Delivered {
             watcher,
@@ -95,7 +94,7 @@ fn take(desk: &Desk, watcher: WatcherId, news: News, post: &mut Post) -> Result<
         }),
         News::Failed(_, Error::Trimmed { region, .. }) => {
             desk.record(Entry::Trimmed { watcher, region });
-            post.session.follow(region, None)?;
+            station.session.follow(region, None)?;
         }
         other => sampler::record(desk, other),
     }

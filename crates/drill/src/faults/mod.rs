@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use baton_protocol::{RegionId, ServerId, World};
 pub use orders::{Act, LieOrder, Orders};
-pub use schedule::{Schedule, Turn};
+pub use schedule::{Cue, Schedule};
 pub use who::{Cast, cast};
 
 use crate::{

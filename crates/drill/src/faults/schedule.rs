@@ -9,7 +9,7 @@ use crate::{Stage, measure::Window, scenario::Fault};
 
 /// Undoings sort first, so that faults that follow each other directly do not overlap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Turn {
+pub enum Cue {
     Undo(usize),
     Start(usize),
 }
@@ -19,23 +19,23 @@ pub struct Schedule<'a> {
     /// The scenario's, and then any that were added.
     faults: Vec<Fault>,
     cast: Cast,
-    turns: VecDeque<(i64, Turn)>,
+    cues: VecDeque<(i64, Cue)>,
     episodes: Vec<Episode>,
 }
 
 impl<'a> Schedule<'a> {
     /// Leaves out the faults that are over by `from_us`.
     pub fn new(stage: &'a Stage, from_us: i64) -> Self {
-        let mut turns = Vec::new();
+        let mut cues = Vec::new();
         for (n, fault) in stage.scenario.faults.iter().enumerate() {
             let window = stage.window(stage.scenario.span(fault.at_s, fault.for_s));
             if window.end_us > from_us {
-                turns.extend([(window.start_us, Turn::Start(n)), (window.end_us, Turn::Undo(n))]);
+                cues.extend([(window.start_us, Cue::Start(n)), (window.end_us, Cue::Undo(n))]);
             }
         }
-        turns.sort();
+        cues.sort();
         let (faults, cast) = (stage.scenario.faults.clone(), stage.cast.clone());
-        Self { stage, faults, cast, turns: turns.into(), episodes: Vec::new() }
+        Self { stage, faults, cast, cues: cues.into(), episodes: Vec::new() }
     }
 
     /// A fault that the scenario does not have. `window` takes the place of its own times.
@@ -43,8 +43,8 @@ impl<'a> Schedule<'a> {
         let n = self.faults.len();
         self.faults.push(fault);
         self.cast.push(who);
-        self.turns.extend([(window.start_us, Turn::Start(n)), (window.end_us, Turn::Undo(n))]);
-        self.turns.make_contiguous().sort();
+        self.cues.extend([(window.start_us, Cue::Start(n)), (window.end_us, Cue::Undo(n))]);
+        self.cues.make_contiguous().sort();
     }
 
     pub fn fault_count(&self) -> usize {
@@ -52,18 +52,18 @@ impl<'a> Schedule<'a> {
     }
 
     pub fn next_due_us(&self) -> Option<i64> {
-        self.turns.front().map(|(due_us, _)| *due_us)
+        self.cues.front().map(|(due_us, _)| *due_us)
     }
 
-    /// Takes the next moment's turns if they are due, and returns them. One moment at a time, so
+    /// Takes the next moment's cues if they are due, and returns them. One moment at a time, so
     /// that a runner that is late still plays a short fault before it undoes it.
-    pub fn advance(&mut self, now_us: i64, leader_of: impl Fn(RegionId) -> ServerId) -> Vec<Turn> {
+    pub fn advance(&mut self, now_us: i64, leader_of: impl Fn(RegionId) -> ServerId) -> Vec<Cue> {
         let moment_us = self.next_due_us().map_or(now_us, |due_us| due_us.min(now_us));
-        let due = self.turns.partition_point(|(due_us, _)| *due_us <= moment_us);
-        let turns: Vec<_> = self.turns.drain(..due).map(|(_, turn)| turn).collect();
-        for turn in &turns {
-            match *turn {
-                Turn::Start(number) => {
+        let due = self.cues.partition_point(|(due_us, _)| *due_us <= moment_us);
+        let cues: Vec<_> = self.cues.drain(..due).map(|(_, cue)| cue).collect();
+        for cue in &cues {
+            match *cue {
+                Cue::Start(number) => {
                     let fault = self.faults[number].clone();
                     let target = fault.who.region().map(|cell| self.stage.map.region(cell));
                     let leader = || target.map(&leader_of).into_iter().collect();
@@ -72,13 +72,13 @@ impl<'a> Schedule<'a> {
                     self.episodes.push(Episode { number, fault, who, target, window });
                     self.episodes.sort_by_key(|episode| episode.number);
                 }
-                Turn::Undo(number) => {
+                Cue::Undo(number) => {
                     let undone = self.episodes.iter_mut().filter(|e| e.number == number);
                     undone.for_each(|episode| episode.window.end_us = now_us);
                 }
             }
         }
-        turns
+        cues
     }
 
     /// The servers that a fault may turn out to mean.
@@ -90,8 +90,8 @@ impl<'a> Schedule<'a> {
         })
     }
 
-    /// The fault of a turn that has been taken.
-    pub fn episode(&self, (Turn::Start(number) | Turn::Undo(number)): Turn) -> &Episode {
+    /// The fault of a cue that has been taken.
+    pub fn episode(&self, (Cue::Start(number) | Cue::Undo(number)): Cue) -> &Episode {
         self.episodes.iter().find(|episode| episode.number == number).expect("it has started")
     }
 

@@ -8,7 +8,7 @@ use baton_protocol::{RegionId, ServerId};
 use super::now_us;
 use crate::{
     Stage,
-    faults::{Episode, Schedule, Turn},
+    faults::{Cue, Episode, Schedule},
     fleet::Fleet,
     report::Cost,
 };
@@ -44,8 +44,8 @@ impl<'a> Director<'a> {
         Ok(Self { stage, schedule, fleet, phase, cost, next_look_us: 0 })
     }
 
-    /// Does what is due, and returns the turns that it took.
-    pub fn play(&mut self, leader_of: impl Fn(RegionId) -> ServerId) -> Result<Vec<Turn>> {
+    /// Does what is due, and returns the cues that it took.
+    pub fn play(&mut self, leader_of: impl Fn(RegionId) -> ServerId) -> Result<Vec<Cue>> {
         let (timed, due_by_us) = (self.stage.timed(), now_us());
         if self.phase == Phase::WarmUp && due_by_us >= timed.start_us {
             self.phase = Phase::Timed;
@@ -61,19 +61,19 @@ impl<'a> Director<'a> {
         }
         let until_turn_us = self.schedule.next_due_us().map_or(i64::MAX, |at| at - due_by_us);
         if until_turn_us > 0 {
-            // A look takes some milliseconds, so it gives way to a turn that is near, for a while.
+            // A look takes some milliseconds, so it gives way to a cue that is near, for a while.
             let deferral_us = if until_turn_us < LOOK_GAP_US / 2 { LOOK_GAP_US } else { 0 };
             if due_by_us >= self.next_look_us + deferral_us {
                 self.look(due_by_us)?;
             }
             return Ok(Vec::new());
         }
-        let turns = self.schedule.advance(now_us(), leader_of);
+        let cues = self.schedule.advance(now_us(), leader_of);
         let on = self.schedule.on();
-        let is_new = |episode: &&Episode| turns.contains(&Turn::Start(episode.number));
+        let is_new = |episode: &&Episode| cues.contains(&Cue::Start(episode.number));
         let starting: Vec<_> = on.iter().copied().filter(is_new).collect();
         self.fleet.iter_mut().try_for_each(|fleet| fleet.obey(&on, &starting))?;
-        Ok(turns)
+        Ok(cues)
     }
 
     fn look(&mut self, now_us: i64) -> Result<()> {

@@ -5,8 +5,8 @@ mod director;
 mod hosting;
 mod machines;
 mod progress;
+mod reporting;
 mod share;
-mod verdict;
 
 use std::{
     path::{Path, PathBuf},
@@ -33,7 +33,7 @@ pub use crate::clients::Drivers;
 use crate::{
     Draft, Stage,
     clients::{self, Clients},
-    faults::Turn,
+    faults::Cue,
     fleet::{self, Fleet},
     measure::HEALED_TICKS,
     report::Report,
@@ -167,9 +167,9 @@ fn play(
     {
         ensure!(!stop.load(Relaxed), "interrupted");
         thread::sleep(director.wait());
-        for turn in director.play(|region| clients.ledger().leader_at(region, i64::MAX))? {
-            let episode = director.schedule.episode(turn);
-            let starts = matches!(turn, Turn::Start(_));
+        for cue in director.play(|region| clients.ledger().leader_at(region, i64::MAX))? {
+            let episode = director.schedule.episode(cue);
+            let starts = matches!(cue, Cue::Start(_));
             progress.announce(stage, episode, if starts { "starts" } else { "is undone" });
             if starts && episode.fault.harm == Harm::Lie {
                 clients.attach_to_liars(episode)?;
@@ -194,7 +194,7 @@ fn play(
     let (crashes, acts) =
         servers.map_or((Vec::new(), None), |(crashes, acts)| (crashes, Some(acts)));
     let harvest = closing.harvest(stop)?;
-    Ok(verdict::report(stage, harvest, schedule.episodes(), cost, crashes, acts))
+    Ok(reporting::report(stage, harvest, schedule.episodes(), cost, crashes, acts))
 }
 
 /// Whether all that was due by the end is finished, and every region is back with the clock.

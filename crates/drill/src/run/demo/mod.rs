@@ -21,7 +21,7 @@ use anyhow::{Result, ensure};
 use baton_client::Client;
 use baton_gateway::{Gateway, Server, Settings, axum::Router};
 use baton_setup::Projection;
-use routes::{Board, Verdict};
+use routes::{Board, Conclusion};
 use stunts::Stunts;
 
 use super::{Director, Here, Phase, Progress, fleet_on, now_us, play, set_up_here};
@@ -149,7 +149,7 @@ fn is_watched(read_us: Option<i64>) -> bool {
     read_us.is_some_and(|read_us| now_us() - read_us < GONE_US)
 }
 
-fn verdict(report: &Report) -> Verdict {
+fn verdict(report: &Report) -> Conclusion {
     let Report { ok, entities, ticks_checked, .. } = *report;
     let handoffs = report.audit.as_ref().map_or(0, |audit| audit.handoffs.done);
     let summary = if ok {
@@ -160,5 +160,5 @@ fn verdict(report: &Report) -> Verdict {
     } else {
         "The audit did not pass. The terminal says why.".to_owned()
     };
-    Verdict { ok, summary }
+    Conclusion { ok, summary }
 }

@@ -22,7 +22,7 @@ pub(super) struct Notices {
     /// A sentence for each thing that is being done to the world.
     pub doing: Vec<String>,
     pub finishing: bool,
-    pub verdict: Option<Verdict>,
+    pub verdict: Option<Conclusion>,
     #[serde(skip)]
     pub asked: Option<Stunt>,
     /// When a page last read this.
@@ -31,7 +31,7 @@ pub(super) struct Notices {
 }
 
 #[derive(Serialize)]
-pub(super) struct Verdict {
+pub(super) struct Conclusion {
     pub ok: bool,
     pub summary: String,
 }

@@ -13,12 +13,12 @@ use crate::Stage;
 /// The longest that a client waits before it looks whether the run is over.
 pub(super) const GLANCE: Duration = Duration::from_millis(100);
 
-pub(super) struct Post {
+pub(super) struct Station {
     pub session: Session,
     endpoint: Endpoint,
 }
 
-impl Post {
+impl Station {
     /// One that only reads, from `prefer` first if that is given.
     pub fn reader(stage: &Stage, agency: AgencyId, prefer: Option<ServerId>) -> Result<Self> {
         let options = Options { prefer: Vec::from_iter(prefer), ..Options::new(ClientId(0)) };
