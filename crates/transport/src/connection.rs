@@ -56,7 +56,7 @@ fn plainly(error: &rustls::Error) -> String {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Stage {
+pub enum Phase {
     /// It dialled us, and has yet to prove a key.
     Stranger,
     /// We dialled this server. TLS 1.3 does not tell a client that its key was accepted, so the
@@ -72,7 +72,7 @@ pub struct Connection {
     pub socket: TcpStream,
     pub address: SocketAddr,
     pub session: rustls::Connection,
-    pub stage: Stage,
+    pub phase: Phase,
     /// Whether the endpoint has it in line to be read, and to be written.
     pub in_read_line: bool,
     pub in_write_line: bool,
@@ -96,14 +96,14 @@ impl Connection {
         socket: TcpStream,
         address: SocketAddr,
         mut session: rustls::Connection,
-        stage: Stage,
+        phase: Phase,
     ) -> Self {
         session.set_buffer_limit(None);
         Self {
             socket,
             address,
             session,
-            stage,
+            phase,
             in_read_line: false,
             in_write_line: false,
             inbox: Inbox::default(),
@@ -120,14 +120,14 @@ impl Connection {
     }
 
     pub fn is_server(&self) -> bool {
-        matches!(self.stage, Stage::Up(Link::Server(_)) | Stage::Dialled { .. })
+        matches!(self.phase, Phase::Up(Link::Server(_)) | Phase::Dialled { .. })
     }
 
     fn allowance(&self) -> &'static Allowance {
-        match self.stage {
-            Stage::Stranger => &bounds::STRANGER,
-            Stage::Up(Link::Client { .. }) => &bounds::CLIENT,
-            Stage::Up(Link::Server(_)) | Stage::Dialled { .. } => &bounds::SERVER,
+        match self.phase {
+            Phase::Stranger => &bounds::STRANGER,
+            Phase::Up(Link::Client { .. }) => &bounds::CLIENT,
+            Phase::Up(Link::Server(_)) | Phase::Dialled { .. } => &bounds::SERVER,
         }
     }
 
@@ -208,7 +208,7 @@ impl Connection {
 
     /// The first heartbeat tells whoever dialled that its key was accepted.
     pub fn come_up(&mut self, link: Link) {
-        self.stage = Stage::Up(link);
+        self.phase = Phase::Up(link);
         self.silent_sweeps = 0;
         self.queue_heartbeat();
     }
@@ -242,14 +242,14 @@ impl Connection {
         let heard = std::mem::take(&mut self.read_since_sweep) > 0 || self.readable;
         self.frames_since_sweep = 0;
         self.silent_sweeps += 1;
-        let (patience, ending) = match self.stage {
-            Stage::Stranger => (bounds::HANDSHAKE_SWEEPS_MAX, Ending::SlowHandshake),
+        let (patience, ending) = match self.phase {
+            Phase::Stranger => (bounds::HANDSHAKE_SWEEPS_MAX, Ending::SlowHandshake),
             // With no answer even from TCP, a fresh attempt beats the kernel's back-off.
-            Stage::Dialled { patience_sweeps, .. } if !self.writable => {
+            Phase::Dialled { patience_sweeps, .. } if !self.writable => {
                 (patience_sweeps.min(bounds::SILENT_SWEEPS), Ending::SlowHandshake)
             }
-            Stage::Dialled { patience_sweeps, .. } => (patience_sweeps, Ending::SlowHandshake),
-            Stage::Up(_) => {
+            Phase::Dialled { patience_sweeps, .. } => (patience_sweeps, Ending::SlowHandshake),
+            Phase::Up(_) => {
                 self.tend(heard);
                 (bounds::SILENT_SWEEPS, Ending::Silent)
             }

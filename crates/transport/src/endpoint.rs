@@ -21,7 +21,7 @@ use crate::{
     alarm::Alarm,
     bounds,
     clock::steady,
-    connection::{Connection, Ending, Stage},
+    connection::{Connection, Ending, Phase},
     dial::{Attempt, Dial},
     muffled::Muffled,
     tls::Tls,
@@ -245,7 +245,7 @@ impl Endpoint {
         for place in 0..waiting {
             let token = self.read_line[place];
             let Some(connection) = self.connections.get_mut(&token) else { continue };
-            let (is_server, stage) = (connection.is_server(), connection.stage);
+            let (is_server, phase) = (connection.is_server(), connection.phase);
             if !is_server && client_budget == 0 {
                 self.read_line[passed_over] = token;
                 passed_over += 1;
@@ -253,7 +253,7 @@ impl Endpoint {
             }
             connection.in_read_line = false;
             let taken = connection.read(&mut scratch).and_then(|wire| {
-                if let Stage::Up(Link::Server(server)) = stage {
+                if let Phase::Up(Link::Server(server)) = phase {
                     self.muffled.note_read(server, wire.len(), steady);
                 }
                 let before = self.events.len();
@@ -276,16 +276,16 @@ impl Endpoint {
         let mut connection = self.connections.get_mut(&token).expect("it was just read");
         while !wire.is_empty() {
             let spoke = connection.decrypt(&mut wire)?;
-            let proven = match connection.stage {
-                Stage::Stranger => !connection.session.is_handshaking(),
-                Stage::Dialled { .. } => spoke,
-                Stage::Up(_) => false,
+            let proven = match connection.phase {
+                Phase::Stranger => !connection.session.is_handshaking(),
+                Phase::Dialled { .. } => spoke,
+                Phase::Up(_) => false,
             };
             if proven {
                 self.admit(token)?;
                 connection = self.connections.get_mut(&token).expect("it was just admitted");
             }
-            if let (Stage::Up(link), true) = (connection.stage, spoke) {
+            if let (Phase::Up(link), true) = (connection.phase, spoke) {
                 connection.deliver(link, &mut self.events)?;
             }
         }

@@ -9,7 +9,7 @@ use super::Endpoint;
 use crate::{
     bounds,
     clock::steady,
-    connection::{Connection, Ending, Stage},
+    connection::{Connection, Ending, Phase},
     dial::Attempt,
 };
 
@@ -20,7 +20,7 @@ impl Endpoint {
         for _ in 0..bounds::ACCEPTS_PER_POLL {
             let Some(listener) = self.listener.as_ref().filter(|_| self.may_accept) else { return };
             let opened = match listener.accept() {
-                Ok((socket, address)) => self.open(socket, address, Stage::Stranger),
+                Ok((socket, address)) => self.open(socket, address, Phase::Stranger),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     self.may_accept = false;
                     return;
@@ -83,8 +83,8 @@ impl Endpoint {
     fn attempt(&mut self, server: ServerId, now: Moment) -> Result<(), Ending> {
         let dial = self.dials.get_mut(&server).expect("its dial is due");
         let Some(address) = dial.next_address(now)? else { return Ok(()) };
-        let stage = Stage::Dialled { server, patience_sweeps: dial.patience_sweeps };
-        let token = self.open(TcpStream::connect(address)?, address, stage)?;
+        let phase = Phase::Dialled { server, patience_sweeps: dial.patience_sweeps };
+        let token = self.open(TcpStream::connect(address)?, address, phase)?;
         self.dials.entry(server).and_modify(|dial| dial.attempt = Attempt::Made(token));
         Ok(())
     }
@@ -105,10 +105,10 @@ impl Endpoint {
         &mut self,
         mut socket: TcpStream,
         address: SocketAddr,
-        stage: Stage,
+        phase: Phase,
     ) -> Result<Token, Ending> {
-        let session = match stage {
-            Stage::Dialled { server, .. } => self.tls.dial(server)?,
+        let session = match phase {
+            Phase::Dialled { server, .. } => self.tls.dial(server)?,
             _ => self.tls.accept()?,
         };
         self.last_token.0 += 1;
@@ -116,7 +116,7 @@ impl Endpoint {
         socket.set_nodelay(true)?;
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.poll.registry().register(&mut socket, token, interest)?;
-        self.connections.insert(token, Connection::new(socket, address, session, stage));
+        self.connections.insert(token, Connection::new(socket, address, session, phase));
         Ok(token)
     }
 
@@ -157,7 +157,7 @@ impl Endpoint {
     }
 
     pub(super) fn close(&mut self, token: Token, ending: Ending) {
-        let Some(Connection { stage, address, .. }) = self.connections.remove(&token) else {
+        let Some(Connection { phase, address, .. }) = self.connections.remove(&token) else {
             return;
         };
         if matches!(
@@ -166,10 +166,10 @@ impl Endpoint {
         ) {
             self.complain(format_args!("closed the connection with {address}: {ending}"));
         }
-        match stage {
-            Stage::Stranger => _ = self.strangers.remove(&token),
-            Stage::Dialled { server, .. } => self.redial(server, &ending),
-            Stage::Up(link) => {
+        match phase {
+            Phase::Stranger => _ = self.strangers.remove(&token),
+            Phase::Dialled { server, .. } => self.redial(server, &ending),
+            Phase::Up(link) => {
                 self.links.remove(&link);
                 self.events.push(LinkEvent::Down(link));
                 match link {
