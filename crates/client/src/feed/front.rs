@@ -13,8 +13,6 @@ const RACE_BLOCKS: u32 = 4;
 const DEAD_HEAT: Duration = Duration::from_millis(12);
 /// A stream that is behind must gain on the clock: this many ticks in the time of one.
 const CATCH_UP_PACE: u32 = 4;
-/// The wait for the next block after a full one. It allows for a link that is busy with the backlog.
-const FULL_BLOCK_PATIENCE: Duration = Duration::from_millis(400);
 /// In a stall the requests are sent again this often, in case a full queue dropped one.
 const RENEWAL: Duration = Duration::from_secs(2);
 
@@ -119,13 +117,7 @@ impl Front {
         self.last = Some((block, now.steady));
         self.since_hedge = self.since_hedge.map(|blocks| blocks + 1);
         let is_punctual = now.steady < self.due_by(now, world);
-        if !is_punctual && ticks == BLOCK_TICKS_MAX && self.follows(from) {
-            // The group is making up for a stall, and every runner would send all of it. A liar
-            // that wins this way must still give a full block each time that it is waited for.
-            self.drop_where(peers, |server, _| server != from);
-            (self.since_hedge, self.chosen_at) = (None, now.steady);
-            self.grace = now.steady + FULL_BLOCK_PATIENCE;
-        } else if is_punctual && self.since_hedge.is_some_and(|blocks| blocks > RACE_BLOCKS) {
+        if is_punctual && self.since_hedge.is_some_and(|blocks| blocks > RACE_BLOCKS) {
             self.end_race(now, peers);
         }
     }

@@ -117,22 +117,6 @@ fn a_stall_causes_no_storm_and_its_end_is_heard_at_once() {
 }
 
 #[test]
-fn what_a_long_stall_left_out_comes_from_one_replica_unless_that_one_stops() {
-    let mut bench = bench(1);
-    let ticket = bench.follow(WEST, 1);
-    bench.run_ticks(20);
-    bench.group(WEST).is_stalled = true;
-    bench.run_ticks(20 * u64::from(BLOCK_TICKS_MAX));
-    bench.group(WEST).is_stalled = false;
-    bench.run_ms(6);
-    let [winner] = bench.sources(WEST)[..] else { panic!("{:?} all send it", bench.sources(WEST)) };
-
-    bench.set(winner, Conduct::Silent);
-    bench.run_ticks(20);
-    assert_whole(&bench, ticket, WEST, 1);
-}
-
-#[test]
 fn a_far_group_or_a_wrong_clock_is_learned_and_failures_are_still_noticed() {
     for (delay, clock_error_ms) in [(150, 0), (0, 2_000), (0, -2_000)] {
         let mut bench = bench(1);
