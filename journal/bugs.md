@@ -192,3 +192,16 @@
 - **Fix.** A server says which of its replicas are current. "Not found" takes a quorum of every region, twice;
   anything less names the regions in doubt, and the gateway says 503.
 - **Test.** `make outsider`, promise G4.
+
+## Open: after a stall, a client is sent what it missed four times
+
+- **Found** on 40 machines, with all the clients behind one link: split.toml healed in 4.4 to 6.9 s, against a bound of 2 s. No promise broke.
+- **Cause.** A client follows every replica of a stalled region, and each sends all that the group then makes up.
+- **Not fixed.** [`scale.md`](scale.md) has two fixes that did too little, and the next to try.
+
+## Open: a dead leader can be given a second term
+
+- **Found** by destroying the leading machine at the peak of a stampede. Six regions stalled for 441 ms. No promise broke.
+- **Cause, in part.** Its last block was committed in round 1. A block's builder leads the next height, so the group began that with the
+  dead server as its leader again. Round 1 then failed too, for a reason that the clients could not see, and round 2 committed.
+- **Not fixed.** It was seen once.

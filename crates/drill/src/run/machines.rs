@@ -102,14 +102,14 @@ mod tests {
     fn each_server_is_on_one_machine_and_each_machine_is_one_agencys() {
         let setting = scenario("", &["world.agencies=12", "world.servers=160"]).unwrap().world;
         for count in [12, 40, 160] {
-            let hosts = (0..count).map(|n| (format!("node{n}"), 7_400)).collect();
+            let hosts = (0..count).map(|n| (format!("host-{n}"), 7_400)).collect();
             let machines = Machines { hosts, start_unix_ms: 0 };
             let addresses = machines.addresses(&setting).unwrap();
             let mut placed = 0;
             for machine in 0..count {
                 for (server, port) in machines.share(machine, &setting).unwrap() {
                     assert_eq!(server.index() % 12, machine % 12);
-                    assert_eq!(addresses[server.index()], format!("node{machine}:{port}"));
+                    assert_eq!(addresses[server.index()], format!("host-{machine}:{port}"));
                     placed += 1;
                 }
             }
