@@ -205,3 +205,12 @@
 - **Cause, in part.** Its last block was committed in round 1. A block's builder leads the next height, so the group began that with the
   dead server as its leader again. Round 1 then failed too, for a reason that the clients could not see, and round 2 committed.
 - **Not fixed.** It was seen once.
+
+## A backlog drained for eight seconds, and a resumed server sat out a second
+
+- **Found** by scenarios written to be unlike the standard ones: two stampedes through a split, and a censor just after a
+  pause on a 40 ms network. No promise broke.
+- **Causes.** A block that caught up held 40 ticks and a whole backlog, took up to half a second to execute, and so looked
+  like a silent leader. That hiccup then stretched every timer set during it, and they were not shortened when it had passed.
+- **Fix.** A block takes 1.5 MB from a border, and as many ticks as the last block's weight suggests. Timers keep their start,
+  and take their length from the present. Healing went from 8.0 s to 2.4 s, and the stall from 1.4 s to 0.14 s (one run each, on a busy machine).

@@ -1,7 +1,7 @@
 //! Fetching what the group decided without us: its blocks if a mate still has them, and otherwise
 //! a checkpoint. Nothing is believed without a certificate, and a mate that stalls is passed over.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use baton_protocol::*;
 
@@ -10,8 +10,6 @@ use crate::{turn::Turn, *};
 /// One answer's worth. Small enough that neither side neglects its other regions for long.
 const FETCH_BLOCKS: u32 = 32;
 const FETCH_BYTES: usize = 1 << 20;
-
-const CHUNK_PATIENCES: u32 = 4;
 
 struct Download {
     proof: Option<Arc<Commit>>,
@@ -29,6 +27,7 @@ pub(crate) struct CatchUp {
     source: usize,
     /// When to give up on the answer that we are waiting for.
     deadline: Option<Moment>,
+    asked: Moment,
     download: Option<Download>,
 }
 
@@ -79,9 +78,10 @@ impl CatchUp {
         {
             (self.download, self.deadline) = (None, None);
         }
+        let latest = self.asked + self.wait(turn);
         if let Some(deadline) = &mut self.deadline {
             // It may have been set when the group seemed much slower than it does now.
-            *deadline = (*deadline).min(turn.now + CHUNK_PATIENCES * turn.patience());
+            *deadline = latest.min(*deadline);
             if !turn.reached(*deadline) {
                 return;
             }
@@ -105,10 +105,15 @@ impl CatchUp {
         self.ask(turn, Message::Fetch { from: height.map_or(Height(0), Height::next) });
     }
 
+    /// How long an answer may take.
+    fn wait(&self, turn: &Turn) -> Duration {
+        turn.patience() * if self.download.is_some() { 4 } else { 2 }
+    }
+
     fn ask(&mut self, turn: &mut Turn, request: Message) {
-        let bulk = if self.download.is_some() { CHUNK_PATIENCES } else { 2 };
-        self.deadline = Some(turn.now + bulk * turn.patience());
-        turn.reached(turn.now + bulk * turn.patience());
+        let deadline = turn.now + self.wait(turn);
+        (self.asked, self.deadline) = (turn.now, Some(deadline));
+        turn.reached(deadline);
         turn.tell(self.source(turn), request);
     }
 

@@ -14,6 +14,9 @@ use crate::{
     *,
 };
 
+/// With the batch that crosses this line, a parcel still fits in a frame.
+const PARCEL_BYTES_FULL: usize = 8 << 20;
+
 #[derive(Default)]
 pub(crate) struct Courier {
     next_nudge: Moment,
@@ -40,7 +43,7 @@ fn parcel(region: &Region, commit: &Arc<Commit>, to: RegionId, from: u64) -> Opt
     let skipped = usize::try_from(from.checked_sub(border.outbox_start.count)?).ok()?;
     let (old, new) = border.outbox.split_at_checked(skipped).filter(|(_, new)| !new.is_empty())?;
     let start = old.iter().map(Hashed::hash).fold(border.outbox_start, Cursor::after);
-    let (batches, rest) = split_for_parcel(new.iter());
+    let (batches, rest) = split_for_parcel(new.iter(), PARCEL_BYTES_FULL);
     Some(Parcel { commit: commit.clone(), heads: region.heads().clone(), to, start, batches, rest })
 }
 

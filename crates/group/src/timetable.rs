@@ -28,6 +28,27 @@ const DELIVERY: Duration = Duration::from_millis(10);
 /// A little more than the most by which a client sends ahead of its tick.
 const COMMANDS_LEAD: Duration = Duration::from_millis(120);
 
+/// A block that catches up holds about this much work, judging by the last. With more, executing it
+/// would hold up the server's other regions, and look like a silent leader.
+const CATCH_UP_BYTES: usize = 2 << 20;
+const CATCH_UP_TICKS_LEAST: u32 = 4;
+
+/// How much the last block took in and changed. Every replica knows the same.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Weight {
+    pub bytes: usize,
+    pub ticks: u32,
+}
+
+impl Weight {
+    /// The most ticks that the next block is expected to hold.
+    pub fn ticks_max(self) -> u32 {
+        let fit =
+            (CATCH_UP_BYTES * self.ticks as usize).checked_div(self.bytes).unwrap_or(usize::MAX);
+        fit.clamp(CATCH_UP_TICKS_LEAST as usize, BLOCK_TICKS_MAX as usize) as u32
+    }
+}
+
 impl Turn<'_> {
     /// From when commands for this tick may be pooled. They are passed on all together when it
     /// comes, so an agency that could save them up would spend an honest server's budget at once.
@@ -45,9 +66,8 @@ impl Turn<'_> {
         self.due(tick) - (PREVOTE_LEAD + self.one_way())
     }
 
-    /// When to propose a tick. `bytes` is how much the previous block took in and changed.
-    pub fn proposal_time(&self, tick: Tick, bytes: usize) -> Moment {
-        let heavy = HEAVY_STEP * (bytes / HEAVY_BYTES).min(HEAVY_STEPS_MAX) as u32;
+    pub fn proposal_time(&self, tick: Tick, last: Weight) -> Moment {
+        let heavy = HEAVY_STEP * (last.bytes / HEAVY_BYTES).min(HEAVY_STEPS_MAX) as u32;
         let ahead = self.due(tick) - (PROPOSAL_LEAD + self.pace.round_trip + heavy);
         // A batch that just misses its block costs its crossings a whole tick.
         let delivered = self.due(tick.minus(1)) + self.pace.round_trip + DELIVERY;

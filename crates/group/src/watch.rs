@@ -45,7 +45,7 @@ impl Watch {
     /// runs smoothly; if we have hiccups, so will the leader. `journal/fail-over.md` has the trade.
     fn credit(&self, turn: &Turn) -> Duration {
         let least = Duration::from_millis(turn.me.world.limits.leader_credit_ms.into());
-        least.max(2 * turn.peers.worst_lag()) * (1 << self.doublings)
+        (least * (1 << self.doublings)).max(2 * turn.peers.worst_lag())
     }
 
     /// When to give up on the proposer of `round`, who could have proposed at `expected`.

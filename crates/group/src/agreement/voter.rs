@@ -17,6 +17,7 @@ pub(crate) struct Voter {
     pub wants_block: bool,
     /// The driver has been told whether this round's proposal is valid.
     pub judged: bool,
+    /// Each with when it began. Its length follows the allowance, which falls after a hiccup.
     timeouts: Vec<(Timeout, Moment)>,
     /// How many of the ballot's claims and polkas the driver has seen.
     seen: (usize, usize),
@@ -131,11 +132,10 @@ impl Voter {
             turn.took(Path::RoundsSkipped);
             self.skip_to(turn, ballot, ballot.round);
         }
-        while let Some(index) = self
-            .timeouts
-            .iter()
-            .position(|(t, at)| is_hopeless(turn, ballot, t) || turn.reached(*at))
-        {
+        while let Some(index) = self.timeouts.iter().position(|(timeout, began)| {
+            let length = turn.allowance() * self.round.next().0;
+            is_hopeless(turn, ballot, timeout) || turn.reached(*began + length)
+        }) {
             let (timeout, _) = self.timeouts.swap_remove(index);
             self.feed(turn, ballot, Input::TimeoutElapsed(timeout));
         }
@@ -212,8 +212,7 @@ impl Voter {
                     continue;
                 }
                 Output::ScheduleTimeout(timeout) if timeout.kind != TimeoutKind::Propose => {
-                    self.timeouts
-                        .push((timeout, turn.now + turn.allowance() * self.round.next().0));
+                    self.timeouts.push((timeout, turn.now));
                     continue;
                 }
                 // The watch times the proposer. A height ends on a certificate, from the ballot

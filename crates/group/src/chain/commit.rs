@@ -7,7 +7,7 @@ use baton_region::Staged;
 use bytes::Bytes;
 
 use super::Chain;
-use crate::{agreement::Ballot, courier, forks::Forks, turn::Turn, *};
+use crate::{agreement::Ballot, courier, forks::Forks, timetable::Weight, turn::Turn, *};
 
 /// A block that we only fetched is news to the neighbours for this long.
 const RECENT_TICKS: u32 = 4;
@@ -67,7 +67,10 @@ impl Chain {
         let committed = self.region.commit();
         let batches =
             inputs.ticks.iter().flat_map(|tick| &tick.batches).map(|(_, batch)| batch.size());
-        self.last_block_bytes = changes.len() + batches.sum::<usize>();
+        self.weight = Weight {
+            bytes: changes.len() + batches.sum::<usize>(),
+            ticks: inputs.ticks.len() as u32,
+        };
         self.supply.on_commit(&self.region, inputs);
         self.review_term(turn, &commit.header);
         self.begin_height_after(turn.now, commit);

@@ -15,6 +15,7 @@ use crate::{
     agreement::{Ballot, Early, Pledges},
     courier::{self, Courier},
     supply::Supply,
+    timetable::Weight,
     turn::Turn,
     watch::Watch,
     *,
@@ -43,7 +44,7 @@ pub(crate) struct Chain {
     held: Vec<(Tick, SignedClaim)>,
     /// When we last sent one.
     precommitted: Moment,
-    last_block_bytes: usize,
+    weight: Weight,
     /// When this height began here, and when to ask again for what it lacks.
     began: Moment,
     next_want: Option<Moment>,
@@ -67,7 +68,7 @@ impl Chain {
             voting: None,
             held: Vec::new(),
             precommitted: Moment::NEVER,
-            last_block_bytes: 0,
+            weight: Weight::default(),
             began: turn.now,
             next_want: None,
             next_rebroadcast: turn.now,

@@ -63,10 +63,11 @@ impl Chain {
 
     fn propose(&mut self, turn: &mut Turn, voter: &mut Voter) {
         let first = self.region.tip().tick.next();
-        if !voter.wants_block || !turn.reached(turn.proposal_time(first, self.last_block_bytes)) {
+        if !voter.wants_block || !turn.reached(turn.proposal_time(first, self.weight)) {
             return;
         }
-        let last = turn.last_tick_to_propose().clamp(first, first.plus(BLOCK_TICKS_MAX - 1));
+        let last =
+            turn.last_tick_to_propose().clamp(first, first.plus(self.weight.ticks_max() - 1));
         let mut inputs = self.supply.build(&turn.me.world, first, last);
         self.staged = (turn.me.builder)(&mut self.region, turn.me.seat, &mut inputs)
             .inspect_err(|why| tracing::error!(%why, "our own block is invalid"))
@@ -129,7 +130,7 @@ impl Chain {
         let Header { first_tick, last_tick, .. } = *block.header;
         let mut delay =
             turn.now - (self.expected(turn, voting.voter.round_began, first_tick) + voting.asking);
-        if last_tick.since(first_tick) + 1 < BLOCK_TICKS_MAX {
+        if last_tick.since(first_tick) + 1 < self.weight.ticks_max() {
             // Leaving out ticks that are due is a way of being late while answering promptly.
             delay = delay.max(arrived - turn.prevote_time(last_tick.next()));
         }

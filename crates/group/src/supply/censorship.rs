@@ -105,8 +105,9 @@ impl Supply {
             let in_block = block.inputs.ticks.iter().flat_map(|tick| &tick.batches);
             let taken = in_block.filter(|(from, _)| *from == inbox.neighbour).count();
             let left = inbox.batches.iter_mut().skip(taken);
-            let fitted =
-                left.take_while(|(batch, _)| room.fits_batch(block.header.last_tick, batch));
+            let fitted = left.take_while(|(batch, _)| {
+                room.fits_batch(block.header.last_tick, inbox.neighbour, batch)
+            });
             if fitted.fold(false, |overdue, (_, wait)| review.left_out(wait) | overdue) {
                 relays.extend(inbox.parcel(region).map(Message::Parcel));
             }

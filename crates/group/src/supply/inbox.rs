@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use baton_protocol::*;
 
-use super::Wait;
+use super::{Wait, room::BORDER_BYTES_FULL};
 use crate::turn::Turn;
 
 pub(crate) struct Inbox {
@@ -88,7 +88,8 @@ impl Inbox {
     pub fn parcel(&self, to: RegionId) -> Option<Parcel> {
         let Proof { commit, heads, rest } =
             self.proof.as_ref().filter(|_| !self.batches.is_empty())?;
-        let (batches, mut later) = split_for_parcel(self.batches.iter().map(|(batch, _)| batch));
+        let (batches, mut later) =
+            split_for_parcel(self.batches.iter().map(|(batch, _)| batch), BORDER_BYTES_FULL);
         later.extend(rest);
         Some(Parcel {
             commit: commit.clone(),
@@ -104,11 +105,12 @@ impl Inbox {
 /// The batches that go in a parcel whole, and the hashes of the others.
 pub(crate) fn split_for_parcel<'a>(
     all: impl Iterator<Item = &'a Hashed<Batch>>,
+    full_bytes: usize,
 ) -> (Vec<Hashed<Batch>>, Vec<Hash>) {
     let (mut batches, mut rest, mut bytes) = (Vec::new(), Vec::new(), 0);
     for batch in all {
-        bytes += batch.size();
-        if bytes <= BLOCK_INPUT_BYTES_MAX {
+        if bytes < full_bytes {
+            bytes += batch.size();
             batches.push(batch.clone());
         } else {
             rest.push(batch.hash());

@@ -91,9 +91,9 @@ impl Supply {
                 let before = inputs.batches.len();
                 for (neighbour, stream) in &mut streams {
                     if let Some((batch, _)) =
-                        stream.next_if(|(batch, _)| room.fits_batch(tick, batch))
+                        stream.next_if(|(batch, _)| room.fits_batch(tick, *neighbour, batch))
                     {
-                        room.take_batch(batch);
+                        room.take_batch(*neighbour, batch);
                         inputs.batches.push((*neighbour, batch.clone()));
                     }
                 }

@@ -8,20 +8,28 @@ use baton_protocol::*;
 /// However small, commands use this much of their agency's share: so one `Want` can name them all.
 const COMMANDS_BYTES_LEAST: usize = BLOCK_INPUT_BYTES_MAX / 3 / 4 / super::WANTED_MAX;
 
+/// A block takes no more from a border once it has this much, some 14,000 entities. A backlog then
+/// drains over several blocks, none of which holds up the server's other regions for long.
+pub(super) const BORDER_BYTES_FULL: usize = 3 << 19;
+
 #[derive(Default)]
 pub(super) struct Room {
     bytes: usize,
+    border_bytes: BTreeMap<RegionId, usize>,
     agency_bytes: BTreeMap<AgencyId, usize>,
     agency_commands: BTreeMap<(AgencyId, Tick), usize>,
 }
 
 impl Room {
-    pub fn fits_batch(&self, tick: Tick, batch: &Hashed<Batch>) -> bool {
-        batch.tick < tick && self.bytes + batch.size() <= BLOCK_INPUT_BYTES_MAX
+    pub fn fits_batch(&self, tick: Tick, from: RegionId, batch: &Hashed<Batch>) -> bool {
+        batch.tick < tick
+            && self.border_bytes.get(&from).is_none_or(|bytes| *bytes < BORDER_BYTES_FULL)
+            && self.bytes + batch.size() <= BLOCK_INPUT_BYTES_MAX
     }
 
-    pub fn take_batch(&mut self, batch: &Hashed<Batch>) {
+    pub fn take_batch(&mut self, from: RegionId, batch: &Hashed<Batch>) {
         self.bytes += batch.size();
+        *self.border_bytes.entry(from).or_default() += batch.size();
     }
 
     /// Agencies share a third of a block equally, so none can fill it to excuse censorship.
@@ -51,7 +59,7 @@ impl Room {
                 room.fits_commands(world, tick, commands)
                     .then(|| room.take_commands(tick, commands))?;
             }
-            inputs.batches.iter().for_each(|(_, batch)| room.take_batch(batch));
+            inputs.batches.iter().for_each(|(from, batch)| room.take_batch(*from, batch));
         }
         Some(room)
     }
