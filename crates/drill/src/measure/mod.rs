@@ -45,6 +45,7 @@ impl Measure<'_> {
         Flow {
             handoffs: self.handoffs(timed),
             handoff_ms: self.handoff_ms(timed, |_| true),
+            handoff_ms_by_second: self.handoff_ms_by_second(timed),
             stampede_handoff_ms: self.handoff_ms(timed, |crossing| in_stampede(crossing.id)),
             background_handoff_ms: self.handoff_ms(timed, |crossing| !in_stampede(crossing.id)),
             tick_lag_ms: self.tick_lag_ms(timed, regions()),
@@ -78,14 +79,27 @@ impl Measure<'_> {
         counts
     }
 
-    fn handoff_ms(&self, due: Window, counts: impl Fn(&Crossing) -> bool) -> Latency {
-        let wait_us = |crossing: Crossing| match crossing.fate {
+    fn wait_us(&self, crossing: Crossing) -> Option<i64> {
+        match crossing.fate {
             Fate::Done { at_us } => Some(at_us - self.due_us(&crossing)),
             Fate::Open => Some(self.closed_us - self.due_us(&crossing)),
             Fate::Refused { .. } | Fate::Abandoned { .. } => None,
-        };
-        let crossings = self.ledger.crossings();
-        crossings.filter(|c| due.holds(self.due_us(c)) && counts(c)).filter_map(wait_us).collect()
+        }
+    }
+
+    fn handoff_ms(&self, due: Window, counts: impl Fn(&Crossing) -> bool) -> Latency {
+        let crossings = self.ledger.crossings().filter(|c| due.holds(self.due_us(c)) && counts(c));
+        crossings.filter_map(|crossing| self.wait_us(crossing)).collect()
+    }
+
+    fn handoff_ms_by_second(&self, due: Window) -> Vec<Latency> {
+        // Each second holds its end and not its start, as a window does.
+        let second = |at_us: i64| ((at_us - due.start_us - 1) / 1_000_000) as usize;
+        let mut waits_us = vec![Vec::new(); second(due.end_us) + 1];
+        for crossing in self.ledger.crossings().filter(|c| due.holds(self.due_us(c))) {
+            waits_us[second(self.due_us(&crossing))].extend(self.wait_us(crossing));
+        }
+        waits_us.into_iter().map(Latency::from_iter).collect()
     }
 
     fn tick_lag_ms(&self, due: Window, regions: impl Iterator<Item = RegionId>) -> Latency {

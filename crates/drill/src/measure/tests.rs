@@ -98,6 +98,18 @@ fn a_handoff_counts_from_first_reaching_the_border_until_both_certificates_are_h
 }
 
 #[test]
+fn the_series_puts_a_handoff_in_the_second_when_it_was_due() {
+    let mut story = Story::new();
+    let reached = [10, 30, 31, 80, 81].map(|tick| released(MIDDLE, tick.into(), tick));
+    story.block(WEST, 81, 0, 4_100, &reached);
+    story.block(MIDDLE, 82, 1, 4_200, &[arrived(WEST), arrived(WEST), arrived(WEST)]);
+
+    let series = story.measure().flow(window(500, 4_000), |_| false).handoff_ms_by_second;
+    let seconds: Vec<_> = series.iter().map(|second| (second.count, second.max)).collect();
+    assert_eq!(seconds, [(1, Some(2_700.0)), (1, Some(2_650.0)), (0, None), (1, Some(1_005.0))]);
+}
+
+#[test]
 fn a_killed_leader_is_measured_in_its_own_window_and_place() {
     let mut story = Story::new();
     story.calm(WEST, 20, 0);

@@ -40,6 +40,8 @@ pub struct Report {
 pub struct Flow {
     pub handoffs: Handoffs,
     pub handoff_ms: Latency,
+    /// By the second of the timed part in which each crossing was due.
+    pub handoff_ms_by_second: Vec<Latency>,
     pub stampede_handoff_ms: Latency,
     pub background_handoff_ms: Latency,
     pub tick_lag_ms: Latency,
