@@ -214,3 +214,10 @@
   like a silent leader. That hiccup then stretched every timer set during it, and they were not shortened when it had passed.
 - **Fix.** A block takes 1.5 MB from a border, and as many ticks as the last block's weight suggests. Timers keep their start,
   and take their length from the present. Healing went from 8.0 s to 2.4 s, and the stall from 1.4 s to 0.14 s (one run each, on a busy machine).
+
+## The drill of a fork forked only by luck
+
+- **Found** when it stopped forking: 0 runs of 12, each with a clean audit.
+- **Cause.** The test, not the system. Its two colluders were drawn at random and neither was the leader, so they had nothing to
+  equivocate about unless the honest leader happened to be deposed. It no longer was.
+- **Fix.** The colluders are the leader and the next seat, and every assertion is as it was. 12 runs of 12 fork, name both, and exit 1.

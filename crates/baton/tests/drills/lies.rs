@@ -79,7 +79,8 @@ fn f_liars_that_back_each_other_gain_nothing() {
 
 #[test]
 fn more_than_f_colluders_fork_a_region_and_its_borders_freeze() {
-    let colluders = lie(0, 6, "equivocate", "{ replicas_of = [0, 0], count = 2 }");
+    // Only a proposer can offer two blocks, so the colluders include the region's first leader.
+    let colluders = lie(0, 6, "equivocate", "{ servers = [0, 1] }");
     let sets = ["duration_s=6", "world.servers=12", "world.regions=[3, 1]"];
     let drill = Drill::new(&colluders, &sets);
     let run = drill.baton("run").args(["--report", "report.json", "--record", "kept"]).output();
