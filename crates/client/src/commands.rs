@@ -5,8 +5,8 @@
 //! each answer a second copy of a command that another region applied, in a block that has yet to
 //! come; so they are in doubt until every region that had a copy has been read that far.
 
+mod cadence;
 mod flush;
-mod pace;
 mod places;
 mod queue;
 mod watch;
@@ -14,7 +14,7 @@ mod watch;
 use std::{collections::BTreeMap, sync::Arc};
 
 use baton_protocol::*;
-use pace::Pace;
+use cadence::Cadence;
 use places::{Place, Places};
 use queue::{Copies, Queue};
 use rustc_hash::FxHashMap;
@@ -63,7 +63,7 @@ pub(crate) struct Commander {
     doubts: BTreeMap<CommandId, Doubt>,
     places: Places,
     watches: Watches,
-    pace: Pace,
+    cadence: Cadence,
 }
 
 impl Commander {
@@ -81,7 +81,7 @@ impl Commander {
             doubts: BTreeMap::new(),
             places: Places::new(options.places_max),
             watches: Watches::default(),
-            pace: Pace::new(world.clone()),
+            cadence: Cadence::new(world.clone()),
             world,
         })
     }
@@ -95,7 +95,7 @@ impl Commander {
         // A command is for an entity born before it is valid, and it was born by any tick at
         // which it was seen, whatever this machine's clock says.
         let seen_at = self.places.of(key.target, &self.world).tick;
-        let valid_from = self.pace.present(now, seen_at).next();
+        let valid_from = self.cadence.present(now, seen_at).next();
         let signer = self.signers.get_mut(&agency).ok_or(Error::NoKey(agency))?;
         let command = Command {
             number: signer.issued + 1,
@@ -141,7 +141,7 @@ impl Commander {
 
     fn enqueue(&mut self, now: Now, id: CommandId, key: Key, command: Command) {
         if self.queues.is_empty() {
-            self.pace.resume(now);
+            self.cadence.resume(now);
         }
         let place = self.places.of(key.target, &self.world);
         self.queues.entry(key).or_insert_with(|| Queue::new(place)).push(command);
@@ -183,7 +183,7 @@ impl Commander {
             return;
         }
         let region = block.region();
-        self.pace.on_tick(now, block.header().last_tick);
+        self.cadence.on_tick(now, block.header().last_tick);
         let doubted = if is_own { self.watches.on_block(block.header(), feeds) } else { vec![] };
         for (tick, event) in block.events() {
             match *event {
@@ -254,7 +254,7 @@ impl Commander {
     fn dequeue(&mut self, answer: &Answer) -> Option<Copies> {
         let copies = self.withdraw(answer.id)?;
         if let Some(aim) = copies.only_aim() {
-            self.pace.on_answer(aim, answer.tick);
+            self.cadence.on_answer(aim, answer.tick);
         }
         Some(copies)
     }

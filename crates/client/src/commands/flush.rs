@@ -47,13 +47,13 @@ impl Commander {
         if self.queues.is_empty() {
             return Moment::NEVER;
         }
-        if let Some(aim) = self.pace.take_flush(now) {
+        if let Some(aim) = self.cadence.take_flush(now) {
             self.review_queues(aim, feeds, locator);
             let loads = self.load(now, aim, peers);
             let sealed = self.seal(aim, loads, feeds);
             send(sealed, peers);
         }
-        self.pace.next_flush(now)
+        self.cadence.next_flush(now)
     }
 
     fn review_queues(&mut self, aim: Tick, feeds: &mut Feeds, locator: &mut Locator) {

@@ -19,7 +19,7 @@ const CALM_TICKS: u32 = 80;
 /// A command that is later than this met a stall or a quota, which no lead would have helped.
 const NEAR_MISS_TICKS: u32 = 2;
 
-pub(super) struct Pace {
+pub(super) struct Cadence {
     world: Arc<World>,
     lead_us: i64,
     /// The tick that the next flush is for.
@@ -31,7 +31,7 @@ pub(super) struct Pace {
     misses: i64,
 }
 
-impl Pace {
+impl Cadence {
     pub fn new(world: Arc<World>) -> Self {
         Self {
             world,
