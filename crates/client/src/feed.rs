@@ -19,7 +19,7 @@ use baton_protocol::*;
 use front::Front;
 use region::Feed;
 
-use crate::{News, Ticket, VerifiedBlock, peers::Peers, snapshot::Part, update::Updates};
+use crate::{News, Ticket, VerifiedBlock, servers::Servers, snapshot::Part, update::Updates};
 
 /// Who reads a region. Each has at most one place in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,7 +57,7 @@ impl Position {
 #[derive(Default)]
 pub(crate) struct Feeds {
     feeds: BTreeMap<RegionId, Feed>,
-    /// [`Peers::changes`] at the last step.
+    /// [`Servers::changes`] at the last step.
     peer_changes: u64,
 }
 
@@ -86,14 +86,14 @@ impl Feeds {
         now: Now,
         server: ServerId,
         block: CertifiedBlock,
-        peers: &mut Peers,
+        servers: &mut Servers,
         updates: &mut Updates,
     ) -> Option<(Arc<VerifiedBlock>, Vec<Owner>)> {
         let feed = self.feeds.get_mut(&block.header().region)?;
-        if let Some(evidence) = feed.check_for_fork(now, server, &block.commit, peers) {
+        if let Some(evidence) = feed.check_for_fork(now, server, &block.commit, servers) {
             updates.push(now, News::Fork(evidence));
         }
-        feed.on_block(now, server, block, peers)
+        feed.on_block(now, server, block, servers)
     }
 
     /// The readers that this ends, each with the oldest tick that can still be had.
@@ -103,16 +103,16 @@ impl Feeds {
         server: ServerId,
         region: RegionId,
         why: Unavailable,
-        peers: &mut Peers,
+        servers: &mut Servers,
     ) -> Vec<(Owner, Tick)> {
         let feed = self.feeds.get_mut(&region);
-        feed.map_or_else(Vec::new, |feed| feed.on_unavailable(now, server, why, peers))
+        feed.map_or_else(Vec::new, |feed| feed.on_unavailable(now, server, why, servers))
     }
 
-    pub fn step(&mut self, now: Now, peers: &mut Peers) -> Moment {
-        let peers_changed = self.peer_changes != peers.changes();
-        self.peer_changes = peers.changes();
-        let wakes = self.feeds.values_mut().map(|feed| feed.step(now, peers_changed, peers));
+    pub fn step(&mut self, now: Now, servers: &mut Servers) -> Moment {
+        let peers_changed = self.peer_changes != servers.changes();
+        self.peer_changes = servers.changes();
+        let wakes = self.feeds.values_mut().map(|feed| feed.step(now, peers_changed, servers));
         wakes.fold(Moment::NEVER, Moment::min)
     }
 }

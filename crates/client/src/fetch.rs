@@ -14,7 +14,7 @@ use baton_protocol::*;
 
 use crate::{
     Error, Ticket,
-    peers::{Connection, Peers},
+    servers::{Connection, Servers},
     snapshot::Part,
 };
 
@@ -142,13 +142,13 @@ impl Fetches {
         server: ServerId,
         region: RegionId,
         proof: Option<Arc<Commit>>,
-        peers: &mut Peers,
+        servers: &mut Servers,
     ) {
         let Some(fetch) = self.current(region).filter(|fetch| fetch.awaits(server)) else { return };
-        let mut id = peers.world().region(region).genesis;
+        let mut id = servers.world().region(region).genesis;
         if let Some(commit) = &proof {
-            if commit.header.region != region || peers.verifier().commit(commit).is_err() {
-                return peers.shun(now, server, &"a checkpoint's proof is false");
+            if commit.header.region != region || servers.verifier().commit(commit).is_err() {
+                return servers.shun(now, server, &"a checkpoint's proof is false");
             }
             id = commit.header.checkpoint;
         }
@@ -165,7 +165,7 @@ impl Fetches {
         }
     }
 
-    pub fn on_chunk(&mut self, now: Now, server: ServerId, chunk: Chunk, peers: &mut Peers) {
+    pub fn on_chunk(&mut self, now: Now, server: ServerId, chunk: Chunk, servers: &mut Servers) {
         let region = chunk.request.region;
         let Some(fetch) = self.current(region) else { return };
         let patience = 1 << fetch.failures.min(DOUBLINGS_MAX);
@@ -173,7 +173,7 @@ impl Fetches {
         let Some(download) = fetch.download.as_mut().filter(is_next) else { return };
         let (size, missing) = (chunk.bytes.len() as u64, download.missing());
         if size == 0 || size > missing {
-            return peers.shun(now, server, &"a chunk has the wrong size");
+            return servers.shun(now, server, &"a chunk has the wrong size");
         }
         download.bytes.extend_from_slice(&chunk.bytes);
         download.asked = None;
@@ -187,7 +187,7 @@ impl Fetches {
                 fetch.result = Some(checkpoint.ok_or(inconsistent));
             } else {
                 fetch.answers.remove(&server);
-                peers.shun(now, server, &"a checkpoint is not the one that was certified");
+                servers.shun(now, server, &"a checkpoint is not the one that was certified");
             }
         }
     }
@@ -213,19 +213,19 @@ impl Fetches {
         finished
     }
 
-    pub fn step(&mut self, now: Now, peers: &mut Peers) -> Moment {
+    pub fn step(&mut self, now: Now, servers: &mut Servers) -> Moment {
         let mut wake = self.0.values().flatten().map(|f| f.deadline).fold(Moment::NEVER, Ord::min);
         let mut fetches: Vec<_> = self.0.values_mut().filter_map(VecDeque::front_mut).collect();
-        fetches.iter_mut().for_each(|fetch| fetch.drop_bad_download(now, peers));
+        fetches.iter_mut().for_each(|fetch| fetch.drop_bad_download(now, servers));
         let mut downloads = fetches.iter().filter(|fetch| fetch.download.is_some()).count();
         for fetch in fetches {
             if fetch.download.is_none() {
-                wake = wake.min(fetch.gather_offers(now, downloads < DOWNLOADS_MAX, peers));
+                wake = wake.min(fetch.gather_offers(now, downloads < DOWNLOADS_MAX, servers));
                 downloads += usize::from(fetch.download.is_some());
             }
             if let Some(download) = &mut fetch.download {
                 let request = Request::Chunk(download.request(fetch.region));
-                peers.ask_once(download.server, &mut download.asked, || request);
+                servers.ask_once(download.server, &mut download.asked, || request);
                 wake = wake.min(download.deadline);
             }
         }
@@ -259,8 +259,8 @@ impl Fetch {
         Some(Error::Trimmed { region: self.region, oldest })
     }
 
-    fn drop_bad_download(&mut self, now: Now, peers: &Peers) {
-        let is_bad = |d: &mut Download| now.steady >= d.deadline || peers.is_lost(now, d.server);
+    fn drop_bad_download(&mut self, now: Now, servers: &Servers) {
+        let is_bad = |d: &mut Download| now.steady >= d.deadline || servers.is_lost(now, d.server);
         if let Some(download) = self.download.take_if(is_bad) {
             self.answers.insert(download.server, Err(Unavailable::CatchingUp));
             self.failures += 1;
@@ -268,19 +268,19 @@ impl Fetch {
     }
 
     /// Asks the group, and starts a download once enough have answered and there is room.
-    fn gather_offers(&mut self, now: Now, has_room: bool, peers: &mut Peers) -> Moment {
-        let (region, at_most, world) = (self.region, self.at_most, peers.world().clone());
-        let servers = &world.region(region).servers;
-        peers.want_group(now, region);
-        self.answers.retain(|server, answer| answer.is_err() || !peers.is_lost(now, *server));
+    fn gather_offers(&mut self, now: Now, has_room: bool, servers: &mut Servers) -> Moment {
+        let (region, at_most, world) = (self.region, self.at_most, servers.world().clone());
+        let group = &world.region(region).servers;
+        servers.want_group(now, region);
+        self.answers.retain(|server, answer| answer.is_err() || !servers.is_lost(now, *server));
         let offers = || self.answers.iter().filter_map(|(by, a)| Some((*by, a.as_ref().ok()?)));
         let newest = offers().map(|(_, offer)| offer).max_by_key(|offer| offer.id.height).cloned();
-        let is_heard = |s: &ServerId| self.answers.contains_key(s) || peers.is_lost(now, *s);
+        let is_heard = |s: &ServerId| self.answers.contains_key(s) || servers.is_lost(now, *s);
         let is_over = self.round.is_some_and(|since| now.steady >= since + OFFER_TIME);
-        let is_enough = offers().count() >= world.quorum() || servers.iter().all(is_heard);
+        let is_enough = offers().count() >= world.quorum() || group.iter().all(is_heard);
         if let Some(offer) = newest.filter(|_| is_enough || is_over) {
             let has_it = |server| offers().any(|(by, o)| by == server && o.id == offer.id);
-            if let Some(server) = peers.choose(now, region, true, has_it).filter(|_| has_room) {
+            if let Some(server) = servers.choose(now, region, true, has_it).filter(|_| has_room) {
                 let deadline = now.steady + CHUNK_TIME * (1 << self.failures.min(DOUBLINGS_MAX));
                 self.download =
                     Some(Download { server, offer, bytes: Vec::new(), asked: None, deadline });
@@ -292,9 +292,9 @@ impl Fetch {
             self.answers.clear();
             self.round = None;
         }
-        for server in servers {
+        for server in group {
             let asked = self.asked.entry(*server).or_default();
-            peers.ask_once(*server, asked, || Request::FindCheckpoint { region, at_most });
+            servers.ask_once(*server, asked, || Request::FindCheckpoint { region, at_most });
         }
         *self.round.get_or_insert(now.steady) + OFFER_TIME
     }

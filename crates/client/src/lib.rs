@@ -38,7 +38,7 @@ mod feed;
 mod fetch;
 mod locate;
 mod mirror;
-mod peers;
+mod servers;
 mod session;
 mod snapshot;
 mod status;

@@ -13,7 +13,7 @@ use baton_protocol::*;
 
 use crate::{
     Error, Ticket,
-    peers::{Connection, Peers},
+    servers::{Connection, Servers},
 };
 
 /// How long to wait for silent servers: while nothing is found, and once something is.
@@ -156,35 +156,35 @@ impl Locator {
         }
     }
 
-    pub fn findings(&mut self, now: Now, peers: &Peers) -> Vec<Finding> {
+    pub fn findings(&mut self, now: Now, servers: &Servers) -> Vec<Finding> {
         let is_over = |_: &u64, query: &mut Query| {
             if query.trails.values().all(|trail| trail.best.is_some()) {
                 query.deadline = query.deadline.min(now.steady + LINGER);
             }
-            now.steady >= query.deadline || query.awaited.keys().all(|s| peers.is_lost(now, *s))
+            now.steady >= query.deadline || query.awaited.keys().all(|s| servers.is_lost(now, *s))
         };
         for (_, query) in self.queries.extract_if(.., is_over) {
             let Seeker::Caller(_) = query.seeker else { continue };
             for (&id, trail) in &query.trails {
-                let sighting = query.conclude(id, trail, peers.world());
+                let sighting = query.conclude(id, trail, servers.world());
                 self.findings.push(Finding { seeker: query.seeker, id, sighting });
             }
         }
         mem::take(&mut self.findings)
     }
 
-    pub fn step(&mut self, now: Now, peers: &mut Peers) -> Moment {
+    pub fn step(&mut self, now: Now, servers: &mut Servers) -> Moment {
         for (seeker, asked) in mem::take(&mut self.asked) {
             for part in Vec::from_iter(asked).chunks(LOCATE_IDS_MAX) {
-                let servers = servers_for(part, peers.world());
-                servers.iter().for_each(|server| peers.want(now, *server));
+                let asked = servers_for(part, servers.world());
+                asked.iter().for_each(|server| servers.want(now, *server));
                 self.count += 1;
                 let query = Query {
                     seeker,
                     deadline: now.steady + SEARCH_TIME,
                     trails: part.iter().map(|(id, _)| (*id, Trail::default())).collect(),
                     searched: BTreeSet::new(),
-                    awaited: servers.into_iter().map(|server| (server, None)).collect(),
+                    awaited: asked.into_iter().map(|server| (server, None)).collect(),
                 };
                 self.queries.insert(self.count, query);
             }
@@ -192,7 +192,7 @@ impl Locator {
         for (number, query) in &mut self.queries {
             let ids = || query.trails.keys().copied().collect();
             for (server, asked) in &mut query.awaited {
-                peers.ask_once(*server, asked, || Request::Locate { query: *number, ids: ids() });
+                servers.ask_once(*server, asked, || Request::Locate { query: *number, ids: ids() });
             }
         }
         self.queries.values().map(|query| query.deadline).fold(Moment::NEVER, Moment::min)

@@ -10,7 +10,7 @@ use crate::{
     feed::{Feeds, Owner},
     fetch::{Fetches, Orderer},
     locate::{Finding, Locator, Reach, Seeker},
-    peers::Peers,
+    servers::Servers,
     snapshot::Snapshots,
     status::Surveys,
     update::Updates,
@@ -64,7 +64,7 @@ pub struct Session {
     world: Arc<World>,
     options: Options,
     tickets: u64,
-    peers: Peers,
+    servers: Servers,
     feeds: Feeds,
     streams: BTreeMap<Ticket, Subscription>,
     congested: bool,
@@ -82,7 +82,7 @@ impl Session {
     pub fn new(world: Arc<World>, keys: &[SecretKey], options: Options) -> Result<Self, Error> {
         Ok(Self {
             tickets: 0,
-            peers: Peers::new(world.clone(), &options),
+            servers: Servers::new(world.clone(), &options),
             feeds: Feeds::default(),
             streams: BTreeMap::new(),
             congested: false,
@@ -222,10 +222,10 @@ impl Session {
 /// Driving it.
 impl Session {
     pub fn handle(&mut self, now: Now, event: LinkEvent, out: &mut dyn Outlet) {
-        if let Some((server, response)) = self.peers.on_event(now, event) {
+        if let Some((server, response)) = self.servers.on_event(now, event) {
             self.on_response(now, server, response);
         }
-        self.peers.drain_into(out);
+        self.servers.drain_into(out);
     }
 
     /// Does what is due, and says when to call again. Call it after requests and events, too.
@@ -235,27 +235,27 @@ impl Session {
         for (orderer, result) in self.fetches.finished(now, &self.world) {
             self.on_checkpoint(now, orderer, result);
         }
-        for finding in self.locator.findings(now, &self.peers) {
+        for finding in self.locator.findings(now, &self.servers) {
             self.on_finding(now, finding);
         }
-        let Self { peers, feeds, fetches, locator, updates, .. } = self;
+        let Self { servers, feeds, fetches, locator, updates, .. } = self;
         // Each of these may make work for those after it, and for none before.
         let wakes = [
             congestion_check,
             self.snapshots.step(now, feeds, fetches, updates),
-            self.commander.step(now, peers, feeds, locator),
-            self.surveys.step(now, peers, updates),
-            locator.step(now, peers),
-            fetches.step(now, peers),
-            feeds.step(now, peers),
+            self.commander.step(now, servers, feeds, locator),
+            self.surveys.step(now, servers, updates),
+            locator.step(now, servers),
+            fetches.step(now, servers),
+            feeds.step(now, servers),
         ];
-        peers.drain_into(out);
+        servers.drain_into(out);
         wakes.into_iter().fold(Moment::NEVER, Moment::min)
     }
 
     /// A server to keep a link to from now on. Each is named once.
     pub fn next_link(&mut self) -> Option<ServerId> {
-        self.peers.next_wanted()
+        self.servers.next_wanted()
     }
 
     pub fn next_update(&mut self) -> Option<Update> {
@@ -267,22 +267,23 @@ impl Session {
     }
 
     fn on_response(&mut self, now: Now, server: ServerId, response: Response) {
-        let peers = &mut self.peers;
+        let servers = &mut self.servers;
         match response {
             Response::Block(block) => self.on_block(now, server, block),
             Response::Checkpoint { region, proof } => {
-                self.fetches.on_offer(now, server, region, proof, peers);
+                self.fetches.on_offer(now, server, region, proof, servers);
             }
-            Response::Chunk(chunk) => self.fetches.on_chunk(now, server, chunk, peers),
+            Response::Chunk(chunk) => self.fetches.on_chunk(now, server, chunk, servers),
             Response::Located { query, found, current } => {
                 self.locator.on_located(server, query, found, current, &self.world);
             }
-            Response::Status(status) => self.surveys.on_status(server, *status, peers.verifier()),
+            Response::Status(status) => self.surveys.on_status(server, *status, servers.verifier()),
             Response::Unavailable { region, topic: Topic::Checkpoint, why } => {
                 self.fetches.on_unavailable(server, region, why);
             }
             Response::Unavailable { region, topic: Topic::Blocks, why } => {
-                for (owner, oldest) in self.feeds.on_unavailable(now, server, region, why, peers) {
+                for (owner, oldest) in self.feeds.on_unavailable(now, server, region, why, servers)
+                {
                     self.on_trimmed(now, owner, region, oldest);
                 }
             }
@@ -290,8 +291,8 @@ impl Session {
     }
 
     fn on_block(&mut self, now: Now, server: ServerId, block: CertifiedBlock) {
-        let Self { peers, feeds, updates, .. } = self;
-        let Some((block, owners)) = feeds.on_block(now, server, block, peers, updates) else {
+        let Self { servers, feeds, updates, .. } = self;
+        let Some((block, owners)) = feeds.on_block(now, server, block, servers, updates) else {
             return;
         };
         // The caller gets a block before the answers that are in it.

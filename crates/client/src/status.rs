@@ -9,7 +9,7 @@ pub use group::{GroupReport, Progress};
 
 use crate::{
     News, Ticket,
-    peers::{Connection, Peers},
+    servers::{Connection, Servers},
     update::Updates,
 };
 
@@ -74,13 +74,13 @@ impl Surveys {
         }
     }
 
-    pub fn step(&mut self, now: Now, peers: &mut Peers, updates: &mut Updates) -> Moment {
+    pub fn step(&mut self, now: Now, servers: &mut Servers, updates: &mut Updates) -> Moment {
         let is_over = |survey: &mut Survey| {
             let mut is_waiting = false;
             for (server, question) in survey.questions.iter_mut().filter(|q| q.1.report.is_none()) {
-                peers.want(now, *server);
-                peers.ask_once(*server, &mut question.asked, || Request::Status);
-                is_waiting |= !peers.is_lost(now, *server);
+                servers.want(now, *server);
+                servers.ask_once(*server, &mut question.asked, || Request::Status);
+                is_waiting |= !servers.is_lost(now, *server);
             }
             !is_waiting || now.steady >= survey.deadline
         };

@@ -8,7 +8,7 @@ use super::{Commander, ENVELOPE_BYTES, Target};
 use crate::{
     feed::Feeds,
     locate::{Locator, Seeker},
-    peers::Peers,
+    servers::Servers,
 };
 
 /// In one tick. When servers are overloaded every region looks stalled, and a search for every
@@ -40,7 +40,7 @@ impl Commander {
     pub fn step(
         &mut self,
         now: Now,
-        peers: &mut Peers,
+        servers: &mut Servers,
         feeds: &mut Feeds,
         locator: &mut Locator,
     ) -> Moment {
@@ -49,9 +49,9 @@ impl Commander {
         }
         if let Some(aim) = self.cadence.take_flush(now) {
             self.review_queues(aim, feeds, locator);
-            let loads = self.load(now, aim, peers);
+            let loads = self.load(now, aim, servers);
             let sealed = self.seal(aim, loads, feeds);
-            send(sealed, peers);
+            send(sealed, servers);
         }
         self.cadence.next_flush(now)
     }
@@ -72,7 +72,7 @@ impl Commander {
     }
 
     /// Takes what fits the agencies' quotas, the queue that has waited longest first.
-    fn load(&mut self, now: Now, by_clock: Tick, peers: &mut Peers) -> Loads {
+    fn load(&mut self, now: Now, by_clock: Tick, servers: &mut Servers) -> Loads {
         let ready = self.queues.iter_mut().filter_map(|(key, queue)| {
             let aim = self.watches.aim(queue.place.region, by_clock);
             Some((queue.next(aim)?.number, aim, key, queue))
@@ -81,8 +81,8 @@ impl Commander {
         ready.sort_by_key(|(number, ..)| *number);
         let mut loads = Loads::new();
         for (_, aim, key, queue) in ready {
-            peers.want_group(now, queue.place.region);
-            if !peers.reaches_group(now, queue.place.region) {
+            servers.want_group(now, queue.place.region);
+            if !servers.reaches_group(now, queue.place.region) {
                 continue;
             }
             let quota = self.world.agencies[key.agency.index()].commands_max as usize;
@@ -128,15 +128,15 @@ impl Commander {
 }
 
 /// To every replica, so that no leader can claim not to have had them.
-fn send(sealed: Vec<SignedCommands>, peers: &mut Peers) {
-    let world = peers.world().clone();
+fn send(sealed: Vec<SignedCommands>, servers: &mut Servers) {
+    let world = servers.world().clone();
     let mut frames = BTreeMap::<ServerId, (Vec<SignedCommands>, usize)>::new();
     for signed in sealed {
         let size = signed.commands.size() + encoded_len(&signed.seal);
         for server in &world.region(signed.commands.region).servers {
             let (list, bytes) = frames.entry(*server).or_default();
             if *bytes + size + ENVELOPE_BYTES > CLIENT_FRAME_BYTES_MAX {
-                peers.send(*server, &Request::Commands(mem::take(list)));
+                servers.send(*server, &Request::Commands(mem::take(list)));
                 *bytes = 0;
             }
             list.push(signed.clone());
@@ -144,6 +144,6 @@ fn send(sealed: Vec<SignedCommands>, peers: &mut Peers) {
         }
     }
     for (server, (list, _)) in frames {
-        peers.send(server, &Request::Commands(list));
+        servers.send(server, &Request::Commands(list));
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_protocol::*;
 
 use super::{Position, lag::Lag, source::Source};
-use crate::peers::{CONNECT_PATIENCE, Peers};
+use crate::servers::{CONNECT_PATIENCE, Servers};
 
 /// A race ends after this many punctual blocks.
 const RACE_BLOCKS: u32 = 4;
@@ -66,20 +66,20 @@ impl Front {
     }
 
     /// Drops every replica, and starts again from `position` at the next step.
-    pub fn move_to(&mut self, position: Position, peers: &mut Peers) {
-        self.drop_where(peers, |_, _| true);
+    pub fn move_to(&mut self, position: Position, servers: &mut Servers) {
+        self.drop_where(servers, |_, _| true);
         (self.position, self.last, self.since_hedge) = (position, None, None);
     }
 
-    pub fn drop_server(&mut self, server: ServerId, peers: &mut Peers) {
-        self.drop_where(peers, |other, _| other == server);
+    pub fn drop_server(&mut self, server: ServerId, servers: &mut Servers) {
+        self.drop_where(servers, |other, _| other == server);
     }
 
-    fn drop_where(&mut self, peers: &mut Peers, unwanted: impl Fn(ServerId, &Peers) -> bool) {
+    fn drop_where(&mut self, servers: &mut Servers, unwanted: impl Fn(ServerId, &Servers) -> bool) {
         self.runners.retain(|Runner { source, .. }| {
-            let goes = unwanted(source.server, peers);
+            let goes = unwanted(source.server, servers);
             if goes {
-                source.close(peers);
+                source.close(servers);
             }
             !goes
         });
@@ -98,8 +98,14 @@ impl Front {
         }
     }
 
-    pub fn advance(&mut self, now: Now, from: ServerId, block: CertifiedBlock, peers: &mut Peers) {
-        let (world, header) = (peers.world(), block.header());
+    pub fn advance(
+        &mut self,
+        now: Now,
+        from: ServerId,
+        block: CertifiedBlock,
+        servers: &mut Servers,
+    ) {
+        let (world, header) = (servers.world(), block.header());
         let ticks = header.last_tick.since(header.first_tick).saturating_add(1);
         let span = Duration::from_secs(ticks.into()) / world.tick_hz;
         let gap = self.last.as_ref().map_or(Duration::ZERO, |(_, at)| now.steady - *at);
@@ -118,7 +124,7 @@ impl Front {
         self.since_hedge = self.since_hedge.map(|blocks| blocks + 1);
         let is_punctual = now.steady < self.due_by(now, world);
         if is_punctual && self.since_hedge.is_some_and(|blocks| blocks > RACE_BLOCKS) {
-            self.end_race(now, peers);
+            self.end_race(now, servers);
         }
     }
 
@@ -129,16 +135,16 @@ impl Front {
         })
     }
 
-    fn end_race(&mut self, now: Now, peers: &mut Peers) {
+    fn end_race(&mut self, now: Now, servers: &mut Servers) {
         let best = self.runners.iter().map(|runner| runner.delay).min().unwrap_or_default();
         for runner in
             self.runners.iter().filter(|runner| runner.delay > best + 4 * self.lag.margin())
         {
-            peers.suspect(now, runner.source.server);
+            servers.suspect(now, runner.source.server);
         }
         let close = self.runners.iter().filter(|runner| runner.delay <= best + DEAD_HEAT);
-        let winner = close.map(|r| r.source.server).min_by_key(|s| peers.is_suspect(now, *s));
-        self.drop_where(peers, |server, _| Some(server) != winner);
+        let winner = close.map(|r| r.source.server).min_by_key(|s| servers.is_suspect(now, *s));
+        self.drop_where(servers, |server, _| Some(server) != winner);
         (self.since_hedge, self.chosen_at) = (None, now.steady);
     }
 
@@ -146,26 +152,26 @@ impl Front {
     pub fn step(
         &mut self,
         now: Now,
-        peers: &mut Peers,
+        servers: &mut Servers,
         allowed: impl Fn(ServerId) -> bool,
     ) -> Moment {
-        self.drop_where(peers, |server, peers| peers.is_lost(now, server));
-        let is_late = now.steady >= self.due_by(now, peers.world()).max(self.grace);
+        self.drop_where(servers, |server, servers| servers.is_lost(now, server));
+        let is_late = now.steady >= self.due_by(now, servers.world()).max(self.grace);
         let distrusts = |runner: &Runner| {
-            peers.suspected_at(runner.source.server).is_some_and(|at| at > self.chosen_at)
+            servers.suspected_at(runner.source.server).is_some_and(|at| at > self.chosen_at)
         };
         if self.runners.is_empty() {
-            self.enlist(now, 1, peers, &allowed);
+            self.enlist(now, 1, servers, &allowed);
         } else if is_late || (self.since_hedge.is_none() && self.runners.iter().any(distrusts)) {
             self.hedge(now);
-            let wanted = self.runners_wanted(peers);
-            self.enlist(now, wanted, peers, &allowed);
+            let wanted = self.runners_wanted(servers);
+            self.enlist(now, wanted, servers, &allowed);
             self.since_hedge = Some(0);
         }
         for runner in &mut self.runners {
-            runner.source.follow(self.position.next, peers);
+            runner.source.follow(self.position.next, servers);
         }
-        self.due_by(now, peers.world()).max(self.grace)
+        self.due_by(now, servers.world()).max(self.grace)
     }
 
     fn hedge(&mut self, now: Now) {
@@ -182,8 +188,8 @@ impl Front {
 
     /// f+1 replicas include an honest one. Only if none of those has anything are all followed,
     /// for then the group has stalled, and any of them may be the first to know when it resumes.
-    fn runners_wanted(&self, peers: &Peers) -> usize {
-        let world = peers.world();
+    fn runners_wanted(&self, servers: &Servers) -> usize {
+        let world = servers.world();
         if self.since_hedge == Some(0) { world.group_size() } else { world.f() + 1 }
     }
 
@@ -191,22 +197,22 @@ impl Front {
         &mut self,
         now: Now,
         wanted: usize,
-        peers: &mut Peers,
+        servers: &mut Servers,
         allowed: &impl Fn(ServerId) -> bool,
     ) {
         self.grace = now.steady + self.lag.patience();
         let urgent = self.has_advanced() || !self.runners.is_empty();
         while self.runners.len() < wanted
             && let Some(server) =
-                peers.choose(now, self.region, urgent, |s| allowed(s) && !self.follows(s))
+                servers.choose(now, self.region, urgent, |s| allowed(s) && !self.follows(s))
         {
-            if !urgent && peers.connection(server).is_none() {
+            if !urgent && servers.connection(server).is_none() {
                 self.grace = self.grace + CONNECT_PATIENCE;
             }
             if self.runners.is_empty() {
                 self.chosen_at = now.steady;
             }
-            let source = Source::open(server, self.region, peers);
+            let source = Source::open(server, self.region, servers);
             self.runners.push(Runner { source, has_last_block: true, delay: Duration::ZERO });
         }
     }

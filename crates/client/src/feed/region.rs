@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 use baton_protocol::*;
 
 use super::{Front, Owner, Position, source::Source};
-use crate::{VerifiedBlock, peers::Peers};
+use crate::{VerifiedBlock, servers::Servers};
 
 /// A fork is noticed if the other header comes within this many heights.
 const RECENT_COMMITS: usize = 64;
@@ -101,7 +101,7 @@ impl Feed {
         now: Now,
         server: ServerId,
         commit: &Arc<Commit>,
-        peers: &mut Peers,
+        servers: &mut Servers,
     ) -> Option<Evidence> {
         if self.has_forked {
             return None;
@@ -114,15 +114,15 @@ impl Feed {
         if rival.is_none() && disowned.is_none() {
             return None;
         }
-        if let Err(error) = peers.verifier().commit(commit) {
-            peers.shun(now, server, &error);
+        if let Err(error) = servers.verifier().commit(commit) {
+            servers.shun(now, server, &error);
         } else if let Some(rival) = rival {
             self.has_forked = true;
             return Some(Evidence::Fork([rival.clone(), commit.clone()]));
         } else if let Some(parent) = disowned {
             // The fork is further back. This replica's own block for that height will prove it.
             let from = Some(parent.header.first_tick);
-            peers.send(server, &Request::Follow { region: self.region, from });
+            servers.send(server, &Request::Follow { region: self.region, from });
         }
         None
     }
@@ -132,13 +132,13 @@ impl Feed {
         now: Now,
         server: ServerId,
         block: CertifiedBlock,
-        peers: &mut Peers,
+        servers: &mut Servers,
     ) -> Option<(Arc<VerifiedBlock>, Vec<Owner>)> {
         let header = block.header().clone();
         let is_front = self.front.wants(server, &header);
         let is_newest = is_front && self.front.position.next.is_none();
-        if is_newest && !is_recent(now, header.last_tick, peers.world()) {
-            self.on_stale_newest(now, server, block, peers);
+        if is_newest && !is_recent(now, header.last_tick, servers.world()) {
+            self.on_stale_newest(now, server, block, servers);
             return None;
         }
         let wants = |reader: &Reader| {
@@ -149,14 +149,14 @@ impl Feed {
             self.front.on_copy(now, server, &block);
             return None;
         }
-        let block = verify(now, server, block, peers)?;
+        let block = verify(now, server, block, servers)?;
         self.excuses.entry(server).and_modify(|excuse| excuse.rest = Duration::ZERO);
         self.recent.entry(header.height).or_insert_with(|| block.certified.commit.clone());
         if self.recent.len() > RECENT_COMMITS {
             self.recent.pop_first();
         }
         if is_front {
-            self.front.advance(now, server, (*block.certified).clone(), peers);
+            self.front.advance(now, server, (*block.certified).clone(), servers);
         }
         let mut owners = Vec::new();
         for reader in self.readers.iter_mut().filter(|reader| wants(reader)) {
@@ -178,14 +178,14 @@ impl Feed {
         now: Now,
         by: ServerId,
         block: CertifiedBlock,
-        peers: &mut Peers,
+        servers: &mut Servers,
     ) {
         if !self.stale_newest.contains_key(&by)
-            && let Some(block) = verify(now, by, block, peers)
+            && let Some(block) = verify(now, by, block, servers)
         {
             self.stale_newest.insert(by, block.header().first_tick);
         }
-        if self.stale_newest.len() > peers.world().f() {
+        if self.stale_newest.len() > servers.world().f() {
             let next = mem::take(&mut self.stale_newest).into_values().max();
             self.place_newest(Position { next, parent: None });
             self.wake = Moment(0);
@@ -202,25 +202,25 @@ impl Feed {
         now: Now,
         server: ServerId,
         why: Unavailable,
-        peers: &mut Peers,
+        servers: &mut Servers,
     ) -> Vec<(Owner, Tick)> {
-        if peers.world().seat_of(self.region, server).is_none() {
+        if servers.world().seat_of(self.region, server).is_none() {
             return Vec::new();
         }
         let oldest = if let Unavailable::Trimmed { oldest } = why { oldest } else { Tick(0) };
         let excuse = self.excuses.entry(server).or_default();
         let rest = (2 * excuse.rest).clamp(REST_MIN, REST_MAX);
         *excuse = Excuse { rest, rest_until: now.steady + rest, oldest };
-        self.front.drop_server(server, peers);
+        self.front.drop_server(server, servers);
         if let Some(back) = self.back.take_if(|back| back.source.server == server) {
-            back.source.close(peers);
+            back.source.close(servers);
         }
         self.wake = Moment(0);
 
         // 2f+1 can always be had, and f liars among them cannot hide what f+1 honest ones keep.
         let mut oldest: Vec<_> = self.excuses.values().map(|excuse| excuse.oldest).collect();
         oldest.sort_unstable_by(|a, b| b.cmp(a));
-        let Some(&oldest) = oldest.get(peers.world().quorum() - 1) else { return Vec::new() };
+        let Some(&oldest) = oldest.get(servers.world().quorum() - 1) else { return Vec::new() };
         let is_cut_off = |r: &mut Reader| r.position.next.is_some_and(|next| next < oldest);
         let ended: Vec<_> = self.readers.extract_if(.., is_cut_off).collect();
         if !ended.is_empty() {
@@ -230,25 +230,26 @@ impl Feed {
         ended.into_iter().map(|reader| (reader.owner, oldest)).collect()
     }
 
-    pub fn step(&mut self, now: Now, peers_changed: bool, peers: &mut Peers) -> Moment {
+    pub fn step(&mut self, now: Now, peers_changed: bool, servers: &mut Servers) -> Moment {
         if now.steady < self.wake && !peers_changed {
             return self.wake;
         }
-        self.place_front(now, peers);
-        self.wake = self.step_back(now, peers);
+        self.place_front(now, servers);
+        self.wake = self.step_back(now, servers);
         if self.active().next().is_some() {
-            peers.want_group(now, self.region);
+            servers.want_group(now, self.region);
             let taken = self.back.as_ref().map(|back| back.source.server);
             let allowed = |s| Some(s) != taken && is_rested(&self.excuses, now, s);
-            self.wake = self.wake.min(self.front.step(now, peers, allowed));
+            self.wake = self.wake.min(self.front.step(now, servers, allowed));
         }
         self.wake
     }
 
     /// Moves the front if it feeds nobody, or if it has yet to start and could feed more.
-    fn place_front(&mut self, now: Now, peers: &mut Peers) {
+    fn place_front(&mut self, now: Now, servers: &mut Servers) {
         let front = self.front.position;
-        if self.front.has_advanced() && front.next.is_some_and(|t| is_recent(now, t, peers.world()))
+        if self.front.has_advanced()
+            && front.next.is_some_and(|t| is_recent(now, t, servers.world()))
         {
             self.stale_newest.clear();
             self.place_newest(front);
@@ -261,26 +262,26 @@ impl Feed {
             (Some(earliest), _) if !self.front.has_advanced() => earliest,
             (_, Some(latest)) if latest.next < front.next => latest,
             (_, Some(_)) => front,
-            (_, None) => return self.front.move_to(Position { next: None, parent: None }, peers),
+            (_, None) => return self.front.move_to(Position { next: None, parent: None }, servers),
         };
         if target.next != front.next {
-            self.front.move_to(target, peers);
+            self.front.move_to(target, servers);
         }
     }
 
-    fn step_back(&mut self, now: Now, peers: &mut Peers) -> Moment {
+    fn step_back(&mut self, now: Now, servers: &mut Servers) -> Moment {
         let is_behind = |reader: &&Reader| reader.position.next < self.front.position.next;
         let first = self.active().find(is_behind).map(|r| (r.owner, r.position.next));
         let is_spent = |back: &mut Back| {
             first.is_none_or(|(owner, _)| owner != back.owner)
                 || now.steady >= back.deadline
-                || peers.is_lost(now, back.source.server)
+                || servers.is_lost(now, back.source.server)
         };
         if let Some(back) = self.back.take_if(is_spent) {
-            back.source.close(peers);
+            back.source.close(servers);
             if now.steady >= back.deadline {
                 // For long enough that every other seat gets its turn.
-                let rest = BACK_PATIENCE * peers.world().f() as u32 + REST_MAX;
+                let rest = BACK_PATIENCE * servers.world().f() as u32 + REST_MAX;
                 self.excuses.entry(back.source.server).or_default().rest_until = now.steady + rest;
             }
         }
@@ -288,17 +289,17 @@ impl Feed {
         if self.back.is_none() {
             let allowed = |server| is_rested(&self.excuses, now, server);
             let spare =
-                peers.choose(now, self.region, true, |s| allowed(s) && !self.front.follows(s));
-            let Some(server) = spare.or_else(|| peers.choose(now, self.region, true, allowed))
+                servers.choose(now, self.region, true, |s| allowed(s) && !self.front.follows(s));
+            let Some(server) = spare.or_else(|| servers.choose(now, self.region, true, allowed))
             else {
                 return now.steady + BACK_PATIENCE;
             };
-            self.front.drop_server(server, peers);
-            let source = Source::open(server, self.region, peers);
+            self.front.drop_server(server, servers);
+            let source = Source::open(server, self.region, servers);
             self.back = Some(Back { owner, source, deadline: now.steady + BACK_PATIENCE });
         }
         self.back.as_mut().map_or(Moment::NEVER, |back| {
-            back.source.follow(next, peers);
+            back.source.follow(next, servers);
             back.deadline
         })
     }
@@ -316,10 +317,10 @@ fn verify(
     now: Now,
     server: ServerId,
     block: CertifiedBlock,
-    peers: &mut Peers,
+    servers: &mut Servers,
 ) -> Option<Arc<VerifiedBlock>> {
-    let verified = peers.verifier().block(block);
-    let certified = verified.inspect_err(|error| peers.shun(now, server, error)).ok()?;
-    let ticks = certified.ticks().inspect_err(|error| peers.shun(now, server, error)).ok()?;
+    let verified = servers.verifier().block(block);
+    let certified = verified.inspect_err(|error| servers.shun(now, server, error)).ok()?;
+    let ticks = certified.ticks().inspect_err(|error| servers.shun(now, server, error)).ok()?;
     Some(Arc::new(VerifiedBlock { certified, ticks }))
 }

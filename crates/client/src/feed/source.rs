@@ -2,7 +2,7 @@
 
 use baton_protocol::*;
 
-use crate::peers::{Connection, Peers};
+use crate::servers::{Connection, Servers};
 
 pub(super) struct Source {
     pub server: ServerId,
@@ -11,15 +11,15 @@ pub(super) struct Source {
 }
 
 impl Source {
-    pub fn open(server: ServerId, region: RegionId, peers: &mut Peers) -> Self {
-        peers.add_load(server, 1);
+    pub fn open(server: ServerId, region: RegionId, servers: &mut Servers) -> Self {
+        servers.add_load(server, 1);
         Self { server, region, asked: None }
     }
 
     /// Sends the `Follow`, once on each connection.
-    pub fn follow(&mut self, from: Option<Tick>, peers: &mut Peers) {
+    pub fn follow(&mut self, from: Option<Tick>, servers: &mut Servers) {
         let region = self.region;
-        peers.ask_once(self.server, &mut self.asked, || Request::Follow { region, from });
+        servers.ask_once(self.server, &mut self.asked, || Request::Follow { region, from });
     }
 
     /// Makes the next [`Source::follow`] send, whatever went before.
@@ -27,8 +27,8 @@ impl Source {
         self.asked = None;
     }
 
-    pub fn close(&self, peers: &mut Peers) {
-        peers.add_load(self.server, -1);
-        peers.send(self.server, &Request::Unfollow { region: self.region });
+    pub fn close(&self, servers: &mut Servers) {
+        servers.add_load(self.server, -1);
+        servers.send(self.server, &Request::Unfollow { region: self.region });
     }
 }

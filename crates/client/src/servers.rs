@@ -31,7 +31,7 @@ enum State {
 }
 
 #[derive(Clone, Default)]
-struct Peer {
+struct Known {
     state: State,
     preferred: bool,
     shunned_until: Moment,
@@ -40,9 +40,9 @@ struct Peer {
     load: u32,
 }
 
-pub(crate) struct Peers {
+pub(crate) struct Servers {
     verifier: Verifier,
-    peers: Vec<Peer>,
+    known: Vec<Known>,
     /// Makes different clients start from different seats.
     salt: usize,
     changes: u64,
@@ -50,11 +50,11 @@ pub(crate) struct Peers {
     outbox: Vec<(ServerId, Vec<u8>)>,
 }
 
-impl Peers {
+impl Servers {
     pub fn new(world: Arc<World>, options: &Options) -> Self {
-        let peer = |id| Peer { preferred: options.prefer.contains(&id), ..Peer::default() };
+        let known = |id| Known { preferred: options.prefer.contains(&id), ..Known::default() };
         Self {
-            peers: world.server_ids().map(peer).collect(),
+            known: world.server_ids().map(known).collect(),
             salt: (options.client.0 % world.group_size() as u64) as usize,
             verifier: Verifier::new(world),
             changes: 0,
@@ -79,12 +79,12 @@ impl Peers {
     pub fn on_event(&mut self, now: Now, event: LinkEvent) -> Option<(ServerId, Response)> {
         let (LinkEvent::Up(link) | LinkEvent::Down(link) | LinkEvent::Frame(link, _)) = event;
         let Link::Server(server) = link else { return None };
-        let peer = self.peers.get_mut(server.index())?;
+        let known = self.known.get_mut(server.index())?;
         match event {
-            LinkEvent::Down(_) if matches!(peer.state, State::Down) => return None,
-            LinkEvent::Down(_) => peer.state = State::Down,
-            LinkEvent::Up(_) => peer.state = State::Up(Connection(self.changes)),
-            LinkEvent::Frame(..) if now.steady < peer.shunned_until => return None,
+            LinkEvent::Down(_) if matches!(known.state, State::Down) => return None,
+            LinkEvent::Down(_) => known.state = State::Down,
+            LinkEvent::Up(_) => known.state = State::Up(Connection(self.changes)),
+            LinkEvent::Frame(..) if now.steady < known.shunned_until => return None,
             LinkEvent::Frame(_, frame) => match decode(&frame) {
                 Ok(response) => return Some((server, response)),
                 Err(error) => self.shun(now, server, &error),
@@ -95,9 +95,9 @@ impl Peers {
     }
 
     pub fn want(&mut self, now: Now, server: ServerId) {
-        let peer = &mut self.peers[server.index()];
-        if matches!(peer.state, State::Unwanted) {
-            peer.state = State::Connecting(now.steady);
+        let known = &mut self.known[server.index()];
+        if matches!(known.state, State::Unwanted) {
+            known.state = State::Connecting(now.steady);
             self.wanted.push_back(server);
         }
     }
@@ -114,7 +114,7 @@ impl Peers {
     }
 
     pub fn connection(&self, server: ServerId) -> Option<Connection> {
-        match self.peers[server.index()].state {
+        match self.known[server.index()].state {
             State::Up(connection) => Some(connection),
             _ => None,
         }
@@ -122,36 +122,36 @@ impl Peers {
 
     /// Whether it is pointless to wait for an answer from this server.
     pub fn is_lost(&self, now: Now, server: ServerId) -> bool {
-        let peer = &self.peers[server.index()];
-        matches!(peer.state, State::Down) || now.steady < peer.shunned_until
+        let known = &self.known[server.index()];
+        matches!(known.state, State::Down) || now.steady < known.shunned_until
     }
 
     /// Whether a frame to each of the group would now reach all that it can be expected to.
     pub fn reaches_group(&self, now: Now, region: RegionId) -> bool {
-        let servers = &self.world().region(region).servers;
-        let is_coming = |server: &ServerId| match self.peers[server.index()].state {
+        let group = &self.world().region(region).servers;
+        let is_coming = |server: &ServerId| match self.known[server.index()].state {
             State::Connecting(since) => now.steady - since < CONNECT_PATIENCE,
             _ => false,
         };
-        servers.iter().any(|s| self.connection(*s).is_some()) && !servers.iter().any(is_coming)
+        group.iter().any(|s| self.connection(*s).is_some()) && !group.iter().any(is_coming)
     }
 
     /// For a server that sent what no honest one would.
     pub fn shun(&mut self, now: Now, server: ServerId, why: &dyn std::fmt::Display) {
         tracing::debug!(%server, %why, "not listening to a server for a while");
-        self.peers[server.index()].shunned_until = now.steady + SHUN;
+        self.known[server.index()].shunned_until = now.steady + SHUN;
         self.suspect(now, server);
     }
 
     pub fn suspect(&mut self, now: Now, server: ServerId) {
         if !self.is_suspect(now, server) {
-            self.peers[server.index()].suspected_at = Some(now.steady);
+            self.known[server.index()].suspected_at = Some(now.steady);
         }
         self.changes += 1;
     }
 
     pub fn suspected_at(&self, server: ServerId) -> Option<Moment> {
-        self.peers[server.index()].suspected_at
+        self.known[server.index()].suspected_at
     }
 
     pub fn is_suspect(&self, now: Now, server: ServerId) -> bool {
@@ -167,24 +167,23 @@ impl Peers {
         urgent: bool,
         allowed: impl Fn(ServerId) -> bool,
     ) -> Option<ServerId> {
-        let servers = &self.world().region(region).servers;
-        let in_turn = servers.iter().cycle().skip(self.salt);
-        let usable =
-            in_turn.take(servers.len()).filter(|s| allowed(**s) && !self.is_lost(now, **s));
+        let group = &self.world().region(region).servers;
+        let in_turn = group.iter().cycle().skip(self.salt);
+        let usable = in_turn.take(group.len()).filter(|s| allowed(**s) && !self.is_lost(now, **s));
         usable.copied().min_by_key(|server| {
-            let peer = &self.peers[server.index()];
+            let known = &self.known[server.index()];
             let must_wait = urgent && self.connection(*server).is_none();
             (
                 must_wait,
                 self.is_suspect(now, *server),
-                !peer.preferred,
-                peer.load / REGIONS_TOGETHER,
+                !known.preferred,
+                known.load / REGIONS_TOGETHER,
             )
         })
     }
 
     pub fn add_load(&mut self, server: ServerId, regions: i32) {
-        let load = &mut self.peers[server.index()].load;
+        let load = &mut self.known[server.index()].load;
         *load = load.checked_add_signed(regions).expect("only what was followed is dropped");
     }
 
