@@ -186,6 +186,13 @@ impl Commander {
         self.cadence.on_tick(now, block.header().last_tick);
         let doubted = if is_own { self.watches.on_block(block.header(), feeds) } else { vec![] };
         for (tick, event) in block.events() {
+            if let Event::Answered { command: CommandId { agency, .. }, .. } = *event
+                && is_own
+                && self.signers.contains_key(&agency)
+            {
+                let quota = self.world.agencies[agency.index()].commands_max;
+                self.watches.on_answered(region, tick, agency, quota);
+            }
             match *event {
                 Event::Answered { command: id, outcome } if is_own && id.client == self.client => {
                     let answer = |result| Answer { id, result, tick, block: block.clone() };

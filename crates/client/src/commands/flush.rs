@@ -59,7 +59,9 @@ impl Commander {
     fn review_queues(&mut self, aim: Tick, feeds: &mut Feeds, locator: &mut Locator) {
         let mut searches = STALL_SEARCHES_MAX;
         for (key, queue) in &mut self.queues {
-            queue.check_silence(self.watches.seen(queue.place.region), aim, &mut searches);
+            let region = queue.place.region;
+            let crowded = self.watches.crowded(region, key.agency);
+            queue.check_silence(self.watches.seen(region), crowded, aim, &mut searches);
             if let (Some(reach), Target::Entity(id)) = (queue.take_search(), key.target) {
                 locator.ask(Seeker::Commands, id, reach);
             }

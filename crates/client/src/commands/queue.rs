@@ -27,7 +27,8 @@ const SEARCH_TICKS: u32 = 4;
 /// doubles each time, but stays below the life of the copy, so the region is still followed.
 const SILENCE_TICKS: u32 = 4;
 const SILENCE_DOUBLINGS_MAX: u32 = 4;
-const _: () = assert!(SILENCE_TICKS << SILENCE_DOUBLINGS_MAX < COMMANDS_LIFE_TICKS);
+const SILENCE_TICKS_MAX: u32 = SILENCE_TICKS << SILENCE_DOUBLINGS_MAX;
+const _: () = assert!(SILENCE_TICKS_MAX < COMMANDS_LIFE_TICKS);
 
 /// The regions that a command was sent to, each with the tick that its newest copy aimed at.
 #[derive(Default)]
@@ -175,10 +176,20 @@ impl Queue {
     /// Gives up copies that the region has gone past without a word. `seen` is its newest tick.
     /// One that has stalled still has them, but it may not have the entity: ask, once.
     /// Each such search takes one of the `searches` that are left.
-    pub fn check_silence(&mut self, seen: Tick, present: Tick, searches: &mut usize) {
+    ///
+    /// Silence counts from the last tick that was `crowded`. Until then the copies may only have
+    /// been waiting their turn, and more of them would lengthen the wait.
+    pub fn check_silence(
+        &mut self,
+        seen: Tick,
+        crowded: Tick,
+        present: Tick,
+        searches: &mut usize,
+    ) {
         let head = self.pending.front().filter(|_| self.in_flight > 0);
         let Some(aim) = head.and_then(|head| head.copies.newest_aim()) else { return };
-        if seen >= aim.plus(SILENCE_TICKS << self.silences.min(SILENCE_DOUBLINGS_MAX)) {
+        let patience = SILENCE_TICKS << self.silences.min(SILENCE_DOUBLINGS_MAX);
+        if seen >= aim.max(crowded).plus(patience).min(aim.plus(SILENCE_TICKS_MAX)) {
             self.in_flight = 0;
             self.silences += 1;
         } else if seen < aim

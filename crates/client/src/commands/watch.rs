@@ -13,6 +13,16 @@ struct Watch {
     /// While the region is followed, the tick at which to stop.
     until: Option<Tick>,
     reminders: Vec<(Tick, CommandId)>,
+    usage: BTreeMap<AgencyId, Usage>,
+}
+
+/// Of one agency's quota, by any of its clients.
+#[derive(Default)]
+struct Usage {
+    tick: Tick,
+    commands: u32,
+    /// The newest tick that may have had no room for more.
+    crowded: Tick,
 }
 
 #[derive(Default)]
@@ -21,6 +31,23 @@ pub(super) struct Watches(BTreeMap<RegionId, Watch>);
 impl Watches {
     pub fn seen(&self, region: RegionId) -> Tick {
         self.0.get(&region).map_or(Tick(0), |watch| watch.seen)
+    }
+
+    /// The newest tick in which the agency's quota may have kept its commands waiting.
+    pub fn crowded(&self, region: RegionId, agency: AgencyId) -> Tick {
+        let usage = self.0.get(&region).and_then(|watch| watch.usage.get(&agency));
+        usage.map_or(Tick(0), |usage| usage.crowded)
+    }
+
+    /// Counts a command that the region has answered against its agency's quota for that tick.
+    pub fn on_answered(&mut self, region: RegionId, tick: Tick, agency: AgencyId, quota: u32) {
+        let usage = self.0.entry(region).or_default().usage.entry(agency).or_default();
+        let before = if usage.tick == tick { usage.commands } else { 0 };
+        (usage.tick, usage.commands) = (tick, before.saturating_add(1));
+        // Commands are taken by the list, so a tick can be too full well short of the quota.
+        if usage.commands > quota / 2 {
+            usage.crowded = tick;
+        }
     }
 
     /// The clock's aim, or the region's next tick if the clock is that far behind.

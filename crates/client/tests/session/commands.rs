@@ -261,6 +261,22 @@ fn quotas_and_sizes_are_kept_and_a_full_client_pushes_back() {
 }
 
 #[test]
+fn commands_that_wait_behind_their_agencys_quota_are_not_sent_again() {
+    let truck = vec![vehicle(50, 0, Plan::Stop)];
+    let mut bench = Bench::new(row(3, truck, |charter| charter.agencies[0].commands_max = 2));
+    let ids = Vec::from_iter((0..200).map(|_| bench.send(set(TRUCK)).id));
+    bench.run_ticks(5);
+    // They come later and later, until ten ticks' worth is always ahead of the newest.
+    for uplink_ms in (100..=500).step_by(100) {
+        bench.uplink_ms = uplink_ms;
+        bench.run_ticks(3);
+    }
+    bench.finish();
+    bench.assert_applied(&ids);
+    assert_eq!(bench.copies_sent(), ids.len());
+}
+
+#[test]
 fn a_newborn_can_be_commanded_at_once_by_a_slow_clock() {
     let mut bench = parked();
     bench.run_ticks(100);
