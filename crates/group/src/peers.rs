@@ -115,12 +115,15 @@ impl Peers {
         self.peers.entry(server).and_modify(|peer| peer.heard = None);
     }
 
-    pub fn on_pulse(&mut self, from: ServerId, now: Moment, pulse: &Pulse) {
+    /// Returns whether it is this mate's first pulse, or the first to tell how far away it is.
+    pub fn on_pulse(&mut self, from: ServerId, now: Moment, pulse: &Pulse) -> bool {
         fn keep<T>(samples: &mut VecDeque<T>, sample: T) {
             samples.truncate(Peers::SAMPLES - 1);
             samples.push_front(sample);
         }
-        let Some(peer) = self.peers.get_mut(&from) else { return };
+        let Some(peer) = self.peers.get_mut(&from) else { return false };
+        let known = |peer: &Peer| (peer.last_pulse.is_some(), peer.round_trip().is_some());
+        let before = known(peer);
         // Pulses that come in a heap have waited in a queue, and must not push out the true samples.
         if peer.last_pulse.is_some_and(|(_, at)| now - at < Self::PULSE_EVERY / 2)
             && peer.round_trips.len() > 1
@@ -133,6 +136,7 @@ impl Peers {
         if let Some(echo) = pulse.echo_us.filter(|echo| *echo <= now.0) {
             keep(&mut peer.round_trips, now - Moment(echo));
         }
+        known(peer) != before
     }
 
     pub fn pulse(&self, to: ServerId, now: Now, highest: Option<Stamp>) -> Pulse {

@@ -25,7 +25,7 @@ impl Node {
             return self.penalise(link, now.steady, &"an undecodable frame");
         };
         self.peers.on_frame(from, now.steady);
-        if let Some(Err(why)) = pulse.map(|pulse| self.on_pulse(now.steady, from, &pulse, out)) {
+        if let Some(Err(why)) = pulse.map(|pulse| self.on_pulse(now, from, &pulse, out)) {
             self.penalise(link, now.steady, &why);
         }
         while self.budgets.allows(link, now.steady) {
@@ -88,7 +88,7 @@ impl Node {
 
     fn on_pulse(
         &mut self,
-        now: Moment,
+        now: Now,
         from: ServerId,
         pulse: &Pulse,
         out: &mut dyn Outlet,
@@ -100,12 +100,16 @@ impl Node {
             self.unsealed.clear();
             for region in Vec::from_iter(self.replicas.keys().copied()) {
                 let nonce = self.fresh_nonce();
-                self.with_replica(region, now, out, |replica, context| {
+                self.with_replica(region, now.steady, out, |replica, context| {
                     replica.forget_votes(context, nonce)
                 });
             }
         }
-        self.peers.on_pulse(from, now, pulse);
+        // Until the distance is known it counts as none, and a distant leader as late.
+        if self.peers.on_pulse(from, now.steady, pulse) {
+            self.pulse(now, from);
+            self.observe_peers(now);
+        }
         Ok(())
     }
 
@@ -123,6 +127,10 @@ impl Node {
         for mate in Vec::from_iter(self.peers.mates()) {
             self.pulse(now, mate);
         }
+        self.observe_peers(now);
+    }
+
+    fn observe_peers(&mut self, now: Now) {
         for hosted in self.replicas.values_mut() {
             hosted.replica.observe(&self.peers, now);
             hosted.alarm = Moment(0);
