@@ -3,7 +3,8 @@
 //! H6: a released entity is the destination's if the destination accepted it at or before that
 //! tick, and otherwise the source's. The first case is in the destination's own state. For the
 //! second, each border with frozen copies is read at its far side, until they all have their
-//! verdicts or the tick is reached. Nothing else is waited for, and nothing is guessed.
+//! verdicts or the tick is reached. A far side that is in the snapshot gives its verdicts
+//! along with its state. Nothing else is waited for, and nothing is guessed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -49,7 +50,14 @@ pub(crate) struct Part {
     verdicts_for: Option<RegionId>,
 }
 
-/// The verdicts on one border's frozen copies.
+impl Part {
+    /// Whether it takes in the region's verdicts on this neighbour's releases.
+    fn reads(self, neighbour: RegionId) -> bool {
+        self.verdicts_for.is_none_or(|source| source == neighbour)
+    }
+}
+
+/// The verdicts on one border's releases.
 #[derive(Default)]
 struct Verdicts {
     awaited: BTreeSet<u64>,
@@ -59,7 +67,8 @@ struct Verdicts {
 
 impl Verdicts {
     fn note(&mut self, number: u64, verdict: Verdict) {
-        if self.awaited.remove(&number) && verdict == Verdict::Accept {
+        self.awaited.remove(&number);
+        if verdict == Verdict::Accept {
             self.accepted.insert(number);
         }
     }
@@ -111,14 +120,13 @@ impl Snapshots {
             Err(error) => return job.failure = Some(error),
         };
         let tick = checkpoint.id().tick;
-        if let Some(verdicts) = job.verdicts(part) {
-            // A verdict stays in the outbox until the source has settled it and said so.
-            let is_ours = |border: &&BorderState| Some(border.neighbour) == part.verdicts_for;
-            if let Some(border) = checkpoint.borders.iter().find(is_ours) {
-                let newest_first = border.outbox.iter().flat_map(|batch| &batch.verdicts).rev();
-                (0..border.judged).rev().zip(newest_first).for_each(|(n, v)| verdicts.note(n, *v));
-            }
-        } else {
+        // A verdict stays in the outbox until the source has settled it and said so.
+        for border in checkpoint.borders.iter().filter(|border| part.reads(border.neighbour)) {
+            let verdicts = job.borders.entry((border.neighbour, part.region)).or_default();
+            let newest_first = border.outbox.iter().flat_map(|batch| &batch.verdicts).rev();
+            (0..border.judged).rev().zip(newest_first).for_each(|(n, v)| verdicts.note(n, *v));
+        }
+        if part.verdicts_for.is_none() {
             job.mirrors.insert(part.region, Mirror::new(world, checkpoint));
         }
         feeds.add(part.region, Owner::Snapshot(part), Some(tick.next()));
@@ -134,20 +142,20 @@ impl Snapshots {
     ) {
         let Some(job) = self.0.get_mut(&part.ticket) else { return };
         let last = job.tick;
-        if let Some(verdicts) = job.verdicts(part) {
-            for (_, event) in block.events().take_while(|(tick, _)| *tick <= last) {
-                let (from, number, verdict) = match *event {
-                    Event::Arrived { from, number, .. } => (from, number, Verdict::Accept),
-                    Event::Refused { from, number, reason, .. } => {
-                        (from, number, Verdict::Refuse(reason))
-                    }
-                    _ => continue,
-                };
-                if Some(from) == part.verdicts_for {
-                    verdicts.note(number, verdict);
+        for (_, event) in block.events().take_while(|(tick, _)| *tick <= last) {
+            let (from, number, verdict) = match *event {
+                Event::Arrived { from, number, .. } => (from, number, Verdict::Accept),
+                Event::Refused { from, number, reason, .. } => {
+                    (from, number, Verdict::Refuse(reason))
                 }
+                _ => continue,
+            };
+            if part.reads(from) {
+                job.borders.entry((from, part.region)).or_default().note(number, verdict);
             }
-        } else if let Some(mirror) = job.mirrors.get_mut(&part.region)
+        }
+        if part.verdicts_for.is_none()
+            && let Some(mirror) = job.mirrors.get_mut(&part.region)
             && let Err(error) = mirror.apply_until(block, last)
         {
             return job.failure = Some(error);
@@ -216,7 +224,12 @@ impl Job {
                 let tick = frozen.released_at;
                 return self.failure = Some(Error::Inconsistent { region: source, tick });
             }
-            let part = Part { ticket: self.ticket, region: frozen.to, verdicts_for: Some(source) };
+            // Read again after a stall on this side, those ticks could be gone.
+            let state = Part { ticket: self.ticket, region: frozen.to, verdicts_for: None };
+            if self.open.contains(&state) || self.mirrors.contains_key(&frozen.to) {
+                continue;
+            }
+            let part = Part { verdicts_for: Some(source), ..state };
             if self.open.insert(part) {
                 feeds.add(frozen.to, Owner::Snapshot(part), Some(frozen.released_at.next()));
             }
