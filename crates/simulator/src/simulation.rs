@@ -138,16 +138,13 @@ impl Simulation {
         if now <= heals {
             return Ok(None);
         }
-        let health = self.judge.check_health(now, &self.servers);
-        let queueing = self.clients.iter().map(Client::queueing).sum();
-        let bound = RECOVERY_MAX + if health.is_ok() { queueing } else { Duration::ZERO };
-        match health.and_then(|()| self.check_answered()) {
+        match self.check_health() {
             Ok(()) => {
                 let since = *self.healthy_since.get_or_insert(now);
                 Ok((now - since >= HEALTHY_FOR).then_some(since - heals))
             }
-            Err(why) if now - heals > bound => {
-                Err(Failure::new(format!("{} s after the healing, {why}", bound.as_secs())))
+            Err(why) if now - heals > RECOVERY_MAX => {
+                Err(Failure::new(format!("{} s after the healing, {why}", RECOVERY_MAX.as_secs())))
             }
             Err(why) => {
                 tracing::debug!(%why, "not healthy");
@@ -157,7 +154,8 @@ impl Simulation {
         }
     }
 
-    fn check_answered(&mut self) -> Result<(), Failure> {
+    fn check_health(&mut self) -> Result<(), Failure> {
+        self.judge.check_health(self.now, &self.servers)?;
         // Nothing is promised about the entities and commands that a forked region has touched.
         if self.judge.wire.forked().is_some() {
             return Ok(());

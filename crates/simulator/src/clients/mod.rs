@@ -14,7 +14,7 @@ use crate::{
     dice::{Dice, ms},
     judge::{Failure, Judge, require},
     network::{Host, Network, Outbox},
-    stage::{COMMANDING_AGENCIES, Stage},
+    stage::Stage,
     tally::Seen,
 };
 
@@ -45,8 +45,6 @@ pub struct Client {
     pub rests: Moment,
     /// The closing snapshot, until it has come.
     finale: Option<Ticket>,
-    /// Its commands that were unanswered when it sent its last.
-    backlog: usize,
 }
 
 impl Client {
@@ -75,7 +73,6 @@ impl Client {
             next_request: if part == OBSERVER { Moment::NEVER } else { stage.due(Tick(0)) },
             rests: Moment::NEVER,
             finale: None,
-            backlog: 0,
             stage,
             dice,
         };
@@ -107,7 +104,6 @@ impl Client {
         if now >= self.next_request {
             self.request(clocks, judge)
                 .map_err(|error| Failure::new(format!("a client says: {error}")))?;
-            self.backlog = self.session.unresolved();
             let next = now + self.dice.up_to(2 * self.gap);
             self.next_request = if next < self.rests { next } else { Moment::NEVER };
         }
@@ -174,14 +170,6 @@ impl Client {
             let ticket = self.session.snapshot(self.clock.read(now), &regions, None, 10 * PATIENCE);
             (self.finale, self.alarm) = (Some(ticket.expect("regions of the world")), now);
         }
-    }
-
-    /// How long the lowest quota alone could make its last commands wait, in a perfect world.
-    pub fn queueing(&self) -> Duration {
-        let world = &self.stage.world;
-        let commanding = world.agencies.iter().take(COMMANDING_AGENCIES.into());
-        let quota = commanding.map(|agency| agency.commands_max).fold(u32::MAX, u32::min);
-        Duration::from_secs(self.backlog as u64) / quota / world.tick_hz
     }
 
     pub fn check_answered(&self) -> Result<(), Failure> {
