@@ -8,11 +8,17 @@ use std::{collections::BTreeMap, mem, time::Duration};
 use baton_protocol::*;
 use bytes::Bytes;
 
-use crate::dice::{Dice, ms};
+use crate::{
+    clients::ROAMER,
+    dice::{Dice, ms},
+};
 
 /// As the transport's own.
 const SILENCE_MAX: Duration = ms(2_250);
 const REDIAL: Duration = ms(75);
+/// Only the roamer may be cut off for longer than history is kept. So the other clients'
+/// connections can break for this long, are then sound for as long, and so on.
+const LOSSY_SPELL: Duration = ms(500);
 
 /// A machine. Servers come first, by id, and then the clients.
 pub type Host = usize;
@@ -168,7 +174,10 @@ impl Network {
         for late in strays {
             self.deliver(now + self.lanes[from][to].latency + late, to, event.clone());
         }
-        if !lost {
+        let is_spared = !between_servers
+            && from.max(to) != self.servers + ROAMER
+            && now.0 / LOSSY_SPELL.as_micros() as u64 % 2 == 1;
+        if !lost || is_spared {
             self.deliver_in_order(now + delay, from, to, event);
         } else if !between_servers {
             self.close(now, from, to);
