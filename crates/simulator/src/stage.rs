@@ -7,8 +7,7 @@ use baton_region::StandardRules;
 
 use crate::{clock::DAWN_UNIX_US, dice::Dice};
 
-/// The first agencies command, and the rest have the servers. A liar holds its agency's key, and so
-/// can spend that agency's quota: nothing is promised to a rogue about its own commands.
+/// The first agencies command, and the rest have servers. In half the worlds, one does both.
 pub const COMMANDING_AGENCIES: u16 = 3;
 /// The servers have this long to find each other before tick 0.
 const PRELUDE_MS: u64 = 300;
@@ -64,8 +63,9 @@ impl Stage {
             });
             genesis.push(checkpoint);
         }
+        let first_host = COMMANDING_AGENCIES - (servers + count as u16) % 2;
         let server = |(key, n): (&SecretKey, u16)| Server {
-            agency: AgencyId(COMMANDING_AGENCIES + n % agencies),
+            agency: AgencyId(first_host + n % agencies),
             key: key.public(),
             address: String::new(),
         };

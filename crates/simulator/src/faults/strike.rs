@@ -13,6 +13,7 @@ use crate::{
     disk::{Damage, Doom, Image, SimulatedDisk},
     network::{Host, Hosts, Trouble, Weather},
     server::{Memory, Role, Sides},
+    stage::COMMANDING_AGENCIES,
 };
 
 impl Faults {
@@ -136,10 +137,13 @@ impl Faults {
 
     pub(super) fn make_liar(&mut self, victim: Host, delay: Duration, scene: &mut Scene) {
         let liars = scene.servers.iter().filter(|server| matches!(server.role, Role::Liar(_)));
+        // A flood spends its own agency's quota, and nothing is promised to those who do that.
+        let commands = self.stage.world.servers[victim].agency.0 < COMMANDING_AGENCIES;
+        let lies = scenario::Lie::iter().filter(|how| !commands || *how != scenario::Lie::Flood);
         let order = LieOrder {
             // It seeds the liar's own dice.
             fault: self.dice.roll(0..1 << 16),
-            how: self.dice.pick(scenario::Lie::iter()).expect("there are lies"),
+            how: self.dice.pick(lies).expect("there are lies"),
             delay,
             accomplices: liars.chain([&scene.servers[victim]]).map(|server| server.id).collect(),
             target: None,
