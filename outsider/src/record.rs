@@ -55,6 +55,8 @@ pub(crate) enum Fact {
     Lie {
         servers: Vec<ServerId>,
         leader_of: Option<RegionId>,
+        /// The one lie that sends commands under its own agency's key.
+        floods: bool,
         since_us: i64,
         until_us: i64,
     },

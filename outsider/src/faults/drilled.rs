@@ -92,7 +92,8 @@ fn lies(stage: &Stage, seconds: f64) -> Vec<Fault> {
         let mut lie = |who: String, servers, leader_of| {
             let delay = if how == "slow" { "\ndelay_ms = 120" } else { "" };
             let keys = format!("do = \"lie\"\nhow = \"{how}\"\nwho = {{ {who} }}{delay}");
-            let fact = Some(Fact::Lie { servers, leader_of, since_us, until_us });
+            let floods = how == "flood";
+            let fact = Some(Fact::Lie { servers, leader_of, floods, since_us, until_us });
             faults.push(Fault { name: format!("lie: {how}"), at_s, for_s, keys, fact });
         };
         let mut agencies: Vec<_> = (0..world.agencies.len()).collect();

@@ -88,7 +88,7 @@ fn at_fault(record: &Record, chains: &Chains, by_us: i64) -> BTreeSet<ServerId> 
             Fact::Restarted { server, disk: Disk::Old } if entry.unix_us < by_us => {
                 faulty.insert(*server);
             }
-            Fact::Lie { servers, leader_of, since_us, until_us } if *since_us < by_us => {
+            Fact::Lie { servers, leader_of, since_us, until_us, .. } if *since_us < by_us => {
                 faulty.extend(servers);
                 let Some(region) = *leader_of else { continue };
                 // The drill does not say whom it took for the leader. In a stall, that is the

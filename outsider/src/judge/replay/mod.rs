@@ -37,7 +37,7 @@ pub struct Replay<'a> {
     pub handoffs: FxHashMap<EntityId, Vec<(Tick, Tick)>>,
 
     sent: FxHashMap<CommandId, (&'a Command, Sender)>,
-    /// Each agency that was told to lie, with the ticks that may hold what it signed meanwhile.
+    /// Each agency that was told to flood, with the ticks that may hold what it signed meanwhile.
     rogues: Vec<(AgencyId, RangeInclusive<Tick>)>,
     pub applied: FxHashMap<CommandId, (RegionId, Tick)>,
     /// The number of the last command that each client has had applied to each entity.
@@ -183,7 +183,9 @@ impl<'a> Replay<'a> {
 fn rogues(record: &Record) -> Vec<(AgencyId, RangeInclusive<Tick>)> {
     let (world, mut rogues) = (&record.world, Vec::new());
     for entry in &record.entries {
-        let Fact::Lie { servers, since_us, until_us, .. } = &entry.fact else { continue };
+        let Fact::Lie { servers, floods: true, since_us, until_us, .. } = &entry.fact else {
+            continue;
+        };
         // A region that is behind puts what it is sent now into the ticks that it missed.
         let first = world.tick_at(*since_us).minus(COMMANDS_LIFE_TICKS);
         let ticks = first..=world.tick_at(*until_us).plus(COMMANDS_LIFE_TICKS);
