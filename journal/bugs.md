@@ -110,7 +110,7 @@
 - **Found** by seed 3126. Seed 4853 had failed in the same way.
 - **Cause.** A flooding liar holds its agency's key, and spent that agency's quota. The same agency was one of those
   that commanded, and its commands starved. Nothing promises otherwise: the simulator was wrong.
-- **Fix.** The agencies that command have no servers. Every one of their commands must still be answered.
+- **Fix.** No server of an agency that commands may flood. Every one of their commands must still be answered.
 
 ## A liar could keep a replica from ever catching up
 
@@ -221,3 +221,32 @@
 - **Cause.** The test, not the system. Its two colluders were drawn at random and neither was the leader, so they had nothing to
   equivocate about unless the honest leader happened to be deposed. It no longer was.
 - **Fix.** The colluders are the leader and the next seat, and every assertion is as it was. 12 runs of 12 fork, name both, and exit 1.
+
+## The rider of a refused vehicle could never be commanded
+
+- **Found** by seeds 102471, 106582 and 123322, at `d01a806`: commands were unanswered after 15 s.
+- **Cause.** The client was told `Crossing`, and waited at the far side. The vehicle was refused, and no event of
+  that names its riders. It tried the border again every 12 ticks, and the client searched every 84, so each search found it crossing.
+- **Fix.** A command for an entity that is slow to arrive also goes to the region that released it.
+
+## A client at its quota spent half of it on copies
+
+- **Found** by seed 107784, at `d01a806`, which passed only by the extra time that a backlog was then given.
+- **Cause.** A command that had no answer in four ticks was taken for lost, though it was waiting in the pool behind its own
+  agency's. The copy waited behind that, and kept the pool as long as it was. About every other answer was `Replayed`.
+- **Fix.** Silence counts from the last tick in which the agency used over half its quota there. That seed's recovery went from 15.1 s to 7.7.
+- **Test.** `commands_that_wait_behind_their_agencys_quota_are_not_sent_again`.
+
+## A distant leader was deposed in a world's first ticks
+
+- **Found** by seed 107240, at `d01a806`: two honest leaders fell at tick 2 of a calm run, on a 30 ms network.
+- **Cause.** A round trip that is not yet measured counts as none. Measuring one took two regular pulses, and the replicas
+  were told of it only with the next: up to 400 ms in all.
+- **Fix.** A mate's first pulse is answered at once, and its first round trip is used at once.
+
+## A snapshot that outlasted a stall was told `Trimmed`
+
+- **Found** by seed 200057, at `d01a806` with the three fixes above.
+- **Cause.** A snapshot read one region at once, and waited over 4 s for its stalled neighbour. Only then did it learn of a
+  frozen copy, and go back to the first region for the verdict, in ticks that had gone by then.
+- **Fix.** A region's verdicts are noted while its state is read. A snapshot of the whole world now reads nothing twice.

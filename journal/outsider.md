@@ -39,5 +39,13 @@ a region that cannot be reached. All else held.
   say that an entity must be born before `valid_from`. They now start at tick 1; the judge is unchanged.
 - It took any answer to a command that none of its clients had sent for a forgery, and the `flood` lie
   gave thousands, from the flooding agency. That liar evidently holds its agency's key as well as its
-  servers', which no document said. Such an answer is now allowed only for an agency that was told to lie,
+  servers', which no document said. Such an answer is now allowed only for an agency that was told to flood,
   within 100 ticks of its lie, and only if the command had no effect.
+
+Both changes were reviewed by someone who had written neither.
+
+- **From tick 1: as strict.** The old commands broke a documented rule. Only those sent before tick 1 differ, and they can
+  now apply, so there is more for a replay to break.
+- **The flood: it was too wide.** It excused an agency during any of the four lies that an agency tells, and f-1 agencies during
+  the leaders' lies, though only the flood signs commands of its own. It is now the flood alone. The 100 ticks are the life of
+  a signed list, an effect is still a breach, and so is an answer to any of the forger's commands.

@@ -9,8 +9,7 @@ real processes reach few such meetings, and cannot repeat one. So `baton simulat
 Two to five uneven regions on 4 to 14 servers; f is 1 in nine seeds of ten, and otherwise 2 or 3. The limits are so low that
 checkpoints, trimming, recycled segments, holds and quotas all happen within seconds. Faults strike for 4 to 9 s. Then the
 world has 15 s to become healthy, and must stay so for 1.2 s: every region and honest replica on the clock and voting, no old
-release open, every command answered, and a snapshot of the whole world given. A backlog of commands also gets the ticks
-that its quota alone demands: with a quota of 2, draining 135 took most of the 15 s, through nobody's fault.
+release open, every command answered, and a snapshot of the whole world given.
 
 | plot | seeds | what else is demanded |
 | --- | --- | --- |
@@ -38,6 +37,21 @@ many busy threads as cores. The profile is flat: BLAKE3 about 12%, allocation an
   would show each twin the other's signatures, and both would stop voting, so that field is taken out of what they hear.
 - **A blunt planted bug proves little.** Lowering `World::quorum` stopped every region at tick 0. It was caught, for the
   wrong reason, and was replaced with one that shortens only the quorums of certificates.
+
+## Changes to the test itself, reviewed
+
+Each of the first two was reviewed by someone who had not written it.
+
+- **Agencies that command had no servers** (`34bf7ac`). The reason was sound: a flood spends its own agency's
+  quota. But it was **less strict than it should be**. No honest server passed on its own agency's commands any more,
+  which is the usual case and has a budget of its own, and no agency commanded while its server told any of the other lies.
+  Now, in half the worlds, one commanding agency has servers, and they may tell every lie but the flood.
+- **A backlog got extra time, of its length over the quota** (`7eef94f`). **Not as strict, and withdrawn.** It summed all
+  agencies' and regions' commands over the lowest quota, and added that to the whole 15 s. And it hid a bug: about half
+  of the quota went on copies (`bugs.md`). At least three of seeds 100000..129000 passed only by it. The bound is 15 s again.
+- **Losses could cut off the observer** (seed 126773). It and the commander are never to be cut off, and so may not be told
+  `Trimmed`. Yet overlapping losses broke its connections for 6 s, with 2.85 s of history kept, so `Trimmed` was the truth. Their
+  connections now break only in every other half second. Nothing more is excused, and the roamer is spared nothing.
 
 ## Planted bugs
 
