@@ -180,12 +180,9 @@ impl Node {
         let (serial, claims) = (self.serials.next(), mem::take(&mut self.unsealed));
         self.store.flush(serial)?;
         let leaves: Vec<_> = claims.iter().map(Hashable::hash).collect();
-        let per_signature = if cfg!(feature = "signature-per-vote") { 1 } else { usize::MAX };
-        let mut seals = Vec::with_capacity(leaves.len());
-        for leaves in leaves.chunks(per_signature) {
-            let sealed = Seal::all(&self.key, self.world.id(), serial, leaves);
-            self.verifier.remember(Party::Server(self.me), sealed[0].stamp(leaves[0]));
-            seals.extend(sealed);
+        let seals = Seal::all(&self.key, self.world.id(), serial, &leaves);
+        if let Some((seal, leaf)) = seals.first().zip(leaves.first()) {
+            self.verifier.remember(Party::Server(self.me), seal.stamp(*leaf));
         }
         for (claim, seal) in claims.into_iter().zip(seals) {
             self.with_replica(claim.region, now, out, |replica, context| {
