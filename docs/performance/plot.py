@@ -23,6 +23,7 @@ from pathlib import Path
 import matplotlib.pyplot as plt
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
+from matplotlib.lines import Line2D
 from matplotlib.ticker import LogLocator, NullFormatter, StrMethodFormatter
 
 HERE = Path(__file__).parent
@@ -113,14 +114,22 @@ def compare(title: str, rows: Rows, by: str, measures: dict[str, str]) -> Figure
     figure, panels = plt.subplots(1, len(measures), figsize=(8, 3.2))
     figure.suptitle(title)
     variants = list(dict.fromkeys(row[by] for row in rows))
+    commits = list(dict.fromkeys(row["commit"] for row in rows))
+    marks = {
+        commit: {"color": f"C{n}", "marker": "os^Dv"[n % 5]} for n, commit in enumerate(commits)
+    }
     for panel, (measure, label) in zip(panels, measures.items(), strict=True):
         for place, variant in enumerate(variants):
-            runs = column([row for row in rows if row[by] == variant], measure)
-            places = [place + 0.08 * (n - (len(runs) - 1) / 2) for n in range(len(runs))]
-            panel.plot(places, runs, "o", color=BLUE, markersize=5)
+            runs = [row for row in rows if row[by] == variant]
+            for n, (run, value) in enumerate(zip(runs, column(runs, measure), strict=True)):
+                aside = min(0.15, 0.7 / len(runs)) * (n - (len(runs) - 1) / 2)
+                panel.plot(place + aside, value, markersize=5, **marks[run["commit"]])
         panel.set_xticks(range(len(variants)), variants)
         panel.set(title=label, xlabel=by, xlim=(-0.5, len(variants) - 0.5))
         panel.set_ylim(0, 1.1 * panel.get_ylim()[1])
+    if by != "commit":
+        keys = [Line2D([], [], linestyle="", label=name, **mark) for name, mark in marks.items()]
+        figure.legend(handles=keys, loc="outside lower center", ncols=4)
     return figure
 
 
@@ -135,9 +144,9 @@ def baseline(_: str, rows: Rows) -> Figure:
 
 def scaling(_: str, rows: Rows) -> Figure:
     measures = {
-        "handoff_p50_ms": "p50 handoff, ms",
         "handoff_p99_ms": "p99 handoff, ms",
         "cores_per_server": "cores a server",
+        "rss_mb_per_server": "memory a server, MB",
     }
     rows = sorted(rows, key=lambda row: int(row["servers"]))
     return compare("As the world grows: a dot for each run", rows, "servers", measures)
