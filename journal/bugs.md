@@ -250,3 +250,12 @@
 - **Cause.** A snapshot read one region at once, and waited over 4 s for its stalled neighbour. Only then did it learn of a
   frozen copy, and go back to the first region for the verdict, in ticks that had gone by then.
 - **Fix.** A region's verdicts are noted while its state is read. A snapshot of the whole world now reads nothing twice.
+
+## An old stamp made a sound server give up its votes
+
+- **Found** by seed 410358, at `01620f7`. Another of its four was rejoining just then, so the group would have halted.
+- **Cause.** A server that is shown a rollback leapt its serials 71 minutes past the clock. It was then wiped, and a blank disk
+  answers only for serials up to the clock. A blackout made its mates forget the leap, and it rejoined. Later one of them
+  fetched an old block, and showed it a stamp from that.
+- **Fix.** Serials leap only past a life that was itself ahead of the clock. A clock that was fast can still bring this about.
+- **Test.** `a_blank_disk_answers_for_a_life_that_was_shown_its_rollback`.

@@ -8,7 +8,7 @@ use baton_simulator::{Summary, simulate, sweep};
 /// seed away from its bug, so these are a cheap second look, and no substitute for a long sweep.
 const ONCE_FAILED: &[u64] = &[
     161, 187, 215, 608, 1_245, 1_356, 2_346, 2_572, 3_126, 4_853, 4_861, 4_969, 6_764, 8_015,
-    102_471, 106_582, 107_240, 107_784, 123_322, 126_773, 200_057,
+    102_471, 106_582, 107_240, 107_784, 123_322, 126_773, 200_057, 410_358,
 ];
 
 fn pass(seeds: impl IntoIterator<Item = u64>) -> Summary {

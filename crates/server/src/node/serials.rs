@@ -34,7 +34,38 @@ impl Serials {
 
     /// Every replica has been told to forget, because of a stamp with this serial.
     pub fn account_for(&mut self, serial: u64) {
-        let last = serial.max(*self.this_life.end()).saturating_add(LEAP).min(u64::MAX / 2);
+        // Only past a life that was ahead of the clock. A blank disk answers for the serials up to
+        // the clock alone, so any beyond it could later make a sound server forget again.
+        let ours = *self.this_life.end();
+        let last = if serial > ours { serial.saturating_add(LEAP).min(u64::MAX / 2) } else { ours };
         *self = Self { accounted: last, this_life: last + 1..=last };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::Moment;
+
+    use super::*;
+
+    fn at(unix_us: i64) -> Now {
+        Now { steady: Moment(0), unix_us }
+    }
+
+    #[test]
+    fn a_blank_disk_answers_for_a_life_that_was_shown_its_rollback() {
+        let lost = Serials::new(1, false, at(1_000)).next();
+        let mut rolled_back = Serials::new(1, false, at(2_000));
+        assert!(rolled_back.is_forgotten(lost));
+        rolled_back.account_for(lost);
+        assert!(!rolled_back.is_forgotten(lost + 1));
+        assert!(!Serials::new(0, true, at(3_000)).is_forgotten(rolled_back.next()));
+    }
+
+    #[test]
+    fn a_life_with_a_fast_clock_is_accounted_for_whole() {
+        let mut serials = Serials::new(1, false, at(1_000));
+        serials.account_for(9_000);
+        assert!(!serials.is_forgotten(9_500) && serials.next() > 9_500);
     }
 }
