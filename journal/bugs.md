@@ -259,3 +259,8 @@
   fetched an old block, and showed it a stamp from that.
 - **Fix.** Serials leap only past a life that was itself ahead of the clock. A clock that was fast can still bring this about.
 - **Test.** `a_blank_disk_answers_for_a_life_that_was_shown_its_rollback`.
+## The simulator blamed a client for noticing a fork
+
+- **Found** by seed 1025032, in which f+1 colluders fork a region.
+- **Cause.** The test. A client rightly said that the region contradicted its own past, before any honest server had sent the second branch.
+- **Fix.** That one error is allowed for that one region. Everything else is as strict as it was.

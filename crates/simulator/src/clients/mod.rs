@@ -231,8 +231,11 @@ impl Client {
 
     fn on_error(&self, error: Error, judge: &mut Judge) -> Result<(), Failure> {
         let excusable = matches!(error, Error::Trimmed { .. } | Error::TimedOut(_));
+        // Colluders can show a client both branches before any honest server has sent the second.
+        let is_true =
+            matches!(error, Error::Inconsistent { region, .. } if judge.wire.is_doomed(region));
         require!(
-            (self.part == ROAMER && excusable) || judge.wire.forked().is_some(),
+            (self.part == ROAMER && excusable) || is_true || judge.wire.forked().is_some(),
             "the client on host {} is told: {error}",
             self.host
         );

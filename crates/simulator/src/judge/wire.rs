@@ -50,6 +50,10 @@ impl Wire {
         }
     }
 
+    pub fn is_doomed(&self, region: RegionId) -> bool {
+        self.doomed.is_some_and(|(doomed, _)| doomed == region)
+    }
+
     pub fn forked(&self) -> Option<RegionId> {
         self.doomed.filter(|(_, forked)| *forked).map(|(region, _)| region)
     }
