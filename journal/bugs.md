@@ -264,3 +264,11 @@
 - **Found** by seed 1025032, in which f+1 colluders fork a region.
 - **Cause.** The test. A client rightly said that the region contradicted its own past, before any honest server had sent the second branch.
 - **Fix.** That one error is allowed for that one region. Everything else is as strict as it was.
+
+## Three small ones from running scenarios on other machines
+
+- **A server aborted, and did not say why, when its log file was on the full disk too.** Found when rogue-agency.toml, which writes over 8 GB,
+  was given 8. Printing the error panicked. Now a failed write to the log is let go.
+- **Two servers of a run never listened.** That machine picks outgoing ports from 16384 up, and ours were drawn from below 32768, so a client's
+  connection could take one first; clients were seen connecting to themselves there. Ports are now drawn from below the system's own range.
+- **The outsider's judge panicked on one of its own doctored records,** which named an agency that does not exist. It now gives such an agency no quota.

@@ -1,6 +1,6 @@
 //! Logs, on standard error.
 
-use std::io;
+use std::io::{self, Write};
 
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::{filter::Targets, fmt, prelude::*};
@@ -19,7 +19,8 @@ pub struct Logs {
 impl Logs {
     pub fn start(&self, default: LevelFilter) {
         let filter = self.log.clone().unwrap_or_else(|| Targets::new().with_default(default));
-        let lines = fmt::layer().with_writer(io::stderr);
+        // The log may be on the very disk that is full, and complaining of that would panic.
+        let lines = fmt::layer().with_writer(io::stderr).log_internal_errors(false);
         let lines = if self.log_json { lines.json().boxed() } else { lines.boxed() };
         tracing_subscriber::registry().with(lines).with(filter).init();
     }
@@ -29,7 +30,7 @@ impl Logs {
         if self.log_json && tracing::enabled!(tracing::Level::ERROR) {
             tracing::error!("{error:#}");
         } else {
-            eprintln!("error: {error:#}");
+            _ = writeln!(io::stderr(), "error: {error:#}");
         }
     }
 }

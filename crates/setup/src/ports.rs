@@ -1,15 +1,21 @@
 //! Ports for servers on this machine, such that several worlds can run side by side.
 
 use std::{
-    io,
+    fs, io,
     net::{Ipv4Addr, SocketAddr, TcpListener},
     ops::Range,
 };
 
-/// Below where systems pick the ports of outgoing connections, which could otherwise take a
-/// server's port while it restarts.
-const PORTS: Range<u16> = 10_240..32_768;
 const BLOCK: u16 = 64;
+
+/// Below where the system picks the ports of outgoing connections, which could otherwise take a
+/// server's port before it starts.
+fn ports() -> Range<u16> {
+    let outgoing = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok();
+    let lowest = outgoing.and_then(|range| range.split_whitespace().next()?.parse::<u16>().ok());
+    // A system that leaves too few has to be risked.
+    10_240..lowest.filter(|lowest| *lowest >= 12_288).unwrap_or(32_768).min(32_768) / BLOCK * BLOCK
+}
 
 /// Loopback addresses that no other `Ports`, in any process, has while this one lives.
 ///
@@ -24,7 +30,7 @@ pub struct Ports {
 impl Ports {
     /// Up to 63 of them have consecutive ports.
     pub fn reserve(count: usize) -> io::Result<Self> {
-        let mut blocks = Vec::from_iter(PORTS.step_by(BLOCK.into()));
+        let mut blocks = Vec::from_iter(ports().step_by(BLOCK.into()));
         let first = rand::random_range(0..blocks.len());
         blocks.rotate_left(first);
         let (mut addresses, mut claims) = (Vec::new(), Vec::new());

@@ -150,7 +150,8 @@ impl Step<'_, '_> {
     fn grounds_to_refuse(&self, frozen: &Frozen) -> Option<Refusal> {
         let over_quota = |entity: &Entity| {
             let coming = frozen.everyone().filter(|other| other.agency == entity.agency).count();
-            let quota = self.replay.world.agencies[entity.agency.index()].entities_max;
+            let quota =
+                self.replay.world.agencies.get(entity.agency.index()).map_or(0, |a| a.entities_max);
             self.head_count(entity.agency) + coming > quota as usize
         };
         let closed = self.region().closed.contains(frozen.traveller.kind);
