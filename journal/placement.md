@@ -30,8 +30,43 @@ that meet at corners can need six colours, and a group of four has four.
 
 **The default is as few patches as use all servers evenly.** Small patches do not balance a load that
 is known beforehand any better, and in large worlds they do worse, because a patch's share becomes
-smaller than the heaviest region. What they can buy is spreading a hot spot that was not expected; that
-has to be measured on a running world, with `patches_per_server`.
+smaller than the heaviest region. What they might buy is spreading a hot spot that was not expected; the
+last section has a running world's figures.
 
 **A number of servers that 3f+1 divides is worth having.** With 41, an even share takes four patches a
 server, and the borders within a crew fall from 74% to 40%.
+
+## Small patches against large ones, running
+
+`evacuation.toml` for 12 s with `--set world.patches_per_server=N` and two faults: server 5 is paused for the
+seventh second, and server 22 is killed after the tenth. Three runs each, alternately, at commit 8868328, under
+`chrt -r 1`. The 32-core machine was shared with other work (load average 43 to 83). The losers are a setting, so
+they are in that commit and every later one.
+
+CPU is from `/proc`, for each server, over the five calm seconds; the calm p99 is the median of those seconds' own.
+
+| patches a server | **1 (default)** | 2 | 4 |
+| --- | --- | --- | --- |
+| cores, all servers | 6.65, 6.93, 6.91 | 6.99, 6.52, 7.14 | 7.79, 7.08, 7.86 |
+| cores, the hottest | 0.181, 0.189, 0.186 | 0.191, 0.177, 0.199 | 0.215, 0.197, 0.223 |
+| hottest / mean | 1.09, 1.09, 1.07 | 1.09, 1.09, 1.12 | 1.11, 1.11, 1.14 |
+| network over the whole run, MB/s | 145, 147, 148 | 162, 162, 167 | 185, 185, 186 |
+| calm p99 handoff, ms | 60, 83, 67 | 64, 63, 66 | 67, 71, 82 |
+| pause: regions hit, in each run | 6 | 5 | 6 |
+| pause: longest stall, ms | 147, 273, 247 | 127, 125, 200 | 127, 163, 269 |
+| pause: p99 handoff, ms | 154, 256, 263 | 105, 102, 203 | 103, 156, 259 |
+| kill: regions hit, in each run | 4 | 6 | 5 |
+| kill: replaced after, ms | 54, 55, 52 | 56, 54, 61 | 53, 54, 55 |
+| kill: longest stall, ms | 73, 69, 447 | 71, 64, 91 | 75, 68, 67 |
+| kill: p99 handoff, ms | 73, 67, 64 | 80, 65, 82 | 83, 71, 76 |
+| leader changes beyond the regions hit | 0, 0, 6 | 0, 0, 12 | 0, 0, 6 |
+
+**The default stays.** Four patches cost 11% more CPU and 26% more traffic, and their hottest server is hotter. Two cost
+the same CPU as one, within the noise, and 12% more traffic.
+
+**Small patches do not make a failure smaller.** A server leads about five regions however they lie, and those
+are what its failure hits. The 447 ms was not in a region that had lost its leader, for those had another within 52 ms.
+
+**In doubt.** The pause cost less with two patches than with one in all three rounds. We know no reason for it, and the
+same setting ranged from 101 to 168 ms in `fail-over.md`, so it needs a quiet machine before it counts. The traffic was uneven,
+but placement knew how: a hot spot that it did not expect was not tried.
