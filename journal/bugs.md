@@ -272,3 +272,12 @@
 - **Two servers of a run never listened.** That machine picks outgoing ports from 16384 up, and ours were drawn from below 32768, so a client's
   connection could take one first; clients were seen connecting to themselves there. Ports are now drawn from below the system's own range.
 - **The outsider's judge panicked on one of its own doctored records,** which named an agency that does not exist. It now gives such an agency no quota.
+
+## A client kept a queue of stale commands at the servers for ever
+
+- **Found** by simulator seeds 1101792 and 1162762, two in 100,000: commands were still unanswered 15 s after the healing.
+- **Wrong guess.** That the quota of two a tick simply could not drain the backlog in time, and that the test was unfair. Counting the answers
+  showed that over half of the quota went on `NotHere` and `Replayed`.
+- **Cause.** The client sent a full quota in every tick, so a queue that had once formed in the region's pool never shrank. Commands waited in it
+  for twenty ticks, by when their entity had moved on or they had been sent again.
+- **Fix.** The client counts its copies that the region has gone past without answering, and sends that much less. The two seeds now recover in 6 and 10 s.

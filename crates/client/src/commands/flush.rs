@@ -16,15 +16,20 @@ use crate::{
 const STALL_SEARCHES_MAX: usize = 16;
 
 /// What one agency sends to one region.
-#[derive(Default)]
 struct Load {
     list: Vec<Command>,
     bytes: usize,
+    /// How many commands it may hold.
+    room: usize,
 }
 
 impl Load {
-    fn fits(&self, command: &Command, quota: usize) -> bool {
-        self.list.len() < quota
+    fn new(room: usize) -> Self {
+        Self { list: Vec::new(), bytes: 0, room }
+    }
+
+    fn fits(&self, command: &Command) -> bool {
+        self.list.len() < self.room
             && self.bytes + encoded_len(command) + ENVELOPE_BYTES <= COMMANDS_BYTES_MAX
     }
 
@@ -89,15 +94,20 @@ impl Commander {
             }
             let quota = self.world.agencies[key.agency.index()].commands_max as usize;
             for region in queue.haunts() {
-                let load = loads.entry((key.agency, region)).or_default();
-                if let Some(command) = queue.next(aim).filter(|command| load.fits(command, quota)) {
+                let load = loads
+                    .entry((key.agency, region))
+                    .or_insert_with(|| Load::new(self.watches.room(region, key.agency, quota)));
+                if let Some(command) = queue.next(aim).filter(|command| load.fits(command)) {
                     let after = key.replay.and(command.after);
                     load.push(Command { after, ..command.clone() });
                     queue.haunt(region, self.watches.aim(region, by_clock));
                 }
             }
-            let load = loads.entry((key.agency, queue.place.region)).or_default();
-            while let Some(command) = queue.next(aim).filter(|command| load.fits(command, quota)) {
+            let region = queue.place.region;
+            let load = loads
+                .entry((key.agency, region))
+                .or_insert_with(|| Load::new(self.watches.room(region, key.agency, quota)));
+            while let Some(command) = queue.next(aim).filter(|command| load.fits(command)) {
                 let mut command = command.clone();
                 let before = queue.advance(aim);
                 if key.replay.is_none() {
@@ -115,7 +125,9 @@ impl Commander {
         let commands = loads.into_iter().map(|((agency, region), Load { list, .. })| {
             let tick = self.watches.aim(region, aim);
             self.watches.cover(region, tick, feeds);
-            Hashed::new(Commands { region, agency, client, tick, list })
+            let commands = Commands { region, agency, client, tick, list };
+            self.watches.on_sent(&commands);
+            Hashed::new(commands)
         });
         let mut sealed = Vec::new();
         for all in commands.collect::<Vec<_>>().chunk_by(|a, b| a.agency == b.agency) {

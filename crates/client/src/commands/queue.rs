@@ -25,7 +25,7 @@ const HAUNTS_MAX: usize = 3;
 const SEARCH_TICKS: u32 = 4;
 /// The region's ticks, not the clock's, after which an unanswered command counts as lost. It
 /// doubles each time, but stays below the life of the copy, so the region is still followed.
-const SILENCE_TICKS: u32 = 4;
+pub(super) const SILENCE_TICKS: u32 = 4;
 const SILENCE_DOUBLINGS_MAX: u32 = 4;
 const SILENCE_TICKS_MAX: u32 = SILENCE_TICKS << SILENCE_DOUBLINGS_MAX;
 const _: () = assert!(SILENCE_TICKS_MAX < COMMANDS_LIFE_TICKS);

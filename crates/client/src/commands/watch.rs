@@ -1,9 +1,10 @@
 //! Following each region for as long as a copy of a command could turn up in it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use baton_protocol::*;
 
+use super::queue::SILENCE_TICKS;
 use crate::feed::{Feeds, Owner};
 
 #[derive(Default)]
@@ -23,6 +24,8 @@ struct Usage {
     commands: u32,
     /// The newest tick that may have had no room for more.
     crowded: Tick,
+    /// Our copies that the region has yet to answer, oldest first: how many were aimed at each tick.
+    unanswered: VecDeque<(Tick, usize)>,
 }
 
 #[derive(Default)]
@@ -48,6 +51,35 @@ impl Watches {
         if usage.commands > quota / 2 {
             usage.crowded = tick;
         }
+    }
+
+    pub fn on_sent(&mut self, commands: &Commands) {
+        let usage =
+            self.0.entry(commands.region).or_default().usage.entry(commands.agency).or_default();
+        usage.unanswered.push_back((commands.tick, commands.list.len()));
+    }
+
+    /// The region has answered one of our copies, whether or not we still wanted it to.
+    pub fn on_copy_answered(&mut self, region: RegionId, agency: AgencyId) {
+        let unanswered =
+            &mut self.0.entry(region).or_default().usage.entry(agency).or_default().unanswered;
+        if let Some((_, count)) = unanswered.front_mut() {
+            *count -= 1;
+        }
+        unanswered.pop_front_if(|(_, count)| *count == 0);
+    }
+
+    /// How many commands to send in this tick. Sending a full quota while the region has a queue
+    /// of ours would keep the queue for ever, and what waits in it goes stale as entities move on.
+    pub fn room(&mut self, region: RegionId, agency: AgencyId, quota: usize) -> usize {
+        let Some(Watch { seen, usage, .. }) = self.0.get_mut(&region) else { return quota };
+        let Some(Usage { crowded, unanswered, .. }) = usage.get_mut(&agency) else { return quota };
+        let is_lost = |(aim, _): &mut (Tick, usize)| {
+            *seen >= (*aim).max(*crowded).plus(SILENCE_TICKS).min(aim.plus(COMMANDS_LIFE_TICKS))
+        };
+        while unanswered.pop_front_if(is_lost).is_some() {}
+        let overdue = unanswered.iter().take_while(|(aim, _)| aim <= seen).map(|(_, count)| count);
+        (2 * quota).saturating_sub(overdue.sum()).min(quota)
     }
 
     /// The clock's aim, or the region's next tick if the clock is that far behind.
