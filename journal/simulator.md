@@ -38,6 +38,16 @@ many busy threads as cores. The profile is flat: BLAKE3 about 12%, allocation an
 - **A blunt planted bug proves little.** Lowering `World::quorum` stopped every region at tick 0. It was caught, for the
   wrong reason, and was replaced with one that shortens only the quorums of certificates.
 
+## Long sweeps
+
+| commit | seeds | failed |
+| --- | --- | --- |
+| `d01a806` | 100000..129000 | 102471, 106582, 107240, 123322, 126773 |
+| `01620f7` | 400000..424000 | 410358 |
+| `34bd7b5` | 500000..553000 | none |
+
+The slowest recovery in the last took 13.2 s of its 15, in seed 518485.
+
 ## Changes to the test itself, reviewed
 
 Each of the first two was reviewed by someone who had not written it.
