@@ -60,6 +60,8 @@ pub(crate) struct Judge {
     verifier: Verifier,
     /// Regions for which an honest server holds the proof of a fork.
     known_forks: Vec<RegionId>,
+    /// A client has said that the doomed region contradicts itself, which a fork must bear out.
+    pub is_fork_alleged: bool,
     pub tally: Tally,
 }
 
@@ -75,6 +77,7 @@ impl Judge {
             chronicle: Chronicle::new(stage.world.clone()),
             verifier: Verifier::new(stage.world.clone()),
             known_forks: Vec::new(),
+            is_fork_alleged: false,
             tally: Tally::default(),
             stage,
             plot,
@@ -166,6 +169,7 @@ impl Judge {
         if self.wire.forked().is_some() {
             require!(findings.has(Breach::Fork), "the audit has missed the fork");
         } else {
+            require!(!self.is_fork_alleged, "a client has blamed a region that never forked");
             check_findings(&findings)?;
         }
         if self.plot == Plot::Calm {
