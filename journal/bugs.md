@@ -280,4 +280,5 @@
   showed that over half of the quota went on `NotHere` and `Replayed`.
 - **Cause.** The client sent a full quota in every tick, so a queue that had once formed in the region's pool never shrank. Commands waited in it
   for twenty ticks, by when their entity had moved on or they had been sent again.
-- **Fix.** The client counts its copies that the region has gone past without answering, and sends that much less. The two seeds now recover in 6 and 10 s.
+- **Fix.** The client counts its copies that the region has gone past without answering, and sends that much less while
+  any are being wasted. (Without that last condition it also throttled a distant client, which a test caught.)

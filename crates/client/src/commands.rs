@@ -195,7 +195,7 @@ impl Commander {
             }
             match *event {
                 Event::Answered { command: id, outcome } if is_own && id.client == self.client => {
-                    self.watches.on_copy_answered(region, id.agency);
+                    self.watches.on_copy_answered(region, tick, id.agency, outcome);
                     let answer = |result| Answer { id, result, tick, block: block.clone() };
                     match outcome {
                         Outcome::Applied(on) => self.on_applied(now, answer(Ok(on)), updates),

@@ -26,6 +26,8 @@ struct Usage {
     crowded: Tick,
     /// Our copies that the region has yet to answer, oldest first: how many were aimed at each tick.
     unanswered: VecDeque<(Tick, usize)>,
+    /// The newest tick in which one of them came to nothing.
+    wasted: Option<Tick>,
 }
 
 #[derive(Default)]
@@ -60,9 +62,18 @@ impl Watches {
     }
 
     /// The region has answered one of our copies, whether or not we still wanted it to.
-    pub fn on_copy_answered(&mut self, region: RegionId, agency: AgencyId) {
-        let unanswered =
-            &mut self.0.entry(region).or_default().usage.entry(agency).or_default().unanswered;
+    pub fn on_copy_answered(
+        &mut self,
+        region: RegionId,
+        tick: Tick,
+        agency: AgencyId,
+        outcome: Outcome,
+    ) {
+        let Usage { unanswered, wasted, .. } =
+            self.0.entry(region).or_default().usage.entry(agency).or_default();
+        if matches!(outcome, Outcome::TryAgain(_) | Outcome::Rejected(Rejection::Replayed)) {
+            *wasted = Some(tick);
+        }
         if let Some((_, count)) = unanswered.front_mut() {
             *count -= 1;
         }
@@ -73,11 +84,17 @@ impl Watches {
     /// of ours would keep the queue for ever, and what waits in it goes stale as entities move on.
     pub fn room(&mut self, region: RegionId, agency: AgencyId, quota: usize) -> usize {
         let Some(Watch { seen, usage, .. }) = self.0.get_mut(&region) else { return quota };
-        let Some(Usage { crowded, unanswered, .. }) = usage.get_mut(&agency) else { return quota };
+        let Some(Usage { crowded, unanswered, wasted, .. }) = usage.get_mut(&agency) else {
+            return quota;
+        };
         let is_lost = |(aim, _): &mut (Tick, usize)| {
             *seen >= (*aim).max(*crowded).plus(SILENCE_TICKS).min(aim.plus(COMMANDS_LIFE_TICKS))
         };
         while unanswered.pop_front_if(is_lost).is_some() {}
+        // Copies that are late and do no harm may only be far away.
+        if wasted.is_none_or(|wasted| seen.since(wasted) > 4 * SILENCE_TICKS) {
+            return quota;
+        }
         let overdue = unanswered.iter().take_while(|(aim, _)| aim <= seen).map(|(_, count)| count);
         (2 * quota).saturating_sub(overdue.sum()).min(quota)
     }
