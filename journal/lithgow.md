@@ -39,6 +39,22 @@ A third was lost when the machine's disk filled: a run needs about 3.5 GB, of wh
 Not explained: the 115 leader changes, the tick lag's tail, and the residents held with no fault. The load may account for all
 three; the run should be repeated on a quiet machine. Nor have we looked into why the servers write so much.
 
+### Again, at 67463ae
+
+The same drill in a release build, with a load average that fell from 90 to 45. Both audits passed, over 3,584 ticks, and proved
+servers 0 and 4 liars and nobody else. The watch showed all 10,000 at 3,478 of 3,478 ticks, with no region stale. The residents'
+outcomes, the 12,195 entities and the 20,903 commands, acknowledged and applied, were as above.
+
+| | |
+| --- | --- |
+| handoffs done; refused; left open | 52,041; 0; 0 |
+| most residents held at borders at once | 1,807 |
+| the liars' acts | 163,951 |
+| handoff p50, p99 | 66 ms, 9.3 s |
+| tick lag p50, p99; healing of the split | 6 ms, 217 ms; 1.1 s |
+| leader changes | 74 |
+| servers' cores, memory, network, disk | 0.92, 903 MB, 32 MB/s, 47 MB/s |
+
 ## How gateways get a drilled world
 
 Liars must stay out of `baton serve`, and a scenario's own `[world]` is rows and columns, with agencies that have no names.

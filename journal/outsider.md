@@ -49,3 +49,27 @@ Both changes were reviewed by someone who had written neither.
 - **The flood: it was too wide.** It excused an agency during any of the four lies that an agency tells, and f-1 agencies during
   the leaders' lies, though only the flood signs commands of its own. It is now the flood alone. The 100 ticks are the life of
   a signed list, an effect is still a breach, and so is an answer to any of the forger's commands.
+
+## The last check
+
+By someone who had written none of Baton, nor of this check, in a fresh clone.
+
+**The documents.** `make demo` and the README's example ran as written. So did joining, and `operating.md`'s rolling restart,
+replaced disk, lost quorum, two lost disks with `trust-disk`, and the recording of proof, on four servers with an empty map.
+What needs root or systemd was not run, nor a full disk or a frozen border, which have tests of their own.
+
+**The promises, listed afresh** from the README, `promises.md`, `limits.md` and `gateway.md`. All six, and those about commands
+and restarts, are checked. These were neither checked nor said to be unchecked, and are now in the README's second table: the halt
+after more than f lost disks; SIGTERM, health and metrics; a watch across a restart of its gateway; that liars cannot inflate
+a status; the five minutes of an `unknown` command; the gateway's limits, and its refusal of other sites.
+
+**Three changes to tests, reviewed.**
+
+- **An unknown agency has no quota (`af28b07`): as strict.** Nothing differs for an agency that exists. An entity of any other
+  is now a breach when it arrives, where the judge used to panic. Its refusal as `Full` would pass, but it can only have got such
+  an agency by an earlier breach.
+- **The colluders of a fork include the leader (`afa6428`): as strict.** They are still f+1, and every assertion is as it was.
+  If servers 0 and 1 ever stop being that region's leader and its mate, there is no fork and the test fails.
+- **The simulator excuses `Inconsistent` for the doomed region (`b872288`): right, but too wide.** Seed 1025032, replayed at
+  `afa6428` with the excuse, does fork after the client has said so. But the excuse held even if no fork ever came, and so would
+  have hidden a client's false alarm. Since `4761f8e` such a run fails.

@@ -56,7 +56,7 @@ Each of the first two was reviewed by someone who had not written it.
   quota. But it was **less strict than it should be**. No honest server passed on its own agency's commands any more,
   which is the usual case and has a budget of its own, and no agency commanded while its server told any of the other lies.
   Now, in half the worlds, one commanding agency has servers, and they may tell every lie but the flood.
-- **A backlog got extra time, of its length over the quota** (`7eef94f`). **Not as strict, and withdrawn.** It summed all
+- **A backlog got extra time, of its length over the quota** (`8308ec9`). **Not as strict, and withdrawn.** It summed all
   agencies' and regions' commands over the lowest quota, and added that to the whole 15 s. And it hid a bug: about half
   of the quota went on copies (`bugs.md`). At least three of seeds 100000..129000 passed only by it. The bound is 15 s again.
 - **Losses could cut off the observer** (seed 126773). It and the commander are never to be cut off, and so may not be told
