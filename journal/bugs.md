@@ -282,3 +282,11 @@
   for twenty ticks, by when their entity had moved on or they had been sent again.
 - **Fix.** The client counts its copies that the region has gone past without answering, and sends that much less while
   any are being wasted. (Without that last condition it also throttled a distant client, which a test caught.)
+
+## A liar kept the lead by losing every first round
+
+- **Found** by simulator seeds 2069317 and 2092043, both with two pairs of twins at f = 2: the region committed about once a second, for good.
+- **Cause.** The leader showed its block to just enough mates for a lock and no commit. The next proposer had to propose it again, and a block's builder
+  leads the next height. Those mates had had it on time, so they held nothing against the leader, and it all happened again.
+- **Fix.** After a height that the leader kept only through a later round, its next proposal is refused. It should also end the second
+  stall after a leader's machine is lost, above; that was not measured again.

@@ -22,6 +22,8 @@ pub(crate) struct Watch {
     doublings: u32,
     calm_since: Option<Moment>,
     convicted: bool,
+    /// Its last block was committed only when someone else proposed it again.
+    was_carried: bool,
 }
 
 impl Watch {
@@ -32,6 +34,7 @@ impl Watch {
             doublings: 0,
             calm_since: None,
             convicted: false,
+            was_carried: false,
         }
     }
 
@@ -51,11 +54,17 @@ impl Watch {
     /// When to give up on the proposer of `round`, who could have proposed at `expected`.
     pub fn deadline(&self, turn: &Turn, round: Round, expected: Moment) -> Moment {
         match round.0 {
-            0 if self.convicted => Moment(0),
+            0 if self.convicted || self.was_carried => Moment(0),
             0 => expected + turn.allowance() + self.credit(turn).saturating_sub(self.debt),
             // Tendermint ends only if its timeouts keep growing.
             later => expected + (turn.allowance() + self.credit(turn)) * later.min(1_000),
         }
+    }
+
+    /// The leader's own block was committed in this round, so it leads the next height too. If it
+    /// had lost round 0 it is refused there, or a liar could keep the lead by losing every time.
+    pub fn on_reelected(&mut self, round: Round) {
+        self.was_carried = round > Round(0);
     }
 
     /// Books the leader's block for one height, which came `delay` after it could have.
@@ -75,7 +84,9 @@ impl Watch {
 
     /// Whether to refuse a block that has just been booked with this delay.
     pub fn has_had_enough(&self, turn: &Turn, delay: Duration) -> bool {
-        self.convicted || (delay > turn.allowance() && self.debt >= self.credit(turn))
+        self.convicted
+            || self.was_carried
+            || (delay > turn.allowance() && self.debt >= self.credit(turn))
     }
 
     /// The leader is proven to have lied at `height`. Returns whether that is news.

@@ -72,7 +72,7 @@ impl Chain {
             ticks: inputs.ticks.len() as u32,
         };
         self.supply.on_commit(&self.region, inputs);
-        self.review_term(turn, &commit.header);
+        self.review_term(turn, commit);
         self.begin_height_after(turn.now, commit);
         if let Some(capture) = committed.checkpoint {
             turn.emit(Effect::Capture(capture));
@@ -90,14 +90,19 @@ impl Chain {
     }
 
     /// A new leader begins its term. One that keeps it answers for a block that we gave up on.
-    fn review_term(&mut self, turn: &mut Turn, header: &Header) {
+    fn review_term(&mut self, turn: &mut Turn, commit: &Commit) {
+        let header = &commit.header;
         if header.leader != self.ballot.leader {
             self.leader_changes += 1;
             self.watch.begin_term(turn.now, header.height);
             self.supply.begin_term(turn.now);
             turn.took(Path::LeaderChanged);
-        } else if self.voting.as_ref().is_some_and(|voting| voting.missed_leader) {
-            self.watch.book(turn, turn.now - self.expected(turn, self.began, header.first_tick));
+        } else {
+            self.watch.on_reelected(commit.certificate.round);
+            if self.voting.as_ref().is_some_and(|voting| voting.missed_leader) {
+                self.watch
+                    .book(turn, turn.now - self.expected(turn, self.began, header.first_tick));
+            }
         }
     }
 
