@@ -290,3 +290,10 @@
   leads the next height. Those mates had had it on time, so they held nothing against the leader, and it all happened again.
 - **Fix.** After a height that the leader kept only through a later round, its next proposal is refused. It should also end the second
   stall after a leader's machine is lost, above; that was not measured again.
+
+## A leader that equivocated could be deposed and leave no evidence
+
+- **Found** by the drill of the made-up town, in which one agency tells five lies at once. Once, nobody was convicted.
+- **Cause**, from reading: that run's logs were not kept. Two proposals were compared only when a mate prevoted the other. If the blocks also lacked
+  proofs nobody prevoted either, and the leader's two stories never met.
+- **Fix.** A replica that sees a round fail passes on whatever its proposer said in it.

@@ -104,6 +104,13 @@ impl Chain {
             self.send_grounds(turn, &claim);
         }
         turn.tell_group(Message::Claim(signed.clone()));
+        // The round has failed. If its proposer told mates different things, this brings them together.
+        if current && claim.kind == ClaimKind::Precommit && claim.value.is_none() {
+            let proposer = (turn.me.proposer(self.ballot.leader, claim.round), claim.round);
+            let said =
+                self.ballot.claims.iter().filter(|held| (held.seat, held.claim.round) == proposer);
+            said.for_each(|held| turn.tell_group(Message::Claim(held.clone())));
+        }
         let proposed = claim.value.filter(|_| current && is_proposal(&claim));
         if let Some((block, _)) = proposed.and_then(|value| self.ballot.block(value)) {
             turn.tell_group(Message::Block(block.clone()));
