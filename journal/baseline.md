@@ -1,0 +1,22 @@
+# The baseline
+
+The baseline is **`d4a333e`**, the first commit that did the main job from start to finish: real servers, signatures, TLS and syncs,
+and an audit of every tick. Each of its three runs of `baton run scenarios/evacuation.toml` exited 0, with no handoff open and
+no command lost or unanswered. They alternated with three of `8868328`, as release builds on an otherwise idle 32-core virtual machine.
+
+| three runs each | `d4a333e` | `8868328` |
+| --- | --- | --- |
+| p50 handoff, ms | 59.1, 59.7, 59.8 | 53.7, 53.6, 53.5 |
+| **p99 handoff, ms** | 64.5, 64.8, 68.9 | 57.6, 57.6, 57.6 |
+| p99.9 handoff, ms | 67.7, 67.7, 175.3 | 59.4, 59.7, 102.6 |
+| p99 tick lag, ms | 14.5, 14.9, 18.6 | 7.6, 7.6, 7.6 |
+| p99 command, ms | 81.8, 81.5, 95.8 | 77.3, 76.8, 77.0 |
+| **cores** | 6.32, 6.12, 6.21 | 5.44, 5.37, 5.21 |
+| memory, MB | 2,096, 2,092, 2,099 | 2,733, 2,721, 2,722 |
+| network, MB/s | 136, 136, 138 | 147, 147, 147 |
+| disk, MB/s | 815, 817, 819 | 191, 191, 191 |
+| bounds missed, of 13 | 2, 2, 3 | 0, 0, 0 |
+
+The baseline missed the bounds on cores and on commands every time, and the one on p99.9 handoff once.
+By medians, p99 handoff has fallen by 11% and cores by 14%. One tick of any handoff, 50 ms, is fixed: what lies above it has halved.
+Memory has risen by 30% and traffic by 8%. The third run of both commits had a long tail, whose cause was not looked for.
