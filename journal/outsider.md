@@ -73,3 +73,22 @@ a status; the five minutes of an `unknown` command; the gateway's limits, and it
 - **The simulator excuses `Inconsistent` for the doomed region (`b872288`): right, but too wide.** Seed 1025032, replayed at
   `afa6428` with the excuse, does fork after the client has said so. But the excuse held even if no fork ever came, and so would
   have hidden a client's false alarm. Since `4761f8e` such a run fails.
+
+**The runs**, each with 45 s of faults. Seed 28 was `make outsider`; the rest used a release build. Every third seed has f = 2.
+
+| commit | seeds | result |
+| --- | --- | --- |
+| `67463ae` | 21, 22, 23, 24 | all 41 promises held |
+| `3ec4c02` | 25, 26, 27 | all held |
+| `f9d70fb` | 28 | **failed**: C4, in 1 of 16,989 cases. All 19 doctorings of its record were caught |
+| `f00a1a9` | 29 | **failed**: C2, in 9 of 47,455 cases |
+| `f00a1a9` | 30, 31 | all held |
+
+- **Seed 28: the judge was wrong.** A boarding was rejected as `Impossible`. Commands come before wakes, and the vehicle had just
+  gone past the region's corner, to 100.45 m from the person. The judge moved it back inside, to 98.75 m. The region and the audit
+  both measure to where it is. With the judge doing so too, the same record passes and every doctoring is still caught.
+- **Seed 29: the client gave the wrong reason for a failure.** Nine commands were rejected as `Impossible`, which raises the mark.
+  Their entities crossed, and resent copies were rejected as `Replayed` in the next region. The client keeps whichever
+  rejection it reads first, and reported `Replayed`. None of the nine took effect, and none was overtaken.
+
+Neither was mended at `f00a1a9`.
