@@ -128,7 +128,9 @@ impl Auditor {
         let checked = self.checked.unwrap_or_default();
         let handoffs = self.finish_regions();
         let (mut entities, mut logs) = (0, vec![self.log]);
-        let commands = self.ledgers.finish(self.coverage, &mut logs);
+        let end = |region: &Region| region.span().map_or(Tick(0), |span| span.end);
+        let ends: Vec<_> = self.regions.iter().map(end).collect();
+        let commands = self.ledgers.finish(self.coverage, &ends, &mut logs);
         let [mut checkpoints, mut snapshots, mut deliveries] = Default::default();
         for region in self.regions {
             let [served_checkpoints, served_snapshots] = region.served.tallies();

@@ -69,9 +69,10 @@ impl Ledgers {
         });
     }
 
-    pub fn finish(self, coverage: Coverage, logs: &mut Vec<Log>) -> CommandCounts {
+    pub fn finish(self, coverage: Coverage, ends: &[Tick], logs: &mut Vec<Log>) -> CommandCounts {
         let mut total = CommandCounts::default();
-        for ledger in self.0 {
+        for mut ledger in self.0 {
+            ledger.ends = ends.to_vec();
             let (counts, log) = ledger.finish(coverage);
             total.offered += counts.offered;
             total.acknowledged += counts.acknowledged;
@@ -99,6 +100,8 @@ struct Ledger {
     replays: FxHashMap<CommandId, u32>,
     /// and those whose sender was told that the command had been applied.
     replays_acknowledged: Vec<(CommandId, Site)>,
+    /// Once the recording is over, each region's last tick in it.
+    ends: Vec<Tick>,
     counts: CommandCounts,
     log: Log,
 }
@@ -274,6 +277,12 @@ impl Ledger {
 
     fn report_lost(&mut self, id: CommandId, site: Site) {
         self.counts.lost += 1;
+        let end = site.region.and_then(|region| self.ends.get(region.index()));
+        if end.is_some_and(|end| site.tick > Some(*end)) {
+            // The region may have lost it, or whoever recorded may have fallen behind. It is no pass.
+            let message = format_args!("{} was acknowledged after the recording ends", name(id));
+            return self.log.report(Breach::Uncheckable, site, message);
+        }
         let message = format_args!("{} was acknowledged there, and is not in that tick", name(id));
         self.log.report(Breach::LostCommand, site, message);
     }

@@ -45,6 +45,20 @@ fn tell(doctor: &mut Doctor, command: CommandId, fate: Option<Fate>) {
 }
 
 #[test]
+fn an_acknowledgement_past_the_end_of_the_recording_is_no_pass() {
+    let mut doctor = Doctor::new();
+    let Applied { id: command, answer, .. } = a_set(&doctor);
+    tell(
+        &mut doctor,
+        command,
+        Some(Fate::Applied { region: answer.region, tick: Tick(1_000_000) }),
+    );
+    let findings = doctor.audit();
+    assert!(!findings.ok && findings.commands.lost == 1);
+    assert!(findings.violations.iter().all(|found| found.kind == Breach::Uncheckable));
+}
+
+#[test]
 fn a_lost_command() {
     let mut doctor = Doctor::new();
     let Applied { answer, effect, .. } = a_set(&doctor);
