@@ -91,4 +91,5 @@ a status; the five minutes of an `unknown` command; the gateway's limits, and it
   Their entities crossed, and resent copies were rejected as `Replayed` in the next region. The client keeps whichever
   rejection it reads first, and reported `Replayed`. None of the nine took effect, and none was overtaken.
 
-Neither was mended at `f00a1a9`.
+Neither was mended at `f00a1a9`. A trial build of it, whose client keeps the rejection of the earliest tick, passed seeds 33 and 34.
+Seed 32 **failed** as 28 had (100.82 m, against the judge's 99.80), and likewise passes once the judge measures to where the vehicle is.
