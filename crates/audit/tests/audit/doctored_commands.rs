@@ -47,7 +47,9 @@ fn tell(doctor: &mut Doctor, command: CommandId, fate: Option<Fate>) {
 #[test]
 fn an_acknowledgement_past_the_end_of_the_recording_is_no_pass() {
     let mut doctor = Doctor::new();
-    let Applied { id: command, answer, .. } = a_set(&doctor);
+    let Applied { id: command, answer, effect } = a_set(&doctor);
+    doctor.replace(&answer, []);
+    doctor.replace(&effect, []);
     tell(
         &mut doctor,
         command,
@@ -55,7 +57,8 @@ fn an_acknowledgement_past_the_end_of_the_recording_is_no_pass() {
     );
     let findings = doctor.audit();
     assert!(!findings.ok && findings.commands.lost == 1);
-    assert!(findings.violations.iter().all(|found| found.kind == Breach::Uncheckable));
+    let found = |kind| findings.violations.iter().any(|violation| violation.kind == kind);
+    assert!(found(Breach::Uncheckable) && !found(Breach::LostCommand));
 }
 
 #[test]
