@@ -223,9 +223,17 @@ impl Commander {
     }
 
     fn on_rejected(&mut self, now: Now, answer: Answer, updates: &mut Updates) {
-        let Some(copies) = self.dequeue(&answer) else { return };
         let id = answer.id;
-        self.doubts.insert(id, Doubt { answer, copies });
+        if let Some(copies) = self.dequeue(&answer) {
+            self.doubts.insert(id, Doubt { answer, copies });
+        } else if let Some(doubt) = self.doubts.get_mut(&id)
+            && answer.tick < doubt.answer.tick
+        {
+            // Regions' blocks come in any order, and the first copy's answer has the true reason.
+            doubt.answer = answer;
+        } else {
+            return;
+        }
         self.review(now, id, updates);
     }
 
