@@ -86,7 +86,11 @@ impl Step<'_, '_> {
             Action::Alight => aboard,
             Action::Steer(_) | Action::Drive { .. } => !aboard,
             Action::Board { vehicle } => self.region().live.get(vehicle).is_some_and(|vehicle| {
-                let [a, b] = [entity, vehicle].map(|e| self.replay.position(self.here, e));
+                // Commands come before wakes, so one that is free may just have left the region.
+                let [a, b] = [entity, vehicle].map(|e| match e.status {
+                    Status::Free => self.replay.along(&e.motion, self.replay.tick),
+                    _ => self.replay.position(self.here, e),
+                });
                 !aboard
                     && entity.kind == Kind::Person
                     && matches!(vehicle.kind, Kind::Vehicle | Kind::Aircraft)
