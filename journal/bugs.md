@@ -297,3 +297,15 @@
 - **Cause**, from reading: that run's logs were not kept. Two proposals were compared only when a mate prevoted the other. If the blocks also lacked
   proofs nobody prevoted either, and the leader's two stories never met.
 - **Fix.** A replica that sees a round fail passes on whatever its proposer said in it.
+
+## A client gave the wrong reason for a failure
+
+- **Found** by the independent check, seed 29. Nine commands were rejected as `Impossible`, and their sender was told `Replayed`.
+- **Cause.** A resent copy had been rejected in the next region, and that region's block came first.
+- **Fix.** While a rejection is in doubt, one from an earlier tick replaces it. It has no test of its own yet.
+
+## The audit called a command lost that it had merely not reached
+
+- **Found** when the whole exercise was tried on one machine, and the observers fell half a minute behind the commanders.
+- **Fix.** An acknowledgement past the end of a region's recording still counts as lost and still fails the run, but as one that could not be checked.
+  Nobody but its author has read this change to the checker (`6313bd9`).

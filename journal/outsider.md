@@ -93,3 +93,5 @@ a status; the five minutes of an `unknown` command; the gateway's limits, and it
 
 Neither was mended at `f00a1a9`. A trial build of it, whose client keeps the rejection of the earliest tick, passed seeds 33 and 34.
 Seed 32 **failed** as 28 had (100.82 m, against the judge's 99.80), and likewise passes once the judge measures to where the vehicle is.
+
+Both mends are in `0b7baf5`. The judge's was read by someone other than its author, and is as strict: it is the same test, with the vehicle where it really is.

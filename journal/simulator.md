@@ -89,3 +89,21 @@ A signature's binding is tested by a liar that passes off two true votes from di
 - `trust_disk`, and more than f forgotten disks.
 - A forked region's entities: after a fork, the audit is asked only to find the fork. And colluders who certify two streams, but
   never show two headers for one tick or height, could still stall a neighbour whose replicas have read different ones.
+
+## Sweeps of 100,000
+
+Each took about 90 s on 160 cores. Every kind of fault, lie and path of recovery was reached in each 5,000; the rarest, a rejected checkpoint, 91 times in the last sweep.
+
+| commit | seeds | failed |
+| --- | --- | --- |
+| `afa6428` | 1000000..1100000 | 15, of five kinds; all pass at `3ec4c02` |
+| just before `b872288` | 1100000..1200000 | 2; they pass with `3ec4c02`, as does the whole range |
+| `ece8ab3` | 2000000..2100000 | 2; they pass at `774ed55`, as does the whole range |
+| `774ed55` | 3000000..3100000 (5,000 were not collected) | **3024556, 3085631, 3090814** |
+| `f00a1a9` | 4000000..4100000 | **4014877, 4088756** |
+
+**The last five are not fixed.** In each, commands are still unanswered 15 s after the healing, and no promise is broken. The three that were looked into have a quota
+of two commands a tick at 10 Hz, and a backlog that is still draining. Two still waste much of it on `NotHere`, `OutOfOrder` and `Replayed`. In 3090814 nearly all of it
+does useful work by the end, with 119 left, so that seed may ask more than any client could do; a bound that counts only the ticks in which quota was wasted would be fair to both.
+
+Three changes to the tests have had no second reader: `3680376`, `2e689d2` and `37908be`.
