@@ -13,7 +13,7 @@ mod stop;
 mod view;
 mod world_path;
 
-use std::{io, process::ExitCode};
+use std::process::ExitCode;
 
 use clap::Parser;
 
@@ -50,10 +50,6 @@ fn main() -> ExitCode {
         tracing::warn!("cannot raise the limit on open files: {error}");
     }
     command.run().unwrap_or_else(|error| {
-        // As in `baton watch 0 | head`: the reader has all that it wants.
-        if error.downcast_ref().is_some_and(|e: &io::Error| e.kind() == io::ErrorKind::BrokenPipe) {
-            return ExitCode::SUCCESS;
-        }
         logs.last_words(&error);
         ExitCode::from(2)
     })

@@ -17,17 +17,28 @@ pub struct Output {
 }
 
 impl Output {
+    /// Says whether anyone is still reading. A reader that has gone, as `head` does, is no failure,
+    /// and must not change the command's answer.
+    pub fn show(&self, result: &(impl Serialize + Display)) -> io::Result<bool> {
+        match self.write(result) {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
+            written => written.map(|()| true),
+        }
+    }
+
     /// In text, tabs line up as columns.
-    pub fn show(&self, result: &(impl Serialize + Display)) -> io::Result<()> {
+    fn write(&self, result: &(impl Serialize + Display)) -> io::Result<()> {
         let mut out = BufWriter::new(io::stdout().lock());
         if self.json {
             serde_json::to_writer(&mut out, result)?;
             writeln!(out)?;
-            return out.flush();
+        } else {
+            let mut columns = TabWriter::new(&mut out).minwidth(0).padding(2);
+            write!(columns, "{result}")?;
+            // This flushes only as far as `out`.
+            columns.flush()?;
         }
-        let mut columns = TabWriter::new(out).minwidth(0).padding(2);
-        write!(columns, "{result}")?;
-        columns.flush()
+        out.flush()
     }
 }
 

@@ -50,16 +50,16 @@ impl Watch {
             let block = blocks.next(self.connection.timeout)?;
             let wanted = block.ticks.iter().filter(|(tick, _)| Some(*tick) >= self.from);
             for (tick, events) in wanted.take(left.try_into().unwrap_or(usize::MAX)) {
-                self.output.show(&TickView {
+                let view = TickView {
                     region: self.region,
                     tick: *tick,
                     height: block.header().height,
                     header: block.header().hash(),
-                    events: events
-                        .iter()
-                        .map(|event| EventView::new(client.world(), event))
-                        .collect(),
-                })?;
+                    events: events.iter().map(|it| EventView::new(client.world(), it)).collect(),
+                };
+                if !self.output.show(&view)? {
+                    return Ok(ExitCode::SUCCESS);
+                }
                 left -= 1;
             }
         }

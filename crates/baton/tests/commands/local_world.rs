@@ -1,6 +1,6 @@
 //! A world on one machine, from `init` to its last server's end.
 
-use std::{collections::BTreeSet, fs, net::TcpListener};
+use std::{collections::BTreeSet, fs, io, net::TcpListener};
 
 use baton_protocol::Event;
 use serde_json::{Value, json};
@@ -94,5 +94,30 @@ fn up_leaves_no_server_behind_however_it_ends_and_the_world_goes_on() {
         for port in shell.port()..shell.port() + 4 {
             eventually(|| TcpListener::bind(("127.0.0.1", port)).ok());
         }
+    }
+}
+
+#[test]
+fn the_exit_code_is_the_answer_even_if_nobody_reads_the_output() {
+    let shell = with_world("--grid 1x1 --population 1000");
+    let ends_with = |code, line: &str| {
+        for line in [line.to_owned(), format!("{line} --json")] {
+            let (_, unread) = io::pipe().unwrap();
+            assert_eq!(shell.code_with_output(&line, unread), Some(code), "{line}");
+        }
+    };
+    ends_with(0, "check");
+    ends_with(1, "status");
+    let _up = shell.up(".");
+    ends_with(1, "send retire 77777");
+    ends_with(0, "watch 0");
+}
+
+#[test]
+fn output_that_cannot_be_written_is_a_failure() {
+    let shell = with_world("--grid 1x1");
+    for line in ["check", "check --json"] {
+        let full = fs::File::options().write(true).open("/dev/full").unwrap();
+        assert_eq!(shell.code_with_output(line, full), Some(2), "{line}");
     }
 }

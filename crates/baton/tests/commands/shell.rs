@@ -60,6 +60,10 @@ impl Shell {
         Ran { code: output.status.code(), out, errors }
     }
 
+    pub fn code_with_output(&self, line: &str, output: impl Into<Stdio>) -> Option<i32> {
+        self.command(line).stdout(output).stderr(Stdio::null()).status().unwrap().code()
+    }
+
     #[track_caller]
     pub fn ends_with(&self, code: i32, line: &str) -> Ran {
         let ran = self.run(line);
