@@ -109,6 +109,9 @@ impl Frames {
         let head = self.read_bytes(12)?;
         let damaged = RecordingProblem::Damaged(self.entries_read);
         let Ok((length, sum)) = decode::<(u64, u32)>(&head) else { return Err(damaged) };
+        if length > self.file.limit() && !self.is_part_of::<T>(sum) {
+            return Err(damaged);
+        }
         let bytes = self.read_bytes(length)?;
         if crc32fast::hash(&bytes) != sum {
             return Err(damaged);
@@ -117,6 +120,13 @@ impl Frames {
             return Ok(None);
         }
         decode(&bytes).map(Some).map_err(|_| damaged)
+    }
+
+    /// Reads the rest of the file, for a frame that claims to be longer than that. No sum covers a
+    /// length, but after a real cut the rest is the start of one value, and can be nothing else.
+    fn is_part_of<T: BorshDeserialize>(&mut self, sum: u32) -> bool {
+        let is_last_frame = self.file.limit() == 0 && sum == crc32fast::hash(&[]);
+        !is_last_frame && T::deserialize_reader(&mut self.file).is_err() && self.file.limit() == 0
     }
 
     fn read_bytes(&mut self, length: u64) -> Result<Vec<u8>, RecordingProblem> {

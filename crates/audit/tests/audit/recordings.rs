@@ -72,6 +72,34 @@ fn a_passive_recording_is_read_up_to_a_cut_and_says_so() {
 }
 
 #[test]
+fn damage_to_a_passive_recording_never_passes_for_a_cut() {
+    let entry = Entry::Trimmed { watcher: WatcherId(1), region: RegionId(0) };
+    let dir = record(Coverage::Passive, &[entry.clone(), entry]);
+    let path = dir.path().join(ENTRIES_FILE);
+    let whole = fs::read(&path).unwrap();
+    for index in 0..whole.len() {
+        let mut flipped = whole.clone();
+        flipped[index] ^= 0x40;
+        fs::write(&path, flipped).unwrap();
+        assert!(audit_recording(world(), dir.path()).is_err(), "byte {index}");
+    }
+}
+
+#[test]
+fn a_passive_recording_can_be_cut_at_any_byte() {
+    let empty = record(Coverage::Passive, &[]);
+    let preamble = fs::metadata(empty.path().join(ENTRIES_FILE)).unwrap().len() - 12;
+    let entries = HONEST.passive(|_| Tick(0));
+    let dir = record(Coverage::Passive, &[entries[0].clone(), entries[entries.len() / 2].clone()]);
+    let file = fs::File::options().write(true).open(dir.path().join(ENTRIES_FILE)).unwrap();
+    for length in (preamble..file.metadata().unwrap().len()).rev() {
+        file.set_len(length).unwrap();
+        let mut recording = Recording::open(&world(), dir.path()).unwrap();
+        assert!(recording.all(|entry| entry.is_ok()) && recording.is_cut_short(), "at {length}");
+    }
+}
+
+#[test]
 fn a_recording_of_another_world_is_refused() {
     let dir = record(Coverage::Complete, &[]);
     let error = audit_recording(Fixture::grid(1, 1, 1).world, dir.path()).unwrap_err();
