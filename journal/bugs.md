@@ -309,3 +309,24 @@
 - **Found** when the whole exercise was tried on one machine, and the observers fell half a minute behind the commanders.
 - **Fix.** An acknowledgement past the end of a region's recording still counts as lost and still fails the run, but as one that could not be checked.
   Nobody but its author has read this change to the checker (`6313bd9`).
+
+## A command's exit code depended on who read its output
+
+- **Found** by reading. `baton status --json | true` exited with 0 while every server was down. `baton audit --json` went the same way for a broken promise.
+- **Cause.** A broken pipe ended any command with success, for the sake of `baton watch | head`. Text was worse: its last buffer was flushed
+  only as it was dropped, so no failed write was ever seen. `baton check > /dev/full` exited with 0, and that very `watch` never ended.
+- **Tests.** `the_exit_code_is_the_answer_even_if_nobody_reads_the_output`, `output_that_cannot_be_written_is_a_failure`.
+
+## A damaged recording passed for one that was cut short
+
+- **Found** by reading. The test that flips every byte used a complete recording, for which a cut is an error too.
+- **Cause.** No sum covers a frame's length. In a passive recording, one flipped bit there looked like the recorder's crash: the audit
+  ignored all that followed, said "cut short", and exited with 0.
+- **Fix.** A cut is believed only if the rest of the file is the start of one entry. The format is as it was.
+- **Tests.** `damage_to_a_passive_recording_never_passes_for_a_cut`, `a_passive_recording_can_be_cut_at_any_byte`.
+
+## A scenario's agency names were not checked
+
+- **Found** by reading. They name the key files, so `"../x"` put a key outside its folder, and any name that a world file may not have
+  stopped every server with an error about another file.
+- **Test.** `an_error_names_the_file_the_line_and_the_key`.

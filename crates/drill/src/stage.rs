@@ -93,7 +93,10 @@ impl Draft {
         let server_keys = keys(Purpose::ServerKey, setting.servers);
         let agency_keys = keys(Purpose::AgencyKey, setting.agencies);
         let agency = |(n, key): (usize, &SecretKey)| Agency {
-            name: setting.agency_names.get(n).cloned().unwrap_or_else(|| format!("agency-{n}")),
+            name: setting
+                .agency_names
+                .get(n)
+                .map_or_else(|| format!("agency-{n}"), ToString::to_string),
             key: key.public(),
             entities_max: setting.quotas.entities_max,
             commands_max: setting.quotas.commands_max,

@@ -1,6 +1,6 @@
 //! What makes a scenario possible. Each complaint names its key, such as `crowd.2.speed_mps`.
 
-use std::{fmt::Display, ops::RangeInclusive};
+use std::{collections::BTreeSet, fmt::Display, ops::RangeInclusive};
 
 use baton_protocol::{ATTRIBUTE_BYTES_MAX, F_MAX, SPEED_MAX, WORLD_SIDE_MM_MAX};
 
@@ -110,6 +110,8 @@ impl Table<'_> {
         }
         let named = [0, world.agencies.into()].contains(&world.agency_names.len());
         self.require(named, "agency_names", format!("must name all {}", world.agencies))?;
+        let distinct = BTreeSet::from_iter(&world.agency_names).len() == world.agency_names.len();
+        self.require(distinct, "agency_names", "has a name twice")?;
         let [longitude, latitude] = world.origin;
         let problem = "must be a longitude within 180 and a latitude within 85 degrees";
         self.require(longitude.abs() <= 180.0 && latitude.abs() <= 85.0, "origin", problem)?;

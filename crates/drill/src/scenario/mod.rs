@@ -12,6 +12,7 @@ pub(crate) mod tests;
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use baton_protocol::{Kind, Limits, Tick};
+use baton_setup::AgencyName;
 pub use fault::{Fault, Harm, Lie, Who};
 pub use load::Override;
 pub use map::{Cell, Map};
@@ -58,7 +59,7 @@ pub struct Setting {
     pub f: u8,
     pub agencies: u16,
     #[serde(default)]
-    pub agency_names: Vec<String>,
+    pub agency_names: Vec<AgencyName>,
     pub servers: u16,
     #[serde(default)]
     pub origin: [f64; 2],

@@ -65,6 +65,8 @@ fn an_error_names_the_file_the_line_and_the_key() {
     let fault = |rest: &str| format!("[[fault]]\nat_s = 1\n{rest}");
     let cases = [
         ("colour = 1".to_owned(), "t.toml:12: world.colour: unknown field"),
+        ("agency_names = ['a', 'b', 'c', '../d']".to_owned(), "t.toml:12: world.agency_names"),
+        ("agency_names = ['a', 'b', 'c', 'a']".to_owned(), "t.toml:12: world.agency_names:"),
         (WALKERS.replace("600", "-1"), "t.toml:15: crowd.0.count:"),
         (WALKERS.replace("[1, 2]", "[2, 1]"), "t.toml:16: crowd.0.speed_mps:"),
         (WALKERS.replace("[1, 2]", "[nan, 1]"), "t.toml:16: crowd.0.speed_mps:"),
