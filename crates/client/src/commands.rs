@@ -214,16 +214,19 @@ impl Commander {
             return;
         }
         if let Ok(Some(entity)) = answer.result {
-            let place = Place::live(answer.block.region(), answer.tick);
-            if self.places.get(entity).is_none_or(|known| known.tick <= place.tick) {
-                self.settle_on(entity, place);
-            }
+            self.on_found(entity, &answer);
         }
         updates.push(now, News::Answer(answer));
     }
 
     fn on_rejected(&mut self, now: Now, answer: Answer, updates: &mut Updates) {
+        use Rejection::{Expired, Retired, UnknownEntity};
         let id = answer.id;
+        if let Some(Key { target: Target::Entity(entity), .. }) = self.queued.get(&id)
+            && !matches!(answer.result, Err(Expired | Retired | UnknownEntity))
+        {
+            self.on_found(*entity, &answer);
+        }
         if let Some(copies) = self.dequeue(&answer) {
             self.doubts.insert(id, Doubt { answer, copies });
         } else if let Some(doubt) = self.doubts.get_mut(&id)
@@ -235,6 +238,14 @@ impl Commander {
             return;
         }
         self.review(now, id, updates);
+    }
+
+    /// Only the region that has the entity gives this answer. For the rider of a vehicle that was
+    /// refused, no event says as much.
+    fn on_found(&mut self, entity: EntityId, answer: &Answer) {
+        if self.places.get(entity).is_none_or(|known| known.tick <= answer.tick) {
+            self.settle_on(entity, Place::live(answer.block.region(), answer.tick));
+        }
     }
 
     /// Reports a rejection if nothing can overturn it any more, or waits for a region that can.
