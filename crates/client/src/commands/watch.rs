@@ -7,6 +7,11 @@ use baton_protocol::*;
 use super::queue::SILENCE_TICKS;
 use crate::feed::{Feeds, Owner};
 
+/// The most that may be unanswered in a region, in ticks of the agency's quota: enough for a round
+/// trip of half a second. A region that has stalled must later spend its quota on all that it was
+/// sent meanwhile, though the entities have moved on, or the copies before them were lost.
+const WINDOW_TICKS: usize = 12;
+
 #[derive(Default)]
 struct Watch {
     /// No answer at or before this tick is still to come.
@@ -91,12 +96,14 @@ impl Watches {
             *seen >= (*aim).max(*crowded).plus(SILENCE_TICKS).min(aim.plus(COMMANDS_LIFE_TICKS))
         };
         while unanswered.pop_front_if(is_lost).is_some() {}
+        let all = unanswered.iter().map(|(_, count)| count);
+        let room = (WINDOW_TICKS * quota).saturating_sub(all.sum()).min(quota);
         // Copies that are late and do no harm may only be far away.
         if wasted.is_none_or(|wasted| seen.since(wasted) > 4 * SILENCE_TICKS) {
-            return quota;
+            return room;
         }
         let overdue = unanswered.iter().take_while(|(aim, _)| aim <= seen).map(|(_, count)| count);
-        (2 * quota).saturating_sub(overdue.sum()).min(quota)
+        (2 * quota).saturating_sub(overdue.sum()).min(room)
     }
 
     /// The clock's aim, or the region's next tick if the clock is that far behind.
