@@ -195,7 +195,9 @@ impl Commander {
             }
             match *event {
                 Event::Answered { command: id, outcome } if is_own && id.client == self.client => {
-                    self.watches.on_copy_answered(region, tick, id.agency, outcome);
+                    if self.is_stale(id, region, tick, outcome) {
+                        self.watches.on_stale(region, tick, id.agency);
+                    }
                     let answer = |result| Answer { id, result, tick, block: block.clone() };
                     match outcome {
                         Outcome::Applied(on) => self.on_applied(now, answer(Ok(on)), updates),
@@ -207,6 +209,13 @@ impl Commander {
             }
         }
         doubted.into_iter().for_each(|id| self.review(now, id, updates));
+    }
+
+    /// Whether the copy that was answered came to nothing, and had waited.
+    fn is_stale(&self, id: CommandId, region: RegionId, tick: Tick, outcome: Outcome) -> bool {
+        let copies = || self.queued.get(&id).map(|key| self.queues[key].copies_of(id.number));
+        matches!(outcome, Outcome::TryAgain(_) | Outcome::Rejected(Rejection::Replayed))
+            && copies().is_none_or(|copies| !copies.is_fresh(region, tick))
     }
 
     fn on_applied(&mut self, now: Now, answer: Answer, updates: &mut Updates) {

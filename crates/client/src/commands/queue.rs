@@ -21,11 +21,13 @@ const PROBE_TICKS: u32 = 20;
 const CHASE_COPIES: u32 = 2 * PROMPT_TRIES;
 /// Four regions can meet at a corner.
 const HAUNTS_MAX: usize = 3;
+/// A copy that is answered later than this has stood in a queue.
+const FRESH_TICKS: u32 = 2;
 /// A search is given this long to correct the place before the old one is tried again.
 const SEARCH_TICKS: u32 = 4;
 /// The region's ticks, not the clock's, after which an unanswered command counts as lost. It
 /// doubles each time, but stays below the life of the copy, so the region is still followed.
-pub(super) const SILENCE_TICKS: u32 = 4;
+const SILENCE_TICKS: u32 = 4;
 const SILENCE_DOUBLINGS_MAX: u32 = 4;
 const SILENCE_TICKS_MAX: u32 = SILENCE_TICKS << SILENCE_DOUBLINGS_MAX;
 const _: () = assert!(SILENCE_TICKS_MAX < COMMANDS_LIFE_TICKS);
@@ -46,6 +48,12 @@ impl Copies {
     /// If it was sent only once, so that an answer shows whether it made its tick.
     pub fn only_aim(&self) -> Option<Tick> {
         self.newest_aim().filter(|_| self.count == 1)
+    }
+
+    /// Whether the region's newest copy was aimed at this tick, or only just before it.
+    pub fn is_fresh(&self, region: RegionId, tick: Tick) -> bool {
+        let fresh = tick.minus(FRESH_TICKS)..=tick;
+        self.aims.iter().any(|(to, aim)| *to == region && fresh.contains(aim))
     }
 
     fn newest_aim(&self) -> Option<Tick> {
@@ -102,6 +110,10 @@ impl Queue {
 
     pub fn copies(&self) -> impl Iterator<Item = (u64, &Copies)> {
         self.pending.iter().map(|pending| (pending.command.number, &pending.copies))
+    }
+
+    pub fn copies_of(&self, number: u64) -> &Copies {
+        &self.pending[self.index_of(number)].copies
     }
 
     fn index_of(&self, number: u64) -> usize {

@@ -4,13 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 
 use baton_protocol::*;
 
-use super::queue::SILENCE_TICKS;
 use crate::feed::{Feeds, Owner};
 
 /// The most that may be unanswered in a region, in ticks of the agency's quota: enough for a round
 /// trip of half a second. A region that has stalled must later spend its quota on all that it was
 /// sent meanwhile, though the entities have moved on, or the copies before them were lost.
-const WINDOW_TICKS: usize = 12;
+const WINDOW_TICKS: u32 = 12;
 
 #[derive(Default)]
 struct Watch {
@@ -29,10 +28,10 @@ struct Usage {
     commands: u32,
     /// The newest tick that may have had no room for more.
     crowded: Tick,
-    /// Our copies that the region has yet to answer, oldest first: how many were aimed at each tick.
-    unanswered: VecDeque<(Tick, usize)>,
-    /// The newest tick in which one of them came to nothing.
-    wasted: Option<Tick>,
+    /// How many of our copies are aimed at each tick that has yet to be seen.
+    ahead: VecDeque<(Tick, usize)>,
+    /// Since when we have sent nothing, so that the region can empty its queue.
+    draining: Option<Tick>,
 }
 
 #[derive(Default)]
@@ -51,7 +50,7 @@ impl Watches {
 
     /// Counts a command that the region has answered against its agency's quota for that tick.
     pub fn on_answered(&mut self, region: RegionId, tick: Tick, agency: AgencyId, quota: u32) {
-        let usage = self.0.entry(region).or_default().usage.entry(agency).or_default();
+        let usage = self.usage(region, agency);
         let before = if usage.tick == tick { usage.commands } else { 0 };
         (usage.tick, usage.commands) = (tick, before.saturating_add(1));
         // Commands are taken by the list, so a tick can be too full well short of the quota.
@@ -61,49 +60,29 @@ impl Watches {
     }
 
     pub fn on_sent(&mut self, commands: &Commands) {
-        let usage =
-            self.0.entry(commands.region).or_default().usage.entry(commands.agency).or_default();
-        usage.unanswered.push_back((commands.tick, commands.list.len()));
+        let ahead = &mut self.usage(commands.region, commands.agency).ahead;
+        ahead.push_back((commands.tick, commands.list.len()));
     }
 
-    /// The region has answered one of our copies, whether or not we still wanted it to.
-    pub fn on_copy_answered(
-        &mut self,
-        region: RegionId,
-        tick: Tick,
-        agency: AgencyId,
-        outcome: Outcome,
-    ) {
-        let Usage { unanswered, wasted, .. } =
-            self.0.entry(region).or_default().usage.entry(agency).or_default();
-        if matches!(outcome, Outcome::TryAgain(_) | Outcome::Rejected(Rejection::Replayed)) {
-            *wasted = Some(tick);
-        }
-        if let Some((_, count)) = unanswered.front_mut() {
-            *count -= 1;
-        }
-        unanswered.pop_front_if(|(_, count)| *count == 0);
+    /// One of our copies went stale while it waited its turn, so the region has a queue of them.
+    /// Sending a full quota in every tick would keep that queue for ever.
+    pub fn on_stale(&mut self, region: RegionId, tick: Tick, agency: AgencyId) {
+        self.usage(region, agency).draining.get_or_insert(tick);
     }
 
-    /// How many commands to send in this tick. Sending a full quota while the region has a queue
-    /// of ours would keep the queue for ever, and what waits in it goes stale as entities move on.
+    /// How many commands to send in this tick.
     pub fn room(&mut self, region: RegionId, agency: AgencyId, quota: usize) -> usize {
-        let Some(Watch { seen, usage, .. }) = self.0.get_mut(&region) else { return quota };
-        let Some(Usage { crowded, unanswered, wasted, .. }) = usage.get_mut(&agency) else {
-            return quota;
-        };
-        let is_lost = |(aim, _): &mut (Tick, usize)| {
-            *seen >= (*aim).max(*crowded).plus(SILENCE_TICKS).min(aim.plus(COMMANDS_LIFE_TICKS))
-        };
-        while unanswered.pop_front_if(is_lost).is_some() {}
-        let all = unanswered.iter().map(|(_, count)| count);
-        let room = (WINDOW_TICKS * quota).saturating_sub(all.sum()).min(quota);
-        // Copies that are late and do no harm may only be far away.
-        if wasted.is_none_or(|wasted| seen.since(wasted) > 4 * SILENCE_TICKS) {
-            return room;
-        }
-        let overdue = unanswered.iter().take_while(|(aim, _)| aim <= seen).map(|(_, count)| count);
-        (2 * quota).saturating_sub(overdue.sum()).min(room)
+        let seen = self.seen(region);
+        let Usage { crowded, ahead, draining, .. } = self.usage(region, agency);
+        while ahead.pop_front_if(|(aim, _)| *aim <= seen).is_some() {}
+        // The agency's other clients may keep the region crowded for ever.
+        draining.take_if(|since| *crowded < seen || seen.since(*since) >= WINDOW_TICKS);
+        let window = if draining.is_some() { 0 } else { WINDOW_TICKS as usize * quota };
+        window.saturating_sub(ahead.iter().map(|(_, count)| count).sum()).min(quota)
+    }
+
+    fn usage(&mut self, region: RegionId, agency: AgencyId) -> &mut Usage {
+        self.0.entry(region).or_default().usage.entry(agency).or_default()
     }
 
     /// The clock's aim, or the region's next tick if the clock is that far behind.
