@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, mem};
 
 use baton_protocol::*;
 
-use super::{Commander, ENVELOPE_BYTES, Target};
+use super::{Commander, ENVELOPE_BYTES, Target, Watches};
 use crate::{
     feed::Feeds,
     locate::{Locator, Seeker},
@@ -93,10 +93,12 @@ impl Commander {
                 continue;
             }
             let quota = self.world.agencies[key.agency.index()].commands_max as usize;
+            let empty_load = |watches: &mut Watches, region| {
+                Load::new(watches.room(region, key.agency, quota, by_clock))
+            };
             for region in queue.haunts() {
-                let load = loads
-                    .entry((key.agency, region))
-                    .or_insert_with(|| Load::new(self.watches.room(region, key.agency, quota)));
+                let load = loads.entry((key.agency, region));
+                let load = load.or_insert_with(|| empty_load(&mut self.watches, region));
                 if let Some(command) = queue.next(aim).filter(|command| load.fits(command)) {
                     let after = key.replay.and(command.after);
                     load.push(Command { after, ..command.clone() });
@@ -104,9 +106,8 @@ impl Commander {
                 }
             }
             let region = queue.place.region;
-            let load = loads
-                .entry((key.agency, region))
-                .or_insert_with(|| Load::new(self.watches.room(region, key.agency, quota)));
+            let load = loads.entry((key.agency, region));
+            let load = load.or_insert_with(|| empty_load(&mut self.watches, region));
             while let Some(command) = queue.next(aim).filter(|command| load.fits(command)) {
                 let mut command = command.clone();
                 let before = queue.advance(aim);

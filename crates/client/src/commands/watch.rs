@@ -1,6 +1,6 @@
 //! Following each region for as long as a copy of a command could turn up in it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use baton_protocol::*;
 
@@ -29,7 +29,7 @@ struct Usage {
     /// The newest tick that may have had no room for more.
     crowded: Tick,
     /// How many of our copies are aimed at each tick that has yet to be seen.
-    ahead: VecDeque<(Tick, usize)>,
+    ahead: Vec<(Tick, usize)>,
     /// Since when we have sent nothing, so that the region can empty its queue.
     draining: Option<Tick>,
 }
@@ -61,7 +61,7 @@ impl Watches {
 
     pub fn on_sent(&mut self, commands: &Commands) {
         let ahead = &mut self.usage(commands.region, commands.agency).ahead;
-        ahead.push_back((commands.tick, commands.list.len()));
+        ahead.push((commands.tick, commands.list.len()));
     }
 
     /// One of our copies went stale while it waited its turn, so the region has a queue of them.
@@ -70,11 +70,22 @@ impl Watches {
         self.usage(region, agency).draining.get_or_insert(tick);
     }
 
-    /// How many commands to send in this tick.
-    pub fn room(&mut self, region: RegionId, agency: AgencyId, quota: usize) -> usize {
-        let seen = self.seen(region);
+    /// How many commands to send in the flush that the clock aims at this tick.
+    pub fn room(
+        &mut self,
+        region: RegionId,
+        agency: AgencyId,
+        quota: usize,
+        by_clock: Tick,
+    ) -> usize {
+        // Only sending has a region followed, and only its ticks would make room again.
+        if self.0.get(&region).is_none_or(|watch| watch.until.is_none()) {
+            return quota;
+        }
+        let (seen, present) = (self.seen(region), self.aim(region, by_clock));
         let Usage { crowded, ahead, draining, .. } = self.usage(region, agency);
-        while ahead.pop_front_if(|(aim, _)| *aim <= seen).is_some() {}
+        // Those beyond the present were aimed by a clock that has since been set back.
+        ahead.retain(|(aim, _)| seen < *aim && *aim <= present);
         // The agency's other clients may keep the region crowded for ever.
         draining.take_if(|since| *crowded < seen || seen.since(*since) >= WINDOW_TICKS);
         let window = if draining.is_some() { 0 } else { WINDOW_TICKS as usize * quota };
