@@ -165,6 +165,31 @@ fn commands_go_back_with_an_entity_that_is_refused() {
 }
 
 #[test]
+fn a_rider_whose_vehicle_was_refused_is_found_by_a_rejection() {
+    let rider = EntityId(1);
+    let person = Entity { kind: Kind::Person, ..vehicle(50, 1, Plan::Stop) };
+    let mut bench = Bench::new(row(2, vec![vehicle(50, 50, Plan::Goto(at(150))), person], |_| {}));
+    bench.send(Order::Close { region: MIDDLE, kinds: [Kind::Vehicle].into_iter().collect() });
+    bench.send(Order::Entity(rider, Action::Board { vehicle: TRUCK }));
+    bench.finish();
+    // The client hears that the rider is crossing, and nothing tells it that the rider is back.
+    bench.group(MIDDLE).deaf_to.insert(WEST);
+    bench.run_ticks(30);
+    bench.send(Order::Entity(TRUCK, Action::Drive { speed: 0, plan: Plan::Stop }));
+    let steer = || Order::Entity(rider, Action::Steer(Velocity { x: 1, y: 0 }));
+    let ids = Vec::from_iter((0..200).map(|_| bench.send(steer()).id));
+    bench.run_ticks(20);
+    bench.group(MIDDLE).deaf_to.clear();
+    ids.iter().for_each(|id| assert_eq!(bench.answer_to(*id), Err(Rejection::Impossible)));
+
+    let found = bench.answers().find(|answer| answer.id == ids[0]).unwrap().tick;
+    let astray = |(tick, _, outcome): &(Tick, _, _)| {
+        *tick > found.next() && *outcome == Outcome::TryAgain(Obstacle::NotHere)
+    };
+    assert_eq!(bench.history().into_iter().filter(astray).count(), 0);
+}
+
+#[test]
 fn a_far_entity_is_found_despite_a_liar_a_stale_copy_and_a_false_hint() {
     for hint in [None, Some(MIDDLE)] {
         let mut bench = driving_to(350);
@@ -274,6 +299,37 @@ fn commands_that_wait_behind_their_agencys_quota_are_not_sent_again() {
     bench.finish();
     bench.assert_applied(&ids);
     assert_eq!(bench.copies_sent(), ids.len());
+}
+
+#[test]
+fn a_stalled_region_is_not_sent_a_quota_for_every_tick_that_it_misses() {
+    let truck = vec![vehicle(50, 0, Plan::Stop)];
+    let mut bench = Bench::new(row(3, truck, |charter| charter.agencies[0].commands_max = 2));
+    bench.group(WEST).is_stalled = true;
+    let ids = bench.pester(2, 90);
+    assert!(bench.copies_sent() < ids.len() / 4);
+    bench.group(WEST).is_stalled = false;
+    bench.finish();
+    bench.assert_applied(&ids);
+}
+
+#[test]
+fn a_queue_in_the_region_is_drained_once_its_copies_go_stale() {
+    // The parked one keeps the west busy while the truck is away.
+    let both = vec![vehicle(99, 10, Plan::Patrol(at(90), at(110))), vehicle(50, 0, Plan::Stop)];
+    let mut bench = Bench::new(row(3, both, |charter| charter.agencies[0].commands_max = 2));
+    for id in [TRUCK, EntityId(1)] {
+        (0..1_000).for_each(|_| _ = bench.send(set(id)));
+    }
+    // Ten ticks' worth comes at once, and what is sent from then on would always wait behind it.
+    bench.run_ticks(10);
+    for late_ticks in (0..=10).rev() {
+        bench.uplink_ms = 1 + late_ticks * TICK_MS;
+        bench.run_ticks(1);
+    }
+    bench.finish();
+    assert_eq!(bench.answers().filter(|answer| answer.result.is_ok()).count(), 2_000);
+    assert!(bench.copies_sent() < 2_060, "{} copies", bench.copies_sent());
 }
 
 #[test]
