@@ -12,6 +12,8 @@ use crate::turn::Turn;
 const BYTES_MAX: usize = 4 << 20;
 /// What an entry costs in memory beyond its commands.
 const ENTRY_BYTES: usize = 512;
+/// What has expired is forgotten in one pass, this often. One at a time, each is a cache miss.
+const SWEEP_TICKS: u32 = 32;
 
 pub(crate) struct Entry {
     pub signed: SignedCommands,
@@ -22,15 +24,24 @@ pub(crate) struct Entry {
     number: u64,
 }
 
+enum Known {
+    Waiting {
+        number: u64,
+    },
+    /// Remembered at least until no block may hold it any more.
+    Included {
+        last_tick: Tick,
+    },
+}
+
 #[derive(Default)]
 pub(crate) struct Pool {
     pub entries: Vec<Entry>,
     bytes: BTreeMap<(AgencyId, Option<ServerId>), usize>,
-    /// What is waiting, or is in a block and has yet to expire. All of it was proven. Each has
-    /// the number of its entry, or 0 once it is in a block.
-    known: FxHashMap<Hash, u64>,
+    /// What is waiting, or was in a block lately. All of it was proven.
+    known: FxHashMap<Hash, Known>,
     arrivals: u64,
-    included: BTreeSet<(Tick, Hash)>,
+    next_sweep: Tick,
 }
 
 impl Pool {
@@ -41,8 +52,11 @@ impl Pool {
     /// Those of these that wait here, in order. The cost must not grow with the pool, which the
     /// one who asks may have filled.
     pub fn find(&self, hashes: &[Hash]) -> impl Iterator<Item = &SignedCommands> {
-        let numbers: BTreeSet<_> = hashes.iter().filter_map(|hash| self.known.get(hash)).collect();
-        numbers.into_iter().filter_map(|number| {
+        let numbers = hashes.iter().filter_map(|hash| match self.known.get(hash)? {
+            Known::Waiting { number } => Some(number),
+            Known::Included { .. } => None,
+        });
+        BTreeSet::from_iter(numbers).into_iter().filter_map(|number| {
             let index = self.entries.binary_search_by_key(number, |entry| entry.number).ok()?;
             Some(&self.entries[index].signed)
         })
@@ -52,8 +66,9 @@ impl Pool {
     pub fn has_repeats(&self, inputs: &Inputs) -> bool {
         let mut seen = BTreeSet::new();
         let all = inputs.ticks.iter().flat_map(|tick| &tick.commands);
-        all.map(|commands| (commands.last_tick(), commands.hash()))
-            .any(|key| self.included.contains(&key) || !seen.insert(key))
+        all.map(Hashed::hash).any(|hash| {
+            matches!(self.known.get(&hash), Some(Known::Included { .. })) || !seen.insert(hash)
+        })
     }
 
     /// Drops whatever no block could ever hold, so that nobody blames a leader for leaving it out.
@@ -85,7 +100,7 @@ impl Pool {
             *bytes += signed.commands.size() + ENTRY_BYTES;
             self.arrivals += 1;
             let number = self.arrivals;
-            self.known.insert(signed.commands.hash(), number);
+            self.known.insert(signed.commands.hash(), Known::Waiting { number });
             self.entries.push(Entry { signed, wait: Wait::from(turn.now), via, number });
         }
         Ok(())
@@ -93,25 +108,25 @@ impl Pool {
 
     pub fn on_commit(&mut self, tip: Tick, inputs: &Inputs) {
         for commands in inputs.ticks.iter().flat_map(|tick| &tick.commands) {
-            self.known.insert(commands.hash(), 0);
-            self.included.insert((commands.last_tick(), commands.hash()));
+            self.known.insert(commands.hash(), Known::Included { last_tick: commands.last_tick() });
         }
         self.entries.retain(|Entry { signed: SignedCommands { commands, .. }, via, .. }| {
-            let expired = commands.last_tick() <= tip;
+            let waiting = matches!(self.known.get(&commands.hash()), Some(Known::Waiting { .. }));
+            let expired = waiting && commands.last_tick() <= tip;
             if expired {
                 self.known.remove(&commands.hash());
             }
-            let done = expired || self.included.contains(&(commands.last_tick(), commands.hash()));
+            let done = expired || !waiting;
             if done {
                 *self.bytes.entry((commands.agency, *via)).or_default() -=
                     commands.size() + ENTRY_BYTES;
             }
             !done
         });
-        while let Some((_, hash)) = self.included.first().filter(|(last_tick, _)| *last_tick <= tip)
-        {
-            self.known.remove(hash);
-            self.included.pop_first();
+        if tip >= self.next_sweep {
+            self.next_sweep = tip.plus(SWEEP_TICKS);
+            self.known
+                .retain(|_, it| !matches!(it, Known::Included { last_tick } if *last_tick <= tip));
         }
     }
 }
