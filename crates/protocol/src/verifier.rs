@@ -81,9 +81,8 @@ impl Verifier {
         }
         let key = self.world.checking_key(signer).ok_or(ProofError::Stranger)?;
         self.checks += 1;
-        if !key
-            .accepts(&signed_bytes(self.world.id(), stamp.serial, &stamp.root).0, &stamp.signature)
-        {
+        let signed = signed_bytes(self.world.id(), stamp.serial, &stamp.root);
+        if !key.accepts(&signed.0, &stamp.signature, &self.world.tables) {
             return Err(ProofError::BadSignature);
         }
         self.remember(signer, stamp);

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Deref,
+    sync::atomic::AtomicUsize,
 };
 
 use borsh::BorshSerialize;
@@ -117,6 +118,8 @@ pub struct World {
     neighbours: Vec<Vec<RegionId>>,
     parties: BTreeMap<PublicKey, Party>,
     checking_keys: BTreeMap<Party, CheckingKey>,
+    /// How many of those have asked for a table.
+    pub(crate) tables: AtomicUsize,
 }
 
 impl Deref for World {
@@ -135,7 +138,15 @@ impl World {
         check::groups(&charter)?;
         let (bounds, neighbours) = check::tiling(&charter)?;
         let id = Hash::of(Domain::World, &charter);
-        Ok(Self { charter, id, bounds, neighbours, parties, checking_keys })
+        Ok(Self {
+            charter,
+            id,
+            bounds,
+            neighbours,
+            parties,
+            checking_keys,
+            tables: AtomicUsize::new(0),
+        })
     }
 
     pub fn id(&self) -> Hash {
