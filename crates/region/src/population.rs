@@ -169,7 +169,7 @@ impl Population {
     pub fn warm(&self, slots: &[Slot], n: usize) {
         const RUN: usize = 64;
         if n.is_multiple_of(RUN) {
-            slots[n..].iter().take(RUN).for_each(|slot| self.slab.touch(*slot));
+            slots[n..].iter().take(RUN).for_each(|slot| self.slab.prefetch(*slot));
         }
     }
 

@@ -4,7 +4,9 @@
 //! within a few ticks of a checkpoint. Instead a shared page takes writes as patches, a record at
 //! a time, and folds them in once the checkpoint has let go of it.
 
-use std::{hint::black_box, mem, sync::Arc};
+use std::{mem, sync::Arc};
+
+use baton_protocol::prefetch;
 
 use super::Record;
 
@@ -115,15 +117,11 @@ impl Slab {
         }
     }
 
-    /// Reads fields from both ends of a record, for nothing but the cache's sake.
-    pub fn touch(&self, slot: Slot) {
-        if let Some(Record { entity, marks }) = self.get(slot) {
-            black_box((
-                entity.status,
-                entity.motion.until,
-                entity.attributes.len(),
-                marks.is_some(),
-            ));
+    pub fn prefetch(&self, slot: Slot) {
+        match &self.pages[slot.page()] {
+            Page::Empty => {}
+            Page::Own(records) => prefetch(&records[slot.line()]),
+            Page::Shared(shared) => prefetch(&shared.base[slot.line()]),
         }
     }
 
