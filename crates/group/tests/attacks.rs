@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use baton_group::*;
 use baton_protocol::{testing::Fixture, *};
-use baton_region::StandardRules;
+use baton_region::{Region, StandardRules};
 
 const REGION: RegionId = RegionId(0);
 /// It leads, and is the first mate that we fetch from.
@@ -162,4 +162,22 @@ fn a_want_gets_what_it_names_once_and_in_order_unless_it_is_too_long() {
     assert!(answers.cloned().eq([0, 2].map(|n| Message::Commands(all[n].clone()))));
 
     assert_eq!(victim.hear(LIAR, want(vec![first; 2_000])), Err(ProofError::WrongContent));
+}
+
+#[test]
+fn a_new_leader_is_shown_the_commit_whose_last_precommit_a_liar_kept_from_it() {
+    let mut victim = Victim::new();
+    let (world, genesis) = (victim.fixture.world.clone(), &victim.fixture.genesis[0]);
+    let mut region = Region::restore(world, Arc::new(StandardRules), REGION, genesis).unwrap();
+    let inputs = Inputs { ticks: vec![TickInputs::default()], rejoins: Vec::new() };
+    let header = region.stage(Seat(1), &inputs).unwrap().header;
+    let (kind, value) = (ClaimKind::Precommit, Some(header.hash()));
+    let claim = Claim { region: REGION, height: Height(1), round: Round(1), kind, value };
+    for seat in [0, 1, 3] {
+        victim.hear(LIAR, Message::Claim(victim.fixture.sign(Seat(seat), claim))).unwrap();
+    }
+    victim.hear(MATE, Message::Block(Arc::new(Block { header: header.clone(), inputs }))).unwrap();
+    assert!(victim.told(MATE).any(
+        |told| matches!(told, Message::Head { commit: Some(head), .. } if head.header == header)
+    ));
 }

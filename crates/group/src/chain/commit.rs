@@ -86,6 +86,11 @@ impl Chain {
             Forks::show(turn, commit);
             self.courier.check_borders();
         }
+        // After a failed round the quorum may rest on a liar's precommit, which it can keep from the
+        // new leader. That one would then be deposed for not beginning the next height.
+        if voted_on && commit.certificate.round > Round(0) {
+            turn.tell_group(Message::Head { commit: self.head.clone(), ask: true });
+        }
         Some(changes)
     }
 
