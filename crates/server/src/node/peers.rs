@@ -95,14 +95,9 @@ impl Node {
     ) -> Result<(), ProofError> {
         if let Some(stamp) = pulse.highest.filter(|stamp| self.serials.is_forgotten(stamp.serial)) {
             self.verifier.stamp(Party::Server(self.me), stamp)?;
-            tracing::warn!(shown_by = %from, "the disk is older than what this server has signed, so it will rejoin its groups");
-            self.serials.account_for(stamp.serial);
-            self.unsealed.clear();
-            for region in Vec::from_iter(self.replicas.keys().copied()) {
-                let nonce = self.fresh_nonce();
-                self.with_replica(region, now.steady, out, |replica, context| {
-                    replica.forget_votes(context, nonce)
-                });
+            if self.serials.account_for(stamp.serial, now.steady) {
+                tracing::warn!(shown_by = %from, "the disk is older than what this server has signed, so it will rejoin its groups");
+                self.forget_votes(now.steady, out);
             }
         }
         // Until the distance is known it counts as none, and a distant leader as late.
@@ -111,6 +106,16 @@ impl Node {
             self.observe_peers(now);
         }
         Ok(())
+    }
+
+    fn forget_votes(&mut self, now: Moment, out: &mut dyn Outlet) {
+        self.unsealed.clear();
+        for region in Vec::from_iter(self.replicas.keys().copied()) {
+            let nonce = self.fresh_nonce();
+            self.with_replica(region, now, out, |replica, context| {
+                replica.forget_votes(context, nonce)
+            });
+        }
     }
 
     pub(super) fn on_peer_down(&mut self, server: ServerId) {
