@@ -9,7 +9,7 @@ use crate::{
     clients::Client,
     dice::{Dice, ms},
     faults::{Faults, Plot, Scene},
-    judge::Judge,
+    judge::{Judge, require},
     network::Network,
     server::Server,
     stage::Stage,
@@ -42,6 +42,7 @@ struct Simulation {
     digest: blake3::Hasher,
     healthy_since: Option<Moment>,
     has_asked_for_finale: bool,
+    has_forced_a_crossing: bool,
 }
 
 /// Runs one seed on this thread. A panic in the system is not caught here: see [`sweep`](crate::sweep).
@@ -72,6 +73,7 @@ pub fn simulate(seed: u64) -> Result<Passed, Failure> {
         digest: blake3::Hasher::new(),
         healthy_since: None,
         has_asked_for_finale: false,
+        has_forced_a_crossing: false,
     };
     loop {
         match simulation.step() {
@@ -163,7 +165,15 @@ impl Simulation {
         if !std::mem::replace(&mut self.has_asked_for_finale, true) {
             self.clients.iter_mut().for_each(|client| client.ask_for_finale(self.now));
         }
-        self.clients.iter().try_for_each(Client::check_answered)
+        self.clients.iter().try_for_each(Client::check_answered)?;
+        let has_release = self.judge.chronicle.has_release;
+        if !has_release && !std::mem::replace(&mut self.has_forced_a_crossing, true) {
+            for client in &mut self.clients {
+                client.force_a_crossing(self.now, &mut self.judge);
+            }
+        }
+        require!(has_release, "nothing has reached a border");
+        Ok(())
     }
 
     fn finish(self, recovery: Duration) -> Result<Passed, Failure> {

@@ -9,6 +9,7 @@ use crate::{clock::DAWN_UNIX_US, dice::Dice};
 
 /// The first agencies command, and the rest have servers. In half the worlds, one does both.
 pub const COMMANDING_AGENCIES: u16 = 3;
+pub const SPEED_MOST: u32 = 60_000;
 /// The servers have this long to find each other before tick 0.
 const PRELUDE_MS: u64 = 300;
 /// One seed in this many signs with Ed25519, which makes it several times dearer.
@@ -180,7 +181,7 @@ pub fn newcomer(dice: &mut Dice, rects: &[Rect], home: Rect) -> Spawn {
 }
 
 pub fn speed(dice: &mut Dice) -> u32 {
-    dice.scale(8_000..=60_000) as u32
+    dice.scale(8_000..=SPEED_MOST.into()) as u32
 }
 
 pub fn attributes(dice: &mut Dice) -> Attributes {

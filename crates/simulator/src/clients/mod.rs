@@ -172,6 +172,19 @@ impl Client {
         }
     }
 
+    /// For a world in which, by chance, nothing has reached a border.
+    pub fn force_a_crossing(&mut self, now: Moment, judge: &mut Judge) {
+        if self.part == COMMANDER {
+            let sent = self.traffic.send_abroad(
+                self.clock.read(now),
+                &mut self.session,
+                &mut judge.auditor,
+            );
+            sent.expect("the commander has every key, and nothing unanswered");
+            self.alarm = now;
+        }
+    }
+
     pub fn check_answered(&self) -> Result<(), Failure> {
         let (host, open) = (self.host, self.session.unresolved());
         require!(open == 0, "the client on host {host} has {open} commands unanswered");

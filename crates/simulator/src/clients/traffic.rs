@@ -60,14 +60,36 @@ impl Traffic {
         let target = self.dice.roll(0..self.entities.len());
         for _ in 0..self.dice.among([1, 1, 1, 2, 4]) {
             let (agency, order, intent) = self.draw(target.min(self.entities.len() - 1));
-            let issued = session.send(now, agency, order)?;
-            tracing::debug!(?issued);
-            let intent =
-                if intent == Intent::Good && !self.is_steady { Intent::Doubtful } else { intent };
-            auditor.feed(Entry::Offered { id: issued.id, command: issued.command.clone(), intent });
-            self.unanswered.insert(issued.id, issued);
+            self.note(session.send(now, agency, order)?, intent, auditor);
         }
         Ok(())
+    }
+
+    /// Drives the first founder out of the region where it was born.
+    pub fn send_abroad(
+        &mut self,
+        now: Now,
+        session: &mut Session,
+        auditor: &mut Auditor,
+    ) -> Result<(), Error> {
+        let Known { id, agency, .. } = self.entities[0];
+        let plan = Plan::Goto(self.stage.world.region(RegionId(1)).bounds.min);
+        for action in [Action::Alight, Action::Drive { speed: stage::SPEED_MOST, plan }] {
+            self.note(
+                session.send(now, agency, Order::Entity(id, action))?,
+                Intent::Doubtful,
+                auditor,
+            );
+        }
+        Ok(())
+    }
+
+    fn note(&mut self, issued: Issued, intent: Intent, auditor: &mut Auditor) {
+        tracing::debug!(?issued);
+        let intent =
+            if intent == Intent::Good && !self.is_steady { Intent::Doubtful } else { intent };
+        auditor.feed(Entry::Offered { id: issued.id, command: issued.command.clone(), intent });
+        self.unanswered.insert(issued.id, issued);
     }
 
     fn draw(&mut self, target: usize) -> (AgencyId, Order, Intent) {

@@ -15,6 +15,7 @@ pub struct Chronicle {
     /// The tick of each release that is not settled, by source, destination and number.
     open: BTreeMap<(RegionId, RegionId, u64), Tick>,
     frozen: Vec<(RegionId, RegionId)>,
+    pub has_release: bool,
     pub tally: Tally,
 }
 
@@ -23,7 +24,7 @@ impl Chronicle {
         let first = |plan: &RegionPlan| (Tick(0), plan.servers[plan.first_leader.index()]);
         let tips = world.regions.iter().map(first).collect();
         let (deposed, open, frozen, tally) = Default::default();
-        Self { world, tips, deposed, open, frozen, tally }
+        Self { world, tips, deposed, open, frozen, has_release: false, tally }
     }
 
     pub fn on_block(&mut self, block: &VerifiedBlock) {
@@ -39,6 +40,7 @@ impl Chronicle {
         let seen = match *event {
             Event::Released { to, number, .. } => {
                 self.open.insert((region, to, number), tick);
+                self.has_release = true;
                 return;
             }
             Event::Settled { to, number, .. } => {
