@@ -29,18 +29,12 @@ fn populate(region: RegionId, Rect { min, max }: Rect) -> Vec<Entity> {
     let person = |_| {
         let at = Point { x: rng.random_range(min.x..max.x), y: rng.random_range(min.y..max.y) };
         let entity = Entity {
-            id: EntityId(0),
-            kind: Kind::Person,
-            agency: AgencyId(0),
-            born: Tick(0),
-            hops: 0,
             speed: 520,
             plan: Plan::Wander { turn_ticks: 500 },
-            motion: Motion::still(at, Tick(0)),
-            status: Status::Free,
             attributes: Attributes::from(&[7; 16][..]),
+            ..Entity::still(Kind::Person, AgencyId(0), at)
         };
-        Entity { motion: StandardRules::first_motion(&entity, at, Tick(0), 20), ..entity }
+        StandardRules::set_off(entity, Tick(0), 20)
     };
     (0..PER_REGION).map(person).collect()
 }

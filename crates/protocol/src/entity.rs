@@ -31,6 +31,24 @@ pub struct Entity {
     pub attributes: Attributes,
 }
 
+impl Entity {
+    /// One that has stood at `at` since genesis, with nothing to do, and has yet to be given its id.
+    pub fn still(kind: Kind, agency: AgencyId, at: Point) -> Self {
+        Self {
+            id: EntityId::default(),
+            kind,
+            agency,
+            born: Tick(0),
+            hops: 0,
+            speed: 0,
+            plan: Plan::Stop,
+            motion: Motion::still(at, Tick(0)),
+            status: Status::Free,
+            attributes: Attributes::default(),
+        }
+    }
+}
+
 #[derive(
     Clone,
     Copy,

@@ -106,17 +106,12 @@ fn summary(mut times: Vec<f64>) -> String {
 fn person(serial: u32, at: Point, plan: Plan, start: Tick) -> Entity {
     let entity = Entity {
         id: EntityId(serial.into()),
-        kind: Kind::Person,
-        agency: AgencyId(serial as u16 % 4),
-        born: Tick(0),
-        hops: 0,
         speed: 1_500,
         plan,
-        motion: Motion::still(at, Tick(0)),
-        status: Status::Free,
         attributes: [0; 16][..].into(),
+        ..Entity::still(Kind::Person, AgencyId(serial as u16 % 4), at)
     };
-    Entity { motion: StandardRules::first_motion(&entity, at, start, HZ), ..entity }
+    StandardRules::set_off(entity, start, HZ)
 }
 
 /// An even spread over a region's side.

@@ -153,19 +153,9 @@ fn tiling(dice: &mut Dice, count: usize) -> Vec<Rect> {
 
 fn founder(dice: &mut Dice, rects: &[Rect], home: Rect, tick_hz: u32) -> Entity {
     let Spawn { kind, at, speed, plan, attributes } = newcomer(dice, rects, home);
-    let entity = Entity {
-        id: EntityId::default(),
-        kind,
-        agency: AgencyId(dice.roll(0..COMMANDING_AGENCIES)),
-        born: Tick(0),
-        hops: 0,
-        speed,
-        plan,
-        motion: Motion::still(at, Tick(0)),
-        status: Status::Free,
-        attributes,
-    };
-    Entity { motion: StandardRules::first_motion(&entity, at, Tick(0), tick_hz), ..entity }
+    let agency = AgencyId(dice.roll(0..COMMANDING_AGENCIES));
+    let entity = Entity { speed, plan, attributes, ..Entity::still(kind, agency, at) };
+    StandardRules::set_off(entity, Tick(0), tick_hz)
 }
 
 pub fn newcomer(dice: &mut Dice, rects: &[Rect], home: Rect) -> Spawn {

@@ -38,13 +38,9 @@ pub struct Run {
 fn populate(rng: &mut ChaCha8Rng, bounds: Rect, world: Rect) -> Vec<Entity> {
     let entity = |n: u16| {
         let Spawn { kind, at, speed, plan, attributes } = random_spawn(rng, bounds, world);
-        let (id, agency, born) = (EntityId(0), AgencyId(n % 2), Tick(0));
-        let (motion, status) = (Motion::still(at, born), Status::Free);
-        let mut entity =
-            Entity { id, kind, agency, born, hops: 0, speed, plan, motion, status, attributes };
+        let entity = Entity { speed, plan, attributes, ..Entity::still(kind, AgencyId(n % 2), at) };
         let start = Tick(if n.is_multiple_of(6) { rng.random_range(1..TICKS) } else { 0 });
-        entity.motion = StandardRules::first_motion(&entity, at, start, 20);
-        entity
+        StandardRules::set_off(entity, start, 20)
     };
     (0..PER_REGION).map(entity).collect()
 }

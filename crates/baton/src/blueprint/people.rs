@@ -37,21 +37,13 @@ pub fn residents<'a>(
 ) -> impl Iterator<Item = Entity> {
     let homes = settlements.flat_map(|s| iter::repeat_n(s.at, s.people as usize));
     homes.zip(0..).map(move |(home, serial)| {
-        let standing = Entity {
+        let agency = AgencyId((serial as usize % agencies) as u16);
+        let person = Entity {
             id: EntityId::new(region, serial),
-            kind: Kind::Person,
-            agency: AgencyId((serial as usize % agencies) as u16),
-            born: Tick(0),
-            hops: 0,
             speed: WALKING_MM_PER_S,
             plan: Plan::Wander { turn_ticks: TURN_S * tick_hz },
-            motion: Motion::still(home, Tick(0)),
-            status: Status::Free,
-            attributes: Attributes::default(),
+            ..Entity::still(Kind::Person, agency, home)
         };
-        Entity {
-            motion: StandardRules::first_motion(&standing, home, Tick(0), tick_hz),
-            ..standing
-        }
+        StandardRules::set_off(person, Tick(0), tick_hz)
     })
 }

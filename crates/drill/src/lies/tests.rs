@@ -21,16 +21,10 @@ fn cars(_: RegionId, bounds: Rect) -> Vec<Entity> {
     let car = |n: i32| {
         let at = Point { x: bounds.min.x + 1_000 + n * 1_900, y: 50_000 };
         Entity {
-            id: EntityId(0),
-            kind: Kind::Vehicle,
-            agency: AgencyId(2),
-            born: Tick(0),
-            hops: 0,
             speed: 30_000,
             plan: Plan::Coast(Velocity { x: n % 2 * 2 - 1, y: 0 }),
             motion: Motion { until: Tick(1), ..Motion::still(at, Tick(0)) },
-            status: Status::Free,
-            attributes: Attributes::default(),
+            ..Entity::still(Kind::Vehicle, AgencyId(2), at)
         }
     };
     (0..50).map(car).collect()

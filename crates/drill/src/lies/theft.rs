@@ -19,17 +19,12 @@ pub(super) enum Theft {
 
 /// The first entity born in `birth`, standing in `here`, as our own agency's.
 fn stand_in(scene: &Scene, birth: RegionId, here: RegionId) -> Entity {
+    let at = scene.pen.world.region(here).bounds.min;
     Entity {
         id: EntityId::new(birth, 0),
-        kind: Kind::Vehicle,
-        agency: scene.pen.agency,
-        born: Tick(0),
         hops: 1,
-        speed: 0,
-        plan: Plan::Stop,
-        motion: Motion::still(scene.pen.world.region(here).bounds.min, scene.tick),
-        status: Status::Free,
-        attributes: Attributes::default(),
+        motion: Motion::still(at, scene.tick),
+        ..Entity::still(Kind::Vehicle, scene.pen.agency, at)
     }
 }
 

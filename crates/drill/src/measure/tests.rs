@@ -50,18 +50,7 @@ fn held(id: u64, reached: u32) -> Event {
 }
 
 fn arrived(from: RegionId) -> Event {
-    let entity = Entity {
-        id: EntityId(0),
-        kind: Kind::Person,
-        agency: AgencyId(0),
-        born: Tick(0),
-        hops: 1,
-        speed: 0,
-        plan: Plan::Stop,
-        motion: Motion::still(Point::default(), Tick(0)),
-        status: Status::Free,
-        attributes: Attributes::default(),
-    };
+    let entity = Entity { hops: 1, ..Entity::still(Kind::Person, AgencyId(0), Point::default()) };
     Event::Arrived { from, number: 0, entity: entity.into(), riders: Vec::new() }
 }
 

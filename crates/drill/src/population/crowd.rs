@@ -50,12 +50,9 @@ pub(super) fn founder(
     crowd: &Crowd,
     scenario: &Scenario,
 ) -> Entity {
-    let (born, status, motion) = (Tick(0), Status::Free, Motion::still(at, Tick(0)));
-    let entity =
-        Entity { id, kind, agency, born, hops: 0, speed, plan, motion, status, attributes };
-    let start = crowd.start_s.map_or(born, |start_s| scenario.tick_at(start_s));
-    let motion = StandardRules::first_motion(&entity, at, start, scenario.world.tick_hz);
-    Entity { motion, ..entity }
+    let entity = Entity { id, speed, plan, attributes, ..Entity::still(kind, agency, at) };
+    let start = crowd.start_s.map_or(Tick(0), |start_s| scenario.tick_at(start_s));
+    StandardRules::set_off(entity, start, scenario.world.tick_hz)
 }
 
 pub(crate) fn attributes(crowd: &Crowd, rng: &mut impl Rng) -> Attributes {

@@ -34,17 +34,12 @@ pub(super) fn people(
         let (y, north) = gate(from.min.y..from.max.y, to.min.y..to.max.y, &mut rng);
         let velocity = Velocity { x: east * step * tick_hz, y: north * step * tick_hz };
         let from = Point { x: x - east * run_up, y: y - north * run_up };
+        let agency = AgencyId((n % u32::from(scenario.world.agencies)) as u16);
         Entity {
-            id: EntityId::default(),
-            kind: Kind::Person,
-            agency: AgencyId((n % u32::from(scenario.world.agencies)) as u16),
-            born: Tick(0),
-            hops: 0,
             speed: f64::from(velocity.x).hypot(velocity.y.into()).ceil() as u32,
-            plan: Plan::Stop,
             motion: Motion { from, velocity, since, until: crosses.plus(walk_ticks), leg: 0 },
-            status: Status::Free,
             attributes: ATTRIBUTES[..].into(),
+            ..Entity::still(Kind::Person, agency, from)
         }
     })
 }

@@ -33,20 +33,13 @@ struct History {
 fn crowded_world() -> Fixture {
     let populate = |region, bounds: Rect| {
         let wanderer = |serial| {
-            let standing = Entity {
+            let entity = Entity {
                 id: EntityId::new(region, serial),
-                kind: Kind::Vehicle,
-                agency: AgencyId(0),
-                born: Tick(0),
-                hops: 0,
                 speed: 200_000,
                 plan: Plan::Wander { turn_ticks: 6 },
-                motion: Motion::still(bounds.min, Tick(0)),
-                status: Status::Free,
-                attributes: Attributes::default(),
+                ..Entity::still(Kind::Vehicle, AgencyId(0), bounds.min)
             };
-            let motion = StandardRules::first_motion(&standing, bounds.min, Tick(0), 20);
-            Entity { motion, ..standing }
+            StandardRules::set_off(entity, Tick(0), 20)
         };
         (0..EACH as u32).map(wanderer).collect()
     };

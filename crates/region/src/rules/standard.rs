@@ -16,11 +16,12 @@ const CHORDS_PER_RADIUS: i64 = 8;
 pub struct StandardRules;
 
 impl StandardRules {
-    /// For a world's genesis: the motion of an entity that stands at `at` until tick `start`, and
-    /// then begins its plan. The motion that `entity` has now is ignored.
-    pub fn first_motion(entity: &Entity, at: Point, start: Tick, tick_hz: u32) -> Motion {
-        Walker { at, now: start, speed: entity.speed, tick_hz }
-            .follow(entity, &Motion::still(at, start))
+    /// For a world's genesis: the entity stands where its motion starts until tick `start`, and
+    /// then begins its plan. The rest of the motion that it has now is ignored.
+    pub fn set_off(entity: Entity, start: Tick, tick_hz: u32) -> Entity {
+        let at = entity.motion.from;
+        let walker = Walker { at, now: start, speed: entity.speed, tick_hz };
+        Entity { motion: walker.follow(&entity, &Motion::still(at, start)), ..entity }
     }
 }
 

@@ -45,19 +45,8 @@ pub fn entity(kind: Kind, at: Point, plan: Plan) -> Entity {
 }
 
 pub fn at_speed(kind: Kind, at: Point, speed: u32, plan: Plan) -> Entity {
-    let entity = Entity {
-        id: FIRST,
-        kind,
-        agency: AgencyId(0),
-        born: Tick(0),
-        hops: 0,
-        speed,
-        plan,
-        motion: Motion::still(at, Tick(0)),
-        status: Status::Free,
-        attributes: Attributes::default(),
-    };
-    Entity { motion: StandardRules::first_motion(&entity, at, Tick(0), HZ), ..entity }
+    let entity = Entity { id: FIRST, speed, plan, ..Entity::still(kind, AgencyId(0), at) };
+    StandardRules::set_off(entity, Tick(0), HZ)
 }
 
 /// It leaves A for B at tick `tick`.

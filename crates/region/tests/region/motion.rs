@@ -14,7 +14,7 @@ fn speed_of(motion: &Motion) -> f64 {
 
 /// Each leg in turn, in a world with no edges.
 fn legs(mut entity: Entity, tick_hz: u32) -> impl Iterator<Item = Motion> {
-    let first = StandardRules::first_motion(&entity, entity.motion.from, Tick(0), tick_hz);
+    let first = StandardRules::set_off(entity.clone(), Tick(0), tick_hz).motion;
     std::iter::successors(Some(first), move |last| {
         entity.motion = *last;
         let at = last.position(last.until, tick_hz);
@@ -56,7 +56,7 @@ fn a_crowd_that_starts_together_turns_at_its_steady_rate_from_the_start() {
     let walker = at_speed(Person, metres(0, 0), 1_400, Plan::Wander { turn_ticks: 600 });
     let first_turn = |id| {
         let walker = Entity { id: EntityId(id), ..walker.clone() };
-        StandardRules::first_motion(&walker, metres(0, 0), Tick(0), HZ).until
+        StandardRules::set_off(walker, Tick(0), HZ).motion.until
     };
     let early = (0..100_000).filter(|id| first_turn(*id) <= Tick(60)).count();
     assert!((9_100..9_900).contains(&early), "{early} of an expected 9,500");

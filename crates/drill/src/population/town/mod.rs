@@ -186,21 +186,16 @@ impl Town {
         let home = self.map.regions().find(|region| self.map.rect(*region).contains(at));
         let home = home.expect("the regions tile the world");
         let neighbours = &mut self.entities[home.index()];
+        let id = EntityId::new(home, self.census.head_count(home) + neighbours.len() as u32);
         let entity = Entity {
-            id: EntityId::new(home, self.census.head_count(home) + neighbours.len() as u32),
-            kind: role.kind,
-            agency: role.agency,
-            born: Tick(0),
-            hops: 0,
+            id,
             speed: millimetres(speed_mps) as u32,
             plan,
-            motion: Motion::still(at, Tick(0)),
-            status: Status::Free,
             attributes: format!("{} {}", role.name, n + 1).as_bytes().into(),
+            ..Entity::still(role.kind, role.agency, at)
         };
-        let (id, start) = (entity.id, Tick((start_s * f64::from(self.tick_hz)) as u32));
-        let motion = StandardRules::first_motion(&entity, at, start, self.tick_hz);
-        neighbours.push(Entity { motion, ..entity });
+        let start = Tick((start_s * f64::from(self.tick_hz)) as u32);
+        neighbours.push(StandardRules::set_off(entity, start, self.tick_hz));
         id
     }
 
