@@ -65,13 +65,6 @@ pub struct Proof {
     pub block: CertifiedBlock,
 }
 
-impl Proof {
-    pub fn signers(&self, world: &World) -> Vec<ServerId> {
-        let seals = self.block.commit.certificate.seals.iter();
-        seals.filter_map(|(seat, _)| world.server_at(self.block.header().region, *seat)).collect()
-    }
-}
-
 /// Reads the recording twice: a rider's release can be known only by its vehicle's arrival.
 pub fn custody(world: Arc<World>, dir: &Path, id: EntityId) -> Result<Custody, CustodyError> {
     let mut search = Search {
@@ -121,7 +114,7 @@ impl Search {
         let since = state.header.map_or(Tick(0), |header| header.last_tick);
         self.starts.insert(owner, since);
         let open = state.borders.iter().flat_map(BorderState::open);
-        let frozen = open.flat_map(|(.., one)| iter::once(&one.traveller).chain(&one.riders));
+        let frozen = open.flat_map(|(.., release)| release.residents());
         for Resident { entity, .. } in frozen.chain(&state.residents) {
             if entity.id == self.id {
                 let (entity, title) = (entity.clone(), Title::Found);

@@ -16,8 +16,8 @@ impl Conviction {
         region: RegionId,
         servers: Vec<ServerId>,
     ) -> Self {
-        let agency = |server: &ServerId| world.servers[server.index()].agency;
-        let agencies = servers.iter().map(|s| world.agencies[agency(s).index()].name.clone());
+        let agencies =
+            servers.iter().map(|s| world.agencies[world.agency_of(*s).index()].name.clone());
         Self { offence, region, agencies: agencies.collect(), servers }
     }
 

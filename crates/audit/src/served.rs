@@ -1,6 +1,6 @@
 //! Holds the checkpoints and snapshots that clients were served against one region's replay.
 
-use std::{collections::VecDeque, iter, sync::Arc};
+use std::{collections::VecDeque, sync::Arc};
 
 use baton_protocol::*;
 
@@ -132,7 +132,7 @@ fn checkpoint_faults(
     let live = Digest::of(residents()).fault(truth.live, residents().map(|entity| entity.id));
     let open = checkpoint.borders.iter().flat_map(BorderState::open);
     let frozen_ids: Vec<_> = open
-        .flat_map(|(.., release)| iter::once(&release.traveller).chain(&release.riders))
+        .flat_map(|(.., release)| release.residents())
         .map(|resident| resident.entity.id)
         .collect();
     let rest = Checkpoint { residents: Vec::new(), ..checkpoint };

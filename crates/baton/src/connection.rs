@@ -4,7 +4,7 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use baton_client::{Client, Error};
-use baton_protocol::{AgencyId, Party, SecretKey, World};
+use baton_protocol::{Party, SecretKey, World};
 use baton_setup::{WorldFolder, read_key};
 
 use crate::{output::listed, parse, world_path::WorldPath};
@@ -49,9 +49,9 @@ impl Connection {
         let agency = match &self.agency {
             Some(name) => {
                 let names = world.agencies.iter().map(|agency| &agency.name);
-                let place = names.clone().position(|other| other == name);
+
                 let problem = || format!("there is no agency {name}: there are {}", listed(names));
-                AgencyId(place.with_context(problem)? as u16)
+                world.agency_named(name).with_context(problem)?
             }
             None => *folder.own_agencies(world).first().context(
                 "the world's folder has no key of any of its agencies: give one with --key",

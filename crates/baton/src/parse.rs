@@ -53,9 +53,7 @@ pub fn speed(text: &str) -> Result<u32, String> {
 
 pub fn heading(text: &str) -> Result<Velocity, &'static str> {
     let degrees = text.parse().ok().filter(|degrees: &f64| degrees.is_finite());
-    let (east, north) =
-        degrees.ok_or("expected degrees clockwise from north")?.to_radians().sin_cos();
-    Ok(Velocity { x: (east * 1e6).round() as i32, y: (north * 1e6).round() as i32 })
+    degrees.map(baton_setup::heading).ok_or("expected degrees clockwise from north")
 }
 
 pub fn kind(text: &str) -> Result<Kind, String> {

@@ -23,7 +23,7 @@ pub struct ServerView {
 
 impl ServerView {
     pub fn new(world: &World, server: ServerId) -> Self {
-        Self { server, agency: agency_name(world, world.servers[server.index()].agency) }
+        Self { server, agency: agency_name(world, world.agency_of(server)) }
     }
 }
 

@@ -150,9 +150,8 @@ fn placement(scenario: &Scenario, map: &Map, census: &Census) -> Result<(Vec<Gro
 impl Stage {
     /// A world that was made elsewhere, for guests to command. The folder must have every key.
     pub fn adopt(scenario: Scenario, world: Arc<World>, folder: &WorldFolder) -> Result<Self> {
-        let in_turn = |server: ServerId| {
-            world.servers[server.index()].agency.0 == server.0 % scenario.world.agencies
-        };
+        let in_turn =
+            |server: ServerId| world.agency_of(server).0 == server.0 % scenario.world.agencies;
         ensure!(world.server_ids().all(in_turn), "a drill needs as many servers from each agency");
         let map = Map::in_one_row(world.regions.iter().map(|plan| plan.bounds).collect());
         let group = |plan: &RegionPlan| Group {

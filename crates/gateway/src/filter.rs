@@ -89,9 +89,8 @@ fn area(world: &World, given: &api::Area) -> Result<Rect> {
 }
 
 fn agency(world: &World, name: &str) -> Result<AgencyId> {
-    let names = Vec::from_iter(world.agencies.iter().map(|agency| agency.name.as_str()));
-    let place = names.iter().position(|other| *other == name).map(|place| AgencyId(place as u16));
-    place.ok_or_else(|| {
+    world.agency_named(name).ok_or_else(|| {
+        let names = Vec::from_iter(world.agencies.iter().map(|agency| agency.name.as_str()));
         Error::invalid(format!("agencies: there is no {name}: there are {}", names.join(", ")))
     })
 }

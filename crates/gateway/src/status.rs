@@ -125,27 +125,13 @@ fn region(world: &World, due: Tick, group: &GroupReport) -> api::RegionStatus {
 
 #[cfg(test)]
 mod tests {
-    use baton_protocol::testing::Fixture;
+    use baton_protocol::testing::{Fixture, replica_status};
 
     use super::*;
 
     fn says(tick: u32, leader: u8, entities: u64, held: u64) -> Option<Report> {
-        let replica = ReplicaStatus {
-            region: RegionId(0),
-            standing: Standing::Voting,
-            height: Height(tick),
-            tick: Tick(tick),
-            leader: Seat(leader),
-            leader_changes: 0,
-            entities,
-            borders: vec![BorderStatus {
-                neighbour: RegionId(1),
-                open: 0,
-                held,
-                overdue: false,
-                frozen: false,
-            }],
-        };
+        let replica =
+            ReplicaStatus { leader: Seat(leader), entities, ..replica_status(tick, held) };
         Some(Report { replicas: vec![replica; 3], convictions: Vec::new(), false_evidence: 0 })
     }
 

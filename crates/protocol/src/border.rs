@@ -30,6 +30,13 @@ pub struct Release {
     pub riders: Vec<Resident>,
 }
 
+impl Release {
+    /// The traveller, then its riders.
+    pub fn residents(&self) -> impl Iterator<Item = &Resident> + Clone {
+        std::iter::once(&self.traveller).chain(&self.riders)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Refusal {

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Domain, Hash, Hashable, Hashed, Header, Height, RegionId, Round, Seal, Seat};
+use crate::*;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum ClaimKind {
@@ -66,6 +66,12 @@ pub struct Commit {
 }
 
 impl Commit {
+    /// The servers in the certificate's seats. Whether they really signed is for a verifier to say.
+    pub fn signers(&self, world: &World) -> Vec<ServerId> {
+        let seals = self.certificate.seals.iter();
+        seals.filter_map(|(seat, _)| world.server_at(self.header.region, *seat)).collect()
+    }
+
     /// What each seal of the certificate signs.
     pub fn claim(&self) -> Claim {
         Claim {

@@ -5,6 +5,7 @@
 mod block;
 mod border;
 mod certificate;
+mod charter;
 mod checkpoint;
 mod codec;
 mod command;
@@ -28,6 +29,7 @@ mod world;
 pub use block::*;
 pub use border::*;
 pub use certificate::*;
+pub use charter::*;
 pub use checkpoint::*;
 pub use codec::*;
 pub use command::*;

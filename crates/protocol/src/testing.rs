@@ -93,6 +93,13 @@ impl Fixture {
         SignedClaim { claim, seat, seal: seals.remove(0) }
     }
 
+    /// Proof that a seat of region 0 prevoted two things in one round.
+    pub fn equivocation(&self, seat: Seat) -> Evidence {
+        let (region, height, round) = (RegionId(0), Height(1), Round(0));
+        let vote = |value| Claim { region, height, round, kind: ClaimKind::Prevote, value };
+        Evidence::Equivocation([None, Some(Hash::ZERO)].map(|it| self.sign(seat, vote(it))).into())
+    }
+
     /// Has the first 2f+1 seats precommit a header in round 0.
     pub fn certify(&self, header: Header) -> Commit {
         let certificate = Certificate { round: Round(0), seals: Vec::new() };
@@ -101,5 +108,21 @@ impl Fixture {
         commit.certificate.seals =
             seats.map(|seat| (seat, self.sign(seat, commit.claim()).seal)).collect();
         commit
+    }
+}
+
+/// A voting replica of region 0 that seat 1 leads, with five entities and so many held at its
+/// border with region 1.
+pub fn replica_status(tick: u32, held: u64) -> ReplicaStatus {
+    let neighbour = RegionId(1);
+    ReplicaStatus {
+        region: RegionId(0),
+        standing: Standing::Voting,
+        height: Height(tick),
+        tick: Tick(tick),
+        leader: Seat(1),
+        leader_changes: 0,
+        entities: 5,
+        borders: vec![BorderStatus { neighbour, open: 0, held, overdue: false, frozen: false }],
     }
 }

@@ -1,4 +1,6 @@
-//! The world's charter: its map, its members and its limits. Its hash is the world's id.
+//! A charter that has been checked, with what follows from it. Its hash is the world's id.
+
+mod check;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -6,93 +8,7 @@ use std::{
     sync::atomic::AtomicUsize,
 };
 
-use borsh::BorshSerialize;
-
 use crate::{keys::CheckingKey, *};
-
-/// 2,000 km, which leaves room in an `i32` for a step past the edge.
-pub const WORLD_SIDE_MM_MAX: i32 = 2_000_000_000;
-pub const F_MAX: u8 = 10;
-
-/// A world as written down, not yet checked.
-#[derive(Clone, Debug, PartialEq, BorshSerialize)]
-pub struct Charter {
-    pub name: String,
-    /// Tick t is due `t / tick_hz` seconds after this.
-    pub start_unix_ms: u64,
-    pub tick_hz: u32,
-    pub f: u8,
-    /// Longitude and latitude of the south-west corner.
-    pub origin: [f64; 2],
-    pub limits: Limits,
-    pub agencies: Vec<Agency>,
-    pub servers: Vec<Server>,
-    pub regions: Vec<RegionPlan>,
-}
-
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, serde::Serialize, serde::Deserialize,
-)]
-#[serde(default, deny_unknown_fields)]
-pub struct Limits {
-    /// H5: a border holds entities back when it has this many open releases,
-    pub open_releases: u32,
-    /// or one that is this many ticks old.
-    pub open_ticks: u32,
-    /// An entity accepted at most this long after its release keeps its path unbroken.
-    pub prompt_ticks: u32,
-    /// Ticks between a region's checkpoints,
-    pub checkpoint_ticks: u32,
-    /// and from each one until headers must vouch for it.
-    pub checkpoint_delay_ticks: u32,
-    /// Servers keep at least this many past ticks for clients to resume from.
-    pub keep_ticks: u32,
-    /// How late a leader may be, in all, on machines that are running smoothly.
-    pub leader_credit_ms: u32,
-}
-
-impl Default for Limits {
-    fn default() -> Self {
-        Self {
-            open_releases: 65_536,
-            open_ticks: 40,
-            prompt_ticks: 8,
-            checkpoint_ticks: 1_200,
-            checkpoint_delay_ticks: 100,
-            keep_ticks: 2_400,
-            leader_credit_ms: 30,
-        }
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
-pub struct Agency {
-    pub name: String,
-    pub key: PublicKey,
-    /// Its quotas in any one region: live entities, and commands in a tick.
-    pub entities_max: u32,
-    pub commands_max: u32,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
-pub struct Server {
-    pub agency: AgencyId,
-    pub key: PublicKey,
-    /// `host:port`. Only the key is trusted, so a server can move without changing the world's id.
-    #[borsh(skip)]
-    pub address: String,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
-pub struct RegionPlan {
-    pub bounds: Rect,
-    /// The group, by seat: 3f+1 servers of different agencies, in rising order.
-    pub servers: Vec<ServerId>,
-    pub first_leader: Seat,
-    /// The one agency that may close the region.
-    pub steward: AgencyId,
-    pub genesis: CheckpointId,
-}
 
 /// Someone who has a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -101,15 +17,6 @@ pub enum Party {
     Agency(AgencyId),
 }
 
-/// What is wrong with a charter. `key` is a path such as `region.3.servers`.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{key}: {problem}")]
-pub struct CharterError {
-    pub key: String,
-    pub problem: String,
-}
-
-/// A checked charter, with what follows from it.
 #[derive(Debug)]
 pub struct World {
     charter: Charter,
@@ -128,8 +35,6 @@ impl Deref for World {
         &self.charter
     }
 }
-
-mod check;
 
 impl World {
     pub fn new(charter: Charter) -> Result<Self, CharterError> {

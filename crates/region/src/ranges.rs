@@ -72,10 +72,5 @@ pub(crate) fn release(world: &World, release: &Release) -> bool {
         && release.riders.len() <= RIDERS_MAX
         && release.riders.is_sorted_by(|a, b| a.entity.id < b.entity.id)
         && release.riders.iter().all(aboard)
-        && party(release).all(|member| resident(world, member))
-}
-
-/// The traveller, then its riders.
-pub(crate) fn party(release: &Release) -> impl Iterator<Item = &Resident> + Clone {
-    std::iter::once(&release.traveller).chain(&release.riders)
+        && release.residents().all(|member| resident(world, member))
 }

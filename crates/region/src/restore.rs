@@ -52,7 +52,7 @@ pub(crate) fn restore(
         for (number, tick, release) in border.open() {
             let frozen_at = release.traveller.entity.motion.position(tick, world.tick_hz);
             let sound = ranges::release(world, release) && world.bounds().contains(frozen_at);
-            if !sound || !ranges::party(release).all(issued) {
+            if !sound || !release.residents().all(issued) {
                 return Err(RestoreError::Entity(release.traveller.entity.id));
             }
             crossings.extend(Crossing::all_in(release, border.neighbour, number));

@@ -6,7 +6,6 @@ use crate::{
     border::{Borders, Sent},
     ledger::Ledger,
     population::Population,
-    ranges,
 };
 
 /// One entity in one open release. An entity can be in several (A→B→C→A), and sorts newest last.
@@ -21,7 +20,7 @@ pub(crate) struct Crossing {
 impl Crossing {
     /// One for the traveller and one for each rider.
     pub fn all_in(release: &Release, to: RegionId, number: u64) -> impl Iterator<Item = Self> {
-        ranges::party(release).map(move |member| Self {
+        release.residents().map(move |member| Self {
             id: member.entity.id,
             hops: member.entity.hops,
             to,

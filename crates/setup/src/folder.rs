@@ -70,7 +70,7 @@ impl WorldFolder {
         match party {
             Party::Agency(agency) => self.agency_key_file(&world.agencies[agency.index()].name),
             Party::Server(server) => {
-                let agency = world.servers[server.index()].agency;
+                let agency = world.agency_of(server);
                 let earlier = world.servers[..server.index()].iter().filter(|s| s.agency == agency);
                 self.server_key_file(&world.agencies[agency.index()].name, earlier.count())
             }

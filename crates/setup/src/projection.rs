@@ -1,6 +1,6 @@
-//! Between the world's millimetres, people's metres, and longitude and latitude.
+//! Between the world's millimetres, people's metres and headings, and longitude and latitude.
 
-use baton_protocol::{Point, WORLD_SIDE_MM_MAX};
+use baton_protocol::{Point, Velocity, WORLD_SIDE_MM_MAX};
 
 pub fn metres(millimetres: i32) -> f64 {
     f64::from(millimetres) / 1e3
@@ -10,6 +10,13 @@ pub fn metres(millimetres: i32) -> f64 {
 pub fn millimetres(metres: f64) -> Option<i32> {
     let length = (metres * 1e3).round();
     (length.abs() <= WORLD_SIDE_MM_MAX.into()).then_some(length as i32)
+}
+
+/// The direction that is so many degrees clockwise from north.
+pub fn heading(degrees: f64) -> Velocity {
+    let (east, north) = degrees.to_radians().sin_cos();
+    let [x, y] = [east, north].map(|part| (part * 1e6).round() as i32);
+    Velocity { x, y }
 }
 
 /// Equirectangular on WGS 84, true to scale at the world's origin. A region is then a rectangle

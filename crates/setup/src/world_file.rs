@@ -169,7 +169,7 @@ impl fmt::Display for WorldText<'_> {
             writeln!(f, "\n[[region]]  # {n}")?;
             writeln!(f, "bounds = {bounds:?}  # metres: west, south, east, north")?;
             writeln!(f, "servers = {:?}", Vec::from_iter(region.servers.iter().map(|s| s.0)))?;
-            writeln!(f, "first_leader = {}", region.servers[region.first_leader.index()])?;
+            writeln!(f, "first_leader = {}", region.first_led_by())?;
             writeln!(f, "steward = {}", name_of(region.steward))?;
             writeln!(f, "genesis = {{ bytes = {size}, hash = \"{hash}\" }}")?;
         }

@@ -68,7 +68,7 @@ fn borders(world: &World) -> impl Iterator<Item = [&RegionPlan; 2]> {
 }
 
 fn shared_leaders(world: &World) -> usize {
-    let leader = |plan: &RegionPlan| plan.servers[plan.first_leader.index()];
+    let leader = |plan: &RegionPlan| plan.first_led_by();
     borders(world).filter(|[a, b]| leader(a) == leader(b)).count()
 }
 

@@ -74,9 +74,9 @@ impl Replay {
         let border = &mut self.borders[index];
         (border.frozen, border.judged) = (state.frozen, state.judged);
         border.released = state.settled;
-        for (number, tick, Release { traveller, riders }) in state.open() {
-            let party = iter::once(traveller).chain(riders).map(|one| one.entity.clone());
-            self.freeze(index, number, tick, traveller.entity.id, party.collect());
+        for (number, tick, release) in state.open() {
+            let party = release.residents().map(|one| one.entity.clone());
+            self.freeze(index, number, tick, release.traveller.entity.id, party.collect());
         }
         // Every verdict that the neighbour has yet to settle is still in the outbox.
         let verdicts = state.outbox.iter().flat_map(|b| b.verdicts.iter().map(|v| (b.tick, *v)));

@@ -158,7 +158,7 @@ fn custody_agrees_with_the_timeline_for_every_entity() {
             for tenure in &tenures[1..] {
                 let Title::Handoff(handoff) = &tenure.title else { panic!("{tenure:?}") };
                 assert!(handoff.release.is_some() || first > 0);
-                assert_eq!(handoff.accept.signers(&world()).len(), 3);
+                assert_eq!(handoff.accept.block.commit.signers(&world()).len(), 3);
                 rides += u32::from(handoff.traveller != id);
             }
         }

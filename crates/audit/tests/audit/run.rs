@@ -3,7 +3,6 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    iter,
     sync::Arc,
 };
 
@@ -164,9 +163,7 @@ impl Run {
             for (number, _, release) in border.open() {
                 match verdicts.and_then(|verdicts| verdicts.get(number as usize)) {
                     Some((accepted, Verdict::Accept)) if *accepted <= tick => {}
-                    _ => {
-                        owned.extend(iter::once(&release.traveller).chain(&release.riders).cloned())
-                    }
+                    _ => owned.extend(release.residents().cloned()),
                 }
             }
         }

@@ -95,7 +95,7 @@ impl Metrics<'_> {
     }
 
     fn agency(&self, server: ServerId) -> String {
-        agency_name(self.world, self.world.servers[server.index()].agency)
+        agency_name(self.world, self.world.agency_of(server))
     }
 
     fn single(&self, name: &str, help: &str, value: f64) {

@@ -23,15 +23,14 @@ pub struct CertificateView {
 impl CertificateView {
     pub fn new(world: &World, block: &CertifiedBlock, tick: Tick) -> Self {
         let Commit { header, certificate } = &*block.commit;
-        let signers =
-            certificate.seals.iter().filter_map(|(seat, _)| world.server_at(header.region, *seat));
+        let signers = block.commit.signers(world);
         Self {
             region: header.region,
             tick,
             height: header.height,
             round: certificate.round,
             header: header.hash(),
-            signers: signers.map(|server| ServerView::new(world, server)).collect(),
+            signers: signers.into_iter().map(|server| ServerView::new(world, server)).collect(),
             block: hex::encode(encode(block)),
         }
     }

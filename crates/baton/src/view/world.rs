@@ -47,7 +47,7 @@ impl WorldView {
         for region in &world.regions {
             agencies[region.steward.index()].steward_of += 1;
             for server in &region.servers {
-                agencies[world.servers[server.index()].agency.index()].seats += 1;
+                agencies[world.agency_of(*server).index()].seats += 1;
             }
         }
         // RFC 3339 ends with the year 9999, and a world file need not.

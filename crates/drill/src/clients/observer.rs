@@ -8,7 +8,7 @@ use std::sync::{
 use anyhow::{Result, bail};
 use baton_audit::Entry;
 use baton_client::{News, VerifiedBlock};
-use baton_protocol::{AgencyId, RegionId, ServerId, Tick};
+use baton_protocol::{AgencyId, RegionId, RegionPlan, ServerId, Tick};
 
 use super::{
     Desk,
@@ -59,8 +59,7 @@ impl Scout {
         for region in regions {
             station.session.follow(region, None)?;
         }
-        let leaders =
-            stage.world.regions.iter().map(|plan| plan.servers[plan.first_leader.index()]);
+        let leaders = stage.world.regions.iter().map(RegionPlan::first_led_by);
         Ok(Self { station, leaders: leaders.collect() })
     }
 

@@ -49,7 +49,7 @@ impl Pen {
         let Some(Party::Server(me)) = world.party_with(&server_key.public()) else {
             panic!("a liar holds the key of the node that it wraps")
         };
-        let agency = world.servers[me.index()].agency;
+        let agency = world.agency_of(me);
         Self { world, me, agency, server_key, agency_key, serial: 0 }
     }
 

@@ -145,7 +145,7 @@ impl Ledger {
         let plan = self.world.region(region);
         let receipts = self.receipts(region);
         let known = &receipts[..receipts.partition_point(|receipt| receipt.at_us <= at_us)];
-        known.last().map_or(plan.servers[plan.first_leader.index()], |receipt| receipt.leader)
+        known.last().map_or(plan.first_led_by(), |receipt| receipt.leader)
     }
 
     /// How many crossings that were due by this tick have yet to end.

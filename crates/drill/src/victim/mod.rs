@@ -70,8 +70,7 @@ pub fn serve(role: &Role) -> Result<()> {
     let kit = Kit {
         world: world.clone(),
         server_key: key.clone(),
-        agency_key: folder
-            .read_key(&world, Party::Agency(world.servers[role.server.index()].agency))?,
+        agency_key: folder.read_key(&world, Party::Agency(world.agency_of(role.server)))?,
         flood_per_s: Kit::FULL_FLOOD_PER_S,
     };
     let (rules, entropy) = (Arc::new(StandardRules), rand::random());

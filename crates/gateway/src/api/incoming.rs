@@ -102,10 +102,7 @@ fn speed(mps: f64, plan: &Plan) -> Result<u32> {
 }
 
 fn heading(degrees: f64) -> Result<Velocity> {
-    let (east, north) =
-        within("heading_deg", degrees, -360.0, 360.0, "degrees")?.to_radians().sin_cos();
-    let [x, y] = [east, north].map(|part| (part * 1e6).round() as i32);
-    Ok(Velocity { x, y })
+    within("heading_deg", degrees, -360.0, 360.0, "degrees").map(baton_setup::heading)
 }
 
 fn attributes(bytes: &[u8]) -> Result<Attributes> {

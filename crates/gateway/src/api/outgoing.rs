@@ -53,7 +53,7 @@ fn agency_name(world: &World, agency: AgencyId) -> String {
 }
 
 pub fn server(world: &World, id: ServerId) -> api::Server {
-    let agency = agency_name(world, world.servers[id.index()].agency);
+    let agency = agency_name(world, world.agency_of(id));
     api::Server { server: id.0.into(), agency }
 }
 
@@ -98,15 +98,13 @@ pub fn certificate(
     whole: bool,
 ) -> api::Certificate {
     let Commit { header, certificate } = &*block.certified.commit;
-    let seats = certificate.seals.iter().map(|(seat, _)| *seat);
-    let signers = Vec::from_iter(seats.filter_map(|seat| world.server_at(header.region, seat)));
     api::Certificate {
         region: header.region.0.into(),
         tick: tick.0,
         height: header.height.0,
         round: certificate.round.0,
         header: header.hash().to_string(),
-        signers: servers(world, &signers),
+        signers: servers(world, &block.certified.commit.signers(world)),
         block: if whole { encode::<CertifiedBlock>(&block.certified) } else { Vec::new() },
     }
 }

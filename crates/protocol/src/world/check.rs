@@ -84,8 +84,7 @@ pub(super) fn groups(charter: &Charter) -> Result<(), CharterError> {
             &key,
             "names no server",
         )?;
-        let agencies: BTreeSet<_> =
-            region.servers.iter().map(|s| charter.servers[s.index()].agency).collect();
+        let agencies: BTreeSet<_> = region.servers.iter().map(|s| charter.agency_of(*s)).collect();
         require(agencies.len() == size, &key, "gives one agency two seats")?;
         require(
             region.first_leader.index() < size,

@@ -16,7 +16,7 @@ use crate::{
     border::Frozen,
     motion::rest_from,
     population::{Record, Slot},
-    ranges::{self, party},
+    ranges,
     state::Crossing,
 };
 
@@ -96,7 +96,7 @@ impl Execution<'_> {
 
     /// H2.
     fn judge(&self, release: &Release) -> Verdict {
-        let members = party(release).map(|member| &member.entity);
+        let members = release.residents().map(|member| &member.entity);
         // An id that this region has yet to issue would collide with a later spawn.
         let possible = |entity: &Entity| entity.hops < u32::MAX && !self.is_unissued(entity.id);
         if !ranges::release(self.world, release)
@@ -113,7 +113,7 @@ impl Execution<'_> {
     }
 
     fn any_live(&self, release: &Release) -> bool {
-        party(release).any(|member| self.state.population.find(member.entity.id).is_some())
+        release.residents().any(|member| self.state.population.find(member.entity.id).is_some())
     }
 
     fn arrive(&mut self, from: RegionId, number: u64, release: &Release, released: Tick) {

@@ -21,7 +21,7 @@ pub struct Chronicle {
 
 impl Chronicle {
     pub fn new(world: Arc<World>) -> Self {
-        let first = |plan: &RegionPlan| (Tick(0), plan.servers[plan.first_leader.index()]);
+        let first = |plan: &RegionPlan| (Tick(0), plan.first_led_by());
         let tips = world.regions.iter().map(first).collect();
         let (deposed, open, frozen, tally) = Default::default();
         Self { world, tips, deposed, open, frozen, has_release: false, tally }

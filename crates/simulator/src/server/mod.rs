@@ -219,7 +219,7 @@ impl Server {
     }
 
     fn liar(&self, node: Node, order: &LieOrder) -> Process {
-        let agency = self.stage.world.servers[self.id.index()].agency;
+        let agency = self.stage.world.agency_of(self.id);
         let kit = Kit {
             world: self.stage.world.clone(),
             server_key: self.stage.server_keys[self.id.index()].clone(),

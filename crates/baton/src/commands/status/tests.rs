@@ -1,36 +1,17 @@
 use baton_client::Conviction;
-use baton_protocol::testing::Fixture;
+use baton_protocol::testing::{Fixture, replica_status};
 
 use super::*;
 
 fn report(standing: Standing, tick: u32, held: u64) -> Report {
-    let replica = ReplicaStatus {
-        region: RegionId(0),
-        standing,
-        height: Height(tick),
-        tick: Tick(tick),
-        leader: Seat(1),
-        leader_changes: 0,
-        entities: 5,
-        borders: vec![BorderStatus {
-            neighbour: RegionId(1),
-            open: 0,
-            held,
-            overdue: false,
-            frozen: false,
-        }],
-    };
+    let replica = ReplicaStatus { standing, ..replica_status(tick, held) };
     Report { replicas: vec![replica], convictions: Vec::new(), false_evidence: 0 }
 }
 
 #[test]
 fn one_boaster_does_not_hide_a_lag_and_a_liar_is_named_once() {
     let fixture = Fixture::grid(2, 1, 1);
-    let vote = |value| {
-        let (region, height, round) = (RegionId(0), Height(1), Round(0));
-        fixture.sign(Seat(2), Claim { region, height, round, kind: ClaimKind::Prevote, value })
-    };
-    let evidence = Evidence::Equivocation(Box::new([vote(None), vote(Some(Hash::ZERO))]));
+    let evidence = fixture.equivocation(Seat(2));
     let convictions = vec![Conviction { evidence, servers: vec![ServerId(2)] }];
     let reports = [
         Some(Report { convictions: convictions.clone(), ..report(Standing::Voting, 60, 3) }),

@@ -1,33 +1,14 @@
 use std::time::Duration;
 
-use baton_protocol::testing::Fixture;
+use baton_protocol::testing::{Fixture, replica_status};
 
 use super::*;
 
 /// Server 0, three and a half seconds after tick 11 was due, with a proof against seat 2.
 fn reading(fixture: &Fixture, standing: Standing, tick: u32) -> Reading {
-    let (region, height) = (RegionId(0), Height(5));
-    let say = |value| {
-        let claim = Claim { region, height, round: Round(0), kind: ClaimKind::Prevote, value };
-        fixture.sign(Seat(2), claim)
-    };
-    let replica = ReplicaStatus {
-        region,
-        standing,
-        height,
-        tick: Tick(tick),
-        leader: Seat(1),
-        leader_changes: 4,
-        entities: 9,
-        borders: vec![BorderStatus {
-            neighbour: RegionId(1),
-            open: 7,
-            held: 6,
-            overdue: true,
-            frozen: true,
-        }],
-    };
-    let evidence = vec![Evidence::Equivocation(Box::new([say(None), say(Some(Hash([1; 32])))]))];
+    let mut replica = ReplicaStatus { standing, leader_changes: 4, ..replica_status(tick, 6) };
+    replica.borders[0].frozen = true;
+    let evidence = vec![fixture.equivocation(Seat(2))];
     Reading {
         taken: Now { steady: Moment(0), unix_us: fixture.world.due_us(Tick(11)) + 3_500_000 },
         status: ServerStatus { server: ServerId(0), replicas: vec![replica], evidence },

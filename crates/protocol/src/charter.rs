@@ -1,0 +1,116 @@
+//! A world as it is written down: its map, its members and its limits.
+
+use borsh::BorshSerialize;
+
+use crate::*;
+
+/// 2,000 km, which leaves room in an `i32` for a step past the edge.
+pub const WORLD_SIDE_MM_MAX: i32 = 2_000_000_000;
+pub const F_MAX: u8 = 10;
+
+/// A world as written down, not yet checked.
+#[derive(Clone, Debug, PartialEq, BorshSerialize)]
+pub struct Charter {
+    pub name: String,
+    /// Tick t is due `t / tick_hz` seconds after this.
+    pub start_unix_ms: u64,
+    pub tick_hz: u32,
+    pub f: u8,
+    /// Longitude and latitude of the south-west corner.
+    pub origin: [f64; 2],
+    pub limits: Limits,
+    pub agencies: Vec<Agency>,
+    pub servers: Vec<Server>,
+    pub regions: Vec<RegionPlan>,
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, serde::Serialize, serde::Deserialize,
+)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// H5: a border holds entities back when it has this many open releases,
+    pub open_releases: u32,
+    /// or one that is this many ticks old.
+    pub open_ticks: u32,
+    /// An entity accepted at most this long after its release keeps its path unbroken.
+    pub prompt_ticks: u32,
+    /// Ticks between a region's checkpoints,
+    pub checkpoint_ticks: u32,
+    /// and from each one until headers must vouch for it.
+    pub checkpoint_delay_ticks: u32,
+    /// Servers keep at least this many past ticks for clients to resume from.
+    pub keep_ticks: u32,
+    /// How late a leader may be, in all, on machines that are running smoothly.
+    pub leader_credit_ms: u32,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            open_releases: 65_536,
+            open_ticks: 40,
+            prompt_ticks: 8,
+            checkpoint_ticks: 1_200,
+            checkpoint_delay_ticks: 100,
+            keep_ticks: 2_400,
+            leader_credit_ms: 30,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct Agency {
+    pub name: String,
+    pub key: PublicKey,
+    /// Its quotas in any one region: live entities, and commands in a tick.
+    pub entities_max: u32,
+    pub commands_max: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct Server {
+    pub agency: AgencyId,
+    pub key: PublicKey,
+    /// `host:port`. Only the key is trusted, so a server can move without changing the world's id.
+    #[borsh(skip)]
+    pub address: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct RegionPlan {
+    pub bounds: Rect,
+    /// The group, by seat: 3f+1 servers of different agencies, in rising order.
+    pub servers: Vec<ServerId>,
+    pub first_leader: Seat,
+    /// The one agency that may close the region.
+    pub steward: AgencyId,
+    pub genesis: CheckpointId,
+}
+
+/// What is wrong with a charter. `key` is a path such as `region.3.servers`.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{key}: {problem}")]
+pub struct CharterError {
+    pub key: String,
+    pub problem: String,
+}
+
+impl Charter {
+    /// Panics on an id that is not this world's.
+    pub fn agency_of(&self, server: ServerId) -> AgencyId {
+        self.servers[server.index()].agency
+    }
+
+    pub fn agency_named(&self, name: &str) -> Option<AgencyId> {
+        let place = self.agencies.iter().position(|agency| agency.name == name)?;
+        u16::try_from(place).ok().map(AgencyId)
+    }
+}
+
+impl RegionPlan {
+    /// The server in the seat of the first leader.
+    pub fn first_led_by(&self) -> ServerId {
+        self.servers[self.first_leader.index()]
+    }
+}
