@@ -298,11 +298,7 @@ impl Auditor {
         };
         for Region { id, begun, crossings, log, .. } in &mut self.regions {
             let Some(begun) = begun else { continue };
-            let counts = begun.replay.finish();
-            total.done += counts.done;
-            total.refused += counts.refused;
-            total.abandoned += counts.abandoned;
-            total.held_at_end += counts.held_at_end;
+            total += begun.replay.finish();
             total.open_at_end += crossings.finish(*id, &spans, log);
             // One who only watches may have missed the evidence.
             let complete = self.coverage == Coverage::Complete;

@@ -11,7 +11,7 @@ use baton_protocol::*;
 use rustc_hash::FxHashMap;
 
 use crate::{
-    Breach, CommandCounts, Coverage, Fate, Flaw, Intent, each,
+    Breach, CommandCounts, CommandFindings, Coverage, Fate, Flaw, Intent, each,
     effect::{Answer, Effect},
     log::{Log, Site},
 };
@@ -69,18 +69,15 @@ impl Ledgers {
         });
     }
 
-    pub fn finish(self, coverage: Coverage, ends: &[Tick], logs: &mut Vec<Log>) -> CommandCounts {
-        let mut total = CommandCounts::default();
+    /// `ends` has each region's last tick.
+    pub fn finish(self, coverage: Coverage, ends: &[Tick], logs: &mut Vec<Log>) -> CommandFindings {
+        let mut total = CommandFindings::default();
         for mut ledger in self.0 {
             ledger.ends = ends.to_vec();
-            let (counts, log) = ledger.finish(coverage);
-            total.offered += counts.offered;
-            total.acknowledged += counts.acknowledged;
-            total.rejected += counts.rejected;
-            total.unanswered += counts.unanswered;
-            total.lost += counts.lost;
-            total.applied += counts.applied;
-            logs.push(log);
+            ledger.finish(coverage);
+            total.sent += ledger.counts;
+            total.applied += ledger.applied_count;
+            logs.push(ledger.log);
         }
         total
     }
@@ -103,6 +100,7 @@ struct Ledger {
     /// Once the recording is over, each region's last tick in it.
     ends: Vec<Tick>,
     counts: CommandCounts,
+    applied_count: u64,
     log: Log,
 }
 
@@ -160,7 +158,7 @@ impl Ledger {
         }
     }
 
-    fn finish(mut self, coverage: Coverage) -> (CommandCounts, Log) {
+    fn finish(&mut self, coverage: Coverage) {
         self.read_inbox();
         // Past the slowest region, a rejection may answer a copy of what was applied out of sight.
         self.ahead.values_mut().for_each(|answers| answers.retain(|answer| answer.result.is_ok()));
@@ -177,14 +175,13 @@ impl Ledger {
                 self.report_lost(id, site);
             }
         }
-        (self.counts, self.log)
     }
 
     fn take(&mut self, answer: Answer, coverage: Coverage) {
         let id = answer.id;
         let is_first = self.answered.insert(id);
         if let Ok(effect) = &answer.result {
-            self.counts.applied += 1;
+            self.applied_count += 1;
             self.check_once_and_in_order(&answer, effect, is_first);
         }
         if is_first && coverage == Coverage::Complete {

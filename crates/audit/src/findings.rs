@@ -3,9 +3,10 @@
 use std::{fmt, ops::AddAssign};
 
 use baton_protocol::*;
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
-use crate::Coverage;
+use crate::{Breach, Coverage};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Findings {
@@ -25,7 +26,7 @@ pub struct Findings {
     /// At the last of those ticks.
     pub entities: u64,
     pub handoffs: HandoffCounts,
-    pub commands: CommandCounts,
+    pub commands: CommandFindings,
     pub checkpoints: Tally,
     /// Counted by region.
     pub snapshots: Tally,
@@ -53,7 +54,28 @@ pub struct HandoffCounts {
     pub held_at_end: u64,
 }
 
+impl AddAssign for HandoffCounts {
+    fn add_assign(&mut self, other: Self) {
+        self.done += other.done;
+        self.refused += other.refused;
+        self.abandoned += other.abandoned;
+        self.open_at_end += other.open_at_end;
+        self.held_at_end += other.held_at_end;
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct CommandFindings {
+    #[serde(flatten)]
+    pub sent: CommandCounts,
+    /// In history, whoever sent them.
+    pub applied: u64,
+}
+
+/// What became of the commands that were sent. A drill's report has these too.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, BorshSerialize, BorshDeserialize,
+)]
 pub struct CommandCounts {
     pub offered: u64,
     /// These three go by what the client told its user.
@@ -62,8 +84,16 @@ pub struct CommandCounts {
     pub unanswered: u64,
     /// Acknowledged, but absent from history.
     pub lost: u64,
-    /// In history, whoever sent them.
-    pub applied: u64,
+}
+
+impl AddAssign for CommandCounts {
+    fn add_assign(&mut self, other: Self) {
+        self.offered += other.offered;
+        self.acknowledged += other.acknowledged;
+        self.rejected += other.rejected;
+        self.unanswered += other.unanswered;
+        self.lost += other.lost;
+    }
 }
 
 /// Things that were served to clients.
@@ -117,96 +147,5 @@ impl fmt::Display for Violation {
         self.region.map_or(Ok(()), |region| write!(f, ", region {region}"))?;
         self.tick.map_or(Ok(()), |tick| write!(f, ", tick {tick}"))?;
         write!(f, ": {}", self.message)
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Breach {
-    Duplicate,
-    Vanished,
-    /// A spawn with an id that is not its region's next.
-    WrongId,
-    RiderUnaccounted,
-    /// A `Free` entity ends a tick outside its region.
-    Astray,
-    FalseCheckpoint,
-    FalseSnapshot,
-    /// Something is missing from the entries, or is not of this world.
-    Uncheckable,
-
-    MissingCertificate,
-    ShortCertificate,
-    FalseCertificate,
-
-    Fork,
-    LostCommand,
-
-    TickGap,
-    Rewind,
-    BrokenParent,
-    /// Certified changes that do not decode, or do not fit their header.
-    MalformedBlock,
-    /// A watcher was given a header that is not in the chain.
-    FalseDelivery,
-
-    /// A crossing of a frozen border, or a border frozen with no fork.
-    FrozenBorder,
-
-    /// An arrival with no release, or a change with no cause.
-    Seizure,
-    AlteredInTransit,
-    /// A jump, or more than the entity's speed.
-    Teleport,
-    /// Its motion ran out, and it was left standing.
-    MissedWake,
-    AppliedTwice,
-    AppliedOutOfOrder,
-    AppliedUnoffered,
-    WrongAgency,
-    WrongEffect,
-    BadCommandApplied,
-    GoodCommandRejected,
-    /// Rejected for good, or out of date, and applied all the same.
-    RejectedButApplied,
-
-    /// A release that is misnumbered, or not of an entity at that border.
-    WrongRelease,
-    ConsumedTwice,
-    ConsumedOutOfOrder,
-    EarlyVerdict,
-    UnexplainedRefusal,
-    /// Accepted against the region's closure or an agency's quota.
-    WrongAdmission,
-    /// A settlement that contradicts its verdict, or is not of the oldest open release.
-    WrongSettlement,
-    EarlySettlement,
-    SettledWithoutVerdict,
-    /// Released with no room, or held with room.
-    WrongHold,
-}
-
-impl Breach {
-    pub fn promise(self) -> &'static str {
-        use Breach::*;
-        match self {
-            Duplicate | Vanished | WrongId | RiderUnaccounted | FalseCheckpoint | Uncheckable => {
-                "P1"
-            }
-            MissingCertificate | ShortCertificate | FalseCertificate => "P2",
-            Fork | LostCommand => "P3",
-            TickGap | Rewind | BrokenParent | MalformedBlock | FalseDelivery => "P4",
-            FrozenBorder => "P5",
-            Seizure | AlteredInTransit | Teleport | MissedWake | AppliedTwice
-            | AppliedOutOfOrder | AppliedUnoffered | WrongAgency | WrongEffect
-            | BadCommandApplied | GoodCommandRejected | RejectedButApplied => "P6",
-            Astray | WrongRelease => "H1",
-            ConsumedTwice | ConsumedOutOfOrder | EarlyVerdict | UnexplainedRefusal
-            | WrongAdmission => "H2",
-            WrongSettlement | EarlySettlement => "H3",
-            SettledWithoutVerdict => "H4",
-            WrongHold => "H5",
-            FalseSnapshot => "H6",
-        }
     }
 }

@@ -19,6 +19,7 @@
 //! ```
 
 mod auditor;
+mod breach;
 mod chain;
 mod commands;
 mod crossings;
@@ -38,6 +39,7 @@ mod timeline;
 mod watchers;
 
 pub use auditor::Auditor;
+pub use breach::Breach;
 pub use custody::*;
 pub use entry::*;
 pub use findings::*;

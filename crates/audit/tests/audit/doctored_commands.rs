@@ -56,7 +56,7 @@ fn an_acknowledgement_past_the_end_of_the_recording_is_no_pass() {
         Some(Fate::Applied { region: answer.region, tick: Tick(1_000_000) }),
     );
     let findings = doctor.audit();
-    assert!(!findings.ok && findings.commands.lost == 1);
+    assert!(!findings.ok && findings.commands.sent.lost == 1);
     let found = |kind| findings.violations.iter().any(|violation| violation.kind == kind);
     assert!(found(Breach::Uncheckable) && !found(Breach::LostCommand));
 }
@@ -68,7 +68,7 @@ fn a_lost_command() {
     doctor.replace(&answer, []);
     doctor.replace(&effect, []);
     doctor.assert_at(Breach::LostCommand, &answer);
-    assert_eq!(doctor.audit().commands.lost, 1);
+    assert_eq!(doctor.audit().commands.sent.lost, 1);
 }
 
 #[test]
@@ -204,8 +204,9 @@ fn a_deliberate_replay_is_an_offer_of_its_own_whenever_its_answer_comes() {
         doctor.entries.splice(place..place, [replay.clone(), replay, told]);
         let findings = doctor.audit();
         assert!(findings.ok, "{:?}", findings.violations);
-        let CommandCounts { offered, rejected, unanswered, .. } = honest;
+        let CommandCounts { offered, rejected, unanswered, .. } = honest.sent;
         let (offered, rejected, unanswered) = (offered + 2, rejected + 1, unanswered + 1);
-        assert_eq!(findings.commands, CommandCounts { offered, rejected, unanswered, ..honest });
+        let sent = CommandCounts { offered, rejected, unanswered, ..honest.sent };
+        assert_eq!(findings.commands, CommandFindings { sent, ..honest });
     }
 }

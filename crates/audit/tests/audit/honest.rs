@@ -44,8 +44,8 @@ fn random_histories_pass_with_everything_checked_and_counted() {
         let HandoffCounts { done, refused, open_at_end, .. } = findings.handoffs;
         assert_eq!(done, count(|e| matches!(e, Event::Arrived { .. })));
         assert_eq!(done + refused + open_at_end, count(|e| matches!(e, Event::Released { .. })));
-        let CommandCounts { offered, acknowledged, rejected, unanswered, applied, .. } =
-            findings.commands;
+        let CommandFindings { sent, applied } = findings.commands;
+        let CommandCounts { offered, acknowledged, rejected, unanswered, .. } = sent;
         assert_eq!((offered, applied), (acknowledged + rejected + unanswered, acknowledged));
         for tally in [findings.checkpoints, findings.snapshots, findings.deliveries] {
             assert!(tally.checked > 0 && tally.unchecked == 0, "seed {seed}: {tally:?}");

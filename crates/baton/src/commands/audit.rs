@@ -51,7 +51,7 @@ impl fmt::Display for Audited {
         let Self { world, findings } = self;
         let Findings { start_tick, ticks_checked, entities, checkpoints, snapshots, .. } = findings;
         let HandoffCounts { done, refused, abandoned, open_at_end, .. } = findings.handoffs;
-        let CommandCounts { acknowledged, rejected, unanswered, lost, .. } = findings.commands;
+        let CommandCounts { acknowledged, rejected, unanswered, lost, .. } = findings.commands.sent;
         writeln!(f, "world\t{world}")?;
         writeln!(f, "checked\t{ticks_checked} ticks after tick {start_tick}, {entities} entities")?;
         writeln!(f, "\t{} checkpoints, {} snapshots", checkpoints.checked, snapshots.checked)?;

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::Result;
-use baton_audit::{Entry, Fate, Flaw, Intent};
+use baton_audit::{CommandCounts, Entry, Fate, Flaw, Intent};
 use baton_client::{Answer, Issued, News};
 use baton_protocol::{CommandId, Now, RegionId, Tick};
 use baton_transport::now;
@@ -21,7 +21,6 @@ use super::{
 use crate::{
     Stage,
     measure::Window,
-    report::CommandCounts,
     traffic::{Offer, Traffic},
 };
 
@@ -40,10 +39,7 @@ pub struct Tally {
 
 impl Tally {
     pub(super) fn add(&mut self, Self { counts, waits_us }: Self) {
-        self.counts.offered += counts.offered;
-        self.counts.acknowledged += counts.acknowledged;
-        self.counts.rejected += counts.rejected;
-        self.counts.unanswered += counts.unanswered;
+        self.counts += counts;
         self.waits_us.extend(waits_us);
     }
 }
@@ -82,7 +78,7 @@ pub(super) fn run(desk: &Desk, remit: Remit) -> Result<Tally> {
     let stage = desk.stage();
     let mut commander = Commander {
         desk,
-        station: briefed_post(stage, &remit.homes)?,
+        station: briefed_station(stage, &remit.homes)?,
         timed: stage.timed(),
         pending: FxHashMap::default(),
         replayable: VecDeque::new(),
@@ -115,7 +111,7 @@ pub(super) fn run(desk: &Desk, remit: Remit) -> Result<Tally> {
 }
 
 /// Like an agency's own tools, it knows where its entities start and watches where they go.
-fn briefed_post(stage: &Stage, homes: &[RegionId]) -> Result<Station> {
+fn briefed_station(stage: &Stage, homes: &[RegionId]) -> Result<Station> {
     let mut station = Station::commander(stage)?;
     let flows = stage.scenario.commands.iter();
     let crowds: BTreeSet<_> =

@@ -5,7 +5,7 @@ mod summary;
 
 use std::collections::BTreeMap;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use baton_audit::CommandCounts;
 pub use latency::Latency;
 use serde::Serialize;
 use serde_json::Value;
@@ -56,15 +56,6 @@ pub struct Handoffs {
     pub open_at_end: u64,
     pub per_s: f64,
     pub peak_per_s: u64,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, BorshSerialize, BorshDeserialize)]
-pub struct CommandCounts {
-    pub offered: u64,
-    pub acknowledged: u64,
-    pub rejected: u64,
-    pub unanswered: u64,
-    pub lost: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]

@@ -1,11 +1,13 @@
 //! Puts a run's report together.
 
+use baton_audit::{Breach, CommandCounts};
+
 use crate::{
     Stage,
     clients::Harvest,
     faults::Episode,
     measure::Measure,
-    report::{CommandCounts, Cost, FaultReport, Report},
+    report::{Cost, FaultReport, Report},
     scenario::Harm,
 };
 
@@ -33,8 +35,7 @@ pub(super) fn report(
         }
     }
     // That the audit had nothing to go on is no broken promise, but it is no pass either.
-    let unchecked =
-        findings.violations.extract_if(.., |v| v.kind == baton_audit::Breach::Uncheckable);
+    let unchecked = findings.violations.extract_if(.., |v| v.kind == Breach::Uncheckable);
     problems.extend(unchecked.map(|violation| violation.message));
     let violations = std::mem::take(&mut findings.violations);
     let mut report = Report {
@@ -48,7 +49,7 @@ pub(super) fn report(
         servers: stage.world.servers.len(),
         ticks_checked: findings.ticks_checked.into(),
         flow: measure.flow(stage.timed(), |id| stage.census.in_stampede(id)),
-        commands: CommandCounts { lost: findings.commands.lost, ..commands.counts },
+        commands: CommandCounts { lost: findings.commands.sent.lost, ..commands.counts },
         command_ms: commands.waits_us.into_iter().collect(),
         faults,
         cost,

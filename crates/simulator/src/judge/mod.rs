@@ -208,6 +208,6 @@ fn check_findings(findings: &Findings) -> Result<(), Failure> {
     }
     let handoffs = findings.handoffs;
     require!(handoffs.done + handoffs.refused > 0, "the run was idle: nothing reached a border");
-    require!(findings.commands.acknowledged > 0, "the run was idle: no command took effect");
+    require!(findings.commands.sent.acknowledged > 0, "the run was idle: no command took effect");
     Ok(())
 }
