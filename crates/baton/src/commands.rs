@@ -4,15 +4,19 @@ mod assemble;
 mod audit;
 mod check;
 mod custody;
-mod drill;
+mod demo;
+mod drill_server;
+mod drive;
 mod enrol;
 mod export;
 mod gateway;
 mod init;
 mod init_disks;
 mod record;
+mod run;
 mod send;
 mod serve;
+mod share;
 mod simulate;
 mod snapshot;
 mod status;
@@ -28,8 +32,8 @@ use tracing::level_filters::LevelFilter;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    Demo(drill::Demo),
-    Run(drill::Run),
+    Demo(demo::Demo),
+    Run(run::Run),
     Init(init::Init),
     Up(up::Up),
     Serve(serve::Serve),
@@ -50,10 +54,10 @@ pub enum Command {
     Check(check::Check),
     InitDisks(init_disks::InitDisks),
     TrustDisk(trust_disk::TrustDisk),
-    Share(drill::Share),
-    Drive(drill::Drive),
+    Share(share::Share),
+    Drive(drive::Drive),
     #[command(hide = true)]
-    DrillServer(drill::DrillServer),
+    DrillServer(drill_server::DrillServer),
 }
 
 impl Command {

@@ -3,6 +3,7 @@
 mod blueprint;
 mod commands;
 mod connection;
+mod drill;
 mod logs;
 mod monitor;
 mod output;

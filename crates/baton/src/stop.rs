@@ -1,6 +1,13 @@
 //! The ways in which a process is asked to stop.
 
-use std::{io, thread};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread,
+};
 
 use signal_hook::{
     consts::{SIGINT, SIGTERM},
@@ -18,6 +25,14 @@ pub fn on_signal(stop: impl FnOnce() + Send + 'static) -> io::Result<()> {
         signals.try_for_each(emulate_default_handler)
     };
     thread::Builder::new().name("signals".into()).spawn(listen).map(drop)
+}
+
+/// A flag that is set at the first SIGTERM or SIGINT, as by [`on_signal`].
+pub fn flag() -> io::Result<Arc<AtomicBool>> {
+    let stopping = Arc::new(AtomicBool::new(false));
+    let flag = stopping.clone();
+    on_signal(move || flag.store(true, Ordering::Relaxed))?;
+    Ok(stopping)
 }
 
 /// Calls `stop` when standard input ends. If that is a pipe from the parent, it ends however the

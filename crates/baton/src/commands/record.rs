@@ -2,15 +2,7 @@
 
 mod scribe;
 
-use std::{
-    fmt,
-    path::PathBuf,
-    process::ExitCode,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-};
+use std::{fmt, path::PathBuf, process::ExitCode, sync::atomic::Ordering};
 
 use anyhow::{Result, ensure};
 use baton_audit::{Coverage, Recorder};
@@ -63,9 +55,7 @@ impl Record {
         let until = self.until.unwrap_or(Tick::NEVER);
         ensure!(self.from < until, "--until must be later than --from");
         let (world, key) = self.connection.credentials()?;
-        let stopping = Arc::new(AtomicBool::new(false));
-        let flag = stopping.clone();
-        stop::on_signal(move || flag.store(true, Ordering::Relaxed))?;
+        let stopping = stop::flag()?;
 
         let folder = WorldFolder::new(&self.folder);
         let is_new = !folder.world_file().exists();
