@@ -6,105 +6,39 @@
 
 mod checker;
 mod commander;
+mod desk;
 mod driver;
 mod observer;
 mod relay;
 mod sampler;
+mod scout;
 mod station;
 mod watcher;
 
 use std::{
     net::{Shutdown, TcpStream},
     sync::{
-        Arc, Mutex, MutexGuard, OnceLock,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        Arc, MutexGuard,
+        atomic::{AtomicBool, Ordering::Relaxed},
         mpsc,
     },
     thread::{self, JoinHandle},
 };
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, ensure};
 use baton_audit::{Entry, Findings, Recorder, WatcherId};
-use baton_protocol::{CertifiedBlock, Event, Header, Round, Tick};
+
 use bytes::Bytes;
 pub use commander::Tally;
+use desk::{Closer, Desk, Shared, join, spawn};
 use driver::{Driver, Part};
-pub use observer::Scout;
 pub use relay::{Drivers, drive};
+pub use scout::Scout;
 
 use crate::{Stage, faults::Episode, measure::Ledger, traffic::Offer};
 
 /// Of one fault's liars, this many get a watcher of their own.
 const LIARS_WATCHED_MAX: usize = 64;
-
-/// What the clients' threads share.
-struct Shared {
-    stage: Arc<Stage>,
-    ledger: Mutex<Ledger>,
-    /// Commanders that have commands still to offer, or still unanswered.
-    busy_commanders: AtomicU64,
-    answers: AtomicU64,
-    /// Entries that the audit has yet to take.
-    backlog: AtomicUsize,
-    /// Commands beyond the scenario's, for whichever commander comes first.
-    improvised: Mutex<Vec<Offer>>,
-    /// Set when the world has been drained: the tick of the last snapshot.
-    finale: OnceLock<Tick>,
-    stop: AtomicBool,
-}
-
-/// One thread's way to the others.
-#[derive(Clone)]
-struct Desk {
-    shared: Arc<Shared>,
-    entries: mpsc::Sender<Entry>,
-}
-
-impl Desk {
-    fn open(stage: &Arc<Stage>) -> (Self, mpsc::Receiver<Entry>) {
-        let shared = Arc::new(Shared {
-            stage: stage.clone(),
-            ledger: Mutex::new(Ledger::new(stage.world.clone())),
-            busy_commanders: AtomicU64::new(0),
-            answers: AtomicU64::new(0),
-            improvised: Mutex::default(),
-            backlog: AtomicUsize::new(0),
-            finale: OnceLock::new(),
-            stop: AtomicBool::new(false),
-        });
-        let (entries, to_check) = mpsc::channel();
-        (Self { shared, entries }, to_check)
-    }
-
-    fn stage(&self) -> &Stage {
-        &self.shared.stage
-    }
-
-    fn is_open(&self) -> bool {
-        !self.shared.stop.load(Relaxed)
-    }
-
-    /// Gives a block to the ledger and to the audit.
-    fn enter(&self, block: CertifiedBlock, ticks: &[(Tick, Vec<Event>)], held_us: i64) {
-        let Header { region, first_tick, last_tick, leader, .. } = **block.header();
-        let round = block.commit.certificate.round;
-        if round > Round(0) || last_tick > first_tick {
-            let late_ms = (held_us - self.stage().world.due_us(first_tick)) / 1_000;
-            tracing::debug!(%region, %first_tick, %last_tick, ?round, ?leader, late_ms, "an uneasy block");
-        }
-        let events = ticks.iter().flat_map(|(_, events)| events);
-        self.shared.ledger().enter(block.header(), events, held_us);
-        self.record(Entry::Block(block));
-    }
-
-    /// If the audit has failed, its own thread says why.
-    fn record(&self, entry: Entry) {
-        self.shared.backlog.fetch_add(1, Relaxed);
-        if self.entries.send(entry).is_err() {
-            self.shared.backlog.store(0, Relaxed);
-        }
-    }
-}
 
 pub struct Clients {
     desk: Desk,
@@ -232,47 +166,4 @@ impl Closed {
         let ledger = std::mem::replace(&mut *shared.ledger(), blank);
         Ok(Harvest { ledger, findings: join(checker)?, commands, closed_us, failures })
     }
-}
-
-/// Stops the clients when it is dropped, however the run ends.
-struct Closer(Arc<Shared>);
-
-impl Drop for Closer {
-    fn drop(&mut self) {
-        self.0.stop.store(true, Relaxed);
-    }
-}
-
-impl Shared {
-    fn improvised(&self) -> MutexGuard<'_, Vec<Offer>> {
-        self.improvised.lock().expect("no thread panics with the commands in hand")
-    }
-
-    fn ledger(&self) -> MutexGuard<'_, Ledger> {
-        self.ledger.lock().expect("no thread panics with the ledger in hand")
-    }
-}
-
-impl Desk {
-    fn spawn<T: Send + 'static>(
-        &self,
-        name: &str,
-        work: impl FnOnce(&Desk) -> Result<T> + Send + 'static,
-    ) -> Result<JoinHandle<Result<T>>> {
-        let desk = self.clone();
-        spawn(name, move || work(&desk))
-    }
-}
-
-fn spawn<T: Send + 'static>(
-    name: &str,
-    work: impl FnOnce() -> T + Send + 'static,
-) -> Result<JoinHandle<T>> {
-    Ok(thread::Builder::new().name(name.to_owned()).spawn(work)?)
-}
-
-fn join<T>(thread: JoinHandle<Result<T>>) -> Result<T> {
-    let name = thread.thread().name().unwrap_or_default().to_owned();
-    let ending = thread.join().unwrap_or_else(|_| Err(anyhow!("it panicked")));
-    ending.map_err(|error| error.context(format!("the {name} failed")))
 }

@@ -8,13 +8,12 @@ use std::sync::{
 use anyhow::{Result, bail};
 use baton_audit::Entry;
 use baton_client::{News, VerifiedBlock};
-use baton_protocol::{AgencyId, RegionId, RegionPlan, ServerId, Tick};
+use baton_protocol::{AgencyId, RegionId, Tick};
 
 use super::{
     Desk,
     station::{GLANCE, Station},
 };
-use crate::Stage;
 
 /// A block, and when it was in hand and verified.
 pub(super) type Arrival = (Arc<VerifiedBlock>, i64);
@@ -45,38 +44,4 @@ pub(super) fn keep_ledger(desk: &Desk, blocks: Receiver<Arrival>) -> Result<()> 
         desk.enter(block.certified.clone().into_inner(), &block.ticks, at_us);
     }
     Ok(())
-}
-
-/// Follows a few regions only to know their leaders, on a machine that has no other client.
-pub struct Scout {
-    station: Station,
-    leaders: Vec<ServerId>,
-}
-
-impl Scout {
-    pub fn new(stage: &Stage, regions: impl IntoIterator<Item = RegionId>) -> Result<Self> {
-        let mut station = Station::reader(stage, AgencyId(0), None)?;
-        for region in regions {
-            station.session.follow(region, None)?;
-        }
-        let leaders = stage.world.regions.iter().map(RegionPlan::first_led_by);
-        Ok(Self { station, leaders: leaders.collect() })
-    }
-
-    /// Reads for up to this long.
-    pub fn listen(&mut self, wait: std::time::Duration) {
-        self.station.turn(wait);
-        while let Some(update) = self.station.session.next_update() {
-            if let News::Block(_, block) = update.news
-                && let Some(leader) =
-                    self.station.session.world().server_at(block.region(), block.header().leader)
-            {
-                self.leaders[block.region().index()] = leader;
-            }
-        }
-    }
-
-    pub fn leader_of(&self, region: RegionId) -> ServerId {
-        self.leaders[region.index()]
-    }
 }

@@ -3,6 +3,7 @@
 mod cost;
 mod damage;
 mod process;
+mod sockets;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
