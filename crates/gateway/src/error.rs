@@ -77,7 +77,7 @@ impl Error {
     }
 
     /// Lengthens the path of the field that the message begins with.
-    pub fn within(self, field: &str) -> Self {
+    pub fn under(self, field: &str) -> Self {
         self.code.because(format!("{field}.{self}"))
     }
 

@@ -6,12 +6,12 @@
 //! start in the past and fall behind.
 
 mod atlas;
-mod changes;
 mod density;
 mod picture;
 mod pump;
 mod sample;
 mod sheet;
+mod table;
 #[cfg(test)]
 mod tests;
 mod watch;

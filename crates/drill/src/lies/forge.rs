@@ -7,7 +7,7 @@ use baton_group::{Envelope, Message};
 use baton_protocol::*;
 
 use super::{
-    pen::{Flaw, command, successor},
+    pen::{Defect, command, successor},
     theft::Theft,
     trick::{Scene, Trick},
     wire::Letter,
@@ -23,7 +23,7 @@ fn in_anothers_name(scene: &Scene, region: RegionId, tick: Tick) -> SignedComman
 
 /// Evidence against servers that have done nothing, made from their true seals.
 pub(super) fn frame_up(scene: &mut Scene, model: &Arc<Commit>) -> Evidence {
-    let (claim, flaw) = (model.claim(), Flaw::any(scene.rng));
+    let (claim, defect) = (model.claim(), Defect::any(scene.rng));
     let seals = &model.certificate.seals;
     let honest = seals.iter().find(|(seat, _)| !scene.is_accomplice(claim.region, *seat));
     let (seat, seal) = honest.unwrap_or(&seals[0]).clone();
@@ -35,28 +35,28 @@ pub(super) fn frame_up(scene: &mut Scene, model: &Arc<Commit>) -> Evidence {
             Evidence::FalseBlock {
                 proposal: signed(Claim { kind: ClaimKind::Proposal { polka: None }, ..claim })
                     .into(),
-                accusers: scene.pen.certificate(accusation, &model.certificate, flaw).seals,
+                accusers: scene.pen.certificate(accusation, &model.certificate, defect).seals,
             }
         }
         _ => {
             let rival = Header { inputs: Hash::ZERO, ..(*model.header).clone() };
-            Evidence::Fork([model.clone(), scene.pen.certify(rival, model, flaw)])
+            Evidence::Fork([model.clone(), scene.pen.certify(rival, model, defect)])
         }
     }
 }
 
 fn forgery(scene: &mut Scene, model: &Arc<Commit>) -> Message {
-    let (pen, flaw) = (scene.pen, Flaw::any(scene.rng));
+    let (pen, defect) = (scene.pen, Defect::any(scene.rng));
     let next = Claim { height: model.header.height.next(), ..model.claim() };
     match scene.roll(5) {
         // Believed, this would keep a replica from voting until it had caught up with nothing.
         0 => {
-            let far = pen.certify(successor(&model.header, 1_000_000), model, flaw);
+            let far = pen.certify(successor(&model.header, 1_000_000), model, defect);
             Message::Head { commit: Some(far), ask: true }
         }
         1 => {
             let prevote = Claim { kind: ClaimKind::Prevote, round: Round(7), ..next };
-            let certificate = pen.certificate(prevote, &model.certificate, flaw);
+            let certificate = pen.certificate(prevote, &model.certificate, defect);
             Message::Polka { height: next.height, value: model.header.hash(), certificate }
         }
         2 => {

@@ -6,7 +6,7 @@ use baton_protocol::*;
 
 use super::{
     forge::frame_up,
-    pen::{Flaw, successor},
+    pen::{Defect, successor},
     theft::Theft,
     trick::{Scene, Trick},
 };
@@ -36,12 +36,12 @@ fn false_block(scene: &mut Scene, block: CertifiedBlock) -> Option<Response> {
         2 => scene.memory.oldest(region)?.clone(),
         3 => scene.memory.all_newest().find(|other| other.header().region != region)?.clone(),
         4 => {
-            let changes = Theft::Erase.commit(scene, region, &block.changes);
+            let changes = Theft::Erase.write_into(scene, region, &block.changes);
             CertifiedBlock { changes: encode(&changes).into(), ..block }
         }
         _ => {
-            let changes = Theft::Duplicate.commit(scene, region, &block.changes);
-            scene.pen.block(&block, &changes, Flaw::any(scene.rng))
+            let changes = Theft::Duplicate.write_into(scene, region, &block.changes);
+            scene.pen.block(&block, &changes, Defect::any(scene.rng))
         }
     };
     Some(Response::Block(false_block))
@@ -56,7 +56,7 @@ fn false_checkpoint(scene: &mut Scene, region: RegionId) -> Response {
             let checkpoint =
                 CheckpointId { height, tick: last_tick, size: u64::MAX, hash: Hash::ZERO };
             let header = Header { checkpoint, ..successor(block.header(), 1) };
-            let proof = scene.pen.certify(header, &block.commit, Flaw::any(scene.rng));
+            let proof = scene.pen.certify(header, &block.commit, Defect::any(scene.rng));
             Response::Checkpoint { region, proof: Some(proof) }
         }
         _ => Response::Checkpoint { region, proof: None },
@@ -79,7 +79,7 @@ fn false_past(scene: &mut Scene, mut blocks: Vec<Decided>) -> Vec<Decided> {
         (0, Some(first)) => first.inputs.ticks.push(TickInputs::default()),
         (1, Some(first)) => {
             let header = Header { changes: Hash::ZERO, ..(*first.commit.header).clone() };
-            first.commit = scene.pen.certify(header, &first.commit, Flaw::any(scene.rng));
+            first.commit = scene.pen.certify(header, &first.commit, Defect::any(scene.rng));
         }
         (2, Some(_)) => drop(blocks.remove(0)),
         // "They are trimmed", which sends the joiner for a checkpoint.

@@ -22,7 +22,7 @@ pub(super) struct Pen {
 
 /// What is wrong with a forged certificate.
 #[derive(Clone, Copy, Debug)]
-pub(super) enum Flaw {
+pub(super) enum Defect {
     /// Our own true seal, alone.
     Short,
     /// Our own true seal, a quorum of times.
@@ -35,12 +35,12 @@ pub(super) enum Flaw {
     WrongRound,
 }
 
-impl Flaw {
+impl Defect {
     pub const ALL: [Self; 5] =
         [Self::Short, Self::RepeatedSigner, Self::Impersonated, Self::Borrowed, Self::WrongRound];
 
     pub fn any(rng: &mut ChaCha8Rng) -> Self {
-        *Self::ALL.choose(rng).expect("there are flaws")
+        *Self::ALL.choose(rng).expect("there are defects")
     }
 }
 
@@ -91,28 +91,33 @@ impl Pen {
     }
 
     /// A certificate for `claim`, given a true one for something else.
-    pub fn certificate(&self, claim: Claim, model: &Certificate, flaw: Flaw) -> Certificate {
+    pub fn certificate(&self, claim: Claim, model: &Certificate, defect: Defect) -> Certificate {
         let (SignedClaim { seat, seal, .. }, quorum) = (self.sign(claim), self.world.quorum());
-        let seals = match flaw {
-            Flaw::Short => vec![(seat, seal)],
-            Flaw::RepeatedSigner => vec![(seat, seal); quorum],
-            Flaw::Impersonated => (0..quorum as u8).map(|n| (Seat(n), seal.clone())).collect(),
-            Flaw::Borrowed | Flaw::WrongRound => model.seals.clone(),
+        let seals = match defect {
+            Defect::Short => vec![(seat, seal)],
+            Defect::RepeatedSigner => vec![(seat, seal); quorum],
+            Defect::Impersonated => (0..quorum as u8).map(|n| (Seat(n), seal.clone())).collect(),
+            Defect::Borrowed | Defect::WrongRound => model.seals.clone(),
         };
-        let round = claim.round.plus(matches!(flaw, Flaw::WrongRound).into());
+        let round = claim.round.plus(matches!(defect, Defect::WrongRound).into());
         Certificate { round, seals }
     }
 
-    pub fn certify(&self, header: Header, model: &Commit, flaw: Flaw) -> Arc<Commit> {
+    pub fn certify(&self, header: Header, model: &Commit, defect: Defect) -> Arc<Commit> {
         let mut commit = Commit { header: Hashed::new(header), ..model.clone() };
-        commit.certificate = self.certificate(commit.claim(), &model.certificate, flaw);
+        commit.certificate = self.certificate(commit.claim(), &model.certificate, defect);
         Arc::new(commit)
     }
 
     /// A block that says that it did something else.
-    pub fn block(&self, model: &CertifiedBlock, changes: &Changes, flaw: Flaw) -> CertifiedBlock {
+    pub fn block(
+        &self,
+        model: &CertifiedBlock,
+        changes: &Changes,
+        defect: Defect,
+    ) -> CertifiedBlock {
         let (header, changes) = claiming(model.header(), changes);
-        CertifiedBlock { commit: self.certify(header, &model.commit, flaw), changes }
+        CertifiedBlock { commit: self.certify(header, &model.commit, defect), changes }
     }
 }
 

@@ -6,7 +6,7 @@ use baton_protocol::*;
 use rand::seq::IndexedRandom;
 
 use super::{
-    pen::{Flaw, successor},
+    pen::{Defect, successor},
     trick::{Scene, Trick},
 };
 
@@ -18,7 +18,7 @@ pub(super) enum Theft {
 }
 
 /// The first entity born in `birth`, standing in `here`, as our own agency's.
-fn stand_in(scene: &Scene, birth: RegionId, here: RegionId) -> Entity {
+fn impostor(scene: &Scene, birth: RegionId, here: RegionId) -> Entity {
     let at = scene.pen.world.region(here).bounds.min;
     Entity {
         id: EntityId::new(birth, 0),
@@ -29,20 +29,20 @@ fn stand_in(scene: &Scene, birth: RegionId, here: RegionId) -> Entity {
 }
 
 impl Theft {
-    pub fn commit(self, scene: &mut Scene, region: RegionId, changes: &[u8]) -> Changes {
+    pub fn write_into(self, scene: &mut Scene, region: RegionId, changes: &[u8]) -> Changes {
         let mut changes: Changes = decode(changes).unwrap_or_default();
         let Some(events) = changes.last_mut() else { return changes };
         let arrival = events.iter().position(|event| matches!(event, Event::Arrived { .. }));
         match (self, arrival) {
             (Self::Duplicate, Some(index)) => events.push(events[index].clone()),
             (Self::Duplicate, None) => {
-                events.push(Event::Spawned(stand_in(scene, region, region).into()));
+                events.push(Event::Spawned(impostor(scene, region, region).into()));
             }
             (Self::Erase, Some(index)) => drop(events.remove(index)),
             (Self::Erase, None) => events.push(Event::Retired(EntityId::new(region, 0))),
             (Self::Seize, _) => {
                 let from = *scene.pen.world.neighbours(region).choose(scene.rng).unwrap_or(&region);
-                let entity = stand_in(scene, from, region).into();
+                let entity = impostor(scene, from, region).into();
                 events.push(Event::Arrived { from, number: 0, entity, riders: Vec::new() });
             }
         }
@@ -56,10 +56,10 @@ impl Theft {
             riders: Vec::new(),
         };
         let (verdicts, releases) = match self {
-            Self::Duplicate => (Vec::new(), vec![release(stand_in(scene, from, to))]),
+            Self::Duplicate => (Vec::new(), vec![release(impostor(scene, from, to))]),
             // The source would forget an entity that nobody has taken.
             Self::Erase => (vec![Verdict::Accept], Vec::new()),
-            Self::Seize => (Vec::new(), vec![release(stand_in(scene, to, to))]),
+            Self::Seize => (Vec::new(), vec![release(impostor(scene, to, to))]),
         };
         Batch { tick: scene.tick.minus(1), consumed: 0, verdicts, releases }
     }
@@ -75,7 +75,7 @@ impl Theft {
         let end = batches.iter().map(Hashed::hash).fold(start, Cursor::after);
         let heads = Hashed::new(StreamHeads(vec![(to, end)]));
         let header = Header { streams: heads.hash(), ..successor(&model.header, 1) };
-        let commit = scene.pen.certify(header, model, Flaw::any(scene.rng));
+        let commit = scene.pen.certify(header, model, Defect::any(scene.rng));
         let parcel = Parcel { commit, heads, to, start, batches, rest: Vec::new() };
         scene.tell_group(to, &Message::Parcel(parcel));
     }
@@ -83,13 +83,13 @@ impl Theft {
 
 impl Trick for Theft {
     fn doctor(&mut self, scene: &mut Scene, header: &Header, changes: &[u8]) -> Option<Changes> {
-        Some(self.commit(scene, header.region, changes))
+        Some(self.write_into(scene, header.region, changes))
     }
 
     fn answer(&mut self, scene: &mut Scene, response: Response) -> Option<Response> {
         let Response::Block(block) = &response else { return Some(response) };
-        let changes = self.commit(scene, block.header().region, &block.changes);
-        Some(Response::Block(scene.pen.block(block, &changes, Flaw::any(scene.rng))))
+        let changes = self.write_into(scene, block.header().region, &block.changes);
+        Some(Response::Block(scene.pen.block(block, &changes, Defect::any(scene.rng))))
     }
 
     fn beat(&mut self, scene: &mut Scene, beat: u64) {

@@ -107,7 +107,7 @@ impl Measure<'_> {
     fn healed_us(&self, undone_us: i64, hit: &BTreeSet<RegionId>) -> Option<i64> {
         let regions = hit.iter().map(|region| self.caught_up_us(*region, undone_us));
         let due = self.ledger.crossings().filter(|crossing| self.due_us(crossing) < undone_us);
-        let mut ends = regions.chain(due.map(|crossing| crossing.fate.at_us()));
+        let mut ends = regions.chain(due.map(|crossing| crossing.ending.at_us()));
         ends.try_fold(undone_us, |latest, at_us| Some(latest.max(at_us?)))
     }
 

@@ -21,18 +21,18 @@ pub(super) struct Crossing {
     pub to: RegionId,
     pub id: EntityId,
     pub reached: Tick,
-    pub fate: Fate,
+    pub ending: Ending,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Fate {
+pub(super) enum Ending {
     Done { at_us: i64 },
     Refused { at_us: i64 },
     Abandoned { at_us: i64 },
     Open,
 }
 
-impl Fate {
+impl Ending {
     pub(super) fn at_us(self) -> Option<i64> {
         match self {
             Self::Done { at_us } | Self::Refused { at_us } | Self::Abandoned { at_us } => {
@@ -179,16 +179,25 @@ impl Ledger {
     pub(super) fn crossings(&self) -> impl Iterator<Item = Crossing> {
         let released = self.borders.iter().flat_map(|(&(from, to), border)| {
             border.releases.iter().enumerate().map(move |(number, release)| {
-                let fate = border.verdicts.get(number).map_or(Fate::Open, |verdict| {
+                let ending = border.verdicts.get(number).map_or(Ending::Open, |verdict| {
                     let at_us = verdict.at_us.max(release.at_us);
-                    if verdict.accepted { Fate::Done { at_us } } else { Fate::Refused { at_us } }
+                    if verdict.accepted {
+                        Ending::Done { at_us }
+                    } else {
+                        Ending::Refused { at_us }
+                    }
                 });
-                Crossing { from, to, id: release.id, reached: release.reached, fate }
+                Crossing { from, to, id: release.id, reached: release.reached, ending }
             })
         });
         let unreleased = self.world.region_ids().zip(&self.regions).flat_map(|(from, log)| {
-            let open =
-                move |(&id, &(to, reached))| Crossing { from, to, id, reached, fate: Fate::Open };
+            let open = move |(&id, &(to, reached))| Crossing {
+                from,
+                to,
+                id,
+                reached,
+                ending: Ending::Open,
+            };
             log.held.iter().map(open).chain(log.abandoned.iter().copied())
         });
         released.chain(unreleased)
@@ -210,7 +219,7 @@ impl RegionLog {
                 to,
                 id,
                 reached,
-                fate: Fate::Abandoned { at_us },
+                ending: Ending::Abandoned { at_us },
             });
         }
     }

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use baton_protocol::{EntityId, RegionId};
 pub use fault::HEALED_TICKS;
 pub use ledger::Ledger;
-use ledger::{Crossing, Fate};
+use ledger::{Crossing, Ending};
 
 use crate::report::{Flow, Handoffs, Latency};
 
@@ -62,16 +62,16 @@ impl Measure<'_> {
         let mut by_second = BTreeMap::<i64, u64>::new();
         for crossing in self.ledger.crossings() {
             let due_us = self.due_us(&crossing);
-            match crossing.fate {
-                Fate::Open if due_us <= timed.end_us => counts.open_at_end += 1,
+            match crossing.ending {
+                Ending::Open if due_us <= timed.end_us => counts.open_at_end += 1,
                 _ if !timed.holds(due_us) => {}
-                Fate::Done { at_us } => {
+                Ending::Done { at_us } => {
                     counts.done += 1;
                     *by_second.entry((at_us - timed.start_us) / 1_000_000).or_default() += 1;
                 }
-                Fate::Refused { .. } => counts.refused += 1,
-                Fate::Abandoned { .. } => counts.abandoned += 1,
-                Fate::Open => unreachable!("what is due in the timed part is due by its end"),
+                Ending::Refused { .. } => counts.refused += 1,
+                Ending::Abandoned { .. } => counts.abandoned += 1,
+                Ending::Open => unreachable!("what is due in the timed part is due by its end"),
             }
         }
         counts.per_s = counts.done as f64 * 1e6 / (timed.end_us - timed.start_us) as f64;
@@ -80,10 +80,10 @@ impl Measure<'_> {
     }
 
     fn wait_us(&self, crossing: Crossing) -> Option<i64> {
-        match crossing.fate {
-            Fate::Done { at_us } => Some(at_us - self.due_us(&crossing)),
-            Fate::Open => Some(self.closed_us - self.due_us(&crossing)),
-            Fate::Refused { .. } | Fate::Abandoned { .. } => None,
+        match crossing.ending {
+            Ending::Done { at_us } => Some(at_us - self.due_us(&crossing)),
+            Ending::Open => Some(self.closed_us - self.due_us(&crossing)),
+            Ending::Refused { .. } | Ending::Abandoned { .. } => None,
         }
     }
 

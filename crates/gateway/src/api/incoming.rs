@@ -32,12 +32,12 @@ pub fn order(world: &World, command: api::Command) -> Result<Order> {
         }
         Some(Api::Alight(it)) => ("alight", on(it.id, Action::Alight)),
     };
-    order.map_err(|error| error.within(name))
+    order.map_err(|error| error.under(name))
 }
 
 fn spawn(world: &World, spawn: api::Spawn) -> Result<Order> {
     let plan = match &spawn.plan {
-        Some(given) => plan(world, given).map_err(|error| error.within("plan"))?,
+        Some(given) => plan(world, given).map_err(|error| error.under("plan"))?,
         None => Plan::Stop,
     };
     Ok(Order::Spawn(Box::new(Spawn {
@@ -57,7 +57,7 @@ fn close(world: &World, close: &api::Close) -> Result<Order> {
 
 fn drive(world: &World, drive: &api::Drive) -> Result<Action> {
     let given = required("plan", drive.plan.as_ref())?;
-    let plan = plan(world, given).map_err(|error| error.within("plan"))?;
+    let plan = plan(world, given).map_err(|error| error.under("plan"))?;
     Ok(Action::Drive { speed: speed(drive.speed_mps, &plan)?, plan })
 }
 
@@ -72,7 +72,7 @@ fn plan(world: &World, plan: &api::Plan) -> Result<Plan> {
             Plan::Route(Arc::new(points.collect::<Result<_>>()?))
         }
         Some(Way::Coast(coast)) => {
-            Plan::Coast(heading(coast.heading_deg).map_err(|error| error.within("coast"))?)
+            Plan::Coast(heading(coast.heading_deg).map_err(|error| error.under("coast"))?)
         }
         Some(Way::Wander(wander)) => {
             let hz = f64::from(world.tick_hz);

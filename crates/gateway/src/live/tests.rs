@@ -11,7 +11,7 @@ use baton_region::{Region, Rules, StandardRules};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng as Dice;
 
-use super::{Picture, changes::Changes, picture::Delivery, sheet::Sheet};
+use super::{Picture, picture::Delivery, sheet::Sheet, table::Table};
 use crate::{api, filter::Filter, seen::Seen};
 
 const TICKS: u32 = 300;
@@ -109,7 +109,7 @@ fn watch(
     mut check: impl FnMut(&Picture, &Owners),
 ) {
     let History { fixture: Fixture { world, genesis, .. }, blocks, .. } = history;
-    let (mut picture, mut changes) = (Picture::default(), Changes::new(world, filter.clone()));
+    let (mut picture, mut changes) = (Picture::default(), Table::new(world, filter.clone()));
     let (mut table, mut heard_to) = (Owners::new(), vec![0; blocks.len()]);
     for tick in 0..=TICKS {
         let deliver = |region: &RegionId| {

@@ -16,8 +16,8 @@ use tokio::sync::mpsc::Sender;
 
 use super::{
     Picture,
-    changes::Changes,
     pump::{GLANCE, Pump},
+    table::Table,
 };
 use crate::{
     api::{self, outgoing},
@@ -39,7 +39,7 @@ struct ReaderLeft;
 struct Run {
     pump: Pump,
     picture: Picture,
-    changes: Changes,
+    table: Table,
 }
 
 impl Watch {
@@ -55,7 +55,7 @@ impl Watch {
         let mut run = Run {
             pump: Pump::new(self.client.clone()),
             picture: Picture::default(),
-            changes: Changes::new(world, self.filter.clone()),
+            table: Table::new(world, self.filter.clone()),
         };
         self.filter.regions.iter().for_each(|region| run.pump.add(*region, tick));
         let began = Instant::now();
@@ -68,7 +68,7 @@ impl Watch {
             None => self.tell(&mut run, true)?,
             // The reader's table is the picture at that tick, so it needs no telling.
             Some(_) if run.picture.stale(&self.filter.regions).is_empty() => {
-                run.changes.take(&run.picture);
+                run.table.take(&run.picture);
             }
             Some(_) => return Ok(()),
         }
@@ -93,7 +93,7 @@ impl Watch {
     }
 
     fn tell(&self, run: &mut Run, mut reset: bool) -> Result<(), ReaderLeft> {
-        let (put, gone) = run.changes.take(&run.picture);
+        let (put, gone) = run.table.take(&run.picture);
         let (mut put, mut gone) = (put.into_iter(), gone.into_iter().map(|id| id.0));
         let (tick, stale) = (run.picture.tick().0, run.picture.stale(&self.filter.regions));
         loop {
@@ -116,7 +116,7 @@ impl Watch {
 impl Run {
     /// Whether every region could go on.
     fn advance(&mut self, tick: Tick) -> bool {
-        let touch = |region, id| self.changes.touch(region, id);
+        let touch = |region, id| self.table.touch(region, id);
         self.picture.advance(tick, self.pump.gather(tick), touch).is_empty()
     }
 }

@@ -1,4 +1,4 @@
-//! What a watcher must be told so that its table matches the picture.
+//! Our copy of a watcher's table, and what the watcher must be told so that it matches the picture.
 
 use baton_protocol::*;
 use rustc_hash::FxHashMap;
@@ -7,11 +7,11 @@ use smallvec::SmallVec;
 use super::Picture;
 use crate::{filter::Filter, seen::Seen};
 
-pub struct Changes {
+pub struct Table {
     filter: Filter,
     /// The regions that the area's edge runs through. Entities cross that edge with no event.
     cut: Vec<RegionId>,
-    /// The watcher's table: which copy of each entity it has.
+    /// Which copy of each entity the watcher has.
     shown: FxHashMap<EntityId, Version>,
     /// Those that are shown as frozen. They can lose their place with no event that names them.
     crossing: Vec<EntityId>,
@@ -32,7 +32,7 @@ impl Version {
     }
 }
 
-impl Changes {
+impl Table {
     pub fn new(world: &World, filter: Filter) -> Self {
         let regions = filter.regions.iter().copied();
         let cut = regions.filter(|region| filter.cuts(world.region(*region).bounds)).collect();
