@@ -99,7 +99,7 @@ impl CatchUp {
         }
         let mates = turn.me.mates.len();
         for _ in 0..mates {
-            self.source += usize::from(!turn.peers.is_reachable(self.source(turn), turn.now));
+            self.source += usize::from(!turn.is_reachable(self.source(turn)));
         }
         self.rumour = None;
         self.ask(turn, Message::Fetch { from: height.map_or(Height(0), Height::next) });

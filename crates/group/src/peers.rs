@@ -37,17 +37,28 @@ impl Peer {
         self.round_trips.iter().min().copied()
     }
 
+    /// How long pulses have lately waited in queues, at its end and at ours. The slowest is left
+    /// out: one hiccup, or a split that heals, is not an overload.
+    fn queueing(&self) -> Option<Duration> {
+        let mut trips = Vec::from_iter(self.round_trips.iter().copied());
+        trips.sort();
+        Some(*trips.iter().nth_back(1)? - trips[0])
+    }
+
     fn epoch_us(&self) -> Option<i64> {
         Some(self.epochs_us.iter().max()?.saturating_add(self.round_trip()?.as_micros() as i64 / 2))
     }
 }
 
-/// A group's time and distance, as one replica sees them.
+/// A group's time, distance and strain, as one replica sees them.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Pace {
     /// The group's wall clock when our steady clock was at zero.
     epoch_us: i64,
     pub round_trip: Duration,
+    /// What overload adds to an exchange with our mates, and so to a leader's block. It is zero
+    /// unless f+1 of them are slow to answer: a leader is judged against its mates.
+    pub strain: Duration,
 }
 
 impl Pace {
@@ -93,6 +104,9 @@ impl Peers {
     const LAG_FADES_IN: Duration = Duration::from_millis(400);
     const WORST_LAG_MAX: Duration = Duration::from_millis(250);
     const WORST_LAG_FADES_IN: Duration = Duration::from_secs(10);
+    /// A pulse may meet this much work on servers that keep up with ease.
+    const QUEUEING_USUAL: Duration = Duration::from_millis(25);
+    const STRAIN_MAX: Duration = Duration::from_secs(1);
     /// Clocks that agree this well are left alone: our estimates are no better.
     const CLOCK_SLACK_US: i64 = 2_000;
 
@@ -167,19 +181,21 @@ impl Peers {
         self.peers.get(&server).is_some_and(|peer| peer.last_pulse.is_some())
     }
 
-    pub(crate) fn is_reachable(&self, server: ServerId, now: Moment) -> bool {
-        let heard = self.peers.get(&server).and_then(|peer| peer.heard);
-        heard.is_some_and(|heard| now - heard < 4 * Self::PULSE_EVERY + 2 * self.lag())
+    /// When its last frame came, unless its link has gone down since.
+    pub(crate) fn heard(&self, server: ServerId) -> Option<Moment> {
+        self.peers.get(&server)?.heard
     }
 
-    /// Both figures leave out the f most extreme, so no liar or broken clock can move them
+    /// All three figures leave out the f most extreme, so no liar or broken clock can move them
     /// outside what honest members report.
     pub(crate) fn pace(&self, me: &Member, now: Now) -> Pace {
         let f = me.world.f();
         let mates = || me.mates.iter().map(|mate| self.peers.get(mate));
-        let mut trips: Vec<_> =
-            mates().map(|peer| peer.and_then(Peer::round_trip).unwrap_or_default()).collect();
-        trips.sort();
+        let typical = |measure: fn(&Peer) -> Option<Duration>| {
+            let mut all = Vec::from_iter(mates().map(|peer| peer.and_then(measure)));
+            all.sort();
+            all[2 * f - 1].unwrap_or_default()
+        };
         let own = now.unix_us.saturating_sub_unsigned(now.steady.0);
         let mut epochs: Vec<_> =
             mates().map(|peer| peer.and_then(Peer::epoch_us).unwrap_or(own)).collect();
@@ -189,7 +205,10 @@ impl Peers {
         let latest = epochs[2 * f].saturating_add(Self::CLOCK_SLACK_US);
         Pace {
             epoch_us: own.clamp(earliest, latest),
-            round_trip: trips[2 * f - 1].min(Duration::from_secs(2)),
+            round_trip: typical(Peer::round_trip).min(Duration::from_secs(2)),
+            strain: typical(Peer::queueing)
+                .saturating_sub(Self::QUEUEING_USUAL)
+                .min(Self::STRAIN_MAX),
         }
     }
 }

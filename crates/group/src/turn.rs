@@ -6,6 +6,9 @@ use baton_protocol::*;
 
 use crate::{peers::Pace, *};
 
+/// A block waits in the same queues as a pulse, and then to be executed and synced as well.
+const STRAINS_PER_STEP: u32 = 4;
+
 /// What the server lends a replica for one call.
 pub struct Context<'a> {
     pub now: Moment,
@@ -68,7 +71,14 @@ impl<'a> Turn<'a> {
 
     /// How long one honest step of another replica can take, here and now.
     pub fn allowance(&self) -> Duration {
-        Duration::from_millis(10) + (self.pace.round_trip + self.peers.lag()) * 3 / 2
+        let usual = Duration::from_millis(10) + (self.pace.round_trip + self.peers.lag()) * 3 / 2;
+        usual + STRAINS_PER_STEP * self.pace.strain
+    }
+
+    pub fn is_reachable(&self, mate: ServerId) -> bool {
+        let longest =
+            4 * Peers::PULSE_EVERY + 2 * self.peers.lag() + STRAINS_PER_STEP * self.pace.strain;
+        self.peers.heard(mate).is_some_and(|heard| self.now - heard < longest)
     }
 
     /// How long to wait for an answer before asking again.

@@ -10,7 +10,7 @@ use baton_protocol::*;
 
 use crate::turn::Turn;
 
-/// What each punctual block pays back.
+/// What each punctual block pays back, besides the strain: under that, debts are larger too.
 const REPAYMENT: Duration = Duration::from_millis(2);
 /// When terms are this short, the trouble is not the leader, so each successor gets double.
 const SHORT_TERM: Duration = Duration::from_secs(2);
@@ -74,7 +74,7 @@ impl Watch {
             self.debt = (self.debt + lateness).min(self.credit(turn) * 3 / 2);
             return;
         }
-        self.debt = self.debt.saturating_sub(REPAYMENT);
+        self.debt = self.debt.saturating_sub(REPAYMENT + turn.pace.strain);
         if self.debt.is_zero() && self.calm_since.is_some_and(|since| turn.now - since > SHORT_TERM)
         {
             self.doublings = self.doublings.saturating_sub(1);

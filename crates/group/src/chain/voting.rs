@@ -149,8 +149,7 @@ impl Chain {
             return;
         }
         let proposer = turn.me.proposer(self.ballot.leader, voter.round);
-        let gone = proposer != turn.me.seat
-            && !turn.peers.is_reachable(turn.me.server_at(proposer), turn.now);
+        let gone = proposer != turn.me.seat && !turn.is_reachable(turn.me.server_at(proposer));
         let expected =
             self.expected(turn, voter.round_began, self.region.tip().tick.next()) + voting.asking;
         // Before the world starts, a server that is missing may only be slow to boot.

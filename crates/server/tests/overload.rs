@@ -1,0 +1,139 @@
+//! Servers that are short of CPU, in made-up time: each runs only now and then.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_protocol::{testing::Fixture, *};
+use baton_server::{
+    Job, Machine, Node, ServerError,
+    testing::{self, Huddle, MemoryDisk},
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+/// Each server leads two of them at first.
+const REGIONS: u16 = 8;
+
+/// A server that waits for the processor before each step, for up to `wait_max_us`.
+struct Starved {
+    node: Node,
+    wait_max_us: u64,
+    unread: Vec<LinkEvent>,
+    next_turn: Moment,
+    dice: blake3::OutputReader,
+}
+
+impl Machine for Starved {
+    fn peers(&self) -> Vec<ServerId> {
+        self.node.peers()
+    }
+
+    fn handle(&mut self, _: Now, event: LinkEvent, _: &mut dyn Outlet) {
+        self.unread.push(event);
+    }
+
+    fn step(&mut self, now: Now, out: &mut dyn Outlet) -> Result<Moment, ServerError> {
+        if now.steady < self.next_turn {
+            return Ok(self.next_turn);
+        }
+        self.unread.drain(..).for_each(|event| self.node.handle(now, event, out));
+        let wake = self.node.step(now, out)?;
+        let mut roll = [0; 8];
+        self.dice.fill(&mut roll);
+        self.next_turn = Moment(now.steady.0 + u64::from_le_bytes(roll) % (self.wait_max_us + 1));
+        Ok(wake.max(self.next_turn))
+    }
+
+    fn take_job(&mut self) -> Option<Job> {
+        self.node.take_job()
+    }
+}
+
+struct Patch(Huddle<Starved>);
+
+impl Patch {
+    fn calm() -> Self {
+        let fixture = Fixture::grid(REGIONS, 1, 1);
+        let mut patch = Self(Huddle::new(fixture.world.clone(), |server| {
+            let disk = Arc::new(MemoryDisk::default());
+            testing::init_disk(&fixture, server, disk.clone());
+            Starved {
+                node: testing::start(&fixture, server, disk, Moment(0)).unwrap(),
+                wait_max_us: 0,
+                unread: Vec::new(),
+                next_turn: Moment(0),
+                dice: blake3::Hasher::new().update(&encode(&server)).finalize_xof(),
+            }
+        }));
+        patch.run([0; 4], 2 * SECOND);
+        patch
+    }
+
+    fn run(&mut self, waits_max_ms: [u64; 4], time: Duration) {
+        for (server, wait_max_ms) in self.0.machines.iter_mut().zip(waits_max_ms) {
+            server.wait_max_us = wait_max_ms * 1_000;
+        }
+        self.0.run_for(time, |_, _, _| {});
+    }
+
+    /// As the last server has them.
+    fn replicas(&self) -> Vec<ReplicaStatus> {
+        self.0.machines[3].node.status().replicas
+    }
+
+    fn leader_changes(&self) -> u64 {
+        self.replicas().iter().map(|replica| replica.leader_changes).sum()
+    }
+
+    fn regions_led_by(&self, seat: Seat) -> usize {
+        self.replicas().iter().filter(|replica| replica.leader == seat).count()
+    }
+
+    fn ticks_behind(&self) -> u32 {
+        let present = Tick((self.0.now.0 / 50_000) as u32);
+        self.replicas().iter().map(|replica| present.since(replica.tick)).max().unwrap()
+    }
+}
+
+#[test]
+fn starved_groups_keep_their_leaders_and_are_punctual_again_afterwards() {
+    let mut patch = Patch::calm();
+    let mut waits = [300, 300, 40, 40];
+    patch.run(waits, 5 * SECOND);
+    // Until the strain has been measured, a late leader may as well be a silent one.
+    let at_onset = patch.leader_changes();
+    // Every quorum has a slow member, so no change of leader can help.
+    for _ in 0..8 {
+        waits.rotate_left(1);
+        patch.run(waits, 10 * SECOND);
+        assert!(patch.ticks_behind() <= 2 * BLOCK_TICKS_MAX);
+    }
+    patch.run([0; 4], 2 * SECOND);
+    assert!(patch.ticks_behind() <= 1);
+    assert_eq!(patch.leader_changes(), at_onset);
+}
+
+#[test]
+fn a_leader_cannot_excuse_itself_by_being_slow_with_its_pulses_too() {
+    let mut patch = Patch::calm();
+    patch.run([100, 0, 0, 0], 10 * SECOND);
+    assert_eq!(patch.regions_led_by(Seat(0)), 0);
+    assert_eq!(patch.leader_changes(), 2, "and no other leader is deposed");
+}
+
+#[test]
+fn a_starved_group_still_replaces_a_leader_that_is_far_slower_than_its_mates() {
+    let mut patch = Patch::calm();
+    patch.run([30; 4], 5 * SECOND);
+    assert!(patch.regions_led_by(Seat(0)) > 0);
+    patch.run([600, 30, 30, 30], 10 * SECOND);
+    assert_eq!(patch.regions_led_by(Seat(0)), 0);
+}
+
+#[test]
+fn patience_ends_with_the_overload() {
+    let mut patch = Patch::calm();
+    patch.run([250; 4], 20 * SECOND);
+    patch.run([0; 4], 60 * SECOND);
+    assert!(patch.regions_led_by(Seat(0)) > 0);
+    patch.run([100, 0, 0, 0], 10 * SECOND);
+    assert_eq!(patch.regions_led_by(Seat(0)), 0);
+}
