@@ -9,12 +9,12 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 
 use baton_client::{Error, VerifiedBlock};
 use baton_protocol::*;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{sample::Sample, sheet::Sheet};
 use crate::{api, filter::Filter, seen::Seen};
 
-/// What has come for one region.
+/// What has come for one region. While it is loading, that is nothing.
 pub struct Delivery {
     pub region: RegionId,
     /// It joins the picture.
@@ -26,6 +26,8 @@ pub struct Delivery {
 pub struct Picture {
     tick: Tick,
     sheets: BTreeMap<RegionId, Sheet>,
+    /// Those that a region outside the picture took for good, in the last advance.
+    left: FxHashSet<EntityId>,
 }
 
 impl Picture {
@@ -43,6 +45,7 @@ impl Picture {
     ) -> Vec<RegionId> {
         self.tick = tick;
         let mut broken = Vec::new();
+        let expected = Vec::from_iter(deliveries.iter().map(|delivery| delivery.region));
         for Delivery { region, sheet, blocks } in deliveries {
             let mut touch = |id| touch(region, id);
             if let Some(sheet) = sheet {
@@ -57,17 +60,34 @@ impl Picture {
                 broken.push(region);
             }
         }
-        self.forget_departed();
+        self.forget_departed(&expected);
         broken
     }
 
-    fn forget_departed(&mut self) {
+    /// A destination that is still loading will have them later, so they are kept for it too.
+    fn forget_departed(&mut self, expected: &[RegionId]) {
+        self.left.clear();
         for region in Vec::from_iter(self.sheets.keys().copied()) {
             let mut departed = mem::take(self.sheet_mut(region).departed());
-            let awaits = |there: &Sheet, number| !there.has_accepted(region, number);
-            departed.retain(|f| self.sheet(f.to).is_some_and(|there| awaits(there, f.number)));
+            let leaving = departed.iter().filter(|frozen| !expected.contains(&frozen.to));
+            self.left
+                .extend(leaving.flat_map(|f| f.riders.iter().chain([&f.entity])).map(|e| e.id));
+            departed.retain(|frozen| match self.sheet(frozen.to) {
+                Some(there) => !there.has_accepted(region, frozen.number),
+                None => expected.contains(&frozen.to),
+            });
             *self.sheet_mut(region).departed() = departed;
         }
+    }
+
+    /// Whether an entity that no sheet has is known to be retired, or to have left the picture.
+    pub(super) fn has_seen_off(&self, id: EntityId) -> bool {
+        self.left.contains(&id) || self.sheets.values().any(|sheet| sheet.has_retired(id))
+    }
+
+    /// Any live copy.
+    pub(super) fn find(&self, id: EntityId) -> Option<Seen<'_>> {
+        self.sheets.values().filter_map(|sheet| sheet.get(id)).max_by_key(|seen| seen.entity.hops)
     }
 
     pub(super) fn remove(&mut self, region: RegionId) {

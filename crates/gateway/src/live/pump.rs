@@ -75,15 +75,18 @@ impl Pump {
         wait(now()).is_zero()
     }
 
-    /// What each region has up to `tick`. One that could not be loaded is left out: add it again.
+    /// What each region has up to `tick`. One that could not be loaded has nothing: add it again.
     pub fn gather(&mut self, tick: Tick) -> Vec<Delivery> {
         let mut sheets = BTreeMap::new();
+        let mut absent = Vec::from_iter(self.loading.keys().copied());
         for (region, load) in self.loading.extract_if(.., |_, load| load.thread.is_finished()) {
             if let Some((sheet, feed)) = load.thread.join().expect("loading does not panic") {
                 sheets.insert(region, sheet);
                 self.feeds.insert(region, feed);
             }
         }
+        absent.retain(|region| !sheets.contains_key(region));
+        let nothing = |region| Delivery { region, sheet: None, blocks: Ok(Vec::new()) };
         let deadline = Instant::now() + PATIENCE;
         let nearly = tick.minus(self.client.world().tick_hz.div_ceil(4));
         let deliver = |(region, feed): (&RegionId, &mut Feed)| Delivery {
@@ -91,7 +94,7 @@ impl Pump {
             sheet: sheets.remove(region),
             blocks: feed.read(tick, nearly, deadline),
         };
-        self.feeds.iter_mut().map(deliver).collect()
+        self.feeds.iter_mut().map(deliver).chain(absent.into_iter().map(nothing)).collect()
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use baton_client::{Error, Frozen, Mirror, VerifiedBlock, VerifiedCheckpoint};
 use baton_protocol::*;
+use rustc_hash::FxHashMap;
 
 use crate::seen::{self, Seen};
 
@@ -18,6 +19,8 @@ pub struct Sheet {
     /// Settled as accepted, and so gone from the mirror, perhaps before the destination's sheet
     /// has them. Oldest first.
     departed: VecDeque<Frozen>,
+    /// Those retired here lately, each with the tick at which it can be forgotten.
+    retired: FxHashMap<EntityId, Tick>,
 }
 
 /// The region's verdicts on those of a neighbour's releases that may still be open.
@@ -41,6 +44,7 @@ impl Sheet {
             verdicts: verdicts.collect(),
             open_releases: world.limits.open_releases.into(),
             departed: VecDeque::new(),
+            retired: checkpoint.retired.iter().copied().collect(),
             mirror: Mirror::new(world, checkpoint),
         }
     }
@@ -62,6 +66,9 @@ impl Sheet {
             events.iter().for_each(|event| self.note(event));
             self.mirror.apply_until(block, *tick)?;
             events.iter().for_each(|event| self.name_changed(event, touch));
+            if tick.0.is_multiple_of(COMMAND_LIFE_TICKS_MAX) {
+                self.retired.retain(|_, until| *until >= *tick);
+            }
         }
         Ok(())
     }
@@ -81,6 +88,9 @@ impl Sheet {
             Event::Settled { to, number, verdict: Verdict::Accept, .. } => {
                 self.departed.extend(self.mirror.release(to, number).cloned());
                 self.departed.drain(..self.departed.len().saturating_sub(DEPARTED_MAX));
+            }
+            Event::Retired(id) => {
+                self.retired.insert(id, self.tick().plus(COMMAND_LIFE_TICKS_MAX));
             }
             _ => {}
         }
@@ -106,6 +116,10 @@ impl Sheet {
     /// H6: whether this region had accepted a neighbour's release by its tick.
     pub fn has_accepted(&self, from: RegionId, number: u64) -> bool {
         self.verdicts.get(&from).is_some_and(|v| number < v.judged && !v.refused.contains(&number))
+    }
+
+    pub fn has_retired(&self, id: EntityId) -> bool {
+        self.retired.contains_key(&id)
     }
 
     pub fn departed(&mut self) -> &mut VecDeque<Frozen> {

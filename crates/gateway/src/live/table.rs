@@ -13,8 +13,9 @@ pub struct Table {
     cut: Vec<RegionId>,
     /// Which copy of each entity the watcher has.
     shown: FxHashMap<EntityId, Version>,
-    /// Those that are shown as frozen. They can lose their place with no event that names them.
-    crossing: Vec<EntityId>,
+    /// Those that are shown as frozen, or that no sheet has. They can lose their place with no
+    /// event that names them.
+    unsure: Vec<EntityId>,
     /// What has changed since the watcher was last told, and where.
     touched: FxHashMap<EntityId, SmallVec<[RegionId; 4]>>,
 }
@@ -36,8 +37,8 @@ impl Table {
     pub fn new(world: &World, filter: Filter) -> Self {
         let regions = filter.regions.iter().copied();
         let cut = regions.filter(|region| filter.cuts(world.region(*region).bounds)).collect();
-        let (shown, crossing, touched) = Default::default();
-        Self { filter, cut, shown, crossing, touched }
+        let (shown, unsure, touched) = Default::default();
+        Self { filter, cut, shown, unsure, touched }
     }
 
     pub fn touch(&mut self, region: RegionId, id: EntityId) {
@@ -58,21 +59,29 @@ impl Table {
         }
         let frozen = picture.frozen(&self.filter);
         let mut candidates = std::mem::take(&mut self.touched);
-        for id in self.crossing.drain(..).chain(frozen.keys().copied()) {
+        for id in self.unsure.drain(..).chain(frozen.keys().copied()) {
             candidates.entry(id).or_default();
         }
 
+        let is_level = picture.stale(&self.filter.regions).is_empty();
         let (mut put, mut gone) = (Vec::new(), Vec::new());
         for (id, touched_in) in candidates {
             let shown = self.shown.get(&id).copied();
             let regions = touched_in.iter().copied().chain(shown.map(|shown| shown.region));
             let live = regions.filter_map(|region| picture.sheet(region)?.get(id));
             let newest = live.chain(frozen.get(&id).copied()).max_by_key(|seen| seen.entity.hops);
+            let in_doubt = || shown.is_some() && !picture.has_seen_off(id);
+            let newest = newest.or_else(|| in_doubt().then(|| picture.find(id))?);
+            // A sheet that joins late does not show whom its region has passed on to a stale one.
+            if newest.is_none() && !is_level && in_doubt() {
+                self.unsure.push(id);
+                continue;
+            }
             let Some(seen) = newest.filter(|seen| self.filter.passes(seen)) else {
                 gone.extend(self.shown.remove(&id).map(|_| id));
                 continue;
             };
-            self.crossing.extend(seen.crossing_to.map(|_| id));
+            self.unsure.extend(seen.crossing_to.map(|_| id));
             self.shown.insert(id, Version::of(&seen));
             if shown != Some(Version::of(&seen)) || touched_in.contains(&seen.region) {
                 put.push(seen);

@@ -101,10 +101,12 @@ fn owners(seen: &[Seen]) -> Owners {
     owners
 }
 
-/// Calls `check` after each tick, with the picture and the watcher's table.
+/// Calls `check` after each tick, with the picture and the watcher's table. Region 0 is still loading
+/// until the tick `joins`.
 fn watch(
     history: &History,
     filter: &Filter,
+    joins: u32,
     dice: &mut Dice,
     mut check: impl FnMut(&Picture, &Owners),
 ) {
@@ -113,6 +115,10 @@ fn watch(
     let (mut table, mut heard_to) = (Owners::new(), vec![0; blocks.len()]);
     for tick in 0..=TICKS {
         let deliver = |region: &RegionId| {
+            let joins = if *region == RegionId(0) { joins } else { 0 };
+            if tick < joins {
+                return Delivery { region: *region, sheet: None, blocks: Ok(Vec::new()) };
+            }
             let first =
                 VerifiedCheckpoint::genesis(world, *region, genesis[region.index()].clone());
             let from = heard_to[region.index()];
@@ -120,11 +126,14 @@ fn watch(
             let is_troubled = tick % 100 > 40 && (tick / 20 + u32::from(region.0)) % 3 > 0;
             let to = if is_troubled { (from + dice.random_range(0..2)).min(tick) } else { tick };
             heard_to[region.index()] = to;
-            Delivery {
-                region: *region,
-                sheet: (tick == 0).then(|| Sheet::new(world, first.unwrap())),
-                blocks: Ok(blocks[region.index()][from as usize..to as usize].to_vec()),
-            }
+            let blocks = blocks[region.index()][from as usize..to as usize].to_vec();
+            let load = || {
+                let mut sheet = Sheet::new(world, first.unwrap());
+                blocks.iter().for_each(|b| sheet.apply(b, Tick(to), &mut |_| {}).unwrap());
+                sheet.departed().clear();
+                sheet
+            };
+            Delivery { region: *region, sheet: (tick == joins).then(load), blocks: Ok(blocks) }
         };
         let deliveries = filter.regions.iter().map(deliver).collect();
         let broken =
@@ -144,7 +153,7 @@ fn everyone_is_shown_once_however_regions_stall_and_under_their_owner_when_none_
         let history = play(dice);
         let filter = Filter::new(&history.fixture.world, None).unwrap();
         let (mut level, mut uneven) = (0, 0);
-        watch(&history, &filter, dice, |picture, table| {
+        watch(&history, &filter, 0, dice, |picture, table| {
             let (truth, tick) = (&history.owners[picture.tick().0 as usize], picture.tick());
             assert!(table.keys().eq(truth.keys()), "seed {seed}, tick {tick}: someone is missing");
             assert_eq!(
@@ -166,6 +175,26 @@ fn everyone_is_shown_once_however_regions_stall_and_under_their_owner_when_none_
 }
 
 #[test]
+fn nobody_is_gone_for_crossing_into_a_region_that_is_still_loading() {
+    for seed in 0..12 {
+        let dice = &mut Dice::seed_from_u64(seed);
+        let history = play(dice);
+        let filter = Filter::new(&history.fixture.world, None).unwrap();
+        let mut before = Owners::new();
+        watch(&history, &filter, 130 + 6 * seed as u32, dice, |picture, table| {
+            let (truth, tick) = (&history.owners[picture.tick().0 as usize], picture.tick());
+            let gone = before.keys().find(|id| !table.contains_key(id));
+            assert_eq!(gone, None, "seed {seed}, tick {tick}");
+            if picture.stale(&filter.regions).is_empty() {
+                assert_eq!(table, truth, "seed {seed}, tick {tick}");
+            }
+            before = table.clone();
+        });
+        assert_eq!(before.len(), 4 * EACH);
+    }
+}
+
+#[test]
 fn a_watch_of_an_area_is_exact_whenever_it_can_be_resumed() {
     let place = |x, y| Some(api::Place { x_m: Some(x), y_m: Some(y), lon: None, lat: None });
     // Parts of all four regions, then of only the southern two.
@@ -177,7 +206,7 @@ fn a_watch_of_an_area_is_exact_whenever_it_can_be_resumed() {
         let given = api::Filter { area, ..api::Filter::default() };
         let filter = Filter::new(&history.fixture.world, Some(given)).unwrap();
         let mut shown = 0;
-        watch(&history, &filter, dice, |picture, table| {
+        watch(&history, &filter, 0, dice, |picture, table| {
             if picture.stale(&filter.regions).is_empty() {
                 let tick = picture.tick();
                 assert_eq!(
