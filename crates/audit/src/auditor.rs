@@ -283,7 +283,9 @@ impl Auditor {
     pub(crate) fn owned(&self) -> impl Iterator<Item = Owned<'_>> {
         self.regions.iter().flat_map(|region| {
             let owned = region.owned(self.world.tick_hz);
-            owned.map(|(entity, position)| Owned { owner: region.id, entity, position })
+            // One that was frozen had just stepped outside. Snapshots show it at the border.
+            let (owner, bounds) = (region.id, self.world.region(region.id).bounds);
+            owned.map(move |(entity, at)| Owned { owner, entity, position: bounds.clamp(at) })
         })
     }
 

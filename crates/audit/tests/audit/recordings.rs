@@ -124,6 +124,7 @@ fn the_timeline_lists_what_the_snapshots_do() {
         due.sort_by_key(|entity| entity.id);
         assert!(owned.iter().map(|owned| owned.entity).eq(&due));
         for Owned { entity, position, .. } in &owned {
+            assert!(world().region(region).bounds.contains(*position), "{entity:?} is outside");
             if let Status::Aboard(id) = entity.status {
                 assert_eq!(owned.iter().find(|o| o.entity.id == id).unwrap().position, *position);
                 riders += 1;
