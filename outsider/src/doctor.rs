@@ -3,15 +3,17 @@
 use std::sync::Arc;
 
 use baton_protocol::{
-    AgencyId, CertifiedBlock, Changes, Command, Entity, Event, Order, Outcome, Refusal, Rejection,
-    Verdict as Word, decode, encode,
+    AgencyId, CertifiedBlock, Changes, Command, Entity, Event, Obstacle, Order, Outcome, Refusal,
+    Rejection, Verdict as Word, decode, encode,
 };
 use rayon::prelude::*;
+use serde_json::Value;
 
 use crate::{
     judge::judge,
     promise::Promise,
     record::{Condition, Disk, Entry, Fact, Record, Sender},
+    stage::GATEWAY,
 };
 
 /// `None` if the record has nothing to falsify in this way.
@@ -107,11 +109,10 @@ const FORGERIES: &[(&str, Promise, Forgery)] = &[
         })
     }),
     ("a vote from an empty disk", Promise::Forgetful, |entries| {
-        edit_fact(entries, |fact| {
-            let Fact::Spell { condition: c @ Condition::Quorum, .. } = fact else { return None };
-            *c = Condition::NeedsForgetful;
-            Some(())
-        })
+        recast_spell(entries, Condition::NeedsForgetful)
+    }),
+    ("a commit across a split", Promise::HaltsInSplit, |entries| {
+        recast_spell(entries, Condition::Split)
     }),
     ("an answer from an old disk", Promise::CatchesUpAfterLoss, stale_answer),
     ("a stranger let in", Promise::Strangers, |entries| {
@@ -122,14 +123,56 @@ const FORGERIES: &[(&str, Promise, Forgery)] = &[
         })
     }),
     ("a watch that misses a change", Promise::GatewayWatch, |entries| {
+        edit_update(entries, |entities| (entities.len() > 10).then(|| entities.clear()))
+    }),
+    ("a watch with a wrong velocity", Promise::GatewayWatch, |entries| {
+        edit_update(entries, |entities| {
+            entities.iter_mut().for_each(|entity| entity["vx_mps"] = 99.into());
+            (entities.len() > 10).then_some(())
+        })
+    }),
+    ("a watch that never comes back", Promise::GatewayHeals, |entries| {
+        let healed = entries.iter().find(|entry| matches!(entry.fact, Fact::Healed))?.unix_us;
+        entries.retain(|e| e.unix_us < healed || !matches!(e.fact, Fact::Watched { .. }));
+        Some(())
+    }),
+    ("an acknowledgement with another block", Promise::GatewayCertificate, |entries| {
+        edit_reply(entries, "/v1/command", |answer| answer["certificate"]["tick"] = 0.into())
+    }),
+    ("an inflated status", Promise::GatewayStatus, |entries| {
+        edit_reply(entries, "/v1/status", |status| status["regions"][0]["tick"] = 99_999.into())
+    }),
+    ("an export with a wrong owner", Promise::Recording, |entries| {
         edit_fact(entries, |fact| {
-            let Fact::Watched(line) = fact else { return None };
-            let mut update: serde_json::Value = serde_json::from_str(line).ok()?;
-            let fresh = update["stale"].as_array()?.is_empty();
-            update["entities"].as_array_mut().filter(|all| fresh && all.len() > 10)?.clear();
-            *line = update.to_string();
+            let Fact::Exported(Ok(text)) = fact else { return None };
+            *text = text.replacen("\"region\":0", "\"region\":1", 1);
             Some(())
         })
+    }),
+    ("an early tick", Promise::NotEarly, |entries| {
+        let place = mid_stream(entries)?;
+        entries[place].unix_us = 0;
+        Some(())
+    }),
+    ("a turn left out", Promise::Wakes, |entries| {
+        edit_event(entries, |event| matches!(event, Event::Moved { .. }).then(Vec::new))
+    }),
+    ("a false excuse", Promise::PutOff, |entries| {
+        edit_event(entries, |event| match *event {
+            Event::Answered { command, outcome: Outcome::TryAgain(Obstacle::NotHere) }
+                if command.agency != GATEWAY =>
+            {
+                Some(vec![Event::Answered { command, outcome: Outcome::TryAgain(Obstacle::Busy) }])
+            }
+            _ => None,
+        })
+    }),
+    ("a world that waits for its liars", Promise::InSpiteOfLiars, |entries| {
+        let sent = entries.iter().find(|e| matches!(e.fact, Fact::Sent { by: Sender::Client, .. }));
+        let unix_us = sent?.unix_us;
+        let fact = Fact::Siege { rogues: Vec::new(), begun_us: unix_us, until_us: unix_us };
+        entries.push(Entry { unix_us, fact });
+        Some(())
     }),
 ];
 
@@ -151,6 +194,37 @@ pub fn doctor(record: &Record) -> Vec<(&'static str, Option<String>)> {
 
 fn edit_fact(entries: &mut [Entry], mut edit: impl FnMut(&mut Fact) -> Option<()>) -> Option<()> {
     entries.iter_mut().find_map(|entry| edit(&mut entry.fact))
+}
+
+/// Says of a group that was ticking that it was in this condition.
+fn recast_spell(entries: &mut [Entry], recast: Condition) -> Option<()> {
+    edit_fact(entries, |fact| {
+        let Fact::Spell { condition: c @ Condition::Quorum, .. } = fact else { return None };
+        *c = recast;
+        Some(())
+    })
+}
+
+/// Edits the entities of the first change to a watch that has no stale region, and suits `edit`.
+fn edit_update(entries: &mut [Entry], edit: impl Fn(&mut Vec<Value>) -> Option<()>) -> Option<()> {
+    edit_fact(entries, |fact| {
+        let Fact::Watched { line, .. } = fact else { return None };
+        let mut update: Value = serde_json::from_str(line).ok()?;
+        update["stale"].as_array().filter(|stale| stale.is_empty() && update["reset"] == false)?;
+        edit(update["entities"].as_array_mut()?)?;
+        *line = update.to_string();
+        Some(())
+    })
+}
+
+fn edit_reply(entries: &mut [Entry], wanted: &str, edit: impl Fn(&mut Value)) -> Option<()> {
+    edit_fact(entries, |fact| {
+        let Fact::Http { path, status: 200, body, .. } = fact else { return None };
+        let mut reply = serde_json::from_str(body).ok().filter(|_| path == wanted)?;
+        edit(&mut reply);
+        *body = reply.to_string();
+        Some(())
+    })
 }
 
 fn edit_block(entries: &mut [Entry], edit: impl Fn(&mut CertifiedBlock)) -> Option<()> {

@@ -27,12 +27,20 @@ pub enum Promise {
     OneChain,
     #[strum(to_string = "P4  a stream resumes from any tick that should be kept")]
     Resumes,
+    #[strum(to_string = "P4  no tick is certified before it is due")]
+    NotEarly,
     #[strum(to_string = "P5  a group without a quorum commits nothing")]
     Halts,
+    #[strum(to_string = "P5  ... also one that a split has cut in two")]
+    HaltsInSplit,
+    #[strum(to_string = "P5  ... also one that has lost more than f disks")]
+    HaltsAfterLoss,
     #[strum(to_string = "P5  a read that cannot be exact fails, and says why")]
     FailsOpenly,
     #[strum(to_string = "P6  every change has a lawful cause, and nothing teleports")]
     Caused,
+    #[strum(to_string = "P6  whatever is due to turn, cross or try again does so")]
+    Wakes,
     #[strum(to_string = "P6  only its own agency commands an entity or closes a region")]
     OwnAgency,
     #[strum(to_string = "P6  a forged command is never answered")]
@@ -49,6 +57,8 @@ pub enum Promise {
     NoTimer,
     #[strum(to_string = "H5  entities are held exactly when the border has no room")]
     Hold,
+    #[strum(to_string = "H5  one that is held can still be commanded")]
+    HeldObeys,
     #[strum(to_string = "H6  a snapshot lists each entity as it was, under its owner")]
     Snapshot,
     #[strum(to_string = "H6  ... also one whose release is not settled")]
@@ -63,10 +73,14 @@ pub enum Promise {
     FailureIsFinal,
     #[strum(to_string = "C4  every rejection is deserved")]
     Deserved,
+    #[strum(to_string = "C4  ... and so is every \"try again\"")]
+    PutOff,
     #[strum(to_string = "R1  a checkpoint holds the state that the events lead to")]
     Checkpoint,
     #[strum(to_string = "R2  a found entity, and its handoffs, are as in history")]
     Find,
+    #[strum(to_string = "R3  a recording passes its audit, and exports the true owners")]
+    Recording,
     #[strum(to_string = "D1  a restarted server catches up before it answers")]
     CatchesUp,
     #[strum(to_string = "D1  ... also on an empty, old or damaged disk")]
@@ -79,18 +93,28 @@ pub enum Promise {
     TicksOn,
     #[strum(to_string = "L2  after the faults every crossing and command is finished")]
     Heals,
+    #[strum(to_string = "L3  work is finished, and liars lose the lead, while they still lie")]
+    InSpiteOfLiars,
     #[strum(to_string = "S1  a stranger gets not one byte")]
     Strangers,
     #[strum(to_string = "S2  evidence convicts only servers that were at fault")]
     Evidence,
     #[strum(to_string = "G1  the gateway's answers to commands are true, and in order")]
     GatewayCommands,
-    #[strum(to_string = "G2  the gateway's snapshots and finds are exact")]
+    #[strum(to_string = "G1  ... and its acknowledgement names the command's block")]
+    GatewayCertificate,
+    #[strum(to_string = "G2  the gateway's snapshots, GeoJSON and finds are exact")]
     GatewayReads,
     #[strum(to_string = "G3  a gateway watch never drops an entity or shows it stale as fresh")]
     GatewayWatch,
+    #[strum(to_string = "G3  ... also while some of its regions are stale")]
+    GatewayStale,
     #[strum(to_string = "G4  the gateway never denies an entity that exists")]
     GatewayDenial,
+    #[strum(to_string = "G5  liars cannot put a region ahead in the gateway's status")]
+    GatewayStatus,
+    #[strum(to_string = "G6  after the faults the gateway answers, and its watches are fresh")]
+    GatewayHeals,
 }
 
 #[derive(Default)]
@@ -104,6 +128,7 @@ struct Tally {
 pub struct Verdict {
     tallies: BTreeMap<Promise, Tally>,
     faults: BTreeMap<String, u64>,
+    starved_percent: u8,
 }
 
 impl Verdict {
@@ -136,7 +161,12 @@ impl Verdict {
         *self.faults.entry(name.to_owned()).or_default() += 1;
     }
 
+    pub(crate) fn starved(&mut self, percent: u8) {
+        self.starved_percent = self.starved_percent.max(percent);
+    }
+
     pub(crate) fn add(&mut self, world: &str, other: Verdict) {
+        self.starved(other.starved_percent);
         for (promise, theirs) in other.tallies {
             let ours = self.tallies.entry(promise).or_default();
             ours.cases += theirs.cases;
@@ -162,7 +192,12 @@ impl Verdict {
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let faults: Vec<_> = self.faults.iter().map(|(name, n)| format!("{name} x{n}")).collect();
-        writeln!(f, "Faults: {}\n", faults.join(", "))?;
+        writeln!(f, "Faults: {}", faults.join(", "))?;
+        writeln!(
+            f,
+            "At worst, a thread waited for a core {}% of the time.\n",
+            self.starved_percent
+        )?;
         let untried = Tally::default();
         for promise in Promise::iter() {
             let tally = self.tallies.get(&promise).unwrap_or(&untried);

@@ -28,6 +28,19 @@ impl Record {
         let entries = fs::read(&path).and_then(|bytes| borsh::from_slice(&bytes));
         Ok(Self { world, genesis, entries: entries.with_context(|| path.display().to_string())? })
     }
+
+    /// The tick that was due when the last fault had been undone.
+    pub(crate) fn healed(&self) -> Tick {
+        let healed = self.entries.iter().find(|entry| matches!(entry.fact, Fact::Healed));
+        healed.map_or(Tick::NEVER, |entry| self.world.tick_at(entry.unix_us))
+    }
+
+    pub(crate) fn after_healing(&self) -> impl Iterator<Item = &Fact> {
+        self.entries
+            .iter()
+            .map(|entry| &entry.fact)
+            .skip_while(|fact| !matches!(fact, Fact::Healed))
+    }
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -45,12 +58,26 @@ pub(crate) enum Fact {
         at_us: i64,
         power_lost: bool,
     },
-    /// From `since_us` until now, the faults left a region in this condition.
+    /// For this long, the faults left a region in this condition.
     Spell {
         region: RegionId,
         since_us: i64,
+        until_us: i64,
         condition: Condition,
     },
+    /// More than f clocks of a group may have been fast.
+    FastClocks {
+        since_us: i64,
+        until_us: i64,
+    },
+    /// These agencies lied from before `begun_us` to `until_us`, and nothing else went wrong.
+    Siege {
+        rogues: Vec<AgencyId>,
+        begun_us: i64,
+        until_us: i64,
+    },
+    /// The operators let this server vote, though it had forgotten its votes.
+    Trusted(ServerId),
     /// These servers, and whoever led that region, were told to lie.
     Lie {
         servers: Vec<ServerId>,
@@ -66,6 +93,10 @@ pub(crate) enum Fact {
     },
     /// Whether all servers were running and voting again, after a fault was undone.
     Recovered(Result<(), String>),
+    /// For how much of the last five seconds a thread that was due to wake had to wait for a core.
+    Starved {
+        percent: u8,
+    },
     /// The last fault has been undone.
     Healed,
 
@@ -132,8 +163,13 @@ pub(crate) enum Fact {
         status: u16,
         body: String,
     },
-    /// One line of the gateway's watch.
-    Watched(String),
+    /// One line of one of the gateway's watches.
+    Watched {
+        query: String,
+        line: String,
+    },
+    /// The GeoJSON that was exported from `baton record`'s recording, if that passed its audit.
+    Exported(Result<String, String>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -142,6 +178,10 @@ pub(crate) enum Condition {
     NoQuorum,
     /// It would have a quorum if a server that has forgotten its votes voted.
     NeedsForgetful,
+    /// Its servers all run, and neither side of a split has a quorum of them.
+    Split,
+    /// More than f of its servers have lost their disks.
+    TooManyLost,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

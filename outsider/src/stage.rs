@@ -17,9 +17,9 @@ use std::{
 use anyhow::{Result, ensure};
 use baton_client::{Client, Options};
 use baton_protocol::{
-    Agency, AgencyId, Charter, Checkpoint, ClientId, Entity, EntityId, Kind, Limits, Motion, Party,
-    Plan, Point, Rect, RegionId, RegionPlan, Seat, SecretKey, Server, ServerId, Status, Tick,
-    World,
+    Agency, AgencyId, CHUNK_BYTES_MAX, Charter, Checkpoint, ClientId, Entity, EntityId, Kind,
+    Limits, Motion, Party, Plan, Point, Rect, RegionId, RegionPlan, Seat, SecretKey, Server,
+    ServerId, Status, Tick, WAYPOINTS_MAX, World,
 };
 use baton_setup::{Ports, WorldFolder, new_key};
 use baton_transport::now;
@@ -37,6 +37,8 @@ pub const GATEWAY: AgencyId = AgencyId(3);
 const SIDE_MM: i32 = 200_000;
 const WANDERERS_PER_AGENCY_AND_REGION: u32 = 100;
 const HOT_PER_AGENCY: u32 = 4;
+/// Parked with the longest of routes, these take a region's checkpoints past one chunk.
+const BALLAST: usize = CHUNK_BYTES_MAX / (WAYPOINTS_MAX * size_of::<Point>());
 
 pub struct Stage {
     pub world: Arc<World>,
@@ -46,8 +48,8 @@ pub struct Stage {
     pub entities: Vec<Entity>,
     /// The agency whose clients misbehave.
     pub intruder: AgencyId,
+    pub seed: u64,
     baton: PathBuf,
-    seed: u64,
     ports: Ports,
     entries: Mutex<Vec<Entry>>,
 }
@@ -60,7 +62,7 @@ impl Stage {
         let f = if seed.is_multiple_of(3) { 2 } else { 1 };
         let seats = 3 * u16::from(f) + 1;
         let (agencies, intruder) = (seats + 1, AgencyId(seats));
-        let ports = Ports::reserve(usize::from(2 * agencies + 1))?;
+        let ports = Ports::reserve(usize::from(2 * agencies + 2))?;
         let agency_keys: Vec<_> = (0..agencies).map(|_| new_key()).collect();
         let server_keys: Vec<_> = (0..2 * agencies).map(|_| new_key()).collect();
 
@@ -124,8 +126,12 @@ impl Stage {
         self.folder.join("logs").join(name).with_extension("log")
     }
 
-    pub fn gateway_address(&self) -> SocketAddr {
-        self.ports.addresses()[self.world.servers.len()]
+    pub fn gateway_address(&self, n: usize) -> SocketAddr {
+        self.ports.addresses()[self.world.servers.len() + n]
+    }
+
+    pub fn servers_of(&self, agency: AgencyId) -> Vec<ServerId> {
+        self.world.server_ids().filter(|s| self.world.servers[s.index()].agency == agency).collect()
     }
 
     pub fn key(&self, party: Party) -> SecretKey {
@@ -141,7 +147,9 @@ impl Stage {
 
     /// An agency's entities that cross a border every few ticks.
     pub fn hot(&self, agency: AgencyId) -> Vec<EntityId> {
-        let hot = |e: &&Entity| e.agency == agency && !matches!(e.plan, Plan::Wander { .. });
+        let hot = |e: &&Entity| {
+            e.agency == agency && matches!(e.plan, Plan::Orbit { .. } | Plan::Patrol(..))
+        };
         self.entities.iter().filter(hot).map(|entity| entity.id).collect()
     }
 
@@ -237,6 +245,10 @@ fn crowd(region: RegionId, intruder: AgencyId, dice: &mut Dice) -> Vec<Entity> {
             };
             crowd.push(entity(agency, Kind::Vehicle, near(-4_000), 30_000 + 10_000 * n, plan));
         }
+    }
+    if region == RegionId(4) {
+        let route = Plan::Route(vec![corner; WAYPOINTS_MAX].into());
+        crowd.extend(vec![entity(intruder, Kind::Fire, near(50_000), 0, route); BALLAST]);
     }
     crowd
 }

@@ -1,4 +1,7 @@
 //! An agency's ordinary tools, speaking HTTP to `baton gateway`.
+//!
+//! The first gateway takes the commands. The second is stopped and started all the time, and the
+//! watches go back and forth between the two.
 
 use std::{
     io::{BufRead, BufReader},
@@ -8,6 +11,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use rand::{RngExt, seq::IndexedRandom};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use ureq::Agent;
 
@@ -18,8 +22,12 @@ use crate::{
     stage::{GATEWAY, Stage},
 };
 
-pub fn start(stage: &Stage) -> Result<Process> {
-    let (address, log) = (stage.gateway_address(), stage.log("gateway"));
+/// Everything; and a box round the busy corner, which cuts through four regions.
+pub const WATCHES: [&str; 2] =
+    ["every_ticks=1", "bbox_m=120,120,330,300&kind=vehicle,person&every_ticks=3"];
+
+pub fn start(stage: &Stage, n: usize) -> Result<Process> {
+    let (address, log) = (stage.gateway_address(n), stage.log(&format!("gateway-{n}")));
     let mut command = stage.baton("gateway");
     command.args(["--agency", &stage.world.agencies[GATEWAY.index()].name]);
     // A timeout shorter than an outage, so that some requests have to give up.
@@ -30,32 +38,54 @@ pub fn start(stage: &Stage) -> Result<Process> {
     Ok(gateway)
 }
 
+pub fn restart_second(stage: &Stage, board: &Board) {
+    let mut dice = stage.dice("second gateway");
+    while board.is_loading() {
+        let stopped = start(stage, 1).and_then(|mut gateway| {
+            sleep_ms(dice.random_range(2_000..8_000));
+            ensure!(gateway.ended().is_none(), "a gateway ended by itself");
+            gateway.signal(if dice.random() { Signal::TERM } else { Signal::KILL });
+            ensure!(eventually(|| gateway.ended().is_some()), "a gateway would not stop");
+            Ok(())
+        });
+        if let Err(error) = stopped {
+            return stage.note(Fact::Recovered(Err(error.to_string())));
+        }
+    }
+}
+
 fn agent() -> Agent {
     let config = Agent::config_builder().http_status_as_error(false).proxy(None);
     config.timeout_recv_response(Some(PATIENCE)).build().into()
 }
 
-fn url(stage: &Stage, path: &str) -> String {
-    format!("http://{}{path}", stage.gateway_address())
+fn url(stage: &Stage, n: usize, path: &str) -> String {
+    format!("http://{}{path}", stage.gateway_address(n))
 }
 
-fn exchange(stage: &Stage, path: String, body: Option<Value>) {
-    let sent = body.map(|body| body.to_string());
+/// Whether the answer was a 200.
+fn exchange(stage: &Stage, path: &str, body: Option<Value>) -> bool {
+    let (sent, url) = (body.map(|body| body.to_string()), url(stage, 0, path));
     let response = match &sent {
-        Some(sent) => agent().post(url(stage, &path)).content_type("application/json").send(sent),
-        None => agent().get(url(stage, &path)).call(),
+        Some(sent) => agent().post(url).content_type("application/json").send(sent),
+        None => agent().get(url).call(),
     };
     let read = response.and_then(|mut r| Ok((r.status().as_u16(), r.body_mut().read_to_string()?)));
     let (status, body) = read.unwrap_or_else(|error| (0, error.to_string()));
-    stage.note(Fact::Http { path, sent: sent.unwrap_or_default(), status, body });
+    stage.note(Fact::Http { path: path.to_owned(), sent: sent.unwrap_or_default(), status, body });
+    status == 200
 }
 
 /// Each command carries its own serial number as attributes, by which it is known in history.
+fn serial(board: &Board) -> String {
+    hex::encode(board.serials.fetch_add(1, SeqCst).to_be_bytes())
+}
+
 pub fn command(stage: &Stage, board: &Board) {
     let (hot, mut dice) = (stage.hot(GATEWAY), stage.dice("gateway commands"));
-    let mut serials = (0_u64..).map(|serial| hex::encode(serial.to_be_bytes()));
     while board.is_loading() {
-        let mut draw = |attributes| {
+        let mut draw = || {
+            let attributes = serial(board);
             let at = json!({"x_m": dice.random_range(0..600), "y_m": dice.random_range(0..400)});
             let plan = json!({"wander": {"turn_s": 5}});
             let id = match dice.random_range(0..20) {
@@ -68,8 +98,9 @@ pub fn command(stage: &Stage, board: &Board) {
             };
             json!({"set": {"id": id.0, "attributes": attributes}})
         };
-        let commands: Vec<_> = serials.by_ref().take(12).map(&mut draw).collect();
-        exchange(stage, "/v1/commands".to_owned(), Some(json!({"commands": commands})));
+        let commands: Vec<_> = (0..12).map(|_| draw()).collect();
+        exchange(stage, "/v1/commands", Some(json!({"commands": commands})));
+        exchange(stage, "/v1/command", Some(draw()));
         sleep_ms(30);
     }
 }
@@ -78,31 +109,52 @@ pub fn read(stage: &Stage, board: &Board) {
     let (hot, mut dice) = (stage.hot(GATEWAY), stage.dice("gateway reads"));
     while board.is_loading() {
         let anyone = stage.entities.choose(&mut dice).expect("a crowd").id;
-        let path = match dice.random_range(0..8) {
+        let (x, y) = (dice.random_range(0..500), dice.random_range(0..300));
+        let past = stage.tick_due().minus(dice.random_range(1..300));
+        let path = match dice.random_range(0..13) {
+            12 => "/v1/entities.geojson".to_owned(),
             0 => "/v1/snapshot".to_owned(),
             1 | 2 => format!("/v1/snapshot?region={}", dice.random_range(0..6)),
-            3 | 4 => format!("/v1/entities/{}?handoffs=2", hot.choose(&mut dice).expect("hot")),
+            3 => format!("/v1/snapshot?bbox_m={x},{y},{},{}&tick={past}", x + 150, y + 150),
+            4 => format!("/v1/snapshot?kind=person,fire&agency=agency-{}", dice.random_range(0..4)),
+            5 | 6 => format!("/v1/entities/{}?handoffs=2", hot.choose(&mut dice).expect("hot")),
+            7 | 8 => "/v1/status".to_owned(),
             _ => format!("/v1/entities/{anyone}?handoffs=0"),
         };
-        exchange(stage, path, None);
+        exchange(stage, &path, None);
         sleep_ms(100);
     }
 }
 
-/// Watches the whole world, hanging up now and then to resume from the last cursor.
-pub fn watch(stage: &Stage, board: &Board) {
+/// Hangs up now and then, to resume from the last cursor on the other gateway.
+pub fn watch(stage: &Stage, board: &Board, watch: usize) {
     let mut cursor = 0;
-    while board.following.load(SeqCst) {
-        let response = agent().get(url(stage, &format!("/v1/watch?resume={cursor}"))).call();
+    for gateway in (0..2).cycle().take_while(|_| board.following.load(SeqCst)) {
+        let path = format!("/v1/watch?{}&resume={cursor}", WATCHES[watch]);
+        let response = agent().get(url(stage, gateway, &path)).call();
         if let Some(response) = response.ok().filter(|response| response.status() == 200) {
             let lines = BufReader::new(response.into_body().into_reader()).lines();
             for line in lines.map_while(Result::ok).take(150) {
-                // Only the last line can be cut short, when the gateway is stopped.
-                let Ok(update) = serde_json::from_str::<Value>(&line) else { break };
-                cursor = update["cursor"].as_u64().unwrap_or(0);
-                stage.note(Fact::Watched(line));
+                // Only the last line can be cut short, or be an error, when the gateway is stopped.
+                let update = serde_json::from_str::<Value>(&line).unwrap_or_default();
+                if update.is_null() || update["error"]["code"] == "unavailable" {
+                    break;
+                }
+                cursor = update["cursor"].as_u64().unwrap_or(0) as u32;
+                stage.note(Fact::Watched { query: WATCHES[watch].to_owned(), line });
+                board.cursors[watch].store(cursor, SeqCst);
             }
         }
         sleep_ms(200);
     }
+}
+
+/// With the faults over, nothing may go on failing or staying stale.
+pub fn look_afresh(stage: &Stage, board: &Board) {
+    let (due, hot) = (stage.tick_due(), stage.hot(GATEWAY));
+    let set = || json!({"set": {"id": hot[0].0, "attributes": serial(board)}});
+    eventually(|| exchange(stage, "/v1/command", Some(set())));
+    eventually(|| exchange(stage, "/v1/snapshot", None));
+    eventually(|| exchange(stage, &format!("/v1/entities/{}?handoffs=2", hot[0]), None));
+    eventually(|| board.cursors.iter().all(|cursor| cursor.load(SeqCst) > due.0));
 }

@@ -4,20 +4,23 @@ mod commander;
 mod follower;
 mod gateway;
 mod reader;
+mod recorder;
 mod stranger;
 mod wire;
 
 use std::{
     sync::{
         Mutex,
-        atomic::{AtomicBool, AtomicU32, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst},
     },
     thread,
+    time::{Duration, Instant},
 };
 
 use anyhow::Result;
 use baton_protocol::{RegionId, ReplicaStatus, ServerId, Standing, Tick};
 
+pub use self::gateway::WATCHES;
 use crate::{
     process::eventually,
     record::Fact,
@@ -31,6 +34,9 @@ pub struct Board {
     /// What each server says of itself, while there is a link to it.
     replicas: Mutex<Vec<Option<Vec<ReplicaStatus>>>>,
     streams: AtomicU32,
+    /// How many commands the gateway has been sent, and how far each of its watches is fresh.
+    serials: AtomicU64,
+    cursors: [AtomicU32; WATCHES.len()],
     loading: AtomicBool,
     following: AtomicBool,
 }
@@ -41,6 +47,8 @@ impl Board {
             progress: Mutex::new(vec![Default::default(); stage.world.regions.len()]),
             replicas: Mutex::new(vec![None; stage.world.servers.len()]),
             streams: AtomicU32::new(0),
+            serials: AtomicU64::new(0),
+            cursors: Default::default(),
             loading: AtomicBool::new(true),
             following: AtomicBool::new(true),
         }
@@ -60,6 +68,18 @@ impl Board {
         replicas[server.index()].as_ref().is_some_and(|all| !all.is_empty() && all.iter().all(well))
     }
 
+    pub fn all_vote_past(&self, tick: Tick) -> Result<(), String> {
+        let servers = self.replicas.lock().expect("not poisoned").len() as u16;
+        let idle = (0..servers).map(ServerId).find(|server| !self.votes_past(*server, tick));
+        idle.map_or(Ok(()), |server| Err(format!("server {server} is not voting past tick {tick}")))
+    }
+
+    /// Whether a server says so of any of its replicas.
+    pub fn stands(&self, server: ServerId, standing: Standing) -> bool {
+        let replicas = self.replicas.lock().expect("not poisoned");
+        replicas[server.index()].iter().flatten().any(|replica| replica.standing == standing)
+    }
+
     fn progress(&self, region: RegionId) -> (Tick, Tick) {
         self.progress.lock().expect("not poisoned")[region.index()]
     }
@@ -69,15 +89,31 @@ impl Board {
     }
 }
 
+/// It excuses nothing, but shows whether a world that fell behind was short of CPU.
+fn feel_hunger(stage: &Stage, board: &Board) {
+    const NAP: Duration = Duration::from_millis(10);
+    while board.is_loading() {
+        let (start, mut asleep) = (Instant::now(), Duration::ZERO);
+        while board.is_loading() && start.elapsed() < Duration::from_secs(5) {
+            thread::sleep(NAP);
+            asleep += NAP;
+        }
+        let waited = start.elapsed().saturating_sub(asleep);
+        stage.note(Fact::Starved { percent: (waited.as_millis() / 50).min(100) as u8 });
+    }
+}
+
 /// Keeps the world under load while `faults` runs, and then waits for all that is unfinished.
 pub fn attend(stage: &Stage, board: &Board, faults: impl FnOnce() -> Result<()>) -> Result<()> {
-    let gateway = gateway::start(stage)?;
+    let (gateway, recorder) = (gateway::start(stage, 0)?, recorder::start(stage)?);
     let archive = &stage.client(COMMANDERS[0], |_| {});
     thread::scope(|scope| {
         for region in stage.world.region_ids() {
             scope.spawn(move || follower::archive(stage, board, archive, region));
         }
-        scope.spawn(|| gateway::watch(stage, board));
+        for n in 0..WATCHES.len() {
+            scope.spawn(move || gateway::watch(stage, board, n));
+        }
         let done = thread::scope(|load| {
             for n in 0..=COMMANDERS.len() {
                 load.spawn(move || commander::command(stage, board, n));
@@ -86,7 +122,7 @@ pub fn attend(stage: &Stage, board: &Board, faults: impl FnOnce() -> Result<()>)
                 load.spawn(move || follower::dip(stage, board, n));
             }
             type Work = fn(&Stage, &Board);
-            let others: [Work; 8] = [
+            let others: [Work; 10] = [
                 reader::snapshots,
                 reader::searches,
                 wire::tap,
@@ -95,6 +131,8 @@ pub fn attend(stage: &Stage, board: &Board, faults: impl FnOnce() -> Result<()>)
                 stranger::knock,
                 gateway::command,
                 gateway::read,
+                gateway::restart_second,
+                feel_hunger,
             ];
             for work in others {
                 load.spawn(move || work(stage, board));
@@ -107,10 +145,12 @@ pub fn attend(stage: &Stage, board: &Board, faults: impl FnOnce() -> Result<()>)
         stage.note(Fact::Healed);
         if done.is_ok() {
             eventually(|| stage.world.region_ids().all(|r| board.progress(r).1 > healed.next()));
+            gateway::look_afresh(stage, board);
             follower::look_afresh(stage, board);
         }
         board.following.store(false, SeqCst);
         drop(gateway);
+        recorder::finish(stage, recorder);
         done
     })
 }

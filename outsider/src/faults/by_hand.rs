@@ -1,9 +1,9 @@
-//! Plain `baton serve` processes, killed, paused and robbed of their disks in seeded episodes.
+//! Plain servers are killed, paused and robbed of their disks, in seeded episodes.
 
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use baton_protocol::{Party, RegionId, ServerId};
+use baton_protocol::{RegionId, ServerId, Standing};
 use baton_transport::now;
 use rand::{
     RngExt,
@@ -11,10 +11,10 @@ use rand::{
 };
 use rustix::process::Signal;
 
-use super::disks;
+use super::fleet::Fleet;
 use crate::{
     clients::{self, Board},
-    process::{Process, eventually, sleep_ms},
+    process::{eventually, sleep_ms},
     record::{Condition, Disk, Fact},
     stage::{Dice, Stage},
 };
@@ -29,10 +29,14 @@ enum Outage {
     Quorum,
     Nobody,
     Everybody,
+    /// Everybody, and again and again while they are starting.
+    Relapse,
+    /// f more lose their disks, and the operators follow `docs/operating.md`.
+    AlsoRobbed,
 }
 
 /// With a lost disk and f others stopped, the group can commit only if the forgetful server votes.
-const DECK: [(Outage, Disk); 9] = [
+const DECK: [(Outage, Disk); 11] = [
     (Outage::Killed, Disk::Intact),
     (Outage::Paused, Disk::Intact),
     (Outage::Quorum, Disk::Intact),
@@ -42,110 +46,143 @@ const DECK: [(Outage, Disk); 9] = [
     (Outage::Nobody, Disk::Empty),
     (Outage::Everybody, Disk::Intact),
     (Outage::Everybody, Disk::Old),
+    (Outage::Relapse, Disk::Empty),
+    (Outage::AlsoRobbed, Disk::Empty),
 ];
 
 pub fn play(stage: &Stage, duration: Duration) -> Result<()> {
-    let board = Board::new(stage);
-    let servers = stage.world.server_ids().map(|server| serve(stage, server).map(Some));
-    let servers = servers.collect::<Result<_>>()?;
-    let mut fleet = Fleet { stage, board: &board, servers, dice: stage.dice("faults") };
-    clients::attend(stage, &board, || {
+    let board = &Board::new(stage);
+    let fleet = Fleet::start(stage, board)?;
+    let mut hand = Hand { stage, board, fleet, dice: stage.dice("faults") };
+    clients::attend(stage, board, || {
         let start = Instant::now();
         let mut deck = DECK;
-        let mut well = fleet.recovers();
         for n in 0.. {
-            if !well || (n >= DECK.len() && start.elapsed() > duration) {
+            if !hand.fleet.recovers() || (n >= DECK.len() && start.elapsed() > duration) {
                 break;
             }
             if n % DECK.len() == 0 {
-                deck.shuffle(&mut fleet.dice);
+                deck.shuffle(&mut hand.dice);
             }
-            let (outage, mut disk) = deck[n % DECK.len()];
-            if n >= DECK.len() && disk != Disk::Intact {
-                disk = [Disk::Empty, Disk::Old, Disk::Flipped][fleet.dice.random_range(0..3)];
+            match deck[n % DECK.len()] {
+                (Outage::AlsoRobbed, _) => hand.rob_too_many()?,
+                (outage, disk) if n < DECK.len() || disk == Disk::Intact => {
+                    hand.episode(outage, disk)?;
+                }
+                (outage, _) => {
+                    let disk =
+                        [Disk::Empty, Disk::Old, Disk::Flipped][hand.dice.random_range(0..3)];
+                    // An old disk that is restarted before it is exposed is outside the promises.
+                    let unexposed = (outage, disk) == (Outage::Relapse, Disk::Old);
+                    hand.episode(outage, if unexposed { Disk::Empty } else { disk })?;
+                }
             }
-            fleet.episode(outage, disk)?;
-            well = fleet.recovers();
         }
         Ok(())
     })
 }
 
-fn serve(stage: &Stage, server: ServerId) -> Result<Process> {
-    let key = stage.files.key_file(&stage.world, Party::Server(server));
-    let log = stage.log(&format!("server-{server}"));
-    Process::start(stage.baton("serve").arg("--key").arg(key), &log)
-}
-
-struct Fleet<'a> {
+struct Hand<'a> {
     stage: &'a Stage,
     board: &'a Board,
-    servers: Vec<Option<Process>>,
+    fleet: Fleet<'a>,
     dice: Dice,
 }
 
-impl Fleet<'_> {
-    fn episode(&mut self, outage: Outage, disk: Disk) -> Result<()> {
-        let world = &self.stage.world;
-        let mut group = world.regions.choose(&mut self.dice).expect("a region").servers.clone();
+impl Hand<'_> {
+    fn any_group(&mut self) -> Vec<ServerId> {
+        let plan = self.stage.world.regions.choose(&mut self.dice).expect("a region");
+        let mut group = plan.servers.clone();
         group.shuffle(&mut self.dice);
-        let robbed = group.pop().filter(|_| disk != Disk::Intact);
-        let stopped: Vec<_> = match outage {
-            Outage::Killed | Outage::Paused => group[..world.f()].to_vec(),
-            Outage::Quorum => group[..=world.f()].to_vec(),
-            Outage::Nobody => Vec::new(),
-            Outage::Everybody => world.server_ids().filter(|s| Some(*s) != robbed).collect(),
-        };
-        sleep_ms(self.dice.random_range(300..900));
-        if let Some(server) = robbed.filter(|_| disk == Disk::Old) {
-            self.copy_disk(server)?;
-        }
-
-        let (paused, mut killed): (Vec<_>, Vec<_>) = stopped.iter().partition(|_| {
-            outage == Outage::Paused || (outage == Outage::Quorum && self.dice.random())
-        });
-        killed.extend(robbed);
-        paused.iter().for_each(|server| self.signal(*server, Signal::STOP));
-        killed.iter().for_each(|server| self.signal(*server, Signal::KILL));
-        let since_us = now().unix_us;
-        self.note_faults(outage, disk, since_us);
-        killed.iter().for_each(|server| self.servers[server.index()] = None);
-        if let Some(server) = robbed {
-            self.restart(server, disk)?;
-        }
-
-        sleep_ms(self.dice.random_range(1_500..3_000));
-        self.end_spells(&stopped, robbed, disk, since_us);
-        paused.iter().for_each(|server| self.signal(*server, Signal::CONT));
-        killed.retain(|server| Some(*server) != robbed);
-        killed.into_iter().try_for_each(|server| self.restart(server, Disk::Intact))
+        group
     }
 
-    fn note_faults(&self, outage: Outage, disk: Disk, at_us: i64) {
-        let outage_name = match outage {
-            Outage::Killed => Some("kill"),
-            Outage::Paused => Some("pause"),
-            Outage::Quorum => Some("no quorum"),
-            Outage::Nobody => None,
-            Outage::Everybody => Some("kill all"),
+    fn episode(&mut self, outage: Outage, disk: Disk) -> Result<()> {
+        let (world, mut group) = (&self.stage.world, self.any_group());
+        let robbed = Vec::from_iter(group.pop().filter(|_| disk != Disk::Intact));
+        let (name, stopped) = match outage {
+            Outage::Killed => ("kill", group[..world.f()].to_vec()),
+            Outage::Paused => ("pause", group[..world.f()].to_vec()),
+            Outage::Quorum => ("no quorum", group[..=world.f()].to_vec()),
+            Outage::Nobody | Outage::AlsoRobbed => ("nobody else", Vec::new()),
+            Outage::Everybody | Outage::Relapse => {
+                let name = if outage == Outage::Relapse { "kill all, often" } else { "kill all" };
+                (name, world.server_ids().filter(|s| !robbed.contains(s)).collect())
+            }
         };
-        let disk_name = (disk != Disk::Intact).then(|| format!("{disk:?} disk").to_lowercase());
-        let names: Vec<_> = outage_name.into_iter().chain(disk_name.as_deref()).collect();
-        self.stage.note(Fact::Fault(names.join(" + ")));
-        if outage == Outage::Everybody {
-            self.stage.note(Fact::Blackout { at_us, power_lost: false });
+        sleep_ms(self.dice.random_range(300..900));
+        if disk == Disk::Old {
+            self.fleet.copy_disk(robbed[0])?;
         }
+
+        let (paused, killed): (Vec<_>, Vec<_>) = stopped.iter().partition(|_| {
+            outage == Outage::Paused || (outage == Outage::Quorum && self.dice.random())
+        });
+        self.fleet.signal(&paused, Signal::STOP);
+        self.fleet.signal(&[&killed[..], &robbed].concat(), Signal::KILL);
+        let since_us = now().unix_us;
+        self.stage.note(Fact::Fault(format!("{name} + {disk:?} disk").to_lowercase()));
+        if matches!(outage, Outage::Everybody | Outage::Relapse) {
+            self.stage.note(Fact::Blackout { at_us: since_us, power_lost: false });
+        }
+        self.fleet.stop(&[&killed[..], &robbed].concat(), Signal::KILL);
+        self.fleet.restart(&robbed, disk)?;
+        sleep_ms(self.dice.random_range(1_500..3_000));
+        // It must remember that it has forgotten.
+        if self.dice.random() && robbed.iter().any(|s| self.board.stands(*s, Standing::Rejoining)) {
+            self.stage.note(Fact::Fault("kill while rejoining".to_owned()));
+            self.fleet.stop(&robbed, Signal::KILL);
+            self.fleet.restart(&robbed, Disk::Intact)?;
+            sleep_ms(1_500);
+        }
+
+        self.end_spells(&stopped, &robbed, disk, since_us);
+        self.fleet.signal(&paused, Signal::CONT);
+        self.fleet.restart(&killed, Disk::Intact)?;
+        if outage == Outage::Relapse { self.relapse() } else { Ok(()) }
+    }
+
+    fn relapse(&mut self) -> Result<()> {
+        for _ in 0..5 {
+            sleep_ms(self.dice.random_range(0..600));
+            let all = self.stage.world.server_ids();
+            let some: Vec<_> = all.filter(|_| self.dice.random_bool(0.7)).collect();
+            self.fleet.stop(&some, if self.dice.random() { Signal::KILL } else { Signal::TERM });
+            self.fleet.restart(&some, Disk::Intact)?;
+        }
+        Ok(())
+    }
+
+    /// Of f+1 lost disks one is trusted, and then nothing may be lost.
+    fn rob_too_many(&mut self) -> Result<()> {
+        let world = &self.stage.world;
+        let robbed = &self.any_group()[..=world.f()];
+        let has_all = |r: &RegionId| robbed.iter().all(|s| world.region(*r).servers.contains(s));
+        let halted: Vec<_> = world.region_ids().filter(has_all).collect();
+        self.fleet.stop(robbed, Signal::KILL);
+        let since_us = now().unix_us;
+        self.stage.note(Fact::Fault("f+1 empty disks + trust-disk".to_owned()));
+        self.fleet.restart(robbed, Disk::Empty)?;
+        let waits = |s: &ServerId| {
+            self.board.stands(*s, Standing::Rejoining)
+                && !self.board.stands(*s, Standing::CatchingUp)
+        };
+        eventually(|| robbed.iter().all(waits));
+        sleep_ms(1_500);
+        self.end_spells(&[], robbed, Disk::Empty, since_us);
+        self.fleet.trust(robbed[0], &halted)
     }
 
     /// Keeps the fault on until the regions that have a quorum have shown it.
-    fn end_spells(&self, down: &[ServerId], robbed: Option<ServerId>, disk: Disk, since_us: i64) {
+    fn end_spells(&self, down: &[ServerId], robbed: &[ServerId], disk: Disk, since_us: i64) {
         let world = &self.stage.world;
         let condition = |region: RegionId| {
             let group = &world.region(region).servers;
-            let down = down.iter().filter(|server| group.contains(server)).count();
-            let forgetful = usize::from(robbed.is_some_and(|server| group.contains(&server)));
+            let [down, forgetful] =
+                [down, robbed].map(|all| all.iter().filter(|s| group.contains(s)).count());
             match () {
                 _ if down > world.f() => Some(Condition::NoQuorum),
+                _ if forgetful > world.f() => Some(Condition::TooManyLost),
                 _ if down + forgetful <= world.f() => Some(Condition::Quorum),
                 // The flipped bits may have missed all that matters.
                 _ => (disk != Disk::Flipped).then_some(Condition::NeedsForgetful),
@@ -154,60 +191,11 @@ impl Fleet<'_> {
         let fresh = world.tick_at(since_us).plus(world.tick_hz);
         let shown = |r| condition(r) != Some(Condition::Quorum) || self.board.head(r) > fresh;
         eventually(|| world.region_ids().all(shown));
+        let until_us = now().unix_us;
         for region in world.region_ids() {
             if let Some(condition) = condition(region) {
-                self.stage.note(Fact::Spell { region, since_us, condition });
+                self.stage.note(Fact::Spell { region, since_us, until_us, condition });
             }
         }
-    }
-
-    /// Copies a disk at one instant, then lets its server cast votes that the copy lacks.
-    fn copy_disk(&mut self, server: ServerId) -> Result<()> {
-        self.signal(server, Signal::STOP);
-        sleep_ms(100);
-        disks::replace(&self.stage.folder.join("old-disk"), &self.stage.files.data_folder(server))?;
-        self.signal(server, Signal::CONT);
-        let fresh = self.stage.tick_due().plus(self.stage.world.tick_hz);
-        eventually(|| self.board.votes_past(server, fresh));
-        Ok(())
-    }
-
-    fn restart(&mut self, server: ServerId, disk: Disk) -> Result<()> {
-        let data = self.stage.files.data_folder(server);
-        match disk {
-            Disk::Intact => {}
-            Disk::Empty => disks::empty(&data)?,
-            Disk::Old => disks::replace(&data, &self.stage.folder.join("old-disk"))?,
-            Disk::Flipped => disks::flip(&data, &mut self.dice)?,
-        }
-        // So that nothing which the old process sent is taken for the new one's.
-        eventually(|| !self.board.is_linked(server));
-        self.stage.note(Fact::Restarted { server, disk });
-        self.servers[server.index()] = Some(serve(self.stage, server)?);
-        Ok(())
-    }
-
-    fn signal(&mut self, server: ServerId, signal: Signal) {
-        self.servers[server.index()].as_mut().expect("it is running").signal(signal);
-    }
-
-    /// Waits until nobody is faulty any more, as the next episode needs.
-    fn recovers(&mut self) -> bool {
-        let due = self.stage.tick_due();
-        let mut result = Ok(());
-        eventually(|| {
-            let ids = || self.stage.world.server_ids();
-            let mut running = ids().zip(self.servers.iter_mut().flatten());
-            let ended = running.find_map(|(id, process)| Some((id, process.ended()?)));
-            result = match (ended, ids().find(|id| !self.board.votes_past(*id, due))) {
-                (Some((id, status)), _) => Err(format!("server {id} ended by itself: {status}")),
-                (_, Some(id)) => Err(format!("server {id} is not voting past tick {due}")),
-                _ => Ok(()),
-            };
-            result.is_ok() || ended.is_some()
-        });
-        let well = result.is_ok();
-        self.stage.note(Fact::Recovered(result));
-        well
     }
 }

@@ -31,10 +31,13 @@ impl<'a> Chains<'a> {
         let heads = final_heads(record, verdict);
         let chain = |region| Chain::behind(heads.get(&region).copied(), &blocks, verdict);
         let chains = Self(record.world.region_ids().map(chain).collect());
+        let healed = record.healed();
         for header in commits.iter().map(|commit| &*commit.header) {
-            if let Some(ours) = chains.at_height(header.region, header.height.0) {
-                verdict
-                    .case(Promise::OneChain, ours == header, || format!("{} forks", place(header)));
+            let ours = chains.at_height(header.region, header.height.0);
+            // Only what came after the faults may be beyond the final history.
+            if ours.is_some() || header.first_tick <= healed {
+                let same = ours == Some(header);
+                verdict.case(Promise::OneChain, same, || format!("{} forks", place(header)));
             }
         }
         chains

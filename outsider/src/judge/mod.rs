@@ -2,7 +2,9 @@
 
 mod answers;
 mod chains;
+mod export;
 mod gateway;
+mod progress;
 mod proof;
 mod reads;
 mod replay;
@@ -10,26 +12,31 @@ mod servers;
 
 use baton_protocol::Tick;
 
-use self::{chains::Chains, gateway::Gateway, reads::Reads, replay::Replay};
-use crate::{promise::Verdict, record::Record};
+use self::{chains::Chains, export::Export, gateway::Watch, reads::Reads, replay::Replay};
+use crate::{clients::WATCHES, promise::Verdict, record::Record};
 
 pub fn judge(record: &Record) -> Verdict {
     let mut verdict = Verdict::default();
     let chains = Chains::establish(record, &mut verdict);
     chains::judge_streams(record, &mut verdict);
     servers::judge(record, &chains, &mut verdict);
+    progress::judge(record, &chains, &mut verdict);
 
     let mut reads = Reads::new(record, &chains, &mut verdict);
-    let mut gateway = Gateway::new(record, &mut verdict);
+    let mut gateway = gateway::Reads::new(record, chains.horizon(), &mut verdict);
+    let mut watches = WATCHES.map(|query| Watch::new(record, query, &mut verdict));
+    let mut export = Export::new(record, &mut verdict);
     let mut replay = Replay::new(record, &mut verdict);
     for tick in (0..=chains.horizon().0).map(Tick) {
         replay.advance(tick, &chains, &mut verdict);
         let owners = replay.owners(&mut verdict);
         reads.judge(&replay, &owners, &mut verdict);
-        gateway.judge_reads(tick, &owners, &chains, &mut verdict);
+        gateway.judge(&replay, &owners, &chains, &mut verdict);
+        watches.iter_mut().for_each(|watch| watch.judge(&replay, &owners, &mut verdict));
+        export.judge(tick, &owners, &mut verdict);
     }
     reads::judge_failures(record, &replay, &mut verdict);
-    gateway.judge_answers(&replay, &chains, &mut verdict);
+    gateway::answers::judge(record, &replay, &chains, &mut verdict);
     answers::judge(record, &replay, &chains, &mut verdict);
     verdict
 }

@@ -54,6 +54,9 @@ impl<'a> Reads<'a> {
                 }
                 _ => continue,
             };
+            verdict.require(Promise::OneChain, tick <= chains.horizon(), || {
+                format!("something was read at tick {tick}, which the final history lacks")
+            });
             reads.entry(tick).or_default().push(read);
         }
         Self(reads)
@@ -125,13 +128,19 @@ fn snapshot(
 }
 
 pub fn judge_failures(record: &Record, replay: &Replay, verdict: &mut Verdict) {
+    let whole = record.after_healing().any(|fact| matches!(fact, Fact::Snapshot { .. }));
+    verdict.case(Promise::Heals, whole, || "there was no snapshot after the faults".to_owned());
     for entry in &record.entries {
         let Fact::ReadFailed(failure) = &entry.fact else { continue };
         let due = record.world.tick_at(entry.unix_us);
         let honest = match failure {
-            Failure::TimedOut(_) | Failure::Trimmed { .. } | Failure::NotFound => true,
+            Failure::TimedOut(_) => true,
+            Failure::Trimmed { oldest } => {
+                due.next().since(*oldest) >= record.world.limits.keep_ticks
+            }
             Failure::Retired(id) => replay.retired.contains_key(id),
-            Failure::Other(_) => false,
+            // Only entities of genesis are asked for.
+            Failure::NotFound | Failure::Other(_) => false,
         };
         verdict.require(Promise::FailsOpenly, honest, || format!("at tick {due}: {failure:?}"));
         if matches!(failure, Failure::TimedOut(regions) if !regions.is_empty()) {

@@ -2,29 +2,39 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use baton_protocol::{Header, Height, RegionId, ServerId, Tick};
+use baton_protocol::{Header, Height, RegionId, ServerId};
+use serde::Deserialize;
 
-use super::chains::Chains;
+use super::{chains::Chains, gateway::Named};
 use crate::{
     promise::{Promise, Verdict},
-    record::{Condition, Disk, Fact, Record},
+    record::{Disk, Entry, Fact, Record},
 };
-
-/// A signal takes a moment to land, and in that moment a server may still vote.
-const SIGNAL_TICKS: u32 = 10;
 
 /// The newest header that any client has been given, by region.
 type Newest<'a> = BTreeMap<RegionId, &'a Header>;
+
+#[derive(Deserialize)]
+struct Status {
+    evidence: Vec<Evidence>,
+}
+
+#[derive(Deserialize)]
+struct Evidence {
+    culprits: Vec<Named>,
+}
 
 pub fn judge(record: &Record, chains: &Chains, verdict: &mut Verdict) {
     let world = &record.world;
     let mut newest = Newest::new();
     // For each replica that has yet to answer since its restart: where its group had got to.
     let mut behind = BTreeMap::<(ServerId, RegionId), (Disk, Height)>::new();
+    let mut named = BTreeSet::new();
     for entry in &record.entries {
         let due = world.tick_at(entry.unix_us);
         match &entry.fact {
             Fact::Fault(name) => verdict.fault(name),
+            Fact::Starved { percent } => verdict.starved(*percent),
             Fact::Block { block, .. } => {
                 let header = &**block.header();
                 let best = newest.entry(header.region).or_insert(header);
@@ -48,19 +58,6 @@ pub fn judge(record: &Record, chains: &Chains, verdict: &mut Verdict) {
                     )
                 });
             }
-            Fact::Spell { region, since_us, condition } => {
-                let reached = newest.get(region).map_or(Tick(0), |header| header.last_tick);
-                let since = world.tick_at(*since_us);
-                let ticked = reached > since.plus(SIGNAL_TICKS);
-                let (promise, held) = match condition {
-                    Condition::Quorum => (Promise::TicksOn, ticked),
-                    Condition::NoQuorum => (Promise::Halts, !ticked),
-                    Condition::NeedsForgetful => (Promise::Forgetful, !ticked),
-                };
-                verdict.case(promise, held, || {
-                    format!("region {region}, {condition:?} from tick {since} to {due}, reached {reached}")
-                });
-            }
             Fact::Recovered(result) => verdict
                 .case(Promise::Recovers, result.is_ok(), || format!("at tick {due}: {result:?}")),
             Fact::Knocked { server, stranger, member } if stranger + member > 0 => {
@@ -68,24 +65,44 @@ pub fn judge(record: &Record, chains: &Chains, verdict: &mut Verdict) {
                     format!("server {server} sent a stranger {stranger} bytes")
                 });
             }
-            Fact::Convicted(server) => {
-                let guilty = at_fault(record, chains, entry.unix_us).contains(server);
-                verdict.case(Promise::Evidence, guilty, || {
-                    format!("at tick {due} server {server} was convicted, and had done nothing")
-                });
+            Fact::Convicted(server) => convict(record, chains, entry, *server, verdict),
+            Fact::Http { path, status: 200, body, .. } if path == "/v1/status" => {
+                let evidence = serde_json::from_str(body).map(|status: Status| status.evidence);
+                verdict.require(Promise::GatewayStatus, evidence.is_ok(), || body.clone());
+                for culprit in evidence.into_iter().flatten().flat_map(|proof| proof.culprits) {
+                    if named.insert(culprit.server) {
+                        convict(record, chains, entry, culprit.server, verdict);
+                    }
+                }
             }
             _ => {}
         }
     }
 }
 
-/// The servers that may have lied by this time, or voted from an old disk that nobody exposed.
+fn convict(
+    record: &Record,
+    chains: &Chains,
+    when: &Entry,
+    server: ServerId,
+    verdict: &mut Verdict,
+) {
+    let guilty = at_fault(record, chains, when.unix_us).contains(&server);
+    verdict.case(Promise::Evidence, guilty, || {
+        let due = record.world.tick_at(when.unix_us);
+        format!("at tick {due} server {server} was convicted, and had done nothing")
+    });
+}
+
+/// The servers that may have lied by this time, or voted from a disk that had forgotten.
 fn at_fault(record: &Record, chains: &Chains, by_us: i64) -> BTreeSet<ServerId> {
     let world = &record.world;
     let mut faulty = BTreeSet::new();
     for entry in &record.entries {
         match &entry.fact {
-            Fact::Restarted { server, disk: Disk::Old } if entry.unix_us < by_us => {
+            Fact::Restarted { server, disk: Disk::Old } | Fact::Trusted(server)
+                if entry.unix_us < by_us =>
+            {
                 faulty.insert(*server);
             }
             Fact::Lie { servers, leader_of, since_us, until_us, .. } if *since_us < by_us => {

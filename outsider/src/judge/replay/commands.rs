@@ -1,8 +1,8 @@
 //! Each answer in history: that its command was sent, deserved it, and did just what it said.
 
 use baton_protocol::{
-    Action, AgencyId, Command, CommandId, Entity, EntityId, Event, Kind, Order, Outcome, Plan,
-    Rejection, SPEED_MAX, Spawn, Status, Velocity,
+    Action, AgencyId, Command, CommandId, Entity, EntityId, Event, Kind, Obstacle, Order, Outcome,
+    Plan, Rejection, SPEED_MAX, Spawn, Status, Velocity,
 };
 
 use super::{Events, Step};
@@ -39,11 +39,30 @@ impl Step<'_, '_> {
         match outcome {
             Outcome::Applied(target) => self.apply(id, command, target, rest),
             Outcome::Rejected(why) => self.reject(id, command, why),
-            Outcome::TryAgain(_) => {}
+            Outcome::TryAgain(why) => self.put_off(id, command, why),
         }
         if sender == Sender::Echo && outcome == Outcome::Rejected(Rejection::Replayed) {
             self.verdict.cases(Promise::Replayed, 1);
         }
+    }
+
+    fn put_off(&mut self, id: CommandId, command: &Command, why: Obstacle) {
+        let deserved = match (why, &command.order) {
+            (Obstacle::Early, _) => self.replay.tick < command.valid_from,
+            // That hangs on `after`, which may differ in each copy that the client sends.
+            (Obstacle::OutOfOrder, _) => return,
+            (Obstacle::Busy, _) => self.replay.is_rogue(id.agency),
+            (Obstacle::NotHere | Obstacle::Crossing(_), Order::Entity(target, _)) => {
+                let bound = self.replay.bound_for(self.here, *target);
+                !self.region().live.contains_key(target)
+                    && why == bound.map_or(Obstacle::NotHere, Obstacle::Crossing)
+            }
+            _ => false,
+        };
+        let is_held = |entity: &Entity| matches!(entity.status, Status::Held { .. });
+        let held = matches!(&command.order, Order::Entity(target, _) if self.region().live.get(target).is_some_and(is_held));
+        let promise = if held && !deserved { Promise::HeldObeys } else { Promise::PutOff };
+        self.case(promise, deserved, "nothing stood in its way");
     }
 
     fn reject(&mut self, id: CommandId, command: &Command, why: Rejection) {
@@ -193,6 +212,9 @@ impl Step<'_, '_> {
     ) -> Option<()> {
         let old = self.live(id)?;
         self.require(Promise::OwnAgency, old.agency == agency, "it is another agency's");
+        if matches!(old.status, Status::Held { .. }) {
+            self.verdict.cases(Promise::HeldObeys, 1);
+        }
         let possible = self.is_possible(&old, action) && !is_malformed(action);
         self.require(Promise::Deserved, possible, "it should have been rejected");
         match action {
@@ -224,7 +246,7 @@ impl Step<'_, '_> {
                 self.riders_of(id).into_iter().try_for_each(|rider| self.alight(rider, rest))?;
                 (*rest.pop_front()? == Event::Retired(id)).then_some(())?;
                 self.region_mut().live.remove(&id);
-                self.replay.retired.insert(id, self.replay.tick);
+                self.replay.retired.insert(id, self.here);
                 Some(())
             }
         }

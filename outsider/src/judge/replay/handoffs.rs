@@ -54,6 +54,22 @@ impl Replay<'_> {
         })
     }
 
+    pub(super) fn has_room(&self, from: RegionId, to: RegionId) -> bool {
+        let limits = self.world.limits;
+        self.borders.get(&(from, to)).is_none_or(|Border { open, .. }| {
+            open.len() < limits.open_releases as usize
+                && open.front().is_none_or(|first| self.tick.since(first.tick) < limits.open_ticks)
+        })
+    }
+
+    /// Where the newest open release of an entity from this region is bound.
+    pub(super) fn bound_for(&self, here: RegionId, id: EntityId) -> Option<RegionId> {
+        let ours = self.frozen().filter(|(from, ..)| *from == here);
+        let copies =
+            ours.filter_map(|(_, to, open)| Some((open.everyone().find(|e| e.id == id)?.hops, to)));
+        copies.max().map(|(_, to)| to)
+    }
+
     pub(super) fn unsettled(&self) -> impl Iterator<Item = EntityId> {
         self.frozen().flat_map(|(.., open)| open.everyone().map(|entity| entity.id))
     }
@@ -74,13 +90,6 @@ impl Step<'_, '_> {
         self.replay.borders.entry((from, to)).or_default()
     }
 
-    fn has_room(&mut self, to: RegionId) -> bool {
-        let (limits, now) = (self.replay.world.limits, self.replay.tick);
-        let open = &self.border(self.here, to).open;
-        open.len() < limits.open_releases as usize
-            && open.front().is_none_or(|oldest| now.since(oldest.tick) < limits.open_ticks)
-    }
-
     /// Whether an entity has come to the border with `to`, or was waiting there.
     fn is_at_border(&self, entity: &Entity, to: RegionId) -> bool {
         match entity.status {
@@ -97,7 +106,7 @@ impl Step<'_, '_> {
 
     pub(super) fn hold(&mut self, id: EntityId, motion: Motion, to: RegionId, reached: Tick) {
         let Some(entity) = self.live(id) else { return };
-        let needed = self.is_at_border(&entity, to) && !self.has_room(to);
+        let needed = self.is_at_border(&entity, to) && !self.replay.has_room(self.here, to);
         self.case(Promise::Hold, needed, "it is not at that border, or there is room");
         self.replace(Entity { motion, status: Status::Held { to, reached }, ..entity });
     }
@@ -109,8 +118,14 @@ impl Step<'_, '_> {
         let next = number == border.settled + border.open.len() as u64;
         let lawful = next && self.is_at_border(&entity, to);
         self.case(Promise::Release, lawful, "it is out of turn, or not at that border");
-        let room = self.has_room(to);
+        let room = self.replay.has_room(here, to);
         self.require(Promise::Hold, room, "the border has no room");
+        let place_in_queue = |entity: &Entity| match entity.status {
+            Status::Held { to: beyond, reached } if beyond == to => Some((reached, entity.id)),
+            _ => None,
+        };
+        let first = self.region().live.values().filter_map(place_in_queue).min();
+        self.require(Promise::Hold, first == place_in_queue(&entity), "another has waited longer");
 
         let traveller = Entity { motion, status: Status::Free, ..entity };
         self.replace(traveller.clone());

@@ -2,6 +2,7 @@
 
 mod commands;
 mod handoffs;
+mod wakes;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -32,7 +33,7 @@ pub struct Replay<'a> {
     borders: BTreeMap<(RegionId, RegionId), Border>,
     /// Who commands each entity that exists, or once did.
     born: FxHashMap<EntityId, AgencyId>,
-    pub retired: FxHashMap<EntityId, Tick>,
+    pub retired: FxHashMap<EntityId, RegionId>,
     /// The ticks of release and acceptance of each entity's handoffs.
     pub handoffs: FxHashMap<EntityId, Vec<(Tick, Tick)>>,
 
@@ -123,6 +124,7 @@ impl<'a> Replay<'a> {
                 step.take(&mut events);
             }
         }
+        self.judge_sleepers(verdict);
     }
 
     /// P1: H6 gives every entity that has been born and not retired exactly one owner.

@@ -1,0 +1,144 @@
+//! When ticks came: never early, never without a quorum, and in spite of liars.
+
+use baton_protocol::{AgencyId, Event, Header, RegionId, Tick};
+use rustc_hash::FxHashSet;
+use serde_json::Value;
+
+use super::chains::Chains;
+use crate::{
+    promise::{Promise, Verdict},
+    record::{Condition, Fact, Record, Sender},
+};
+
+/// A signal takes a moment to land, and in that moment a server may still vote.
+const SIGNAL_TICKS: u32 = 10;
+
+pub fn judge(record: &Record, chains: &Chains, verdict: &mut Verdict) {
+    let world = &record.world;
+    let fast = |fact: &Fact| match *fact {
+        Fact::FastClocks { since_us, until_us } => Some(since_us..until_us),
+        _ => None,
+    };
+    let fast: Vec<_> = record.entries.iter().filter_map(|entry| fast(&entry.fact)).collect();
+    for entry in &record.entries {
+        let due = world.tick_at(entry.unix_us);
+        let on_time = || !fast.iter().any(|span| span.contains(&entry.unix_us));
+        match &entry.fact {
+            Fact::Block { block, .. } if on_time() => {
+                let Header { region, last_tick, .. } = **block.header();
+                verdict.case(Promise::NotEarly, last_tick <= due, || {
+                    let early_us = world.due_us(last_tick) - entry.unix_us;
+                    format!("tick {last_tick} of region {region} came {early_us} us early")
+                });
+            }
+            Fact::Http { path, status: 200, body, .. } if path == "/v1/status" && on_time() => {
+                let status = serde_json::from_str::<Value>(body).unwrap_or_default();
+                let regions = status["regions"].as_array().into_iter().flatten();
+                let highest = regions.filter_map(|region| region["tick"].as_u64()).max();
+                let sober = highest.is_none_or(|tick| tick <= due.0.into());
+                verdict.case(Promise::GatewayStatus, sober, || {
+                    format!("at tick {due} a region was said to be at {highest:?}")
+                });
+            }
+            Fact::Spell { region, since_us, until_us, condition } => {
+                let (since, reached) =
+                    (world.tick_at(*since_us), reached(record, *region, *until_us));
+                let ticked = reached > since.plus(SIGNAL_TICKS);
+                let (promise, held) = match condition {
+                    Condition::Quorum => (Promise::TicksOn, ticked),
+                    Condition::NoQuorum => (Promise::Halts, !ticked),
+                    Condition::Split => (Promise::HaltsInSplit, !ticked),
+                    Condition::NeedsForgetful => (Promise::Forgetful, !ticked),
+                    Condition::TooManyLost => (Promise::HaltsAfterLoss, !ticked),
+                };
+                verdict.case(promise, held, || {
+                    let until = world.tick_at(*until_us);
+                    format!("region {region}, {condition:?} from tick {since} to {until}, reached {reached}")
+                });
+            }
+            Fact::Siege { rogues, begun_us, until_us } => {
+                let begun = world.tick_at(*begun_us);
+                let siege = Siege { record, chains, rogues, begun, until_us: *until_us };
+                siege.judge_commands(verdict);
+                world.region_ids().for_each(|region| siege.judge_region(region, verdict));
+            }
+            _ => {}
+        }
+    }
+}
+
+/// The newest tick of a region that any client had been given by then.
+fn reached(record: &Record, region: RegionId, by_us: i64) -> Tick {
+    let entries = record.entries.iter().take_while(|entry| entry.unix_us <= by_us);
+    let ticks = entries.filter_map(|entry| match &entry.fact {
+        Fact::Block { block, .. } if block.header().region == region => {
+            Some(block.header().last_tick)
+        }
+        _ => None,
+    });
+    ticks.max().unwrap_or_default()
+}
+
+struct Siege<'a> {
+    record: &'a Record,
+    chains: &'a Chains<'a>,
+    rogues: &'a [AgencyId],
+    /// What was begun by this tick must be finished by `until_us`.
+    begun: Tick,
+    until_us: i64,
+}
+
+impl Siege<'_> {
+    fn judge_commands(&self, verdict: &mut Verdict) {
+        let entries = || self.record.entries.iter().take_while(|e| e.unix_us <= self.until_us);
+        let answered = entries().filter_map(|entry| match entry.fact {
+            Fact::Answered { id, .. } => Some(id),
+            _ => None,
+        });
+        let answered: FxHashSet<_> = answered.collect();
+        for entry in entries().take_while(|e| self.record.world.tick_at(e.unix_us) <= self.begun) {
+            // A rogue may spend its own agency's quota on a flood.
+            if let Fact::Sent { id, by: Sender::Client, .. } = &entry.fact
+                && !self.rogues.contains(&id.agency)
+            {
+                verdict.case(Promise::InSpiteOfLiars, answered.contains(id), || {
+                    format!("{id:?} was not answered while the lies lasted")
+                });
+            }
+        }
+    }
+
+    fn judge_region(&self, region: RegionId, verdict: &mut Verdict) {
+        let (world, reached) = (&self.record.world, reached(self.record, region, self.until_us));
+        let mut open = FxHashSet::default();
+        for tick in (1..=reached.0).map(Tick) {
+            for event in self.chains.events(region, tick) {
+                match *event {
+                    Event::Released { to, number, .. } if tick <= self.begun => {
+                        open.insert((to, number))
+                    }
+                    Event::Settled { to, number, .. } => open.remove(&(to, number)),
+                    _ => false,
+                };
+            }
+        }
+        verdict.case(Promise::InSpiteOfLiars, reached > self.begun && open.is_empty(), || {
+            format!(
+                "while the lies lasted region {region} reached tick {reached}, with {open:?} open"
+            )
+        });
+
+        let rogue_leads = |tick| {
+            let leader =
+                self.chains.at_tick(region, tick).and_then(|h| world.server_at(region, h.leader));
+            leader.is_some_and(|server| self.rogues.contains(&world.servers[server.index()].agency))
+        };
+        // The lead may come round to a rogue again, but it may not keep it.
+        let later = self.begun.0..=reached.0;
+        let kept =
+            2 * later.clone().filter(|tick| rogue_leads(Tick(*tick))).count() > later.count();
+        verdict.require(Promise::InSpiteOfLiars, !kept, || {
+            format!("a liar led region {region} for most of ticks {} to {reached}", self.begun)
+        });
+    }
+}

@@ -1,0 +1,31 @@
+//! What a tick may not leave undone. A missing event is as much a lie as a false one.
+
+use baton_protocol::Status;
+
+use super::Replay;
+use crate::promise::{Promise, Verdict};
+
+impl Replay<'_> {
+    pub(super) fn judge_sleepers(&self, verdict: &mut Verdict) {
+        let tick = self.tick;
+        for (here, region) in self.world.region_ids().zip(&self.regions) {
+            for entity in region.live.values() {
+                let (promise, may_sleep) = match entity.status {
+                    Status::Free => {
+                        let at = self.along(&entity.motion, tick);
+                        let inside = self.world.region(here).bounds.contains(at);
+                        (Promise::Wakes, inside && entity.motion.until > tick)
+                    }
+                    Status::Held { to, .. } => (Promise::Hold, !self.has_room(here, to)),
+                    Status::Refused { retry, .. } => {
+                        (Promise::Wakes, tick < retry && retry <= tick.plus(self.world.tick_hz))
+                    }
+                    Status::Aboard(vehicle) => (Promise::Wakes, region.live.contains_key(&vehicle)),
+                };
+                verdict.case(promise, may_sleep, || {
+                    format!("region {here}, tick {tick}: nothing was done about {entity:?}")
+                });
+            }
+        }
+    }
+}
