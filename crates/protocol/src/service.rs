@@ -39,6 +39,12 @@ pub enum Request {
         ids: Vec<EntityId>,
     },
     Status,
+    /// Like `Follow`, but it ends with its first block. For learning that a stalled region has
+    /// resumed, without being sent all that it then makes up.
+    Await {
+        region: RegionId,
+        tick: Tick,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -58,7 +64,7 @@ pub enum Response {
         current: Vec<RegionId>,
     },
     Status(Box<ServerStatus>),
-    /// Ends a `Follow`, or answers a `FindCheckpoint` or a `Chunk`. Another replica may do better.
+    /// Ends a `Follow` or an `Await`, or answers a `FindCheckpoint` or a `Chunk`. Another replica may do better.
     Unavailable {
         region: RegionId,
         topic: Topic,

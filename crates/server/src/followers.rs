@@ -19,14 +19,34 @@ const BLOCKED_RETRY: Duration = Duration::from_millis(20);
 
 type Follower = (Link, RegionId);
 
-/// Each follower is in one of the two maps, with the next tick that it is owed.
+/// The block that holds a tick, and whether those after it too.
+#[derive(Clone, Copy)]
+pub(crate) enum Owed {
+    AllFrom(Tick),
+    One(Tick),
+}
+
+impl Owed {
+    fn next(self) -> Tick {
+        let (Self::AllFrom(tick) | Self::One(tick)) = self;
+        // Genesis is no block.
+        tick.max(Tick(1))
+    }
+
+    /// What is left once the block that ends with this tick has been sent.
+    fn after(self, last_tick: Tick) -> Option<Self> {
+        matches!(self, Self::AllFrom(_)).then_some(Self::AllFrom(last_tick.next()))
+    }
+}
+
+/// Each follower is in one of the two maps.
 #[derive(Default)]
 pub(crate) struct Followers {
     /// Those that wait for a new block.
-    level: BTreeMap<RegionId, BTreeMap<Link, Tick>>,
+    level: BTreeMap<RegionId, BTreeMap<Link, Owed>>,
     /// Those that are owed a committed one. An agency's lie together, and cost nothing while it
     /// has no budget, however many they are.
-    behind: BTreeMap<Follower, Tick>,
+    behind: BTreeMap<Follower, Owed>,
     /// The last one served in the previous spurt, so that all get their turn.
     served: Option<Follower>,
     next_spurt: Moment,
@@ -34,17 +54,18 @@ pub(crate) struct Followers {
 
 impl Followers {
     /// `tip` is the region's newest tick.
-    pub fn follow(&mut self, link: Link, region: RegionId, from: Tick, tip: Tick) {
-        self.place((link, region), from.max(Tick(1)), tip);
+    pub fn follow(&mut self, link: Link, region: RegionId, owed: Owed, tip: Tick) {
+        self.place((link, region), Some(owed), tip);
         self.next_spurt = Moment(0);
     }
 
-    fn place(&mut self, (link, region): Follower, next: Tick, tip: Tick) {
+    fn place(&mut self, (link, region): Follower, owed: Option<Owed>, tip: Tick) {
         self.unfollow(link, region);
-        if next > tip {
-            self.level.entry(region).or_default().insert(link, next);
+        let Some(owed) = owed else { return };
+        if owed.next() > tip {
+            self.level.entry(region).or_default().insert(link, owed);
         } else {
-            self.behind.insert((link, region), next);
+            self.behind.insert((link, region), owed);
         }
     }
 
@@ -71,19 +92,20 @@ impl Followers {
             return;
         };
         let frame = encode(&Response::Block(block));
-        level.retain(|link, next| {
-            if (first_tick..=last_tick).contains(next)
+        level.retain(|link, owed| {
+            if (first_tick..=last_tick).contains(&owed.next())
                 && out.backlog(*link) < BACKLOG_BYTES_MAX
                 && budgets.allows(*link, now)
             {
                 budgets.charge(*link, now, Work::of(3, frame.len(), 0));
                 out.send(*link, &frame);
-                *next = last_tick.next();
+                let Some(left) = owed.after(last_tick) else { return false };
+                *owed = left;
             }
-            if *next <= last_tick {
-                self.behind.insert((*link, region), *next);
+            if owed.next() <= last_tick {
+                self.behind.insert((*link, region), *owed);
             }
-            *next > last_tick
+            owed.next() > last_tick
         });
     }
 
@@ -138,9 +160,10 @@ impl Followers {
             budgets.charge(link, now, Work::of(1, 0, 0));
             return false;
         }
-        match store.block_at(region, self.behind[&follower]) {
+        let owed = self.behind[&follower];
+        match store.block_at(region, owed.next()) {
             Ok(block) => {
-                self.place(follower, block.header().last_tick.next(), tip);
+                self.place(follower, owed.after(block.header().last_tick), tip);
                 let frame = encode(&Response::Block(block));
                 budgets.charge(link, now, Work::of(10, 2 * frame.len(), 0));
                 out.send(link, &frame);

@@ -61,6 +61,25 @@ fn an_agency_pays_for_every_look_at_its_stalled_followers_and_holds_up_no_other(
     assert_eq!(out.blocks_sent, height.0 as usize);
 }
 
+#[test]
+fn an_await_gets_one_block_whether_old_or_yet_to_come() {
+    let fixture = Fixture::grid(1, 1, 1);
+    let mut huddle = huddle(&fixture);
+    huddle.run_for(10 * TICK, |_, _, _| {});
+    let client = Link::Client { agency: HOG, connection: 0 };
+    for tick in [Tick(3), Tick(25)] {
+        let request = encode(&Request::Await { region: RegionId(0), tick });
+        huddle.deliver(ServerId(0), LinkEvent::Frame(client, request.into()));
+        let mut ticks = Vec::new();
+        huddle.run_for(10 * TICK, |_, to, frame| {
+            if let (true, Ok(Response::Block(block))) = (to == client, decode(frame)) {
+                ticks.push(block.header().last_tick);
+            }
+        });
+        assert_eq!(ticks, [tick]);
+    }
+}
+
 /// One command for a tick, under a signature of its own.
 fn commands_for(fixture: &Fixture, tick: Tick, number: u64) -> Vec<u8> {
     let order = Order::Entity(EntityId(0), Action::Alight);

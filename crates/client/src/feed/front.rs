@@ -1,6 +1,6 @@
 //! Hedging: one replica feeds the foremost readers until a block is late, then several race.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use baton_protocol::*;
 
@@ -15,6 +15,8 @@ const DEAD_HEAT: Duration = Duration::from_millis(12);
 const CATCH_UP_PACE: u32 = 4;
 /// In a stall the requests are sent again this often, in case a full queue dropped one.
 const RENEWAL: Duration = Duration::from_secs(2);
+/// After a stall this long, what the group makes up is too much to be sent by every replica.
+const LONG_STALL: Duration = Duration::from_secs(1);
 
 struct Runner {
     source: Source,
@@ -36,6 +38,8 @@ pub(super) struct Front {
     chosen_at: Moment,
     /// Blocks since the last hedge; `None` if there has been no hedge since the last race.
     since_hedge: Option<u32>,
+    /// In a long stall each replica is asked for one block, and the first with it sends the rest.
+    is_awaiting: bool,
 }
 
 impl Front {
@@ -49,6 +53,7 @@ impl Front {
             grace: Moment(0),
             chosen_at: Moment(0),
             since_hedge: None,
+            is_awaiting: false,
         }
     }
 
@@ -69,6 +74,7 @@ impl Front {
     pub fn move_to(&mut self, position: Position, servers: &mut Servers) {
         self.drop_where(servers, |_, _| true);
         (self.position, self.last, self.since_hedge) = (position, None, None);
+        self.is_awaiting = false;
     }
 
     pub fn drop_server(&mut self, server: ServerId, servers: &mut Servers) {
@@ -112,7 +118,11 @@ impl Front {
         // Blocks that come in a burst are a backlog, and say nothing about the usual lag.
         let may_rise = self.runners.len() > 1 && gap >= span / 2;
         self.lag.learn(now.unix_us.saturating_sub(world.due_us(header.first_tick)), may_rise);
-        self.grace = (self.grace + span / CATCH_UP_PACE).min(now.steady + self.lag.patience());
+        // A long block of a backlog is followed by another, which takes longer than usual to come.
+        let behind = now.steady - now.moment_of(world.due_us(header.last_tick.next()));
+        self.grace = (self.grace + span / CATCH_UP_PACE)
+            .min(now.steady + self.lag.patience())
+            .max(now.steady + span.min(behind) / CATCH_UP_PACE);
         for runner in &mut self.runners {
             if !runner.has_last_block {
                 runner.delay += gap;
@@ -123,7 +133,11 @@ impl Front {
         self.last = Some((block, now.steady));
         self.since_hedge = self.since_hedge.map(|blocks| blocks + 1);
         let is_punctual = now.steady < self.due_by(now, world);
-        if is_punctual && self.since_hedge.is_some_and(|blocks| blocks > RACE_BLOCKS) {
+        if mem::take(&mut self.is_awaiting) {
+            self.choose(now, Some(from), servers);
+            self.renew();
+            self.grace = self.grace.max(now.steady + self.lag.patience());
+        } else if is_punctual && self.since_hedge.is_some_and(|blocks| blocks > RACE_BLOCKS) {
             self.end_race(now, servers);
         }
     }
@@ -144,6 +158,10 @@ impl Front {
         }
         let close = self.runners.iter().filter(|runner| runner.delay <= best + DEAD_HEAT);
         let winner = close.map(|r| r.source.server).min_by_key(|s| servers.is_suspect(now, *s));
+        self.choose(now, winner, servers);
+    }
+
+    fn choose(&mut self, now: Now, winner: Option<ServerId>, servers: &mut Servers) {
         self.drop_where(servers, |server, _| Some(server) != winner);
         (self.since_hedge, self.chosen_at) = (None, now.steady);
     }
@@ -168,22 +186,29 @@ impl Front {
             self.enlist(now, wanted, servers, &allowed);
             self.since_hedge = Some(0);
         }
-        for runner in &mut self.runners {
-            runner.source.follow(self.position.next, servers);
+        for Runner { source, .. } in &mut self.runners {
+            match self.position.next {
+                Some(next) if self.is_awaiting => source.await_block(next, servers),
+                next => source.follow(next, servers),
+            }
         }
         self.due_by(now, servers.world()).max(self.grace)
     }
 
     fn hedge(&mut self, now: Now) {
         let quiet_since = self.last.as_ref().map_or(self.chosen_at, |last| last.1);
-        let renews = now.steady - quiet_since.max(self.chosen_at) >= RENEWAL;
-        for runner in &mut self.runners {
-            runner.delay = Duration::ZERO;
-            if renews {
-                runner.source.renew();
-                self.chosen_at = now.steady;
-            }
+        let has_stalled =
+            !self.is_awaiting && self.has_advanced() && now.steady - quiet_since >= LONG_STALL;
+        self.is_awaiting |= has_stalled;
+        if has_stalled || now.steady - quiet_since.max(self.chosen_at) >= RENEWAL {
+            self.renew();
+            self.chosen_at = now.steady;
         }
+        self.runners.iter_mut().for_each(|runner| runner.delay = Duration::ZERO);
+    }
+
+    fn renew(&mut self) {
+        self.runners.iter_mut().for_each(|runner| runner.source.renew());
     }
 
     /// f+1 replicas include an honest one. Only if none of those has anything are all followed,

@@ -22,7 +22,13 @@ impl Source {
         servers.ask_once(self.server, &mut self.asked, || Request::Follow { region, from });
     }
 
-    /// Makes the next [`Source::follow`] send, whatever went before.
+    /// The same, for only the block that holds this tick.
+    pub fn await_block(&mut self, tick: Tick, servers: &mut Servers) {
+        let region = self.region;
+        servers.ask_once(self.server, &mut self.asked, || Request::Await { region, tick });
+    }
+
+    /// Makes the next request be sent, whatever went before.
     pub fn renew(&mut self) {
         self.asked = None;
     }

@@ -98,6 +98,42 @@ fn what_one_region_teaches_about_a_server_moves_the_others() {
 }
 
 #[test]
+fn what_a_region_makes_up_after_a_long_stall_is_sent_once() {
+    let mut bench = bench(1);
+    let ticket = bench.follow(WEST, 1);
+    bench.run_ticks(20);
+    bench.group(WEST).is_stalled = true;
+    bench.run_ticks(1_000);
+    // So far away that the client could not tell three replicas to stop.
+    bench.uplink_ms = 40;
+    bench.servers.iter_mut().for_each(|server| server.blocks_sent = 0);
+    let before = bench.blocks(ticket).count();
+    bench.group(WEST).is_stalled = false;
+    bench.run_ticks(2);
+
+    assert_whole(&bench, ticket, WEST, 1);
+    let sent: usize = bench.servers.iter().map(|server| server.blocks_sent).sum();
+    assert!(sent <= bench.blocks(ticket).count() - before + 4, "{sent} blocks were sent");
+}
+
+#[test]
+fn a_replica_that_is_first_after_a_long_stall_and_then_silent_is_left() {
+    let mut bench = bench(1);
+    let ticket = bench.follow(WEST, 1);
+    bench.run_ticks(20);
+    bench.group(WEST).is_stalled = true;
+    bench.run_ticks(200);
+    let before = bench.blocks(ticket).count();
+    bench.group(WEST).is_stalled = false;
+    bench.run_until(|bench| bench.blocks(ticket).count() > before);
+    bench.run_ms(1);
+    let [first] = bench.sources(WEST)[..] else { panic!("one replica sends the rest") };
+    bench.set(first, Conduct::Silent);
+    bench.run_ticks(15);
+    assert_whole(&bench, ticket, WEST, 1);
+}
+
+#[test]
 fn a_stall_causes_no_storm_and_its_end_is_heard_at_once() {
     let mut bench = bench(1);
     let ticket = bench.follow(WEST, 1);

@@ -4,7 +4,10 @@ use baton_group::{History, Replica};
 use baton_protocol::*;
 
 use super::Node;
-use crate::{budget::Work, followers::BACKLOG_BYTES_MAX};
+use crate::{
+    budget::Work,
+    followers::{BACKLOG_BYTES_MAX, Owed},
+};
 
 impl Node {
     pub(super) fn on_request(
@@ -23,11 +26,15 @@ impl Node {
             Request::Unfollow { region } => return self.followers.unfollow(link, region),
             // One that does not read its answers gets no more.
             _ if out.backlog(link) > 8 * BACKLOG_BYTES_MAX => return,
-            Request::Follow { region, from } => match self.serving(region) {
-                Ok(replica) => {
-                    let tip = replica.tip().map_or(Tick(0), |tip| tip.tick);
-                    return self.followers.follow(link, region, from.unwrap_or(tip), tip);
+            Request::Follow { region, from } => match self.tip(region) {
+                Ok(tip) => {
+                    let owed = Owed::AllFrom(from.unwrap_or(tip));
+                    return self.followers.follow(link, region, owed, tip);
                 }
+                Err(why) => Response::Unavailable { region, topic: Topic::Blocks, why },
+            },
+            Request::Await { region, tick } => match self.tip(region) {
+                Ok(tip) => return self.followers.follow(link, region, Owed::One(tick), tip),
                 Err(why) => Response::Unavailable { region, topic: Topic::Blocks, why },
             },
             // Whoever asks too much loses these first, and keeps its commands and its ticks.
@@ -79,6 +86,10 @@ impl Node {
         (replica.standing() != Standing::CatchingUp)
             .then_some(replica)
             .ok_or(Unavailable::CatchingUp)
+    }
+
+    fn tip(&self, region: RegionId) -> Result<Tick, Unavailable> {
+        Ok(self.serving(region)?.tip().map_or(Tick(0), |tip| tip.tick))
     }
 
     pub(super) fn take_postdated(&mut self, now: Moment, out: &mut dyn Outlet) {

@@ -1,6 +1,10 @@
 //! A server's side of the service, honest or not.
 
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+};
 
 use baton_protocol::{testing::Fixture, *};
 use bytes::Bytes;
@@ -40,6 +44,9 @@ pub struct FakeServer {
     pub evidence: Vec<Evidence>,
     /// The tick that each stream sends next.
     pub follows: BTreeMap<RegionId, Tick>,
+    /// The streams that end with their next block.
+    awaited: BTreeSet<RegionId>,
+    pub blocks_sent: usize,
     is_up: Option<bool>,
     responses: Vec<Response>,
 }
@@ -53,6 +60,8 @@ impl FakeServer {
             oldest: Tick(0),
             evidence: Vec::new(),
             follows: BTreeMap::new(),
+            awaited: BTreeSet::new(),
+            blocks_sent: 0,
             is_up: None,
             responses: Vec::new(),
         }
@@ -64,7 +73,13 @@ impl FakeServer {
         }
         let misleads = self.conduct == Conduct::Mislead;
         let response = match request {
+            Request::Await { region, tick } => {
+                self.on_request(Request::Follow { region, from: Some(tick) }, ms, groups, all);
+                self.awaited.insert(region);
+                return;
+            }
             Request::Follow { region, from } => {
+                self.awaited.remove(&region);
                 let from = from.unwrap_or(groups[region.index()].region.tip().tick.max(Tick(1)));
                 let oldest = if misleads { Tick::NEVER } else { self.oldest };
                 self.follows.insert(region, from);
@@ -123,7 +138,9 @@ impl FakeServer {
             let Group { blocks, is_hidden, .. } = &groups[region.index()];
             let index = blocks.partition_point(|block| block.header().last_tick < *next);
             if let Some(block) = blocks.get(index).filter(|_| !is_hidden) {
-                *next = block.header().last_tick.next();
+                let is_last = self.awaited.contains(region);
+                *next = if is_last { Tick::NEVER } else { block.header().last_tick.next() };
+                self.blocks_sent += 1;
                 let sent = match self.conduct {
                     Conduct::Skip if index % 2 == 0 => continue,
                     Conduct::Rewind => &blocks[0],
