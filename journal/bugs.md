@@ -330,3 +330,36 @@
 - **Found** by reading. They name the key files, so `"../x"` put a key outside its folder, and any name that a world file may not have
   stopped every server with an error about another file.
 - **Test.** `an_error_names_the_file_the_line_and_the_key`.
+
+## A client could not find the rider of a vehicle that was refused
+
+- **Found** by simulator seeds 4014877 and 4088756. A few commands were still unanswered 15 s after the healing.
+- **Cause.** No event names the riders who come back with a refused vehicle. The client's probes did reach the rider, but only an `Applied` corrected its place.
+  Each `Impossible` answered one command, and the next began a search of five seconds again.
+- **Fix.** Any answer that only the entity's region could give shows where it is (`e557df2`).
+- **Test.** `a_rider_whose_vehicle_was_refused_is_found_by_a_rejection`, in which 17,472 copies went astray before.
+
+## A stalled region was sent a quota for every tick
+
+- **Found** by seeds 3024556, 3085631 and 3090814. [`quota.md`](quota.md) has the cause and the designs.
+
+## One liar could depose the leader that replaced it
+
+- **Found** by seed 5270391, one of 400,000.
+- **Cause.** After a failed round the new leader's block had three precommits, one of them the liar's, who kept it from the new leader. The others
+  began the next height and timed a leader that was still waiting to end the last. It asked for the commit 180 ms later, and had been deposed by then.
+- **Fix.** A replica that commits after round 0 shows the commit to its mates (`7557152`).
+- **Test.** `a_new_leader_is_shown_the_commit_whose_last_precommit_a_liar_kept_from_it`.
+
+## A wiped server rejoined twice
+
+- **Found** by seed 5271554. It cost time, and no promise.
+- **Cause.** A blank disk answered for the serials up to the clock. This server had once started with a fast clock, so a mate could later show a higher one.
+- **Fix.** A server that began with no votes need not forget them again (`01e7002`). It is excused only once, and in its first minute: otherwise it
+  would no longer notice a second process with its key, or being restored from a snapshot of its memory. If it is restarted before a mate shows that
+  serial, it still rejoins twice, since it cannot tell that life from a lost one.
+
+## A seed in which nothing crossed
+
+- **Found** by seed 5139656, which failed as idle. Nothing was wrong with the system: by chance nobody went near a border.
+- **Fix.** An idle run still fails. But such a world is now told to drive an entity abroad, and is not healthy until that is released (`00f7de6`).

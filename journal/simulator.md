@@ -99,11 +99,15 @@ Each took about 90 s on 160 cores. Every kind of fault, lie and path of recovery
 | `afa6428` | 1000000..1100000 | 15, of five kinds; all pass at `3ec4c02` |
 | just before `b872288` | 1100000..1200000 | 2; they pass with `3ec4c02`, as does the whole range |
 | `ece8ab3` | 2000000..2100000 | 2; they pass at `774ed55`, as does the whole range |
-| `774ed55` | 3000000..3100000 (5,000 were not collected) | **3024556, 3085631, 3090814** |
-| `f00a1a9` | 4000000..4100000 | **4014877, 4088756** |
+| `774ed55` | 3000000..3100000 (5,000 were not collected) | 3024556, 3085631, 3090814: a backlog at the quota (`quota.md`) |
+| `f00a1a9` | 4000000..4100000 | 4014877, 4088756: a rider that the client could not find |
+| `df9135f` | 5000000..5400000 | 5139656, 5270391, 5271554: three new kinds (`bugs.md`); they pass at `00f7de6` |
 
-**The last five are not fixed.** In each, commands are still unanswered 15 s after the healing, and no promise is broken. The three that were looked into have a quota
-of two commands a tick at 10 Hz, and a backlog that is still draining. Two still waste much of it on `NotHere`, `OutOfOrder` and `Replayed`. In 3090814 nearly all of it
-does useful work by the end, with 119 left, so that seed may ask more than any client could do; a bound that counts only the ticks in which quota was wasted would be fair to both.
+**A wrong guess.** Of the five before `df9135f` I had read three, and took all five for one backlog. Of 3090814 I had read only the end, and
+thought that it asked more than any client could do, so that the bound should change. Its first hundred ticks after the healing were nearly all
+waste. The bound is still 15 s, and the faults were the client's.
+
+**That bound is not beyond reach of a seed.** Up to 560 commands can wait, and one region may take only 20 a second from an agency. A seed that gives
+nearly all of them to one agency and one region cannot pass. None has been seen; the slowest of the 400,000 took 12.7 s.
 
 Three changes to the tests have had no second reader: `3680376`, `2e689d2` and `37908be`.
