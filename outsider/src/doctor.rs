@@ -12,7 +12,7 @@ use serde_json::Value;
 use crate::{
     judge::judge,
     promise::Promise,
-    record::{Condition, Disk, Entry, Fact, Record, Sender},
+    record::{Condition, Disk, Entry, Fact, Failure, Record, Sender},
     stage::GATEWAY,
 };
 
@@ -99,6 +99,19 @@ const FORGERIES: &[(&str, Promise, Forgery)] = &[
     ("a rewind", Promise::InOrder, |entries| {
         let place = mid_stream(entries)?;
         entries.insert(place, entries[place].clone());
+        Some(())
+    }),
+    ("history that is dropped too soon", Promise::Resumes, |entries| {
+        let place = mid_stream(entries)?;
+        let Entry { unix_us, fact: Fact::Block { stream, block } } = &entries[place] else {
+            return None;
+        };
+        let why = Failure::Trimmed {
+            region: block.header().region,
+            oldest: block.header().last_tick.plus(5),
+        };
+        entries
+            .insert(place, Entry { unix_us: *unix_us, fact: Fact::Ended { stream: *stream, why } });
         Some(())
     }),
     ("a snapshot with two copies", Promise::Snapshot, |entries| {

@@ -205,7 +205,7 @@ pub(crate) enum Sender {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Failure {
     TimedOut(Vec<RegionId>),
-    Trimmed { oldest: Tick },
+    Trimmed { region: RegionId, oldest: Tick },
     NotFound,
     Retired(EntityId),
     Other(String),
@@ -215,7 +215,7 @@ impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         match error {
             Error::TimedOut(regions) => Self::TimedOut(regions),
-            Error::Trimmed { oldest, .. } => Self::Trimmed { oldest },
+            Error::Trimmed { region, oldest } => Self::Trimmed { region, oldest },
             Error::NotFound(_) => Self::NotFound,
             Error::Retired { id, .. } => Self::Retired(id),
             other => Self::Other(other.to_string()),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use baton_protocol::{Checkpoint, Commit, RegionId, Tick};
 
 use super::{
-    chains::Chains,
+    chains::{Chains, went_with_disks},
     proof::{Domain, hash_bytes},
     replay::{Owners, Replay},
 };
@@ -135,8 +135,9 @@ pub fn judge_failures(record: &Record, replay: &Replay, verdict: &mut Verdict) {
         let due = record.world.tick_at(entry.unix_us);
         let honest = match failure {
             Failure::TimedOut(_) => true,
-            Failure::Trimmed { oldest } => {
+            Failure::Trimmed { region, oldest } => {
                 due.next().since(*oldest) >= record.world.limits.keep_ticks
+                    || went_with_disks(record, *region, *oldest, due)
             }
             Failure::Retired(id) => replay.retired.contains_key(id),
             // Only entities of genesis are asked for.
