@@ -315,7 +315,9 @@
 - **Found** by reading. `baton status --json | true` exited with 0 while every server was down. `baton audit --json` went the same way for a broken promise.
 - **Cause.** A broken pipe ended any command with success, for the sake of `baton watch | head`. Text was worse: its last buffer was flushed
   only as it was dropped, so no failed write was ever seen. `baton check > /dev/full` exited with 0, and that very `watch` never ended.
-- **Tests.** `the_exit_code_is_the_answer_even_if_nobody_reads_the_output`, `output_that_cannot_be_written_is_a_failure`.
+  The commands that print only a line of news panicked at it instead, `init-disks` between one disk and the next.
+- **Tests.** `the_exit_code_is_the_answer_even_if_nobody_reads_the_output`, `output_that_cannot_be_written_is_a_failure`,
+  `a_command_whose_news_nobody_reads_does_its_work_all_the_same`.
 
 ## A damaged recording passed for one that was cut short
 

@@ -17,13 +17,9 @@ pub struct Output {
 }
 
 impl Output {
-    /// Says whether anyone is still reading. A reader that has gone, as `head` does, is no failure,
-    /// and must not change the command's answer.
+    /// Says whether anyone is still reading.
     pub fn show(&self, result: &(impl Serialize + Display)) -> io::Result<bool> {
-        match self.write(result) {
-            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
-            written => written.map(|()| true),
-        }
+        was_read(self.write(result))
     }
 
     /// In text, tabs line up as columns.
@@ -39,6 +35,19 @@ impl Output {
             columns.flush()?;
         }
         out.flush()
+    }
+}
+
+/// A line of news from a command that has no result to show.
+pub fn say(line: impl Display) -> io::Result<()> {
+    was_read(writeln!(io::stdout(), "{line}")).map(drop)
+}
+
+/// A reader that has gone, as `head` does, is no failure, and must not change what a command does.
+fn was_read(written: io::Result<()>) -> io::Result<bool> {
+    match written {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
+        written => written.map(|()| true),
     }
 }
 

@@ -5,6 +5,8 @@ use std::{path::PathBuf, process::ExitCode};
 use anyhow::Result;
 use baton_setup::{Address, AgencyName, Card, WorldFolder};
 
+use crate::output::say;
+
 /// Joining, step 1, by each agency: make its private keys and its public card
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -29,8 +31,8 @@ impl Enrol {
         let path = folder.card_file(&self.name);
         let card = Card::enrol(&folder, self.name, self.servers)?;
         card.write(&path)?;
-        println!("{} has the key {}", card.name, card.key);
-        println!("Send {} to the other agencies, and nothing else.", path.display());
+        say(format!("{} has the key {}", card.name, card.key))?;
+        say(format!("Send {} to the other agencies, and nothing else.", path.display()))?;
         Ok(ExitCode::SUCCESS)
     }
 }

@@ -2,7 +2,6 @@
 
 use std::{
     fs,
-    io::{self, Write},
     net::SocketAddr,
     path::{Path, PathBuf},
     process::ExitCode,
@@ -11,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use baton_gateway::{Cot, Server, Settings, Tls};
 
-use crate::{connection::Connection, stop};
+use crate::{connection::Connection, output::say, stop};
 
 /// Serve one agency's tools: gRPC, JSON, GeoJSON, Cursor-on-Target and the live map
 #[derive(clap::Args)]
@@ -80,9 +79,9 @@ impl Gateway {
         }
         stop::on_signal(stop)?;
 
-        writeln!(io::stdout(), "listening on {}", server.url())?;
+        say(format!("listening on {}", server.url()))?;
         if let Some(address) = server.cot_address() {
-            writeln!(io::stdout(), "Cursor-on-Target on {address}")?;
+            say(format!("Cursor-on-Target on {address}"))?;
         }
         server.wait()?;
         Ok(ExitCode::SUCCESS)

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use baton_protocol::{Party, ServerId};
 use baton_setup::WorldFolder;
 
-use crate::{own_server::OwnServer, world_path::open_world};
+use crate::{output::say, own_server::OwnServer, world_path::open_world};
 
 /// Joining, step 4, by each agency: prepare its own servers' disks, once, before the world starts
 #[derive(clap::Args)]
@@ -39,7 +39,7 @@ impl InitDisks {
             let mut server = OwnServer::in_folder(&world, &folder, id)?;
             server.data = self.data.clone().unwrap_or(server.data);
             init_disk(&server, &folder)?;
-            println!("{} has its disk in {}", server.name(), server.data.display());
+            say(format!("{} has its disk in {}", server.name(), server.data.display()))?;
         }
         Ok(ExitCode::SUCCESS)
     }

@@ -1,7 +1,6 @@
 //! `baton serve`.
 
 use std::{
-    io::{self, Write},
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     process::ExitCode,
     sync::{
@@ -16,7 +15,7 @@ use baton_server::{Config, Node, SEGMENT_BYTES};
 use baton_transport::{Endpoint, now};
 use signal_hook::consts::SIGXFSZ;
 
-use crate::{monitor::Monitor, own_server::ServerPaths, stop};
+use crate::{monitor::Monitor, output::say, own_server::ServerPaths, stop};
 
 /// Run one server, until SIGTERM or Ctrl-C
 #[derive(clap::Args)]
@@ -70,9 +69,9 @@ impl Serve {
         })?;
         let regions = world.hosted_by(server.id).count();
         tracing::info!(world = %world.id(), %address, regions, "{name} has started");
-        writeln!(io::stdout(), "{name} is listening on {address}, with {regions} regions")?;
+        say(format!("{name} is listening on {address}, with {regions} regions"))?;
         if let Some(address) = metrics {
-            writeln!(io::stdout(), "its metrics are at http://{address}/metrics")?;
+            say(format!("its metrics are at http://{address}/metrics"))?;
         }
         baton_server::serve(monitor.watch(node), endpoint, &stopping)
             .with_context(|| format!("{name} failed"))?;

@@ -7,7 +7,7 @@ use baton_protocol::RegionId;
 use baton_server::trust_disk;
 use baton_transport::now;
 
-use crate::own_server::ServerPaths;
+use crate::{output::say, own_server::ServerPaths};
 
 const WARNING: &str = "\
 A server that has lost its disk has forgotten its votes. This makes it vote all the same, so it may
@@ -44,7 +44,7 @@ impl TrustDisk {
         let heights = server
             .with_disk(|disk| trust_disk(&server.world, &server.key, disk, &regions, now()))?;
         for (region, height) in regions.iter().zip(heights) {
-            println!("{} will vote in region {region}, above height {height}", server.name());
+            say(format!("{} will vote in region {region}, above height {height}", server.name()))?;
         }
         Ok(ExitCode::SUCCESS)
     }

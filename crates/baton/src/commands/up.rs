@@ -16,7 +16,7 @@ use anyhow::{Context, Result, bail, ensure};
 use baton_protocol::{Party, ServerId, World};
 use baton_setup::WorldFolder;
 
-use crate::{stop, view::ServerView, world_path::open_world};
+use crate::{output::say, stop, view::ServerView, world_path::open_world};
 
 const GLANCE: Duration = Duration::from_millis(50);
 /// How long servers get to stop by themselves.
@@ -49,9 +49,9 @@ impl Up {
             running.0.push(Process::start(&self.world, &world, &folder, server)?);
         }
         for process in &mut running.0 {
-            println!("{}, as process {}", process.await_ready()?, process.child.id());
+            say(format!("{}, as process {}", process.await_ready()?, process.child.id()))?;
         }
-        println!("All {} servers are up. Ctrl-C stops them.", running.0.len());
+        say(format!("All {} servers are up. Ctrl-C stops them.", running.0.len()))?;
 
         while stopped.recv_timeout(GLANCE).is_err() {
             running.0.retain_mut(|process| match process.child.try_wait() {

@@ -6,7 +6,7 @@ use baton_protocol::Event;
 use serde_json::{Value, json};
 
 use crate::{
-    shell::{eventually, list, signal},
+    shell::{Shell, eventually, list, signal},
     world::{all_voting, proven_by, with_world},
 };
 
@@ -120,4 +120,12 @@ fn output_that_cannot_be_written_is_a_failure() {
         let full = fs::File::options().write(true).open("/dev/full").unwrap();
         assert_eq!(shell.code_with_output(line, full), Some(2), "{line}");
     }
+}
+
+#[test]
+fn a_command_whose_news_nobody_reads_does_its_work_all_the_same() {
+    let shell = Shell::new();
+    let (_, unread) = io::pipe().unwrap();
+    assert_eq!(shell.code_with_output("enrol ours --name fire", unread), Some(0));
+    assert!(shell.path("ours/fire.card.toml").exists());
 }
