@@ -115,20 +115,16 @@ impl Table<'_> {
         let [longitude, latitude] = world.origin;
         let problem = "must be a longitude within 180 and a latitude within 85 degrees";
         self.require(longitude.abs() <= 180.0 && latitude.abs() <= 85.0, "origin", problem)?;
-        let limits = world.limits;
+
         let counts = [
             ("patches_per_server", world.patches_per_server.map_or(1, u32::from)),
             ("quotas.entities_max", world.quotas.entities_max),
             ("quotas.commands_max", world.quotas.commands_max),
-            ("limits.open_releases", limits.open_releases),
-            ("limits.open_ticks", limits.open_ticks),
-            ("limits.checkpoint_delay_ticks", limits.checkpoint_delay_ticks),
         ];
         counts
             .iter()
             .try_for_each(|(key, count)| self.require(*count > 0, key, "must not be 0"))?;
-        let spaced = limits.checkpoint_ticks > limits.checkpoint_delay_ticks;
-        self.require(spaced, "limits.checkpoint_ticks", "must be more than checkpoint_delay_ticks")
+        world.limits.check().or_else(|error| self.require(false, &error.key, error.problem))
     }
 
     fn lengths(&self, world: &Setting) -> Checked {

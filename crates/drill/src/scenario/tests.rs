@@ -67,6 +67,7 @@ fn an_error_names_the_file_the_line_and_the_key() {
         ("colour = 1".to_owned(), "t.toml:12: world.colour: unknown field"),
         ("agency_names = ['a', 'b', 'c', '../d']".to_owned(), "t.toml:12: world.agency_names"),
         ("agency_names = ['a', 'b', 'c', 'a']".to_owned(), "t.toml:12: world.agency_names:"),
+        ("limits = { open_ticks = 0 }".to_owned(), "t.toml:12: world.limits.open_ticks: must be"),
         (WALKERS.replace("600", "-1"), "t.toml:15: crowd.0.count:"),
         (WALKERS.replace("[1, 2]", "[2, 1]"), "t.toml:16: crowd.0.speed_mps:"),
         (WALKERS.replace("[1, 2]", "[nan, 1]"), "t.toml:16: crowd.0.speed_mps:"),

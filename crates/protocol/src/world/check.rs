@@ -29,16 +29,21 @@ pub(super) fn settings(charter: &Charter) -> Result<(), CharterError> {
             "there must be from 1 to 65535",
         )?;
     }
-    let limits = charter.limits;
-    require(limits.open_releases > 0, "limits.open_releases", "must be at least 1")?;
-    require(limits.open_ticks > 0, "limits.open_ticks", "must be at least 1")?;
-    require(
-        limits.checkpoint_delay_ticks > 0,
-        "limits.checkpoint_delay_ticks",
-        "must be at least 1",
-    )?;
-    let spaced = limits.checkpoint_ticks > limits.checkpoint_delay_ticks;
-    require(spaced, "limits.checkpoint_ticks", "must be more than checkpoint_delay_ticks")
+    charter.limits.check()
+}
+
+impl Limits {
+    pub fn check(&self) -> Result<(), CharterError> {
+        require(self.open_releases > 0, "limits.open_releases", "must be at least 1")?;
+        require(self.open_ticks > 0, "limits.open_ticks", "must be at least 1")?;
+        require(
+            self.checkpoint_delay_ticks > 0,
+            "limits.checkpoint_delay_ticks",
+            "must be at least 1",
+        )?;
+        let spaced = self.checkpoint_ticks > self.checkpoint_delay_ticks;
+        require(spaced, "limits.checkpoint_ticks", "must be more than checkpoint_delay_ticks")
+    }
 }
 
 type Keys = (BTreeMap<PublicKey, Party>, BTreeMap<Party, CheckingKey>);
