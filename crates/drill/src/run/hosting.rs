@@ -44,7 +44,7 @@ pub fn host(
         Ok((server, found.with_context(|| format!("cannot resolve {address}"))?))
     };
     let listeners = world.server_ids().map(listener).collect::<Result<_>>()?;
-    let recorder = record.map(|dir| recorder(&stage, dir)).transpose()?;
+    let recorder = recorder(&stage, record)?;
     let director = Director::new(&stage, Some(Fleet::new(&stage, root, listeners)), i64::MIN)?;
     let progress = Progress::new();
     progress.say(&format!("{}: open to guests, until SIGTERM or Ctrl-C", stage.scenario.name));

@@ -4,17 +4,14 @@ mod demo;
 mod director;
 mod hosting;
 mod machines;
+mod play;
 mod progress;
 mod reporting;
 mod share;
 
 use std::{
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    thread,
+    sync::{Arc, atomic::AtomicBool},
     time::{Duration, Instant},
 };
 
@@ -26,6 +23,7 @@ pub use demo::{Demo, run_demo};
 use director::{Director, Phase};
 pub use hosting::host;
 pub use machines::Machines;
+use play::{DRAIN, play};
 use progress::Progress;
 pub use share::{Share, ShareReport, run_share};
 
@@ -33,15 +31,10 @@ pub use crate::clients::Drivers;
 use crate::{
     Draft, Stage,
     clients::{self, Clients},
-    faults::Cue,
     fleet::{self, Fleet},
-    measure::HEALED_TICKS,
     report::Report,
-    scenario::{Harm, Scenario},
+    scenario::Scenario,
 };
-
-/// How long the world has, after the run, to finish what was due.
-const DRAIN: Duration = Duration::from_secs(30);
 
 pub struct Options {
     /// Where to keep what the clients sent and received.
@@ -64,8 +57,7 @@ pub fn run(scenario: Scenario, options: &Options, stop: &AtomicBool) -> Result<R
     match &options.servers {
         Servers::Elsewhere { machines, drivers } => {
             let (stage, genesis) = stage_on(machines, scenario, true)?;
-            let recorder =
-                options.record.as_deref().map(|dir| recorder(&stage, dir)).transpose()?;
+            let recorder = recorder(&stage, options.record.as_deref())?;
             let director = Director::new(&stage, None, i64::MIN)?;
             let lines = drivers.map_or(Ok(Vec::new()), |drivers| drivers.gather(&stage, stop))?;
             let clients = Clients::start(&stage, genesis, recorder, lines)?;
@@ -77,8 +69,7 @@ pub fn run(scenario: Scenario, options: &Options, stop: &AtomicBool) -> Result<R
             let count = scenario.world.servers;
             let here = set_up_here(count, root, || Draft::new(scenario, |_| true))?;
             let Here { stage, genesis, ports } = here;
-            let recorder =
-                options.record.as_deref().map(|dir| recorder(&stage, dir)).transpose()?;
+            let recorder = recorder(&stage, options.record.as_deref())?;
             let director = Director::new(&stage, Some(fleet_on(&ports, &stage, root)), i64::MIN)?;
             let clients = Clients::start(&stage, genesis, recorder, Vec::new())?;
             play(&stage, director, clients, progress, stop, |_, _| Ok(stage.timed().end_us))
@@ -145,67 +136,11 @@ fn head_start(servers: u16, making: Duration) -> Duration {
     Duration::from_secs(1) + Duration::from_millis(10) * servers.into() + 6 * making
 }
 
-fn recorder(stage: &Stage, dir: &Path) -> Result<Recorder> {
+fn recorder(stage: &Stage, dir: Option<&Path>) -> Result<Option<Recorder>> {
+    let Some(dir) = dir else { return Ok(None) };
     let recorder = Recorder::create(&stage.world, dir, stage.coverage())?;
     WorldFolder::new(dir).write_world(&stage.world)?;
-    Ok(recorder)
-}
-
-/// `attend` is called at every step. It may add to the run, and returns when the run is to end.
-fn play(
-    stage: &Stage,
-    mut director: Director,
-    mut clients: Clients,
-    mut progress: Progress,
-    stop: &AtomicBool,
-    mut attend: impl FnMut(&mut Director, &Clients) -> Result<i64>,
-) -> Result<Report> {
-    let mut end_us = stage.timed().end_us;
-    while director.schedule.next_due_us().is_some()
-        || director.phase != Phase::Drain
-        || !(is_drained(stage, &clients, end_us) || now_us() >= end_us + DRAIN.as_micros() as i64)
-    {
-        ensure!(!stop.load(Relaxed), "interrupted");
-        thread::sleep(director.wait());
-        for cue in director.play(|region| clients.ledger().leader_at(region, i64::MAX))? {
-            let episode = director.schedule.episode(cue);
-            let starts = matches!(cue, Cue::Start(_));
-            progress.announce(stage, episode, if starts { "starts" } else { "is undone" });
-            if starts && episode.fault.harm == Harm::Lie {
-                clients.attach_to_liars(episode)?;
-            }
-        }
-        end_us = attend(&mut director, &clients)?;
-        progress.show(
-            stage,
-            if director.phase == Phase::Drain && now_us() < end_us {
-                Phase::Timed
-            } else {
-                director.phase
-            },
-            &clients,
-        );
-    }
-    progress.say("checking what the clients saw");
-    let closing = clients.close();
-    let Director { schedule, mut fleet, cost, .. } = director;
-    fleet.iter_mut().for_each(Fleet::look);
-    let servers = fleet.map(|fleet| (fleet.crashes(), fleet.acts(&schedule)));
-    let (crashes, acts) =
-        servers.map_or((Vec::new(), None), |(crashes, acts)| (crashes, Some(acts)));
-    let harvest = closing.harvest(stop)?;
-    Ok(reporting::report(stage, harvest, schedule.episodes(), cost, crashes, acts))
-}
-
-/// Whether all that was due by the end is finished, and every region is back with the clock.
-fn is_drained(stage: &Stage, clients: &Clients, end_us: i64) -> bool {
-    let (ledger, world) = (clients.ledger(), &stage.world);
-    let end = world.tick_at(end_us);
-    let held = ledger.common_tick();
-    held > end
-        && (stage.scenario.faults.is_empty() || world.tick_at(now_us()).since(held) <= HEALED_TICKS)
-        && ledger.open_by(end) == 0
-        && clients.all_answered()
+    Ok(Some(recorder))
 }
 
 fn now_us() -> i64 {

@@ -1,0 +1,68 @@
+//! The loop of a run that has been set up: play the faults, drain the world, and gather the report.
+
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Result, ensure};
+
+use super::{Director, Phase, Progress, now_us, reporting};
+use crate::{
+    Stage, clients::Clients, faults::Cue, fleet::Fleet, measure::HEALED_TICKS, report::Report,
+    scenario::Harm,
+};
+
+/// How long the world has, after the run, to finish what was due.
+pub(super) const DRAIN: Duration = Duration::from_secs(30);
+
+/// `attend` is called at every step. It may add to the run, and returns when the run is to end.
+pub(super) fn play(
+    stage: &Stage,
+    mut director: Director,
+    mut clients: Clients,
+    mut progress: Progress,
+    stop: &AtomicBool,
+    mut attend: impl FnMut(&mut Director, &Clients) -> Result<i64>,
+) -> Result<Report> {
+    let mut end_us = stage.timed().end_us;
+    while director.schedule.next_due_us().is_some()
+        || director.phase != Phase::Drain
+        || !(is_drained(stage, &clients, end_us) || now_us() >= end_us + DRAIN.as_micros() as i64)
+    {
+        ensure!(!stop.load(Relaxed), "interrupted");
+        thread::sleep(director.wait());
+        for cue in director.play(|region| clients.ledger().leader_at(region, i64::MAX))? {
+            let episode = director.schedule.episode(cue);
+            let starts = matches!(cue, Cue::Start(_));
+            progress.announce(stage, episode, if starts { "starts" } else { "is undone" });
+            if starts && episode.fault.harm == Harm::Lie {
+                clients.attach_to_liars(episode)?;
+            }
+        }
+        end_us = attend(&mut director, &clients)?;
+        let is_prolonged = director.phase == Phase::Drain && now_us() < end_us;
+        progress.show(stage, if is_prolonged { Phase::Timed } else { director.phase }, &clients);
+    }
+    progress.say("checking what the clients saw");
+    let closing = clients.close();
+    let Director { schedule, mut fleet, cost, .. } = director;
+    fleet.iter_mut().for_each(Fleet::look);
+    let servers = fleet.map(|fleet| (fleet.crashes(), fleet.acts(&schedule)));
+    let (crashes, acts) =
+        servers.map_or((Vec::new(), None), |(crashes, acts)| (crashes, Some(acts)));
+    let harvest = closing.harvest(stop)?;
+    Ok(reporting::report(stage, harvest, schedule.episodes(), cost, crashes, acts))
+}
+
+/// Whether all that was due by the end is finished, and every region is back with the clock.
+fn is_drained(stage: &Stage, clients: &Clients, end_us: i64) -> bool {
+    let (ledger, world) = (clients.ledger(), &stage.world);
+    let end = world.tick_at(end_us);
+    let held = ledger.common_tick();
+    held > end
+        && (stage.scenario.faults.is_empty() || world.tick_at(now_us()).since(held) <= HEALED_TICKS)
+        && ledger.open_by(end) == 0
+        && clients.all_answered()
+}
