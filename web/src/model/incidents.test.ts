@@ -44,3 +44,10 @@ test("a held border is not called open because its region has gone silent", () =
   expect(told(held, status([{ health: "unreachable" }]))).toEqual(["region 0: unreachable"]);
   expect(told(held, status([]))).toEqual(["every border is open again"]);
 });
+
+test("a fork that names nobody is laid to its group", () => {
+  const evidence = [{ region: 1, offence: "fork", culprits: [], seen_tick: 30 }];
+  expect(told(null, status([], { evidence }))).toEqual([
+    "the group of region 1 caught lying: fork",
+  ]);
+});

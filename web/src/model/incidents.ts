@@ -59,9 +59,11 @@ function borders(before: Status | null, now: Status): Finding[] {
 
 function lies(before: Status | null, now: Status): Finding[] {
   const charges = (status: Status | null) =>
-    (status?.evidence ?? []).map(
-      ({ culprits, offence }) => `${culprits.map(serverName).join(", ")} caught lying: ${offence}`,
-    );
+    (status?.evidence ?? []).map(({ region, culprits, offence }) => {
+      // A fork across two rounds is proven, and names nobody.
+      const who = culprits.map(serverName).join(", ") || `the group of region ${region}`;
+      return `${who} caught lying: ${offence}`;
+    });
   const known = new Set(charges(before));
   return [...new Set(charges(now))].filter((text) => !known.has(text)).map((text) => ["lie", text]);
 }
