@@ -223,6 +223,24 @@ fn a_rejection_that_may_hide_a_success_waits_for_the_region_that_knows() {
 }
 
 #[test]
+fn of_two_rejections_the_earlier_is_reported_though_its_block_comes_last() {
+    let mut bench = Bench::new(row(2, vec![vehicle(90, 50, Plan::Goto(at(150)))], |_| {}));
+    bench.group(WEST).is_hidden = true;
+    let id = bench.send(Order::Entity(TRUCK, Action::Alight)).id;
+    bench.run_ticks(100);
+    let history = bench.history();
+    let (first, last) = (history[0], history[history.len() - 1]);
+    assert_eq!(first.2, Outcome::Rejected(Rejection::Impossible));
+    assert_eq!(last.2, Outcome::Rejected(Rejection::Replayed));
+    assert_eq!(bench.answers().count(), 0);
+
+    bench.group(WEST).is_hidden = false;
+    bench.finish();
+    let told = Vec::from_iter(bench.answers().map(|a| (a.id, a.result, a.block.region(), a.tick)));
+    assert_eq!(told, [(id, Err(Rejection::Impossible), WEST, first.0)]);
+}
+
+#[test]
 fn commands_that_servers_drop_are_sent_again_and_expire_in_the_end() {
     let mut bench = Bench::with(row(1, vec![vehicle(50, 0, Plan::Stop)], |_| {}), |options| {
         options.validity_ticks = 100;
