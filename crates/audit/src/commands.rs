@@ -275,7 +275,8 @@ impl Ledger {
     fn report_lost(&mut self, id: CommandId, site: Site) {
         self.counts.lost += 1;
         let end = site.region.and_then(|region| self.ends.get(region.index()));
-        if end.is_some_and(|end| site.tick > Some(*end)) {
+        // One that history has answered for good cannot take effect later, recorded or not.
+        if end.is_some_and(|end| site.tick > Some(*end)) && !self.answered.contains(id) {
             // The region may have lost it, or whoever recorded may have fallen behind. It is no pass.
             let message = format_args!("{} was acknowledged after the recording ends", name(id));
             return self.log.report(Breach::Uncheckable, site, message);

@@ -62,6 +62,20 @@ fn an_acknowledgement_past_the_end_of_the_recording_is_no_pass() {
 }
 
 #[test]
+fn an_acknowledgement_past_the_end_is_false_if_the_command_took_effect_before() {
+    let mut doctor = Doctor::new();
+    let Applied { id, answer, .. } = a_set(&doctor);
+    // With the other regions behind, the answer is not judged until the recording is over.
+    doctor.entries.retain(|entry| {
+        !matches!(entry, Entry::Block(block)
+            if block.header().region != answer.region && block.header().last_tick >= answer.tick)
+    });
+    let (region, tick) = (answer.region, Tick(1_000_000));
+    tell(&mut doctor, id, Some(Fate::Applied { region, tick }));
+    doctor.assert_named(Breach::LostCommand, answer.id(), (region, tick));
+}
+
+#[test]
 fn a_lost_command() {
     let mut doctor = Doctor::new();
     let Applied { answer, effect, .. } = a_set(&doctor);
