@@ -245,8 +245,7 @@ impl Client {
     fn on_error(&self, error: Error, judge: &mut Judge) -> Result<(), Failure> {
         let excusable = matches!(error, Error::Trimmed { .. } | Error::TimedOut(_));
         // Colluders can show a client both branches before any honest server has sent the second.
-        let alleges_fork =
-            matches!(error, Error::Inconsistent { region, .. } if judge.wire.is_doomed(region));
+        let alleges_fork = matches!(error, Error::Inconsistent { region, .. } if judge.wire.may_have_forked(region));
         judge.is_fork_alleged |= alleges_fork;
         require!(
             (self.part == ROAMER && excusable) || alleges_fork || judge.wire.forked().is_some(),

@@ -29,6 +29,8 @@ pub struct Wire {
     world: Arc<World>,
     /// The region that has more than f colluders, and whether they have forked it.
     doomed: Option<(RegionId, bool)>,
+    /// The blocks of that region which honest servers have precommitted.
+    backed: BTreeSet<(Height, Hash)>,
     said: FxHashMap<Slot, Claim>,
     committed: BTreeMap<(RegionId, Height), Hash>,
     /// Servers that may have cast votes which are not in `said`.
@@ -39,10 +41,11 @@ pub struct Wire {
 
 impl Wire {
     pub fn new(world: Arc<World>, doomed: Option<RegionId>) -> Self {
-        let (said, committed, unwatched, last) = Default::default();
+        let (backed, said, committed, unwatched, last) = Default::default();
         Self {
             world,
             doomed: doomed.map(|region| (region, false)),
+            backed,
             said,
             committed,
             unwatched,
@@ -50,8 +53,15 @@ impl Wire {
         }
     }
 
-    pub fn is_doomed(&self, region: RegionId) -> bool {
+    fn is_doomed(&self, region: RegionId) -> bool {
         self.doomed.is_some_and(|(doomed, _)| doomed == region)
+    }
+
+    /// Whether colluders could hold two certificates for one height by now. They are too few to
+    /// make either without an honest precommit.
+    pub fn may_have_forked(&self, region: RegionId) -> bool {
+        let heights = || self.backed.iter().map(|(height, _)| height);
+        self.is_doomed(region) && heights().zip(heights().skip(1)).any(|(a, b)| a == b)
     }
 
     pub fn forked(&self) -> Option<RegionId> {
@@ -105,6 +115,9 @@ impl Wire {
         if signer != from || claim.kind == ClaimKind::Accusation {
             return Ok(());
         }
+        if claim.kind == ClaimKind::Precommit && self.is_doomed(claim.region) {
+            self.backed.extend(claim.value.map(|value| (claim.height, value)));
+        }
         let earlier = self.said.insert(slot(signer, &claim), claim).unwrap_or(claim);
         require!(
             earlier == claim || repute.may_equivocate(),
@@ -136,5 +149,33 @@ impl Wire {
             "height {height} of region {region} is committed on {votes} votes that were really cast"
         );
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::testing::Fixture;
+
+    use super::*;
+
+    #[test]
+    fn no_fork_is_possible_until_honest_servers_precommit_two_blocks_at_one_height() {
+        let (fixture, region) = (Fixture::grid(2, 1, 1), RegionId(0));
+        let mut wire = Wire::new(fixture.world.clone(), Some(region));
+        let mut after = |seat: u8, height, kind, value| {
+            let (height, value) = (Height(height), Some(Hash([value; 32])));
+            let claim = Claim { region, height, round: Round(0), kind, value };
+            let seal = Seal { serial: 1, signature: Signature([0; 64]), path: Vec::new() };
+            let from = fixture.world.server_at(region, Seat(seat)).unwrap();
+            let signed = SignedClaim { claim, seat: Seat(seat), seal };
+            wire.on_claim(from, &signed, &Repute::default()).unwrap();
+            assert!(!wire.may_have_forked(RegionId(1)));
+            wire.may_have_forked(region)
+        };
+        assert!(!after(2, 1, ClaimKind::Precommit, 1));
+        assert!(!after(3, 1, ClaimKind::Precommit, 1));
+        assert!(!after(2, 2, ClaimKind::Precommit, 2));
+        assert!(!after(3, 2, ClaimKind::Prevote, 3));
+        assert!(after(3, 2, ClaimKind::Precommit, 3));
     }
 }
