@@ -16,9 +16,9 @@ use crate::{
 /// As the transport's own.
 const SILENCE_MAX: Duration = ms(2_250);
 const REDIAL: Duration = ms(75);
-/// Only the roamer may be cut off for longer than history is kept. So the other clients'
-/// connections can break for this long, are then sound for as long, and so on.
-const LOSSY_SPELL: Duration = ms(500);
+/// Only the roamer may be cut off for longer than history is kept. So the other clients are spared
+/// all losses for this long, just before that could happen.
+const RESPITE: Duration = ms(500);
 
 /// A machine. Servers come first, by id, and then the clients.
 pub type Host = usize;
@@ -97,24 +97,51 @@ struct Lane {
     stalled: Vec<Bytes>,
 }
 
+/// Losses that have broken a client's connections, with no respite between them.
+#[derive(Clone, Copy, Default)]
+struct Spell {
+    first: Moment,
+    last: Moment,
+}
+
 pub struct Network {
     dice: Dice,
     servers: usize,
     lanes: Vec<Vec<Lane>>,
     lives: Vec<Life>,
     inboxes: Vec<BTreeMap<(Moment, u64), LinkEvent>>,
+    spells: Vec<Spell>,
+    spell_max: Duration,
     pub weather: Vec<Weather>,
     /// Numbers connections, and events that arrive at one moment.
     count: u64,
 }
 
 impl Network {
-    pub fn new(mut dice: Dice, servers: usize, clients: usize, latency: Duration) -> Self {
+    /// `kept` is how long the servers keep history.
+    pub fn new(
+        mut dice: Dice,
+        servers: usize,
+        clients: usize,
+        latency: Duration,
+        kept: Duration,
+    ) -> Self {
         let hosts = servers + clients;
         let mut lane = |_| Lane { latency: latency + dice.up_to(latency / 2), ..Lane::default() };
         let lanes = (0..hosts).map(|_| (0..hosts).map(&mut lane).collect()).collect();
         let (lives, inboxes) = (vec![Life::Running; hosts], vec![BTreeMap::new(); hosts]);
-        Self { dice, servers, lanes, lives, inboxes, weather: Vec::new(), count: 0 }
+        let (spells, spell_max) = (vec![Spell::default(); clients], kept - RESPITE);
+        Self {
+            dice,
+            servers,
+            lanes,
+            lives,
+            inboxes,
+            spells,
+            spell_max,
+            weather: Vec::new(),
+            count: 0,
+        }
     }
 
     pub fn keep_connected(&mut self, host: Host, server: ServerId) {
@@ -174,14 +201,24 @@ impl Network {
         for late in strays {
             self.deliver(now + self.lanes[from][to].latency + late, to, event.clone());
         }
-        let is_spared = !between_servers
-            && from.max(to) != self.servers + ROAMER
-            && now.0 / LOSSY_SPELL.as_micros() as u64 % 2 == 1;
-        if !lost || is_spared {
+        if !lost || (!between_servers && self.spares(now, from.max(to) - self.servers)) {
             self.deliver_in_order(now + delay, from, to, event);
         } else if !between_servers {
             self.close(now, from, to);
         }
+    }
+
+    /// Whether a loss is to pass this client by.
+    fn spares(&mut self, now: Moment, client: usize) -> bool {
+        let spell = &mut self.spells[client];
+        if now - spell.last > RESPITE {
+            spell.first = now;
+        }
+        let is_spared = client != ROAMER && now - spell.first > self.spell_max;
+        if !is_spared {
+            spell.last = now;
+        }
+        is_spared
     }
 
     fn deliver_in_order(&mut self, sent: Moment, from: Host, to: Host, event: LinkEvent) {
@@ -290,5 +327,40 @@ impl Outlet for Outbox<'_> {
 
     fn backlog(&self, to: Link) -> usize {
         self.network.backlog(self.host, to)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Of 6 s in which every frame is lost, the tenths of a second in which one got through.
+    fn spared(client: usize) -> Vec<u64> {
+        let mut network = Network::new(Dice::new(0), 1, ROAMER + 1, ms(1), ms(3_000));
+        let (host, everyone) = (1 + client, Hosts::from_iter(0..=1 + ROAMER));
+        network.keep_connected(host, ServerId(0));
+        network.weather.push(Weather {
+            from: everyone,
+            to: everyone,
+            both_ways: true,
+            trouble: Trouble::Loss(100),
+            until: Moment::NEVER,
+        });
+        let gets_through = |tenth: &u64| {
+            let now = Moment(0) + ms(tenth * 100);
+            network.tend(now);
+            network.send(now, host, Link::Server(ServerId(0)), Bytes::new());
+            let arrived = network.receive(now + ms(50), 0);
+            arrived.iter().any(|event| matches!(event, LinkEvent::Frame(..)))
+        };
+        (0..60).filter(gets_through).collect()
+    }
+
+    #[test]
+    fn a_client_is_spared_losses_only_when_its_history_is_about_to_go() {
+        for client in 0..ROAMER {
+            assert_eq!(spared(client), Vec::from_iter((26..31).chain(57..60)));
+        }
+        assert!(spared(ROAMER).is_empty());
     }
 }

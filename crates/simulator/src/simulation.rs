@@ -62,10 +62,11 @@ pub fn simulate(seed: u64) -> Result<Passed, Failure> {
     judge.tally.add(Count::Plot(plot), 1);
     judge.tally.saw(Seen::GroupsOfSevenOrMore, world.f() > 1);
     judge.tally.saw(Seen::WorldsWithEd25519, stage.uses_ed25519);
+    let kept = stage.due(Tick(world.limits.keep_ticks)) - stage.due(Tick(0));
     let mut simulation = Simulation {
         now: Moment(0),
         beats: 0,
-        network: Network::new(dice.fork(), servers.len(), clients.len(), stage.latency),
+        network: Network::new(dice.fork(), servers.len(), clients.len(), stage.latency, kept),
         servers,
         clients,
         faults,
