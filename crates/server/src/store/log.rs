@@ -42,8 +42,9 @@ pub(super) fn segment_name(segment: u64) -> String {
     format!("log-{segment:08}")
 }
 
+/// `None` for any other spelling of a number, since the segment is then read by its true name.
 pub(super) fn segment_number(name: &str) -> Option<u64> {
-    name.strip_prefix("log-")?.parse().ok()
+    name.strip_prefix("log-")?.parse().ok().filter(|segment| segment_name(*segment) == name)
 }
 
 pub(super) struct Log {
@@ -214,6 +215,18 @@ mod tests {
         .unwrap();
         let (_, entries, damage) = reopen(&disk);
         (entries, damage)
+    }
+
+    #[test]
+    fn a_stray_file_whose_name_is_nearly_a_segments_is_ignored() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk: Arc<dyn Disk> = Arc::new(Folder::open(folder.path()).unwrap());
+        let (mut log, ..) = reopen(&disk);
+        log.append(&1u32);
+        log.flush(1).unwrap();
+        disk.write_at("log-7", 0, b"notes").unwrap();
+        let (_, entries, damage) = reopen(&disk);
+        assert_eq!((entries, damage), (vec![1], 0));
     }
 
     #[test]

@@ -16,7 +16,8 @@ pub(super) fn checkpoint_name(region: RegionId, height: Height) -> String {
 
 pub(super) fn checkpoint_named(name: &str) -> Option<(RegionId, Height)> {
     let (region, height) = name.strip_prefix("checkpoint-")?.split_once('-')?;
-    Some((region.parse().ok()?, height.parse().ok()?))
+    let (region, height) = (region.parse().ok()?, height.parse().ok()?);
+    (checkpoint_name(region, height) == name).then_some((region, height))
 }
 
 /// A checkpoint, and the commit that vouches for it. Genesis needs none.
