@@ -1,13 +1,21 @@
 //! A server restarts on a disk that has been damaged in any way, and must come to vote again.
 
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, LazyLock},
+};
+
 use baton_protocol::*;
-use baton_server::{Disk, ServerError, testing};
+use baton_server::{
+    Disk, Node, ServerError,
+    testing::{self, Huddle, MemoryDisk},
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Seeds,
     node::demand_health,
-    script, scripted,
+    played, script, scripted,
     town::{self, CLIENT, ROGUE, TICK, TOWN},
 };
 
@@ -33,14 +41,26 @@ enum Damage {
     Rename(String),
 }
 
-pub fn run(data: &[u8]) {
-    let Some((ticks, data)) = data.split_first() else { return };
-    let (mut huddle, disks) = town::start();
+type Files = BTreeMap<String, Vec<u8>>;
+
+const TICKS_MAX: u8 = 32;
+
+/// The group after so many ticks, and the disk that is to be damaged.
+fn group_after(ticks: u8) -> (Huddle<Node>, Arc<MemoryDisk>) {
+    let (mut huddle, mut disks) = town::start();
     let commands = encode(&Request::Commands(vec![town::commands()]));
     huddle.deliver(ServerId(0), LinkEvent::Frame(CLIENT, commands.into()));
-    huddle.run_for(u32::from(ticks % 32) * TICK, |_, _, _| {});
+    huddle.run_for(u32::from(ticks) * TICK, |_, _, _| {});
+    (huddle, disks.swap_remove(ROGUE.index()))
+}
 
-    let disk = &disks[ROGUE.index()];
+/// That disk after each number of ticks. The run is the same every time.
+static TRUE_FILES: LazyLock<Vec<Files>> =
+    LazyLock::new(|| (0..TICKS_MAX).map(|ticks| group_after(ticks).1.files().clone()).collect());
+
+fn damaged(files: &Files, data: &[u8]) -> Arc<MemoryDisk> {
+    let disk = Arc::new(MemoryDisk::default());
+    disk.files().clone_from(files);
     for (file, damage) in script::<(u8, Damage)>(data) {
         let names = disk.list().unwrap();
         let Some(name) = names.get(usize::from(file) % names.len().max(1)) else { break };
@@ -57,7 +77,18 @@ pub fn run(data: &[u8]) {
             Damage::Rename(new) => disk.rename(name, &new).unwrap(),
         }
     }
-    match testing::start(&TOWN, ROGUE, disk.clone(), huddle.now + TICK) {
+    disk
+}
+
+pub fn run(data: &[u8]) {
+    let Some((ticks, data)) = data.split_first() else { return };
+    let ticks = ticks % TICKS_MAX;
+    let disk = damaged(&TRUE_FILES[usize::from(ticks)], data);
+    if !played::is_new(&(ticks, &*disk.files())) {
+        return;
+    }
+    let (mut huddle, _) = group_after(ticks);
+    match testing::start(&TOWN, ROGUE, disk, huddle.now + TICK) {
         Ok(node) => huddle.machines[ROGUE.index()] = node,
         Err(ServerError::AnotherWorld(_) | ServerError::AnotherServer(_)) => return,
         Err(error) => panic!("{error}"),

@@ -14,7 +14,10 @@ use baton_protocol::testing::Fixture;
 
 use crate::Seeds;
 
-static SERVER: LazyLock<Server> = LazyLock::new(|| {
+static OPEN: LazyLock<Server> = LazyLock::new(|| start(None));
+static GUARDED: LazyLock<Server> = LazyLock::new(|| start(Some("a-token-of-ample-length".into())));
+
+fn start(token: Option<String>) -> Server {
     let nowhere = Fixture::with(
         2,
         2,
@@ -28,10 +31,11 @@ static SERVER: LazyLock<Server> = LazyLock::new(|| {
     );
     let client = Client::connect(Arc::clone(&nowhere.world), &nowhere.agency_keys[0]).unwrap();
     let gateway = Gateway::new(client, Duration::from_millis(1));
-    Server::start(gateway, Settings::new(([127, 0, 0, 1], 0).into())).unwrap()
-});
+    Server::start(gateway, Settings { token, ..Settings::new(([127, 0, 0, 1], 0).into()) }).unwrap()
+}
 
-/// The first line is the request's method and path, and the rest is its body: JSON, or one gRPC message.
+/// The first line is the request's method and path, then any headers, each after a tab. The rest is
+/// its body: JSON, or one gRPC message.
 pub fn run(data: &[u8]) {
     let Some(end) = data.iter().position(|byte| *byte == b'\n') else { return };
     let (line, body) = (&data[..end], &data[end + 1..]);
@@ -41,13 +45,18 @@ pub fn run(data: &[u8]) {
         ("json", body.to_vec())
     };
     let length = body.len();
-    let head = format!(
-        " HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/{format}\r\ncontent-length: {length}\r\n\r\n"
+    let usual = format!(
+        "host: localhost\r\ncontent-type: application/{format}\r\ncontent-length: {length}\r\n\r\n"
     );
-    let address = SERVER.url().trim_start_matches("http://").trim_end_matches('/');
+    let mut head = Vec::from_iter(line.split(|byte| *byte == b'\t').map(Vec::from));
+    head[0].extend(b" HTTP/1.1");
+    let has_token = head.iter().any(|header| header.starts_with(b"authorization"));
+    head.push(usual.into());
+    let server = if has_token { &GUARDED } else { &OPEN };
+    let address = server.url().trim_start_matches("http://").trim_end_matches('/');
     let mut socket = TcpStream::connect(address).expect("the gateway is still there");
     socket.set_read_timeout(Some(Duration::from_millis(50))).unwrap();
-    socket.write_all(&[line, head.as_bytes(), &body].concat()).ok();
+    socket.write_all(&[head.join(&b"\r\n"[..]), body].concat()).ok();
     // Closing with the rest unread resets the connection, so no port is left waiting.
     socket.read_exact(&mut [0]).ok();
 }
@@ -62,6 +71,10 @@ pub fn seeds() -> Seeds {
         "view?limit=5",
         "density?columns=4&rows=4",
         "../index.html",
+        "view\tauthorization: Bearer a-token-of-ample-length",
+        "view\tauthorization: Basic bWU6YS10b2tlbi1vZi1hbXBsZS1sZW5ndGg=",
+        "view\thost: [::1]:80\torigin: http://[::1]:80",
+        "view\tsec-fetch-site: cross-site\tsec-fetch-dest: document",
     ];
     let commands = [
         r#"{"spawn":{"kind":"person","at":{"lon":0.0001,"lat":0.0001},"speed_mps":1.4,"plan":{"wander":{"turn_s":9}},"attributes":"41"}}"#,

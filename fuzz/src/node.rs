@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{
     Seeds,
     mend::{self, Keys},
-    script, scripted,
+    played, script, scripted,
     town::{self, CLIENT, ROGUE, TICK, TOWN},
 };
 
@@ -26,26 +26,51 @@ struct Step<T> {
 /// Keeps a script's time, and so the fuzzer's, short.
 const SCRIPT_TIME_MAX: Moment = Moment(1_500_000);
 
-fn play<T: BorshDeserialize>(
+/// A frame, as the part that decodes and the part that does not.
+type Parts = [Vec<u8>; 2];
+
+/// Each frame that has receivers, with its time and theirs; and when the script ends.
+fn plan<T: BorshDeserialize>(data: &[u8]) -> (Vec<(Moment, u8, T)>, Moment) {
+    let (mut sends, mut now) = (Vec::new(), Moment(0));
+    for Step { wait_ms, to, what } in script::<Step<T>>(data) {
+        if now < SCRIPT_TIME_MAX {
+            now = now + Duration::from_millis(wait_ms.into());
+        }
+        let to = to % (1 << ROGUE.0);
+        sends.extend((to != 0).then_some((now, to, what)));
+    }
+    (sends, now)
+}
+
+/// `None` if it has been played already.
+fn play<T: BorshDeserialize + Clone>(
     data: &[u8],
     from: Link,
     mut keys: Keys,
-    frame: fn(&Keys, T) -> Vec<u8>,
-) -> Huddle<Node> {
+    frame: fn(&Keys, T) -> Parts,
+) -> Option<Huddle<Node>> {
+    let (sends, end) = plan::<T>(data);
+    // Once the decoder has refused some bytes, all that matters is roughly how many they were.
+    let gist = |(at, to, what): &(Moment, u8, T)| {
+        let [decoded, refused] = frame(&keys, what.clone());
+        (at.0, *to, decoded, refused.len().checked_ilog2())
+    };
+    if !played::is_new(&(Vec::from_iter(sends.iter().map(gist)), end.0)) {
+        return None;
+    }
     let (mut huddle, _) = town::start();
-    for Step { wait_ms, to, what } in script::<Step<T>>(data) {
-        if wait_ms > 0 && huddle.now < SCRIPT_TIME_MAX {
-            huddle.run_for(Duration::from_millis(wait_ms.into()), |_, to, frame| {
-                if to == Link::Server(ROGUE) {
-                    keys.overhear(frame);
-                }
-            });
-        }
-        let event = LinkEvent::Frame(from, frame(&keys, what).into());
+    for (at, to, what) in sends {
+        huddle.run_for(at - huddle.now, |_, to, frame| {
+            if to == Link::Server(ROGUE) {
+                keys.overhear(frame);
+            }
+        });
+        let event = LinkEvent::Frame(from, frame(&keys, what).concat().into());
         let receivers = (0..ROGUE.0).filter(|server| to >> server & 1 == 1);
         receivers.for_each(|server| huddle.deliver(ServerId(server), event.clone()));
     }
-    huddle
+    huddle.run_for(end - huddle.now, |_, _, _| {});
+    Some(huddle)
 }
 
 /// Every honest server must come to vote, commit a tick that is not due yet, and agree on it.
@@ -94,7 +119,7 @@ pub fn peer_frames(data: &[u8]) {
         // A server acts on all that comes before the first thing that does not decode.
         let mut rest = &bytes[..];
         let Ok((mut pulse, count)) = <(Option<Pulse>, u32)>::deserialize(&mut rest) else {
-            return bytes;
+            return [Vec::new(), bytes];
         };
         if let Some(stamp) = pulse.as_mut().and_then(|pulse| pulse.highest.as_mut()) {
             stamp.signature = Signature([0; 64]);
@@ -105,13 +130,14 @@ pub fn peer_frames(data: &[u8]) {
             encode_into(&envelope, &mut frame);
             rest = ahead;
         }
-        [&frame, rest].concat()
+        [frame, rest.to_vec()]
     };
-    demand_health(&mut play(data, Link::Server(ROGUE), Keys::ONE, frame), &HONEST);
+    let Some(mut huddle) = play(data, Link::Server(ROGUE), Keys::ONE, frame) else { return };
+    demand_health(&mut huddle, &HONEST);
 }
 
 /// A block comes with the attacker's proposal and votes for it, since no mutation would match hashes.
-fn signed(keys: &Keys, (round, mut envelope): (u8, Envelope)) -> Vec<u8> {
+fn signed(keys: &Keys, (round, mut envelope): (u8, Envelope)) -> Parts {
     let region = envelope.region;
     keys.message(region, &mut envelope.message);
     let mut envelopes = Vec::new();
@@ -127,15 +153,16 @@ fn signed(keys: &Keys, (round, mut envelope): (u8, Envelope)) -> Vec<u8> {
         }
     }
     envelopes.push(envelope);
-    encode(&PeerFrame { pulse: None, envelopes })
+    [encode(&PeerFrame { pulse: None, envelopes }), Vec::new()]
 }
 
 pub fn signed_frames(data: &[u8]) {
-    demand_health(&mut play(data, Link::Server(ROGUE), Keys::ONE, signed), &HONEST);
+    let Some(mut huddle) = play(data, Link::Server(ROGUE), Keys::ONE, signed) else { return };
+    demand_health(&mut huddle, &HONEST);
 }
 
 pub fn certified_frames(data: &[u8]) {
-    let mut huddle = play(data, Link::Server(ROGUE), Keys::QUORUM, signed);
+    let Some(mut huddle) = play(data, Link::Server(ROGUE), Keys::QUORUM, signed) else { return };
     huddle.run_for(4 * TICK, |_, _, _| {});
 }
 
@@ -143,11 +170,13 @@ pub fn requests(data: &[u8]) {
     let frame = |_: &Keys, bytes: Vec<u8>| match decode(&bytes) {
         Ok(Request::Commands(all)) => {
             let resealed = all.into_iter().map(|signed| mend::commands(signed.commands));
-            encode(&Request::Commands(resealed.collect()))
+            [encode(&Request::Commands(resealed.collect())), Vec::new()]
         }
-        _ => bytes,
+        Ok(_) => [bytes, Vec::new()],
+        Err(_) => [Vec::new(), bytes],
     };
-    demand_health(&mut play(data, CLIENT, Keys::ONE, frame), &HONEST);
+    let Some(mut huddle) = play(data, CLIENT, Keys::ONE, frame) else { return };
+    demand_health(&mut huddle, &HONEST);
 }
 
 /// Scripts that say one thing each, just before the tick in which it was truly said.
