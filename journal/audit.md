@@ -44,6 +44,15 @@ thread and freed on another. At test scale the profile is flat; its largest item
 Once, beyond the usual tests, 600 random histories from genesis and 600 from staggered checkpoints
 were audited. The audit and the region's code disagreed on none.
 
+## A change to the audit, reviewed
+
+`6313bd9` calls an acknowledgement past the end of its region's recording `Uncheckable`, where it was a `LostCommand`. The old verdict was wrong:
+it said that a tick lacked a command without having seen that tick. No run passes that failed before, since the command still counts as lost, and the
+audit, the drill and the simulator all still fail. `9cc9820` was right to take the answer out of its test, since with the answer there is a contradiction.
+
+But **one true breach was misnamed**. If the recording showed the command applied, at a tick that the slowest region had not reached, an
+acknowledgement of a later tick was only `Uncheckable`, and a drill exited with 2 and not 1. Since `bcfe802` it is a `LostCommand` again, with a test.
+
 ## Where it ends
 
 - Blocks do not show marks or inputs, so a checkpoint's marks, remembered commands and stream hashes

@@ -302,13 +302,14 @@
 
 - **Found** by the independent check, seed 29. Nine commands were rejected as `Impossible`, and their sender was told `Replayed`.
 - **Cause.** A resent copy had been rejected in the next region, and that region's block came first.
-- **Fix.** While a rejection is in doubt, one from an earlier tick replaces it. It has no test of its own yet.
+- **Fix.** While a rejection is in doubt, one from an earlier tick replaces it.
+- **Test.** `of_two_rejections_the_earlier_is_reported_though_its_block_comes_last`. Without `3224cc9` it is told `Replayed`.
 
 ## The audit called a command lost that it had merely not reached
 
 - **Found** when the whole exercise was tried on one machine, and the observers fell half a minute behind the commanders.
 - **Fix.** An acknowledgement past the end of a region's recording still counts as lost and still fails the run, but as one that could not be checked.
-  Nobody but its author has read this change to the checker (`6313bd9`).
+  `audit.md` has the review of that change (`6313bd9`).
 
 ## A command's exit code depended on who read its output
 
@@ -365,3 +366,10 @@
 
 - **Found** by seed 5139656, which failed as idle. Nothing was wrong with the system: by chance nobody went near a border.
 - **Fix.** An idle run still fails. But such a world is now told to drive an entity abroad, and is not healthy until that is released (`00f7de6`).
+
+## A stray file stopped a server from starting
+
+- **Found** by the `disk` fuzz target, in its first 30 s after being made faster.
+- **Cause.** A file named `log-00000` was taken for segment 0, which was then read as `log-00000000`. That was not there, which counts as a failed disk.
+- **Fix.** Only the true spelling names a segment or a checkpoint (`b9384f4`).
+- **Test.** `a_stray_file_whose_name_is_nearly_a_segments_is_ignored`.

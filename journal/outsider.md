@@ -49,6 +49,8 @@ Both changes were reviewed by someone who had written neither.
 - **The flood: it was too wide.** It excused an agency during any of the four lies that an agency tells, and f-1 agencies during
   the leaders' lies, though only the flood signs commands of its own. It is now the flood alone. The 100 ticks are the life of
   a signed list, an effect is still a breach, and so is an answer to any of the forger's commands.
+  That mend (`37908be`) was read by another in turn, and is **stricter**: it only shortens the list of those excused. The one other lie
+  that signs commands, `forge`, names another agency, so none of its commands may be answered.
 
 ## The last check
 
@@ -72,7 +74,7 @@ a status; the five minutes of an `unknown` command; the gateway's limits, and it
   If servers 0 and 1 ever stop being that region's leader and its mate, there is no fork and the test fails.
 - **The simulator excuses `Inconsistent` for the doomed region (`b872288`): right, but too wide.** Seed 1025032, replayed at
   `afa6428` with the excuse, does fork after the client has said so. But the excuse held even if no fork ever came, and so would
-  have hidden a client's false alarm. Since `4761f8e` such a run fails.
+  have hidden a client's false alarm. Since `4761f8e` such a run fails; `simulator.md` has the review of that.
 
 **The runs**, each with 45 s of faults. Seed 28 was `make outsider`; the rest used a release build. Every third seed has f = 2.
 
@@ -94,4 +96,5 @@ a status; the five minutes of an `unknown` command; the gateway's limits, and it
 Neither was mended at `f00a1a9`. A trial build of it, whose client keeps the rejection of the earliest tick, passed seeds 33 and 34.
 Seed 32 **failed** as 28 had (100.82 m, against the judge's 99.80), and likewise passes once the judge measures to where the vehicle is.
 
-Both mends are in `0b7baf5`. The judge's was read by someone other than its author, and is as strict: it is the same test, with the vehicle where it really is.
+The client's mend is `3224cc9`, and the judge's `0b7baf5`. The judge's was read by someone other than its author, and is as strict: it is the same test, with the vehicle where it really is.
+`region.md` has a `Free` entity inside its region only after the wakes. One distance judges both a rejection and a boarding, so whatever it now allows of the one, it forbids of the other.

@@ -50,18 +50,35 @@ The slowest recovery in the last took 13.2 s of its 15, in seed 518485.
 
 ## Changes to the test itself, reviewed
 
-Each of the first two was reviewed by someone who had not written it.
+Each was reviewed by someone who had not written it.
 
 - **Agencies that command had no servers** (`34bf7ac`). The reason was sound: a flood spends its own agency's
   quota. But it was **less strict than it should be**. No honest server passed on its own agency's commands any more,
   which is the usual case and has a budget of its own, and no agency commanded while its server told any of the other lies.
   Now, in half the worlds, one commanding agency has servers, and they may tell every lie but the flood.
+  That mend (`2e689d2`) is **as strict**: it removes no demand and no seed. But it reaches that path more than it tests it. A server made to
+  refuse all such relays passed seeds 0..200, presumably because clients send to every replica themselves.
 - **A backlog got extra time, of its length over the quota** (`8308ec9`). **Not as strict, and withdrawn.** It summed all
   agencies' and regions' commands over the lowest quota, and added that to the whole 15 s. And it hid a bug: about half
   of the quota went on copies (`bugs.md`). At least three of seeds 100000..129000 passed only by it. The bound is 15 s again.
 - **Losses could cut off the observer** (seed 126773). It and the commander are never to be cut off, and so may not be told
-  `Trimmed`. Yet overlapping losses broke its connections for 6 s, with 2.85 s of history kept, so `Trimmed` was the truth. Their
-  connections now break only in every other half second. Nothing more is excused, and the roamer is spared nothing.
+  `Trimmed`. Yet overlapping losses broke its connections for 6 s, with 2.85 s of history kept, so `Trimmed` was the truth. The old
+  test was wrong. But `3680376` spared those two clients in every other half second of every seed, and was **not as strict**.
+  Since `3a31552` they are spared for half a second only when losses have gone on for nearly as long as history is kept. Until then, a run is as it was before `3680376`.
+  The table is for a client made to shun a server after nine quick breaks, in the 144 of seeds 0..5000 with long losses and few other kinds of fault.
+
+  | the two clients are spared | seeds that catch that client | seed 126773 |
+  | --- | ---: | --- |
+  | never | 16 | fails |
+  | every other half second | 0 | passes |
+  | from 1 s before their history could go | 9 | not run |
+  | **from 0.5 s before** | 11 | passes |
+  | from the moment that it could go | 12 | passes, but a sound client may by then be too late |
+
+  Either way of sparing steers seeds. The five that failed before `df9135f` pass under both at `3d205f3`, so it was the client's fixes that mended them.
+- **A client may allege a fork if one comes** (`4761f8e`). Stricter than `b872288`, but **not as strict as the test before that**: the fork
+  nearly always comes, and then bore out any earlier false alarm. A client made to allege one at the first block passed all 25 forks of seeds 0..500.
+  Since `3fb49da` honest servers must already have precommitted two blocks at one height, and it fails all 25. In 321 forks, none came without that.
 
 ## Planted bugs
 
@@ -109,5 +126,3 @@ waste. The bound is still 15 s, and the faults were the client's.
 
 **That bound is not beyond reach of a seed.** Up to 560 commands can wait, and one region may take only 20 a second from an agency. A seed that gives
 nearly all of them to one agency and one region cannot pass. None has been seen; the slowest of the 400,000 took 12.7 s.
-
-Three changes to the tests have had no second reader: `3680376`, `2e689d2` and `37908be`.
