@@ -35,8 +35,20 @@ const BURST: i64 = 20_000;
 pub(crate) enum Account {
     Server(ServerId),
     Clients(AgencyId),
+    /// The commands that an agency's clients send. They are paid for apart, or too many of them
+    /// would shut out the blocks that answer them, and none would ever be done.
+    Commands(AgencyId),
     /// An agency's commands that its own servers pass on, which they might have made themselves.
     OwnRelays(AgencyId),
+}
+
+impl Account {
+    pub fn for_commands_of(link: Link) -> Self {
+        match link {
+            Link::Server(server) => Self::Server(server),
+            Link::Client { agency, .. } => Self::Commands(agency),
+        }
+    }
 }
 
 impl From<Link> for Account {

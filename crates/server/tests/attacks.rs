@@ -112,6 +112,37 @@ fn commands_saved_up_for_one_tick_depose_nobody() {
 }
 
 #[test]
+fn an_agency_that_sends_too_many_commands_still_gets_the_blocks_that_answer_them() {
+    let fixture = Fixture::grid(1, 1, 1);
+    let mut huddle = huddle(&fixture);
+    huddle.run_for(10 * TICK, |_, _, _| {});
+    let client = Link::Client { agency: HOG, connection: 0 };
+    let follow = encode(&Request::Follow { region: RegionId(0), from: Some(Tick(1)) });
+    let (mut sent, mut ticks) = (0, Vec::new());
+    for round in 0..200 {
+        // About twice the budget, and so evenly that none is ever saved up.
+        for _ in 0..8 {
+            sent += 1;
+            let commands = commands_for(&fixture, Tick(11 + round / 10), sent);
+            huddle.deliver(ServerId(0), LinkEvent::Frame(client, commands.into()));
+        }
+        if round == 50 {
+            huddle.deliver(ServerId(0), LinkEvent::Frame(client, follow.clone().into()));
+        }
+        huddle.run_for(TICK / 10, |_, to, frame| {
+            if to == client
+                && let Ok(Response::Block(block)) = decode(frame)
+            {
+                ticks.extend(block.ticks().unwrap());
+            }
+        });
+    }
+    assert!(ticks.iter().map(|(tick, _)| tick.0).take(28).eq(1..=28));
+    let answers = ticks.iter().map(|(_, events)| events.len() as u64).sum();
+    assert!((sent / 4..sent * 3 / 4).contains(&answers), "{answers} of {sent}");
+}
+
+#[test]
 fn a_command_from_a_fast_clock_is_answered_at_its_tick() {
     let fixture = Fixture::grid(1, 1, 1);
     let mut huddle = huddle(&fixture);

@@ -5,7 +5,7 @@ use baton_protocol::*;
 
 use super::Node;
 use crate::{
-    budget::Work,
+    budget::{Account, Work},
     followers::{BACKLOG_BYTES_MAX, Owed},
 };
 
@@ -107,20 +107,21 @@ impl Node {
         all: impl IntoIterator<Item = SignedCommands>,
         out: &mut dyn Outlet,
     ) {
+        let account = Account::for_commands_of(link);
         for signed in all {
+            if !self.budgets.allows(account, now) {
+                return;
+            }
             let (checks, region) = (self.verifier.checks(), signed.commands.region);
             let result = self.with_replica(region, now, out, |replica, context| {
                 replica.on_commands(context, &signed)
             });
             let work = Work::of_commands(signed.commands.size(), self.verifier.checks() - checks);
-            self.budgets.charge(link, now, work);
+            self.budgets.charge(account, now, work);
             match result {
                 Some((Err(why), _)) => return self.penalise(link, now, &why),
                 Some((Ok(Some(until)), _)) => self.postdated.keep(until, link, signed),
                 Some((Ok(None), _)) | None => {}
-            }
-            if !self.budgets.allows(link, now) {
-                return;
             }
         }
     }
