@@ -71,8 +71,12 @@ impl<'a> Turn<'a> {
 
     /// How long one honest step of another replica can take, here and now.
     pub fn allowance(&self) -> Duration {
-        let usual = Duration::from_millis(10) + (self.pace.round_trip + self.peers.lag()) * 3 / 2;
-        usual + STRAINS_PER_STEP * self.pace.strain
+        Duration::from_millis(10) + self.pace.round_trip * 3 / 2 + self.hold_up()
+    }
+
+    /// The part of that which is down to busy servers.
+    pub fn hold_up(&self) -> Duration {
+        self.peers.lag() * 3 / 2 + STRAINS_PER_STEP * self.pace.strain
     }
 
     pub fn is_reachable(&self, mate: ServerId) -> bool {

@@ -94,7 +94,7 @@ impl Chain {
                 && self.is_valid(&block)
                 && let Some(want) = self.supply.unproven(&block.inputs)
             {
-                voting.asking = WANT_AFTER + turn.pace.round_trip;
+                voting.asking = WANT_AFTER + turn.pace.round_trip + turn.hold_up();
                 return Some(want);
             }
             let fresh = claim.kind == ClaimKind::Proposal { polka: None };
