@@ -9,7 +9,7 @@ use std::{
 use anyhow::Result;
 use baton_audit::{CommandCounts, Entry, Fate, Flaw, Intent};
 use baton_client::{Answer, Issued, News};
-use baton_protocol::{CommandId, Now, RegionId, Tick};
+use baton_protocol::{AgencyId, CommandId, Now, RegionId, Tick};
 use baton_transport::now;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustc_hash::FxHashMap;
@@ -78,7 +78,7 @@ pub(super) fn run(desk: &Desk, remit: Remit) -> Result<Tally> {
     let stage = desk.stage();
     let mut commander = Commander {
         desk,
-        station: briefed_station(stage, &remit.homes)?,
+        station: briefed_station(stage, &remit)?,
         timed: stage.timed(),
         pending: FxHashMap::default(),
         replayable: VecDeque::new(),
@@ -111,12 +111,12 @@ pub(super) fn run(desk: &Desk, remit: Remit) -> Result<Tally> {
 }
 
 /// Like an agency's own tools, it knows where its entities start and watches where they go.
-fn briefed_station(stage: &Stage, homes: &[RegionId]) -> Result<Station> {
-    let mut station = Station::commander(stage)?;
+fn briefed_station(stage: &Stage, remit: &Remit) -> Result<Station> {
+    let mut station = Station::commander(stage, AgencyId(remit.lane as u16))?;
     let flows = stage.scenario.commands.iter();
     let crowds: BTreeSet<_> =
         flows.filter_map(|flow| stage.scenario.crowd_named(&flow.crowd)).collect();
-    for &home in homes {
+    for &home in &remit.homes {
         station.session.follow(home, Some(Tick(1)))?;
         for &crowd in &crowds {
             for member in stage.census.members(crowd, home) {

@@ -25,15 +25,16 @@ impl Station {
         Self::new(stage, agency, &[], options)
     }
 
-    /// One that commands for every agency. The load is open loop, so it never pushes back.
-    pub fn commander(stage: &Stage) -> Result<Self> {
+    /// One that commands for every agency, and connects as this one, whose budget it spends.
+    /// The load is open loop, so it never pushes back.
+    pub fn commander(stage: &Stage, agency: AgencyId) -> Result<Self> {
         let options = Options {
             unresolved_max: usize::MAX,
             places_max: usize::MAX,
             validity_ticks: COMMAND_LIFE_TICKS_MAX,
             ..Options::new(ClientId(rand::random()))
         };
-        Self::new(stage, AgencyId(0), &stage.agency_keys, options)
+        Self::new(stage, agency, &stage.agency_keys, options)
     }
 
     fn new(stage: &Stage, agency: AgencyId, keys: &[SecretKey], options: Options) -> Result<Self> {
