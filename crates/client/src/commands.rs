@@ -64,6 +64,7 @@ pub(crate) struct Commander {
     places: Places,
     watches: Watches,
     cadence: Cadence,
+    flushes: usize,
 }
 
 impl Commander {
@@ -82,6 +83,7 @@ impl Commander {
             places: Places::new(options.places_max),
             watches: Watches::default(),
             cadence: Cadence::new(world.clone()),
+            flushes: 0,
             world,
         })
     }
@@ -326,8 +328,14 @@ impl Commander {
 
     /// Regions' blocks come in any order, so the later tick wins, not the later block.
     fn track(&mut self, id: EntityId, place: Place) {
-        let is_news = self.places.get(id).is_some_and(|known| known.tick <= place.tick);
-        if is_news && self.world.has_region(place.region) {
+        let Some(known) = self.places.get_mut(id) else { return };
+        if known.place.tick > place.tick || !self.world.has_region(place.region) {
+            return;
+        }
+        known.place = place;
+        known.may_have_queues =
+            known.may_have_queues && self.queues.range(keys_of(id)).next().is_some();
+        if known.may_have_queues {
             self.settle_on(id, place);
         }
     }

@@ -15,6 +15,10 @@ use crate::{
 /// entity with a command waiting would keep them so.
 const STALL_SEARCHES_MAX: usize = 16;
 
+/// About how many queues are checked for silence in one flush. With more they take turns, or a
+/// backlog would leave the client no time to read the answers that clear it.
+const REVIEWS_MAX: usize = 1 << 14;
+
 /// What one agency sends to one region.
 struct Load {
     list: Vec<Command>,
@@ -63,15 +67,20 @@ impl Commander {
 
     fn review_queues(&mut self, aim: Tick, feeds: &mut Feeds, locator: &mut Locator) {
         let mut searches = STALL_SEARCHES_MAX;
-        for (key, queue) in &mut self.queues {
-            let region = queue.place.region;
-            let crowded = self.watches.crowded(region, key.agency);
-            queue.check_silence(self.watches.seen(region), crowded, aim, &mut searches);
+        let turns = self.queues.len().div_ceil(REVIEWS_MAX);
+        self.flushes += 1;
+        for (index, (key, queue)) in self.queues.iter_mut().enumerate() {
+            let (region, has_turn) =
+                (queue.place.region, index / REVIEWS_MAX == self.flushes % turns);
+            if has_turn {
+                let crowded = self.watches.crowded(region, key.agency);
+                queue.check_silence(self.watches.seen(region), crowded, aim, &mut searches);
+            }
             if let (Some(reach), Target::Entity(id)) = (queue.take_search(), key.target) {
                 locator.ask(Seeker::Commands, id, reach);
             }
             // An early queue waits for the region's own time.
-            let early_in = queue.is_early(aim).then_some(queue.place.region);
+            let early_in = (has_turn && queue.is_early(aim)).then_some(region);
             for region in queue.awaited_source().into_iter().chain(early_in) {
                 self.watches.cover(region, self.watches.aim(region, aim), feeds);
             }
@@ -80,7 +89,8 @@ impl Commander {
 
     /// Takes what fits the agencies' quotas, the queue that has waited longest first.
     fn load(&mut self, now: Now, by_clock: Tick, servers: &mut Servers) -> Loads {
-        let ready = self.queues.iter_mut().filter_map(|(key, queue)| {
+        let unsent = self.queues.iter_mut().filter(|(_, queue)| queue.has_unsent());
+        let ready = unsent.filter_map(|(key, queue)| {
             let aim = self.watches.aim(queue.place.region, by_clock);
             Some((queue.next(aim)?.number, aim, key, queue))
         });

@@ -38,8 +38,15 @@ impl Place {
     }
 }
 
+pub(super) struct Known {
+    pub place: Place,
+    /// False once the entity has been found to have no commands waiting. Most that cross have none,
+    /// and looking for them was the largest part of reading a busy world.
+    pub may_have_queues: bool,
+}
+
 pub(super) struct Places {
-    known: FxHashMap<EntityId, Place>,
+    known: FxHashMap<EntityId, Known>,
     /// How many may be added before all that are not needed are forgotten.
     room: usize,
     max: usize,
@@ -51,7 +58,11 @@ impl Places {
     }
 
     pub fn get(&self, id: EntityId) -> Option<Place> {
-        self.known.get(&id).copied()
+        self.known.get(&id).map(|known| known.place)
+    }
+
+    pub fn get_mut(&mut self, id: EntityId) -> Option<&mut Known> {
+        self.known.get_mut(&id)
     }
 
     pub fn of(&self, target: Target, world: &World) -> Place {
@@ -68,7 +79,7 @@ impl Places {
 
     /// A forgotten place costs one search, so the full table is simply cleared.
     pub fn insert(&mut self, id: EntityId, place: Place, is_needed: impl Fn(EntityId) -> bool) {
-        if self.known.insert(id, place).is_none() {
+        if self.known.insert(id, Known { place, may_have_queues: true }).is_none() {
             self.room = self.room.checked_sub(1).unwrap_or_else(|| {
                 self.known.retain(|other, _| *other == id || is_needed(*other));
                 self.max

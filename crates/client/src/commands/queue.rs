@@ -224,6 +224,10 @@ impl Queue {
         self.pending.front().is_some_and(|head| aim < head.command.valid_from)
     }
 
+    pub fn has_unsent(&self) -> bool {
+        self.in_flight < self.pending.len()
+    }
+
     /// The next command that may be aimed at this tick.
     pub fn next(&self, aim: Tick) -> Option<&Command> {
         let window = match (self.misses, self.place.basis) {

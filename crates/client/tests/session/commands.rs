@@ -257,6 +257,20 @@ fn commands_that_servers_drop_are_sent_again_and_expire_in_the_end() {
 }
 
 #[test]
+fn a_dropped_command_is_sent_again_behind_a_backlog_too_long_to_review_in_one_flush() {
+    let mut bench = Bench::new(row(2, vec![vehicle(50, 0, Plan::Stop); 20_000], |_| {}));
+    (bench.groups[0].is_stalled, bench.groups[1].drops_commands) = (true, true);
+    (0..20_000).for_each(|serial| _ = bench.send(set(EntityId(serial))));
+    let last = bench.send(spawn(at(150), 0)).id;
+    bench.run_ticks(10);
+    bench.groups[1].drops_commands = false;
+    bench.run_until(|bench| bench.answers().any(|answer| answer.id == last));
+    bench.groups[0].is_stalled = false;
+    bench.finish();
+    assert_eq!(bench.answers().filter(|answer| answer.result.is_ok()).count(), 20_001);
+}
+
+#[test]
 fn each_bad_command_gets_its_own_rejection() {
     use Rejection::*;
     let mut bench = parked();
