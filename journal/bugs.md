@@ -193,18 +193,20 @@
   anything less names the regions in doubt, and the gateway says 503.
 - **Test.** `make outsider`, promise G4.
 
-## Open: after a stall, a client is sent what it missed four times
+## After a stall, a client was sent what it missed four times
 
 - **Found** on 40 machines, with all the clients behind one link: split.toml healed in 4.4 to 6.9 s, against a bound of 2 s. No promise broke.
 - **Cause.** A client follows every replica of a stalled region, and each sends all that the group then makes up.
-- **Not fixed.** [`scale.md`](scale.md) has two fixes that did too little, and the next to try.
+- **Fix.** In a long stall each replica is asked for one block only (`daccb3d`). [`scale.md`](scale.md) has the figures, and two fixes that did too little.
+- **Test.** `what_a_region_makes_up_after_a_long_stall_is_sent_once`.
 
-## Open: a dead leader can be given a second term
+## A dead leader could be given a second term
 
 - **Found** by destroying the leading machine at the peak of a stampede. Six regions stalled for 441 ms. No promise broke.
 - **Cause, in part.** Its last block was committed in round 1. A block's builder leads the next height, so the group began that with the
   dead server as its leader again. Round 1 then failed too, for a reason that the clients could not see, and round 2 committed.
-- **Not fixed.** It was seen once.
+- **Probably fixed.** Such a leader is now refused at once (`774ed55`), and a commit after a failed round is shown to all (`7557152`), which
+  may be why round 1 failed. It was seen once, and five more tries stalled for 206 ms at most.
 
 ## A backlog drained for eight seconds, and a resumed server sat out a second
 

@@ -1,8 +1,8 @@
 # From 40 servers to 800
 
 **In short.** The whole exercise runs: 40 million entities on 800 servers, with a p99 handoff of 65 ms and every promise
-audited. A server costs about a tenth of a core and 70 MB at every size. Two things missed their bounds, and are still open:
-healing when all the clients share one link, and one fail-over at the peak of a stampede.
+audited. A server costs about a tenth of a core and 70 MB at every size. Two things missed their bounds:
+healing when all the clients share one link, which is mended below, and one fail-over at the peak of a stampede, which has not been seen again.
 The figures are in [`scaling.csv`](../docs/performance/scaling.csv) and [`soak.csv`](../docs/performance/soak.csv).
 
 ## How it was measured
@@ -110,7 +110,24 @@ send it everything that the group then makes up. Fifty-odd clients did that thro
 | that, and 64 KB at most unsent in the servers' sockets | 4.8 s | 5 s |
 
 Neither is clearly outside the spread of the unchanged code, so neither was kept. Probably the copies are on their way before
-the client can say stop. The next thing to try is to follow the spare replicas from the present tick, so that they never send the backlog.
+the client can say stop.
+
+**So the servers must stop by themselves.** After a second's stall the client now sends each replica an `Await`, which ends with one block, and
+follows whichever answers first (`daccb3d`). That costs a round trip at the end of a long stall. A liar that answers first and then says nothing costs a
+quarter of that block's span, once. Following the spares from the present tick was thought through and not built: the client would not learn that its one
+source was the cut-off replica until the group had made up everything.
+
+| 12 machines of 4 cores, and one of 8 for all the clients; alternately | 30% of servers: healed, s | longest stall, ms |
+| --- | --- | --- |
+| `67dc121` | 2.28, 2.42, 2.90 | 399, 703, 554 |
+| with `daccb3d` | **1.11, 1.36, 1.31** | 222, 104, 301 |
+
+The split was the wrapper's. The old code did better here than on the 40 machines above, presumably for a faster link, so compare only within the table.
+
+### The leader lost at the peak, again
+
+On those same machines and with `daccb3d`, the stampede's leader was paused for 5 s at five different moments of a tick, with no liars. Its six regions
+stalled for 181, 182, 172, 206 and 119 ms, each changed leader once, and the p99 handoff through the fault was 153, 133, 149, 137 and 96 ms.
 
 ## Thirty minutes
 
