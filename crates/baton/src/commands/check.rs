@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Result, anyhow};
-use baton_protocol::{Party, World};
+use baton_protocol::{Limits, Party, World};
 use baton_setup::{Card, WorldFolder};
 use serde::Serialize;
 
@@ -43,6 +43,8 @@ struct Checked {
     world: WorldView,
     /// The agencies for which we have neither a card nor the key.
     unconfirmed: Vec<String>,
+    /// The clerk chose them, and an absurd one can fill an agency's disks or keep a slow leader.
+    unusual_limits: Vec<String>,
 }
 
 impl Check {
@@ -55,9 +57,20 @@ impl Check {
         confirmed.extend(check_own_files(&world, &folder)?);
         let names = world.agencies.iter().map(|agency| agency.name.clone());
         let unconfirmed = names.filter(|name| !confirmed.contains(name)).collect();
-        self.output.show(&Checked { world: WorldView::new(&world), unconfirmed })?;
+        let unusual_limits = unusual(world.limits)?;
+        self.output.show(&Checked {
+            world: WorldView::new(&world),
+            unconfirmed,
+            unusual_limits,
+        })?;
         Ok(ExitCode::SUCCESS)
     }
+}
+
+fn unusual(limits: Limits) -> Result<Vec<String>> {
+    let (limits, usual) = (serde_json::to_value(limits)?, serde_json::to_value(Limits::default())?);
+    let changed = limits.as_object().into_iter().flatten().filter(|(key, it)| **it != usual[key]);
+    Ok(changed.map(|(key, value)| format!("{key} = {value} (usually {})", usual[key])).collect())
 }
 
 /// Returns the agency's name.
@@ -85,6 +98,9 @@ fn check_own_files(world: &World, folder: &WorldFolder) -> Result<Vec<String>> {
 impl fmt::Display for Checked {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}", self.world)?;
+        for limit in &self.unusual_limits {
+            writeln!(f, "An unusual limit: {limit}")?;
+        }
         if self.unconfirmed.is_empty() {
             return writeln!(f, "Every agency is as its card or its key says.");
         }

@@ -84,3 +84,15 @@ fn a_clerk_who_changes_a_card_is_caught_by_its_agency() {
     assert_eq!(shell.json("check fire")["unconfirmed"], json!(["health", "police", "roads"]));
     shell.fails("check fire --card police/police.card.toml", "another key");
 }
+
+#[test]
+fn a_limit_that_the_clerk_has_changed_is_pointed_out() {
+    let shell = enrolled();
+    assemble(&shell, "--grid 2x2");
+    assert_eq!(shell.json("check fire")["unusual_limits"], json!([]));
+    let path = shell.path("fire/world.toml");
+    let world = fs::read_to_string(&path).unwrap();
+    fs::write(&path, world.replace("leader_credit_ms = 30", "leader_credit_ms = 900")).unwrap();
+    let unusual = json!(["leader_credit_ms = 900 (usually 30)"]);
+    assert_eq!(shell.json("check fire")["unusual_limits"], unusual);
+}
