@@ -59,9 +59,16 @@ pub(crate) struct Pace {
     /// What overload adds to an exchange with our mates, and so to a leader's block. It is zero
     /// unless f+1 of them are slow to answer: a leader is judged against its mates.
     pub strain: Duration,
+    /// The most that it has lately been. It fades by half in four seconds.
+    pub worst_strain: Duration,
 }
 
 impl Pace {
+    /// Takes over from the pace of a pulse ago.
+    pub fn after(self, last: Self) -> Self {
+        Self { worst_strain: self.strain.max(last.worst_strain * 31 / 32), ..self }
+    }
+
     pub fn due(&self, world: &World, tick: Tick) -> Moment {
         Moment(world.due_us(tick).saturating_sub(self.epoch_us).max(0) as u64)
     }
@@ -209,6 +216,7 @@ impl Peers {
             strain: typical(Peer::queueing)
                 .saturating_sub(Self::QUEUEING_USUAL)
                 .min(Self::STRAIN_MAX),
+            worst_strain: Duration::ZERO,
         }
     }
 }

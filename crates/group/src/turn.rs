@@ -8,6 +8,8 @@ use crate::{peers::Pace, *};
 
 /// A block waits in the same queues as a pulse, and then to be executed and synced as well.
 const STRAINS_PER_STEP: u32 = 4;
+/// A leader may first have to end the height before, which its mates did without it.
+const STRAINS_PER_BLOCK: u32 = 6;
 
 /// What the server lends a replica for one call.
 pub struct Context<'a> {
@@ -77,6 +79,13 @@ impl<'a> Turn<'a> {
     /// The part of that which is down to busy servers.
     pub fn hold_up(&self) -> Duration {
         self.peers.lag() * 3 / 2 + STRAINS_PER_STEP * self.pace.strain
+    }
+
+    /// The allowance for a leader's block. A few pulses can be lucky in the midst of an overload, so
+    /// it goes by the worst strain. Other timers do not, or they would hold up every recovery.
+    pub fn leader_allowance(&self) -> Duration {
+        self.allowance() - STRAINS_PER_STEP * self.pace.strain
+            + STRAINS_PER_BLOCK * self.pace.worst_strain
     }
 
     pub fn is_reachable(&self, mate: ServerId) -> bool {

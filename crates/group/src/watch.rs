@@ -55,7 +55,7 @@ impl Watch {
     pub fn deadline(&self, turn: &Turn, round: Round, expected: Moment) -> Moment {
         match round.0 {
             0 if self.convicted || self.was_carried => Moment(0),
-            0 => expected + turn.allowance() + self.credit(turn).saturating_sub(self.debt),
+            0 => expected + turn.leader_allowance() + self.credit(turn).saturating_sub(self.debt),
             // Tendermint ends only if its timeouts keep growing.
             later => expected + (turn.allowance() + self.credit(turn)) * later.min(1_000),
         }
@@ -69,7 +69,7 @@ impl Watch {
 
     /// Books the leader's block for one height, which came `delay` after it could have.
     pub fn book(&mut self, turn: &Turn, delay: Duration) {
-        let lateness = delay.saturating_sub(turn.allowance());
+        let lateness = delay.saturating_sub(turn.leader_allowance());
         if !lateness.is_zero() {
             self.debt = (self.debt + lateness).min(self.credit(turn) * 3 / 2);
             return;
@@ -86,7 +86,7 @@ impl Watch {
     pub fn has_had_enough(&self, turn: &Turn, delay: Duration) -> bool {
         self.convicted
             || self.was_carried
-            || (delay > turn.allowance() && self.debt >= self.credit(turn))
+            || (delay > turn.leader_allowance() && self.debt >= self.credit(turn))
     }
 
     /// The leader is proven to have lied at `height`. Returns whether that is news.

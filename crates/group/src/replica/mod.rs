@@ -55,7 +55,7 @@ impl Replica {
 
     /// Takes the newest measurements of the group's clocks and distances.
     pub fn observe(&mut self, peers: &Peers, now: Now) {
-        self.pace = peers.pace(&self.me, now);
+        self.pace = peers.pace(&self.me, now).after(self.pace);
     }
 
     /// An error means that the sender has misbehaved. Call [`Replica::advance`] afterwards.
