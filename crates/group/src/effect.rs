@@ -20,6 +20,8 @@ pub enum Effect {
     /// Once all that was logged so far is on disk, seal this and give it to `Replica::on_sealed`.
     /// A replica never holds a key, so it cannot send a vote that it might forget.
     Sign(Claim),
+    /// The same for a proposal whose slot is on disk already, so that it needs no sync. Never a vote.
+    SignAtOnce(Claim),
     /// Write this checkpoint to disk, off the tick's path.
     Capture(Arc<Capture>),
     /// The replica now stands on this checkpoint from a peer. Keep it.
@@ -69,6 +71,7 @@ pub enum Path {
     LeaderCensored,
     FalseBlock,
     ProposedAgain,
+    ProposalForgone,
     LockRestored,
     RoundsSkipped,
     Rebroadcast,

@@ -1,9 +1,14 @@
 //! All that a replica must remember across a crash: what it signed at its newest height, and its lock.
+//!
+//! One claim may leave before its own pledge is on disk: a leader's proposal in round 0, if a vote
+//! at the height before is. That vote pledges the slot, for after a crash the replica takes it as
+//! used, and lets the next seat propose.
 
 use std::sync::Arc;
 
 use baton_protocol::*;
 
+use super::is_proposal;
 use crate::Record;
 
 #[derive(Clone, Debug, Default)]
@@ -12,6 +17,10 @@ pub struct Pledges {
     pub(crate) claims: Vec<Claim>,
     pub(crate) lock: Option<(Arc<Block>, Certificate)>,
     pub(crate) heard: Vec<SignedClaim>,
+    /// The height after that of our newest vote which is known to be on disk.
+    reserved: Option<Height>,
+    /// The height at which an earlier life may have proposed, and left no trace.
+    in_doubt: Option<Height>,
 }
 
 impl Pledges {
@@ -31,6 +40,26 @@ impl Pledges {
             Record::Heard(votes) => self.heard.clone_from(votes),
             Record::Commit { .. } | Record::Fence(_) => {}
         }
+    }
+
+    /// For the start of a life, once the whole log has been noted.
+    pub(crate) fn recovered(self) -> Self {
+        Self { in_doubt: (self.height > Height(0)).then(|| self.height.next()), ..self }
+    }
+
+    pub(crate) fn on_sealed(&mut self, claim: &Claim) {
+        if matches!(claim.kind, ClaimKind::Prevote | ClaimKind::Precommit) {
+            self.reserved = Some(claim.height.next());
+        }
+    }
+
+    /// Whether the claim may be signed without waiting for the disk.
+    pub(crate) fn has_reserved(&self, claim: &Claim) -> bool {
+        is_proposal(claim) && (Some(claim.height), claim.round) == (self.reserved, Round(0))
+    }
+
+    pub(crate) fn may_have_proposed(&self, height: Height, round: Round) -> bool {
+        (Some(height), round) == (self.in_doubt, Round(0))
     }
 
     /// Whether we have signed anything in this claim's slot.

@@ -164,7 +164,8 @@ impl Voter {
                 log(turn, Record::Lock { block: block.clone(), polka });
             }
             log(turn, Record::Pledge(claim));
-            turn.emit(Effect::Sign(claim));
+            let sign = if pledges.has_reserved(&claim) { Effect::SignAtOnce } else { Effect::Sign };
+            turn.emit(sign(claim));
         }
         any
     }

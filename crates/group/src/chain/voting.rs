@@ -30,7 +30,7 @@ impl Chain {
             voting.voter.advance(turn, &self.ballot);
             self.ballot.round = self.ballot.round.max(voting.voter.round);
             let round = voting.voter.round;
-            self.propose(turn, &mut voting.voter);
+            self.propose(turn, &mut voting.voter, pledges);
             let want = self.examine(turn, &mut voting);
             self.time_proposer(turn, &mut voting);
             if !voting.voter.pledge(turn, &self.ballot, pledges) && voting.voter.round == round {
@@ -61,7 +61,11 @@ impl Chain {
         }
     }
 
-    fn propose(&mut self, turn: &mut Turn, voter: &mut Voter) {
+    fn propose(&mut self, turn: &mut Turn, voter: &mut Voter, pledges: &Pledges) {
+        if voter.wants_block && pledges.may_have_proposed(self.ballot.height, voter.round) {
+            turn.took(Path::ProposalForgone);
+            return voter.give_up_on_proposal(turn, &self.ballot);
+        }
         let first = self.region.tip().tick.next();
         if !voter.wants_block || !turn.reached(turn.proposal_time(first, self.weight)) {
             return;

@@ -24,7 +24,7 @@ impl Replica {
         let admission = Admission::new(fence, nonce);
         let state = State {
             chain: None,
-            pledges,
+            pledges: pledges.recovered(),
             admission,
             catch_up: CatchUp::default(),
             forks: Forks::default(),
@@ -84,9 +84,10 @@ impl Replica {
         }
     }
 
-    /// Answers an [`Effect::Sign`].
+    /// Answers an [`Effect::Sign`] or an [`Effect::SignAtOnce`].
     pub fn on_sealed(&mut self, context: Context, claim: Claim, seal: Seal) {
         let turn = &mut Turn::new(&self.me, self.pace, context);
+        self.state.pledges.on_sealed(&claim);
         let signed = SignedClaim { claim, seat: self.me.seat, seal };
         let evidence = self.state.chain.as_mut().and_then(|chain| chain.on_sealed(turn, signed));
         self.state.on_evidence(turn, evidence).ok();

@@ -70,6 +70,8 @@ pub struct Node {
     local: VecDeque<Envelope>,
     /// Claims that are logged, and wait for the flush.
     unsealed: Vec<Claim>,
+    /// Some of them may not be signed until the log is on disk.
+    must_sync: bool,
     /// The shell has had its chance to send what need not wait for the coming sync.
     yielded: bool,
     next_pulse: Moment,
@@ -120,6 +122,7 @@ impl Node {
             effects: Vec::new(),
             local: VecDeque::new(),
             unsealed: Vec::new(),
+            must_sync: false,
             yielded: false,
             next_pulse: now.steady,
             needed: Moment::NEVER,
@@ -175,10 +178,13 @@ impl Node {
         &self.paths
     }
 
-    /// The only place where the server signs, and it syncs first.
+    /// The only place where the server signs, and it syncs first if any claim needs that. The
+    /// serial is always that of the last sync, so no peer can show us one that the disk lacks.
     fn flush(&mut self, now: Moment, out: &mut dyn Outlet) -> Result<(), ServerError> {
-        let (serial, claims) = (self.serials.next(), mem::take(&mut self.unsealed));
-        self.store.flush(serial)?;
+        if mem::take(&mut self.must_sync) {
+            self.store.flush(self.serials.next())?;
+        }
+        let (serial, claims) = (self.store.serial(), mem::take(&mut self.unsealed));
         let leaves: Vec<_> = claims.iter().map(Hashable::hash).collect();
         let seals = Seal::all(&self.key, self.world.id(), serial, &leaves);
         if let Some((seal, leaf)) = seals.first().zip(leaves.first()) {
@@ -234,7 +240,8 @@ impl Machine for Node {
         if must_flush || !self.unsealed.is_empty() {
             // One more look at the sockets first: what needs no sync leaves before it, and votes
             // that have come meanwhile share it.
-            self.yielded = !self.yielded && !must_flush;
+            self.yielded = self.must_sync && !self.yielded && !must_flush;
+            self.must_sync |= must_flush;
             if !self.yielded {
                 self.flush(now.steady, out)?;
             }

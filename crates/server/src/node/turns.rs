@@ -56,7 +56,11 @@ impl Node {
                     self.followers.on_block(now, block, &mut self.budgets, out);
                 }
             }
-            Effect::Sign(claim) => self.unsealed.push(claim),
+            Effect::Sign(claim) => {
+                self.unsealed.push(claim);
+                self.must_sync = true;
+            }
+            Effect::SignAtOnce(claim) => self.unsealed.push(claim),
             Effect::Capture(capture) => self.store.capture(capture),
             Effect::Install { proof, bytes } => self.store.install(region, proof, bytes),
             Effect::Convict(evidence, servers) => {

@@ -1,0 +1,59 @@
+//! What a server says after it has lost all that was not on disk.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_group::{Message, Path};
+use baton_protocol::{testing::Fixture, *};
+use baton_server::{
+    Disk, Node, PeerFrame,
+    testing::{self, Huddle, MemoryDisk},
+};
+
+const LEADER: ServerId = ServerId(0);
+
+/// The leader's proposals in that time.
+fn run_for(huddle: &mut Huddle<Node>, time: Duration) -> Vec<Claim> {
+    let mut proposals = Vec::new();
+    huddle.run_for(time, |from, to, frame| {
+        for envelope in decode::<PeerFrame>(frame).unwrap().envelopes {
+            if let Message::Claim(SignedClaim { claim, seat: Seat(0), .. }) = envelope.message
+                && matches!(claim.kind, ClaimKind::Proposal { .. })
+                && (from, to) == (LEADER, Link::Server(ServerId(1)))
+            {
+                proposals.push(claim);
+            }
+        }
+    });
+    proposals
+}
+
+#[test]
+fn a_proposal_that_left_without_a_sync_is_never_followed_by_another_in_its_slot() {
+    let fixture = Fixture::grid(1, 1, 1);
+    let disks = [(); 4].map(|()| Arc::new(MemoryDisk::default()));
+    let disk = |server: ServerId| disks[server.index()].clone() as Arc<dyn Disk>;
+    let mut huddle = Huddle::new(fixture.world.clone(), |server| {
+        testing::init_disk(&fixture, server, disk(server));
+        testing::start(&fixture, server, disk(server), Moment(0)).unwrap()
+    });
+    run_for(&mut huddle, Duration::from_millis(260));
+    let before = disks[0].files().clone();
+    let proposed = run_for(&mut huddle, Duration::from_millis(41) - PROPOSAL_LEAD);
+    assert!(matches!(proposed[..], [Claim { height: Height(6), .. }]), "{proposed:?}");
+    assert!(*disks[0].files() == before, "the proposal waited for the disk");
+
+    // By then a new block would hold other ticks.
+    huddle.now = huddle.now + Duration::from_secs(1);
+    for server in fixture.world.server_ids() {
+        let node = testing::start(&fixture, server, disk(server), huddle.now).unwrap();
+        huddle.machines[server.index()] = node;
+    }
+    let again = run_for(&mut huddle, Duration::from_secs(2));
+    assert!(!again.iter().any(|claim| claim.shares_slot_with(&proposed[0])), "{again:?}");
+    assert_eq!(huddle.machines[0].paths().get(&Path::ProposalForgone), Some(&1));
+    for node in &huddle.machines {
+        let replica = &node.status().replicas[0];
+        assert!(replica.standing == Standing::Voting && replica.tick > Tick(60));
+        assert!(!node.paths().contains_key(&Path::VotesForgotten));
+    }
+}
