@@ -21,20 +21,23 @@ pub struct Member {
     pub(crate) seat: Seat,
     /// The rest of the group.
     pub(crate) mates: Recipients,
+    /// Lays out a table whose keys others choose. It changes no answer.
+    pub(crate) salt: u64,
 }
 
 impl Member {
-    /// `None` if the server has no seat in the region.
+    /// `None` if the server has no seat in the region. `salt` must be random and secret.
     pub fn new(
         world: Arc<World>,
         rules: Arc<dyn Rules>,
         region: RegionId,
         server: ServerId,
+        salt: u64,
     ) -> Option<Self> {
         let seat = world.seat_of(region, server)?;
         let mates = world.region(region).servers.iter().copied().filter(|s| *s != server).collect();
         let builder: Builder = Arc::new(|region, seat, inputs| region.stage(seat, inputs));
-        Some(Self { world, rules, builder, region, server, seat, mates })
+        Some(Self { world, rules, builder, region, server, seat, mates, salt })
     }
 
     pub(crate) fn server_at(&self, seat: Seat) -> ServerId {

@@ -43,7 +43,7 @@ impl Victim {
         let fixture = Fixture::grid(1, 1, 1);
         let (world, genesis) = (fixture.world.clone(), fixture.genesis[0].clone());
         let now = Now { steady: Moment(0), unix_us: world.due_us(Tick(0)) };
-        let me = Member::new(world.clone(), Arc::new(StandardRules), REGION, ME).unwrap();
+        let me = Member::new(world.clone(), Arc::new(StandardRules), REGION, ME, 0).unwrap();
         let mut victim = Self {
             replica: Replica::new(me, now, Fence::Above(Height(0)), Pledges::default(), Hash::ZERO),
             now: now.steady,

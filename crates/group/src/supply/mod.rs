@@ -37,7 +37,7 @@ impl Supply {
             .map(|border| Inbox::new(border.neighbour, border.consumed));
         Self {
             inboxes: inboxes.collect(),
-            pool: Pool::default(),
+            pool: Pool::new(me.salt),
             forks: BTreeMap::new(),
             rejoins: Rejoins::default(),
         }

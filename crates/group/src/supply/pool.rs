@@ -1,9 +1,9 @@
 //! Signed commands that wait for a block, in order of arrival.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use baton_protocol::*;
-use rustc_hash::FxHashMap;
+use foldhash::fast::FixedState;
 
 use super::Wait;
 use crate::turn::Turn;
@@ -34,17 +34,28 @@ enum Known {
     },
 }
 
-#[derive(Default)]
 pub(crate) struct Pool {
     pub entries: Vec<Entry>,
     bytes: BTreeMap<(AgencyId, Option<ServerId>), usize>,
     /// What is waiting, or was in a block lately. All of it was proven.
-    known: FxHashMap<Hash, Known>,
+    known: HashMap<Hash, Known, FixedState>,
     arrivals: u64,
     next_sweep: Tick,
 }
 
 impl Pool {
+    /// An agency can vary its commands until their hashes suit it. If it knew `salt`, it could put
+    /// them all in one place of our table, and every look-up would go through them all.
+    pub fn new(salt: u64) -> Self {
+        Self {
+            entries: Vec::new(),
+            bytes: BTreeMap::new(),
+            known: HashMap::with_hasher(FixedState::with_seed(salt)),
+            arrivals: 0,
+            next_sweep: Tick(0),
+        }
+    }
+
     pub fn knows(&self, commands: &Hashed<Commands>) -> bool {
         self.known.contains_key(&commands.hash())
     }
@@ -128,5 +139,24 @@ impl Pool {
             self.known
                 .retain(|_, it| !matches!(it, Known::Included { last_tick } if *last_tick <= tip));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::hash::BuildHasher;
+
+    use super::*;
+
+    #[test]
+    fn commands_made_to_collide_in_one_pool_are_spread_out_in_another() {
+        let place = |pool: &Pool, hash: &Hash| pool.known.hasher().hash_one(hash) % 1_024;
+        let (region, agency, tick) = (RegionId(0), AgencyId(0), Tick(1));
+        let vary = |n| Commands { region, agency, client: ClientId(n), tick, list: Vec::new() };
+        let (theirs, ours) = (Pool::new(1), Pool::new(2));
+        let made = (0..).map(|n| vary(n).hash()).filter(|hash| place(&theirs, hash) == 0);
+        // By runs of 16, since neighbouring places are searched together.
+        let runs = BTreeSet::from_iter(made.take(200).map(|hash| place(&ours, &hash) / 16));
+        assert!(runs.len() > 48, "they fell in {} runs of 64", runs.len());
     }
 }

@@ -98,6 +98,12 @@ fn contacts_of(world: &World, me: ServerId) -> BTreeSet<ServerId> {
     servers.copied().filter(|server| *server != me).collect()
 }
 
+/// Apart from the nonces, which are published.
+fn salt_from(entropy: &[u8; 32]) -> u64 {
+    let key = blake3::derive_key("baton table salt, version 1", entropy);
+    u64::from_le_bytes(key.as_chunks().0[0])
+}
+
 impl Node {
     /// Reads the disk, and brings every replica back to where the log left it.
     pub fn start(config: Config, now: Now) -> Result<Self, ServerError> {
@@ -133,7 +139,7 @@ impl Node {
             key,
         };
         for region in regions {
-            let member = Member::new(world.clone(), rules.clone(), region, me);
+            let member = Member::new(world.clone(), rules.clone(), region, me, salt_from(&entropy));
             let pledges = pledges.remove(&region).unwrap_or_default();
             node.host(now, region, member.expect("we host the region"), pledges);
         }
