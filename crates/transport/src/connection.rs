@@ -39,8 +39,6 @@ pub enum Ending {
     Hoarding,
     #[error("a newer connection replaced it")]
     Replaced,
-    #[error("it is no longer wanted")]
-    Unwanted,
 }
 
 fn plainly(error: &rustls::Error) -> String {

@@ -22,7 +22,7 @@ use crate::{
     bounds,
     clock::steady,
     connection::{Connection, Ending, Phase},
-    dial::{Attempt, Dial},
+    dial::Dial,
     muffled::Muffled,
     tls::Tls,
 };
@@ -159,16 +159,6 @@ impl Endpoint {
     /// From its next connection on, what this server sends may wait a few milliseconds to be read.
     pub fn muffle(&mut self, server: ServerId) {
         self.muffled.servers.insert(server);
-    }
-
-    /// Undoes [`Self::keep_connected`]. A link that was up goes `Down`.
-    pub fn disconnect(&mut self, server: ServerId) {
-        if let Some(Dial { attempt: Attempt::Made(token), .. }) = self.dials.remove(&server) {
-            self.close(token, Ending::Unwanted);
-        }
-        if let Some(&token) = self.links.get(&Link::Server(server)) {
-            self.close(token, Ending::Unwanted);
-        }
     }
 
     /// Flushes, and then waits until there are events to append, the deadline has passed, or a

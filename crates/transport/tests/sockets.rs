@@ -43,10 +43,8 @@ fn a_client_is_known_by_its_agency_and_each_connection_is_new() {
         assert!(matches!(link, Link::Client { agency: AgencyId(2), .. }));
         server.endpoint.send(link, b"hello");
         until(&mut [&mut client, &mut server], |all| all[0].frames() == [b"hello"]);
-        client.endpoint.disconnect(ServerId(1));
-        until(&mut [&mut client, &mut server], |all| {
-            all[0].saw(&Down(S1)) && all[1].saw(&Down(link))
-        });
+        drop(client);
+        until(&mut [&mut server], |all| all[0].saw(&Down(link)));
         links.push(link);
     }
     assert_ne!(links[0], links[1]);

@@ -181,9 +181,7 @@ impl Endpoint {
     }
 
     fn lost(&mut self, server: ServerId, token: Token, ending: &Ending) {
-        if !matches!(ending, Ending::Unwanted) {
-            tracing::info!("lost the link to server {server}: {ending}");
-        }
+        tracing::info!("lost the link to server {server}: {ending}");
         let dial = self.dials.get_mut(&server).filter(|dial| dial.attempt == Attempt::Made(token));
         if let Some(dial) = dial {
             dial.reported = true;
