@@ -64,7 +64,8 @@ pub enum Response {
         current: Vec<RegionId>,
     },
     Status(Box<ServerStatus>),
-    /// Ends a `Follow` or an `Await`, or answers a `FindCheckpoint` or a `Chunk`. Another replica may do better.
+    /// Ends a `Follow` or an `Await`, or answers a `FindCheckpoint` or a `Chunk`.
+    /// Another replica may do better.
     Unavailable {
         region: RegionId,
         topic: Topic,

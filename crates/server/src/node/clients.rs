@@ -39,45 +39,44 @@ impl Node {
             },
             // Whoever asks too much loses these first, and keeps its commands and its ticks.
             _ if !self.budgets.allows_bulk(link, now) => return,
-            Request::FindCheckpoint { region, at_most } => {
-                match self.serving(region).and_then(|_| self.store.find_checkpoint(region, at_most))
-                {
-                    Ok(vouched) => Response::Checkpoint { region, proof: vouched.proof.clone() },
-                    Err(why) => Response::Unavailable { region, topic: Topic::Checkpoint, why },
-                }
-            }
-            Request::Chunk(request) => {
-                let region = request.region;
-                let chunk = self
-                    .serving(region)
-                    .and_then(|_| self.store.chunk(request).ok_or(Unavailable::CatchingUp));
-                chunk.map_or_else(
-                    |why| Response::Unavailable { region, topic: Topic::Checkpoint, why },
-                    Response::Chunk,
-                )
-            }
+            Request::FindCheckpoint { region, at_most } => self.find_checkpoint(region, at_most),
+            Request::Chunk(request) => self.chunk(request),
             Request::Locate { query, mut ids } => {
                 ids.truncate(LOCATE_IDS_MAX);
                 self.budgets.charge(link, now, Work::of(ids.len() * self.replicas.len() / 4, 0, 0));
-                let sightings = |id| {
-                    self.replicas
-                        .values()
-                        .filter_map(move |hosted| Some((id, hosted.replica.locate(id)?)))
-                };
-                let current =
-                    self.replicas.iter().filter(|(_, hosted)| hosted.replica.is_current(now));
-                let current = current.map(|(region, _)| *region).collect();
-                Response::Located {
-                    query,
-                    found: ids.into_iter().flat_map(sightings).collect(),
-                    current,
-                }
+                self.locate(now, query, &ids)
             }
             Request::Status => Response::Status(Box::new(self.status())),
         };
         let frame = encode(&response);
         self.budgets.charge(link, now, Work::of(5, frame.len(), 0));
         out.send(link, &frame);
+    }
+
+    fn find_checkpoint(&self, region: RegionId, at_most: Tick) -> Response {
+        match self.serving(region).and_then(|_| self.store.find_checkpoint(region, at_most)) {
+            Ok(vouched) => Response::Checkpoint { region, proof: vouched.proof.clone() },
+            Err(why) => Response::Unavailable { region, topic: Topic::Checkpoint, why },
+        }
+    }
+
+    fn chunk(&self, request: ChunkRequest) -> Response {
+        let region = request.region;
+        let read = |_| self.store.chunk(request).ok_or(Unavailable::CatchingUp);
+        match self.serving(region).and_then(read) {
+            Ok(chunk) => Response::Chunk(chunk),
+            Err(why) => Response::Unavailable { region, topic: Topic::Checkpoint, why },
+        }
+    }
+
+    fn locate(&self, now: Moment, query: u64, ids: &[EntityId]) -> Response {
+        let replicas = || self.replicas.values().map(|hosted| &hosted.replica);
+        let sightings = |&id| replicas().filter_map(move |replica| Some((id, replica.locate(id)?)));
+        Response::Located {
+            query,
+            found: ids.iter().flat_map(sightings).collect(),
+            current: replicas().filter(|it| it.is_current(now)).map(Replica::region).collect(),
+        }
     }
 
     /// The replica of a region, if it has caught up and so may answer.
