@@ -37,17 +37,12 @@ fn entities(region: RegionId, _: Rect) -> Vec<Entity> {
     let heading = 1 - 2 * i32::from(region.0);
     let entity = |n: i32| {
         let at = Point { x: Fixture::REGION_SIDE_MM - heading * (500 + n * 3_000), y: 50_000 };
+        let kind = if n == 3 { Kind::Person } else { Kind::Vehicle };
         Entity {
-            id: EntityId(0),
-            kind: if n == 3 { Kind::Person } else { Kind::Vehicle },
-            agency: AgencyId(3),
-            born: Tick(0),
-            hops: 0,
             speed: 30_000,
             plan: Plan::Coast(Velocity { x: heading, y: 0 }),
             motion: Motion { until: Tick(1), ..Motion::still(at, Tick(0)) },
-            status: Status::Free,
-            attributes: Attributes::default(),
+            ..Entity::still(kind, AgencyId(3), at)
         }
     };
     (0..4).map(entity).collect()

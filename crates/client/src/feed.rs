@@ -13,13 +13,13 @@ mod lag;
 mod region;
 mod source;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use baton_protocol::*;
 use front::Front;
 use region::Feed;
 
-use crate::{News, Ticket, VerifiedBlock, servers::Servers, snapshot::Part, update::Updates};
+use crate::{Ticket, servers::Servers, snapshot::Part};
 
 /// Who reads a region. Each has at most one place in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,44 +69,20 @@ impl Feeds {
     }
 
     pub fn remove(&mut self, region: RegionId, owner: Owner) {
-        if let Some(feed) = self.feeds.get_mut(&region) {
+        if let Some(feed) = self.of(region) {
             feed.remove(owner);
         }
     }
 
     pub fn pause(&mut self, region: RegionId, owner: Owner, paused: bool) {
-        if let Some(feed) = self.feeds.get_mut(&region) {
+        if let Some(feed) = self.of(region) {
             feed.pause(owner, paused);
         }
     }
 
-    /// The block, if it is good, and the readers for which it is the next.
-    pub fn on_block(
-        &mut self,
-        now: Now,
-        server: ServerId,
-        block: CertifiedBlock,
-        servers: &mut Servers,
-        updates: &mut Updates,
-    ) -> Option<(Arc<VerifiedBlock>, Vec<Owner>)> {
-        let feed = self.feeds.get_mut(&block.header().region)?;
-        if let Some(evidence) = feed.check_for_fork(now, server, &block.commit, servers) {
-            updates.push(now, News::Fork(evidence));
-        }
-        feed.on_block(now, server, block, servers)
-    }
-
-    /// The readers that this ends, each with the oldest tick that can still be had.
-    pub fn on_unavailable(
-        &mut self,
-        now: Now,
-        server: ServerId,
-        region: RegionId,
-        why: Unavailable,
-        servers: &mut Servers,
-    ) -> Vec<(Owner, Tick)> {
-        let feed = self.feeds.get_mut(&region);
-        feed.map_or_else(Vec::new, |feed| feed.on_unavailable(now, server, why, servers))
+    /// `None` if nobody has ever read the region.
+    pub fn of(&mut self, region: RegionId) -> Option<&mut Feed> {
+        self.feeds.get_mut(&region)
     }
 
     pub fn step(&mut self, now: Now, servers: &mut Servers) -> Moment {

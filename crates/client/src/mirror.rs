@@ -203,20 +203,8 @@ mod tests {
 
     #[test]
     fn a_refusal_of_what_has_come_back_leaves_the_live_copy_standing() {
-        let motion = Motion::still(Point::default(), Tick(0));
-        let (id, to) = (EntityId(0), RegionId(1));
-        let entity = Entity {
-            id,
-            kind: Kind::Vehicle,
-            agency: AgencyId(0),
-            born: Tick(0),
-            hops: 0,
-            speed: 0,
-            plan: Plan::Stop,
-            motion,
-            status: Status::Free,
-            attributes: Attributes::default(),
-        };
+        let entity = Entity::still(Kind::Vehicle, AgencyId(0), Point::default());
+        let (id, to, motion) = (EntityId(0), RegionId(1), entity.motion);
         let Fixture { world, mut genesis, .. } =
             Fixture::with(2, 1, 1, |_, _| vec![entity.clone()], |_| {});
         let genesis = VerifiedCheckpoint::genesis(&world, RegionId(0), genesis.remove(0)).unwrap();

@@ -282,8 +282,8 @@ impl Session {
                 self.fetches.on_unavailable(server, region, why);
             }
             Response::Unavailable { region, topic: Topic::Blocks, why } => {
-                for (owner, oldest) in self.feeds.on_unavailable(now, server, region, why, servers)
-                {
+                let Some(feed) = self.feeds.of(region) else { return };
+                for (owner, oldest) in feed.on_unavailable(now, server, why, servers) {
                     self.on_trimmed(now, owner, region, oldest);
                 }
             }
@@ -292,9 +292,11 @@ impl Session {
 
     fn on_block(&mut self, now: Now, server: ServerId, block: CertifiedBlock) {
         let Self { servers, feeds, updates, .. } = self;
-        let Some((block, owners)) = feeds.on_block(now, server, block, servers, updates) else {
-            return;
-        };
+        let Some(feed) = feeds.of(block.header().region) else { return };
+        if let Some(evidence) = feed.check_for_fork(now, server, &block.commit, servers) {
+            updates.push(now, News::Fork(evidence));
+        }
+        let Some((block, owners)) = feed.on_block(now, server, block, servers) else { return };
         // The caller gets a block before the answers that are in it.
         for owner in &owners {
             match *owner {

@@ -41,7 +41,7 @@ struct Excuse {
     oldest: Tick,
 }
 
-pub(super) struct Feed {
+pub(crate) struct Feed {
     region: RegionId,
     /// In order of arrival.
     readers: Vec<Reader>,
@@ -127,6 +127,7 @@ impl Feed {
         None
     }
 
+    /// The block, if it is good, and the readers for which it is the next.
     pub fn on_block(
         &mut self,
         now: Now,
@@ -197,6 +198,7 @@ impl Feed {
         unplaced.for_each(|reader| reader.position = position);
     }
 
+    /// The readers that this ends, each with the oldest tick that can still be had.
     pub fn on_unavailable(
         &mut self,
         now: Now,

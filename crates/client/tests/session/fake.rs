@@ -23,18 +23,7 @@ pub const COMMIT_MS: u64 = 4;
 /// A vehicle of ours at `x_m` metres east, and as far north as the middle of the first row.
 pub fn vehicle(x_m: i32, speed_mps: u32, plan: Plan) -> Entity {
     let motion = Motion { until: Tick(1), ..Motion::still(at(x_m), Tick(0)) };
-    Entity {
-        id: EntityId(0),
-        kind: Kind::Vehicle,
-        agency: US,
-        born: Tick(0),
-        hops: 0,
-        speed: speed_mps * 1_000,
-        plan,
-        motion,
-        status: Status::Free,
-        attributes: Attributes::default(),
-    }
+    Entity { speed: speed_mps * 1_000, plan, motion, ..Entity::still(Kind::Vehicle, US, at(x_m)) }
 }
 
 pub fn at(x_m: i32) -> Point {
