@@ -29,6 +29,8 @@ pub struct Passed {
     pub digest: Hash,
     pub tally: Tally,
     pub recovery: Duration,
+    /// Nothing reached a border until it was made to, so no fault met a handoff.
+    pub was_idle: bool,
 }
 
 struct Simulation {
@@ -184,6 +186,7 @@ impl Simulation {
             tally += &server.tally;
             tally += &server.paths();
         }
-        Ok(Passed { digest: Hash(*self.digest.finalize().as_bytes()), tally, recovery })
+        let digest = Hash(*self.digest.finalize().as_bytes());
+        Ok(Passed { digest, tally, recovery, was_idle: self.has_forced_a_crossing })
     }
 }

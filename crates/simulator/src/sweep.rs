@@ -26,6 +26,8 @@ thread_local!(static RUNNING: OnceCell<(u64, mpsc::Sender<Report>)> = const { On
 #[derive(Debug, Default)]
 pub struct Summary {
     pub passed: u64,
+    /// Those that passed with no crossing but a forced one. Chance makes about one in 1,000,000.
+    pub idle: Vec<u64>,
     pub failures: BTreeMap<u64, Failure>,
     /// Of all the seeds that passed, in any order.
     pub digest: Hash,
@@ -92,6 +94,7 @@ pub fn sweep(
 impl Summary {
     fn add(&mut self, seed: u64, passed: &Passed) {
         self.passed += 1;
+        self.idle.extend(passed.was_idle.then_some(seed));
         self.digest.0.iter_mut().zip(passed.digest.0).for_each(|(byte, other)| *byte ^= other);
         self.tally += &passed.tally;
         self.slowest_recovery = self.slowest_recovery.max((passed.recovery, seed));

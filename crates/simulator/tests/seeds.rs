@@ -27,6 +27,7 @@ fn pass(seeds: impl IntoIterator<Item = u64>) -> Summary {
 fn the_first_seeds_pass_and_meet_every_fault() {
     let summary = pass(0..300);
     assert_eq!(summary.passed, 300);
+    assert!(summary.idle.is_empty(), "no fault met a handoff in seeds {:?}", summary.idle);
     for (name, count) in summary.tally.counts() {
         let is_drawn = name.starts_with("fault.") || name.starts_with("plot.");
         assert!(count > 0 || !is_drawn, "{name} never happened");
