@@ -367,7 +367,7 @@
 ## A seed in which nothing crossed
 
 - **Found** by seed 5139656, which failed as idle. Nothing was wrong with the system: by chance nobody went near a border.
-- **Fix.** An idle run still fails. But such a world is now told to drive an entity abroad, and is not healthy until that is released (`00f7de6`).
+- **Fix.** Such a world is now told to drive an entity abroad, and is not healthy until that is released (`00f7de6`). None of the first 300 seeds may need that (`fe9f3cb`).
 
 ## A stray file stopped a server from starting
 

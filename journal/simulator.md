@@ -79,6 +79,17 @@ Each was reviewed by someone who had not written it.
 - **A client may allege a fork if one comes** (`4761f8e`). Stricter than `b872288`, but **not as strict as the test before that**: the fork
   nearly always comes, and then bore out any earlier false alarm. A client made to allege one at the first block passed all 25 forks of seeds 0..500.
   Since `3fb49da` honest servers must already have precommitted two blocks at one height, and it fails all 25. In 321 forks, none came without that.
+- **An idle world is made to cross a border** (`00f7de6`, seed 5139656). It hides no broken promise, but was **not as strict**: one crossing after the
+  healing met the demand that a run not be idle. With rules made to leave every plan but `Goto` standing, 56 of seeds 0..300 failed before it, and none after.
+  Since `fe9f3cb` the test of those seeds fails if any needs forcing, as 65 then do. That steers no seed. A long sweep still passes an idle one.
+
+A second reader held these against `c6a57eb`, and found no other check loosened in the simulator, the audit, the commands' tests or the scenarios.
+
+- `3a31552` is **stricter**, though not loss by loss. In seeds 0..1000 it spares 333 losses in 10 seeds, where the old rule spared 4,859 in 118. Of the 333, 176 fall where the old rule spared none.
+- `3fb49da`, `bcfe802` and `c50a62f` are **stricter**: each only narrows an excuse.
+- `524e36c` is **as strict**. It moves only exported places, which no verdict reads. An export now shows even a stray entity inside its region; the audit still finds it `Astray`.
+- `7edb2dd` is **as strict**, by reading. It skips only cases that differ in mended signatures, in steps with no receiver, or in bytes that do not decode.
+  That holds while a server reads nothing past its first such byte, which the penalty for one ensures.
 
 ## Planted bugs
 
