@@ -375,3 +375,23 @@
 - **Cause.** A file named `log-00000` was taken for segment 0, which was then read as `log-00000000`. That was not there, which counts as a failed disk.
 - **Fix.** Only the true spelling names a segment or a checkpoint (`b9384f4`).
 - **Test.** `a_stray_file_whose_name_is_nearly_a_segments_is_ignored`.
+
+## A watch said that entities were gone, and they had only crossed a border
+
+- **Found** by the independent check, seeds 101 and 102: 61 at once, in a watch that began while a region was down. They came back when it had loaded.
+- **Cause.** A source kept showing a settled release only if the destination's sheet was there to be waited for. One that was still loading counted as outside the watch.
+- **Fix.** It is waited for too. That was half of it: seven of the next eleven seeds failed, because a region that joins late does not show whom it has
+  already passed on. So while a region is stale, an entity is gone only if it was seen to retire or to leave (`d5c7837`). Each half came with a test that failed without it.
+  The map and GeoJSON, which keep no table, can still leave such an entity out until no region is stale.
+
+## An export put a crossing entity outside its owner
+
+- **Found** by the same two seeds, in 2.5% of the rows. Snapshots show it at the border, and the export showed it up to a tick's travel beyond.
+- **Fix.** The export does as snapshots do (`524e36c`).
+
+## Ticks were gone before their time
+
+- **Found** by the independent check, seed 121. Three servers of one group lost their disks within four seconds, and the first two were voting again before the third.
+  Reads of ticks that were nine to fifteen seconds old were then told `Trimmed`. The error was explicit, and the world lost nothing.
+- **Cause.** An empty disk starts from the newest checkpoint, and fetches nothing older. A quorum's word that the past is gone is final, though the fourth had lost nothing.
+- **Not fixed.** The documents promised too much, and now state the limit (`5c8001a`). A cure would have a server fetch `keep_ticks` of history once it votes again.

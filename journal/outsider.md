@@ -98,3 +98,58 @@ Seed 32 **failed** as 28 had (100.82 m, against the judge's 99.80), and likewise
 
 The client's mend is `3224cc9`, and the judge's `0b7baf5`. The judge's was read by someone other than its author, and is as strict: it is the same test, with the vehicle where it really is.
 `region.md` has a `Free` entity inside its region only after the wakes. One distance judges both a rejection and a boarding, so whatever it now allows of the one, it forbids of the other.
+
+## Once more, and stricter
+
+By someone who had written none of Baton, nor of this check. The source was read only to find the cause of a breach.
+
+**Listed afresh**, before reading the check, from the design, the README, `docs/` and `proto/`:
+
+- P1 to P6 and H1 to H6. Snapshots are exact under any filter. Ticks are kept for `keep_ticks`, and none is voted on before it is due.
+- Whatever is due wakes. The held are released oldest first, and can be commanded. Each answer is the first line of `region.md` that fits.
+- Commands apply once and in order, and fail only for good. The gateway's acknowledgement is a certificate, and so are a find's handoffs.
+- A watch's table is whole, keeps its velocities, names what is stale, never loses one who crosses, and resumes on any gateway.
+- Servers catch up before they answer, rejoin after losing a disk, and need no operator. More than f lost disks halt a group,
+  and trusting one of f+1 loses nothing. Liars lose the lead, cannot inflate a status, and cannot frame anyone. Strangers get nothing.
+- A recorder outlasts outages, and its audit and export agree with what clients saw.
+
+**What the check lacked.** All of this is now in it, with eleven more doctorings.
+
+| | |
+| --- | --- |
+| checks that could not fail | The gateway's certificate: only bulk commands were sent, whose answers have none. A watch's places: compared only in the tick that sent them, so a missed turn passed. Any `Trimmed` or `NotFound` from a read. Any "try again". A read or a commit beyond the final history was skipped. A gateway that never answered again passed |
+| not checked | Events that are left out: a turn, a retry, the release of the held. P5 across a split. Any progress while a lie lasts. Voting again after a power loss. Early ticks. Filters, GeoJSON, status, recordings |
+| faults never drawn | Lies with lost disks, kills, pauses or delay. Two lies at once, or one of over 5 s. Mishaps that overlap. An absence longer than `keep_ticks`. A kill while starting or rejoining. f+1 lost disks. SIGTERM. A gateway's restart. A checkpoint of two chunks |
+
+**The runs**, each with `--duration 45`, on eight or ten shared cores of a machine whose load average was 30 to 115 on 32.
+The check grew meanwhile: seeds 101 to 113 had drafts of `73b35e1`. Every third seed has f = 2.
+
+| servers at | seeds | result |
+| --- | --- | --- |
+| `c6a57eb`, and the old check | 100 | all 41 promises held |
+| `c6a57eb` | 101, 102 | **failed**: R3 and G3 |
+| with the export mended, and half of the watch | 103, 107, 109 | all 53 held |
+| | 105, 106, 108, 110, 112, 113 | **failed**: G3. Seed 106 also showed a mistake of the judge's |
+| | 111 | **failed**: L3, in 800 of 7,058 cases, and G3 |
+| | 104 | void: the shell that started it ended, and hung up on a paused server. It does the same to a paused `sleep` |
+| `1a21f74`, with both mended | 114 to 120 | void: the machine's disk was full |
+| | 121 | **failed**: P5, five reads were told `Trimmed` too soon |
+| | 122, 123, 124 | all held |
+| `5c8001a` | 1 (the test), 130 to 137 | all held, and all 30 doctorings of seed 1 were caught |
+| `5374efd` | 142 to 148 | all held |
+
+The export, the watch and the trimming are in [`bugs.md`](bugs.md). No entity was duplicated or lost, and no acknowledged command.
+
+**Seed 111 was most likely short of CPU**, and stands as a failure. Two agencies lied at f = 2, one with a flood, beside another whole run on
+the same eight cores. Every region fell 3 to 15 s behind at once, and the commanders' own threads managed only 60% of their turns. It healed when the lies
+ended. To tell the cause, the same faults were played once alone, on ten cores that others kept busy: no region was over 1.6 s behind, and L3 held.
+`limits.md` says that a flood slows a server that is short of CPU. Neither the bound nor the flood was changed. A run now says how long its threads waited for a core.
+
+**Three changes to the judge came after a failure, and nobody else has read them yet.**
+
+- **Seed 106.** A rider that was crossing to a stale region was excused only if its vehicle's row was too. It now goes by the rider's own `to`, which is
+  also checked. That record passes this check, and still fails G3.
+- **With the watch's mend.** A row may be out of date while some region is stale, if its entity has gone on to a stale or unwatched region. The gateway cannot
+  know which. The old check excused every entity of a stale region, and every ghost while any region was stale.
+- **Seed 121.** Ticks may be gone before `keep_ticks` if 2f+1 of that group have just lost their disks. For a stream that is looser than before, by just the
+  limit that the documents now state. For other reads, any `Trimmed` used to pass.
