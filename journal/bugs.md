@@ -395,3 +395,13 @@
   Reads of ticks that were nine to fifteen seconds old were then told `Trimmed`. The error was explicit, and the world lost nothing.
 - **Cause.** An empty disk starts from the newest checkpoint, and fetches nothing older. A quorum's word that the past is gone is final, though the fourth had lost nothing.
 - **Not fixed.** The documents promised too much, and now state the limit (`5c8001a`). A cure would have a server fetch `keep_ticks` of history once it votes again.
+
+## An agency could make its commands collide in the pool's table
+
+- **Found** by reading as an attacker; no run has shown it. The table was laid out by a public function of each list's hash, which its agency can vary at will.
+  One core made 41,000 hashes for the same 64 places in 6 s, which is about as fast as blocks can take them.
+- **Cost**, of the table alone with 40,000 such keys, on a busy machine: 3.3 ms for the 1,024 look-ups of one `Want`, where it should be 0.004 and is charged 0.03.
+  And since `24cb2ad` each commit looks up all that waits: 34 ms for 8,192, where it should be 0.06.
+- **Fix.** The table is salted with a secret of the server's (`d6ea96c`). The same keys then take 0.008 and 0.2 ms.
+  Seeding the old function does not do it (3.5 and 31 ms): its seed only moves the heap as a whole.
+- **Test.** `commands_made_to_collide_in_one_pool_are_spread_out_in_another`.

@@ -1,7 +1,7 @@
 //! When each step for a tick may happen.
 //!
 //! A group agrees on a tick *ahead* of its time, and each replica holds back its precommit until the
-//! tick is due. So no tick is ever committed early, and executing it and all three syncs are over
+//! tick is due. So no tick is ever committed early, and executing it and both syncs are over
 //! before anyone is waiting for it.
 //!
 //! ```text
