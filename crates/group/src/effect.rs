@@ -79,6 +79,8 @@ pub enum Path {
     InputRelayed,
     StreamResent,
     BlocksFetched,
+    /// Blocks that the disk lacked were fetched for clients.
+    PastFetched,
     CheckpointInstalled,
     CheckpointRejected,
     VotesForgotten,

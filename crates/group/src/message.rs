@@ -51,6 +51,13 @@ pub enum Message {
     Chunk(Chunk),
 
     Evidence(Evidence),
+
+    /// For the history that a disk lacks. The server answers, since a replica needs none of it.
+    FetchPast {
+        below: Height,
+    },
+    /// Newest first.
+    Past(Vec<CertifiedBlock>),
 }
 
 impl Message {
@@ -66,7 +73,14 @@ impl Message {
 
     /// Whether answering may cost far more than asking.
     pub fn asks_for_bulk(&self) -> bool {
-        matches!(self, Self::Want(_) | Self::Nudge(_) | Self::Fetch { .. } | Self::FetchChunk(_))
+        matches!(
+            self,
+            Self::Want(_)
+                | Self::Nudge(_)
+                | Self::Fetch { .. }
+                | Self::FetchChunk(_)
+                | Self::FetchPast { .. }
+        )
     }
 }
 

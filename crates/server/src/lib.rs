@@ -3,6 +3,7 @@
 //! The node meets the world only through values, an [`Outlet`](baton_protocol::Outlet) and a
 //! [`Disk`], so the seeded simulator runs the very same code.
 
+mod backfill;
 mod budget;
 mod disk;
 mod error;

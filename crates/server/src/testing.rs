@@ -122,6 +122,15 @@ impl<M: Machine> Huddle<M> {
 
     /// `tap` sees each frame that is sent, with its sender. It is all that becomes of a client's.
     pub fn run_for(&mut self, time: Duration, mut tap: impl FnMut(ServerId, Link, &Bytes)) {
+        self.run_altering(time, |from, to, frame| tap(from, to, frame));
+    }
+
+    /// The same, with a tap that may change what is delivered.
+    pub fn run_altering(
+        &mut self,
+        time: Duration,
+        mut tap: impl FnMut(ServerId, Link, &mut Bytes),
+    ) {
         let end = self.now + time;
         while self.now < end {
             let mut next = end;
@@ -133,8 +142,8 @@ impl<M: Machine> Huddle<M> {
                 }
             }
             for from in self.world.server_ids() {
-                for (link, frame) in mem::take(&mut self.sent[from.index()].0) {
-                    tap(from, link, &frame);
+                for (link, mut frame) in mem::take(&mut self.sent[from.index()].0) {
+                    tap(from, link, &mut frame);
                     if let Link::Server(to) = link {
                         self.deliver(to, LinkEvent::Frame(Link::Server(from), frame));
                         next = self.now;

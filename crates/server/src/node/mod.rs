@@ -5,6 +5,7 @@
 //! Frames come in through `peers` and `clients`, and reach the replicas through `turns`.
 
 mod clients;
+mod past;
 mod peers;
 mod postdated;
 mod serials;
@@ -24,6 +25,7 @@ use serials::Serials;
 
 use crate::{
     Disk, Job, Machine, ServerError,
+    backfill::Backfill,
     budget::Budgets,
     followers::Followers,
     post::Post,
@@ -63,6 +65,7 @@ pub struct Node {
     peers: Peers,
     post: Post,
     followers: Followers,
+    backfill: Backfill,
     postdated: Postdated,
     budgets: Budgets,
     effects: Vec<Effect>,
@@ -123,6 +126,7 @@ impl Node {
             peers: Peers::new(world.mates_of(me)),
             post: Post::default(),
             followers: Followers::default(),
+            backfill: Backfill::default(),
             postdated: Postdated::default(),
             budgets: Budgets::default(),
             effects: Vec::new(),
@@ -242,7 +246,8 @@ impl Machine for Node {
         let alarm = self.take_turns(now.steady, out).min(self.postdated.next_due());
         let tip = |region| self.replicas[&region].replica.tip().map_or(Tick(0), |tip| tip.tick);
         let spurt = self.followers.advance(now.steady, tip, &self.store, &mut self.budgets, out);
-        self.needed = alarm.min(spurt).min(self.next_pulse);
+        self.ask_for_past(now.steady, out);
+        self.needed = alarm.min(spurt).min(self.backfill.alarm()).min(self.next_pulse);
         if must_flush || !self.unsealed.is_empty() {
             // One more look at the sockets first: what needs no sync leaves before it, and votes
             // that have come meanwhile share it.

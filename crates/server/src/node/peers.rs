@@ -62,6 +62,9 @@ impl Node {
         if !affordable {
             return Ok(());
         }
+        let Some(message) = self.on_past_message(now, (region, from), message, out)? else {
+            return Ok(());
+        };
         let height = |node: &Self| {
             node.replicas.get(&region).and_then(|hosted| hosted.replica.tip()).map(|tip| tip.height)
         };

@@ -19,6 +19,8 @@ pub(super) enum Entry<R = Record> {
     Evidence(Evidence, Vec<ServerId>),
     /// The damage before this place was seen, and every replica forgot its votes because of it.
     DamageSeen(Place),
+    /// A block that this server never executed, kept only for clients.
+    Past(CertifiedBlock),
 }
 
 /// One proof is kept for each set of culprits and kind of offence, and for each forked region.
@@ -65,6 +67,7 @@ impl Index {
             Entry::DamageSeen(place) => {
                 self.damage_seen.insert(place);
             }
+            Entry::Past(block) => self.note_past(&block, extent),
         }
         Ok(())
     }
@@ -79,13 +82,28 @@ impl Index {
             }
             pledge => pledge.pledged_height(),
         };
+        self.note_height(region, height.unwrap_or_default(), extent);
+    }
+
+    pub fn note_past(&mut self, block: &CertifiedBlock, extent: Extent) {
+        let Header { region, height, .. } = **block.header();
+        self.shelves.entry(region).and_modify(|shelf| shelf.add_block(&block.commit, extent));
+        self.note_height(region, height, extent);
+    }
+
+    fn note_height(&mut self, region: RegionId, height: Height, extent: Extent) {
         let highest =
             self.segments.entry(extent.place.segment).or_default().entry(region).or_default();
-        *highest = height.unwrap_or_default().max(*highest);
+        *highest = height.max(*highest);
+    }
+
+    pub fn note_coming(&mut self, region: RegionId, height: Height) {
+        self.shelves.entry(region).and_modify(|shelf| _ = shelf.coming.insert(height));
     }
 
     pub fn note_written(&mut self, region: RegionId, height: Height) {
         if let Some(shelf) = self.shelves.get_mut(&region) {
+            shelf.coming.remove(&height);
             shelf.written.insert(height);
         }
     }

@@ -26,6 +26,7 @@ use index::{Entry, Index};
 pub use jobs::Job;
 use jobs::{Done, Results, Task};
 use log::{Log, Place, segment_name, segment_number};
+pub(crate) use shelf::Gap;
 use shelf::checkpoint_named;
 use trimming::NextSegment;
 
@@ -100,6 +101,11 @@ impl Store {
         self.index.note_record(region, record, extent);
     }
 
+    pub fn append_past(&mut self, block: CertifiedBlock) {
+        let extent = self.log.append(&Entry::<&Record>::Past(block.clone()));
+        self.index.note_past(&block, extent);
+    }
+
     /// Returns whether it is the first proof of this offence.
     pub fn add_evidence(&mut self, evidence: Evidence, servers: Vec<ServerId>) -> bool {
         let offence = index::offence(&evidence, servers.clone());
@@ -132,6 +138,7 @@ impl Store {
     }
 
     pub fn capture(&mut self, capture: Arc<Capture>) {
+        self.index.note_coming(capture.region(), capture.height());
         self.tasks.push_back(Task::Capture(capture));
     }
 
@@ -141,6 +148,7 @@ impl Store {
             .shelves
             .entry(region)
             .and_modify(|shelf| proof.iter().for_each(|proof| shelf.vouch(proof)));
+        self.index.note_coming(region, height);
         self.tasks.push_back(Task::Keep { region, height, bytes });
     }
 

@@ -1,14 +1,15 @@
 //! Reading blocks and checkpoints back: for a start, for mates and for clients.
 
+use std::ops::Bound;
+
 use baton_group::{Decided, History, Record};
 use baton_protocol::*;
-use bytes::Bytes;
 
 use super::{
     Store,
     index::Entry,
     jobs::Task,
-    shelf::{Vouched, checkpoint_name},
+    shelf::{Gap, Shelf, Vouched, checkpoint_name},
 };
 
 /// A read from the log takes about as long to begin as to go through this much.
@@ -36,27 +37,44 @@ impl Store {
         at_most: Tick,
     ) -> Result<&Vouched, Unavailable> {
         let shelf = self.index.shelves.get(&region).ok_or(Unavailable::NotHosted)?;
-        let oldest = shelf.checkpoints().last().ok_or(Unavailable::CatchingUp)?.id.tick;
-        shelf
-            .checkpoints()
-            .find(|vouched| vouched.id.tick <= at_most)
-            .ok_or(Unavailable::Trimmed { oldest })
+        let found = shelf.checkpoints().find(|vouched| vouched.id.tick <= at_most);
+        let oldest = || shelf.checkpoints().last().map(|oldest| oldest.id.tick);
+        found.ok_or_else(|| self.excuse(shelf, at_most, oldest()))
     }
 
     /// The block that holds a tick which the replica has passed.
     pub fn block_at(&self, region: RegionId, tick: Tick) -> Result<CertifiedBlock, Unavailable> {
-        let trimmed = |oldest: Option<Tick>| {
-            oldest.map_or(Unavailable::CatchingUp, |oldest| Unavailable::Trimmed { oldest })
-        };
-        let height = self
-            .index
-            .shelves
-            .get(&region)
-            .ok_or(Unavailable::NotHosted)?
-            .height_at(tick)
-            .map_err(trimmed)?;
-        let (decided, changes) = self.read_block(region, height).ok_or(Unavailable::CatchingUp)?;
-        Ok(CertifiedBlock { commit: decided.commit, changes })
+        let shelf = self.index.shelves.get(&region).ok_or(Unavailable::NotHosted)?;
+        let height = shelf.height_at(tick).map_err(|oldest| self.excuse(shelf, tick, oldest))?;
+        self.block(region, height).ok_or(Unavailable::CatchingUp)
+    }
+
+    /// A client gives up on a quorum's word that a tick is gone. So while a mate should still have
+    /// it, we say only that we lack it.
+    fn excuse(&self, shelf: &Shelf, tick: Tick, oldest: Option<Tick>) -> Unavailable {
+        let oldest = oldest.filter(|_| !shelf.owes(tick, self.world.limits.keep_ticks));
+        oldest.map_or(Unavailable::CatchingUp, |oldest| Unavailable::Trimmed { oldest })
+    }
+
+    pub fn block(&self, region: RegionId, height: Height) -> Option<CertifiedBlock> {
+        match self.read_entry(region, height)? {
+            Entry::Replica(_, Record::Commit { decided, changes }) => {
+                Some(CertifiedBlock { commit: decided.commit, changes })
+            }
+            Entry::Past(block) => Some(block),
+            _ => None,
+        }
+    }
+
+    pub fn gaps_after(&self, region: Bound<RegionId>) -> impl Iterator<Item = (RegionId, Gap)> {
+        let shelves = self.index.shelves.range((region, Bound::Unbounded));
+        shelves
+            .filter_map(|(region, shelf)| Some((*region, shelf.gap(self.world.limits.keep_ticks)?)))
+    }
+
+    /// The hash of the next block to fetch.
+    pub fn missing_parent(&self, region: RegionId) -> Option<Hash> {
+        Some(self.index.shelves.get(&region)?.missing_parent(self.world.limits.keep_ticks)?.1)
     }
 
     /// The bytes of blocks read back so far, and some more for each read, to charge whoever asked.
@@ -64,19 +82,19 @@ impl Store {
         self.reads.get()
     }
 
-    fn read_block(&self, region: RegionId, height: Height) -> Option<(Decided, Bytes)> {
+    fn read_entry(&self, region: RegionId, height: Height) -> Option<Entry> {
         let extent = *self.index.shelves.get(&region)?.blocks.get(&height)?;
         self.reads.update(|reads| reads + extent.len + READ_OVERHEAD_BYTES);
-        match self.log.read(extent)? {
-            Entry::Replica(_, Record::Commit { decided, changes }) => Some((decided, changes)),
-            _ => None,
-        }
+        self.log.read(extent)
     }
 }
 
 impl History for Store {
     fn decided(&self, region: RegionId, height: Height) -> Option<Decided> {
-        self.read_block(region, height).map(|(decided, _)| decided)
+        match self.read_entry(region, height)? {
+            Entry::Replica(_, Record::Commit { decided, .. }) => Some(decided),
+            _ => None,
+        }
     }
 
     fn height_at(&self, region: RegionId, tick: Tick) -> Option<Height> {

@@ -1,0 +1,55 @@
+//! The messages of the backfill, which pass between stores and concern no replica.
+
+use baton_group::{Envelope, Message, Path};
+use baton_protocol::*;
+
+use super::Node;
+use crate::{backfill::blocks_below, budget::Work};
+
+impl Node {
+    pub(super) fn ask_for_past(&mut self, now: Moment, out: &mut dyn Outlet) {
+        let votes = |region| self.replicas[&region].replica.standing() == Standing::Voting;
+        if let Some((mate, envelope)) =
+            self.backfill.ask(now, (&self.world, self.me), &self.store, votes)
+        {
+            self.post.add([mate].into_iter(), &envelope, out);
+        }
+    }
+
+    /// Hands back a message that is for the replica.
+    pub(super) fn on_past_message(
+        &mut self,
+        now: Moment,
+        sender @ (region, from): (RegionId, ServerId),
+        message: Message,
+        out: &mut dyn Outlet,
+    ) -> Result<Option<Message>, ProofError> {
+        match message {
+            Message::FetchPast { below } => {
+                if !self.replicas.contains_key(&region)
+                    || self.world.seat_of(region, from).is_none()
+                {
+                    return Err(ProofError::Stranger);
+                }
+                let reads = self.store.reads();
+                let answer = Envelope { region, message: blocks_below(&self.store, region, below) };
+                let sent = self.post.add([from].into_iter(), &answer, out);
+                let work = Work::of(0, 2 * sent + self.store.reads() - reads, 0);
+                self.budgets.charge(Link::Server(from), now, work);
+            }
+            Message::Past(blocks) => {
+                let Self { backfill, store, verifier, .. } = self;
+                if backfill.on_blocks(now, sender, blocks, store, verifier)? > 0 {
+                    *self.paths.entry(Path::PastFetched).or_default() += 1;
+                }
+            }
+            message => {
+                if let Message::Chunk(chunk) = &message {
+                    self.backfill.on_chunk(now, from, chunk, &mut self.store);
+                }
+                return Ok(Some(message));
+            }
+        }
+        Ok(None)
+    }
+}
