@@ -394,7 +394,11 @@
 - **Found** by the independent check, seed 121. Three servers of one group lost their disks within four seconds, and the first two were voting again before the third.
   Reads of ticks that were nine to fifteen seconds old were then told `Trimmed`. The error was explicit, and the world lost nothing.
 - **Cause.** An empty disk starts from the newest checkpoint, and fetches nothing older. A quorum's word that the past is gone is final, though the fourth had lost nothing.
-- **Not fixed.** The documents promised too much, and now state the limit (`5c8001a`). A cure would have a server fetch `keep_ticks` of history once it votes again.
+- **A wrong turn.** The documents and the check were first changed to allow it (`5c8001a`). That made a failed test pass by loosening it, and is undone.
+- **Fix.** A server that votes again fetches the blocks and checkpoints of the last `keep_ticks` from its mates (`server/src/backfill.rs`), and until then
+  says that it lacks them, not that they are gone. Starting from an old checkpoint instead would have needed no new messages, but two minutes of
+  ticks to execute before it could vote.
+- **Tests.** `crates/server/tests/history.rs`.
 
 ## An agency could make its commands collide in the pool's table
 

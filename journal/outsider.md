@@ -151,5 +151,4 @@ ended. To tell the cause, the same faults were played once alone, on ten cores t
   also checked. That record passes this check, and still fails G3.
 - **With the watch's mend.** A row may be out of date while some region is stale, if its entity has gone on to a stale or unwatched region. The gateway cannot
   know which. The old check excused every entity of a stale region, and every ghost while any region was stale.
-- **Seed 121.** Ticks may be gone before `keep_ticks` if 2f+1 of that group have just lost their disks. For a stream that is looser than before, by just the
-  limit that the documents now state. For other reads, any `Trimmed` used to pass.
+- **Seed 121.** Ticks could be gone early if 2f+1 of a group had just lost their disks. That was looser than before, so it was taken out again, and the servers were mended.

@@ -1,6 +1,6 @@
 //! Each region's final history: whatever the head that a new client is given at the end descends from.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use baton_protocol::{CertifiedBlock, Changes, Commit, Event, Header, RegionId, Tick};
 use rustc_hash::FxHashMap;
@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use super::proof::{Digest, Domain, Proofs, hash, hash_bytes};
 use crate::{
     promise::{Promise, Verdict},
-    record::{Disk, Fact, Failure, Record},
+    record::{Fact, Failure, Record},
 };
 
 pub struct Chains<'a>(Vec<Chain<'a>>);
@@ -163,20 +163,6 @@ fn final_heads<'a>(
     best.into_iter().map(|(region, (_, block))| (region, block)).collect()
 }
 
-/// Whether 2f+1 of a group have lost their disks, by `due`, so lately that they may have started
-/// again from a checkpoint of `oldest` or after. `docs/limits.md` gives up the ticks before it.
-pub fn went_with_disks(record: &Record, region: RegionId, oldest: Tick, due: Tick) -> bool {
-    let world = &record.world;
-    let lately = oldest.minus(world.limits.checkpoint_ticks)..=due;
-    let lost = record.entries.iter().filter_map(|entry| match entry.fact {
-        Fact::Restarted { server, disk } if disk != Disk::Intact => {
-            world.seat_of(region, server).filter(|_| lately.contains(&world.tick_at(entry.unix_us)))
-        }
-        _ => None,
-    });
-    lost.collect::<BTreeSet<_>>().len() > 2 * world.f()
-}
-
 /// P4, for each stream by itself.
 pub fn judge_streams(record: &Record, verdict: &mut Verdict) {
     let mut streams = BTreeMap::<u32, (RegionId, Option<Tick>, Option<&Header>)>::new();
@@ -209,9 +195,8 @@ pub fn judge_streams(record: &Record, verdict: &mut Verdict) {
                 let due = record.world.tick_at(entry.unix_us);
                 let wanted = last.map(|last| last.last_tick.next()).or(*from).unwrap_or(due);
                 let too_old = due.since(wanted) >= record.world.limits.keep_ticks;
-                let gone = matches!(*why, Failure::Trimmed { oldest, .. }
-                    if oldest > wanted && (too_old || went_with_disks(record, *region, oldest, due)));
-                verdict.case(Promise::Resumes, gone, || {
+                let trimmed = matches!(why, Failure::Trimmed { oldest, .. } if *oldest > wanted);
+                verdict.case(Promise::Resumes, trimmed && too_old, || {
                     format!("at tick {due}, tick {wanted} of region {region} was denied: {why:?}")
                 });
             }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use baton_protocol::{Checkpoint, Commit, RegionId, Tick};
 
 use super::{
-    chains::{Chains, went_with_disks},
+    chains::Chains,
     proof::{Domain, hash_bytes},
     replay::{Owners, Replay},
 };
@@ -135,9 +135,8 @@ pub fn judge_failures(record: &Record, replay: &Replay, verdict: &mut Verdict) {
         let due = record.world.tick_at(entry.unix_us);
         let honest = match failure {
             Failure::TimedOut(_) => true,
-            Failure::Trimmed { region, oldest } => {
+            Failure::Trimmed { oldest, .. } => {
                 due.next().since(*oldest) >= record.world.limits.keep_ticks
-                    || went_with_disks(record, *region, *oldest, due)
             }
             Failure::Retired(id) => replay.retired.contains_key(id),
             // Only entities of genesis are asked for.
