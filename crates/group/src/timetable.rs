@@ -6,7 +6,7 @@
 //!
 //! ```text
 //!   propose ──► execute ──► prevote ──► precommit, synced and held ──► due: send it ──► commit
-//!   -13 ms                  -8 ms                                      0
+//!   -11 ms                  -8 ms                                      0
 //! ```
 
 use std::time::Duration;

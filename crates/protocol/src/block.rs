@@ -11,7 +11,7 @@ use crate::*;
 pub const BLOCK_TICKS_MAX: u32 = 40;
 /// A leader proposes a tick at least this long before it is due, so that its group has agreed on it
 /// by then. Commands must reach the leader first.
-pub const PROPOSAL_LEAD: Duration = Duration::from_millis(13);
+pub const PROPOSAL_LEAD: Duration = Duration::from_millis(11);
 /// The most that a block's batches and commands may take together, encoded.
 pub const BLOCK_INPUT_BYTES_MAX: usize = 12 << 20;
 /// Agencies share this equally, for the events of their commands to entities in one block. A
