@@ -33,9 +33,6 @@ pub trait Disk: Send + Sync {
 
     /// Durable, or a power loss could bring back an old segment of the log without the next.
     fn remove(&self, name: &str) -> io::Result<()>;
-
-    /// A hint that what the synced file holds now will not be read.
-    fn uncache(&self, _name: &str) {}
 }
 
 /// A real folder, locked against a second server.
@@ -153,12 +150,5 @@ impl Disk for Folder {
         self.close(name);
         fs::remove_file(self.path.join(name))?;
         self.directory.sync_all()
-    }
-
-    #[cfg(target_os = "linux")]
-    fn uncache(&self, name: &str) {
-        if let Ok(file) = self.file(name, false) {
-            _ = rustix::fs::fadvise(&*file, 0, None, rustix::fs::Advice::DontNeed);
-        }
     }
 }

@@ -91,10 +91,6 @@ impl<D: Disk> Disk for Volatile<D> {
         let removed = self.durable.remove(name);
         if was_written { or_absent(removed) } else { removed }
     }
-
-    fn uncache(&self, name: &str) {
-        self.durable.uncache(name);
-    }
 }
 
 /// For a file that may never have been synced.

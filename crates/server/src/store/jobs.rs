@@ -9,7 +9,7 @@ use baton_protocol::{Height, RegionId};
 use baton_region::Capture;
 
 use super::{log::segment_name, shelf::checkpoint_name};
-use crate::Disk;
+use crate::{Disk, disk::PAGE};
 
 /// Bulk is written and synced in pieces this small, so that the log's syncs never queue behind much.
 const PIECE_BYTES: usize = 256 << 10;
@@ -84,9 +84,6 @@ impl Task {
                     Some(old) => disk.rename(&segment_name(old), &segment_name(segment))?,
                     None => write_whole(disk, &segment_name(segment), pieces, rest)?,
                 }
-                // The kernel caches a file in lumps as large as the writes that made it, and a
-                // later write dirties a whole lump. So the log's flushes must make their own.
-                disk.uncache(&segment_name(segment));
                 Ok(Done::Segment(segment))
             }
             Self::Remove(name) => remove_if_there(disk, &name).map(|()| Done::Removal),
@@ -109,8 +106,12 @@ pub(super) fn write_whole<'a>(
     remove_if_there(disk, UNFINISHED)?;
     let mut offset = 0;
     for piece in pieces {
-        disk.write_at(UNFINISHED, offset, piece)?;
-        offset += piece.len() as u64;
+        // The kernel caches a file in lumps as large as the writes that made it, and a later
+        // write dirties a whole lump. A log flush is a few pages.
+        for page in piece.chunks(PAGE) {
+            disk.write_at(UNFINISHED, offset, page)?;
+            offset += page.len() as u64;
+        }
         disk.sync(UNFINISHED)?;
         rest();
     }
