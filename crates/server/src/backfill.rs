@@ -13,6 +13,9 @@ use crate::store::{Gap, Store};
 const BLOCKS: usize = 32;
 const BYTES: usize = 256 << 10;
 const PAUSE: Duration = Duration::from_millis(20);
+/// A block's changes can be of any length. A frame has room for this much, and a mate would take a
+/// longer one for a lie, and ignore our votes for a while.
+const BLOCK_BYTES_MAX: usize = BLOCK_INPUT_BYTES_MAX;
 /// A mate is left for the next if it answers later than this, and given up on after this.
 const PROMPT: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -159,10 +162,39 @@ impl Asked {
 pub(crate) fn blocks_below(store: &Store, region: RegionId, below: Height) -> Message {
     let mut bytes = 0;
     let blocks = (1..=BLOCKS as u32).map_while(|step| {
-        let block =
-            (bytes < BYTES && step < below.0).then(|| store.block(region, below.minus(step)))??;
+        let height = below.minus(step);
+        let fits = bytes < BYTES && store.logged_bytes(region, height)? <= BLOCK_BYTES_MAX;
+        let block = fits.then(|| store.block(region, height))??;
         bytes += block.changes.len();
         Some(block)
     });
     Message::Past(blocks.collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use baton_protocol::testing::Fixture;
+
+    use super::*;
+    use crate::{PeerFrame, SEGMENT_BYTES, testing::MemoryDisk};
+
+    #[test]
+    fn an_answer_stops_short_of_a_block_that_no_mate_would_take() {
+        let (fixture, region) = (Fixture::grid(1, 1, 1), RegionId(0));
+        let (world, disk) = (fixture.world.clone(), Arc::new(MemoryDisk::default()));
+        let (mut store, _) =
+            Store::open(world, &fixture.server_keys[0], disk, SEGMENT_BYTES).unwrap();
+        for (height, bytes) in [(1, BLOCK_COMMANDED_BYTES_MAX), (2, 100)] {
+            let header = Header { height: Height(height), ..Header::default() };
+            let (commit, changes) = (fixture.certify(header).into(), vec![0; bytes].into());
+            store.append_past(CertifiedBlock { commit, changes });
+        }
+        let message = blocks_below(&store, region, Height(3));
+        let envelopes = vec![Envelope { region, message }];
+        let frame = PeerFrame { pulse: None, envelopes };
+        assert!(PeerFrame::open(&encode(&frame)).is_ok(), "its sender would be ignored for it");
+        assert!(matches!(&frame.envelopes[0].message, Message::Past(blocks) if blocks.len() == 1));
+    }
 }

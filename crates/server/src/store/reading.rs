@@ -66,6 +66,11 @@ impl Store {
         }
     }
 
+    /// What a block takes in the log, which is known without reading it.
+    pub fn logged_bytes(&self, region: RegionId, height: Height) -> Option<usize> {
+        Some(self.index.shelves.get(&region)?.blocks.get(&height)?.len)
+    }
+
     pub fn gaps_after(&self, region: Bound<RegionId>) -> impl Iterator<Item = (RegionId, Gap)> {
         let shelves = self.index.shelves.range((region, Bound::Unbounded));
         shelves
