@@ -409,3 +409,10 @@
 - **Fix.** The table is salted with a secret of the server's (`d6ea96c`). The same keys then take 0.008 and 0.2 ms.
   Seeding the old function does not do it (3.5 and 31 ms): its seed only moves the heap as a whole.
 - **Test.** `commands_made_to_collide_in_one_pool_are_spread_out_in_another`.
+
+## Fetching history could get an honest mate ignored
+
+- **Found** by reading the backfill as an attacker; no run has shown it. A block's changes can be longer than the 16 MiB that a peer's frame may be.
+  A mate would have sent such a block all the same, and been ignored for half a second, votes and all. The next mate would then have been asked for it.
+- **Fix.** An answer stops at a block of more than 12 MiB, without reading it (`5c580f2`). What lies before that block is not fetched.
+- **Test.** `an_answer_stops_short_of_a_block_that_no_mate_would_take`.
