@@ -50,3 +50,4 @@ priority. The WAN is `wan.toml`, a 30 ms round trip, under `chrt -r 1` (load 47 
 
 **Left.** No setting makes a starved machine calm: the worst runs got only 2.6 to 4 cores of the 6 that they needed, and even 150 made 531 changes. The other
 work came and went, so the noisy columns are a rough order and no more. Every run kept every promise.
+Since 67dc121 the allowance also follows how slow the mates are, which does what no setting did: [`overload.md`](overload.md).
