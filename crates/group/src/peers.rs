@@ -59,14 +59,17 @@ pub(crate) struct Pace {
     /// What overload adds to an exchange with our mates, and so to a leader's block. It is zero
     /// unless f+1 of them are slow to answer: a leader is judged against its mates.
     pub strain: Duration,
-    /// The most that it has lately been. It fades by half in four seconds.
+    /// The most that it has lately been. It fades by half in four seconds, and ends with the
+    /// strain, or one hiccup would shelter a bad leader long after.
     pub worst_strain: Duration,
 }
 
 impl Pace {
     /// Takes over from the pace of a pulse ago.
     pub fn after(self, last: Self) -> Self {
-        Self { worst_strain: self.strain.max(last.worst_strain * 31 / 32), ..self }
+        let fading =
+            if self.strain.is_zero() { Duration::ZERO } else { last.worst_strain * 31 / 32 };
+        Self { worst_strain: self.strain.max(fading), ..self }
     }
 
     pub fn due(&self, world: &World, tick: Tick) -> Moment {
