@@ -25,7 +25,7 @@ the tick is due is 40 servers and 80 clients all checking signatures at once on 
 
 **What it costs.** Commands must reach the leader earlier. Of the 9 ms that they lost above, about 6 were a mistake of the
 client's, whose lead settled where 2% of commands missed their tick, just enough to reach the 99th percentile. With that
-mended they take 77 ms.
+mended they take 77 ms. The proposal has since lost its sync, and is made 11 ms early (`cores.md`).
 
 **Wrong guesses.**
 

@@ -27,8 +27,91 @@ These went in together, so their shares are not known:
 - mimalloc (`allocator.md`), and `O_DIRECT`, which was later taken out again (`log.md`).
 
 **Not done.** One consensus instance for a whole patch would remove most of the votes, seals and headers, perhaps a third of everything. It
-would also let one hot or censored region hold up twenty, so each region keeps its own. A proposal need not be synced before it is sent, which would
-save one sync in three, at the price of a new case in recovery.
+would also let one hot or censored region hold up twenty, so each region keeps its own.
 
 **An overload that fed itself.** On a starved machine, the client searched for every entity whose region looked stalled. Searches took 30% of the servers' CPU
 and all of the agency's budget, so commands were dropped, and half were never answered. Searches are now rationed at both ends (8b15a0b).
+
+## Buying slack
+
+**The problem.** The evacuation took 5.4 cores against a bound of 6, and 77 ms for a command against 80. One run at 6313bd9 missed both.
+Unless it says otherwise, a figure below is `baton run scenarios/evacuation.toml --set duration_s=N`, alternately, on a quiet 32-core machine.
+Each table had a machine of its own, and one commit differs by 5% between them, so compare only within a table.
+
+**Was it the later fixes?** No. Over 20 s the two sides cannot be told apart, which leaves the host.
+
+| | cores | p99 command, ms | p99 handoff, ms |
+| --- | --- | --- | --- |
+| 8868328 | 5.79, 5.18, 5.21 | 80.04, 76.5, 76.6 | 57.8, 57.7, 57.6 |
+| c6a57eb | 5.08, 5.36, 5.45 | 77.0, 78.2, 78.9 | 57.5, 57.6, 57.8 |
+
+**The result** is 12% fewer cores, 4 ms off a command and 1 ms off a handoff, for 7 MB more a server. These are 20 s each, and the later commit has other work in it too.
+
+| | cores | p99 command, ms | p99 handoff, ms | memory, GB |
+| --- | --- | --- | --- | --- |
+| c6a57eb | 5.65, 5.52, 5.71, 5.81, 5.54 | 81.1, 78.0, 79.1, 79.1, 77.9 | 57.6, 58.3, 58.7, 59.3, 58.5 | 2.5 |
+| **12c806f** | 4.92, 4.96, 5.10, 4.97, 4.82 | 74.6, 76.0, 75.8, 74.6, 74.6 | 57.1, 57.4, 57.8, 57.3, 57.2 | 2.8 |
+
+It is still far from 3 cores and 55 ms. And **a busy host still misses the bounds**: on one that kept the cores waiting for 6 to 16 s a run,
+nine of twelve runs took 6.3 to 7.4 cores and over 100 ms for a command, with the unsynced proposal below and without it.
+
+**The profile** (a busy 12 cores of another processor). In each tick a server made 27 sends, 22 reads and 3.3 syncs, and was switched out 20 times.
+Ed25519 was over a quarter of its time, and nothing else came near. Few of the checks could be left out: each root is already checked once,
+and a vote beyond the quorum not at all. They are one for each agency, three for each neighbouring patch, and at least seven for the votes.
+
+### Tables of a key's multiples (03c6dbe)
+
+Those checks are of the same few dozen keys, and most of each is doubling the key. With a table a check is 83 additions, and took 22 µs against 40.
+The arithmetic is still the library's, and the tests hold every answer against `ed25519-zebra`, with the 196 cases of ZIP-215.
+The tables are cold, and at first reading them cost 4.5% of the profile, so their terms are prefetched. At most 128 keys have one.
+
+With it went a cheaper pool (24cb2ad; 2.3% of the profile became 0.7%) and prefetching of records (3d205f3). Over 12 s:
+
+| | cores | p99 command, ms | p99 handoff, ms |
+| --- | --- | --- | --- |
+| df9135f, before | 5.47, 5.28, 5.49 | 80.6, 77.7, 78.2 | 57.8, 58.0, 60.1 |
+| **3d205f3** | 4.71, 4.87, 4.84 | 75.9, 76.2, 77.2 | 57.2, 57.2, 57.3 |
+| that, with `lto = "fat"` and one codegen unit | 4.44, 4.77, 4.91 | 76.0, 76.7, 77.2 | 56.3, 58.4, 58.3 |
+| that, proposing 10 ms ahead and prevoting 6 | 4.85, 4.96, 4.92 | 74.1, 74.2, 74.8 | 60.3, 60.7, 60.1 |
+
+Fat LTO gains no more than the noise, and is much slower to build. The last row shows that the two votes' syncs need their 8 ms.
+
+### A proposal without a sync (80c26bf, 03f2716)
+
+A leader synced its proposal so that it could not make another after a crash. Now its vote at the height before, which is on disk, stands for that:
+a replica that starts takes round 0 of the next height as used, and lets the next seat propose. Votes are synced as ever.
+The proposal is signed under the last synced serial, so no peer can mistake the disk for an old one. With the rule taken out, 40 of 200 seeds fail (`make planted`).
+
+**The price** is a change of leader in each region whose whole group restarts. After blackout's power cut there were 24, and it healed in 702 ms, where the
+quiet runs had 602.
+
+**What it bought** is the 2 ms that a command no longer waits, since a leader now proposes 11 ms ahead. With the sync, 11 ms was too little, perhaps because
+late blocks missed the prevotes' shared flush (5374efd, 12 s):
+
+| proposal and prevote ahead by | cores | p99 command, ms | p99 handoff, ms |
+| --- | --- | --- | --- |
+| 13 and 8 | 4.81, 4.55, 4.69 | 76.9, 76.2, 76.6 | 59.4, 57.0, 57.2 |
+| 11 and 8 | 4.87, 5.01, 4.87 | 75.2, 75.5, 75.0 | 58.1, 58.3, 58.2 |
+| 13 and 10 | 5.19, 4.78, 4.96 | 78.0, 76.5, 77.1 | 59.6, 56.9, 57.2 |
+
+The same comparison without the sync met the busy host, and only one round is worth reading: 11 and 8 gave 4.63 cores, 73.4 and 57.1 ms.
+So **a saving in cores from the sync alone was not shown**.
+
+### It exposed a lucky test
+
+`starved_groups_keep_their_leaders` failed with the unsynced proposal. With 48 other rolls of its dice it failed 29 times with the change, and 31 without:
+a few quick pulses made a replica forget the strain. The test is as it was.
+
+- Letting the strain fade for every timer left 13 of 48, and stretched the later rounds too: seed 939 took 11 s to recover, against 3. Not committed.
+- So only a leader's block is judged by the worst recent strain, six times over (992b9c6). That left none of 48.
+- Then rogue-agency, on a busy 12 cores, stalled for 616 ms against 500, just after a hiccup of 200 ms. The memory may have sheltered the liar, so it now ends
+  when the strain does (ae8a1e2). Still none of 48, and the next run's longest stall was 212 ms.
+- On those cores stampede met every bound before ae8a1e2, and missed ten in one run after it, in which the bystanders too lagged by 730 ms. That looks like
+  the machine, but **neither scenario has been timed on a quiet one since**. Every run kept every promise.
+
+### What lost, or was not tried
+
+- **Prefilling a segment in large writes, and dropping it from the cache** (f388a33, removed by 12c806f). The log's own writes then had to fault in fresh pages,
+  on the thread that votes: its flushes went from 7% of the profile to 12%, and prefilling was no cheaper. That is one profile, on the busy cores.
+- Believing a parcel that f+1 couriers bring, unchecked, could save 8%. But a replica must be able to pass its proof on. Not built.
+- A block's inputs are logged twice, with the lock and with the commit. We estimate that at a seventh of the log's bytes, and 1% of the cores. Not built.

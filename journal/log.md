@@ -1,6 +1,6 @@
 # The log
 
-**The problem.** Each of a tick's three flushes must be on disk before its votes leave. A first probe gave 0.3 ms for `fdatasync` on a
+**The problem.** Each of a tick's three flushes (now two: `cores.md`) must be on disk before its votes leave. A first probe gave 0.3 ms for `fdatasync` on a
 prefilled file, and 1.7 ms (p99 4 ms) with 40 processes on one disk.
 
 **A library, or our own?** raft-engine and fjall group their writes, which our flush has done already, and neither runs on the simulator's disk
