@@ -53,7 +53,7 @@ Each table had a machine of its own, and one commit differs by 5% between them, 
 | **12c806f** | 4.92, 4.96, 5.10, 4.97, 4.82 | 74.6, 76.0, 75.8, 74.6, 74.6 | 57.1, 57.4, 57.8, 57.3, 57.2 | 2.8 |
 
 It is still far from 3 cores and 55 ms. And **a busy host still misses the bounds**: on one that kept the cores waiting for 6 to 16 s a run,
-nine of twelve runs took 6.3 to 7.4 cores and over 100 ms for a command, with the unsynced proposal below and without it.
+eight of twelve runs took 6.3 to 7.4 cores and over 100 ms for a command, with the unsynced proposal below and without it.
 
 **The profile** (a busy 12 cores of another processor). In each tick a server made 27 sends, 22 reads and 3.3 syncs, and was switched out 20 times.
 Ed25519 was over a quarter of its time, and nothing else came near. Few of the checks could be left out: each root is already checked once,
