@@ -135,9 +135,9 @@ pub fn watch(stage: &Stage, board: &Board, watch: usize) {
         if let Some(response) = response.ok().filter(|response| response.status() == 200) {
             let lines = BufReader::new(response.into_body().into_reader()).lines();
             for line in lines.map_while(Result::ok).take(150) {
-                // Only the last line can be cut short, or be an error, when the gateway is stopped.
+                // The last line can be cut short by a kill. Only the second gateway is asked to stop.
                 let update = serde_json::from_str::<Value>(&line).unwrap_or_default();
-                if update.is_null() || update["error"]["code"] == "unavailable" {
+                if update.is_null() || (gateway == 1 && update["error"]["code"] == "unavailable") {
                     break;
                 }
                 cursor = update["cursor"].as_u64().unwrap_or(0) as u32;
