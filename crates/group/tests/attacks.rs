@@ -81,6 +81,31 @@ impl Victim {
         })
     }
 
+    /// A true first block.
+    fn block(&self, leader: Seat) -> Arc<Block> {
+        let (world, genesis) = (self.fixture.world.clone(), &self.fixture.genesis[0]);
+        let mut region = Region::restore(world, Arc::new(StandardRules), REGION, genesis).unwrap();
+        let inputs = Inputs { ticks: vec![TickInputs::default()], rejoins: Vec::new() };
+        Arc::new(Block { header: region.stage(leader, &inputs).unwrap().header, inputs })
+    }
+
+    /// What the three other seats say at the first height.
+    fn votes(&self, kind: ClaimKind, round: u32, value: Option<Hash>) -> [SignedClaim; 3] {
+        let claim = Claim { region: REGION, height: Height(1), round: Round(round), kind, value };
+        [0, 1, 3].map(|seat| self.fixture.sign(Seat(seat), claim))
+    }
+
+    fn hear_all(&mut self, claims: [SignedClaim; 3]) {
+        claims.into_iter().for_each(|signed| self.hear(LIAR, Message::Claim(signed)).unwrap());
+    }
+
+    fn signed(&self) -> impl Iterator<Item = &Claim> {
+        self.effects.iter().filter_map(|effect| match effect {
+            Effect::Sign(claim) => Some(claim),
+            _ => None,
+        })
+    }
+
     fn lie(&self, height: u32, kind: ClaimKind, value: Hash) -> SignedClaim {
         let (height, value) = (Height(height), Some(value));
         self.fixture.sign(Seat(0), Claim { region: REGION, height, round: Round(0), kind, value })
@@ -167,17 +192,33 @@ fn a_want_gets_what_it_names_once_and_in_order_unless_it_is_too_long() {
 #[test]
 fn a_new_leader_is_shown_the_commit_whose_last_precommit_a_liar_kept_from_it() {
     let mut victim = Victim::new();
-    let (world, genesis) = (victim.fixture.world.clone(), &victim.fixture.genesis[0]);
-    let mut region = Region::restore(world, Arc::new(StandardRules), REGION, genesis).unwrap();
-    let inputs = Inputs { ticks: vec![TickInputs::default()], rejoins: Vec::new() };
-    let header = region.stage(Seat(1), &inputs).unwrap().header;
-    let (kind, value) = (ClaimKind::Precommit, Some(header.hash()));
-    let claim = Claim { region: REGION, height: Height(1), round: Round(1), kind, value };
-    for seat in [0, 1, 3] {
-        victim.hear(LIAR, Message::Claim(victim.fixture.sign(Seat(seat), claim))).unwrap();
-    }
-    victim.hear(MATE, Message::Block(Arc::new(Block { header: header.clone(), inputs }))).unwrap();
+    let block = victim.block(Seat(1));
+    let header = block.header.clone();
+    victim.hear_all(victim.votes(ClaimKind::Precommit, 1, Some(header.hash())));
+    victim.hear(MATE, Message::Block(block)).unwrap();
     assert!(victim.told(MATE).any(
         |told| matches!(told, Message::Head { commit: Some(head), .. } if head.header == header)
     ));
+}
+
+#[test]
+fn a_block_that_a_mate_may_be_locked_on_is_proposed_again_though_its_polka_came_late() {
+    let mut victim = Victim::new();
+    let block = victim.block(Seat(0));
+    let value = Some(block.header.hash());
+    victim.hear_all(victim.votes(ClaimKind::Precommit, 0, None));
+    victim.hear_all(victim.votes(ClaimKind::Prevote, 0, value));
+    victim.hear(MATE, Message::Block(block)).unwrap();
+    victim.hear_all(victim.votes(ClaimKind::Precommit, 1, None));
+    let proposal = victim.signed().find(|claim| matches!(claim.kind, ClaimKind::Proposal { .. }));
+    let again = ClaimKind::Proposal { polka: Some(Round(0)) };
+    assert_eq!(proposal.map(|it| (it.round, it.kind, it.value)), Some((Round(2), again, value)));
+}
+
+#[test]
+fn a_proposer_that_has_asked_to_rejoin_is_not_waited_for() {
+    let mut victim = Victim::new();
+    victim.hear(MATE, Message::Rejoin(Rejoin { seat: Seat(1), nonce: Hash::ZERO })).unwrap();
+    victim.hear_all(victim.votes(ClaimKind::Precommit, 0, None));
+    assert!(victim.signed().any(|it| (it.round, it.kind) == (Round(1), ClaimKind::Prevote)));
 }

@@ -180,6 +180,14 @@ impl Ballot {
         whole.map(|(_, certificate)| certificate.clone())
     }
 
+    /// The last round before this one in which a quorum prevoted a block, and that block's hash.
+    pub fn last_polka(&self, turn: &Turn, before: Round) -> Option<(Round, Hash)> {
+        let whole = self.polkas.iter().map(|(value, polka)| (polka.round, *value));
+        let heard = self.quorums(turn, ClaimKind::Prevote);
+        let heard = heard.filter_map(|claim| Some((claim.round, claim.value?)));
+        whole.chain(heard).filter(|(round, _)| *round < before).max_by_key(|(round, _)| *round)
+    }
+
     /// Whether a quorum prevoted the block in any round, so that honest members have checked it.
     pub fn has_polka_for(&self, turn: &Turn, value: Hash) -> bool {
         self.polkas.iter().any(|(held, _)| *held == value)

@@ -89,6 +89,14 @@ impl Voter {
         self.feed(turn, ballot, Input::ProposeValue(theirs(self.round), Value(value)));
     }
 
+    /// Proposes a block that had a polka in an earlier round. The driver does so by itself only if
+    /// it saw the polka during that round. Any proposer may, so this bears on progress alone.
+    pub fn propose_again(&mut self, turn: &Turn, ballot: &Ballot, polka: Round, value: Hash) {
+        self.wants_block = false;
+        let kind = ClaimKind::Proposal { polka: Some(polka) };
+        self.asked.push(ballot.claim(turn, self.round, kind, Some(value)));
+    }
+
     pub fn judge(&mut self, turn: &Turn, ballot: &Ballot, claim: &Claim, valid: bool) {
         let (ClaimKind::Proposal { polka }, Some(value)) = (claim.kind, claim.value) else {
             return;

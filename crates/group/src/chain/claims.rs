@@ -119,15 +119,19 @@ impl Chain {
     }
 
     /// A block proposed again needs its polka. So does a lock after round 0, which a liar could
-    /// otherwise hide from the next proposer, round after round.
+    /// otherwise hide from the next proposer, round after round. And a refusal after round 0 may be
+    /// for the sake of a lock that the next proposer has never heard of.
     fn send_grounds(&self, turn: &mut Turn, claim: &Claim) {
-        let round = match claim.kind {
-            ClaimKind::Proposal { polka: Some(round) } => round,
-            ClaimKind::Precommit if claim.round > Round(0) => claim.round,
-            _ => return,
+        let grounds = match (claim.kind, claim.value) {
+            (ClaimKind::Proposal { polka: Some(round) }, Some(value)) => Some((round, value)),
+            (ClaimKind::Precommit, Some(value)) if claim.round > Round(0) => {
+                Some((claim.round, value))
+            }
+            (ClaimKind::Prevote, None) => self.ballot.last_polka(turn, claim.round),
+            _ => None,
         };
-        if let Some((value, certificate)) =
-            claim.value.and_then(|value| Some((value, self.ballot.polka(turn, round, value)?)))
+        if let Some((round, value)) = grounds
+            && let Some(certificate) = self.ballot.polka(turn, round, value)
         {
             turn.tell_group(Message::Polka { height: claim.height, value, certificate });
             if is_proposal(claim) {

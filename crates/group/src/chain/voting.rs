@@ -66,6 +66,14 @@ impl Chain {
             turn.took(Path::ProposalForgone);
             return voter.give_up_on_proposal(turn, &self.ballot);
         }
+        // A mate that is locked on it refuses any other, and the quorum may need every vote.
+        if voter.wants_block
+            && voter.round >= Round(2)
+            && let Some((polka, value)) = self.ballot.last_polka(turn, voter.round)
+            && self.ballot.block(value).is_some()
+        {
+            return voter.propose_again(turn, &self.ballot, polka, value);
+        }
         let first = self.region.tip().tick.next();
         if !voter.wants_block || !turn.reached(turn.proposal_time(first, self.weight)) {
             return;
@@ -154,11 +162,12 @@ impl Chain {
         }
         let proposer = turn.me.proposer(self.ballot.leader, voter.round);
         let gone = proposer != turn.me.seat && !turn.is_reachable(turn.me.server_at(proposer));
+        let rejoins = voter.round > Round(0) && self.supply.rejoins.is_asking(proposer);
         let expected =
             self.expected(turn, voter.round_began, self.region.tip().tick.next()) + voting.asking;
         // Before the world starts, a server that is missing may only be slow to boot.
-        let hopeless =
-            gone && self.height() > Height(0) && self.ballot.proposal(voter.round).is_none();
+        let hopeless = (rejoins || (gone && self.height() > Height(0)))
+            && self.ballot.proposal(voter.round).is_none();
         // Once f+1 have given up, the round is lost, and the next cannot start without our vote.
         let nil = self.ballot.claim(turn, voter.round, ClaimKind::Prevote, None);
         let outvoted = self.ballot.count(&nil) > turn.me.world.f() && voter.round < Round(2);

@@ -24,6 +24,11 @@ impl Rejoins {
         }
     }
 
+    /// Whether the seat has itself said that it may not vote.
+    pub fn is_asking(&self, seat: Seat) -> bool {
+        self.waiting.get(&seat).is_some_and(|(rejoin, _)| rejoin.seat == seat)
+    }
+
     pub fn waiting(&self) -> Vec<Rejoin> {
         self.waiting.values().map(|(rejoin, _)| *rejoin).collect()
     }
