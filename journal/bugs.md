@@ -416,3 +416,20 @@
   A mate would have sent such a block all the same, and been ignored for half a second, votes and all. The next mate would then have been asked for it.
 - **Fix.** An answer stops at a block of more than 12 MiB, without reading it (`5c580f2`). What lies before that block is not fetched.
 - **Test.** `an_answer_stops_short_of_a_block_that_no_mate_would_take`.
+
+## A lock that nobody else knew of stalled a group with no vote to spare
+
+- **Found** by seed 8122025, one of 150,000. Three of ten were rejoining, so the quorum needed all the other seven, and the region was still stalled 15 s after the healing.
+- **Cause.** One replica was locked on a block from round 0, and refused every other. Its mates learnt of the polka later, but Tendermint proposes a block again only if the polka
+  was seen in its own round. So only that replica's turn, one round in ten, could succeed. And three of the ten turns were the rejoining seats', each waited out for five seconds.
+- **Fix.** From round 2, a proposer offers the last block that it knows a polka for, and a refusal carries that polka. After round 0, a seat that has asked to rejoin is not waited for.
+  The seed now recovers in 1.6 s, and 7307745, which had passed in 12.2 s, in 2.1.
+- **Tests.** `a_block_that_a_mate_may_be_locked_on_is_proposed_again_though_its_polka_came_late`, `a_proposer_that_has_asked_to_rejoin_is_not_waited_for`.
+
+## More than f liars in one group could hang a whole server
+
+- **Found** by the fuzz target `certified_frames`, as a timeout, once it had been made ten times faster.
+- **Cause.** To join a later round, a replica walked Malachite's driver through each one between. With f+1 keys, liars can name round four billion. Their own group is lost
+  anyway, but the honest server's other groups lost it too.
+- **Fix.** It leaps, and rounds past 2^31 are ignored.
+- **Test.** `more_than_f_liars_cannot_make_a_replica_count_through_billions_of_rounds`.

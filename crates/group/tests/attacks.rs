@@ -222,3 +222,19 @@ fn a_proposer_that_has_asked_to_rejoin_is_not_waited_for() {
     victim.hear_all(victim.votes(ClaimKind::Precommit, 0, None));
     assert!(victim.signed().any(|it| (it.round, it.kind) == (Round(1), ClaimKind::Prevote)));
 }
+
+#[test]
+fn more_than_f_liars_cannot_make_a_replica_count_through_billions_of_rounds() {
+    let mut victim = Victim::new();
+    for round in [2_000_000_000, u32::MAX] {
+        victim.hear_all(victim.votes(ClaimKind::Prevote, round, None));
+        victim.hear_all(victim.votes(ClaimKind::Precommit, round, None));
+    }
+    // One wait ends the round, and the next its successor's proposer.
+    for _ in 0..2 {
+        victim.now = victim.now + Duration::from_secs(400 * 24 * 3_600);
+        victim.call(Replica::advance);
+    }
+    let last = victim.signed().map(|claim| claim.round).max().unwrap();
+    assert!((2_000_000_000..2_000_000_003).contains(&last.0), "it voted in round {}", last.0);
+}

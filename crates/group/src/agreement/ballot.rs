@@ -8,6 +8,8 @@ use crate::turn::Turn;
 
 /// Claims are kept for this many rounds past the highest that an honest member is known to be in.
 const ROUNDS_AHEAD: u32 = 2;
+/// Honest members would take years to get here, and the driver cannot count to the very end.
+const ROUND_MAX: Round = Round(1 << 31);
 
 pub(crate) struct Ballot {
     pub height: Height,
@@ -48,7 +50,7 @@ impl Ballot {
             }
         }
         // A vote beyond the quorum changes nothing, and is not worth a signature check.
-        if self.count(&claim) >= turn.me.world.quorum() {
+        if self.count(&claim) >= turn.me.world.quorum() || claim.round > ROUND_MAX {
             return Ok(None);
         }
         turn.verifier.claim(&signed)?;
@@ -110,7 +112,8 @@ impl Ballot {
         value: Hash,
         certificate: Certificate,
     ) -> Result<(), ProofError> {
-        if self.polkas.iter().all(|(_, held)| held.round != certificate.round) {
+        let is_new = self.polkas.iter().all(|(_, held)| held.round != certificate.round);
+        if is_new && certificate.round <= ROUND_MAX {
             let claim = self.claim(turn, certificate.round, ClaimKind::Prevote, Some(value));
             turn.verifier.seals(&claim, &certificate.seals, turn.me.world.quorum())?;
             self.round = self.round.max(certificate.round);

@@ -12,6 +12,7 @@ use crate::{turn::Turn, *};
 pub(crate) struct Voter {
     driver: Driver<Tendermint>,
     pub round: Round,
+    skipping_to: Round,
     pub round_began: Moment,
     /// We are this round's proposer, and the driver waits for a block.
     pub wants_block: bool,
@@ -32,6 +33,7 @@ impl Voter {
         let mut voter = Self {
             driver: Driver::new(Tendermint, ThisHeight, seats, address, Default::default()),
             round: Round(0),
+            skipping_to: Round(0),
             round_began: turn.now,
             wants_block: false,
             judged: false,
@@ -178,8 +180,10 @@ impl Voter {
         any
     }
 
+    /// In one leap. More than f liars can name any round, and our server has other groups to serve.
     fn skip_to(&mut self, turn: &Turn, ballot: &Ballot, round: Round) {
-        for _ in self.round.0..round.0 {
+        if round > self.round {
+            self.skipping_to = round;
             self.expire(turn, ballot, TimeoutKind::Precommit);
         }
     }
@@ -213,7 +217,7 @@ impl Voter {
                     (round, kind, value.map(Some).value_or_default())
                 }
                 Output::NewRound(_, round) => {
-                    self.enter(turn, ballot, ours(round).unwrap_or_default());
+                    self.enter(turn, ballot, ours(round).unwrap_or_default().max(self.skipping_to));
                     continue;
                 }
                 Output::GetValue(..) => {
