@@ -145,10 +145,40 @@ the same eight cores. Every region fell 3 to 15 s behind at once, and the comman
 ended. To tell the cause, the same faults were played once alone, on ten cores that others kept busy: no region was over 1.6 s behind, and L3 held.
 `limits.md` says that a flood slows a server that is short of CPU. Neither the bound nor the flood was changed. A run now says how long its threads waited for a core.
 
-**Three changes to the judge came after a failure, and nobody else has read them yet.**
+**Three changes to the judge came after a failure.** Their second reading is below.
 
 - **Seed 106.** A rider that was crossing to a stale region was excused only if its vehicle's row was too. It now goes by the rider's own `to`, which is
   also checked. That record passes this check, and still fails G3.
 - **With the watch's mend.** A row may be out of date while some region is stale, if its entity has gone on to a stale or unwatched region. The gateway cannot
   know which. The old check excused every entity of a stale region, and every ghost while any region was stale.
 - **Seed 121.** Ticks could be gone early if 2f+1 of a group had just lost their disks. That was looser than before, so it was taken out again, and the servers were mended.
+
+## After the last fixes
+
+By someone who had written none of Baton, nor of this check. P1 to P6, H1 to H6, and what `promises.md` says of commands and restarts
+each have a check against the clients' record. What has none, such as more than f colluders, is in the README's second table.
+
+**Changes to tests, read again.** The drafts that failed were never committed, so the judge was held against `c6a57eb`.
+
+- **Seed 106, and the watch's mend: stricter.** Whoever is owned by a region that is not stale must have a true row, as before, and no excuse reaches that.
+  The excuses cover only the other rows, and only while some region is stale, when the old judge did not look at them at all. They are wider than the drafts',
+  and in the watch of an area, cover one that the gateway saw leave. Two doctorings, moved for one trial to updates with a stale region, were both caught.
+- **The watch's reader was less strict, and is mended (`af97dab`).** Since `73b35e1` it dropped a last line of `unavailable` from either gateway,
+  which used to be a breach. Only the second is ever asked to stop, so only it may now say so.
+- **`cc113c3` undoes all the loosening of `5c8001a`.** Both conditions are as they were. What remains is a doctoring, and the region's name in the record.
+- **`fe9f3cb` is stricter.** It adds one assertion and steers no seed. A long sweep still passes a seed whose only crossing was forced, which it failed before `00f7de6`.
+- **`5374efd` is easier only where one agency's budget was the limit.** The commands, their times and the bounds are the same. Up to 10,000 commands a second there is one lane,
+  so nothing changes for small.toml, blackout.toml, the tests or this check. At 20,000, two agencies' budgets carry twelve agencies' commands, where one did, which is still harder than life.
+  The whole exercise may gain, and its figures from before and after should not be compared. One run each at `af97dab`, with and without the change, in a debug build on a busy machine:
+
+| | exit code | bounds missed | p99 handoff, ms | p99 command, ms |
+| --- | --- | --- | --- | --- |
+| rogue-agency.toml, without and with | 0, 0 | none | 63, 61 | 80, 79 |
+| stampede.toml, without and with | 0, 0 | one each: a bystander's p99 lag of 82 and 56 ms, against 50 | 194, 218 | 84, 283 |
+
+**The runs**, each `make outsider DURATION=45` on eight cores, two at a time. None was repeated, and none left out. Every third seed has f = 2.
+
+| servers at | seeds | result |
+| --- | --- | --- |
+| `ae8a1e2`, with the check of `af97dab` | 190, 191, 200 to 211 | all 53 promises held, and all 30 doctorings of seed 200 were caught |
+| `ba050af`, the last code | 212 to 229 | all 53 held, and all 30 doctorings of seed 218 were caught |
