@@ -64,6 +64,22 @@ An earlier pair, with one 4-core driver for each 40 servers, gave 66.1 and 67.7 
   for each server, but the two were not taken apart. Twenty times the world is 1.4 times the sockets.
 - **Start-up rises by about 40 ms,** as the world file does by 1.2 MB. It was timed on one idle 8-core machine, from genesis.
 
+### The whole exercise, through faults
+
+One run at `ba050af`, on the same layout and with the clocks stepped as above, but not measured again afterwards. Every `share`, `drive` and `run` was given:
+
+```sh
+--set 'fault=[{at_s=5,for_s=5,do="kill",who={agency=3}},
+  {at_s=17,for_s=4,do="lie",how="slow",delay_ms=150,who={agency=1}},
+  {at_s=27,for_s=4,do="lie",how="duplicate",who={agency=4}},
+  {at_s=37,for_s=4,do="lie",how="equivocate",who={agency=2}},
+  {at_s=47,for_s=4,do="pause",who={agency=7}}]'
+```
+
+It exited 0, and [`performance.md`](../docs/performance.md) has the figures. The liars logged 894,712, 12,241 and 227,677 acts. Of the 2,036 leader changes, 2,014 were the
+faults'. The judge ran up to 153 ticks behind the drivers, which does not enter any time. The servers took 75.5 cores, against 75 before: the saving of
+`cores.md` did not show, though this run had 67 liars for a fifth of its time, and other machines.
+
 ## 40 machines of 2 cores, one server on each
 
 | evacuation.toml | p99 handoff | p99 tick lag | p99 command | cores | memory | leader changes |
@@ -142,3 +158,12 @@ It made 2.5 million handoffs with a p99 of 54.0 ms, and no leader change.
 Disk and open files are level after five minutes. Memory is nearly so: the largest server stayed at 51 to 55 MB, but the sum rose 5%
 in the last 25 minutes, half of it in one step. Crowds spread out as they wander, so the smaller servers may just be filling. That was not
 established, and 30 minutes cannot rule out a leak of 0.1 MB a minute in each server.
+
+A second run, at `5374efd` and on a 6-core machine, was sampled for 55 minutes. Its report was not collected, so these samples are all that is known of it.
+
+| all 12 servers, at | 5 min | 15 min | 25 min | 35 min | 45 min | 55 min |
+| --- | --- | --- | --- | --- | --- | --- |
+| memory, MB | 520 | 548 | 554 | 552 | 562 | 564 |
+| disk, MB | 2,591 | 2,613 | 2,583 | 2,621 | 2,627 | 2,601 |
+
+So the rise slows, to about 0.03 MB a minute in each server. It has not been seen to stop.

@@ -95,17 +95,18 @@ A second reader held these against `c6a57eb`, and found no other check loosened 
 
 `make planted` applies `planted/bugs.toml` to a copy of the tree, one bug at a time. A seed counts only if it passes without the bug.
 
-| bug | of seeds 0..200, fail | by what |
+| bug | of seeds 0..200, fail at `ba050af` | the first, by what |
 | --- | --- | --- |
 | a quorum one short | 200 | the wire: a commit rests on two votes |
-| a refund on timeout | 76 | the audit: `EarlySettlement` |
-| a verdict at a tick earlier than its release's | 136 | the audit: `EarlyVerdict` |
-| a replayed batch accepted | 2 | a release stays open, and the audit: `ConsumedOutOfOrder` |
-| a vote sent before the sync | 72 | the wire, in 20: two signatures in one slot. In the rest, a server gives up its votes |
-| voting straight after a wipe | 4 | the wire: two signatures in one slot |
+| a refund on timeout | 75 | the audit: `WrongSettlement` |
+| a verdict at a tick earlier than its release's | 138 | the audit: `EarlySettlement` |
+| a replayed batch accepted | 3 | a release stays open, and the audit: `ConsumedOutOfOrder` |
+| a vote sent before the sync | 71 | a server gives up its votes. In an earlier run, 20 had two signatures in one slot |
+| a second proposal after a crash | 37 | the wire: two signatures in one slot |
+| voting straight after a wipe | 6 | the wire: two signatures in one slot |
 | a signature not bound to its region | 2 | an honest server is convicted |
-| a signature not bound to its round | 2 | an honest server is convicted |
-| a lock forgotten in a crash | 30 | a region stalls; in an earlier run, honest replicas committed two headers |
+| a signature not bound to its round | 3 | an honest server is convicted |
+| a lock forgotten in a crash | 30 | honest replicas commit two headers |
 
 A signature's binding is tested by a liar that passes off two true votes from different regions, or rounds, as one slot's.
 
@@ -120,7 +121,7 @@ A signature's binding is tested by a liar that passes off two true votes from di
 
 ## Sweeps of 100,000
 
-Each took about 90 s on 160 cores. Every kind of fault, lie and path of recovery was reached in each 5,000; the rarest, a rejected checkpoint, 91 times in the last sweep.
+Each 100,000 takes about 90 s on 160 cores.
 
 | commit | seeds | failed |
 | --- | --- | --- |
@@ -130,6 +131,12 @@ Each took about 90 s on 160 cores. Every kind of fault, lie and path of recovery
 | `774ed55` | 3000000..3100000 (5,000 were not collected) | 3024556, 3085631, 3090814: a backlog at the quota (`quota.md`) |
 | `f00a1a9` | 4000000..4100000 | 4014877, 4088756: a rider that the client could not find |
 | `df9135f` | 5000000..5400000 | 5139656, 5270391, 5271554: three new kinds (`bugs.md`); they pass at `00f7de6` |
+| `5374efd` | 6000000..6200000 | none |
+| `ae8a1e2` | 8000000..8150000 | 8122025: a hidden lock (`bugs.md`); it passes at `f88fbb2` |
+| **`ba050af`** | 9000000..9200000 | **none** |
+
+In the last, each of the 81 kinds of fault, lie and path of recovery that are counted was reached; the rarest, a rejected checkpoint, 188 times. The slowest recovery took 14.1 s.
+Four of the last 950,000 seeds failed, each for a new reason, so a sweep of a few hundred thousand more may well find another.
 
 **A wrong guess.** Of the five before `df9135f` I had read three, and took all five for one backlog. Of 3090814 I had read only the end, and
 thought that it asked more than any client could do, so that the bound should change. Its first hundred ticks after the healing were nearly all
