@@ -78,7 +78,8 @@ One run at `ba050af`, on the same layout and with the clocks stepped as above, b
 
 It exited 0, and [`performance.md`](../docs/performance.md) has the figures. The liars logged 894,712, 12,241 and 227,677 acts. Of the 2,036 leader changes, 2,014 were the
 faults'. The judge ran up to 153 ticks behind the drivers, which does not enter any time. The servers took 75.5 cores, against 75 before: the saving of
-`cores.md` did not show, though this run had 67 liars for a fifth of its time, and other machines.
+`cores.md` did not show, though this run had 67 liars for a fifth of its time, and other machines. Since `5374efd` the commanders also spend several agencies' budgets
+and not one, so the two runs are not quite the same load.
 
 ## 40 machines of 2 cores, one server on each
 
