@@ -17,6 +17,8 @@ no command lost or unanswered. They alternated with three of `8868328`, as relea
 | disk, MB/s | 815, 817, 819 | 191, 191, 191 |
 | bounds missed, of 13 | 2, 2, 3 | 0, 0, 0 |
 
-The baseline missed the bounds on cores and on commands every time, and the one on p99.9 handoff once.
+In these runs the baseline missed the bounds on cores and on commands every time, and the one on p99.9 handoff once.
 By medians, p99 handoff has fallen by 11% and cores by 14%. One tick of any handoff, 50 ms, is fixed: what lies above it has halved.
 Memory has risen by 30% and traffic by 8%. The third run of both commits had a long tail, whose cause was not looked for.
+
+[`performance.md`](../docs/performance.md) has a later comparison, with `ae8a1e2`. There the baseline met every bound in one run of three.

@@ -107,7 +107,7 @@ a few quick pulses made a replica forget the strain. The test is as it was.
 - Then rogue-agency, on a busy 12 cores, stalled for 616 ms against 500, just after a hiccup of 200 ms. The memory may have sheltered the liar, so it now ends
   when the strain does (ae8a1e2). Still none of 48, and the next run's longest stall was 212 ms.
 - On those cores stampede met every bound before ae8a1e2, and missed ten in one run after it, in which the bystanders too lagged by 730 ms. That looks like
-  the machine, but **neither scenario has been timed on a quiet one since**. Every run kept every promise.
+  the machine, and on a quiet one both then met every bound three times (`docs/performance.md`). Every run kept every promise.
 
 ### What lost, or was not tried
 

@@ -4,28 +4,29 @@
 assertions. Seeds are cut from a true run of a small world. A mutation would die at the first hash or signature, so
 `mend.rs` makes those good again, with only the keys that the target's attacker holds.
 
-Each target ran ten minutes clean, on one core at low priority, while the machine's load was about 100 on 32 cores.
+Each target ran ten minutes clean at `ba050af`, on one core of a busy machine, from the corpus of ten minutes at `ae8a1e2`. `gateway` needed a second try: the first
+was ended by a signal after eight minutes. Six more runs showed which, as one of them died of `SIGPIPE`. A Rust program ignores that, but a fuzzer did not (`6a5abc5`).
 
 | target | what it feeds | what must hold, besides no crash | runs | edges |
 | --- | --- | --- | ---: | ---: |
-| `frames` | the transport's framing | the same frames however the bytes are cut; bounded memory | 21,431,908 | 86 |
-| `peer_frames` | a server's frames into a live group of four | the honest go on, agree, and are not convicted | 29,084 | 8,977 |
-| `signed_frames` | single messages and whole proposals, under one server's and one agency's keys | the same | 7,170 | 9,551 |
-| `certified_frames` | the same, under a quorum's keys |  | 6,670 | 9,900 |
-| `requests` | a client's requests into that group, commands signed | the group goes on and agrees | 9,274 | 7,950 |
-| `responses` | responses into a `Session` and a `Mirror`, raw or certified | no gap or rewind | 216,371 | 5,771 |
-| `gateway` | HTTP, JSON and gRPC bodies into a gateway whose servers are down |  | 538,194 | 15,388 |
-| `disk` | writes, cuts, misplaced sectors, removals and renames on a true disk | the server starts, and comes to vote | 3,601 | 9,698 |
-| `checkpoint` | `Region::restore`, then some blocks | as for `stage` | 1,124,857 | 3,339 |
-| `stage` | `Region::stage` | repeatable; a replica restored from its checkpoints keeps step | 609,284 | 3,292 |
-| `world_file` | the world file | what is accepted survives being written and read | 330,417 | 3,494 |
-| `small_files` | cards, keys and population tables |  | 149,133 | 2,683 |
-| `scenario` | a scenario and a `--set`; small worlds are built |  | 195,057 | 7,272 |
-| `recording` | a recording's file |  | 195,680 | 1,675 |
-| `entries` | certified histories into the audit |  | 341,977 | 4,312 |
+| `frames` | the transport's framing | the same frames however the bytes are cut; bounded memory | 39,844,863 | 88 |
+| `peer_frames` | a server's frames into a live group of four | the honest go on, agree, and are not convicted | 961,951 (91,200 played) | 11,068 |
+| `signed_frames` | single messages and whole proposals, under one server's and one agency's keys | the same | 549,208 (106,000 played) | 11,800 |
+| `certified_frames` | the same, under a quorum's keys |  | 648,453 (108,500 played) | 11,993 |
+| `requests` | a client's requests into that group, commands signed | the group goes on and agrees | 1,000,742 (101,100 played) | 9,487 |
+| `responses` | responses into a `Session` and a `Mirror`, raw or certified | no gap or rewind | 2,409,234 | 6,010 |
+| `gateway` | HTTP, JSON and gRPC bodies into a gateway whose servers are down |  | 358,404 | 16,944 |
+| `disk` | writes, cuts, misplaced sectors, removals and renames on a true disk | the server starts, and comes to vote | 553,299 (65,300 played) | 10,706 |
+| `checkpoint` | `Region::restore`, then some blocks | as for `stage` | 7,628,635 | 3,752 |
+| `stage` | `Region::stage` | repeatable; a replica restored from its checkpoints keeps step | 2,479,508 | 3,662 |
+| `world_file` | the world file | what is accepted survives being written and read | 4,117,593 | 4,039 |
+| `small_files` | cards, keys and population tables |  | 793,636 | 2,964 |
+| `scenario` | a scenario and a `--set`; small worlds are built |  | 2,328,528 | 8,637 |
+| `recording` | a recording's file |  | 1,458,794 | 2,197 |
+| `entries` | certified histories into the audit |  | 3,637,154 | 4,754 |
 
-Those runs found no bug in Baton, which said little of the five targets that start a group for every input. Once they were faster,
-`disk` **found one** (`bugs.md`: a stray file).
+The first ten-minute runs found no bug in Baton, which said little of the five targets that start a group for every input: they made only thousands of runs.
+Once they were faster, **they found two** (`bugs.md`): `disk` a stray file, and `certified_frames` a hang.
 
 TLS, HTTP/2, PEM files and the map's backdrop are left to their libraries. Entries inside the log are not mutated under a good check,
 since only the server's own key can make one. The line between a drill's drivers and its judge has no target, though `entries` reads the entries and
