@@ -433,3 +433,9 @@
   anyway, but the honest server's other groups lost it too.
 - **Fix.** It leaps, and rounds past 2^31 are ignored.
 - **Test.** `more_than_f_liars_cannot_make_a_replica_count_through_billions_of_rounds`.
+
+## Unexplained: a fork drill and three tests of commands failed once
+
+- **Seen** in one run, near `1a21f74`: `more_than_f_colluders…` and three tests in `crates/baton/tests/commands`. Their logs were not kept.
+- **Cause**, inferred and not proven: the machine's disk was full in that minute, and other work on it failed for that reason.
+- **Nothing was changed.** The fork drill then passed eight times of eight, and all four have passed since, which does not rule out a rare bug.

@@ -78,7 +78,8 @@ Each pair ran at the same time. One run of rogue-agency.toml with a fifth of the
   In *crossings* it got 0.3 of a core and fell 5 to 25 s behind, so it sent each command to where the entity had been. With the clients on cores of their own,
   the median command took 1.9 s and not 38, though the servers were then further behind. At a rough 3 µs a crossing, one thread is full at 300,000 to 400,000 a second.
 - **Under commands, it was the first agency's budget,** in *commands* and *dense*. Now it is CPU. A command costs its client a rough 15 µs, so twelve threads are full near
-  800,000 a second. Both of these ceilings are extrapolated from ten cores.
+  800,000 a second. Both of these ceilings are extrapolated from ten cores, and **the first was a wrong guess**: on 32, commands kept a p99 of 163 to 270 ms
+  at 520,000 crossings a second (`ae8a1e2`).
 - **In *dense*, the servers' CPU.** Blocks hold 20 to 40 ticks, and signatures and consensus are 3% of the profile. The rest is executing, encoding and copying,
   which no batching saves.
 
