@@ -1,4 +1,4 @@
-.PHONY: build web test test-web test-clients planted demo bench fuzz outsider
+.PHONY: build web test test-web test-clients test-planted planted mutants demo bench fuzz outsider
 
 build:
 	cargo build --release --locked
@@ -17,7 +17,7 @@ test:
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	cargo test --workspace --locked
-	$(MAKE) test-web test-clients
+	$(MAKE) test-planted test-web test-clients
 
 test-web:
 	@if $(MAKE) --no-print-directory web/node_modules/.package-lock.json; then \
@@ -57,9 +57,24 @@ bench: build
 		echo; \
 	done; exit $$status
 
-# Tests the tests: each bug in planted/bugs.toml must make the simulator fail. Needs Python 3.11.
+# Tests the tests: each bug in planted/*.toml must be caught. `make planted BUG="part of its name"`
+# tries one, and `AREA=protocol` those of one file. See planted/plant.py. Needs Python 3.11.
 planted:
-	python3 planted/plant.py
+	python3 -m planted.plant $(if $(AREA),--area $(AREA)) $(if $(JOBS),--jobs $(JOBS)) "$(BUG)"
+
+# Builds nothing: every planted bug must still fit the source, and every test that it names exist.
+test-planted:
+	@if python3 -c 'import tomllib' 2>/dev/null; then \
+		python3 -m planted.plant --check; \
+	else \
+		echo "SKIPPED planted/: it needs Python 3.11 or later"; test -z "$$CI"; \
+	fi
+
+# Mutation testing: `make mutants [CRATES="group server"] [FILES="catch_up.rs chain/*.rs"] [ITERATE=1]
+# [JOBS=4]`. See mutants/run.py. Needs Python 3.11 and cargo-mutants.
+mutants:
+	python3 -m mutants.run $(CRATES) $(if $(ITERATE),--iterate) $(if $(JOBS),--jobs $(JOBS)) \
+		$(if $(FILES),--files "$(FILES)")
 
 # Each target for this long, so many at a time. It needs a nightly Rust and cargo-fuzz.
 FUZZ_SECONDS = 600

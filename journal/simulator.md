@@ -93,7 +93,7 @@ A second reader held these against `c6a57eb`, and found no other check loosened 
 
 ## Planted bugs
 
-`make planted` applies `planted/bugs.toml` to a copy of the tree, one bug at a time. A seed counts only if it passes without the bug.
+`make planted` applies `planted/simulator.toml` to a copy of the tree, one bug at a time. A seed counts only if it passes without the bug.
 
 | bug | of seeds 0..200, fail at `ba050af` | the first, by what |
 | --- | --- | --- |
