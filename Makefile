@@ -49,7 +49,7 @@ demo: build
 	target/release/baton demo $(if $(STAY),--stay)
 
 # The standard scenarios that fit on one machine. Every one is run, whatever became of those before.
-BENCH = small evacuation wan stampede split rogue-agency blackout
+BENCH = small evacuation wan stampede split rogue-agency blackout siege
 
 bench: build
 	@mkdir -p target/bench; status=0; for name in $(BENCH); do \

@@ -104,6 +104,7 @@ impl Auditor {
                 }
             }
             Entry::Evidence(evidence) => self.weigh(&evidence),
+            Entry::Unrecorded(agency) => self.ledgers.excuse(agency),
         }
         if self.backlog >= BACKLOG_BLOCKS * self.regions.len()
             || self.backlog_weight >= BACKLOG_WEIGHT_MAX

@@ -5,7 +5,7 @@
 //! order of tick, once every region has been replayed that far. A command is forgotten when all
 //! three records are in, except for two bits that outlast any replay.
 
-use std::collections::{BTreeMap, hash_map};
+use std::collections::{BTreeMap, BTreeSet, hash_map};
 
 use baton_protocol::*;
 use rustc_hash::FxHashMap;
@@ -61,6 +61,11 @@ impl Ledgers {
         self.0[(id.client.0 % self.0.len() as u64) as usize].inbox.push((id, record));
     }
 
+    /// Not all of this agency's offers are recorded.
+    pub fn excuse(&mut self, agency: AgencyId) {
+        self.0.iter_mut().for_each(|ledger| _ = ledger.unrecorded.insert(agency));
+    }
+
     /// Every region has been replayed through `tick`.
     pub fn advance(&mut self, tick: Tick, coverage: Coverage, parallel: bool) {
         each(&mut self.0, parallel, |ledger| {
@@ -99,6 +104,7 @@ struct Ledger {
     replays_acknowledged: Vec<(CommandId, Site)>,
     /// Once the recording is over, each region's last tick in it.
     ends: Vec<Tick>,
+    unrecorded: BTreeSet<AgencyId>,
     counts: CommandCounts,
     applied_count: u64,
     log: Log,
@@ -246,6 +252,7 @@ impl Ledger {
                     report(Breach::WrongEffect, format_args!("was {order:?}, not {effect:?}"));
                 }
             }
+            (None, Some(_)) if self.unrecorded.contains(&id.agency) => {}
             (None, Some(_)) => report(Breach::AppliedUnoffered, format_args!("was never offered")),
             (None, None) if told.is_some() => {
                 report(Breach::Uncheckable, format_args!("was answered more often than offered"));

@@ -63,6 +63,9 @@ pub enum Entry {
     },
     /// As a server gave it: the audit checks it.
     Evidence(Evidence),
+    /// This agency also commands through clients that record nothing, as a hostile one would.
+    /// So a command of its own that nobody is known to have offered is no forgery.
+    Unrecorded(AgencyId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

@@ -173,6 +173,23 @@ impl Stage {
         if self.has_guests { Coverage::Passive } else { Coverage::Complete }
     }
 
+    /// The `n`th agency, counting round, of those that lay no siege. The drill's own clients connect
+    /// as these: they stand for all agencies, and must not share a hostile one's rate limits.
+    pub fn peaceful_agency(&self, n: usize) -> AgencyId {
+        let world = &self.world;
+        let mut peaceful = Vec::from_iter((0..world.agencies.len() as u16).map(AgencyId));
+        let sieges = self.scenario.faults.iter().zip(&self.cast).filter(|(f, _)| f.is_siege());
+        for (fault, cast) in sieges {
+            // Who will lead then is not known yet. It is most likely the first leader.
+            let plan = fault.who.region().map(|cell| world.region(self.map.region(cell)));
+            let leader = || plan.map(RegionPlan::first_led_by).into_iter().collect();
+            for server in cast.clone().unwrap_or_else(leader) {
+                peaceful.retain(|agency| *agency != world.agency_of(server));
+            }
+        }
+        peaceful.into_iter().cycle().nth(n).unwrap_or_default()
+    }
+
     /// The Unix time that is this long after the world's start.
     pub fn unix_us(&self, elapsed: Duration) -> i64 {
         self.world.due_us(Tick(0)) + elapsed.as_micros() as i64

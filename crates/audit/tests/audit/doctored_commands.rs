@@ -113,6 +113,11 @@ fn a_command_that_nobody_offered() {
     let Applied { id: command, answer, .. } = a_set(&doctor);
     doctor.entries.retain(|entry| !matches!(entry, Entry::Offered { id, .. } if *id == command));
     doctor.assert_at(Breach::AppliedUnoffered, &answer);
+
+    doctor.entries.push(Entry::Unrecorded(AgencyId(command.agency.0 ^ 1)));
+    doctor.assert_at(Breach::AppliedUnoffered, &answer);
+    doctor.entries.push(Entry::Unrecorded(command.agency));
+    assert_eq!(doctor.audit().violations, []);
 }
 
 #[test]

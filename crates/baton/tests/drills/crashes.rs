@@ -12,6 +12,9 @@ fn a_killed_leader_is_replaced_and_comes_back() {
     let report = drill.pass(&[]);
     assert!(report.figure("faults.0.leader_changes") >= 1.0);
     assert!(report.figure("faults.0.replaced_ms") > 0.0);
+    let worst_rss_mb = report.figure("faults.0.worst_honest_server.rss_mb");
+    assert!(0.0 < worst_rss_mb && worst_rss_mb < report.figure("cost.server_rss_mb"));
+    assert!(report.figure("faults.1.worst_honest_server.cores") > 0.0);
 
     // On four servers, a seat's number is its server's.
     let first_killed = Seat(report.figure("faults.0.servers.0") as u8);

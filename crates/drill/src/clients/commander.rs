@@ -20,7 +20,8 @@ use super::{
 };
 use crate::{
     Stage,
-    measure::Window,
+    measure::{Sieges, Window},
+    report::Latency,
     traffic::{Offer, Traffic},
 };
 
@@ -29,18 +30,38 @@ const PACE: Duration = Duration::from_millis(1);
 /// How many applied commands are kept at hand to be replayed.
 const REPLAYABLE_MAX: usize = 256;
 
-/// Of the commands that were due in the timed part; `unanswered` is of the warm-up too.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Tally {
-    pub counts: CommandCounts,
-    /// Until each acknowledgement.
-    pub waits_us: Vec<i64>,
+    /// Of the commands that were due in the timed part. It leaves `unanswered` at zero.
+    counts: CommandCounts,
+    waits: Vec<Wait>,
+    /// The agency of each command that got no answer, in the warm-up too.
+    unanswered: Vec<AgencyId>,
+}
+
+/// How long one command waited for its acknowledgement.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Wait {
+    agency: AgencyId,
+    due_us: i64,
+    ended_us: i64,
 }
 
 impl Tally {
-    pub(super) fn add(&mut self, Self { counts, waits_us }: Self) {
+    pub(super) fn add(&mut self, Self { counts, waits, unanswered }: Self) {
         self.counts += counts;
-        self.waits_us.extend(waits_us);
+        self.waits.extend(waits);
+        self.unanswered.extend(unanswered);
+    }
+
+    pub fn counts(&self, sieges: &Sieges) -> CommandCounts {
+        let unanswered = self.unanswered.iter().filter(|agency| sieges.counts(**agency, None));
+        CommandCounts { unanswered: unanswered.count() as u64, ..self.counts }
+    }
+
+    pub fn latency(&self, sieges: &Sieges) -> Latency {
+        let waits = self.waits.iter().filter(|it| sieges.counts(it.agency, Some(it.ended_us)));
+        waits.map(|wait| wait.ended_us - wait.due_us).collect()
     }
 }
 
@@ -102,7 +123,7 @@ pub(super) fn run(desk: &Desk, remit: Remit) -> Result<Tally> {
         let until = |due| Duration::from_micros((stage.unix_us(due) - now.unix_us).max(0) as u64);
         commander.station.turn(traffic.next_due().map_or(GLANCE, until).clamp(PACE, GLANCE));
         commander.take_answers();
-        if busy && traffic.next_due().is_none() && commander.pending.is_empty() {
+        if busy && traffic.next_due().is_none() && commander.is_answered() {
             busy = false;
             desk.shared.busy_commanders.fetch_sub(1, Relaxed);
         }
@@ -112,7 +133,7 @@ pub(super) fn run(desk: &Desk, remit: Remit) -> Result<Tally> {
 
 /// Like an agency's own tools, it knows where its entities start and watches where they go.
 fn briefed_station(stage: &Stage, remit: &Remit) -> Result<Station> {
-    let mut station = Station::commander(stage, AgencyId(remit.lane as u16))?;
+    let mut station = Station::commander(stage, stage.peaceful_agency(remit.lane))?;
     let flows = stage.scenario.commands.iter();
     let crowds: BTreeSet<_> =
         flows.filter_map(|flow| stage.scenario.crowd_named(&flow.crowd)).collect();
@@ -168,7 +189,7 @@ impl Commander<'_> {
             _ if !self.timed.holds(due_us) => {}
             Ok(_) => {
                 self.tally.counts.acknowledged += 1;
-                self.tally.waits_us.push(held_us - due_us);
+                self.tally.waits.push(Wait { agency: id.agency, due_us, ended_us: held_us });
             }
             Err(_) => self.tally.counts.rejected += 1,
         }
@@ -178,15 +199,21 @@ impl Commander<'_> {
         }
     }
 
+    /// Nobody waits for the commands of an agency that has laid a siege.
+    fn is_answered(&self) -> bool {
+        let ledger = self.desk.shared.ledger();
+        !self.pending.keys().any(|id| ledger.sieges.counts(id.agency, None))
+    }
+
     /// A good command that is still unanswered has waited at least until now.
     fn close(mut self) -> Tally {
-        let closed_us = now().unix_us;
-        self.tally.counts.unanswered = self.pending.len() as u64;
-        let waiting = self
-            .pending
-            .values()
-            .filter(|pending| pending.intent == Intent::Good && self.timed.holds(pending.due_us));
-        self.tally.waits_us.extend(waiting.map(|pending| closed_us - pending.due_us));
+        let ended_us = now().unix_us;
+        for (CommandId { agency, .. }, Pending { due_us, intent, .. }) in self.pending {
+            self.tally.unanswered.push(agency);
+            if intent == Intent::Good && self.timed.holds(due_us) {
+                self.tally.waits.push(Wait { agency, due_us, ended_us });
+            }
+        }
         self.tally
     }
 }

@@ -27,7 +27,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use baton_audit::{Entry, Findings, Recorder, WatcherId};
-
+use baton_protocol::{Checkpoint, decode};
 use bytes::Bytes;
 pub use commander::Tally;
 use desk::{Closer, Desk, Shared, join, spawn};
@@ -35,7 +35,13 @@ use driver::{Driver, Part};
 pub use relay::{Drivers, drive};
 pub use scout::Scout;
 
-use crate::{Stage, faults::Episode, measure::Ledger, traffic::Offer};
+use crate::{
+    Stage,
+    faults::Episode,
+    measure::{Ledger, Sieges},
+    scenario::Fault,
+    traffic::Offer,
+};
 
 /// Of one fault's liars, this many get a watcher of their own.
 const LIARS_WATCHED_MAX: usize = 64;
@@ -72,6 +78,9 @@ impl Clients {
     ) -> Result<Self> {
         let (desk, to_check) = Desk::open(stage);
         let closer = Closer(desk.shared.clone());
+        if stage.scenario.faults.iter().any(Fault::is_siege) {
+            desk.shared.ledger().sieges = sieges_among(&genesis)?;
+        }
         for (region, bytes) in stage.world.region_ids().zip(genesis) {
             desk.record(Entry::Genesis { region, bytes });
         }
@@ -110,6 +119,15 @@ impl Clients {
         })
     }
 
+    /// From now on the liars' agencies command through clients of their own too.
+    pub fn note_siege(&self, episode: &Episode) {
+        for liar in &episode.who {
+            let agency = self.desk.stage().world.agency_of(*liar);
+            self.ledger().sieges.start(agency, episode.window.start_us);
+            self.desk.record(Entry::Unrecorded(agency));
+        }
+    }
+
     /// The scenario must have commands of its own, or there is no commander to send these.
     pub fn improvise(&self, offers: impl Iterator<Item = Offer>) {
         self.desk.shared.improvised().extend(offers);
@@ -141,6 +159,15 @@ impl Clients {
         let closed_us = baton_transport::now().unix_us;
         Closed { shared: desk.shared, checker, driver, closed_us, failure }
     }
+}
+
+fn sieges_among(genesis: &[Bytes]) -> Result<Sieges> {
+    let mut sieges = Sieges::expected();
+    for bytes in genesis {
+        let Checkpoint { residents, .. } = decode(bytes)?;
+        residents.iter().for_each(|resident| sieges.note_entity(&resident.entity));
+    }
+    Ok(sieges)
 }
 
 /// Clients that have stopped, with an audit that may still be at work.

@@ -8,7 +8,7 @@ use std::sync::{
 use anyhow::{Result, bail};
 use baton_audit::Entry;
 use baton_client::{News, VerifiedBlock};
-use baton_protocol::{AgencyId, RegionId, Tick};
+use baton_protocol::{RegionId, Tick};
 
 use super::{
     Desk,
@@ -19,7 +19,7 @@ use super::{
 pub(super) type Arrival = (Arc<VerifiedBlock>, i64);
 
 pub(super) fn run(desk: &Desk, regions: Vec<RegionId>, blocks: Sender<Arrival>) -> Result<()> {
-    let mut station = Station::reader(desk.stage(), AgencyId(0), None)?;
+    let mut station = Station::reader(desk.stage(), desk.stage().peaceful_agency(0), None)?;
     for region in regions {
         station.session.follow(region, Some(Tick(1)))?;
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use baton_audit::Entry;
 use baton_client::{Listed, News, Ticket};
-use baton_protocol::{AgencyId, RegionId, Tick};
+use baton_protocol::{RegionId, Tick};
 use baton_transport::now;
 
 use super::{
@@ -30,7 +30,8 @@ struct Sampler<'a> {
 
 pub(super) fn run(desk: &Desk) -> Result<()> {
     let stage = desk.stage();
-    let mut sampler = Sampler { desk, station: Station::reader(stage, AgencyId(0), None)? };
+    let mut sampler =
+        Sampler { desk, station: Station::reader(stage, stage.peaceful_agency(0), None)? };
     let mut by_size: Vec<_> = stage.world.region_ids().collect();
     by_size.sort_by_key(|region| stage.census.head_count(*region));
     let (smallest, middling) = (by_size[0], by_size[by_size.len() / 2]);

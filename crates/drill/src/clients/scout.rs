@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use baton_client::News;
-use baton_protocol::{AgencyId, RegionId, RegionPlan, ServerId};
+use baton_protocol::{RegionId, RegionPlan, ServerId};
 
 use super::station::Station;
 use crate::Stage;
@@ -16,7 +16,7 @@ pub struct Scout {
 
 impl Scout {
     pub fn new(stage: &Stage, regions: impl IntoIterator<Item = RegionId>) -> Result<Self> {
-        let mut station = Station::reader(stage, AgencyId(0), None)?;
+        let mut station = Station::reader(stage, stage.peaceful_agency(0), None)?;
         for region in regions {
             station.session.follow(region, None)?;
         }

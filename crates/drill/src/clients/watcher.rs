@@ -38,7 +38,11 @@ impl Duty {
         let mut regions: Vec<_> = stage.world.hosted_by(liar).collect();
         regions.sort_by_key(|r| (episode.target != Some(*r), stage.census.head_count(*r)));
         regions.truncate(LIAR_REGIONS);
-        let agency = stage.world.agency_of(liar);
+        let agency = if episode.fault.is_siege() {
+            stage.peaceful_agency(liar.index())
+        } else {
+            stage.world.agency_of(liar)
+        };
         Self {
             watch: Watch { agency, regions, naps: None },
             from: stage.world.tick_at(episode.window.start_us).max(Tick(1)),

@@ -6,7 +6,7 @@ use netlink_packet_sock_diag::inet::{InetResponse, nlas::Nla};
 use procfs::process::Process;
 
 use super::sockets::each_tcp_socket;
-use crate::report::Cost;
+use crate::report::{Cost, ServerCost};
 
 /// The sum of how far some counters have risen, when each may come and go.
 #[derive(Default)]
@@ -21,42 +21,26 @@ impl Rises {
     }
 }
 
-/// Counters die with their process or socket, so it must be read often, and after each kill.
-pub struct Meter {
-    listeners: Vec<SocketAddr>,
+/// The time, memory and disk of some processes together. Counters die with their process, so it
+/// must be read often, and after each kill.
+pub struct ProcessMeter {
     start_us: i64,
     cpu_ticks: Rises,
     disk_bytes: Rises,
-    /// `None` if this kernel does not account for its sockets.
-    net_bytes: Option<Rises>,
     peak_rss_bytes: u64,
 }
 
-impl Meter {
-    pub fn start(listeners: Vec<SocketAddr>, pids: &[u32], now_us: i64) -> Self {
-        let mut meter = Self {
-            listeners,
-            start_us: now_us,
-            cpu_ticks: Rises::default(),
-            disk_bytes: Rises::default(),
-            net_bytes: Some(Rises::default()),
-            peak_rss_bytes: 0,
-        };
+impl ProcessMeter {
+    pub fn start(pids: &[u32], now_us: i64) -> Self {
+        let (cpu_ticks, disk_bytes) = Default::default();
+        let mut meter = Self { start_us: now_us, cpu_ticks, disk_bytes, peak_rss_bytes: 0 };
         meter.read(pids);
-        let counters = [&mut meter.cpu_ticks, &mut meter.disk_bytes];
-        counters.into_iter().chain(&mut meter.net_bytes).for_each(|rises| rises.total = 0);
+        (meter.cpu_ticks.total, meter.disk_bytes.total) = (0, 0);
         meter
     }
 
-    pub fn read(&mut self, pids: &[u32]) {
-        self.read_processes(pids);
-        self.net_bytes = self.net_bytes.take().and_then(|mut rises| {
-            each_tcp_socket(|socket| self.note_socket(socket, &mut rises)).ok().map(|()| rises)
-        });
-    }
-
     /// A process that was killed keeps its counters until it is waited for.
-    pub fn read_processes(&mut self, pids: &[u32]) {
+    pub fn read(&mut self, pids: &[u32]) {
         let mut rss_bytes = 0;
         for process in pids.iter().filter_map(|pid| Process::new(*pid as i32).ok()) {
             let Ok(stat) = process.stat() else { continue };
@@ -69,6 +53,48 @@ impl Meter {
             }
         }
         self.peak_rss_bytes = self.peak_rss_bytes.max(rss_bytes);
+    }
+
+    fn seconds(&self, now_us: i64) -> f64 {
+        (now_us - self.start_us).max(1) as f64 / 1e6
+    }
+
+    pub fn cost(&self, now_us: i64) -> ServerCost {
+        let cpu_seconds = self.cpu_ticks.total as f64 / procfs::ticks_per_second() as f64;
+        ServerCost {
+            cores: Some(cpu_seconds / self.seconds(now_us)),
+            rss_mb: Some(self.peak_rss_bytes as f64 / 1e6),
+            disk_mb_per_s: Some(self.disk_bytes.total as f64 / 1e6 / self.seconds(now_us)),
+        }
+    }
+}
+
+/// All the servers' processes and sockets. A socket's counters die with it too.
+pub struct Meter {
+    listeners: Vec<SocketAddr>,
+    pub processes: ProcessMeter,
+    /// `None` if this kernel does not account for its sockets.
+    net_bytes: Option<Rises>,
+}
+
+impl Meter {
+    pub fn start(listeners: Vec<SocketAddr>, pids: &[u32], now_us: i64) -> Self {
+        let processes = ProcessMeter::start(pids, now_us);
+        let mut meter = Self { listeners, processes, net_bytes: Some(Rises::default()) };
+        meter.read_sockets();
+        meter.net_bytes.iter_mut().for_each(|rises| rises.total = 0);
+        meter
+    }
+
+    pub fn read(&mut self, pids: &[u32]) {
+        self.processes.read(pids);
+        self.read_sockets();
+    }
+
+    fn read_sockets(&mut self) {
+        self.net_bytes = self.net_bytes.take().and_then(|mut rises| {
+            each_tcp_socket(|socket| self.note_socket(socket, &mut rises)).ok().map(|()| rises)
+        });
     }
 
     /// Every connection has exactly one end that a server accepted. Counting both directions at
@@ -91,14 +117,13 @@ impl Meter {
 
     pub fn finish(mut self, pids: &[u32], now_us: i64) -> Cost {
         self.read(pids);
-        let seconds = (now_us - self.start_us).max(1) as f64 / 1e6;
-        let mb_per_s = |rises: Rises| rises.total as f64 / 1e6 / seconds;
-        let cpu_seconds = self.cpu_ticks.total as f64 / procfs::ticks_per_second() as f64;
+        let ServerCost { cores, rss_mb, disk_mb_per_s } = self.processes.cost(now_us);
+        let seconds = self.processes.seconds(now_us);
         Cost {
-            server_cores: Some(cpu_seconds / seconds),
-            server_rss_mb: Some(self.peak_rss_bytes as f64 / 1e6),
-            net_mb_per_s: self.net_bytes.map(mb_per_s),
-            disk_mb_per_s: Some(mb_per_s(self.disk_bytes)),
+            server_cores: cores,
+            server_rss_mb: rss_mb,
+            net_mb_per_s: self.net_bytes.map(|rises| rises.total as f64 / 1e6 / seconds),
+            disk_mb_per_s,
         }
     }
 }

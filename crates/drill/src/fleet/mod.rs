@@ -2,6 +2,7 @@
 
 mod cost;
 mod damage;
+mod fault_cost;
 mod process;
 mod sockets;
 
@@ -19,13 +20,14 @@ use baton_protocol::{Party, ServerId};
 use baton_setup::WorldFolder;
 use bytes::Bytes;
 use cost::Meter;
+use fault_cost::{FaultMeters, Pids};
 use process::{Launch, Process};
 use rayon::prelude::*;
 
 use crate::{
     Stage,
     faults::{Act, Episode, Orders, Schedule},
-    report::Cost,
+    report::{Cost, ServerCost},
     scenario::Harm,
     seed::Purpose,
 };
@@ -61,13 +63,14 @@ pub struct Fleet<'a> {
     crashed: BTreeMap<ServerId, String>,
     copying: Option<JoinHandle<std::io::Result<()>>>,
     meter: Option<Meter>,
+    fault_meters: FaultMeters,
 }
 
 impl<'a> Fleet<'a> {
     /// No server runs until [`Self::obey`] is called.
     pub fn new(stage: &'a Stage, root: &Path, listeners: BTreeMap<ServerId, SocketAddr>) -> Self {
-        let (running, crashed) = Default::default();
-        Self { stage, root: root.into(), listeners, running, crashed, copying: None, meter: None }
+        let (running, crashed, copying, meter, fault_meters) = Default::default();
+        Self { stage, root: root.into(), listeners, running, crashed, copying, meter, fault_meters }
     }
 
     fn launch(&self, server: ServerId) -> Launch<'_> {
@@ -85,6 +88,7 @@ impl<'a> Fleet<'a> {
             on.iter().filter(|e| of(e.fault.harm)).flat_map(|e| e.who.iter().copied()).collect()
         };
         let (down, paused) = (victims(Harm::ends_process), victims(|harm| harm == Harm::Pause));
+        let living = self.pids_by_server();
         let mut dying: Vec<_> =
             down.iter().filter_map(|server| self.running.remove(server)).collect();
         dying.iter_mut().for_each(Process::kill);
@@ -101,8 +105,10 @@ impl<'a> Fleet<'a> {
             process.pause(paused.contains(&server))?;
         }
         if let Some(meter) = &mut self.meter {
-            meter.read_processes(&Vec::from_iter(dying.iter().map(Process::id)));
+            meter.processes.read(&Vec::from_iter(dying.iter().map(Process::id)));
         }
+        let servers = Vec::from_iter(self.listeners.keys().copied());
+        self.fault_meters.follow(on, &servers, &living, baton_transport::now().unix_us);
         drop(dying);
         starting.iter().try_for_each(|episode| self.damage(episode))
     }
@@ -166,10 +172,20 @@ impl<'a> Fleet<'a> {
         self.running.values().map(Process::id).collect()
     }
 
-    /// Reads the meter, and notices any server that has ended by itself.
+    fn pids_by_server(&self) -> Pids {
+        self.running.iter().map(|(server, process)| (*server, process.id())).collect()
+    }
+
+    /// By fault.
+    pub fn worst_honest_servers(&self, schedule: &Schedule) -> Vec<ServerCost> {
+        (0..schedule.fault_count()).map(|fault| self.fault_meters.worst(fault)).collect()
+    }
+
+    /// Reads the meters, and notices any server that has ended by itself.
     pub fn look(&mut self) {
         let pids = self.pids();
         self.meter.iter_mut().for_each(|meter| meter.read(&pids));
+        self.fault_meters.read(&self.pids_by_server());
         self.notice_crashes();
     }
 

@@ -95,6 +95,8 @@ impl Mind {
             Lie::Forge => Some(Box::new(Forge)),
             Lie::Mislead => Some(Box::new(Mislead)),
             Lie::Flood => Some(Box::new(Flood::new(self.flood_per_s))),
+            Lie::Wedge | Lie::Grind | Lie::Hoard => None,
+            Lie::Bloat => None,
         };
         let ring: Box<dyn Trick> = Box::<Ring>::default();
         let mut tricks: Vec<_> = [ring].into_iter().chain(own).collect();
@@ -180,7 +182,7 @@ impl Mind {
             let pass = |letter| match letter {
                 Letter::Peer(to, said) => Some(Letter::Peer(to, trick.tell(scene, to, said)?)),
                 Letter::Client(to, said) => Some(Letter::Client(to, trick.answer(scene, said)?)),
-                Letter::Pulse(..) | Letter::Raw(..) => Some(letter),
+                Letter::Pulse(..) | Letter::Raw(..) | Letter::Request(..) => Some(letter),
             };
             letters = mem::take(&mut letters).into_iter().filter_map(pass).collect();
             if on_beat {

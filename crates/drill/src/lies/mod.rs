@@ -78,6 +78,11 @@ impl Liar {
         lock(&self.mind).take_acts()
     }
 
+    /// The frames that its agency is to send as a client, and to whom. Nobody reads the answers.
+    pub fn take_requests(&mut self) -> Vec<(ServerId, Vec<u8>)> {
+        std::mem::take(&mut self.wire.requests)
+    }
+
     pub fn node(&self) -> &Node {
         &self.node
     }

@@ -45,10 +45,11 @@ impl Trick for Ring {
             {
                 // These lies leave our own blocks true, and the node votes for those by itself.
                 let needless = scene.pen.is_ours(signed)
-                    && matches!(
-                        scene.order.how,
-                        Lie::Silent | Lie::Slow | Lie::Mislead | Lie::Flood
-                    );
+                    && (scene.order.how.is_siege()
+                        || matches!(
+                            scene.order.how,
+                            Lie::Silent | Lie::Slow | Lie::Mislead | Lie::Flood
+                        ));
                 let place = |claim: &Claim| (claim.height, claim.round);
                 let held = self.proposals.get(region);
                 if !needless && held.is_none_or(|(held, _)| place(held) < place(claim)) {

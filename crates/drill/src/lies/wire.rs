@@ -17,6 +17,9 @@ pub(super) enum Letter {
     Client(Link, Response),
     /// A whole frame, sent as it is.
     Raw(Link, Vec<u8>),
+    /// An encoded [`Request`] that the liar's agency sends as a client, over a link of its own.
+    #[expect(dead_code, reason = "the lies of a siege are still to be written")]
+    Request(ServerId, Vec<u8>),
 }
 
 /// Catches what the node sends.
@@ -49,6 +52,7 @@ impl Outlet for Tap<'_> {
 pub(super) struct Wire {
     held: VecDeque<(Moment, Link, Vec<u8>)>,
     held_bytes: BTreeMap<Link, usize>,
+    pub requests: Vec<(ServerId, Vec<u8>)>,
 }
 
 impl Wire {
@@ -76,6 +80,7 @@ impl Wire {
                 }
                 Letter::Client(to, response) => self.hold(at, to, encode(&response), out),
                 Letter::Raw(to, frame) => self.hold(at, to, frame, out),
+                Letter::Request(to, frame) => self.requests.push((to, frame)),
             }
         }
         for (to, (frame, _)) in bags {

@@ -7,7 +7,7 @@ use baton_protocol::{RegionId, ServerId};
 use super::{Measure, Window};
 use crate::{
     faults::{Episode, quorum_side},
-    report::FaultReport,
+    report::{FaultReport, ServerCost},
     scenario::Harm,
 };
 
@@ -15,7 +15,8 @@ use crate::{
 pub const HEALED_TICKS: u32 = 3;
 
 impl Measure<'_> {
-    /// The figures for `episode`, which is one of `all`. Only the liars can count their `acts`.
+    /// The figures for `episode`, which is one of `all`. `acts` and `worst_honest_server` are
+    /// left empty, since clients cannot see them.
     pub fn fault(&self, episode: &Episode, all: &[Episode]) -> FaultReport {
         let world = &self.ledger.world;
         let during = episode.window;
@@ -36,6 +37,7 @@ impl Measure<'_> {
             what: episode.fault.to_string(),
             servers: episode.who.iter().copied().collect(),
             acts: None,
+            worst_honest_server: ServerCost::default(),
             regions_hit: hit.len(),
             leader_changes: leader_changes.filter(|at| until_healed.holds(*at)).count() as u64,
             replaced_ms: self.replaced_us(episode, all, until_healed).map(ms),
@@ -107,6 +109,7 @@ impl Measure<'_> {
     fn healed_us(&self, undone_us: i64, hit: &BTreeSet<RegionId>) -> Option<i64> {
         let regions = hit.iter().map(|region| self.caught_up_us(*region, undone_us));
         let due = self.ledger.crossings().filter(|crossing| self.due_us(crossing) < undone_us);
+        let due = due.filter(|crossing| self.ledger.counts(crossing));
         let mut ends = regions.chain(due.map(|crossing| crossing.ending.at_us()));
         ends.try_fold(undone_us, |latest, at_us| Some(latest.max(at_us?)))
     }

@@ -5,6 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use baton_protocol::*;
 use rustc_hash::FxHashMap;
 
+use super::Sieges;
+
 /// A block's arrival at a client. Times are microseconds of Unix time, on the client's clock.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Receipt {
@@ -75,12 +77,13 @@ pub struct Ledger {
     regions: Vec<RegionLog>,
     borders: BTreeMap<(RegionId, RegionId), Border>,
     accepted: u64,
+    pub sieges: Sieges,
 }
 
 impl Ledger {
     pub fn new(world: Arc<World>) -> Self {
         let regions = world.region_ids().map(|_| RegionLog::default()).collect();
-        Self { world, regions, borders: BTreeMap::new(), accepted: 0 }
+        Self { world, regions, borders: BTreeMap::new(), accepted: 0, sieges: Sieges::default() }
     }
 
     /// Takes each region's verified blocks in order, with the events of all their ticks.
@@ -120,6 +123,7 @@ impl Ledger {
             }
             Event::Waiting { id, status, .. } => log.note_status(here, id, status, at_us),
             Event::Changed(ref entity) => log.note_status(here, entity.id, entity.status, at_us),
+            Event::Spawned(ref entity) => self.sieges.note_entity(entity),
             Event::Moved { id, .. } | Event::Retired(id) => {
                 log.note_status(here, id, Status::Free, at_us);
             }
@@ -151,8 +155,15 @@ impl Ledger {
     /// How many crossings that were due by this tick have yet to end.
     pub fn open_by(&self, tick: Tick) -> usize {
         let unjudged = self.borders.values().flat_map(|b| b.releases.iter().skip(b.verdicts.len()));
-        let held = self.regions.iter().flat_map(|log| log.held.values().map(|(_, since)| *since));
-        unjudged.map(|release| release.reached).chain(held).filter(|due| *due <= tick).count()
+        let held = self.regions.iter().flat_map(|log| &log.held);
+        let open = (unjudged.map(|release| (release.id, release.reached)))
+            .chain(held.map(|(id, (_, since))| (*id, *since)));
+        open.filter(|(id, due)| *due <= tick && self.sieges.counts_entity(*id, None)).count()
+    }
+
+    /// Whether a crossing counts in latencies and among those that are open.
+    pub(super) fn counts(&self, crossing: &Crossing) -> bool {
+        self.sieges.counts_entity(crossing.id, crossing.ending.at_us())
     }
 
     pub(super) fn receipts(&self, region: RegionId) -> &[Receipt] {

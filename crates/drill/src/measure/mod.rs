@@ -5,6 +5,7 @@
 
 mod fault;
 mod ledger;
+mod sieges;
 #[cfg(test)]
 mod tests;
 
@@ -14,6 +15,7 @@ use baton_protocol::{EntityId, RegionId};
 pub use fault::HEALED_TICKS;
 pub use ledger::Ledger;
 use ledger::{Crossing, Ending};
+pub use sieges::Sieges;
 
 use crate::report::{Flow, Handoffs, Latency};
 
@@ -63,7 +65,9 @@ impl Measure<'_> {
         for crossing in self.ledger.crossings() {
             let due_us = self.due_us(&crossing);
             match crossing.ending {
-                Ending::Open if due_us <= timed.end_us => counts.open_at_end += 1,
+                Ending::Open if due_us <= timed.end_us => {
+                    counts.open_at_end += u64::from(self.ledger.counts(&crossing));
+                }
                 _ if !timed.holds(due_us) => {}
                 Ending::Done { at_us } => {
                     counts.done += 1;
@@ -81,6 +85,7 @@ impl Measure<'_> {
 
     fn wait_us(&self, crossing: Crossing) -> Option<i64> {
         match crossing.ending {
+            _ if !self.ledger.counts(&crossing) => None,
             Ending::Done { at_us } => Some(at_us - self.due_us(&crossing)),
             Ending::Open => Some(self.closed_us - self.due_us(&crossing)),
             Ending::Refused { .. } | Ending::Abandoned { .. } => None,

@@ -139,3 +139,35 @@ fn healing_waits_for_the_clock_and_is_void_while_another_fault_prevents_it() {
     let all = [episode("pause", &[0], window(500, 2_000)), all[1].clone()];
     assert_eq!(story.measure().fault(&all[0], &all).heal_ms, None);
 }
+
+#[test]
+fn from_the_start_of_its_siege_an_agencys_own_crossings_count_in_no_figure() {
+    let mut story = Story::new();
+    story.0.sieges = Sieges::expected();
+    let of = |agency, id| Entity {
+        id: EntityId(id),
+        ..Entity::still(Kind::Person, AgencyId(agency), Point::default())
+    };
+    [of(3, 1), of(3, 2), of(0, 3)].iter().for_each(|entity| story.0.sieges.note_entity(entity));
+    story.block(WEST, 2, 0, 105, &[released(MIDDLE, 1, 2)]);
+    story.block(MIDDLE, 3, 1, 170, &[arrived(WEST)]);
+    let events = [
+        Event::Spawned(of(3, 4).into()),
+        released(MIDDLE, 3, 30),
+        released(MIDDLE, 2, 30),
+        held(4, 30),
+    ];
+    story.block(WEST, 30, 0, 1_505, &events);
+    story.block(MIDDLE, 31, 1, 1_560, &[arrived(WEST)]);
+    story.block(MIDDLE, 60, 1, 3_005, &[arrived(WEST)]);
+    let all = [episode("kill", &[3], window(1_000, 2_000))];
+    let figures = |story: &Story| {
+        let flow = story.measure().flow(window(0, 4_000), |_| false);
+        let open = (flow.handoffs.open_at_end, story.0.open_by(Tick(80)));
+        let heal_ms = story.measure().fault(&all[0], &all).heal_ms;
+        (flow.handoffs.done, open, flow.handoff_ms.count, flow.handoff_ms.max, heal_ms)
+    };
+    assert_eq!(figures(&story), (3, (1, 1), 4, Some(3_505.0), None));
+    story.0.sieges.start(AgencyId(3), 1_000_000);
+    assert_eq!(figures(&story), (3, (0, 0), 2, Some(70.0), Some(0.0)));
+}

@@ -71,6 +71,27 @@ pub struct FaultReport {
     pub handoff_ms: Latency,
     pub bystander_tick_lag_ms: Latency,
     pub heal_ms: Option<f64>,
+    pub worst_honest_server: ServerCost,
+}
+
+/// What one server spent. The figures are absent if no such server ran on this machine.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct ServerCost {
+    pub cores: Option<f64>,
+    pub rss_mb: Option<f64>,
+    pub disk_mb_per_s: Option<f64>,
+}
+
+impl ServerCost {
+    /// The higher of each figure.
+    pub fn worst(self, other: Self) -> Self {
+        let higher = |a: Option<f64>, b: Option<f64>| a.into_iter().chain(b).reduce(f64::max);
+        Self {
+            cores: higher(self.cores, other.cores),
+            rss_mb: higher(self.rss_mb, other.rss_mb),
+            disk_mb_per_s: higher(self.disk_mb_per_s, other.disk_mb_per_s),
+        }
+    }
 }
 
 /// Of all the servers together. A figure is absent if the servers ran on other machines.

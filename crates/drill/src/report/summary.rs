@@ -100,7 +100,12 @@ impl Display for FaultReport {
             [self.replaced_ms, self.longest_stall_ms, self.heal_ms].map(figure);
         let [handoff, lag] = [self.handoff_ms.p99, self.bystander_tick_lag_ms.p99].map(figure);
         write!(f, "\n  ms: replaced {replaced}, longest stall {stall}, healed {heal}, ")?;
-        writeln!(f, "p99 handoff {handoff}, p99 bystander lag {lag}")
+        writeln!(f, "p99 handoff {handoff}, p99 bystander lag {lag}")?;
+        let super::ServerCost { cores, rss_mb, disk_mb_per_s } = self.worst_honest_server;
+        let [rss, disk] = [rss_mb, disk_mb_per_s].map(figure);
+        cores.map_or(Ok(()), |cores| {
+            writeln!(f, "  worst honest server: {cores:.2} cores, {rss} MB, disk {disk} MB/s")
+        })
     }
 }
 

@@ -40,6 +40,9 @@ pub(super) fn play(
             if starts && episode.fault.harm == Harm::Lie {
                 clients.attach_to_liars(episode)?;
             }
+            if starts && episode.fault.is_siege() {
+                clients.note_siege(episode);
+            }
         }
         end_us = attend(&mut director, &clients)?;
         let is_prolonged = director.phase == Phase::Drain && now_us() < end_us;
@@ -49,11 +52,10 @@ pub(super) fn play(
     let closing = clients.close();
     let Director { schedule, mut fleet, cost, .. } = director;
     fleet.iter_mut().for_each(Fleet::look);
-    let servers = fleet.map(|fleet| (fleet.crashes(), fleet.acts(&schedule)));
-    let (crashes, acts) =
-        servers.map_or((Vec::new(), None), |(crashes, acts)| (crashes, Some(acts)));
+    let crashes = fleet.iter().flat_map(Fleet::crashes).collect();
+    let inside = fleet.map(|fleet| (fleet.acts(&schedule), fleet.worst_honest_servers(&schedule)));
     let harvest = closing.harvest(stop)?;
-    Ok(reporting::report(stage, harvest, schedule.episodes(), cost, crashes, acts))
+    Ok(reporting::report(stage, harvest, schedule.episodes(), cost, crashes, inside))
 }
 
 /// Whether all that was due by the end is finished, and every region is back with the clock.

@@ -7,23 +7,25 @@ use crate::{
     clients::Harvest,
     faults::Episode,
     measure::Measure,
-    report::{Cost, FaultReport, Report},
+    report::{Cost, FaultReport, Report, ServerCost},
     scenario::Harm,
 };
 
-/// `acts` is by fault, and `None` if the servers ran elsewhere.
+/// `inside` has each fault's acts and its worst honest server, or is `None` if the servers ran
+/// elsewhere.
 pub(super) fn report(
     stage: &Stage,
     harvest: Harvest,
     episodes: &[Episode],
     cost: Cost,
     mut problems: Vec<String>,
-    acts: Option<Vec<u64>>,
+    inside: Option<(Vec<u64>, Vec<ServerCost>)>,
 ) -> Report {
     let Harvest { ledger, mut findings, commands, closed_us, failures } = harvest;
     let measure = Measure { ledger: &ledger, closed_us };
     let fault = |episode: &Episode| FaultReport {
-        acts: acts.as_ref().map(|acts| acts[episode.number]),
+        acts: inside.as_ref().map(|(acts, _)| acts[episode.number]),
+        worst_honest_server: inside.as_ref().map(|(_, it)| it[episode.number]).unwrap_or_default(),
         ..measure.fault(episode, episodes)
     };
     let faults: Vec<_> = episodes.iter().map(fault).collect();
@@ -49,8 +51,11 @@ pub(super) fn report(
         servers: stage.world.servers.len(),
         ticks_checked: findings.ticks_checked.into(),
         flow: measure.flow(stage.timed(), |id| stage.census.in_stampede(id)),
-        commands: CommandCounts { lost: findings.commands.sent.lost, ..commands.counts },
-        command_ms: commands.waits_us.into_iter().collect(),
+        commands: CommandCounts {
+            lost: findings.commands.sent.lost,
+            ..commands.counts(&ledger.sieges)
+        },
+        command_ms: commands.latency(&ledger.sieges),
         faults,
         cost,
         expect: Vec::new(),

@@ -24,7 +24,7 @@ use crate::{
     Draft, Stage,
     clients::Scout,
     fleet::{self, Fleet},
-    report::Cost,
+    report::{Cost, ServerCost},
     scenario::{Scenario, Who},
 };
 
@@ -49,6 +49,8 @@ pub struct ShareReport {
     pub cost: Cost,
     /// By fault.
     pub acts: Vec<u64>,
+    /// By fault, among these servers.
+    pub worst_honest_servers: Vec<ServerCost>,
     pub problems: Vec<String>,
 }
 
@@ -79,6 +81,9 @@ pub fn run_share(
         servers: servers.clone(),
         cost: director.cost.clone(),
         acts: director.fleet.iter().flat_map(|fleet| fleet.acts(&director.schedule)).collect(),
+        worst_honest_servers: (director.fleet.iter())
+            .flat_map(|fleet| fleet.worst_honest_servers(&director.schedule))
+            .collect(),
         problems: director.fleet.iter().flat_map(Fleet::crashes).collect(),
     };
     let end_us = stage.unix_us(stage.scenario.timed().end + DRAIN + LINGER);

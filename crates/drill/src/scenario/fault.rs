@@ -65,6 +65,24 @@ pub enum Lie {
     Forge,
     Mislead,
     Flood,
+    Wedge,
+    Grind,
+    Hoard,
+    Bloat,
+}
+
+impl Lie {
+    /// Whether the liar's whole agency attacks, with its client key too. Such an agency may harm
+    /// itself, so its own entities and commands no longer count in a run's figures.
+    pub fn is_siege(self) -> bool {
+        matches!(self, Self::Wedge | Self::Grind | Self::Hoard | Self::Bloat)
+    }
+}
+
+impl Fault {
+    pub fn is_siege(&self) -> bool {
+        self.how.is_some_and(Lie::is_siege)
+    }
 }
 
 impl fmt::Display for Fault {

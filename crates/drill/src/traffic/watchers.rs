@@ -39,7 +39,7 @@ pub fn watches(stage: &Stage) -> Vec<Watch> {
             (across.max(up), across.min(up))
         });
         regions.truncate(watchers.regions_each.into());
-        let agency = AgencyId((n % u32::from(scenario.world.agencies)) as u16);
+        let agency = stage.peaceful_agency(n as usize);
         Watch { agency, regions, naps: (n < slow).then_some(Naps(rng)) }
     };
     (0..watchers.count).map(watch).collect()

@@ -4,6 +4,7 @@
 
 mod disk;
 mod network;
+mod rogue_client;
 
 use std::{
     env, io,
@@ -17,13 +18,14 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use baton_protocol::{LinkEvent, Moment, Now, Outlet, Party, ServerId};
+use baton_protocol::{LinkEvent, Moment, Now, Outlet, Party, SecretKey, ServerId, World};
 use baton_region::StandardRules;
 use baton_server::{Config, Disk, Folder, Job, Machine, Node, SEGMENT_BYTES, ServerError};
 use baton_setup::WorldFolder;
 use baton_transport::{Endpoint, Waker};
 use disk::Volatile;
 use network::Network;
+use rogue_client::RogueClient;
 use rustix::process::{Signal, set_parent_process_death_signal};
 
 use crate::{
@@ -67,17 +69,21 @@ pub fn serve(role: &Role) -> Result<()> {
     let disk: Arc<dyn Disk> =
         if orders.may_lose_power { Arc::new(Volatile::new(durable)) } else { Arc::new(durable) };
     let network = Network::new(world.clone(), role.server);
+    let agency_key = folder.read_key(&world, Party::Agency(world.agency_of(role.server)))?;
     let kit = Kit {
         world: world.clone(),
         server_key: key.clone(),
-        agency_key: folder.read_key(&world, Party::Agency(world.agency_of(role.server)))?,
+        agency_key: agency_key.clone(),
         flood_per_s: Kit::FULL_FLOOD_PER_S,
     };
     let (rules, entropy) = (Arc::new(StandardRules), rand::random());
-    let config = Config { world, key, rules, disk, entropy, segment_bytes: SEGMENT_BYTES };
-    let mut machine = Liar::new(Node::start(config, skewed(baton_transport::now(), &orders))?, kit);
-    machine.obey(&orders.lies);
-    let victim = Victim { machine, inbox, orders, network, next_tally: Moment(0) };
+    let config =
+        Config { world: world.clone(), key, rules, disk, entropy, segment_bytes: SEGMENT_BYTES };
+    let machine = Liar::new(Node::start(config, skewed(baton_transport::now(), &orders))?, kit);
+    let (client, next_tally) = (None, Moment(0));
+    let mut victim =
+        Victim { machine, inbox, orders, network, world, agency_key, client, next_tally };
+    victim.obey();
     Ok(baton_server::serve(victim, endpoint, &AtomicBool::new(false))?)
 }
 
@@ -103,6 +109,10 @@ struct Victim {
     inbox: mpsc::Receiver<Orders>,
     orders: Orders,
     network: Network,
+    world: Arc<World>,
+    agency_key: SecretKey,
+    /// There is one only during a siege.
+    client: Option<RogueClient>,
     next_tally: Moment,
 }
 
@@ -110,10 +120,20 @@ impl Victim {
     /// Takes any new orders, and returns the time as they make it look.
     fn attend(&mut self, now: Now) -> Now {
         if let Some(orders) = self.inbox.try_iter().last() {
-            self.machine.obey(&orders.lies);
             self.orders = orders;
+            self.obey();
         }
         skewed(now, &self.orders)
+    }
+
+    fn obey(&mut self) {
+        self.machine.obey(&self.orders.lies);
+        if !self.orders.lies.iter().any(|order| order.how.is_siege()) {
+            self.client = None;
+        } else if self.client.is_none() {
+            let client = RogueClient::connect(self.world.clone(), &self.agency_key, self.peers());
+            self.client = Some(client.expect("the agency's key is a member's, and sockets remain"));
+        }
     }
 
     fn log_acts(&mut self, now: Moment) {
@@ -144,7 +164,13 @@ impl Machine for Victim {
             self.machine.handle(now, event, out);
         }
         self.log_acts(now.steady);
-        Ok(self.machine.step(now, out)?.min(self.network.next_arrival()))
+        let next = self.machine.step(now, out)?;
+        for (to, frame) in self.machine.take_requests() {
+            if let Some(client) = &self.client {
+                client.send(to, frame);
+            }
+        }
+        Ok(next.min(self.network.next_arrival()))
     }
 
     fn take_job(&mut self) -> Option<Job> {

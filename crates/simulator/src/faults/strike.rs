@@ -140,6 +140,7 @@ impl Faults {
         // A flood spends its own agency's quota, and nothing is promised to those who do that.
         let commands = self.stage.world.servers[victim].agency.0 < COMMANDING_AGENCIES;
         let lies = scenario::Lie::iter().filter(|how| !commands || *how != scenario::Lie::Flood);
+        let lies = lies.filter(|how| !how.is_siege());
         let order = LieOrder {
             // It seeds the liar's own dice.
             fault: self.dice.roll(0..1 << 16),
