@@ -44,6 +44,8 @@ from planted.trees import ROOT, read_sources, write_tree
 SCRATCH = ROOT / "target" / "mutants"
 # A mutant can turn a loop into one that allocates for ever.
 MEMORY_KIB_MAX = 4 << 20
+# One failing test is enough. Stable Rust's test harness takes `--fail-fast` only with this variable.
+RUN_TESTS = 'RUSTC_BOOTSTRAP=1 RUST_BACKTRACE=0 exec "$0" -Zunstable-options --fail-fast "$@"'
 # A mutant that hangs its tests counts as caught, so a busy machine must not be mistaken for a hang.
 TIMEOUT = ["--timeout-multiplier=6", "--minimum-test-timeout=30"]
 OUTCOMES = ["caught", "timeout", "unviable", "missed"]
@@ -96,7 +98,7 @@ class Crate:
         level = self.config.get("opt_level", 0)
         rebuilt = [self.package, *self.others]
         settings = [f"profile.mutants.package.{package}.opt-level={level}" for package in rebuilt]
-        limited = ["sh", "-c", f'ulimit -d {MEMORY_KIB_MAX}; ulimit -c 0; exec "$0" "$@"']
+        limited = ["sh", "-c", f'ulimit -d {MEMORY_KIB_MAX}; ulimit -c 0; {RUN_TESTS}']
         settings.append(f"target.'cfg(unix)'.runner={json.dumps(limited)}")
         targets = self.config.get("targets", ["--tests"])
         targets = [*targets, *(f"--package={package}" for package in self.others)]

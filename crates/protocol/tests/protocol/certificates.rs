@@ -1,0 +1,221 @@
+//! Votes, certificates, certified blocks and signed commands.
+
+use std::sync::Arc;
+
+use baton_protocol::{ProofError::*, testing::Fixture, *};
+
+use crate::samples::{self, *};
+
+/// The answer, once a verifier that has seen the genuine commit and one that has not agree on it.
+fn judge(fixture: &Fixture, genuine: &Commit, forged: &Commit) -> Result<(), ProofError> {
+    let mut primed = verifier(fixture);
+    assert_eq!(primed.commit(genuine), Ok(()));
+    let answer = verifier(fixture).commit(forged);
+    assert_eq!([primed.commit(forged), primed.commit(forged)], [answer; 2]);
+    answer
+}
+
+/// For f = 1, 2 and 3: a commit with exactly 2f+1 seals, and one with the whole group's.
+fn commits() -> impl Iterator<Item = (Fixture, Commit)> {
+    [(1, 3), (1, 4), (2, 5), (2, 7), (3, 7), (3, 10)].into_iter().map(|(f, signers)| {
+        let fixture = fixture(f);
+        let commit = commit_by(&fixture, header(), 2, &Vec::from_iter(0..signers));
+        (fixture, commit)
+    })
+}
+
+#[test]
+fn a_commit_needs_two_thirds_of_the_seats_and_one_more() {
+    for (f, needed) in [(1, 3), (2, 5), (3, 7)] {
+        let fixture = fixture(f);
+        for got in 0..=3 * f + 1 {
+            let commit = commit_by(&fixture, header(), 0, &Vec::from_iter(0..got));
+            let got = usize::from(got);
+            let due = if got < needed { Err(TooFewSigners { got, needed }) } else { Ok(()) };
+            assert_eq!(verifier(&fixture).commit(&commit), due);
+        }
+    }
+}
+
+#[test]
+fn a_seat_counts_once_however_many_good_seals_it_makes() {
+    let fixture = fixture(1);
+    let genuine = commit_by(&fixture, header(), 2, &[0, 1, 2]);
+    let leaf = claim_on(&header(), 2, ClaimKind::Precommit).hash();
+    let by = |(seat, serial): (u8, u64)| {
+        (Seat(seat), seal(&fixture, &fixture.server_keys[usize::from(seat) + 1], serial, leaf))
+    };
+    for (signers, due) in [
+        ([(0, 1), (1, 2), (2, 3)], Ok(())),
+        ([(0, 1), (0, 2), (0, 3)], Err(RepeatedSigner)),
+        ([(0, 3), (0, 2), (1, 1)], Err(RepeatedSigner)),
+        ([(0, 1), (1, 2), (1, 3)], Err(RepeatedSigner)),
+        ([(0, 1), (1, 2), (0, 3)], Err(RepeatedSigner)),
+        ([(0, 1), (1, 1), (1, 1)], Err(RepeatedSigner)),
+        ([(2, 1), (1, 1), (0, 1)], Err(RepeatedSigner)),
+    ] {
+        let forged = changed(&genuine, |it| it.certificate.seals = signers.map(by).into());
+        assert_eq!(judge(&fixture, &genuine, &forged), due, "{signers:?}");
+    }
+}
+
+/// Certificates are kept and passed on whole, so a bad seal beyond the quorum matters too.
+#[test]
+fn every_seal_of_a_certificate_is_checked() {
+    let changes: [Change<Seal>; 4] = [
+        |seal| seal.signature.0[40] ^= 1,
+        |seal| seal.serial += 1,
+        |seal| seal.path[0].0[31] ^= 1,
+        |seal| seal.path.clear(),
+    ];
+    for (fixture, genuine) in commits() {
+        for place in 0..genuine.certificate.seals.len() {
+            for change in changes {
+                let forged = changed(&genuine, |it| change(&mut it.certificate.seals[place].1));
+                assert_eq!(judge(&fixture, &genuine, &forged), Err(BadSignature), "{place}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_seal_counts_only_for_the_seat_that_made_it() {
+    let fixture = fixture(1);
+    let genuine = commit_by(&fixture, header(), 2, &[0, 1, 2]);
+    let leaf = claim_on(&header(), 2, ClaimKind::Precommit).hash();
+    // A mate, a server with no seat here, the server whose id is the seat's number, and the
+    // agency that owns the seat.
+    let Fixture { server_keys, agency_keys, .. } = &fixture;
+    for key in [&server_keys[1], &server_keys[0], &server_keys[2], &agency_keys[3]] {
+        let forged =
+            changed(&genuine, |it| it.certificate.seals[2].1 = seal(&fixture, key, 5, leaf));
+        assert_eq!(judge(&fixture, &genuine, &forged), Err(BadSignature));
+    }
+}
+
+#[test]
+fn a_seat_or_region_that_the_world_lacks_is_a_stranger() {
+    let fixture = fixture(1);
+    let genuine = commit_by(&fixture, header(), 2, &[0, 1, 2]);
+    // Seat 4 would be seat 0 again if seats wrapped round.
+    let again = (Seat(4), genuine.certificate.seals[0].1.clone());
+    let forged = changed(&genuine, |it| it.certificate.seals[2] = again);
+    assert_eq!(judge(&fixture, &genuine, &forged), Err(Stranger));
+    let header = Hashed::new(Header { region: RegionId(3), ..header() });
+    assert_eq!(judge(&fixture, &genuine, &Commit { header, ..genuine.clone() }), Err(Stranger));
+}
+
+#[test]
+fn only_precommits_for_this_header_in_this_round_make_a_commit() {
+    let fixture = fixture(1);
+    let genuine = commit_by(&fixture, header(), 2, &[0, 1, 2]);
+    let changes: [Change<Claim>; 7] = [
+        |claim| claim.kind = ClaimKind::Prevote,
+        |claim| claim.kind = ClaimKind::Accusation,
+        |claim| claim.kind = ClaimKind::Proposal { polka: None },
+        |claim| claim.round = Round(0),
+        |claim| claim.height = Height(8),
+        |claim| claim.value = None,
+        |claim| claim.value = Some(Hash::ZERO),
+    ];
+    for change in changes {
+        let claim = changed(&claim_on(&header(), 2, ClaimKind::Precommit), change);
+        let seals = seals(&fixture, claim, &[0, 1, 2]);
+        let forged = changed(&genuine, |it| it.certificate.seals = seals);
+        assert_eq!(judge(&fixture, &genuine, &forged), Err(BadSignature), "{claim:?}");
+    }
+}
+
+#[test]
+fn no_part_of_a_commit_can_be_changed() {
+    let fixture = fixture(1);
+    let genuine = Commit::clone(&commit(&fixture, header()));
+    let mut verifier = verifier(&fixture);
+    assert_eq!(verifier.commit(&genuine), Ok(()));
+    for forged in near_misses(&genuine) {
+        assert!(verifier.commit(&forged).is_err(), "{forged:?}");
+    }
+    assert_eq!(genuine.signers(&fixture.world), [1, 2, 4].map(ServerId));
+}
+
+#[test]
+fn a_vote_is_bound_to_its_seat_and_to_all_that_it_says() {
+    let fixture = fixture(1);
+    let kind = ClaimKind::Proposal { polka: Some(Round(1)) };
+    // Regions 0 and 2 have the same servers, so only the signature tells their votes apart.
+    let genuine =
+        signed(&fixture, 2, claim_on(&Header { region: RegionId(0), ..header() }, 2, kind));
+    let mut verifier = verifier(&fixture);
+    assert_eq!(verifier.claim(&genuine), Ok(()));
+    let changes: [(Change<SignedClaim>, _); 6] = [
+        (|vote| vote.seat = Seat(1), BadSignature),
+        (|vote| vote.claim.region = RegionId(2), BadSignature),
+        (|vote| vote.claim.kind = ClaimKind::Proposal { polka: None }, BadSignature),
+        (|vote| vote.claim.value = None, BadSignature),
+        (|vote| vote.seat = Seat(4), Stranger),
+        (|vote| vote.claim.region = RegionId(3), Stranger),
+    ];
+    for (change, due) in changes {
+        assert_eq!(verifier.claim(&changed(&genuine, change)), Err(due));
+    }
+    for forged in near_misses(&genuine) {
+        assert!(verifier.claim(&forged).is_err(), "{forged:?}");
+    }
+}
+
+fn certified(fixture: &Fixture, changes: Vec<u8>) -> CertifiedBlock {
+    let header = Header { changes: Hash::of_bytes(Domain::Changes, &changes), ..header() };
+    CertifiedBlock { commit: commit(fixture, header), changes: changes.into() }
+}
+
+#[test]
+fn a_block_needs_both_its_certificate_and_the_changes_that_its_header_names() {
+    let fixture = fixture(1);
+    let genuine = certified(&fixture, b"changes".into());
+    let mut verifier = verifier(&fixture);
+    assert_eq!(verifier.block(genuine.clone()).map(Verified::into_inner), Ok(genuine.clone()));
+    let changes: [(Change<CertifiedBlock>, _); 4] = [
+        (|block| block.changes = b"chances"[..].into(), WrongContent),
+        (|block| block.changes.clear(), WrongContent),
+        (|block| Arc::make_mut(&mut block.commit).certificate.round.0 += 1, BadSignature),
+        (
+            |block| Arc::make_mut(&mut block.commit).certificate.seals.truncate(2),
+            TooFewSigners { got: 2, needed: 3 },
+        ),
+    ];
+    for (change, due) in changes {
+        assert_eq!(verifier.block(changed(&genuine, change)), Err(due));
+    }
+}
+
+#[test]
+fn a_blocks_changes_have_one_list_for_each_of_its_ticks() {
+    let fixture = fixture(1);
+    let list = |n| vec![Event::Retired(EntityId(n))];
+    let ticks = |count| certified(&fixture, encode(&Vec::from_iter((0..count).map(list)))).ticks();
+    assert_eq!(ticks(3).unwrap(), [(Tick(20), list(0)), (Tick(21), list(1)), (Tick(22), list(2))]);
+    for count in [0, 2, 4] {
+        assert!(ticks(count).unwrap_err().to_string().contains("do not match the header's ticks"));
+    }
+}
+
+#[test]
+fn commands_must_be_sealed_by_the_agency_that_they_name() {
+    let fixture = fixture(1);
+    let sign = |commands: Commands, key| SignedCommands {
+        seal: seal(&fixture, key, 0, commands.hash()),
+        commands: Hashed::new(commands),
+    };
+    let genuine = sign(samples::commands(), &fixture.agency_keys[2]);
+    let mut verifier = verifier(&fixture);
+    assert_eq!(*verifier.commands(genuine.clone()).unwrap(), genuine);
+    // Another agency, and the agency's own server, whose id is the same number.
+    for key in [&fixture.agency_keys[1], &fixture.server_keys[2]] {
+        assert_eq!(verifier.commands(sign(samples::commands(), key)), Err(BadSignature));
+    }
+    let unknown = Commands { agency: AgencyId(5), ..samples::commands() };
+    assert_eq!(verifier.commands(sign(unknown, &fixture.agency_keys[0])), Err(Stranger));
+    for forged in near_misses(&genuine) {
+        assert!(verifier.commands(forged.clone()).is_err(), "{forged:?}");
+    }
+}

@@ -1,0 +1,192 @@
+//! Evidence convicts whom it should, and an honest server cannot be framed.
+
+use std::sync::Arc;
+
+use baton_protocol::{ClaimKind::*, ProofError::*, testing::Fixture, *};
+
+use crate::samples::*;
+
+fn weigh(fixture: &Fixture, evidence: Evidence) -> Result<Vec<u16>, ProofError> {
+    let convicted = evidence.verify(&mut verifier(fixture))?;
+    assert_eq!(evidence.region(), REGION);
+    Ok(convicted.into_iter().map(|server| server.0).collect())
+}
+
+fn equivocation(
+    fixture: &Fixture,
+    a: &SignedClaim,
+    b: &SignedClaim,
+) -> Result<Vec<u16>, ProofError> {
+    let [one_way, other_way] = [[a, b], [b, a]]
+        .map(|pair| weigh(fixture, Evidence::Equivocation(pair.map(Clone::clone).into())));
+    assert_eq!(one_way, other_way);
+    one_way
+}
+
+#[test]
+fn two_statements_equivocate_only_in_one_step_that_allows_one() {
+    let fixture = fixture(1);
+    let kinds = [Proposal { polka: None }, Prevote, Precommit, Accusation];
+    for (first, second) in kinds.into_iter().flat_map(|a| kinds.map(|b| (a, b))) {
+        let a = signed(&fixture, 2, claim_on(&header(), 1, first));
+        let b = signed(&fixture, 2, Claim { value: None, ..claim_on(&header(), 1, second) });
+        // An honest replica accuses each false block that an equivocating leader shows it.
+        let guilty = first == second && first != Accusation;
+        let due = if guilty { Ok(vec![3]) } else { Err(WrongContent) };
+        assert_eq!(equivocation(&fixture, &a, &b), due, "{first:?} and {second:?}");
+    }
+    let proposal = |polka| signed(&fixture, 2, claim_on(&header(), 1, Proposal { polka }));
+    assert_eq!(equivocation(&fixture, &proposal(None), &proposal(Some(Round(0)))), Ok(vec![3]));
+}
+
+#[test]
+fn honest_votes_are_no_equivocation() {
+    let fixture = fixture(1);
+    let claim = claim_on(&header(), 1, Prevote);
+    let (vote, nil) = (signed(&fixture, 2, claim), Claim { value: None, ..claim });
+    // After a restart a replica says the same again, under a new signature.
+    let again = seal(&fixture, &fixture.server_keys[3], 6, claim.hash());
+    for other in [
+        signed(&fixture, 1, nil),
+        signed(&fixture, 2, Claim { region: RegionId(0), ..nil }),
+        signed(&fixture, 2, Claim { height: Height(8), ..nil }),
+        signed(&fixture, 2, Claim { round: Round(2), ..nil }),
+        SignedClaim { seal: again, ..vote.clone() },
+        vote.clone(),
+    ] {
+        assert_eq!(verifier(&fixture).claim(&other), Ok(()));
+        assert_eq!(equivocation(&fixture, &vote, &other), Err(WrongContent), "{other:?}");
+    }
+}
+
+#[test]
+fn both_halves_of_an_equivocation_must_be_signed_by_the_accused() {
+    let fixture = fixture(1);
+    let claim = claim_on(&header(), 1, Precommit);
+    let forged =
+        SignedClaim { seat: Seat(2), ..signed(&fixture, 1, Claim { value: None, ..claim }) };
+    assert_eq!(equivocation(&fixture, &signed(&fixture, 2, claim), &forged), Err(BadSignature));
+}
+
+fn false_block(proposal: &SignedClaim, accusers: Vec<(Seat, Seal)>) -> Evidence {
+    Evidence::FalseBlock { proposal: proposal.clone().into(), accusers }
+}
+
+#[test]
+fn a_false_block_needs_more_accusers_than_there_can_be_liars() {
+    for (f, needed) in [(1, 2), (2, 3), (3, 4)] {
+        let fixture = fixture(f);
+        let proposal = signed(&fixture, 0, claim_on(&header(), 1, Proposal { polka: None }));
+        let accused_by = |seats: &[u8]| {
+            let accusers = seals(&fixture, claim_on(&header(), 1, Accusation), seats);
+            weigh(&fixture, false_block(&proposal, accusers))
+        };
+        let mut seats = Vec::from_iter(1..=f + 1);
+        assert_eq!(accused_by(&seats), Ok(vec![1]));
+        assert_eq!(accused_by(&seats[1..]), Err(TooFewSigners { got: needed - 1, needed }));
+        seats[0] = seats[1];
+        assert_eq!(accused_by(&seats), Err(RepeatedSigner));
+    }
+}
+
+#[test]
+fn a_false_block_needs_accusations_of_that_very_proposal() {
+    let fixture = fixture(1);
+    let proposal = signed(&fixture, 0, claim_on(&header(), 1, Proposal { polka: None }));
+    let changes: [Change<Claim>; 6] = [
+        |claim| claim.kind = Prevote,
+        |claim| claim.kind = Proposal { polka: None },
+        |claim| claim.height.0 += 1,
+        |claim| claim.round = Round(0),
+        |claim| claim.value = Some(Hash::ZERO),
+        |claim| claim.value = None,
+    ];
+    for change in changes {
+        let accusers =
+            seals(&fixture, changed(&claim_on(&header(), 1, Accusation), change), &[1, 2]);
+        assert_eq!(weigh(&fixture, false_block(&proposal, accusers)), Err(BadSignature));
+    }
+}
+
+#[test]
+fn a_false_block_convicts_only_the_seat_that_proposed_it() {
+    let fixture = fixture(1);
+    let accusers = || seals(&fixture, claim_on(&header(), 1, Accusation), &[1, 2]);
+    for kind in [Prevote, Precommit, Accusation] {
+        let vote = signed(&fixture, 0, claim_on(&header(), 1, kind));
+        assert_eq!(weigh(&fixture, false_block(&vote, accusers())), Err(WrongContent));
+    }
+    let proposal = signed(&fixture, 0, claim_on(&header(), 1, Proposal { polka: None }));
+    let framed = SignedClaim { seat: Seat(3), ..proposal };
+    assert_eq!(weigh(&fixture, false_block(&framed, accusers())), Err(BadSignature));
+}
+
+/// Weighs this commit against the sample header's, which seats 0, 1 and 3 certified in round 2.
+fn fork(fixture: &Fixture, other: Commit) -> Result<Vec<u16>, ProofError> {
+    let (ours, other) = (commit(fixture, header()), Arc::new(other));
+    let one_way = weigh(fixture, Evidence::Fork([ours.clone(), other.clone()]));
+    assert_eq!(weigh(fixture, Evidence::Fork([other, ours])), one_way);
+    one_way
+}
+
+#[test]
+fn two_headers_are_a_fork_only_if_they_share_a_height_or_a_tick() {
+    let fixture = fixture(1);
+    // The sample header is at height 7, with ticks 20 to 22.
+    for (height, first, last, due) in [
+        (7, 23, 24, Ok(vec![2, 4])),
+        (8, 22, 24, Ok(vec![])),
+        (8, 21, 21, Ok(vec![])),
+        (6, 18, 20, Ok(vec![])),
+        (8, 23, 24, Err(WrongContent)),
+        (6, 18, 19, Err(WrongContent)),
+        (7, 20, 22, Err(WrongContent)),
+    ] {
+        let (height, first_tick, last_tick) = (Height(height), Tick(first), Tick(last));
+        let other = Header { height, first_tick, last_tick, ..header() };
+        assert_eq!(
+            fork(&fixture, commit_by(&fixture, other.clone(), 2, &[1, 2, 3])),
+            due,
+            "{other:?}"
+        );
+    }
+    let elsewhere = Header { region: RegionId(0), ..header() };
+    assert_eq!(fork(&fixture, commit_by(&fixture, elsewhere, 2, &[1, 2, 3])), Err(WrongContent));
+    let again = commit_by(&fixture, header(), 3, &[1, 2, 3]);
+    assert_eq!(fork(&fixture, again), Err(WrongContent));
+}
+
+#[test]
+fn a_fork_convicts_those_who_signed_both_sides_in_one_round() {
+    let fixture = fixture(1);
+    for rival in near_misses(&header()).into_iter().filter(|rival| rival.region == REGION) {
+        assert!(rival.rivals(&header()), "{rival:?}");
+    }
+    let rival =
+        |round| commit_by(&fixture, Header { leader: Seat(0), ..header() }, round, &[0, 2, 3]);
+    assert_eq!(fork(&fixture, rival(2)), Ok(vec![1, 4]));
+    assert_eq!(fork(&fixture, rival(3)), Ok(vec![]));
+}
+
+/// A fork freezes a region's borders for good, so one liar must not be able to make one up.
+#[test]
+fn both_sides_of_a_fork_must_be_certified() {
+    let fixture = fixture(1);
+    let rival = |seats| commit_by(&fixture, Header { leader: Seat(0), ..header() }, 2, seats);
+    assert_eq!(fork(&fixture, rival(&[0, 1])), Err(TooFewSigners { got: 2, needed: 3 }));
+    let forged = changed(&rival(&[0, 1, 2]), |it| it.certificate.seals[2].0 = Seat(3));
+    assert_eq!(fork(&fixture, forged), Err(BadSignature));
+}
+
+#[test]
+fn each_offence_has_its_name() {
+    let fixture = fixture(1);
+    let (vote, commit) =
+        (signed(&fixture, 0, claim_on(&header(), 1, Prevote)), commit(&fixture, header()));
+    let all = [
+        fixture.equivocation(Seat(0)),
+        false_block(&vote, Vec::new()),
+        Evidence::Fork([commit.clone(), commit]),
+    ];
+    assert_eq!(all.map(|evidence| evidence.name()), ["equivocation", "false block", "fork"]);
+}

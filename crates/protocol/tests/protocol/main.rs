@@ -1,0 +1,12 @@
+//! Each check of a proof or a charter, given something that is valid except for that one thing.
+//!
+//! A forgery that is wrong in two ways proves little: either check could be missing.
+
+mod certificates;
+mod charters;
+mod evidence;
+mod hashes;
+mod parcels;
+mod samples;
+mod stamps;
+mod values;

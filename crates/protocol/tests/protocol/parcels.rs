@@ -1,0 +1,118 @@
+//! A parcel proves that its batches are a stretch of the stream from its source to its destination.
+
+use std::sync::Arc;
+
+use baton_protocol::{ProofError::*, testing::Fixture, *};
+
+use crate::samples::*;
+
+const WEST: RegionId = RegionId(0);
+const EAST: RegionId = RegionId(2);
+
+/// The batch of this tick in the stream to the west, which has one for each of ticks 0 to 4.
+fn westward(tick: u32) -> Hashed<Batch> {
+    Hashed::new(batch(tick))
+}
+
+fn cursor_after(ticks: u32) -> Cursor {
+    (0..ticks).fold(Cursor::default(), |cursor, tick| cursor.after(westward(tick).hash()))
+}
+
+/// Batches `first..end` of the stream to the west. Nothing has been sent to the east.
+fn parcel(fixture: &Fixture, first: u32, end: u32) -> Parcel {
+    let heads = Hashed::new(StreamHeads(vec![(WEST, cursor_after(5)), (EAST, Cursor::default())]));
+    Parcel {
+        commit: commit(fixture, Header { streams: heads.hash(), ..header() }),
+        heads,
+        to: WEST,
+        start: cursor_after(first),
+        batches: (first..end).map(westward).collect(),
+        rest: (end..5).map(|tick| westward(tick).hash()).collect(),
+    }
+}
+
+#[track_caller]
+fn assert_refused(first: u32, end: u32, due: ProofError, change: Change<Parcel>) {
+    let fixture = fixture(1);
+    let (genuine, mut verifier) = (parcel(&fixture, first, end), verifier(&fixture));
+    assert!(verifier.parcel(genuine.clone()).is_ok());
+    assert_eq!(verifier.parcel(changed(&genuine, change)).err(), Some(due));
+}
+
+#[test]
+fn any_stretch_of_a_stream_is_proven() {
+    let fixture = fixture(1);
+    for (first, end) in (0..=5).flat_map(|first| (first..=5).map(move |end| (first, end))) {
+        let parcel = verifier(&fixture).parcel(parcel(&fixture, first, end)).unwrap();
+        assert_eq!((parcel.source(), parcel.start.count), (REGION, first.into()));
+        assert_eq!(parcel.end(), u64::from(end));
+    }
+}
+
+/// The east's stream is still empty, so the west's first batches would seem to continue it.
+#[test]
+fn a_parcel_cannot_be_readdressed() {
+    assert_refused(0, 5, WrongContent, |parcel| parcel.to = EAST);
+    assert_refused(0, 5, WrongContent, |parcel| parcel.to = REGION);
+}
+
+#[test]
+fn a_parcel_cannot_change_drop_repeat_or_reorder_batches() {
+    let changes: [Change<Parcel>; 8] = [
+        |parcel| parcel.batches[0] = westward(9),
+        |parcel| parcel.batches[1] = westward(9),
+        |parcel| parcel.batches.swap(0, 1),
+        |parcel| parcel.batches.truncate(1),
+        |parcel| parcel.batches.push(westward(2)),
+        |parcel| parcel.rest.swap(0, 1),
+        |parcel| parcel.rest.truncate(1),
+        |parcel| parcel.rest.push(Hash::ZERO),
+    ];
+    changes.into_iter().for_each(|change| assert_refused(1, 3, WrongContent, change));
+    assert_refused(1, 5, WrongContent, |parcel| parcel.batches[3] = westward(9));
+    assert_refused(1, 5, WrongContent, |parcel| parcel.batches.push(westward(5)));
+}
+
+/// With a false count, batches that were consumed already would be consumed again.
+#[test]
+fn a_parcel_cannot_misstate_where_it_starts() {
+    assert_refused(1, 3, WrongContent, |parcel| parcel.start.count += 1);
+    assert_refused(1, 3, WrongContent, |parcel| parcel.start.count -= 1);
+    assert_refused(1, 3, WrongContent, |parcel| parcel.start.count = u64::MAX);
+    assert_refused(1, 3, WrongContent, |parcel| parcel.start.chain = Hash::ZERO);
+}
+
+#[test]
+fn a_parcels_heads_must_be_those_of_its_header() {
+    assert_refused(1, 5, WrongContent, |parcel| {
+        parcel.batches.push(westward(5));
+        parcel.heads = Hashed::new(changed(&*parcel.heads, |heads| heads.0[0].1 = cursor_after(6)));
+    });
+    assert_refused(0, 5, WrongContent, |parcel| {
+        parcel.to = EAST;
+        let heads = vec![(EAST, cursor_after(5)), (WEST, Cursor::default())];
+        parcel.heads = Hashed::new(StreamHeads(heads));
+    });
+}
+
+#[test]
+fn a_parcels_header_must_be_certified() {
+    let short = TooFewSigners { got: 2, needed: 3 };
+    for (first, end) in [(1, 3), (5, 5)] {
+        assert_refused(first, end, short, |parcel| {
+            Arc::make_mut(&mut parcel.commit).certificate.seals.truncate(2);
+        });
+        assert_refused(first, end, BadSignature, |parcel| {
+            Arc::make_mut(&mut parcel.commit).certificate.seals[1].1.serial += 1;
+        });
+    }
+}
+
+#[test]
+fn no_part_of_a_parcel_can_be_changed() {
+    let fixture = fixture(1);
+    let mut verifier = verifier(&fixture);
+    for forged in near_misses(&parcel(&fixture, 1, 2)) {
+        assert!(verifier.parcel(forged.clone()).is_err(), "{forged:?}");
+    }
+}
