@@ -1,7 +1,7 @@
 //! Fetching certified checkpoints.
 //!
 //! All of a region's replicas are asked which they have, so that a liar cannot pass off an old one
-//! as the newest. The bytes come from one at a time, which makes it plain whom to blame for them.
+//! as the newest. A [`Download`] then gets the bytes from whichever of them are fastest.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -24,11 +24,8 @@ const CHECKPOINT_BYTES_MAX: u64 = 4 << 30;
 const DOWNLOADS_MAX: usize = 8;
 /// How long to wait for a quorum's offers before making do with fewer, or asking again.
 const OFFER_TIME: Duration = Duration::from_millis(500);
-/// How long a replica has for a chunk at first, and how many bytes earn it another microsecond.
-/// Each failure doubles the time, so that a slow network only costs a few attempts.
+/// How long a replica has for a chunk before others are asked as well.
 const CHUNK_TIME: Duration = Duration::from_millis(500);
-const BYTES_PER_US: u64 = 2;
-const DOUBLINGS_MAX: u32 = 6;
 
 /// A region's state, checked against a certified header or against the world's genesis.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -84,14 +81,6 @@ struct Offer {
     proof: Option<Arc<Commit>>,
 }
 
-struct Download {
-    server: ServerId,
-    offer: Offer,
-    bytes: Vec<u8>,
-    asked: Option<Connection>,
-    deadline: Moment,
-}
-
 struct Fetch {
     region: RegionId,
     orderer: Orderer,
@@ -101,8 +90,7 @@ struct Fetch {
     round: Option<Moment>,
     asked: BTreeMap<ServerId, Option<Connection>>,
     answers: BTreeMap<ServerId, Result<Offer, Unavailable>>,
-    download: Option<Download>,
-    failures: u32,
+    download: Option<(Download, Offer)>,
     result: Option<Result<VerifiedCheckpoint, Error>>,
 }
 
@@ -121,7 +109,6 @@ impl Fetches {
             asked: BTreeMap::new(),
             answers: BTreeMap::new(),
             download: None,
-            failures: 0,
             result: None,
         });
     }
@@ -157,10 +144,18 @@ impl Fetches {
         }
     }
 
-    pub fn on_unavailable(&mut self, server: ServerId, region: RegionId, why: Unavailable) {
+    pub fn on_unavailable(
+        &mut self,
+        now: Now,
+        server: ServerId,
+        region: RegionId,
+        why: Unavailable,
+    ) {
         let Some(fetch) = self.current(region) else { return };
-        let was_serving = fetch.download.take_if(|download| download.server == server).is_some();
-        if was_serving || fetch.awaits(server) {
+        if let Some((download, _)) = &mut fetch.download {
+            download.on_refusal(now.steady, server);
+        }
+        if fetch.awaits(server) {
             fetch.answers.insert(server, Err(why));
         }
     }
@@ -168,27 +163,17 @@ impl Fetches {
     pub fn on_chunk(&mut self, now: Now, server: ServerId, chunk: Chunk, servers: &mut Servers) {
         let region = chunk.request.region;
         let Some(fetch) = self.current(region) else { return };
-        let patience = 1 << fetch.failures.min(DOUBLINGS_MAX);
-        let is_next = |d: &&mut Download| d.server == server && d.request(region) == chunk.request;
-        let Some(download) = fetch.download.as_mut().filter(is_next) else { return };
-        let (size, missing) = (chunk.bytes.len() as u64, download.missing());
-        if size == 0 || size > missing {
-            return servers.shun(now, server, &"a chunk has the wrong size");
-        }
-        download.bytes.extend_from_slice(&chunk.bytes);
-        download.asked = None;
-        let earned = Duration::from_micros(size / BYTES_PER_US) * patience;
-        download.deadline = (download.deadline + earned).min(now.steady + CHUNK_TIME * patience);
-        if let Some(Download { offer, bytes, .. }) = fetch.download.take_if(|d| d.missing() == 0) {
-            if offer.id.names(&bytes) {
-                let inconsistent = Error::Inconsistent { region, tick: offer.id.tick };
+        let Some((download, offer)) = &mut fetch.download else { return };
+        match download.on_chunk(now.steady, server, &chunk) {
+            Ok(None) => {}
+            Ok(Some(bytes)) => {
+                let (offer, tick) = (offer.clone(), offer.id.tick);
                 let state = decode(&bytes).ok().filter(|s: &Checkpoint| s.region == region);
                 let checkpoint = state.map(|state| VerifiedCheckpoint { offer, bytes, state });
-                fetch.result = Some(checkpoint.ok_or(inconsistent));
-            } else {
-                fetch.answers.remove(&server);
-                servers.shun(now, server, &"a checkpoint is not the one that was certified");
+                fetch.result = Some(checkpoint.ok_or(Error::Inconsistent { region, tick }));
+                fetch.download = None;
             }
+            Err(why) => servers.shun(now, server, &why),
         }
     }
 
@@ -215,31 +200,18 @@ impl Fetches {
 
     pub fn step(&mut self, now: Now, servers: &mut Servers) -> Moment {
         let mut wake = self.0.values().flatten().map(|f| f.deadline).fold(Moment::NEVER, Ord::min);
-        let mut fetches: Vec<_> = self.0.values_mut().filter_map(VecDeque::front_mut).collect();
-        fetches.iter_mut().for_each(|fetch| fetch.drop_bad_download(now, servers));
+        let fetches: Vec<_> = self.0.values_mut().filter_map(VecDeque::front_mut).collect();
         let mut downloads = fetches.iter().filter(|fetch| fetch.download.is_some()).count();
         for fetch in fetches {
-            if fetch.download.is_none() {
+            downloads -= usize::from(fetch.download.is_some());
+            wake = wake.min(fetch.ask_for_chunks(now, servers));
+            if !fetch.is_downloading_well(servers.world()) {
                 wake = wake.min(fetch.gather_offers(now, downloads < DOWNLOADS_MAX, servers));
-                downloads += usize::from(fetch.download.is_some());
+                wake = wake.min(fetch.ask_for_chunks(now, servers));
             }
-            if let Some(download) = &mut fetch.download {
-                let request = Request::Chunk(download.request(fetch.region));
-                servers.ask_once(download.server, &mut download.asked, || request);
-                wake = wake.min(download.deadline);
-            }
+            downloads += usize::from(fetch.download.is_some());
         }
         wake
-    }
-}
-
-impl Download {
-    fn request(&self, region: RegionId) -> ChunkRequest {
-        ChunkRequest { region, height: self.offer.id.height, offset: self.bytes.len() as u64 }
-    }
-
-    fn missing(&self) -> u64 {
-        self.offer.id.size - self.bytes.len() as u64
     }
 }
 
@@ -259,12 +231,48 @@ impl Fetch {
         Some(Error::Trimmed { region: self.region, oldest })
     }
 
-    fn drop_bad_download(&mut self, now: Now, servers: &Servers) {
-        let is_bad = |d: &mut Download| now.steady >= d.deadline || servers.is_lost(now, d.server);
-        if let Some(download) = self.download.take_if(is_bad) {
-            self.answers.insert(download.server, Err(Unavailable::CatchingUp));
-            self.failures += 1;
+    fn is_downloading_well(&self, world: &World) -> bool {
+        self.download.as_ref().is_some_and(|(download, _)| !download.is_starved(world.f()))
+    }
+
+    fn ask_for_chunks(&mut self, now: Now, servers: &mut Servers) -> Moment {
+        let Some((download, _)) = &mut self.download else { return Moment::NEVER };
+        while let Some((server, request)) = download.next_request(now.steady, CHUNK_TIME, |it| {
+            servers.connection(it).is_some() && !servers.is_lost(now, it)
+        }) {
+            servers.send(server, &Request::Chunk(request));
         }
+        download.alarm(now.steady, CHUNK_TIME)
+    }
+
+    fn offers(&self) -> impl Iterator<Item = (ServerId, &Offer)> {
+        self.answers.iter().filter_map(|(by, answer)| Some((*by, answer.as_ref().ok()?)))
+    }
+
+    /// The newest offer. But a liar may be alone in having the checkpoint of a starved download, so
+    /// that one comes last if at most f replicas offer it again, and more than f answer otherwise.
+    fn best_offer(&self, world: &World) -> Option<&Offer> {
+        let starved = self.download.as_ref().map(|(download, _)| download.id());
+        let backers = self.offers().filter(|(_, offer)| Some(offer.id) == starved).count();
+        let is_doubtful = backers <= world.f() && self.answers.len() - backers > world.f();
+        let current = self.download.as_ref().map(|(_, offer)| offer);
+        let offers = self.offers().map(|(_, offer)| offer).chain(current);
+        offers.max_by_key(|offer| (!is_doubtful || Some(offer.id) != starved, offer.id.height))
+    }
+
+    /// Those that offered the checkpoint are tried first, but the others may have it too.
+    fn start_download(&mut self, now: Now, offer: Offer, servers: &Servers) {
+        let mut sources = servers.ranked(now, self.region);
+        sources.sort_by_key(|server| {
+            !self.offers().any(|(by, it)| (by, it.id) == (*server, offer.id))
+        });
+        self.download = Some((Download::new(self.region, offer.id, sources), offer));
+    }
+
+    fn forget_offers(&mut self) {
+        self.asked.clear();
+        self.answers.clear();
+        self.round = None;
     }
 
     /// Asks the group, and starts a download once enough have answered and there is room.
@@ -273,24 +281,22 @@ impl Fetch {
         let group = &world.region(region).servers;
         servers.want_group(now, region);
         self.answers.retain(|server, answer| answer.is_err() || !servers.is_lost(now, *server));
-        let offers = || self.answers.iter().filter_map(|(by, a)| Some((*by, a.as_ref().ok()?)));
-        let newest = offers().map(|(_, offer)| offer).max_by_key(|offer| offer.id.height).cloned();
         let is_heard = |s: &ServerId| self.answers.contains_key(s) || servers.is_lost(now, *s);
         let is_over = self.round.is_some_and(|since| now.steady >= since + OFFER_TIME);
-        let is_enough = offers().count() >= world.quorum() || group.iter().all(is_heard);
-        if let Some(offer) = newest.filter(|_| is_enough || is_over) {
-            let has_it = |server| offers().any(|(by, o)| by == server && o.id == offer.id);
-            if let Some(server) = servers.choose(now, region, true, has_it).filter(|_| has_room) {
-                let deadline = now.steady + CHUNK_TIME * (1 << self.failures.min(DOUBLINGS_MAX));
-                self.download =
-                    Some(Download { server, offer, bytes: Vec::new(), asked: None, deadline });
+        let is_enough = self.offers().count() >= world.quorum() || group.iter().all(is_heard);
+        let current = self.download.as_ref().map(|(download, _)| download.id());
+        let other = self.best_offer(&world).filter(|offer| Some(offer.id) != current).cloned();
+        if let Some(offer) = other.filter(|_| is_enough || is_over) {
+            if !has_room {
+                return Moment::NEVER;
             }
-            return Moment::NEVER;
+            self.start_download(now, offer, servers);
+            self.forget_offers();
+            // A download can be starved from its start, and then has no alarm of its own.
+            return now.steady + OFFER_TIME;
         }
         if is_over {
-            self.asked.clear();
-            self.answers.clear();
-            self.round = None;
+            self.forget_offers();
         }
         for server in group {
             let asked = self.asked.entry(*server).or_default();

@@ -167,19 +167,27 @@ impl Servers {
         urgent: bool,
         allowed: impl Fn(ServerId) -> bool,
     ) -> Option<ServerId> {
+        let usable = self.in_turn(region).filter(|s| allowed(*s) && !self.is_lost(now, *s));
+        usable.min_by_key(|server| self.rank(now, *server, urgent))
+    }
+
+    /// All of a region's servers, the best first.
+    pub fn ranked(&self, now: Now, region: RegionId) -> Vec<ServerId> {
+        let mut servers = Vec::from_iter(self.in_turn(region));
+        servers.sort_by_key(|server| self.rank(now, *server, true));
+        servers
+    }
+
+    fn in_turn(&self, region: RegionId) -> impl Iterator<Item = ServerId> {
         let group = &self.world().region(region).servers;
-        let in_turn = group.iter().cycle().skip(self.salt);
-        let usable = in_turn.take(group.len()).filter(|s| allowed(**s) && !self.is_lost(now, **s));
-        usable.copied().min_by_key(|server| {
-            let known = &self.known[server.index()];
-            let must_wait = urgent && self.connection(*server).is_none();
-            (
-                must_wait,
-                self.is_suspect(now, *server),
-                !known.preferred,
-                known.load / REGIONS_TOGETHER,
-            )
-        })
+        group.iter().copied().cycle().skip(self.salt).take(group.len())
+    }
+
+    /// Lower is better.
+    fn rank(&self, now: Now, server: ServerId, urgent: bool) -> impl Ord {
+        let known = &self.known[server.index()];
+        let must_wait = urgent && self.connection(server).is_none();
+        (must_wait, self.is_suspect(now, server), !known.preferred, known.load / REGIONS_TOGETHER)
     }
 
     pub fn add_load(&mut self, server: ServerId, regions: i32) {

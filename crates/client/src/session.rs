@@ -279,7 +279,7 @@ impl Session {
             }
             Response::Status(status) => self.surveys.on_status(server, *status, servers.verifier()),
             Response::Unavailable { region, topic: Topic::Checkpoint, why } => {
-                self.fetches.on_unavailable(server, region, why);
+                self.fetches.on_unavailable(now, server, region, why);
             }
             Response::Unavailable { region, topic: Topic::Blocks, why } => {
                 let Some(feed) = self.feeds.of(region) else { return };

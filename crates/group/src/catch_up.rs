@@ -11,12 +11,6 @@ use crate::{turn::Turn, *};
 const FETCH_BLOCKS: u32 = 32;
 const FETCH_BYTES: usize = 1 << 20;
 
-struct Download {
-    proof: Option<Arc<Commit>>,
-    id: CheckpointId,
-    bytes: Vec<u8>,
-}
-
 #[derive(Default)]
 pub(crate) struct CatchUp {
     /// The highest commit that a mate has shown, if it was above our own then.
@@ -28,7 +22,8 @@ pub(crate) struct CatchUp {
     /// When to give up on the answer that we are waiting for.
     deadline: Option<Moment>,
     asked: Moment,
-    download: Option<Download>,
+    /// With the commit that vouches for the checkpoint. Genesis needs none.
+    download: Option<(Download, Option<Arc<Commit>>)>,
 }
 
 impl CatchUp {
@@ -71,12 +66,9 @@ impl CatchUp {
     /// `height` is the replica's own, if it has a state at all.
     pub fn advance(&mut self, turn: &mut Turn, height: Option<Height>) {
         self.rumour.take_if(|(rumoured, _)| height.is_some_and(|height| height >= *rumoured));
-        if self
-            .download
-            .as_ref()
-            .is_some_and(|download| height.is_some_and(|height| height >= download.id.height))
-        {
-            (self.download, self.deadline) = (None, None);
+        self.download.take_if(|(download, _)| height >= Some(download.id().height));
+        if self.advance_download(turn) {
+            return;
         }
         let latest = self.asked + self.wait(turn);
         if let Some(deadline) = &mut self.deadline {
@@ -105,9 +97,23 @@ impl CatchUp {
         self.ask(turn, Message::Fetch { from: height.map_or(Height(0), Height::next) });
     }
 
+    /// Asks for chunks, and returns whether a download is going well. While one is not, we also go
+    /// on asking for blocks, and so learn of a newer checkpoint that the honest mates still have.
+    fn advance_download(&mut self, turn: &mut Turn) -> bool {
+        let timeout = self.wait(turn);
+        let Some((download, _)) = &mut self.download else { return false };
+        while let Some((mate, request)) =
+            download.next_request(turn.now, timeout, |mate| turn.is_reachable(mate))
+        {
+            turn.tell(mate, Message::FetchChunk(request));
+        }
+        turn.reached(download.alarm(turn.now, timeout));
+        !download.is_starved(turn.me.world.f())
+    }
+
     /// How long an answer may take.
     fn wait(&self, turn: &Turn) -> Duration {
-        turn.patience() * if self.download.is_some() { 4 } else { 2 }
+        turn.patience() * 2
     }
 
     fn ask(&mut self, turn: &mut Turn, request: Message) {
@@ -117,30 +123,23 @@ impl CatchUp {
         turn.tell(self.source(turn), request);
     }
 
-    /// One source gives a whole checkpoint, so that a bad hash says who lied.
     fn pass_over(&mut self) {
-        (self.source, self.deadline, self.download) = (self.source + 1, None, None);
+        (self.source, self.deadline) = (self.source + 1, None);
     }
 
     /// The source has answered with blocks that took us `gained` further, to `height`.
     pub fn on_fetched(&mut self, turn: &mut Turn, height: Option<Height>, gained: u32) {
-        if self.download.is_some() {
-            return;
-        }
         let id = self
             .best
             .as_ref()
             .map_or(turn.me.world.region(turn.me.region).genesis, |best| best.header.checkpoint);
-        if gained == 0 && height.is_none_or(|height| id.height > height) {
-            self.download = Some(Download { proof: self.best.clone(), id, bytes: Vec::new() });
-            self.ask(
-                turn,
-                Message::FetchChunk(ChunkRequest {
-                    region: turn.me.region,
-                    height: id.height,
-                    offset: 0,
-                }),
-            );
+        let coming = self.download.as_ref().map(|(download, _)| download.id().height);
+        if gained == 0 && Some(id.height) > height.max(coming) {
+            let mut mates = turn.me.mates.clone();
+            let first = (self.source + turn.me.region.index()) % mates.len();
+            mates.rotate_left(first);
+            self.download = Some((Download::new(turn.me.region, id, mates), self.best.clone()));
+            self.deadline = None;
         } else if gained == 0 {
             // Not at once, or two replicas could keep each other busy with empty answers. And
             // never later than it was, or a liar could hold us for good by repeating itself.
@@ -154,33 +153,18 @@ impl CatchUp {
         }
     }
 
-    /// Returns the checkpoint, with its proof, once it is whole and true.
+    /// Returns the checkpoint, with its proof, once it is whole.
     pub fn on_chunk(
         &mut self,
         turn: &mut Turn,
-        chunk: Chunk,
+        from: ServerId,
+        chunk: &Chunk,
     ) -> Option<(Option<Arc<Commit>>, Vec<u8>)> {
-        let Download { id, bytes, .. } = self.download.as_mut()?;
-        let request =
-            ChunkRequest { region: turn.me.region, height: id.height, offset: bytes.len() as u64 };
-        if chunk.request != request
-            || chunk.bytes.len() as u64 != (id.size - request.offset).min(CHUNK_BYTES_MAX as u64)
-        {
-            return None;
-        }
-        bytes.extend_from_slice(&chunk.bytes);
-        let offset = bytes.len() as u64;
-        if offset < id.size {
-            self.ask(turn, Message::FetchChunk(ChunkRequest { offset, ..request }));
-            return None;
-        }
-        if !id.names(bytes) {
-            turn.took(Path::CheckpointRejected);
-            self.pass_over();
-            return None;
-        }
+        let (download, _) = self.download.as_mut()?;
+        let taken = download.on_chunk(turn.now, from, chunk);
+        let bytes = taken.inspect_err(|_| turn.took(Path::CheckpointRejected)).ok()??;
         self.deadline = None;
-        self.download.take().map(|download| (download.proof, download.bytes))
+        self.download.take().map(|(_, proof)| (proof, bytes))
     }
 }
 

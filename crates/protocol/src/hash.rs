@@ -27,13 +27,19 @@ pub enum Domain {
     Root,
 }
 
+impl Domain {
+    pub(crate) const fn key(self) -> [u8; 32] {
+        let mut key = *b"baton hash, version 1, domain: _";
+        key[31] = self as u8;
+        key
+    }
+}
+
 impl Hash {
     pub const ZERO: Self = Self([0; 32]);
 
     pub fn of_bytes(domain: Domain, bytes: &[u8]) -> Self {
-        let mut key = *b"baton hash, version 1, domain: _";
-        key[31] = domain as u8;
-        Self(*blake3::keyed_hash(&key, bytes).as_bytes())
+        Self(*blake3::keyed_hash(&domain.key(), bytes).as_bytes())
     }
 
     pub fn of<T: BorshSerialize + ?Sized>(domain: Domain, value: &T) -> Self {

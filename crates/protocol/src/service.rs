@@ -5,12 +5,9 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 
 use crate::*;
 
-/// The most that one [`Chunk`] holds, so that bulk never sits long ahead of a vote or a tick.
-pub const CHUNK_BYTES_MAX: usize = 512 << 10;
 /// The most ids in one [`Request::Locate`].
 pub const LOCATE_IDS_MAX: usize = 4_096;
 
@@ -87,20 +84,6 @@ pub enum Unavailable {
     CatchingUp,
     #[error("the replica keeps nothing from before tick {oldest}")]
     Trimmed { oldest: Tick },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ChunkRequest {
-    pub region: RegionId,
-    pub height: Height,
-    pub offset: u64,
-}
-
-/// Part of an encoded checkpoint. It can be checked only once it is whole.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Chunk {
-    pub request: ChunkRequest,
-    pub bytes: Bytes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -16,6 +16,19 @@ pub fn use_stand_in_signatures<'a>(
     keys.into_iter().for_each(SecretKey::use_stand_in);
 }
 
+/// What an honest server answers when it is asked for part of this checkpoint.
+pub fn chunk_of(checkpoint: &[u8], request: ChunkRequest) -> Option<Chunk> {
+    let bytes = checkpoint.get(request.offset as usize..)?.chunks(CHUNK_BYTES_MAX).next()?;
+    ChunkTree::of(checkpoint).prove(request, bytes.to_vec().into())
+}
+
+/// Bytes that do not repeat, and are the same every time.
+pub fn noise(len: usize) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    blake3::Hasher::new().finalize_xof().fill(&mut bytes);
+    bytes
+}
+
 pub struct Fixture {
     pub world: Arc<World>,
     pub server_keys: Vec<SecretKey>,

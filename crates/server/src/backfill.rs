@@ -2,7 +2,7 @@
 //! unharmed one would. A replica needs none of it to vote. But without it, disks that are lost one
 //! at a time would take with them ticks that clients may still ask for.
 
-use std::{collections::BTreeMap, ops::Bound, time::Duration};
+use std::{collections::BTreeMap, ops::Bound, sync::Arc, time::Duration};
 
 use baton_group::{Envelope, Message};
 use baton_protocol::*;
@@ -25,10 +25,8 @@ const REST: Duration = Duration::from_millis(250);
 struct Asked {
     region: RegionId,
     mate: ServerId,
-    gap: Gap,
+    is_for_blocks: bool,
     at: Moment,
-    /// Of a checkpoint. One mate gives them all, so that a bad hash says who lied.
-    bytes: Vec<u8>,
     is_answered: bool,
 }
 
@@ -38,6 +36,8 @@ pub(crate) struct Backfill {
     next: Moment,
     /// For each region, how many mates have been passed over.
     passed: BTreeMap<RegionId, usize>,
+    /// At most one for each region, with the commit that vouches for it.
+    downloads: BTreeMap<RegionId, (Download, Option<Arc<Commit>>)>,
 }
 
 impl Backfill {
@@ -59,30 +59,46 @@ impl Backfill {
         }
         let last = self.asked.take();
         let after = last.as_ref().map_or(Bound::Unbounded, |last| Bound::Excluded(last.region));
-        let asked = match last {
-            Some(last) if last.is_answered && !last.bytes.is_empty() => Some(last),
-            last => {
-                last.filter(|last| !last.is_answered).inspect(|last| self.pass_over(last.region));
-                let mut gaps = store.gaps_after(after).chain(store.gaps_after(Bound::Unbounded));
-                gaps.find(|(region, _)| ready(*region)).map(|(region, gap)| {
-                    let mate = self.mate(world, me, region);
-                    Asked { region, mate, gap, at: now, bytes: Vec::new(), is_answered: false }
-                })
-            }
-        };
-        self.next = now + if asked.is_some() { PATIENCE } else { REST };
-        let asked = self.asked.insert(Asked { at: now, is_answered: false, ..asked? });
-        let message = match &asked.gap {
-            Gap::Below(height) => Message::FetchPast { below: *height },
-            Gap::Checkpoint(vouched) => Message::FetchChunk(asked.chunk_of(vouched.id)),
-        };
-        Some((asked.mate, Envelope { region: asked.region, message }))
+        if let Some(last) = last.filter(|last| last.is_for_blocks && !last.is_answered) {
+            self.pass_over(last.region);
+        }
+        self.downloads.retain(|region, (download, _)| {
+            matches!(store.gap(*region), Some(Gap::Checkpoint(it)) if it.id == download.id())
+        });
+        let gaps = store.gaps_after(after).chain(store.gaps_after(Bound::Unbounded));
+        let question = gaps.filter(|(region, _)| ready(*region)).find_map(|(region, gap)| {
+            let (mate, message) = self.question(now, (world, me), region, gap)?;
+            Some((mate, Envelope { region, message }))
+        });
+        self.next = now + if question.is_some() { PATIENCE } else { REST };
+        let (mate, Envelope { region, message }) = question.as_ref()?;
+        let (region, mate) = (*region, *mate);
+        let is_for_blocks = matches!(message, Message::FetchPast { .. });
+        self.asked = Some(Asked { region, mate, is_for_blocks, at: now, is_answered: false });
+        question
     }
 
-    fn mate(&self, world: &World, me: ServerId, region: RegionId) -> ServerId {
-        let mates = world.region(region).servers.iter().filter(|server| **server != me);
-        let passed = self.passed.get(&region).copied().unwrap_or(0) + region.index();
-        *mates.clone().nth(passed % mates.count()).expect("a group has four seats or more")
+    /// Whom to ask about a gap, and what. `None` while no mate is worth asking.
+    fn question(
+        &mut self,
+        now: Moment,
+        (world, me): (&World, ServerId),
+        region: RegionId,
+        gap: Gap,
+    ) -> Option<(ServerId, Message)> {
+        let mut mates = world.region(region).servers.clone();
+        mates.retain(|server| *server != me);
+        let first = (self.passed.get(&region).copied().unwrap_or(0) + region.index()) % mates.len();
+        mates.rotate_left(first);
+        match gap {
+            Gap::Below(below) => Some((mates[0], Message::FetchPast { below })),
+            Gap::Checkpoint(vouched) => {
+                let start = || (Download::new(region, vouched.id, mates), vouched.proof);
+                let (download, _) = self.downloads.entry(region).or_insert_with(start);
+                let (mate, request) = download.next_request(now, PATIENCE, |_| true)?;
+                Some((mate, Message::FetchChunk(request)))
+            }
+        }
     }
 
     fn pass_over(&mut self, region: RegionId) {
@@ -95,16 +111,6 @@ impl Backfill {
             .filter(|it| (it.region, it.mate, it.is_answered) == (region, from, false))
     }
 
-    fn on_answer(&mut self, now: Moment, was_full: bool) {
-        let Some(asked) = &mut self.asked else { return };
-        asked.is_answered = true;
-        let (region, is_good) = (asked.region, was_full && now - asked.at <= PROMPT);
-        self.next = now + if was_full { PAUSE } else { PROMPT };
-        if !is_good && asked.bytes.is_empty() {
-            self.pass_over(region);
-        }
-    }
-
     /// Keeps those that are the next parents of the blocks that we have.
     pub fn on_blocks(
         &mut self,
@@ -114,7 +120,7 @@ impl Backfill {
         store: &mut Store,
         verifier: &mut Verifier,
     ) -> Result<usize, ProofError> {
-        let Some(Asked { gap: Gap::Below(_), .. }) = self.awaited(region, from) else {
+        let Some(asked) = self.awaited(region, from).filter(|asked| asked.is_for_blocks) else {
             return Ok(0);
         };
         let (mut kept, mut bytes) = (0, 0);
@@ -126,35 +132,27 @@ impl Backfill {
             // Clients will check the certificate, and hold a bad one against us.
             store.append_past(verifier.block(block)?.into_inner());
         }
-        self.on_answer(now, kept == BLOCKS || bytes >= BYTES);
+        asked.is_answered = true;
+        let is_full = kept == BLOCKS || bytes >= BYTES;
+        if !is_full || now - asked.at > PROMPT {
+            self.pass_over(region);
+        }
+        self.next = now + if is_full { PAUSE } else { PROMPT };
         Ok(kept)
     }
 
-    /// Takes the chunk if it is the one that was asked for.
+    /// Takes a chunk that a download lacks, and keeps the checkpoint once it is whole.
     pub fn on_chunk(&mut self, now: Moment, from: ServerId, chunk: &Chunk, store: &mut Store) {
-        let Some(asked) = self.awaited(chunk.request.region, from) else { return };
-        let Gap::Checkpoint(vouched) = asked.gap.clone() else { return };
-        let request = asked.chunk_of(vouched.id);
-        let len = (vouched.id.size - request.offset).min(CHUNK_BYTES_MAX as u64);
-        if chunk.request != request || chunk.bytes.len() as u64 != len {
-            return;
+        let region = chunk.request.region;
+        let Some((download, proof)) = self.downloads.get_mut(&region) else { return };
+        if let Ok(Some(bytes)) = download.on_chunk(now, from, chunk) {
+            store.install(region, proof.take(), bytes);
+            self.downloads.remove(&region);
         }
-        asked.bytes.extend_from_slice(&chunk.bytes);
-        let mut is_good = true;
-        if asked.bytes.len() as u64 == vouched.id.size {
-            let bytes = std::mem::take(&mut asked.bytes);
-            is_good = vouched.id.names(&bytes);
-            if is_good {
-                store.install(request.region, vouched.proof, bytes);
-            }
+        if let Some(asked) = self.awaited(region, from).filter(|asked| !asked.is_for_blocks) {
+            asked.is_answered = true;
+            self.next = now + PAUSE;
         }
-        self.on_answer(now, is_good);
-    }
-}
-
-impl Asked {
-    fn chunk_of(&self, id: CheckpointId) -> ChunkRequest {
-        ChunkRequest { region: self.region, height: id.height, offset: self.bytes.len() as u64 }
     }
 }
 
@@ -173,8 +171,6 @@ pub(crate) fn blocks_below(store: &Store, region: RegionId, below: Height) -> Me
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use baton_protocol::testing::Fixture;
 
     use super::*;

@@ -55,6 +55,45 @@ fn the_newest_checkpoint_is_fetched_whatever_one_replica_does() {
     }
 }
 
+/// Fetches a checkpoint of many chunks while the preferred server behaves like this. Returns how
+/// many chunks there are, and how many were asked of that server and of the others.
+fn large_download(conduct: Conduct) -> (usize, [usize; 2]) {
+    let mut bench = town(60_000);
+    bench.set(ServerId(0), conduct);
+    let checkpoint = bench.checkpoint(WEST, Tick(0));
+    assert!(checkpoint.bytes() == bench.fixture.genesis[0]);
+    let asked = |preferred| {
+        let chunks = bench.requests.iter().filter(|(_, it)| matches!(it, Request::Chunk(_)));
+        chunks.filter(|(server, _)| (*server == ServerId(0)) == preferred).count()
+    };
+    (checkpoint.bytes().len().div_ceil(CHUNK_BYTES_MAX), [true, false].map(asked))
+}
+
+#[test]
+fn a_server_that_drips_a_large_checkpoint_is_asked_for_one_chunk_of_it() {
+    let (chunks, asked) = large_download(Conduct::Drip);
+    assert!(chunks > 6 && asked == [1, chunks - 1], "{asked:?} of {chunks}");
+}
+
+#[test]
+fn a_forged_chunk_is_the_only_one_that_is_fetched_again() {
+    let (chunks, asked) = large_download(Conduct::Forge);
+    assert_eq!(asked, [1, chunks]);
+}
+
+#[test]
+fn a_checkpoint_that_nobody_sends_is_given_up_for_one_that_the_others_offer() {
+    let mut bench = town(CROWD);
+    bench.run_ticks(100);
+    // One server offers a checkpoint that nobody will send, and the others offer genesis.
+    bench.group(WEST).checkpoints.retain(|height, _| *height == Height(0));
+    bench.group(WEST).is_stalled = true;
+    (1..4).for_each(|server| bench.set(ServerId(server), Conduct::Mislead));
+    assert_eq!(bench.checkpoint(WEST, Tick::NEVER).id().height, Height(0));
+    let is_newer = |it: &Request| matches!(it, Request::Chunk(it) if it.height > Height(0));
+    assert!(bench.count_requests(is_newer) > 0);
+}
+
 #[test]
 fn a_mirror_kept_by_events_equals_every_later_checkpoint() {
     let mut bench = town(CROWD);

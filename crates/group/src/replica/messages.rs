@@ -57,9 +57,7 @@ impl State {
                     turn.tell(from, Message::Chunk(chunk));
                 }
             }
-            (Message::Chunk(chunk), _) if self.catch_up.awaits(turn, from) => {
-                self.on_chunk(turn, chunk)
-            }
+            (Message::Chunk(chunk), _) => self.on_chunk(turn, from, &chunk),
             (Message::Commands(signed), _) => return self.on_commands(turn, Some(from), signed),
             (Message::Rejoin(rejoin), _) if rejoin.seat.index() >= turn.me.world.group_size() => {
                 return Err(ProofError::Stranger);
@@ -151,12 +149,12 @@ impl State {
         Ok(())
     }
 
-    fn on_chunk(&mut self, turn: &mut Turn, chunk: Chunk) {
+    fn on_chunk(&mut self, turn: &mut Turn, from: ServerId, chunk: &Chunk) {
         // Blocks may have taken us past the checkpoint while it was on its way.
         if self.height().is_some_and(|height| height >= chunk.request.height) {
             return;
         }
-        let Some((proof, bytes)) = self.catch_up.on_chunk(turn, chunk) else { return };
+        let Some((proof, bytes)) = self.catch_up.on_chunk(turn, from, chunk) else { return };
         match self.load(turn, &bytes) {
             Ok(_) => {
                 turn.took(Path::CheckpointInstalled);

@@ -5,11 +5,7 @@ use std::{io, sync::Arc};
 use baton_group::{Fence, Record};
 use baton_protocol::*;
 
-use super::{
-    SEGMENT_BYTES, Store,
-    jobs::write_whole,
-    shelf::{Shelf, checkpoint_name},
-};
+use super::{SEGMENT_BYTES, Store, checkpoint_file, jobs::write_whole, shelf::Shelf};
 use crate::{Disk, ServerError};
 
 const IDENTITY: &str = "identity";
@@ -63,12 +59,7 @@ pub fn init(
         if !world.region(region).genesis.names(&bytes) {
             return Err(ServerError::WrongGenesis(region));
         }
-        write_whole(
-            &*disk,
-            &checkpoint_name(region, Height(0)),
-            [&bytes[..]].into_iter(),
-            &mut || {},
-        )?;
+        checkpoint_file::write(&*disk, (region, Height(0)), &bytes, &mut || {})?;
         store.append(region, &Record::Fence(Fence::Above(Height(0))));
     }
     Ok(store.flush(1)?)

@@ -8,11 +8,11 @@ use std::{
 use baton_protocol::{Height, RegionId};
 use baton_region::Capture;
 
-use super::{log::segment_name, shelf::checkpoint_name};
+use super::{checkpoint_file, log::segment_name};
 use crate::{Disk, disk::PAGE};
 
 /// Bulk is written and synced in pieces this small, so that the log's syncs never queue behind much.
-const PIECE_BYTES: usize = 256 << 10;
+pub(super) const PIECE_BYTES: usize = 256 << 10;
 const UNFINISHED: &str = "unfinished";
 
 pub(super) enum Task {
@@ -69,12 +69,7 @@ impl Task {
                 Self::Keep { region, height, bytes }.run(disk, rest)
             }
             Self::Keep { region, height, bytes } => {
-                write_whole(
-                    disk,
-                    &checkpoint_name(region, height),
-                    bytes.chunks(PIECE_BYTES),
-                    rest,
-                )?;
+                checkpoint_file::write(disk, (region, height), &bytes, rest)?;
                 Ok(Done::Checkpoint(region, height))
             }
             Self::Prepare { segment, bytes, recycle } => {

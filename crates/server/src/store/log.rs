@@ -15,7 +15,7 @@ use crate::{Disk, ServerError, disk::PAGE};
 const CHECK_BYTES: usize = 16;
 const HEAD_BYTES: usize = CHECK_BYTES + 4 * 8;
 /// Each entry has its length and a CRC, for when it is read back alone.
-const ENTRY_HEAD_BYTES: usize = 8;
+pub(super) const ENTRY_HEAD_BYTES: usize = 8;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct FlushHead {
@@ -121,12 +121,7 @@ impl Log {
 
     pub fn append(&mut self, entry: &impl BorshSerialize) -> Extent {
         let start = self.pending.len();
-        self.pending.extend([0; ENTRY_HEAD_BYTES]);
-        encode_into(entry, &mut self.pending);
-        let (head, body) = self.pending[start..].split_at_mut(ENTRY_HEAD_BYTES);
-        head.copy_from_slice(
-            [(body.len() as u32).to_le_bytes(), crc32fast::hash(body).to_le_bytes()].as_flattened(),
-        );
+        push_entry(entry, &mut self.pending);
         Extent {
             place: Place { offset: self.end.offset + start as u64, ..self.end },
             len: self.pending.len() - start,
@@ -172,11 +167,26 @@ impl Log {
     }
 }
 
-fn parse_entry(bytes: &[u8]) -> Option<&[u8]> {
-    let (len, rest) = bytes.split_first_chunk()?;
-    let (crc, rest) = rest.split_first_chunk()?;
-    rest.get(..u32::from_le_bytes(*len) as usize)
-        .filter(|entry| crc32fast::hash(entry) == u32::from_le_bytes(*crc))
+/// Encodes a value after its length and its CRC.
+pub(super) fn push_entry(entry: &impl BorshSerialize, bytes: &mut Vec<u8>) {
+    let start = bytes.len();
+    bytes.extend([0; ENTRY_HEAD_BYTES]);
+    encode_into(entry, bytes);
+    let (head, body) = bytes[start..].split_at_mut(ENTRY_HEAD_BYTES);
+    head.copy_from_slice(
+        [(body.len() as u32).to_le_bytes(), crc32fast::hash(body).to_le_bytes()].as_flattened(),
+    );
+}
+
+/// The length, with its head, of the entry that starts here.
+pub(super) fn entry_len(bytes: &[u8]) -> Option<usize> {
+    Some(ENTRY_HEAD_BYTES + u32::from_le_bytes(*bytes.first_chunk()?) as usize)
+}
+
+/// The encoded value in the entry that starts here, if it is sound.
+pub(super) fn parse_entry(bytes: &[u8]) -> Option<&[u8]> {
+    let (head, body) = bytes.get(..entry_len(bytes)?)?.split_at(ENTRY_HEAD_BYTES);
+    head.ends_with(&crc32fast::hash(body).to_le_bytes()).then_some(body)
 }
 
 #[cfg(test)]

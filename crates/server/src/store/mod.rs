@@ -2,6 +2,7 @@
 //!
 //! This file writes. `index` is what the log says, `reading` serves it, and `trimming` lets it go.
 
+mod checkpoint_file;
 mod identity;
 mod index;
 mod jobs;
@@ -20,6 +21,7 @@ use std::{
 use baton_group::{Fence, Pledges, Record};
 use baton_protocol::*;
 use baton_region::Capture;
+use checkpoint_file::checkpoint_named;
 pub(crate) use identity::server_with;
 pub use identity::{init, trust_disk};
 use index::{Entry, Index};
@@ -27,7 +29,6 @@ pub use jobs::Job;
 use jobs::{Done, Results, Task};
 use log::{Log, Place, segment_name, segment_number};
 pub(crate) use shelf::Gap;
-use shelf::checkpoint_named;
 use trimming::NextSegment;
 
 use crate::{Disk, ServerError};

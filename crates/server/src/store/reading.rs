@@ -7,9 +7,10 @@ use baton_protocol::*;
 
 use super::{
     Store,
+    checkpoint_file::{self, checkpoint_name},
     index::Entry,
     jobs::Task,
-    shelf::{Gap, Shelf, Vouched, checkpoint_name},
+    shelf::{Gap, Shelf, Vouched},
 };
 
 /// A read from the log takes about as long to begin as to go through this much.
@@ -21,10 +22,10 @@ impl Store {
         let shelf = self.index.shelves.get_mut(&region)?;
         loop {
             let id = shelf.checkpoints().next()?.id;
-            match self.disk.read_at(&checkpoint_name(region, id.height), 0, usize::MAX) {
-                Ok(bytes) if id.names(&bytes) => return Some(bytes),
-                _ => tracing::warn!(%region, height = %id.height, "a checkpoint is damaged"),
+            if let Some(bytes) = checkpoint_file::read(&*self.disk, region, id) {
+                return Some(bytes);
             }
+            tracing::warn!(%region, height = %id.height, "a checkpoint is damaged");
             shelf.written.remove(&id.height);
             self.tasks.push_back(Task::Remove(checkpoint_name(region, id.height)));
         }
@@ -71,10 +72,13 @@ impl Store {
         Some(self.index.shelves.get(&region)?.blocks.get(&height)?.len)
     }
 
+    pub fn gap(&self, region: RegionId) -> Option<Gap> {
+        self.index.shelves.get(&region)?.gap(self.world.limits.keep_ticks)
+    }
+
     pub fn gaps_after(&self, region: Bound<RegionId>) -> impl Iterator<Item = (RegionId, Gap)> {
         let shelves = self.index.shelves.range((region, Bound::Unbounded));
-        shelves
-            .filter_map(|(region, shelf)| Some((*region, shelf.gap(self.world.limits.keep_ticks)?)))
+        shelves.filter_map(|(region, _)| Some((*region, self.gap(*region)?)))
     }
 
     /// The hash of the next block to fetch.
@@ -111,11 +115,6 @@ impl History for Store {
             .shelves
             .get(&request.region)
             .filter(|shelf| shelf.written.contains(&request.height))?;
-        let bytes = self.disk.read_at(
-            &checkpoint_name(request.region, request.height),
-            request.offset,
-            CHUNK_BYTES_MAX,
-        );
-        Some(Chunk { request, bytes: bytes.ok()?.into() })
+        checkpoint_file::read_chunk(&*self.disk, request)
     }
 }

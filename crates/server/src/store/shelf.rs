@@ -10,16 +10,6 @@ use baton_protocol::*;
 
 use super::log::{Extent, Place};
 
-pub(super) fn checkpoint_name(region: RegionId, height: Height) -> String {
-    format!("checkpoint-{region}-{height}")
-}
-
-pub(super) fn checkpoint_named(name: &str) -> Option<(RegionId, Height)> {
-    let (region, height) = name.strip_prefix("checkpoint-")?.split_once('-')?;
-    let (region, height) = (region.parse().ok()?, height.parse().ok()?);
-    (checkpoint_name(region, height) == name).then_some((region, height))
-}
-
 /// A checkpoint, and the commit that vouches for it. Genesis needs none.
 #[derive(Clone)]
 pub(crate) struct Vouched {

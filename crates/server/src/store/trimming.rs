@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_protocol::*;
 
-use super::{Store, jobs::Task, log::segment_name, shelf::checkpoint_name};
+use super::{Store, checkpoint_file::checkpoint_name, jobs::Task, log::segment_name};
 
 pub(super) enum NextSegment {
     Unprepared,

@@ -11,9 +11,6 @@ use bytes::Bytes;
 
 use super::Group;
 
-/// Small, so that a checkpoint takes several.
-const CHUNK_BYTES: usize = 100;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Conduct {
     Honest,
@@ -21,6 +18,8 @@ pub enum Conduct {
     Silent,
     /// Sends everything this many milliseconds late.
     Slow(u64),
+    /// Sends each chunk just before the client would give up on it, and all else at once.
+    Drip,
     /// Sends frames that do not decode.
     Babble,
     /// Alters what is in blocks and chunks.
@@ -107,9 +106,11 @@ impl FakeServer {
                 Response::Checkpoint { region, proof: proof.cloned() }
             }
             Request::Chunk(request) => {
-                let bytes = &groups[request.region.index()].checkpoints[&request.height];
-                let bytes = bytes.iter().skip(request.offset as usize).take(CHUNK_BYTES);
-                Response::Chunk(Chunk { request, bytes: bytes.copied().collect() })
+                let (region, why) = (request.region, Unavailable::CatchingUp);
+                match groups[region.index()].checkpoints.get(&request.height) {
+                    Some(bytes) => Response::Chunk(testing::chunk_of(bytes, request).unwrap()),
+                    None => Response::Unavailable { region, topic: Topic::Checkpoint, why },
+                }
             }
             Request::Locate { query, ids } => {
                 let found = ids.into_iter().flat_map(|id| sightings(id, groups, misleads));
@@ -149,9 +150,15 @@ impl FakeServer {
                 self.responses.push(Response::Block(sent.clone()));
             }
         }
-        let delay = if let Conduct::Slow(ms) = self.conduct { ms + 1 } else { 1 };
-        let frames = mem::take(&mut self.responses).into_iter().filter_map(|r| self.frame(r));
-        frames.map(|frame| (delay, LinkEvent::Frame(link, frame))).collect()
+        let delay = |response: &Response| match (self.conduct, response) {
+            (Conduct::Slow(ms), _) => ms + 1,
+            (Conduct::Drip, Response::Chunk(_)) => 450,
+            _ => 1,
+        };
+        let responses = mem::take(&mut self.responses).into_iter();
+        responses
+            .filter_map(|r| Some((delay(&r), LinkEvent::Frame(link, self.frame(r)?))))
+            .collect()
     }
 
     fn frame(&self, mut response: Response) -> Option<Bytes> {

@@ -1,0 +1,59 @@
+//! A checkpoint on disk: a head with its [`ChunkTree`], and then its bytes. The tree lets a server
+//! prove one chunk, and notice that the chunk has rotted, without reading the rest of the file.
+
+use std::io;
+
+use baton_protocol::*;
+
+use super::{
+    jobs::{PIECE_BYTES, write_whole},
+    log::{ENTRY_HEAD_BYTES, entry_len, parse_entry, push_entry},
+};
+use crate::Disk;
+
+/// Enough for a checkpoint of 16 GB. A length that has rotted must not make us read a whole file.
+const HEAD_BYTES_MAX: usize = 1 << 20;
+
+pub(super) fn checkpoint_name(region: RegionId, height: Height) -> String {
+    format!("checkpoint-{region}-{height}")
+}
+
+pub(super) fn checkpoint_named(name: &str) -> Option<(RegionId, Height)> {
+    let (region, height) = name.strip_prefix("checkpoint-")?.split_once('-')?;
+    let (region, height) = (region.parse().ok()?, height.parse().ok()?);
+    (checkpoint_name(region, height) == name).then_some((region, height))
+}
+
+pub(super) fn write(
+    disk: &dyn Disk,
+    (region, height): (RegionId, Height),
+    checkpoint: &[u8],
+    rest: &mut dyn FnMut(),
+) -> io::Result<()> {
+    let mut head = Vec::new();
+    push_entry(&ChunkTree::of(checkpoint), &mut head);
+    // The head shares the first piece, so that it costs no sync and every write starts a page.
+    let fill = head.len().next_multiple_of(PIECE_BYTES) - head.len();
+    let (first, others) = checkpoint.split_at(fill.min(checkpoint.len()));
+    let first = [&head, first].concat();
+    let pieces = [&first[..]].into_iter().chain(others.chunks(PIECE_BYTES));
+    write_whole(disk, &checkpoint_name(region, height), pieces, rest)
+}
+
+/// `None` unless the file is sound, and holds the checkpoint that `id` names.
+pub(super) fn read(disk: &dyn Disk, region: RegionId, id: CheckpointId) -> Option<Vec<u8>> {
+    let mut bytes = disk.read_at(&checkpoint_name(region, id.height), 0, usize::MAX).ok()?;
+    let head_len = ENTRY_HEAD_BYTES + parse_entry(&bytes)?.len();
+    bytes.drain(..head_len);
+    id.names(&bytes).then_some(bytes)
+}
+
+/// `None` if there is no such chunk, or it has rotted: its reader would take us for a liar.
+pub(super) fn read_chunk(disk: &dyn Disk, request: ChunkRequest) -> Option<Chunk> {
+    let name = checkpoint_name(request.region, request.height);
+    let read = |offset, len| disk.read_at(&name, offset, len).ok();
+    let head = read(0, entry_len(&read(0, ENTRY_HEAD_BYTES)?)?.min(HEAD_BYTES_MAX))?;
+    let tree: ChunkTree = decode(parse_entry(&head)?).ok()?;
+    let bytes = read(request.offset.checked_add(head.len() as u64)?, CHUNK_BYTES_MAX)?;
+    tree.prove(request, bytes.into())
+}
