@@ -4,8 +4,10 @@ use bytes::Bytes;
 
 use crate::{AgencyId, ServerId};
 
-/// The longest frame that a server may send, and that a client may.
+/// The longest frame that a server may send to a client, that it may send to another server, and
+/// that a client may send.
 pub const SERVER_FRAME_BYTES_MAX: usize = 64 << 20;
+pub const PEER_FRAME_BYTES_MAX: usize = 16 << 20;
 pub const CLIENT_FRAME_BYTES_MAX: usize = 1 << 20;
 
 /// The other end of a connection, as proven by its key.

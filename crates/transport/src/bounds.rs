@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::{CLIENT_FRAME_BYTES_MAX, SERVER_FRAME_BYTES_MAX};
+use baton_protocol::{PEER_FRAME_BYTES_MAX, Party, SERVER_FRAME_BYTES_MAX};
 
 /// Links are looked over this often. Their timeouts count sweeps and not time, so that a pause
 /// of our own, however long, is one sweep and is never blamed on a peer.
@@ -22,48 +22,93 @@ pub const REDIAL: Duration = Duration::from_millis(75);
 /// A wrong key, world or host name will not mend soon, and each try costs real work.
 pub const REDIAL_MISTAKEN: Duration = Duration::from_secs(1);
 
-/// Accepted connections that have yet to prove a key. The oldest makes room for the next.
+/// Connections that the kernel keeps for us to accept. We empty a full queue in under two seconds,
+/// which a dialler waits for.
+pub const ACCEPT_QUEUE: i32 = 1_024;
+/// Accepted connections that have neither knocked nor proven a key. The oldest makes room for the
+/// next, as it does among the handshakes that one member has knocked for.
 pub const STRANGERS_MAX: usize = 512;
-pub const AGENCY_CONNECTIONS_MAX: usize = 2_048;
-/// What all of one agency's connections may hold, in queues and in frames that are not whole. A
-/// sweep closes the fullest until the rest fit.
-pub const AGENCY_BYTES_MAX: usize = 128 << 20;
-/// Each costs a signature before it has proven anything.
-pub const ACCEPTS_PER_POLL: usize = 16;
-/// From all clients and strangers together, so that many connections buy no more than a few.
-pub const CLIENT_BYTES_PER_POLL: usize = 1 << 20;
-/// What each frame counts for towards that, besides its bytes: even an empty one must be handled.
-pub const FRAME_WEIGHT: usize = 128;
-/// No connection is read any further in a sweep that has brought this many frames from it.
-pub const SWEEP_FRAMES: usize = 1 << 15;
+/// The most links of one agency's clients, and also the most handshakes. Even an idle link costs
+/// four heartbeats a second.
+pub const AGENCY_CONNECTIONS_MAX: usize = 256;
 
-/// The limits that depend on who is at the other end.
-#[derive(Debug)]
-pub struct Allowance {
-    /// The longest frame that it may send.
-    pub frame_bytes: usize,
-    /// We read at most this much from it in one poll,
-    pub poll_bytes: usize,
-    /// and this much between two sweeps. TCP then makes it wait.
-    pub sweep_bytes: usize,
-    /// Frames for it are dropped while this much is queued.
-    pub queue_bytes: usize,
+/// What all of one agency's clients may hold, in queues and in frames that are not whole. The
+/// fullest connections are closed until the rest fit.
+pub const AGENCY_CLIENTS_BYTES_MAX: usize = 32 << 20;
+/// That is checked at each sweep, and whenever this much more has been queued for clients.
+pub const CLIENTS_CHECK_BYTES: usize = 4 << 20;
+/// What one agency's servers may hold in frames that are not whole: one of the longest, and some
+/// ordinary ones. A sweep closes the links whose frames are oldest until the rest fit.
+pub const AGENCY_SERVERS_INBOX_BYTES_MAX: usize = PEER_FRAME_BYTES_MAX + (8 << 20);
+/// Frames for a server are dropped while this much is queued for its agency's servers together,
+/// unless it has less than an equal part of this queued itself.
+pub const AGENCY_SERVERS_QUEUE_BYTES: usize = 24 << 20;
+/// Frames are dropped while this much is queued on a link between a client and a server.
+pub const CLIENT_QUEUE_BYTES: usize = 16 << 20;
+
+/// The longest frame that a server may send to this receiver.
+pub fn server_frame_bytes(receiver: Party) -> usize {
+    match receiver {
+        Party::Server(_) => PEER_FRAME_BYTES_MAX,
+        Party::Agency(_) => SERVER_FRAME_BYTES_MAX,
+    }
 }
 
-pub const SERVER: Allowance = Allowance {
-    frame_bytes: SERVER_FRAME_BYTES_MAX,
-    poll_bytes: 512 << 10,
-    sweep_bytes: usize::MAX,
-    queue_bytes: 64 << 20,
-};
+/// One system call reads at most this much. It is paid for before the next, so it is also the most
+/// that can be taken in on credit, however it is crafted.
+pub const READ_BYTES: usize = 32 << 10;
+pub const STRANGER_READ_BYTES: usize = 4 << 10;
+/// A handshake may bring this many bytes: its own, which are under 1 KiB, and the start of the frames
+/// that the same read brings.
+pub const HANDSHAKE_BYTES_MAX: u64 = 8 << 10;
 
-/// 32 MiB a second: some hundreds of thousands of commands.
-pub const CLIENT: Allowance = Allowance {
-    frame_bytes: CLIENT_FRAME_BYTES_MAX,
-    poll_bytes: 128 << 10,
-    sweep_bytes: 8 << 20,
-    queue_bytes: 16 << 20,
-};
+/// What work costs, in nanoseconds of a core. Work is counted and not timed, so that nobody pays
+/// for a moment in which we were descheduled. `examples/floods` checks the prices.
+pub mod price {
+    /// One connection's turn: the wake, the system calls, and the step that the server then takes.
+    pub const TURN: u64 = 30_000;
+    /// Taking a socket out of the set that wakes us, and putting it back.
+    pub const MUTE: u64 = 15_000;
+    pub const BYTE: u64 = 1;
+    pub const RECORD: u64 = 500;
+    pub const FRAME: u64 = 200;
+    /// Accepting a connection, checking its knock, and closing it in the end.
+    pub const ACCEPT: u64 = 40_000;
+    /// The key exchange, both signatures, and the link's `Up` and `Down`.
+    pub const HANDSHAKE: u64 = 400_000;
+}
 
-pub const STRANGER: Allowance =
-    Allowance { frame_bytes: 0, poll_bytes: 4 << 10, sweep_bytes: 16 << 10, queue_bytes: 0 };
+/// One payer's part of a core. Amounts are in the nanoseconds of [`price`].
+#[derive(Debug)]
+pub struct Share {
+    pub per_mille: u64,
+    /// What can be saved up.
+    pub burst: u64,
+    /// No further turn starts in a poll in which this much has been spent.
+    pub poll: u64,
+    /// A connection's turn ends once it has cost this much.
+    pub turn: u64,
+}
+
+/// About 60 MB a second, of which 20 MB may come at once.
+pub const SERVERS: Share =
+    Share { per_mille: 70, burst: 20_000_000, poll: 2_000_000, turn: 550_000 };
+/// About 25 MB a second in long frames, or a thousand small flushes.
+pub const CLIENTS: Share =
+    Share { per_mille: 35, burst: 10_000_000, poll: 1_000_000, turn: 160_000 };
+/// About 10 handshakes a second, and 100 at once.
+pub const HANDSHAKES: Share = Share { per_mille: 5, burst: 50_000_000, poll: 1_000_000, turn: 0 };
+/// About 750 connections a second.
+pub const LISTENER: Share = Share { per_mille: 30, burst: 40_000_000, poll: 1_000_000, turn: 0 };
+const _: () = assert!(
+    SERVERS.per_mille + CLIENTS.per_mille + 3 * HANDSHAKES.per_mille + LISTENER.per_mille <= 150
+);
+/// A client has asked for all that it is sent, so it reads at full speed.
+pub const UNLIMITED: Share =
+    Share { per_mille: 1_000_000, burst: 1_000_000_000, poll: u64::MAX, turn: SERVERS.turn };
+
+/// A turn may cost this much even if its payer must go into debt. In shorter turns, a sender that
+/// is at its limit would spend its share on being woken and not on bytes.
+pub const TURN_ON_CREDIT: u64 = 200_000;
+/// We wake for payers that have come out of debt no more often than this.
+pub const RETRY: Duration = Duration::from_millis(1);

@@ -5,13 +5,16 @@ use std::{
     net::SocketAddr,
 };
 
-use baton_protocol::{Link, LinkEvent, ServerId};
+use baton_protocol::{Link, LinkEvent, Party, ServerId};
 use mio::{event::Event, net::TcpStream};
 use rustls::{AlertDescription, Error::AlertReceived};
 
 use crate::{
-    bounds::{self, Allowance},
+    bounds,
     frames::{Inbox, Outbox, Oversize},
+    knock::{Knock, begins_a_knock},
+    rate_limit::{Payer, Place},
+    records::Records,
     tls::WRONG_KEY,
 };
 
@@ -37,6 +40,10 @@ pub enum Ending {
     Crowded,
     #[error("its agency's connections hold too much memory")]
     Hoarding,
+    #[error("it sent too many of TLS's own messages")]
+    Chatter,
+    #[error("that server shares no region and no border with this one")]
+    NotAPeer,
     #[error("a newer connection replaced it")]
     Replaced,
 }
@@ -55,8 +62,10 @@ fn plainly(error: &rustls::Error) -> String {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
-    /// It dialled us, and has yet to prove a key.
-    Stranger,
+    /// It dialled us, and has yet to prove a key. Its knock, once read, may have named the caller.
+    Stranger {
+        caller: Option<Party>,
+    },
     /// We dialled this server. TLS 1.3 does not tell a client that its key was accepted, so the
     /// link is not up until the server has sent something.
     Dialled {
@@ -71,9 +80,18 @@ pub struct Connection {
     pub address: SocketAddr,
     pub session: rustls::Connection,
     pub phase: Phase,
+    pub payer: Payer,
+    pub place: Place,
+    /// Whether what it sends has been stopped from waking us, because its payer is in debt.
+    pub muted: bool,
+    /// Whether it never wakes us: see `muffled.rs`.
+    pub muffled: bool,
+    /// What we must write before anything else, if we dialled.
+    pub knock: Option<Knock>,
     /// Whether the endpoint has it in line to be read, and to be written.
     pub in_read_line: bool,
     pub in_write_line: bool,
+    records: Records,
     inbox: Inbox,
     outbox: Outbox,
     /// About how much is encrypted and not yet taken by the socket.
@@ -82,8 +100,11 @@ pub struct Connection {
     readable: bool,
     writable: bool,
     hung_up: bool,
-    read_since_sweep: usize,
-    frames_since_sweep: usize,
+    /// Whether anything has been read from it: ever, and since the last sweep.
+    began: bool,
+    heard: bool,
+    /// How many sweeps have seen the frame that is arriving.
+    frame_sweeps: u32,
     idle_sweeps: u32,
     /// Since we heard from it; or, until it is up, since it began.
     silent_sweeps: u32,
@@ -95,6 +116,7 @@ impl Connection {
         address: SocketAddr,
         mut session: rustls::Connection,
         phase: Phase,
+        payer: Payer,
     ) -> Self {
         session.set_buffer_limit(None);
         Self {
@@ -102,31 +124,34 @@ impl Connection {
             address,
             session,
             phase,
+            payer,
+            place: Place::default(),
+            muted: false,
+            muffled: false,
+            knock: None,
             in_read_line: false,
             in_write_line: false,
+            records: Records::default(),
             inbox: Inbox::default(),
             outbox: Outbox::default(),
             unsent: 0,
             readable: false,
             writable: false,
             hung_up: false,
-            read_since_sweep: 0,
-            frames_since_sweep: 0,
+            began: false,
+            heard: false,
+            frame_sweeps: 0,
             idle_sweeps: 0,
             silent_sweeps: 0,
         }
     }
 
-    pub fn is_server(&self) -> bool {
-        matches!(self.phase, Phase::Up(Link::Server(_)) | Phase::Dialled { .. })
+    pub fn has_begun(&self) -> bool {
+        self.began
     }
 
-    fn allowance(&self) -> &'static Allowance {
-        match self.phase {
-            Phase::Stranger => &bounds::STRANGER,
-            Phase::Up(Link::Client { .. }) => &bounds::CLIENT,
-            Phase::Up(Link::Server(_)) | Phase::Dialled { .. } => &bounds::SERVER,
-        }
+    pub fn records_read(&self) -> u64 {
+        self.records.count()
     }
 
     pub fn note(&mut self, event: &Event) {
@@ -137,17 +162,33 @@ impl Connection {
 
     pub fn wants_read(&self) -> bool {
         self.readable
-            && self.read_since_sweep < self.allowance().sweep_bytes
-            && self.frames_since_sweep < bounds::SWEEP_FRAMES
     }
 
     pub fn wants_write(&self) -> bool {
         self.writable && (self.outbox.len() > 0 || self.session.wants_write())
     }
 
-    /// One read from the socket, of at most one poll's allowance.
+    /// Takes the knock out of the socket, if the stream begins with one. A knock is written in one
+    /// piece at the start of a connection, so it arrives in one piece.
+    pub fn read_knock(&mut self) -> Result<Option<Knock>, Ending> {
+        let mut knock = Knock::default();
+        match self.socket.peek(&mut knock) {
+            Ok(0) => Err(Ending::Closed),
+            Ok(_) if begins_a_knock(knock[0]) => {
+                self.socket.read_exact(&mut knock)?;
+                Ok(Some(knock))
+            }
+            Err(error) if error.kind() != ErrorKind::WouldBlock => Err(error.into()),
+            _ => Ok(None),
+        }
+    }
+
+    /// One read from the socket.
     pub fn read<'a>(&mut self, scratch: &'a mut [u8]) -> Result<&'a [u8], Ending> {
-        let room = &mut scratch[..self.allowance().poll_bytes];
+        let room = match self.phase {
+            Phase::Stranger { .. } => &mut scratch[..bounds::STRANGER_READ_BYTES],
+            _ => scratch,
+        };
         let count = match self.socket.read(room) {
             Ok(0) => return Err(Ending::Closed),
             Ok(count) => count,
@@ -157,13 +198,15 @@ impl Connection {
         // A short read has emptied the socket, and asking again would only cost a system call;
         // unless the end of the stream came with it, for no second event will tell of that.
         self.readable = count == room.len() || (self.hung_up && count > 0);
-        self.read_since_sweep += count;
+        self.heard |= count > 0;
+        self.began |= count > 0;
         Ok(&room[..count])
     }
 
     /// Decrypts the first few kilobytes of `wire`, and says whether there is anything to deliver.
     pub fn decrypt(&mut self, wire: &mut &[u8]) -> Result<bool, Ending> {
-        self.session.read_tls(wire)?;
+        let start = *wire;
+        let count = self.session.read_tls(wire)?;
         let state = self.session.process_new_packets().inspect_err(|_| {
             // The alert tells the other end's operator what is wrong, if it gets there.
             _ = self.session.write_tls(&mut self.socket);
@@ -171,15 +214,23 @@ impl Connection {
         if state.peer_has_closed() {
             return Err(Ending::Closed);
         }
+        self.records.note(&start[..count], state.plaintext_bytes_to_read());
+        if self.records.is_excessive() {
+            return Err(Ending::Chatter);
+        }
         Ok(state.plaintext_bytes_to_read() > 0)
     }
 
-    pub fn deliver(&mut self, link: Link, events: &mut Vec<LinkEvent>) -> Result<(), Ending> {
-        let limit = self.allowance().frame_bytes;
+    pub fn deliver(
+        &mut self,
+        link: Link,
+        limit: usize,
+        events: &mut Vec<LinkEvent>,
+    ) -> Result<(), Ending> {
         let mut reader = self.session.reader();
         while let Ok(bytes @ [_, ..]) = reader.fill_buf() {
             self.inbox.take_in(bytes, limit, |frame| {
-                self.frames_since_sweep += 1;
+                self.frame_sweeps = 0;
                 events.push(LinkEvent::Frame(link, frame));
             })?;
             let count = bytes.len();
@@ -192,21 +243,24 @@ impl Connection {
         self.outbox.len() + self.unsent
     }
 
-    pub fn bytes_held(&self) -> usize {
-        self.backlog() + self.inbox.capacity()
+    /// How much has come of the frame that is arriving.
+    pub fn partial_bytes(&self) -> usize {
+        self.inbox.len()
     }
 
-    /// Drops the frame if the queue is full.
+    pub fn partial_age(&self) -> u32 {
+        self.frame_sweeps
+    }
+
     pub fn queue(&mut self, frame: &[u8]) {
-        if self.backlog() < self.allowance().queue_bytes {
-            self.outbox.push(frame);
-            self.idle_sweeps = 0;
-        }
+        self.outbox.push(frame);
+        self.idle_sweeps = 0;
     }
 
     /// The first heartbeat tells whoever dialled that its key was accepted.
-    pub fn come_up(&mut self, link: Link) {
-        self.phase = Phase::Up(link);
+    pub fn come_up(&mut self, link: Link, payer: Payer) {
+        (self.phase, self.payer, self.place) = (Phase::Up(link), payer, Place::default());
+        self.records.end_handshake();
         self.silent_sweeps = 0;
         self.queue_heartbeat();
     }
@@ -220,6 +274,9 @@ impl Connection {
 
     /// Writes until all is sent or the socket is full.
     pub fn write(&mut self) -> Result<(), Ending> {
+        if let Some(knock) = self.knock.take_if(|_| self.writable) {
+            self.socket.write_all(&knock)?;
+        }
         while self.wants_write() {
             if !self.session.wants_write() {
                 let frames = self.outbox.front(ENCRYPT_BYTES_MAX);
@@ -237,11 +294,11 @@ impl Connection {
     }
 
     pub fn sweep(&mut self) -> Result<(), Ending> {
-        let heard = std::mem::take(&mut self.read_since_sweep) > 0 || self.readable;
-        self.frames_since_sweep = 0;
+        let heard = std::mem::take(&mut self.heard) || self.readable;
+        self.frame_sweeps += u32::from(self.inbox.len() > 0);
         self.silent_sweeps += 1;
         let (patience, ending) = match self.phase {
-            Phase::Stranger => (bounds::HANDSHAKE_SWEEPS_MAX, Ending::SlowHandshake),
+            Phase::Stranger { .. } => (bounds::HANDSHAKE_SWEEPS_MAX, Ending::SlowHandshake),
             // With no answer even from TCP, a fresh attempt beats the kernel's back-off.
             Phase::Dialled { patience_sweeps, .. } if !self.writable => {
                 (patience_sweeps.min(bounds::SILENT_SWEEPS), Ending::SlowHandshake)

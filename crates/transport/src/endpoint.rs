@@ -1,6 +1,9 @@
 //! One member's end of all its links, and the loop that moves their bytes.
 
+mod accepting;
 mod links;
+mod memory;
+mod reading;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -8,23 +11,19 @@ use std::{
     mem,
     net::SocketAddr,
     sync::Arc,
-    time::Duration,
 };
 
 use baton_protocol::{
-    Link, LinkEvent, Moment, Outlet, Party, PublicKey, SecretKey, ServerId, World,
+    CLIENT_FRAME_BYTES_MAX, Link, LinkEvent, Moment, Outlet, Party, PublicKey, SecretKey, ServerId,
+    World,
 };
 use mio::{Events, Interest, Poll, Token, net::TcpListener};
 use rustc_hash::FxHashMap;
+use socket2::SockRef;
 
 use crate::{
-    alarm::Alarm,
-    bounds,
-    clock::steady,
-    connection::{Connection, Ending, Phase},
-    dial::Dial,
-    muffled::Muffled,
-    tls::Tls,
+    alarm::Alarm, bounds, clock::steady, connection::Connection, dial::Dial, knock::Knocks,
+    muffled::Muffled, rate_limit::RateLimits, tls::Tls,
 };
 
 const LISTENER: Token = Token(0);
@@ -59,6 +58,7 @@ pub struct Endpoint {
     world: Arc<World>,
     me: Party,
     tls: Tls,
+    knocks: Knocks,
     poll: Poll,
     readiness: Events,
     muffled: Muffled,
@@ -66,20 +66,27 @@ pub struct Endpoint {
     waker: Waker,
     listener: Option<TcpListener>,
     may_accept: bool,
+    listener_muted: bool,
 
     /// Tokens rise and are never used again.
     connections: FxHashMap<Token, Connection>,
     last_token: Token,
     links: FxHashMap<Link, Token>,
-    strangers: BTreeSet<Token>,
+    /// Connections that have yet to prove a key, by the caller that their knock named.
+    strangers: BTreeMap<Option<Party>, BTreeSet<Token>>,
+    /// The only servers that may connect, by agency.
+    peers: Vec<BTreeSet<ServerId>>,
     agency_connections: Vec<usize>,
     dials: BTreeMap<ServerId, Dial>,
 
-    read_line: Vec<Token>,
+    limits: RateLimits,
     write_line: Vec<Token>,
     /// What has happened since `poll` last returned.
     events: Vec<LinkEvent>,
     scratch: Vec<u8>,
+    /// Since the memory that clients hold was last checked.
+    queued_for_clients: usize,
+    wakes: u64,
 
     next_sweep: Moment,
     /// No dial is due before this.
@@ -105,23 +112,28 @@ impl Endpoint {
         Ok(Self {
             me,
             tls,
+            knocks: Knocks::new(world.clone(), me, key),
             readiness: Events::with_capacity(1_024),
             alarm: Alarm::new(poll.registry(), ALARM).map_err(EndpointError::Sockets)?,
             muffled: Muffled::new().map_err(EndpointError::Sockets)?,
             waker: Waker(Arc::new(waker)),
             listener: listen.map(|address| bind(&poll, address)).transpose()?,
             may_accept: false,
+            listener_muted: false,
             poll,
             connections: FxHashMap::default(),
             last_token: ALARM,
             links: FxHashMap::default(),
-            strangers: BTreeSet::new(),
+            strangers: BTreeMap::new(),
+            peers: vec![BTreeSet::new(); world.agencies.len()],
             agency_connections: vec![0; world.agencies.len()],
             dials: BTreeMap::new(),
-            read_line: Vec::new(),
+            limits: RateLimits::default(),
             write_line: Vec::new(),
             events: Vec::new(),
-            scratch: vec![0; bounds::SERVER.poll_bytes],
+            scratch: vec![0; bounds::READ_BYTES],
+            queued_for_clients: 0,
+            wakes: 0,
             next_sweep: steady() + bounds::SWEEP,
             next_dial: Moment::NEVER,
             next_complaint: Moment(0),
@@ -146,9 +158,15 @@ impl Endpoint {
         self.waker.clone()
     }
 
+    /// How often it has looked at its sockets.
+    pub fn wakes(&self) -> u64 {
+        self.wakes
+    }
+
     /// Keeps a link to this server up from now on. Two servers share one connection, which the
-    /// lower id dials, so both must ask.
+    /// lower id dials, so both must ask. Any other server that dials is refused.
     pub fn keep_connected(&mut self, server: ServerId) {
+        self.peers[self.world.servers[server.index()].agency.index()].insert(server);
         if !matches!(self.me, Party::Server(me) if me >= server) {
             let address = &self.world.servers[server.index()].address;
             self.dials.entry(server).or_insert_with(|| Dial::new(address));
@@ -169,8 +187,8 @@ impl Endpoint {
         self.flush();
         loop {
             let interrupted = self.wait(deadline);
-            self.accept();
             self.read();
+            self.accept();
             let now = steady();
             if now >= self.next_sweep {
                 self.sweep(now);
@@ -198,91 +216,6 @@ impl Endpoint {
         self.write_line = line;
     }
 
-    /// Returns whether it was interrupted.
-    fn wait(&mut self, deadline: Moment) -> bool {
-        let (now, until) = (
-            steady(),
-            deadline.min(self.next_sweep).min(self.next_dial).min(self.muffled.next_glance()),
-        );
-        let busy = self.may_accept || !self.read_line.is_empty() || !self.events.is_empty();
-        let timeout = if busy || until <= now {
-            Some(Duration::ZERO)
-        } else {
-            self.alarm.timeout(now, until)
-        };
-        if let Err(error) = self.poll.poll(&mut self.readiness, timeout) {
-            assert_eq!(error.kind(), ErrorKind::Interrupted, "cannot wait on sockets: {error}");
-            return true;
-        }
-        let mut woken = false;
-        for event in self.readiness.iter().chain(self.muffled.glance(steady())) {
-            let token = event.token();
-            woken |= token == WAKER;
-            self.may_accept |= token == LISTENER;
-            if let Some(connection) = self.connections.get_mut(&token) {
-                connection.note(event);
-                line_up(token, connection, &mut self.read_line, &mut self.write_line);
-            }
-        }
-        woken
-    }
-
-    /// Gives each connection in line one read. Clients whose turn did not come keep their places.
-    fn read(&mut self) {
-        let mut scratch = mem::take(&mut self.scratch);
-        let mut client_budget = bounds::CLIENT_BYTES_PER_POLL;
-        let (waiting, mut passed_over) = (self.read_line.len(), 0);
-        for place in 0..waiting {
-            let token = self.read_line[place];
-            let Some(connection) = self.connections.get_mut(&token) else { continue };
-            let (is_server, phase) = (connection.is_server(), connection.phase);
-            if !is_server && client_budget == 0 {
-                self.read_line[passed_over] = token;
-                passed_over += 1;
-                continue;
-            }
-            connection.in_read_line = false;
-            let taken = connection.read(&mut scratch).and_then(|wire| {
-                if let Phase::Up(Link::Server(server)) = phase {
-                    self.muffled.note_read(server, wire.len(), steady);
-                }
-                let before = self.events.len();
-                let taken = self.take_in(token, wire);
-                if !is_server {
-                    let weight = wire.len() + (self.events.len() - before) * bounds::FRAME_WEIGHT;
-                    client_budget = client_budget.saturating_sub(weight);
-                }
-                taken
-            });
-            if let Err(ending) = taken {
-                self.close(token, ending);
-            }
-        }
-        self.read_line.drain(passed_over..waiting);
-        self.scratch = scratch;
-    }
-
-    fn take_in(&mut self, token: Token, mut wire: &[u8]) -> Result<(), Ending> {
-        let mut connection = self.connections.get_mut(&token).expect("it was just read");
-        while !wire.is_empty() {
-            let spoke = connection.decrypt(&mut wire)?;
-            let proven = match connection.phase {
-                Phase::Stranger => !connection.session.is_handshaking(),
-                Phase::Dialled { .. } => spoke,
-                Phase::Up(_) => false,
-            };
-            if proven {
-                self.admit(token)?;
-                connection = self.connections.get_mut(&token).expect("it was just admitted");
-            }
-            if let (Phase::Up(link), true) = (connection.phase, spoke) {
-                connection.deliver(link, &mut self.events)?;
-            }
-        }
-        line_up(token, connection, &mut self.read_line, &mut self.write_line);
-        Ok(())
-    }
-
     fn sweep(&mut self, now: Moment) {
         self.next_sweep = now + bounds::SWEEP;
         // No event follows an `accept` that failed for want of file descriptors.
@@ -290,31 +223,39 @@ impl Endpoint {
         let mut ended = Vec::new();
         for (&token, connection) in &mut self.connections {
             match connection.sweep() {
-                Ok(()) => line_up(token, connection, &mut self.read_line, &mut self.write_line),
+                Ok(()) => line_up(token, connection, &mut self.limits, &mut self.write_line),
                 Err(ending) => ended.push((token, ending)),
             }
         }
         for (token, ending) in ended {
             self.close(token, ending);
         }
-        self.evict_hoarders();
+        self.evict_hoarding_clients();
+        self.evict_hoarding_servers();
         self.events.shrink_to(1_024);
     }
 }
 
 impl Outlet for Endpoint {
     fn send(&mut self, to: Link, frame: &[u8]) {
-        let ours = match self.me {
-            Party::Server(_) => bounds::SERVER,
-            Party::Agency(_) => bounds::CLIENT,
+        let longest = match (self.me, to) {
+            (Party::Agency(_), _) => CLIENT_FRAME_BYTES_MAX,
+            (_, Link::Server(server)) => bounds::server_frame_bytes(Party::Server(server)),
+            (_, Link::Client { agency, .. }) => bounds::server_frame_bytes(Party::Agency(agency)),
         };
-        if frame.len() > ours.frame_bytes {
+        if frame.len() > longest {
             return tracing::error!(?to, bytes = frame.len(), "dropped a frame that is too long");
         }
-        let Some(&token) = self.links.get(&to) else { return };
+        let Some(&token) = self.links.get(&to).filter(|_| self.has_room(to)) else { return };
         let connection = self.connections.get_mut(&token).expect("a link has its connection");
         connection.queue(frame);
-        line_up(token, connection, &mut self.read_line, &mut self.write_line);
+        line_up(token, connection, &mut self.limits, &mut self.write_line);
+        if matches!(to, Link::Client { .. }) {
+            self.queued_for_clients += frame.len();
+            if self.queued_for_clients >= bounds::CLIENTS_CHECK_BYTES {
+                self.evict_hoarding_clients();
+            }
+        }
     }
 
     fn backlog(&self, to: Link) -> usize {
@@ -328,6 +269,7 @@ fn bind(poll: &Poll, address: SocketAddr) -> Result<TcpListener, EndpointError> 
         ErrorKind::AddrInUse => EndpointError::PortInUse(address),
         _ => EndpointError::Listen(address, error),
     })?;
+    SockRef::from(&listener).listen(bounds::ACCEPT_QUEUE).map_err(EndpointError::Sockets)?;
     let registered = poll.registry().register(&mut listener, LISTENER, Interest::READABLE);
     registered.map(|()| listener).map_err(EndpointError::Sockets)
 }
@@ -336,11 +278,11 @@ fn bind(poll: &Poll, address: SocketAddr) -> Result<TcpListener, EndpointError> 
 fn line_up(
     token: Token,
     connection: &mut Connection,
-    read: &mut Vec<Token>,
+    read: &mut RateLimits,
     write: &mut Vec<Token>,
 ) {
     if connection.wants_read() && !mem::replace(&mut connection.in_read_line, true) {
-        read.push(token);
+        read.join(connection.payer, token, &mut connection.place);
     }
     if connection.wants_write() && !mem::replace(&mut connection.in_write_line, true) {
         write.push(token);

@@ -19,6 +19,9 @@
 //! ```
 //!
 //! Between an `Up` and its `Down`, frames arrive whole, in order and at most once.
+//!
+//! A server reads each agency's traffic only as fast as that agency's share of a core allows, and TCP
+//! makes the sender wait. `bounds.rs` has the shares and the prices, and `rate_limit.rs` applies them.
 
 mod alarm;
 mod bounds;
@@ -27,7 +30,10 @@ mod connection;
 mod dial;
 mod endpoint;
 mod frames;
+mod knock;
 mod muffled;
+mod rate_limit;
+mod records;
 mod tls;
 
 pub use clock::now;

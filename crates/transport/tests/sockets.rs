@@ -19,7 +19,7 @@ const S1: Link = Link::Server(ServerId(1));
 #[test]
 fn frames_of_every_size_arrive_in_order_both_ways() {
     let (_, mut low, mut high) = Stage::linked_servers();
-    let sizes = [0, 1, 200, 16_380, 16_384, 400_000, 3, 20 << 20, 0, 70];
+    let sizes = [0, 1, 200, 16_380, 16_384, 400_000, 3, 16 << 20, 0, 70];
     let frames: Vec<Vec<u8>> = sizes
         .iter()
         .map(|size| (0..*size).map(|n: u32| (n % 251 + size) as u8).collect())
@@ -28,7 +28,7 @@ fn frames_of_every_size_arrive_in_order_both_ways() {
         low.endpoint.send(S1, frame);
         high.endpoint.send(S0, frame);
     }
-    assert!(low.endpoint.backlog(S1) > 20 << 20);
+    assert!(low.endpoint.backlog(S1) > 16 << 20);
     until(&mut [&mut low, &mut high], |all| all.iter().all(|m| m.frames().len() == frames.len()));
     assert!(low.frames() == frames && high.frames() == frames);
     assert_eq!(low.endpoint.backlog(S1), 0);
@@ -72,6 +72,7 @@ fn a_refused_dial_is_reported_once_and_a_restarted_server_is_found_again() {
     until(&mut [&mut late, &mut low], |all| all[0].saw(&Down(S1)));
 
     let mut high = stage.restart(1);
+    high.endpoint.keep_connected(ServerId(0));
     until(&mut [&mut low, &mut late, &mut high], |all| all[..2].iter().all(|m| m.saw(&Up(S1))));
     assert_eq!(low.events, [Down(S1), Up(S1)]);
     assert_eq!(late.events, [Down(S1), Up(S1)]);
@@ -194,12 +195,12 @@ fn many_stalled_readers_cost_their_own_agency_its_connections() {
     let agencies = [1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
     let clients = agencies.map(|agency| stage.client_of(&mut server, agency));
     for (_, link) in &clients {
-        server.endpoint.send(*link, &vec![0; 24 << 20]);
+        server.endpoint.send(*link, &vec![0; 10 << 20]);
     }
     // Silence would close them too, but later, and the other agency's with them.
     until(&mut [&mut server], |all| !all[0].events.is_empty());
     let held = |(_, link): &(Member, Link)| server.endpoint.backlog(*link);
-    assert!((96 << 20..=128 << 20).contains(&clients[1..].iter().map(held).sum::<usize>()));
+    assert!((10 << 20..=32 << 20).contains(&clients[1..].iter().map(held).sum::<usize>()));
     assert!(held(&clients[0]) > 0);
 }
 

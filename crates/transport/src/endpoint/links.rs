@@ -1,6 +1,6 @@
 //! How a connection begins, becomes a link, and ends.
 
-use std::{io::ErrorKind, mem, net::SocketAddr, time::Duration};
+use std::{mem, net::SocketAddr, time::Duration};
 
 use baton_protocol::{Link, LinkEvent, Moment, Party, ServerId};
 use mio::{Interest, Token, net::TcpStream};
@@ -11,59 +11,12 @@ use crate::{
     clock::steady,
     connection::{Connection, Ending, Phase},
     dial::Attempt,
+    rate_limit::Payer,
 };
 
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Endpoint {
-    pub(super) fn accept(&mut self) {
-        for _ in 0..bounds::ACCEPTS_PER_POLL {
-            let Some(listener) = self.listener.as_ref().filter(|_| self.may_accept) else { return };
-            let opened = match listener.accept() {
-                Ok((socket, address)) => self.open(socket, address, Phase::Stranger),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                    self.may_accept = false;
-                    return;
-                }
-                // Most likely out of file descriptors, which strangers must not be able to hoard.
-                Err(error) => {
-                    self.may_accept = self.evict_stranger();
-                    Err(error.into())
-                }
-            };
-            match opened {
-                Ok(token) => _ = self.strangers.insert(token),
-                Err(ending) => self.complain(format_args!("cannot accept a connection: {ending}")),
-            }
-            if self.strangers.len() > bounds::STRANGERS_MAX {
-                self.evict_stranger();
-            }
-        }
-    }
-
-    fn evict_stranger(&mut self) -> bool {
-        let oldest = self.strangers.first().copied();
-        oldest.map(|token| self.close(token, Ending::Crowded)).is_some()
-    }
-
-    pub(super) fn evict_hoarders(&mut self) {
-        let clients = self.links.iter().filter_map(|(link, token)| match link {
-            Link::Client { agency, .. } => {
-                Some((self.connections[token].bytes_held(), *token, agency.index()))
-            }
-            Link::Server(_) => None,
-        });
-        let mut emptiest_first = Vec::from_iter(clients.filter(|(held, ..)| *held > 0));
-        emptiest_first.sort_unstable();
-        let mut totals = vec![0; self.world.agencies.len()];
-        for (held, token, agency) in emptiest_first {
-            totals[agency] += held;
-            if totals[agency] > bounds::AGENCY_BYTES_MAX {
-                self.close(token, Ending::Hoarding);
-            }
-        }
-    }
-
     pub(super) fn dial(&mut self, now: Moment) {
         let waiting = |endpoint: &Self| {
             let times = endpoint.dials.iter().filter_map(|(server, dial)| match dial.attempt {
@@ -101,23 +54,36 @@ impl Endpoint {
         }
     }
 
-    fn open(
+    pub(super) fn open(
         &mut self,
         mut socket: TcpStream,
         address: SocketAddr,
         phase: Phase,
     ) -> Result<Token, Ending> {
-        let session = match phase {
-            Phase::Dialled { server, .. } => self.tls.dial(server)?,
-            _ => self.tls.accept()?,
+        let (session, payer, knock) = match phase {
+            Phase::Dialled { server, .. } => {
+                let payer = self.payer_for(Link::Server(server));
+                (self.tls.dial(server)?, payer, Some(self.knocks.for_dialling(server)))
+            }
+            _ => (self.tls.accept()?, Payer::Listener, None),
         };
         self.last_token.0 += 1;
         let token = self.last_token;
         socket.set_nodelay(true)?;
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.poll.registry().register(&mut socket, token, interest)?;
-        self.connections.insert(token, Connection::new(socket, address, session, phase));
+        let mut connection = Connection::new(socket, address, session, phase, payer);
+        connection.knock = knock;
+        self.connections.insert(token, connection);
         Ok(token)
+    }
+
+    fn payer_for(&self, link: Link) -> Payer {
+        match (self.me, link) {
+            (Party::Agency(_), _) => Payer::Unlimited,
+            (_, Link::Server(server)) => Payer::Servers(self.world.servers[server.index()].agency),
+            (_, Link::Client { agency, .. }) => Payer::Clients(agency),
+        }
     }
 
     /// Makes a link of a connection that has finished its handshake.
@@ -126,7 +92,7 @@ impl Endpoint {
             Party::Server(server) if self.me == Party::Server(server) => {
                 return Err(crate::tls::WRONG_KEY.into());
             }
-            Party::Server(server) => Link::Server(server),
+            Party::Server(server) => self.check_peer(server).map(|()| Link::Server(server))?,
             Party::Agency(agency) => {
                 let open = &mut self.agency_connections[agency.index()];
                 if *open == bounds::AGENCY_CONNECTIONS_MAX {
@@ -145,13 +111,17 @@ impl Endpoint {
                 && self.muffled.servers.contains(&server)
             {
                 self.muffled.adopt(self.poll.registry(), &mut connection.socket, token)?;
+                (connection.muffled, connection.muted) = (true, false);
             }
             self.dials.entry(server).and_modify(|dial| dial.succeeded());
             tracing::info!("the link to server {server} is up");
         }
-        self.strangers.remove(&token);
+        if let Phase::Stranger { caller } = self.connections[&token].phase {
+            self.remove_stranger(caller, token);
+        }
+        let payer = self.payer_for(link);
         self.links.insert(link, token);
-        self.connections.entry(token).and_modify(|connection| connection.come_up(link));
+        self.connections.entry(token).and_modify(|connection| connection.come_up(link, payer));
         self.events.push(LinkEvent::Up(link));
         Ok(())
     }
@@ -162,12 +132,17 @@ impl Endpoint {
         };
         if matches!(
             ending,
-            Ending::Tls(_) | Ending::Oversize(_) | Ending::Crowded | Ending::Hoarding
+            Ending::Tls(_)
+                | Ending::Oversize(_)
+                | Ending::Crowded
+                | Ending::Hoarding
+                | Ending::Chatter
+                | Ending::NotAPeer
         ) {
             self.complain(format_args!("closed the connection with {address}: {ending}"));
         }
         match phase {
-            Phase::Stranger => _ = self.strangers.remove(&token),
+            Phase::Stranger { caller } => self.remove_stranger(caller, token),
             Phase::Dialled { server, .. } => self.redial(server, &ending),
             Phase::Up(link) => {
                 self.links.remove(&link);
@@ -189,7 +164,7 @@ impl Endpoint {
         }
     }
 
-    fn complain(&mut self, complaint: std::fmt::Arguments<'_>) {
+    pub(super) fn complain(&mut self, complaint: std::fmt::Arguments<'_>) {
         let now = steady();
         if now >= self.next_complaint {
             self.next_complaint = now + COMPLAINT_INTERVAL;

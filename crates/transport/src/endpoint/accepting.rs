@@ -1,0 +1,104 @@
+//! Accepts connections, and sorts them by who pays for their handshakes.
+
+use std::io::ErrorKind;
+
+use baton_protocol::{Party, ServerId};
+use mio::{Interest, Token};
+
+use super::{Endpoint, LISTENER};
+use crate::{
+    bounds::{self, price},
+    clock::steady,
+    connection::{Ending, Phase},
+    rate_limit::{Payer, Place},
+};
+
+impl Endpoint {
+    pub(super) fn accept(&mut self) {
+        let now = steady();
+        for _ in 0..bounds::LISTENER.poll / price::ACCEPT {
+            let due = self.may_accept && self.limits.solvent_at(Payer::Listener) <= now;
+            let Some(listener) = self.listener.as_ref().filter(|_| due) else { break };
+            let opened = match listener.accept() {
+                Ok((socket, address)) => {
+                    self.open(socket, address, Phase::Stranger { caller: None })
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    self.may_accept = false;
+                    break;
+                }
+                // Most likely out of file descriptors, which strangers must not be able to hoard.
+                Err(error) => {
+                    self.may_accept = self.evict_stranger(None);
+                    Err(error.into())
+                }
+            };
+            self.limits.charge(Payer::Listener, now, price::ACCEPT);
+            match opened {
+                Ok(token) => self.add_stranger(None, token),
+                Err(ending) => self.complain(format_args!("cannot accept a connection: {ending}")),
+            }
+        }
+        self.mute_listener(self.may_accept);
+    }
+
+    /// While connections are known to be waiting, more of them need not wake us.
+    fn mute_listener(&mut self, muted: bool) {
+        let Some(listener) = self.listener.as_mut().filter(|_| self.listener_muted != muted) else {
+            return;
+        };
+        let changed = if muted {
+            self.poll.registry().deregister(listener)
+        } else {
+            self.poll.registry().register(listener, LISTENER, Interest::READABLE)
+        };
+        // After a failure each sweep still accepts, and tries this again.
+        if changed.is_ok() {
+            self.listener_muted = muted;
+        }
+    }
+
+    /// Reads a new connection's knock, which decides who pays for its handshake. One with a wrong
+    /// knock still gets its handshake, which tells an operator what is wrong with the key or world.
+    pub(super) fn identify(&mut self, token: Token) -> Result<(), Ending> {
+        let connection = self.connections.get_mut(&token).expect("it is its turn");
+        let caller = connection.read_knock()?.and_then(|knock| self.knocks.caller(&knock));
+        connection.phase = Phase::Stranger { caller };
+        (connection.payer, connection.place) =
+            (Payer::for_handshake(&self.world, caller), Place::default());
+        self.remove_stranger(None, token);
+        self.add_stranger(caller, token);
+        match caller {
+            Some(Party::Server(server)) => self.check_peer(server),
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn check_peer(&self, server: ServerId) -> Result<(), Ending> {
+        let peers = &self.peers[self.world.servers[server.index()].agency.index()];
+        if peers.contains(&server) { Ok(()) } else { Err(Ending::NotAPeer) }
+    }
+
+    fn add_stranger(&mut self, caller: Option<Party>, token: Token) {
+        let most = match caller {
+            None => bounds::STRANGERS_MAX,
+            Some(Party::Agency(_)) => bounds::AGENCY_CONNECTIONS_MAX,
+            // A server dials again only once it has given up on its last attempt.
+            Some(Party::Server(_)) => 1,
+        };
+        let strangers = self.strangers.entry(caller).or_default();
+        strangers.insert(token);
+        if strangers.len() > most {
+            self.evict_stranger(caller);
+        }
+    }
+
+    pub(super) fn remove_stranger(&mut self, caller: Option<Party>, token: Token) {
+        self.strangers.entry(caller).or_default().remove(&token);
+    }
+
+    fn evict_stranger(&mut self, caller: Option<Party>) -> bool {
+        let oldest = self.strangers.get(&caller).and_then(|tokens| tokens.first().copied());
+        oldest.map(|token| self.close(token, Ending::Crowded)).is_some()
+    }
+}

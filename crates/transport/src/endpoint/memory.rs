@@ -1,0 +1,61 @@
+//! Bounds the memory that one agency's links hold, in queues and in frames that are not whole.
+
+use baton_protocol::{Link, Outlet, Party};
+
+use super::Endpoint;
+use crate::{bounds, connection::Ending};
+
+impl Endpoint {
+    /// Whether another frame may be queued. A server that does not read can use up what its
+    /// agency's servers have in common, but not the part that each of the others has of its own.
+    pub(super) fn has_room(&self, to: Link) -> bool {
+        let (Party::Server(_), Link::Server(server)) = (self.me, to) else {
+            return self.backlog(to) < bounds::CLIENT_QUEUE_BYTES;
+        };
+        let peers = &self.peers[self.world.servers[server.index()].agency.index()];
+        let backlogs = peers.iter().map(|peer| self.backlog(Link::Server(*peer)));
+        self.backlog(to) * peers.len() < bounds::AGENCY_SERVERS_QUEUE_BYTES
+            || backlogs.sum::<usize>() < bounds::AGENCY_SERVERS_QUEUE_BYTES
+    }
+
+    /// Each agency keeps its emptiest connection, so that a frame of any length can be sent.
+    pub(super) fn evict_hoarding_clients(&mut self) {
+        self.queued_for_clients = 0;
+        let clients = self.links.iter().filter_map(|(link, token)| {
+            let Link::Client { agency, .. } = link else { return None };
+            let connection = &self.connections[token];
+            Some((connection.backlog() + connection.partial_bytes(), *token, agency.index()))
+        });
+        let mut emptiest_first = Vec::from_iter(clients.filter(|(held, ..)| *held > 0));
+        emptiest_first.sort_unstable();
+        let mut totals = vec![0; self.world.agencies.len()];
+        for (held, token, agency) in emptiest_first {
+            totals[agency] += held;
+            if totals[agency] > bounds::AGENCY_CLIENTS_BYTES_MAX.max(held) {
+                self.close(token, Ending::Hoarding);
+            }
+        }
+    }
+
+    /// The oldest frames go and not the longest, or a liar that kept some frames unfinished could
+    /// have its agency's honest servers cut off whenever they sent a long one.
+    pub(super) fn evict_hoarding_servers(&mut self) {
+        let Party::Server(_) = self.me else { return };
+        let servers = self.links.iter().filter_map(|(link, token)| {
+            let Link::Server(server) = link else { return None };
+            let (connection, agency) =
+                (&self.connections[token], self.world.servers[server.index()].agency);
+            Some((connection.partial_age(), connection.partial_bytes(), *token, agency.index()))
+        });
+        let mut newest_first = Vec::from_iter(servers);
+        newest_first.sort_unstable();
+        let mut totals = vec![0; self.world.agencies.len()];
+        for (_, held, token, agency) in newest_first {
+            if totals[agency] + held > bounds::AGENCY_SERVERS_INBOX_BYTES_MAX {
+                self.close(token, Ending::Hoarding);
+            } else {
+                totals[agency] += held;
+            }
+        }
+    }
+}

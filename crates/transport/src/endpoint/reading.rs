@@ -1,0 +1,173 @@
+//! Waits for sockets, reads them as their payers' rate limits allow, and charges for the work.
+
+use std::{io::ErrorKind, mem, time::Duration};
+
+use baton_protocol::{CLIENT_FRAME_BYTES_MAX, Link, Moment};
+use mio::{Interest, Token};
+
+use super::{Endpoint, LISTENER, WAKER, line_up};
+use crate::{
+    bounds::{self, price},
+    clock::steady,
+    connection::{Ending, Phase},
+    rate_limit::Payer,
+};
+
+impl Endpoint {
+    /// Returns whether it was interrupted.
+    pub(super) fn wait(&mut self, deadline: Moment) -> bool {
+        let now = steady();
+        let timers = [self.next_sweep, self.next_dial, self.muffled.next_glance()];
+        let until = timers.into_iter().fold(deadline.min(self.next_read(now)), Moment::min);
+        let timeout = if until <= now || !self.events.is_empty() {
+            Some(Duration::ZERO)
+        } else {
+            self.alarm.timeout(now, until)
+        };
+        self.wakes += 1;
+        if let Err(error) = self.poll.poll(&mut self.readiness, timeout) {
+            assert_eq!(error.kind(), ErrorKind::Interrupted, "cannot wait on sockets: {error}");
+            return true;
+        }
+        let (now, mut woken, mut in_debt) = (steady(), false, Vec::new());
+        for event in self.readiness.iter().chain(self.muffled.glance(now)) {
+            let token = event.token();
+            woken |= token == WAKER;
+            self.may_accept |= token == LISTENER;
+            if let Some(connection) = self.connections.get_mut(&token) {
+                connection.note(event);
+                line_up(token, connection, &mut self.limits, &mut self.write_line);
+                if connection.wants_read() && self.limits.solvent_at(connection.payer) > now {
+                    in_debt.push(token);
+                }
+            }
+        }
+        in_debt.into_iter().for_each(|token| self.set_muted(token, true));
+        woken
+    }
+
+    /// When there will next be something that we may read or accept.
+    fn next_read(&self, now: Moment) -> Moment {
+        let payers = self.limits.waiting().chain(self.may_accept.then_some(Payer::Listener));
+        let first = payers.map(|payer| self.limits.solvent_at(payer)).min();
+        first.map_or(Moment::NEVER, |at| if at <= now { now } else { at.max(now + bounds::RETRY) })
+    }
+
+    /// Every packet wakes us even if we do not read it, so a socket whose payer is in debt is muted
+    /// until it has been read to its end. A muffled one never wakes us anyway.
+    fn set_muted(&mut self, token: Token, muted: bool) {
+        let Some(connection) = self.connections.get_mut(&token) else { return };
+        if connection.muffled || mem::replace(&mut connection.muted, muted) == muted {
+            return;
+        }
+        let interest =
+            if muted { Interest::WRITABLE } else { Interest::WRITABLE | Interest::READABLE };
+        if let Err(error) = self.poll.registry().reregister(&mut connection.socket, token, interest)
+        {
+            self.close(token, error.into());
+        }
+    }
+
+    /// Gives each connection in line at most one turn. Those whose turn did not come keep their places.
+    pub(super) fn read(&mut self) {
+        let (now, mut scratch, mut served) = (steady(), mem::take(&mut self.scratch), Vec::new());
+        for payer in Vec::from_iter(self.limits.waiting()) {
+            let mut spent = 0;
+            while spent < payer.share().poll
+                && let Some(token) = self.limits.next_turn(payer, now)
+            {
+                if self.connections.contains_key(&token) {
+                    let cost = self.take_turn(token, payer, now, &mut scratch);
+                    self.limits.charge(payer, now, cost);
+                    spent += cost;
+                    served.push(token);
+                }
+            }
+        }
+        for token in served {
+            let Some(connection) = self.connections.get_mut(&token) else { continue };
+            connection.in_read_line = false;
+            line_up(token, connection, &mut self.limits, &mut self.write_line);
+            if !connection.wants_read() {
+                self.set_muted(token, false);
+            }
+        }
+        self.scratch = scratch;
+    }
+
+    /// Returns what the turn cost.
+    fn take_turn(&mut self, token: Token, payer: Payer, now: Moment, scratch: &mut [u8]) -> u64 {
+        if payer == Payer::Listener {
+            // The price of accepting the connection covers this.
+            self.identify(token).unwrap_or_else(|ending| self.close(token, ending));
+            return 0;
+        }
+        let allowance = self.limits.turn_allowance(payer, now);
+        let connection = &self.connections[&token];
+        let (phase, mut bytes) = (connection.phase, 0);
+        let mut cost = price::TURN + u64::from(connection.muted) * price::MUTE;
+        loop {
+            match self.read_once(token, scratch, &mut cost) {
+                Ok(count) => bytes += count,
+                Err(ending) => {
+                    self.close(token, ending);
+                    return cost;
+                }
+            }
+            if cost >= allowance || !self.connections[&token].wants_read() {
+                break;
+            }
+        }
+        if let Phase::Up(link) = phase {
+            // Handshakes are served in plain turns, or one that had begun would go to the back.
+            self.connections.entry(token).and_modify(|it| it.place = it.place.after(cost));
+            if let Link::Server(server) = link {
+                self.muffled.note_read(server, bytes, steady);
+            }
+        }
+        cost
+    }
+
+    /// Adds to `cost` even when it fails, and returns how many bytes it read.
+    fn read_once(
+        &mut self,
+        token: Token,
+        scratch: &mut [u8],
+        cost: &mut u64,
+    ) -> Result<usize, Ending> {
+        let connection = self.connections.get_mut(&token).expect("it is its turn");
+        let (began, records, events) =
+            (connection.has_begun(), connection.records_read(), self.events.len());
+        let wire = connection.read(scratch)?;
+        *cost += u64::from(!began && !wire.is_empty()) * price::HANDSHAKE;
+        let taken = self.take_in(token, wire);
+        *cost += wire.len() as u64 * price::BYTE
+            + (self.connections[&token].records_read() - records) * price::RECORD
+            + (self.events.len() - events) as u64 * price::FRAME;
+        taken.map(|()| wire.len())
+    }
+
+    fn take_in(&mut self, token: Token, mut wire: &[u8]) -> Result<(), Ending> {
+        let mut connection = self.connections.get_mut(&token).expect("it was just read");
+        while !wire.is_empty() {
+            let spoke = connection.decrypt(&mut wire)?;
+            let proven = match connection.phase {
+                Phase::Stranger { .. } => !connection.session.is_handshaking(),
+                Phase::Dialled { .. } => spoke,
+                Phase::Up(_) => false,
+            };
+            if proven {
+                self.admit(token)?;
+                connection = self.connections.get_mut(&token).expect("it was just admitted");
+            }
+            if let (Phase::Up(link), true) = (connection.phase, spoke) {
+                let limit = match link {
+                    Link::Server(_) => bounds::server_frame_bytes(self.me),
+                    Link::Client { .. } => CLIENT_FRAME_BYTES_MAX,
+                };
+                connection.deliver(link, limit, &mut self.events)?;
+            }
+        }
+        Ok(())
+    }
+}

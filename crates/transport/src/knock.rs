@@ -1,0 +1,106 @@
+//! A few bytes ahead of the TLS handshake that say, cheaply and credibly, who is dialling.
+//!
+//! TLS names the dialler only after we have paid for a key exchange and a signature. Without the
+//! knock all handshakes would share one rate limit, and a flood of them would keep honest servers
+//! out. A knock only decides whose share pays for the handshake, and grants nothing else. So it
+//! need not be fresh: whoever copies one from the wire could as well cut that wire.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use baton_protocol::{AgencyId, Party, PublicKey, SecretKey, ServerId, World};
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use sha2::{Digest, Sha512};
+
+/// The kind of member, its number, and a tag that only it and the server that it dials can make.
+pub type Knock = [u8; 19];
+
+/// No TLS record begins with either.
+const SERVER: u8 = b'S';
+const AGENCY: u8 = b'A';
+
+pub fn begins_a_knock(byte: u8) -> bool {
+    matches!(byte, SERVER | AGENCY)
+}
+
+pub struct Knocks {
+    world: Arc<World>,
+    me: Party,
+    /// Our Ed25519 key's secret scalar, which serves for X25519 too.
+    scalar: [u8; 32],
+    /// Each member's key exchange with us is done once, so a false knock costs only a hash.
+    secrets: BTreeMap<Party, [u8; 32]>,
+}
+
+impl Knocks {
+    pub fn new(world: Arc<World>, me: Party, key: &SecretKey) -> Self {
+        let scalar = Sha512::digest(key.seed()).as_chunks().0[0];
+        Self { world, me, scalar, secrets: BTreeMap::new() }
+    }
+
+    pub fn for_dialling(&mut self, server: ServerId) -> Knock {
+        self.knock(self.me, Party::Server(server)).expect("the server is in the world")
+    }
+
+    /// Who made this knock for us, if any member did.
+    pub fn caller(&mut self, knock: &Knock) -> Option<Party> {
+        let number = u16::from_le_bytes([knock[1], knock[2]]);
+        let caller = match knock[0] {
+            SERVER => Party::Server(ServerId(number)),
+            _ => Party::Agency(AgencyId(number)),
+        };
+        // Hashes are compared in constant time.
+        (blake3::hash(&self.knock(caller, caller)?) == blake3::hash(knock)).then_some(caller)
+    }
+
+    /// The knock of `caller`, who is either we or `other`.
+    fn knock(&mut self, caller: Party, other: Party) -> Option<Knock> {
+        let (kind, number) = match caller {
+            Party::Server(server) => (SERVER, server.0),
+            Party::Agency(agency) => (AGENCY, agency.0),
+        };
+        let mut knock = [kind; _];
+        knock[1..3].copy_from_slice(&number.to_le_bytes());
+        let mut hasher = blake3::Hasher::new_keyed(&self.secret_with(other)?);
+        hasher.update(&self.world.id().0).update(&knock[..3]).finalize_xof().fill(&mut knock[3..]);
+        Some(knock)
+    }
+
+    fn secret_with(&mut self, other: Party) -> Option<[u8; 32]> {
+        if let Some(secret) = self.secrets.get(&other) {
+            return Some(*secret);
+        }
+        let PublicKey(key) = match other {
+            Party::Server(server) => self.world.servers.get(server.index())?.key,
+            Party::Agency(agency) => self.world.agencies.get(agency.index())?.key,
+        };
+        let shared = CompressedEdwardsY(key).decompress()?.to_montgomery().mul_clamped(self.scalar);
+        let secret = blake3::derive_key("baton knock, version 1", shared.as_bytes());
+        Some(*self.secrets.entry(other).or_insert(secret))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::testing::Fixture;
+
+    use super::*;
+
+    #[test]
+    fn a_knock_names_only_its_maker_and_only_to_the_server_that_it_was_made_for() {
+        let Fixture { world, server_keys, agency_keys, .. } = Fixture::grid(1, 1, 1);
+        let knocks = |key: &SecretKey| {
+            Knocks::new(world.clone(), world.party_with(&key.public()).unwrap(), key)
+        };
+        let mut server = knocks(&server_keys[1]);
+        for mut caller in [knocks(&server_keys[0]), knocks(&agency_keys[2])] {
+            let knock = caller.for_dialling(ServerId(1));
+            assert_eq!(server.caller(&knock), Some(caller.me));
+            assert_eq!(server.caller(&caller.for_dialling(ServerId(3))), None);
+            for byte in 0..knock.len() {
+                let mut forged = knock;
+                forged[byte] ^= 1;
+                assert_eq!(server.caller(&forged), None, "byte {byte}");
+            }
+        }
+    }
+}

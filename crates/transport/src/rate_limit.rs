@@ -1,0 +1,170 @@
+//! Decides whose connection is read next, and when.
+//!
+//! Each payer has a token bucket. While it is in debt its sockets are not read, so TCP makes the
+//! senders wait and nothing is lost. Its connections share the bucket by start-time fair queueing:
+//! the one that has cost least lately goes first, so a flood on one hardly delays the others.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_protocol::{AgencyId, Moment, Party, World};
+use mio::Token;
+
+use crate::bounds::{self, Share};
+
+/// Whose share some work comes out of. Each poll serves them in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Payer {
+    /// On a client, all the servers that it reads from.
+    Unlimited,
+    Servers(AgencyId),
+    Clients(AgencyId),
+    /// Handshakes are paid for apart from links, so that neither can shut out the other.
+    ServerHandshakes(AgencyId),
+    ClientHandshakes(AgencyId),
+    /// Handshakes that began without a valid knock.
+    Anonymous,
+    /// Accepting connections and reading their knocks, when nobody can be told from anybody else.
+    Listener,
+}
+
+impl Payer {
+    pub fn for_handshake(world: &World, caller: Option<Party>) -> Self {
+        match caller {
+            Some(Party::Server(id)) => Self::ServerHandshakes(world.servers[id.index()].agency),
+            Some(Party::Agency(agency)) => Self::ClientHandshakes(agency),
+            None => Self::Anonymous,
+        }
+    }
+
+    pub fn share(self) -> &'static Share {
+        match self {
+            Self::Unlimited => &bounds::UNLIMITED,
+            Self::Servers(_) => &bounds::SERVERS,
+            Self::Clients(_) => &bounds::CLIENTS,
+            Self::ServerHandshakes(_) | Self::ClientHandshakes(_) | Self::Anonymous => {
+                &bounds::HANDSHAKES
+            }
+            Self::Listener => &bounds::LISTENER,
+        }
+    }
+}
+
+/// A connection's place in its payer's line, counted in what the line's connections have cost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place(u64);
+
+impl Place {
+    pub fn after(self, cost: u64) -> Self {
+        Self(self.0 + cost)
+    }
+}
+
+#[derive(Default)]
+struct Account {
+    /// When the bucket will be full again, in nanoseconds on the steady clock.
+    full_at_ns: u64,
+    line: BTreeSet<(Place, Token)>,
+    /// The place of the last connection served.
+    front: Place,
+}
+
+impl Account {
+    /// The first moment at which the payer is out of debt.
+    fn solvent_at(&self, share: &Share) -> Moment {
+        Moment(self.full_at_ns.saturating_sub(share.burst * 1_000 / share.per_mille) / 1_000)
+    }
+}
+
+#[derive(Default)]
+pub struct RateLimits(BTreeMap<Payer, Account>);
+
+impl RateLimits {
+    pub fn charge(&mut self, payer: Payer, now: Moment, cost: u64) {
+        let account = self.0.entry(payer).or_default();
+        let refill_ns = cost * 1_000 / payer.share().per_mille;
+        account.full_at_ns = account.full_at_ns.max(now.0 * 1_000) + refill_ns;
+    }
+
+    pub fn solvent_at(&self, payer: Payer) -> Moment {
+        self.0.get(&payer).map_or(Moment(0), |account| account.solvent_at(payer.share()))
+    }
+
+    /// What the payer's next turn may cost.
+    pub fn turn_allowance(&self, payer: Payer, now: Moment) -> u64 {
+        let share = payer.share();
+        let saved = (now - self.solvent_at(payer)).as_micros() as u64 * share.per_mille;
+        saved.max(bounds::TURN_ON_CREDIT).min(share.turn)
+    }
+
+    /// Puts a connection in line: behind those that are due now, however long it has been idle.
+    pub fn join(&mut self, payer: Payer, token: Token, place: &mut Place) {
+        let account = self.0.entry(payer).or_default();
+        *place = account.front.after(1).max(*place);
+        account.line.insert((*place, token));
+    }
+
+    /// Takes the first connection out of the payer's line, unless the payer is in debt.
+    pub fn next_turn(&mut self, payer: Payer, now: Moment) -> Option<Token> {
+        let account = self.0.get_mut(&payer).filter(|it| it.solvent_at(payer.share()) <= now)?;
+        let (place, token) = account.line.pop_first()?;
+        account.front = place;
+        Some(token)
+    }
+
+    /// The payers that have a connection in line.
+    pub fn waiting(&self) -> impl Iterator<Item = Payer> {
+        self.0.iter().filter(|(_, account)| !account.line.is_empty()).map(|(payer, _)| *payer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PAYER: Payer = Payer::Servers(AgencyId(0));
+    const START: Moment = Moment(1_000_000_000);
+
+    /// Serves connections that always have more to read for a second, and returns what each cost.
+    fn spend(costs: &[u64]) -> Vec<u64> {
+        let mut limits = RateLimits::default();
+        let (mut places, mut spent) = (vec![Place::default(); costs.len()], vec![0; costs.len()]);
+        (0..costs.len()).for_each(|n| limits.join(PAYER, Token(n), &mut places[n]));
+        for now in (0..=1_000).map(|ms| Moment(START.0 + ms * 1_000)) {
+            while let Some(Token(n)) = limits.next_turn(PAYER, now) {
+                limits.charge(PAYER, now, costs[n]);
+                (spent[n], places[n]) = (spent[n] + costs[n], places[n].after(costs[n]));
+                limits.join(PAYER, Token(n), &mut places[n]);
+            }
+        }
+        spent
+    }
+
+    #[test]
+    fn a_payer_gets_its_burst_and_its_rate_and_its_connections_get_equal_parts() {
+        let allowed = bounds::SERVERS.burst + bounds::SERVERS.per_mille * 1_000_000;
+        for spent in spend(&[1_000, 30_000, 200_000]) {
+            assert!(spent.abs_diff(allowed / 3) <= 200_000, "{spent} of {allowed}");
+        }
+    }
+
+    #[test]
+    fn one_payers_debt_is_not_anothers() {
+        let mut limits = RateLimits::default();
+        limits.charge(PAYER, START, 2 * bounds::SERVERS.burst);
+        for payer in [PAYER, Payer::Servers(AgencyId(1)), Payer::Clients(AgencyId(0))] {
+            limits.join(payer, Token(7), &mut Place::default());
+            assert_eq!(limits.next_turn(payer, START).is_some(), payer != PAYER);
+        }
+    }
+
+    #[test]
+    fn a_quiet_connection_goes_ahead_of_a_costly_one_but_saves_nothing_up() {
+        let mut limits = RateLimits::default();
+        limits.join(PAYER, Token(0), &mut Place(500));
+        assert_eq!(limits.next_turn(PAYER, START), Some(Token(0)));
+        limits.join(PAYER, Token(0), &mut Place(900));
+        let mut quiet = Place::default();
+        limits.join(PAYER, Token(1), &mut quiet);
+        assert_eq!((limits.next_turn(PAYER, START), quiet), (Some(Token(1)), Place(501)));
+    }
+}
