@@ -9,4 +9,6 @@ scrape_configs:
   - job_name: baton-server
     static_configs: [{ targets: ["127.0.0.1:9400"] }]
   - job_name: baton-gateway
+    # A copy of the gateway's view.token, beside this file, that only Prometheus can read.
+    authorization: { credentials_file: baton-view.token }
     static_configs: [{ targets: ["127.0.0.1:8400"] }]

@@ -33,6 +33,13 @@ PATIENCE_S = 60
 T = TypeVar("T")
 
 
+@pytest.fixture(scope="session", autouse=True)
+def own_state_folder(tmp_path_factory: pytest.TempPathFactory) -> None:
+    """Gateways link to their tokens from here, and not from the home of whoever runs the tests."""
+    os.environ["XDG_STATE_HOME"] = str(tmp_path_factory.mktemp("state"))
+    os.environ.pop("BATON_TOKEN", None)
+
+
 def eventually(check: Callable[[], T | None], what: str) -> T:
     """The first result of `check` that is true."""
     deadline = time.monotonic() + PATIENCE_S
@@ -95,12 +102,24 @@ class Gateway(Process):
         if "--cot" in arguments:
             host, _, port = self.line().split()[-1].partition(":")
             self.cot = (host, int(port))
+        self.tokens = Path(self.line().removeprefix("its tokens are in "))
+
+    def token(self, role: str) -> str:
+        return (self.tokens / f"{role}.token").read_text().strip()
+
+    def url_for(self, role: str) -> str:
+        """With the token as a password, for curl and GDAL."""
+        return self.url.replace("://", f"://baton:{self.token(role)}@")
+
+    @property
+    def map_link(self) -> str:
+        return f"{self.url}/#token={self.token('view')}"
 
     def open(self, path: str, body: object = None) -> Any:
         data = None if body is None else json.dumps(body).encode()
-        request = urllib.request.Request(
-            self.url + path, data, {"Content-Type": "application/json"}
-        )
+        token = self.token("view" if body is None else "command")
+        headers = {"Content-Type": "application/json", "Authorization": f"Bearer {token}"}
+        request = urllib.request.Request(self.url + path, data, headers)
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         return direct.open(request, timeout=PATIENCE_S)
 
@@ -193,11 +212,9 @@ def page() -> Iterator[Page]:
 
 
 class Credentials:
-    """A token, and a certificate for 127.0.0.1 that serves a gateway or a client alike."""
+    """A certificate for 127.0.0.1 that serves a gateway or a client alike."""
 
     def __init__(self, folder: Path) -> None:
-        self.token, self.token_file = "correct-horse-battery-staple", folder / "token"
-        self.token_file.write_text(self.token + "\n")
         self.authority, self.certificate = folder / "ca.pem", folder / "cert.pem"
         self.key = folder / "key.pem"
         authority = trustme.CA()

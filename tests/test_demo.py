@@ -3,6 +3,7 @@
 import re
 import subprocess
 
+import baton
 from playwright.sync_api import expect
 
 from conftest import BATON, MAP, PATIENCE_S, eventually
@@ -28,6 +29,14 @@ def test_a_visitor_cannot_break_it(page, tmp_path, request):
     request.addfinalizer(demo.kill)
     url = eventually(lambda: re.search(r"The live map: (\S+)\n", log.read_text()), "the address")[1]
     page.goto(url)
+    url, _, token = url.partition("/#token=")
+    view = {"Authorization": f"Bearer {baton.local_token(url, 'view')}"}
+    command = {"Authorization": f"Bearer {baton.local_token(url, 'command')}"}
+    assert page.request.get(f"{url}/demo").status == 401
+    assert page.request.get(f"{url}/demo", headers=view).status == 200
+    for path in ["stampede", "lie", "cut", "finish"]:
+        tries = [page.request.post(f"{url}/demo/{path}", headers=it) for it in [{}, view, command]]
+        assert [answer.status for answer in tries] == [401, 403, 403]
 
     page.get_by_role("button", name="Start a stampede").click()
     expect(page.locator(".demo output")).to_contain_text("running over a border")
@@ -42,7 +51,8 @@ def test_a_visitor_cannot_break_it(page, tmp_path, request):
     expect(page.locator(".headline")).to_have_text(re.compile(r"\d borders? held"))
     # It would be a command that the audit was never told of.
     spawn = {"spawn": {"kind": "person", "at": {"x_m": 5, "y_m": 5}}}
-    assert page.request.post(f"{url}/v1/command", data=spawn).status == 403
+    control = {"Authorization": f"Bearer {token}"}
+    assert page.request.post(f"{url}/v1/command", data=spawn, headers=control).status == 403
 
     page.get_by_role("button", name="Finish and audit").click()
     expect(page.locator(".demo output")).to_contain_text("Every promise held")

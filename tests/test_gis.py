@@ -41,16 +41,16 @@ def ogrinfo(url, *options):
 
 
 def test_gdal_opens_entities_and_regions_by_url(gateway, cast):
-    summary = ogrinfo(f"{gateway.url}/v1/entities.geojson", "-so")
+    summary = ogrinfo(f"{gateway.url_for('view')}/v1/entities.geojson", "-so")
     assert "Geometry: Point" in summary and "Feature Count: 403" in summary and "WGS 84" in summary
-    engine = ogrinfo(f"{gateway.url}/v1/entities.geojson?kind=vehicle")
+    engine = ogrinfo(f"{gateway.url_for('view')}/v1/entities.geojson?kind=vehicle")
     assert f"OGRFeature(entities):{cast['vehicle']}" in engine
     assert f"name (String) = {NAME}" in engine and "time (DateTime)" in engine
     point = re.search(r"POINT \((\S+) (\S+)\)", engine).groups()
     assert tuple(map(float, point)) == pytest.approx((150.115, -33.485), abs=1e-7)
 
     around_it = ["-spat", "150.1149", "-33.4851", "150.1151", "-33.4849"]
-    regions = ogrinfo(f"{gateway.url}/v1/regions.geojson", *around_it)
+    regions = ogrinfo(f"{gateway.url_for('view')}/v1/regions.geojson", *around_it)
     assert re.findall(r"region \(Integer\) = (\d+)", regions) == ["3"] and "POLYGON" in regions
 
 
@@ -66,7 +66,7 @@ def events(stream, count):
 
 def test_tak_is_streamed_what_passes_the_filter(world, cast):
     filter = "kind=person,vehicle&bbox_m=1000,0,2000,2000"
-    gateway = world.gateway("--cot", "127.0.0.1:0", "--cot-filter", filter)
+    gateway = world.gateway("--cot", "127.0.0.1:0", "--cot-no-auth", "--cot-filter", filter)
     with socket.create_connection(gateway.cot, PATIENCE_S) as tak:
         tak.sendall(b'<event type="t-x-c-t"/>')
         first, second = events(tak.recv, 2)

@@ -16,10 +16,21 @@ from conftest import PATIENCE_S, eventually
 DIRECT = [("grpc.enable_http_proxy", 0)]
 
 
+class Bearer(grpc.StreamStreamClientInterceptor):
+    """Reflection's client takes no metadata, so its token is added on the way."""
+
+    def __init__(self, metadata):
+        self.metadata = metadata
+
+    def intercept_stream_stream(self, proceed, details, requests):
+        return proceed(details._replace(metadata=self.metadata), requests)
+
+
 def connect(gateway):
     """Returns `call(method, request)`. Requests are dicts, or a list of them for a stream."""
     channel = grpc.insecure_channel(gateway.address, DIRECT)
-    database = ProtoReflectionDescriptorDatabase(channel)
+    bearer = [("authorization", f"Bearer {gateway.token('command')}")]
+    database = ProtoReflectionDescriptorDatabase(grpc.intercept_channel(channel, Bearer(bearer)))
     assert "baton.v1.Gateway" in database.get_services()
     service = DescriptorPool(database).FindServiceByName("baton.v1.Gateway")
 
@@ -34,8 +45,10 @@ def connect(gateway):
         invoke = getattr(channel, shape)(path, question.SerializeToString, answer.FromString)
         if method.client_streaming:
             many = (json_format.ParseDict(each, question()) for each in request)
-            return invoke(many, timeout=PATIENCE_S)
-        return invoke(json_format.ParseDict(request, question()), timeout=PATIENCE_S)
+            return invoke(many, timeout=PATIENCE_S, metadata=bearer)
+        return invoke(
+            json_format.ParseDict(request, question()), timeout=PATIENCE_S, metadata=bearer
+        )
 
     return call
 
@@ -118,7 +131,7 @@ def test_a_failure_has_its_status_code(world, gateway):
 
 def test_grpc_needs_the_token_too(world, credentials):
     tls = ["--tls-cert", credentials.certificate, "--tls-key", credentials.key]
-    gateway = world.gateway("--token-file", credentials.token_file, *tls)
+    gateway = world.gateway(*tls)
     trust = grpc.ssl_channel_credentials(credentials.authority.read_bytes())
     ask = grpc.secure_channel(gateway.address, trust, DIRECT).unary_unary(
         "/baton.v1.Gateway/GetWorld"
@@ -126,7 +139,7 @@ def test_grpc_needs_the_token_too(world, credentials):
     with pytest.raises(grpc.RpcError) as failure:
         ask(b"")
     assert failure.value.code().name == "UNAUTHENTICATED"
-    assert b"agency-3" in ask(b"", metadata=[("authorization", f"Bearer {credentials.token}")])
+    assert b"agency-3" in ask(b"", metadata=[("authorization", f"Bearer {gateway.token('view')}")])
 
 
 def test_a_watch_matches_the_snapshot_of_each_tick_and_resumes_on_another_gateway(make_world):

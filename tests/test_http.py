@@ -21,11 +21,11 @@ def curl(url, *options):
 
 def post(gateway, body, *options, path="/v1/command"):
     as_json = ["-H", "Content-Type: application/json", "-d", json.dumps(body)]
-    return curl(gateway.url + path, *as_json, *options)
+    return curl(gateway.url_for("command") + path, *as_json, *options)
 
 
 def test_a_bus_crosses_with_its_rider_and_both_groups_have_signed(gateway):
-    world = curl(f"{gateway.url}/v1/world")[1]
+    world = curl(f"{gateway.url_for('view')}/v1/world")[1]
     status, answer = post(gateway, {"spawn": {"kind": "vehicle", "at": {"x_m": 990, "y_m": 500}}})
     assert (status, answer["outcome"], answer["region"]) == (200, "applied", 0)
     assert len(answer["certificate"]["signers"]) >= 3
@@ -35,7 +35,7 @@ def test_a_bus_crosses_with_its_rider_and_both_groups_have_signed(gateway):
     gateway.send(drive={"id": bus, "speed_mps": 100, "plan": route})
 
     def at_the_stop():
-        found = curl(f"{gateway.url}/v1/entities/{rider}?proofs=true")[1]
+        found = curl(f"{gateway.url_for('view')}/v1/entities/{rider}?proofs=true")[1]
         return found if (found["entity"]["x_m"], found["entity"]["y_m"]) == (1010, 510) else None
 
     found = eventually(at_the_stop, "the bus to arrive")
@@ -61,7 +61,9 @@ def test_a_snapshot_is_filtered_and_can_be_of_the_past(gateway):
     answer = post(gateway, {"spawn": {"kind": "fire", "at": at}})[1]
 
     def ids(query):
-        return [it["id"] for it in curl(f"{gateway.url}/v1/snapshot?{query}")[1]["entities"]]
+        return [
+            it["id"] for it in curl(f"{gateway.url_for('view')}/v1/snapshot?{query}")[1]["entities"]
+        ]
 
     (fire,) = gateway.json("/v1/snapshot?kind=fire")["entities"]
     assert (fire["lon"], fire["lat"]) == pytest.approx((150.115, -33.485), abs=1e-7)
@@ -120,41 +122,44 @@ def test_a_bad_command_says_what_to_change(gateway, body, status, words):
     ],
 )
 def test_a_bad_query_says_what_to_change(gateway, path, status, words):
-    got, reply = curl(f"{gateway.url}/v1/{path}")
+    got, reply = curl(f"{gateway.url_for('view')}/v1/{path}")
     assert got == status and words in reply["error"]["message"]
 
 
 def test_another_sites_page_cannot_use_the_agencys_key(gateway):
     spawn = {"spawn": {"kind": "aircraft", "at": HERE}}
     rebound = ["-H", "Host: evil.example:8400", "-H", "Origin: http://evil.example:8400"]
-    assert post(gateway, spawn, *rebound)[0] == 403
-    assert post(gateway, spawn, "-H", "Host: localhost.evil.example")[0] == 403
+    # A page that points its own name here is not given the password that the browser has for ours.
+    for forged in [rebound, ["-H", "Host: localhost.evil.example"], []]:
+        assert curl(f"{gateway.url}/v1/command", "--json", json.dumps(spawn), *forged)[0] == 401
     assert post(gateway, spawn, "-H", "Origin: http://localhost:1")[0] == 403
     assert post(gateway, spawn, "-H", "Origin: null")[0] == 403
-    assert curl(f"{gateway.url}/v1/command", "-d", json.dumps(spawn))[0] == 415
+    assert curl(gateway.url_for("command") + "/v1/command", "-d", json.dumps(spawn))[0] == 415
     cross_site = ["-H", "Sec-Fetch-Site: cross-site"]
-    assert curl(f"{gateway.url}/v1/world", *cross_site)[0] == 403
+    assert curl(f"{gateway.url_for('view')}/v1/world", *cross_site)[0] == 403
     assert gateway.json("/v1/snapshot?kind=aircraft")["entities"] == []
 
     assert curl(gateway.url, *cross_site, "-H", "Sec-Fetch-Dest: document")[0] == 200
     assert post(gateway, spawn, "-H", f"Origin: {gateway.url}")[0] == 200
 
 
-def test_beyond_loopback_it_needs_a_token_and_tls(world, credentials):
-    token = ["--token-file", credentials.token_file]
+def test_beyond_loopback_it_needs_tls_and_tak_is_never_open_by_default(world, credentials):
     tls = ["--tls-cert", credentials.certificate, "--tls-key", credentials.key]
-    exposed = ["--listen", "0.0.0.0:0"]
-    for options in [exposed, exposed + token, exposed + tls, [*token, *tls, "--cot", "0.0.0.0:0"]]:
+    for options, words in [
+        (["--listen", "0.0.0.0:0"], "is not loopback"),
+        ([*tls, "--cot", "0.0.0.0:0", "--cot-no-auth"], "is not loopback"),
+        (["--cot", "127.0.0.1:0"], "--cot-client-ca"),
+    ]:
         command = [BATON, "gateway", "--world", world.folder, *options]
         done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
-        assert done.returncode == 2 and "is not loopback" in done.stderr
+        assert done.returncode == 2 and words in done.stderr
 
-    url = world.gateway(*token, *tls).url
-    trust = ["--cacert", credentials.authority]
+    gateway = world.gateway(*tls)
+    url, token, trust = gateway.url, gateway.token("view"), ["--cacert", credentials.authority]
     assert curl(f"{url}/v1/world", *trust)[0] == curl(f"{url}/metrics", *trust)[0] == 401
     assert curl(f"{url}/v1/world", *trust, "-H", "Authorization: Bearer wrong")[0] == 401
-    assert curl(f"{url}/v1/world", *trust, "--oauth2-bearer", credentials.token)[0] == 200
-    assert curl(f"{url}/v1/world", *trust, "--user", f"qgis:{credentials.token}")[0] == 200
+    assert curl(f"{url}/v1/world", *trust, "--oauth2-bearer", token)[0] == 200
+    assert curl(f"{url}/v1/world", *trust, "--user", f"qgis:{token}")[0] == 200
     assert curl(f"{url}/healthz", *trust)[1]["regions"] == 4
 
 
@@ -171,7 +176,7 @@ def test_the_maps_files_are_served_and_nothing_beside_them(world, tmp_path):
 def test_promtool_accepts_the_metrics(world):
     gateway = world.gateway()
     gateway.spawn("person", 1, 1)
-    text = curl(f"{gateway.url}/metrics")[1]
+    text = curl(f"{gateway.url_for('view')}/metrics")[1]
     assert 'baton_gateway_commands_total{outcome="applied"} 1\n' in text
     assert 'baton_gateway_region_lag_seconds{region="3"}' in text
     check = [need("promtool"), "check", "metrics"]

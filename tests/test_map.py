@@ -56,7 +56,7 @@ def test_it_shows_the_world_and_asks_nobody_else(make_world, page, tmp_path):
     asked = []
     page.on("request", lambda request: asked.append(request.url))
 
-    page.goto(gateway.url)
+    page.goto(gateway.map_link)
     expect(page.locator("h1")).to_have_text("Test Town")
     expect(page.locator("footer output")).to_have_text("2 in view")
     expect(page.locator(".place")).to_have_text("Hill End")
@@ -78,7 +78,7 @@ def test_a_click_on_a_truck_shows_its_custody(make_world, page):
     world = make_world()
     gateway, theirs = world.gateway("--web", MAP), world.gateway(agency="agency-1")
     truck = theirs.spawn("vehicle", 700, 500, attributes=b"Truck 7".hex())
-    page.goto(gateway.url)
+    page.goto(gateway.map_link)
     eventually(lambda: shows(page, AGENCY_1, 700, 500), "the truck to be drawn")
     page.mouse.click(*on_screen(page, 700, 500))
     card = page.locator(".entity")
@@ -110,7 +110,7 @@ def test_what_cannot_be_reached_is_stale_and_its_border_held(make_world, page):
     west, east = ({it["server"] for it in r["group"]} for r in gateway.json("/v1/world")["regions"])
     assert not west & east
     gateway.spawn("vehicle", 1500, 300)
-    page.goto(gateway.url)
+    page.goto(gateway.map_link)
     expect(page.locator(".headline")).to_have_text("All regions live")
     eventually(lambda: shows(page, AGENCY_1, 1500, 300), "the truck to be drawn")
 
@@ -148,7 +148,7 @@ def test_a_large_world_is_density_until_zoomed_in(make_world, page):
             boxes.append([float(side) for side in box.split(",")])
 
     page.on("request", note)
-    page.goto(gateway.url)
+    page.goto(gateway.map_link)
     coverage = page.locator("footer output")
     expect(coverage).to_have_text(re.compile(r"^(4,9|5,0)\d\d in view, as of .* ago$"))
     assert boxes == []

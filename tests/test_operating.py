@@ -1,6 +1,7 @@
 """What operators are given: a server's metrics, the alerts on them, and the systemd units."""
 
 import re
+import shutil
 import socket
 import subprocess
 import urllib.request
@@ -54,8 +55,10 @@ def test_silent_endless_and_garbled_requests_do_not_stop_the_metrics(metrics_url
             assert "baton_server_info" in scrape(metrics_url)
 
 
-def test_promtool_passes_the_alerts():
-    check("promtool", "check", "config", DEPLOY / "prometheus.yml")
+def test_promtool_passes_the_alerts(tmp_path):
+    shutil.copytree(DEPLOY, tmp_path, dirs_exist_ok=True)
+    (tmp_path / "baton-view.token").touch()
+    check("promtool", "check", "config", tmp_path / "prometheus.yml")
     check("promtool", "test", "rules", DEPLOY / "alerts.test.yml")
 
 
@@ -66,7 +69,7 @@ def test_every_alert_is_tested_has_a_runbook_and_reads_metrics_that_exist(metric
     headings = re.findall(r"^#+ (.+)", (ROOT / "docs" / "operating.md").read_text(), re.MULTILINE)
     anchors = {heading.lower().replace(" ", "-") for heading in headings}
     assert set(re.findall(r"runbook: (\S+)", alerts)) <= anchors
-    served = scrape(metrics_url) + scrape(f"{gateway.url}/metrics")
+    served = scrape(metrics_url) + gateway.open("/metrics").read().decode()
     read = set(re.findall(r"baton_(?:server|gateway)_\w+", alerts))
     assert read and read <= set(re.findall(r"^\w+", served, re.MULTILINE))
 

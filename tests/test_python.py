@@ -19,7 +19,7 @@ README = re.findall(r"```python\n(.*?)```", (ROOT / "python/README.md").read_tex
 
 @pytest.fixture
 def ours(gateway):
-    with baton.connect(gateway.url) as connection:
+    with baton.connect(gateway.url, role="control") as connection:
         yield connection
 
 
@@ -164,8 +164,9 @@ def test_a_command_with_no_answer_is_not_called_a_failure(make_world):
 
 def test_a_token_goes_over_tls(world, credentials):
     tls = ["--tls-cert", credentials.certificate, "--tls-key", credentials.key]
-    address = world.gateway("--token-file", credentials.token_file, *tls).address
-    with baton.connect(address, token=credentials.token, ca_file=credentials.authority) as ours:
+    gateway = world.gateway(*tls)
+    address, token = gateway.address, gateway.token("view")
+    with baton.connect(address, token=token, ca_file=credentials.authority) as ours:
         assert ours.world.agency == "agency-0"
     with pytest.raises(baton.ForbiddenError, match="TOKEN"):
         baton.connect(address, token="wrong", ca_file=credentials.authority)

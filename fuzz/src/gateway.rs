@@ -9,15 +9,16 @@ use std::{
 };
 
 use baton_client::Client;
-use baton_gateway::{Gateway, Server, Settings};
+use baton_gateway::{Gateway, Server, Settings, Tokens};
 use baton_protocol::testing::Fixture;
 
 use crate::Seeds;
 
-static OPEN: LazyLock<Server> = LazyLock::new(|| start(None));
-static GUARDED: LazyLock<Server> = LazyLock::new(|| start(Some("a-token-of-ample-length".into())));
+static SERVER: LazyLock<Server> = LazyLock::new(start);
+const TOKENS: [&str; 3] =
+    ["a-token-of-ample-length", "a-token-for-commands", "a-token-for-control"];
 
-fn start(token: Option<String>) -> Server {
+fn start() -> Server {
     let nowhere = Fixture::with(
         2,
         2,
@@ -31,11 +32,12 @@ fn start(token: Option<String>) -> Server {
     );
     let client = Client::connect(Arc::clone(&nowhere.world), &nowhere.agency_keys[0]).unwrap();
     let gateway = Gateway::new(client, Duration::from_millis(1));
-    Server::start(gateway, Settings { token, ..Settings::new(([127, 0, 0, 1], 0).into()) }).unwrap()
+    let tokens = Tokens::new(TOKENS.map(String::from)).unwrap();
+    Server::start(gateway, Settings::new(([127, 0, 0, 1], 0).into(), tokens)).unwrap()
 }
 
 /// The first line is the request's method and path, then any headers, each after a tab. The rest is
-/// its body: JSON, or one gRPC message.
+/// its body: JSON, or one gRPC message. It bears the control token unless it has one of its own.
 pub fn run(data: &[u8]) {
     let Some(end) = data.iter().position(|byte| *byte == b'\n') else { return };
     let (line, body) = (&data[..end], &data[end + 1..]);
@@ -50,11 +52,11 @@ pub fn run(data: &[u8]) {
     );
     let mut head = Vec::from_iter(line.split(|byte| *byte == b'\t').map(Vec::from));
     head[0].extend(b" HTTP/1.1");
-    let has_token = head.iter().any(|header| header.starts_with(b"authorization"));
+    if !head.iter().any(|header| header.starts_with(b"authorization")) {
+        head.push(format!("authorization: Bearer {}", TOKENS[2]).into());
+    }
     head.push(usual.into());
-    let server = if has_token { &GUARDED } else { &OPEN };
-    let address = server.url().trim_start_matches("http://").trim_end_matches('/');
-    let mut socket = TcpStream::connect(address).expect("the gateway is still there");
+    let mut socket = TcpStream::connect(SERVER.address()).expect("the gateway is still there");
     socket.set_read_timeout(Some(Duration::from_millis(50))).unwrap();
     socket.write_all(&[head.join(&b"\r\n"[..]), body].concat()).ok();
     // Closing with the rest unread resets the connection, so no port is left waiting.

@@ -64,8 +64,8 @@ def run(args: argparse.Namespace, folder: Path) -> bool:
     print(f"{len(town.people.names)} residents, {len(town.fire.arrival_s)} cells that will burn")
     with LocalWorld(args.baton, folder, town, args.regions) as world:
         world.start(drill_s=rules.end_s / rules.speed_up if args.drill else None)
-        for agency, address in world.addresses.items():
-            print(f"{agency}'s gateway and map: {address}")
+        for agency, link in world.map_links.items():
+            print(f"{agency}'s gateway and map: {link}")
         outcome = Exercise(town, rules, world.gateways).play(world.first_tick)
         print(outcome, flush=True)
         audited = world.finish()

@@ -10,6 +10,7 @@ import type { MapLibreMap } from "maplibre-gl";
 import { render } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
 import { getJson, poll } from "./gateway/http";
+import { takeTokenFromLink } from "./gateway/token";
 import type { Demo, Status, World } from "./gateway/types";
 import { openMap } from "./map/canvas";
 import { Labels } from "./map/Labels";
@@ -62,6 +63,10 @@ function Page({ picture, backdrop, demo }: Props & { demo: Demo | null }) {
     </>
   );
 }
+
+takeTokenFromLink();
+// A link that differs only in its fragment does not load the page again by itself.
+addEventListener("hashchange", () => takeTokenFromLink() && location.reload());
 
 const stopWaiting = poll({
   everyMs: 1000,

@@ -32,6 +32,10 @@ impl Connection {
         Ok(Client::connect(world, &key)?)
     }
 
+    pub fn folder(&self) -> Result<WorldFolder> {
+        Ok(self.world.open()?.1)
+    }
+
     /// The world, and the key of one of its agencies.
     pub fn credentials(&self) -> Result<(Arc<World>, SecretKey)> {
         let (world, folder) = self.world.open()?;

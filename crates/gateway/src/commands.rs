@@ -6,7 +6,7 @@ use baton_client::{Answer, Reply};
 use tokio::time::{Instant, timeout_at};
 
 use crate::{
-    Gateway,
+    Gateway, Role,
     api::{self, incoming, outgoing},
     error::{Code, Error, Result},
     work::blocking,
@@ -25,25 +25,30 @@ pub struct Sent {
 
 impl Gateway {
     /// Fails unless it is applied.
-    pub(crate) async fn send(&self, command: api::Command) -> Result<api::Answer> {
-        let answer = self.await_answer(self.issue(command), Instant::now()).await?;
+    pub(crate) async fn send(&self, role: Role, command: api::Command) -> Result<api::Answer> {
+        let answer = self.await_answer(self.issue(role, command), Instant::now()).await?;
         answer.result?;
         let certificate = outgoing::certificate(self.world(), &answer.block, answer.tick, false);
         Ok(api::Answer { certificate: Some(certificate), ..told(Ok(answer)) })
     }
 
     /// Returns once they have their place in the order of this gateway's commands.
-    pub(crate) async fn send_many(self: Arc<Self>, commands: api::Commands) -> Result<Sent> {
+    pub(crate) async fn send_many(
+        self: Arc<Self>,
+        role: Role,
+        commands: api::Commands,
+    ) -> Result<Sent> {
         let count = commands.commands.len() as f64;
         incoming::within("commands", count, 0.0, COMMANDS_MAX as f64, "at a time")?;
         Ok(blocking(move || {
-            let replies = commands.commands.into_iter().map(|command| self.issue(command));
+            let replies = commands.commands.into_iter().map(|command| self.issue(role, command));
             Sent { replies: replies.collect(), at: Instant::now(), gateway: self }
         })
         .await)
     }
 
-    fn issue(&self, command: api::Command) -> Result<Reply<Answer>> {
+    fn issue(&self, role: Role, command: api::Command) -> Result<Reply<Answer>> {
+        role.require(Role::needed_for(&command))?;
         if self.stopping.is_cancelled() {
             return Err(Error::stopping());
         }

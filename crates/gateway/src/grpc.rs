@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
-use axum::Router;
+use axum::{
+    body::Body,
+    routing::{any, any_service},
+};
 use futures_util::{StreamExt, TryStreamExt, stream::BoxStream};
 use tonic::{Request, Response, Status, Streaming, server::NamedService};
 
 use crate::{
-    Gateway,
+    Gateway, Role, Routes,
     api::{self, gateway_server::GatewayServer, outgoing},
     commands::{REQUEST_BYTES_MAX, Sent},
     error::Error,
@@ -19,9 +22,21 @@ const BATCHES_IN_FLIGHT: usize = 16;
 type Reply<T> = Result<Response<T>, Status>;
 type Replies<T> = BoxStream<'static, Result<T, Status>>;
 
-pub fn routes(gateway: Arc<Gateway>) -> Router {
-    fn path<S: NamedService>(_: &S) -> String {
-        format!("/{}/{{method}}", S::NAME)
+/// A call that is not listed here is never served.
+const CALLS: [(&str, Role); 8] = [
+    ("GetWorld", Role::View),
+    ("GetStatus", Role::View),
+    ("Snapshot", Role::View),
+    ("SnapshotColumns", Role::View),
+    ("Watch", Role::View),
+    ("Find", Role::View),
+    ("Send", Role::Command),
+    ("SendMany", Role::Command),
+];
+
+pub fn routes(gateway: Arc<Gateway>) -> Routes {
+    fn path<S: NamedService>(_: &S, call: &str) -> String {
+        format!("/{}/{call}", S::NAME)
     }
     let service = GatewayServer::new(Service(gateway)).max_decoding_message_size(REQUEST_BYTES_MAX);
     let reflection = || {
@@ -30,10 +45,19 @@ pub fn routes(gateway: Arc<Gateway>) -> Router {
     };
     let v1 = reflection().build_v1().expect("the descriptors are our own");
     let v1alpha = reflection().build_v1alpha().expect("the descriptors are our own");
-    Router::new()
-        .route_service(&path(&service), service)
-        .route_service(&path(&v1), v1)
-        .route_service(&path(&v1alpha), v1alpha)
+    let unlisted = async || Status::unimplemented("there is no such call").into_http::<Body>();
+    let others = Routes::default()
+        .route(Role::View, &path(&service, "{other}"), any(unlisted))
+        .route(Role::View, &path(&v1, "{method}"), any_service(v1))
+        .route(Role::View, &path(&v1alpha, "{method}"), any_service(v1alpha));
+    CALLS.into_iter().fold(others, |routes, (call, role)| {
+        routes.route(role, &path(&service, call), any_service(service.clone()))
+    })
+}
+
+fn role_of<T>(request: &Request<T>) -> Result<Role, Status> {
+    let role = request.extensions().get().copied();
+    role.ok_or_else(|| Status::unauthenticated("the request did not pass the guard"))
 }
 
 struct Service(Arc<Gateway>);
@@ -54,18 +78,19 @@ impl api::gateway_server::Gateway for Service {
     }
 
     async fn send(&self, command: Request<api::Command>) -> Reply<api::Answer> {
-        Ok(self.0.send(command.into_inner()).await?.into())
+        Ok(self.0.send(role_of(&command)?, command.into_inner()).await?.into())
     }
 
     async fn send_many(
         &self,
         batches: Request<Streaming<api::Commands>>,
     ) -> Reply<Self::SendManyStream> {
+        let role = role_of(&batches)?;
         let (gateway, stopping) = (self.0.clone(), self.0.stopping.clone());
         let batches = batches.into_inner().take_until(stopping.clone().cancelled_owned());
         let sent = batches.and_then(move |batch| {
             let gateway = gateway.clone();
-            async move { Ok(gateway.send_many(batch).await?) }
+            async move { Ok(gateway.send_many(role, batch).await?) }
         });
         // An error waits its turn, so that each batch before it is answered.
         let answers = sent.map(async |sent: Result<Sent, Status>| Ok(sent?.answers().await));

@@ -1,60 +1,65 @@
-//! Who may use the agency's key.
+//! Checks each request's token against the role that its route needs.
 //!
-//! Loopback keeps out other machines, but not the pages that this one's browser has open. A page can
-//! send a request straight here, which its `Origin` gives away; or point a name of its own here and
-//! so become "the same origin", which its `Host` gives away.
+//! Only a token grants anything. The peer's address and `Host` grant nothing, because a proxy on
+//! this machine makes every stranger's request come from loopback, with any `Host` that it likes.
 
-use std::net::IpAddr;
+use std::{collections::BTreeMap, sync::Arc};
 
 use axum::{
-    extract::{Request, State},
-    http::{HeaderValue, Method, header, uri::Authority},
-    middleware::Next,
+    Router,
+    extract::{MatchedPath, Request, State},
+    http::{HeaderValue, header, uri::Authority},
+    middleware::{self, Next},
     response::{IntoResponse, Response},
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
 
-use crate::error::{Code, Result};
+use crate::{
+    Role, Routes, Tokens,
+    error::{Code, Result},
+    routes::Access,
+};
 
-#[derive(Clone, Copy)]
-pub struct Guard {
-    /// Hashes compare in constant time.
-    token: Option<blake3::Hash>,
+struct Guard {
+    tokens: Tokens,
+    access: BTreeMap<String, Access>,
+}
+
+/// The handler of a route that needs a token finds the caller's [`Role`] in the request's extensions.
+pub fn guarded(Routes { router, access }: Routes, tokens: Tokens) -> Router {
+    router.layer(middleware::from_fn_with_state(Arc::new(Guard { tokens, access }), admit))
 }
 
 impl Guard {
-    pub fn new(token: Option<&str>) -> Self {
-        Self { token: token.map(|token| blake3::hash(token.as_bytes())) }
-    }
-
-    fn check(&self, request: &Request) -> Result<()> {
-        let text = |name| header_text(request, name);
-        let host = request.uri().authority().map(Authority::as_str).or(text("host"));
-        let is_foreign = |origin: &str| origin.split_once("://").map(|(_, host)| host) != host;
-        let follows_link = request.method() == Method::GET
-            && text("sec-fetch-dest") == Some("document")
-            && !request.uri().path().starts_with("/v1/");
-        let is_cross_site = matches!(text("sec-fetch-site"), Some("cross-site" | "same-site"));
-        if text("origin").is_some_and(is_foreign) || (is_cross_site && !follows_link) {
+    /// Returns the caller's role, unless the route is public.
+    fn check(&self, request: &Request) -> Result<Option<Role>> {
+        let route = request.extensions().get::<MatchedPath>();
+        let needed = match route.and_then(|route| self.access.get(route.as_str())) {
+            None => return Err(Code::Forbidden.because("no token allows this route")),
+            Some(Access::Public) => return Ok(None),
+            Some(Access::Needs(role)) => *role,
+        };
+        if is_from_another_site(request) {
             return Err(Code::Forbidden.because("the gateway serves no other site's pages"));
         }
-        let offered = || text("authorization").and_then(token_in).map(|it| blake3::hash(&it));
-        match self.token {
-            None if !host.is_some_and(is_loopback) => Err(Code::Forbidden
-                .because("with no token, the gateway answers only to localhost or 127.0.0.1")),
-            Some(token) if request.uri().path() != "/healthz" && offered() != Some(token) => {
-                Err(Code::Unauthenticated.because("send the header Authorization: Bearer TOKEN"))
-            }
-            _ => Ok(()),
-        }
+        let offered = header_text(request, "authorization").and_then(token_in);
+        let role = offered.and_then(|token| self.tokens.role_of(&token)).ok_or_else(|| {
+            let how = "as the header Authorization: Bearer TOKEN";
+            Code::Unauthenticated
+                .because(format!("send the gateway's {} token {how}", needed.name()))
+        })?;
+        role.require(needed).map(|()| Some(role))
     }
 }
 
-pub async fn admit(State(guard): State<Guard>, request: Request, next: Next) -> Response {
+async fn admit(State(guard): State<Arc<Guard>>, mut request: Request, next: Next) -> Response {
     let is_grpc =
         header_text(&request, "content-type").is_some_and(|it| it.starts_with("application/grpc"));
     let mut response = match guard.check(&request) {
-        Ok(()) => next.run(request).await,
+        Ok(role) => {
+            role.map(|role| request.extensions_mut().insert(role));
+            next.run(request).await
+        }
         Err(error) if is_grpc => tonic::Status::from(error).into_http(),
         Err(error) if error.code == Code::Unauthenticated => {
             ([(header::WWW_AUTHENTICATE, "Basic realm=\"baton\"")], error).into_response()
@@ -67,15 +72,23 @@ pub async fn admit(State(guard): State<Guard>, request: Request, next: Next) -> 
     response
 }
 
+/// A browser that was given a token as a password attaches it to the requests of any site's pages.
+///
+/// `Sec-Fetch-Site` is the browser's own verdict, so it holds behind a proxy that rewrites `Host`.
+/// Where it is not sent, `Origin` is compared with `Host`. Either can only refuse a request.
+fn is_from_another_site(request: &Request) -> bool {
+    let text = |name| header_text(request, name);
+    if let Some(site) = text("sec-fetch-site") {
+        return !matches!(site, "same-origin" | "none");
+    }
+    let host = request.uri().authority().map(Authority::as_str).or(text("host"));
+    let is_ours = |origin: &str| origin.split_once("://").is_some_and(|(_, it)| Some(it) == host);
+    text("origin").is_some_and(|origin| !is_ours(origin))
+}
+
 /// A header that is not text is taken as present and wrong.
 fn header_text<'a>(request: &'a Request, name: &str) -> Option<&'a str> {
     request.headers().get(name).map(|value| value.to_str().unwrap_or_default())
-}
-
-fn is_loopback(host: &str) -> bool {
-    let Ok(authority) = host.parse::<Authority>() else { return false };
-    let name = authority.host().trim_matches(['[', ']']);
-    name.eq_ignore_ascii_case("localhost") || name.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }
 
 /// A bearer token, or a password: browsers and GIS tools know how to ask for one of those.
@@ -88,3 +101,6 @@ fn token_in(authorization: &str) -> Option<Vec<u8>> {
     let password = pair.splitn(2, |byte| *byte == b':').nth(1)?;
     scheme.eq_ignore_ascii_case("basic").then(|| password.into())
 }
+
+#[cfg(test)]
+mod tests;

@@ -7,7 +7,7 @@ mod request;
 use std::{path::PathBuf, sync::Arc, time::Instant};
 
 use axum::{
-    Json, Router,
+    Extension, Json,
     body::Body,
     extract::{DefaultBodyLimit, MatchedPath, Path, Request, State},
     http::{StatusCode, Uri, header::CONTENT_TYPE},
@@ -22,7 +22,7 @@ use request::Payload;
 use serde_json::{Value, json};
 
 use crate::{
-    Gateway,
+    Gateway, Role, Routes,
     api::{self, Health, outgoing},
     commands::REQUEST_BYTES_MAX,
     cot,
@@ -33,29 +33,37 @@ use crate::{
 
 type Shared = State<Arc<Gateway>>;
 
-pub fn routes(gateway: Arc<Gateway>, web: Option<PathBuf>, backdrop: Option<Value>) -> Router {
+pub fn routes(gateway: Arc<Gateway>, web: Option<PathBuf>, backdrop: Option<Value>) -> Routes {
     let no_route = async |uri: Uri| {
         Code::NotFound.because(format!("there is no {}: see docs/gateway.md", uri.path()))
     };
-    Router::new()
-        .route("/v1/world", get(async |State(gateway): Shared| Json(gateway.describe())))
-        .route("/v1/status", get(status))
-        .route("/v1/command", post(command))
-        .route("/v1/commands", post(commands))
-        .route("/v1/snapshot", get(snapshot))
-        .route("/v1/watch", get(watch))
-        .route("/v1/entities/{id}", get(find))
-        .route("/v1/entities.geojson", get(geojson::entities))
-        .route("/v1/regions.geojson", get(geojson::regions))
-        .route("/v1/cot", get(cursor_on_target))
-        .route("/v1/view", get(map::view))
-        .route("/v1/density", get(map::density))
-        .route("/v1/backdrop.geojson", map::backdrop(backdrop))
-        .route("/v1/{*other}", any(no_route))
-        .route("/healthz", get(health))
-        .route("/metrics", get(scrape))
-        .layer(DefaultBodyLimit::max(REQUEST_BYTES_MAX))
-        .fallback_service(map::files(web))
+    let body_limit = DefaultBodyLimit::max(REQUEST_BYTES_MAX);
+    let files = map::files(web);
+    Routes::default()
+        .route(
+            Role::View,
+            "/v1/world",
+            get(async |State(gateway): Shared| Json(gateway.describe())),
+        )
+        .route(Role::View, "/v1/status", get(status))
+        .route(Role::Command, "/v1/command", post(command).layer(body_limit))
+        .route(Role::Command, "/v1/commands", post(commands).layer(body_limit))
+        .route(Role::View, "/v1/snapshot", get(snapshot))
+        .route(Role::View, "/v1/watch", get(watch))
+        .route(Role::View, "/v1/entities/{id}", get(find))
+        .route(Role::View, "/v1/entities.geojson", get(geojson::entities))
+        .route(Role::View, "/v1/regions.geojson", get(geojson::regions))
+        .route(Role::View, "/v1/cot", get(cursor_on_target))
+        .route(Role::View, "/v1/view", get(map::view))
+        .route(Role::View, "/v1/density", get(map::density))
+        .route(Role::View, "/v1/backdrop.geojson", map::backdrop(backdrop))
+        .route(Role::View, "/v1/{*other}", any(no_route))
+        .route(Role::View, "/metrics", get(scrape))
+        // Load balancers have no token, and it tells them only how many regions are well.
+        .public("/healthz", get(health))
+        // The map's code is no secret, and must be running before it can send its link's token.
+        .public("/", files.clone())
+        .public("/{*file}", files)
         .with_state(gateway)
 }
 
@@ -81,15 +89,20 @@ async fn status(State(gateway): Shared) -> Result<Response> {
     Ok(Json(&*gateway.status().await?).into_response())
 }
 
-async fn command(State(gateway): Shared, body: Payload<api::Command>) -> Result<Json<api::Answer>> {
-    Ok(Json(gateway.send(body.0).await?))
+async fn command(
+    State(gateway): Shared,
+    Extension(role): Extension<Role>,
+    body: Payload<api::Command>,
+) -> Result<Json<api::Answer>> {
+    Ok(Json(gateway.send(role, body.0).await?))
 }
 
 async fn commands(
     State(gateway): Shared,
+    Extension(role): Extension<Role>,
     body: Payload<api::Commands>,
 ) -> Result<Json<api::Answers>> {
-    Ok(Json(gateway.send_many(body.0).await?.answers().await))
+    Ok(Json(gateway.send_many(role, body.0).await?.answers().await))
 }
 
 async fn snapshot(State(gateway): Shared, mut params: Params) -> Result<Response> {

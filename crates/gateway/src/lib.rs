@@ -4,17 +4,19 @@
 //!
 //! - `api` is the messages, which gRPC and JSON share, and the way to and from the protocol's types.
 //! - `gateway`, `commands` and `status` do what is asked. `live` keeps up with the regions in use.
-//! - `grpc`, `http` and `cot` are the three ways in, behind `guard`.
+//! - `grpc`, `http` and `cot` are the three ways in. Each of their `routes` names a role, and `guard`
+//!   admits only requests that bear one of the `tokens` for it.
 //!
 //! ```no_run
 //! use std::time::Duration;
 //!
-//! use baton_gateway::{Gateway, Server, Settings, axum};
+//! use baton_gateway::{Gateway, Role, Routes, Server, Settings, Tokens, axum::routing::get};
 //!
 //! fn serve(client: baton_client::Client) -> Result<(), baton_gateway::StartError> {
 //!     let gateway = Gateway::new(client, Duration::from_secs(10));
-//!     let routes = axum::Router::new().route("/hello", axum::routing::get(async || "hello"));
-//!     let settings = Settings { routes, ..Settings::new(([127, 0, 0, 1], 8400).into()) };
+//!     let routes = Routes::default().route(Role::View, "/hello", get(async || "hello"));
+//!     let tokens = Tokens::load_or_create("tokens".as_ref())?;
+//!     let settings = Settings { routes, ..Settings::new(([127, 0, 0, 1], 8400).into(), tokens) };
 //!     let server = Server::start(gateway, settings)?;
 //!     println!("{}", server.url());
 //!     server.wait()?; // until another thread calls `Gateway::stop`
@@ -25,6 +27,7 @@
 mod api;
 mod commands;
 mod cot;
+mod discovery;
 mod error;
 mod filter;
 mod gateway;
@@ -33,14 +36,19 @@ mod guard;
 mod http;
 mod live;
 mod metrics;
+mod routes;
 mod seen;
 mod server;
 mod status;
 mod tls;
+mod tokens;
 mod work;
 
 /// For those who add routes of their own.
 pub use axum;
+pub use discovery::TokenLink;
 pub use gateway::Gateway;
-pub use server::{Cot, Server, Settings, StartError};
+pub use routes::Routes;
+pub use server::{Cot, CotClients, Server, Settings, StartError};
 pub use tls::Tls;
+pub use tokens::{Role, Tokens};

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use axum::{Router, middleware};
+use axum::middleware;
 use axum_server::{
     Handle,
     accept::NoDelayAcceptor,
@@ -17,21 +17,19 @@ use axum_server::{
 use tokio::{runtime::Runtime, task::JoinHandle};
 
 use crate::{
-    Gateway, Tls, cot, grpc,
-    guard::{self, Guard},
+    Gateway, Role, Routes, Tls, Tokens, cot, grpc, guard,
     http::{self, Params},
 };
 
 /// How long the requests that are in hand get to finish.
 const GRACE: Duration = Duration::from_secs(3);
-const TOKEN_BYTES_MIN: usize = 16;
 /// They only shuffle bytes: the work is done on other threads.
 const WORKER_THREADS: usize = 4;
 
 pub struct Settings {
-    /// For HTTP and gRPC both. Unless it is loopback, it needs `token` and `tls`.
+    /// For HTTP and gRPC both. Unless it is loopback, it needs `tls`.
     pub listen: SocketAddr,
-    pub token: Option<String>,
+    pub tokens: Tokens,
     pub tls: Option<Tls>,
     /// The map's files. The default is the `web/dist` beside the build.
     pub web: Option<PathBuf>,
@@ -39,29 +37,35 @@ pub struct Settings {
     pub backdrop: Option<serde_json::Value>,
     pub cot: Option<Cot>,
     /// The caller's own, behind the same guard.
-    pub routes: Router,
+    pub routes: Routes,
 }
 
 /// A Cursor-on-Target stream over TCP.
 pub struct Cot {
-    /// Unless it is loopback, it needs `client_ca`.
     pub listen: SocketAddr,
     /// As the query of `/v1/cot`.
     pub filter: String,
-    /// Use TLS, and admit only clients with a certificate from this authority.
-    pub client_ca: Option<PathBuf>,
+    pub clients: CotClients,
+}
+
+/// Who may read the Cursor-on-Target stream. It is plain TCP, which has no place for a token.
+pub enum CotClients {
+    /// Those with a certificate from the authority in this file, over TLS.
+    CertifiedBy(PathBuf),
+    /// Whoever can connect. The address must be loopback.
+    Anyone,
 }
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
-    #[error("{0} is not loopback, and the gateway holds the agency's key: give a token and TLS")]
+    #[error("{0} is not loopback, so tokens would cross the network in the clear: give TLS")]
     Exposed(SocketAddr),
     #[error("{0} is not loopback: give TLS, and the authority of TAK's client certificates")]
     CotExposed(SocketAddr),
     #[error("client certificates need TLS: give a certificate and its key")]
     NoTls,
-    #[error("the token must have at least {TOKEN_BYTES_MIN} characters")]
-    WeakToken,
+    #[error("the {role} token {problem}")]
+    BadToken { role: &'static str, problem: String },
     #[error("the Cursor-on-Target filter: {0}")]
     CotFilter(String),
     #[error("{}: {problem}", path.display())]
@@ -73,31 +77,27 @@ pub enum StartError {
 }
 
 impl Settings {
-    pub fn new(listen: SocketAddr) -> Self {
+    pub fn new(listen: SocketAddr, tokens: Tokens) -> Self {
         Self {
             listen,
-            token: None,
+            tokens,
             tls: None,
             web: None,
             backdrop: None,
             cot: None,
-            routes: Router::new(),
+            routes: Routes::default(),
         }
     }
 
     fn check(&self) -> Result<(), StartError> {
-        if self.token.as_ref().is_some_and(|token| token.len() < TOKEN_BYTES_MIN) {
-            return Err(StartError::WeakToken);
-        }
-        if !self.listen.ip().is_loopback() && (self.token.is_none() || self.tls.is_none()) {
+        if !self.listen.ip().is_loopback() && self.tls.is_none() {
             return Err(StartError::Exposed(self.listen));
         }
         if let Some(path) = self.web.clone().filter(|path| !path.is_dir()) {
             return Err(StartError::File { path, problem: "there is no such folder".into() });
         }
         match &self.cot {
-            Some(Cot { client_ca: Some(_), .. }) if self.tls.is_none() => Err(StartError::NoTls),
-            Some(Cot { client_ca: None, listen, .. }) if !listen.ip().is_loopback() => {
+            Some(Cot { clients: CotClients::Anyone, listen, .. }) if !listen.ip().is_loopback() => {
                 Err(StartError::CotExposed(*listen))
             }
             _ => Ok(()),
@@ -109,28 +109,29 @@ impl Settings {
 pub struct Server {
     runtime: Runtime,
     serving: JoinHandle<io::Result<()>>,
+    address: SocketAddr,
     url: String,
+    tokens: Tokens,
     cot_address: Option<SocketAddr>,
 }
 
 impl Server {
     pub fn start(gateway: Arc<Gateway>, settings: Settings) -> Result<Self, StartError> {
         settings.check()?;
-        let Settings { listen, token, tls, web, backdrop, cot, routes } = settings;
+        let Settings { listen, tokens, tls, web, backdrop, cot, routes } = settings;
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let runtime = runtime.worker_threads(WORKER_THREADS).enable_all().build()?;
         let inside = runtime.enter();
         let cot_address = cot.map(|cot| start_cot(&gateway, &cot, tls.as_ref())).transpose()?;
 
-        let app = http::routes(gateway.clone(), web, backdrop)
-            .merge(grpc::routes(gateway.clone()))
-            .merge(routes)
-            .layer(middleware::from_fn_with_state(Guard::new(token.as_deref()), guard::admit))
+        let routes = built_in_routes(&gateway, web, backdrop).merge(routes);
+        let app = guard::guarded(routes, tokens.clone())
             .layer(middleware::from_fn_with_state(gateway.clone(), http::observe))
             .into_make_service();
         let listener = bind(listen)?;
         let scheme = if tls.is_some() { "https" } else { "http" };
-        let url = format!("{scheme}://{}", listener.local_addr()?);
+        let address = listener.local_addr()?;
+        let url = format!("{scheme}://{address}");
         let handle = Handle::new();
         let server = axum_server::from_tcp(listener)?.handle(handle.clone());
         let serving = match tls {
@@ -149,11 +150,21 @@ impl Server {
             handle.graceful_shutdown(Some(GRACE));
         });
         drop(inside);
-        Ok(Self { runtime, serving, url, cot_address })
+        Ok(Self { runtime, serving, address, url, tokens, cot_address })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
     }
 
     pub fn url(&self) -> &str {
         &self.url
+    }
+
+    /// A link that opens the map with this role. The token is in the fragment, which a browser sends
+    /// to no server, so it stays out of proxies' logs.
+    pub fn map_link(&self, role: Role) -> String {
+        format!("{}/#token={}", self.url, self.tokens.get(role))
     }
 
     pub fn cot_address(&self) -> Option<SocketAddr> {
@@ -169,6 +180,14 @@ impl Server {
     }
 }
 
+pub(crate) fn built_in_routes(
+    gateway: &Arc<Gateway>,
+    web: Option<PathBuf>,
+    backdrop: Option<serde_json::Value>,
+) -> Routes {
+    http::routes(gateway.clone(), web, backdrop).merge(grpc::routes(gateway.clone()))
+}
+
 fn start_cot(
     gateway: &Arc<Gateway>,
     cot: &Cot,
@@ -177,8 +196,12 @@ fn start_cot(
     let feed =
         Params::parse(&cot.filter).and_then(|params| cot::Feed::new(gateway.clone(), params));
     let feed = feed.map_err(|error| StartError::CotFilter(error.message))?;
-    let config = tls.zip(cot.client_ca.as_deref()).map(|(tls, ca)| tls.config(Some(ca)));
-    let acceptor = config.transpose()?.map(|config| Arc::new(config).into());
+    let acceptor = match &cot.clients {
+        CotClients::CertifiedBy(authority) => {
+            Some(Arc::new(tls.ok_or(StartError::NoTls)?.config(Some(authority))?).into())
+        }
+        CotClients::Anyone => None,
+    };
     let listener = bind(cot.listen)?;
     let address = listener.local_addr()?;
     tokio::spawn(cot::serve(listener.try_into()?, acceptor, feed));

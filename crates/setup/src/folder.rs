@@ -6,6 +6,7 @@
 //! fire.card.toml              public: the agency's card
 //! keys/fire.key               private: the agency's key
 //! keys/fire.server-0.key      private: the key of the first of its servers
+//! keys/fire.tokens/           private: the tokens of the agency's gateway
 //! data/server-7/              the disk of the world's server 7
 //! logs/server-7.log
 //! ```
@@ -59,6 +60,10 @@ impl WorldFolder {
 
     pub fn agency_key_file(&self, agency: &str) -> PathBuf {
         self.root.join(format!("keys/{agency}.key"))
+    }
+
+    pub fn tokens_folder(&self, agency: &str) -> PathBuf {
+        self.root.join(format!("keys/{agency}.tokens"))
     }
 
     /// `place` counts among the agency's own servers.

@@ -4,6 +4,7 @@
 //! watches go back and forth between the two.
 
 use std::{
+    fs,
     io::{BufRead, BufReader},
     net::TcpStream,
     sync::atomic::Ordering::SeqCst,
@@ -32,6 +33,8 @@ pub fn start(stage: &Stage, n: usize) -> Result<Process> {
     command.args(["--agency", &stage.world.agencies[GATEWAY.index()].name]);
     // A timeout shorter than an outage, so that some requests have to give up.
     command.args(["--listen", &address.to_string(), "--timeout", "1"]);
+    // Or each gateway that is killed would leave a link to its tokens in the user's home.
+    command.env("XDG_STATE_HOME", &stage.folder);
     let mut gateway = Process::start(&mut command, &log)?;
     eventually(|| gateway.ended().is_some() || TcpStream::connect(address).is_ok());
     ensure!(gateway.ended().is_none(), "the gateway ended: see {}", log.display());
@@ -63,12 +66,23 @@ fn url(stage: &Stage, n: usize, path: &str) -> String {
     format!("http://{}{path}", stage.gateway_address(n))
 }
 
+/// Reads go with the view token and commands with the command token, which the gateway generated.
+fn bearer(stage: &Stage, role: &str) -> String {
+    let folder = stage.files.tokens_folder(&stage.world.agencies[GATEWAY.index()].name);
+    let token = fs::read_to_string(folder.join(role).with_extension("token"));
+    format!("Bearer {}", token.expect("a gateway has its tokens before it listens").trim())
+}
+
 /// Whether the answer was a 200.
 fn exchange(stage: &Stage, path: &str, body: Option<Value>) -> bool {
     let (sent, url) = (body.map(|body| body.to_string()), url(stage, 0, path));
     let response = match &sent {
-        Some(sent) => agent().post(url).content_type("application/json").send(sent),
-        None => agent().get(url).call(),
+        Some(sent) => agent()
+            .post(url)
+            .header("authorization", bearer(stage, "command"))
+            .content_type("application/json")
+            .send(sent),
+        None => agent().get(url).header("authorization", bearer(stage, "view")).call(),
     };
     let read = response.and_then(|mut r| Ok((r.status().as_u16(), r.body_mut().read_to_string()?)));
     let (status, body) = read.unwrap_or_else(|error| (0, error.to_string()));
@@ -131,7 +145,8 @@ pub fn watch(stage: &Stage, board: &Board, watch: usize) {
     let mut cursor = 0;
     for gateway in (0..2).cycle().take_while(|_| board.following.load(SeqCst)) {
         let path = format!("/v1/watch?{}&resume={cursor}", WATCHES[watch]);
-        let response = agent().get(url(stage, gateway, &path)).call();
+        let request = agent().get(url(stage, gateway, &path));
+        let response = request.header("authorization", bearer(stage, "view")).call();
         if let Some(response) = response.ok().filter(|response| response.status() == 200) {
             let lines = BufReader::new(response.into_body().into_reader()).lines();
             for line in lines.map_while(Result::ok).take(150) {

@@ -33,7 +33,7 @@ class LocalWorld:
     def __init__(self, program: str, folder: Path, town: Town, regions: int) -> None:
         self._program, self._folder, self._world = program, folder, folder / "world"
         self._running = ExitStack()
-        self.addresses: dict[str, str] = {}
+        self.map_links: dict[str, str] = {}
         self.gateways: dict[str, baton.Gateway] = {}
         ports = _free_ports(len(AGENCIES) * SERVERS_EACH)
         for agency in AGENCIES:
@@ -99,7 +99,7 @@ class LocalWorld:
         assert process.stdout
         if not (words := process.stdout.readline().split()):
             raise WorldError(f"{agency}'s gateway did not start: {log.read_text()}")
-        self.addresses[agency] = words[-1]
+        self.map_links[agency] = f"{words[-1]}/#token={baton.local_token(words[-1], 'view')}"
         self.gateways[agency] = self._running.enter_context(baton.connect(words[-1]))
 
     def _do(self, *arguments: object) -> None:

@@ -26,6 +26,7 @@ from .errors import (
 from .gateway import Gateway, connect
 from .places import Area, LonLat, Metres, Place
 from .plans import Coast, Goto, Orbit, Patrol, Plan, Route, Stop, Wander
+from .tokens import Role, local_token
 from .watch import Update, Watch
 from .world import World
 
@@ -33,6 +34,6 @@ __all__ = [
     "Alight", "Answer", "Area", "BatonError", "Board", "Close", "Coast", "Command", "Drive",
     "Entity", "ForbiddenError", "Gateway", "Goto", "ImpossibleError", "InvalidError", "Kind",
     "LonLat", "Metres", "NotFoundError", "Orbit", "OutcomeUnknownError", "Patrol", "Place", "Plan",
-    "Receipt", "Retire", "Route", "Set", "Spawn", "State", "Steer", "Stop", "UnavailableError",
-    "Update", "Wander", "Watch", "World", "connect",
+    "Receipt", "Retire", "Role", "Route", "Set", "Spawn", "State", "Steer", "Stop",
+    "UnavailableError", "Update", "Wander", "Watch", "World", "connect", "local_token",
 ]  # fmt: skip

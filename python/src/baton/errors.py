@@ -15,7 +15,7 @@ class InvalidError(BatonError, ValueError):
 
 
 class ForbiddenError(BatonError):
-    """The token is wrong, or the entity or region is another agency's."""
+    """The token is wrong or allows too little, or the entity or region is another agency's."""
 
 
 class NotFoundError(BatonError, LookupError):

@@ -10,9 +10,18 @@ import grpc
 from . import commands
 from .commands import Answer, Command, Receipt
 from .entities import Entity, Kind, decode_entity, encode_filter
-from .errors import BatonError, InvalidError, OutcomeUnknownError, UnavailableError, plainly
+from .errors import (
+    BatonError,
+    ForbiddenError,
+    InvalidError,
+    OutcomeUnknownError,
+    UnavailableError,
+    from_call,
+    plainly,
+)
 from .places import Area, Place
 from .plans import Route
+from .tokens import Metadata, Role, local_token, loopback_address
 from .v1 import gateway_pb2 as wire
 from .v1.gateway_pb2_grpc import GatewayStub
 from .watch import Watch
@@ -32,27 +41,27 @@ def connect(
     address: str | None = None,
     *,
     token: str | None = None,
+    role: Role = "command",
     ca_file: str | os.PathLike[str] | None = None,
     timeout_s: float = 10,
 ) -> "Gateway":
     """Connects to `host:port`, by default `$BATON_GATEWAY` or else `localhost:8400`.
 
-    With a `token`, a `ca_file` or an `https://` address it uses TLS, so a token is never sent in
-    the clear. `ca_file` names whom to trust, if not the usual authorities.
+    `token` is by default `$BATON_TOKEN`. With neither, it finds the token for `role` of a gateway
+    that this user runs on this machine. Only a loopback address goes without TLS, so a token never
+    crosses a network in the clear. `ca_file` names whom to trust, if not the usual authorities.
     """
     address = address or os.environ.get("BATON_GATEWAY") or "localhost:8400"
+    token = token or os.environ.get("BATON_TOKEN") or local_token(address, role)
     scheme, _, target = address.rstrip("/").rpartition("://")
-    if scheme == "https" or token or ca_file:
-        trust = grpc.ssl_channel_credentials(Path(ca_file).read_bytes() if ca_file else None)
-        if token:
-            bearer = grpc.access_token_call_credentials(token)
-            trust = grpc.composite_channel_credentials(trust, bearer)
-        channel = grpc.secure_channel(target, trust, OPTIONS)
+    if scheme != "https" and not ca_file and (local := loopback_address(target)):
+        # A proxy could not reach this machine's loopback, and must not see the token.
+        channel = grpc.insecure_channel(local, [*OPTIONS, ("grpc.enable_http_proxy", 0)])
     else:
-        # Only a gateway on this machine goes without TLS, and no proxy can reach that.
-        channel = grpc.insecure_channel(target, [*OPTIONS, ("grpc.enable_http_proxy", 0)])
+        trust = grpc.ssl_channel_credentials(Path(ca_file).read_bytes() if ca_file else None)
+        channel = grpc.secure_channel(target, trust, OPTIONS)
     try:
-        return Gateway(channel, target, timeout_s)
+        return Gateway(channel, target, token, timeout_s)
     except BatonError:
         channel.close()
         raise
@@ -61,16 +70,26 @@ def connect(
 class Gateway:
     """Made by `connect`. Threads may share one."""
 
-    def __init__(self, channel: grpc.Channel, address: str, timeout_s: float) -> None:
+    def __init__(
+        self, channel: grpc.Channel, address: str, token: str | None, timeout_s: float
+    ) -> None:
         self._channel, self._address, self._stub = channel, address, GatewayStub(channel)
+        self._auth: Metadata = (("authorization", f"Bearer {token}"),) if token else ()
         with plainly(address):
             try:
-                world = self._stub.GetWorld(wire.GetWorldRequest(), timeout=timeout_s)
+                world = self._stub.GetWorld(
+                    wire.GetWorldRequest(), timeout=timeout_s, metadata=self._auth
+                )
             except grpc.RpcError as error:
                 if error.code() in (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.DEADLINE_EXCEEDED):
                     raise UnavailableError(
                         f"no gateway answers at {address}: is `baton gateway` running there? "
                         f"({error.details()})"
+                    ) from None
+                if error.code() == grpc.StatusCode.UNAUTHENTICATED:
+                    raise ForbiddenError(
+                        f"the gateway at {address} needs one of its tokens: "
+                        "give it as `token=`, or in $BATON_TOKEN"
                     ) from None
                 raise
         self.world: World = decode_world(world)
@@ -127,10 +146,13 @@ class Gateway:
         messages = list(commands.encode_batches(batch))
         answers: list[Answer] = []
         try:
-            for reply in self._stub.SendMany(iter(messages)):
+            for reply in self._stub.SendMany(iter(messages), metadata=self._auth):
                 answers.extend(map(commands.decode_answer, reply.answers))
             why = "it ended the call"
         except grpc.RpcError as error:
+            # The token is checked before the gateway reads any command, so none has had an effect.
+            if isinstance(refusal := from_call(error, self._address), ForbiddenError):
+                return [ForbiddenError(*refusal.args) for each in messages for _ in each.commands]
             why = error.details() or error.code().name
         unanswered = sum(len(message.commands) for message in messages) - len(answers)
         lost = f"the gateway at {self._address} gave no answer, so this may yet take effect: {why}"
@@ -141,7 +163,8 @@ class Gateway:
         if entity < 0:
             raise InvalidError(f"{entity} is not an entity's id")
         with plainly(self._address):
-            return decode_entity(self._stub.Find(wire.FindRequest(id=entity, handoffs=0)).entity)
+            found = self._stub.Find(wire.FindRequest(id=entity, handoffs=0), metadata=self._auth)
+        return decode_entity(found.entity)
 
     def snapshot(
         self,
@@ -159,8 +182,9 @@ class Gateway:
         from .frames import frame
 
         wanted = encode_filter(area, regions, kinds, agencies)
+        request = wire.SnapshotRequest(filter=wanted, tick=tick)
         with plainly(self._address):
-            parts = list(self._stub.SnapshotColumns(wire.SnapshotRequest(filter=wanted, tick=tick)))
+            parts = list(self._stub.SnapshotColumns(request, metadata=self._auth))
         return frame(parts, self.world.agencies)
 
     def watch(
@@ -176,4 +200,4 @@ class Gateway:
         """A snapshot and then each tick's changes. A slow reader should ask for fewer, merged."""
         wanted = encode_filter(area, regions, kinds, agencies)
         request = wire.WatchRequest(filter=wanted, every_ticks=every_ticks)
-        return Watch(self._stub, self._address, request, patience_s)
+        return Watch(self._stub, self._auth, self._address, request, patience_s)

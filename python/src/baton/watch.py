@@ -11,6 +11,7 @@ import grpc
 
 from .entities import Entity, decode_entity
 from .errors import UnavailableError, from_call
+from .tokens import Metadata
 from .v1 import gateway_pb2 as wire
 from .v1.gateway_pb2_grpc import GatewayStub
 
@@ -40,13 +41,18 @@ class Watch:
     """
 
     def __init__(
-        self, stub: GatewayStub, address: str, request: wire.WatchRequest, patience_s: float
+        self,
+        stub: GatewayStub,
+        auth: Metadata,
+        address: str,
+        request: wire.WatchRequest,
+        patience_s: float,
     ) -> None:
-        self._stub, self._address = stub, address
+        self._stub, self._auth, self._address = stub, auth, address
         self._request, self._patience_s = request, patience_s
         self._table: dict[int, Entity] = {}
         self._closed = threading.Event()
-        self._call = stub.Watch(request)
+        self._call = stub.Watch(request, metadata=auth)
 
     def __enter__(self) -> Self:
         return self
@@ -76,7 +82,7 @@ class Watch:
             if is_final and not self._closed.is_set():
                 raise failure
             if not self._closed.wait(RETRY_S):
-                self._call = self._stub.Watch(self._request)
+                self._call = self._stub.Watch(self._request, metadata=self._auth)
         self._call.cancel()
         raise StopIteration
 

@@ -1,12 +1,17 @@
 /** Requests to the gateway that served the page. */
 
+import { authorization } from "./token";
+
 /** Longer than the gateway waits before it names a region as unreachable. */
 const TIMEOUT_MS = 15_000;
 
-export async function request(path: string, init: RequestInit = {}): Promise<Response> {
+type Init = RequestInit & { headers?: Record<string, string> };
+
+export async function request(path: string, init: Init = {}): Promise<Response> {
   // A page that was opened as `user:token@host` may not name the credentials again.
   const url = new URL(path, location.origin + location.pathname);
-  const response = await fetch(url, { ...init, signal: AbortSignal.timeout(TIMEOUT_MS) });
+  const headers = { ...init.headers, ...authorization() };
+  const response = await fetch(url, { ...init, headers, signal: AbortSignal.timeout(TIMEOUT_MS) });
   if (response.ok) return response;
   const body = await response.json().catch(() => null);
   throw new Error(body?.error?.message ?? `${path}: ${response.status} ${response.statusText}`);

@@ -2,32 +2,36 @@
 
 use std::{
     fs,
+    io::{self, IsTerminal},
     net::SocketAddr,
     path::{Path, PathBuf},
     process::ExitCode,
 };
 
 use anyhow::{Context, Result, ensure};
-use baton_gateway::{Cot, Server, Settings, Tls};
+use baton_gateway::{Cot, CotClients, Role, Server, Settings, Tls, TokenLink, Tokens};
 
-use crate::{connection::Connection, output::say, stop};
+use crate::{connection::Connection, output::say, stop, view::agency_name};
 
 /// Serve one agency's tools: gRPC, JSON, GeoJSON, Cursor-on-Target and the live map
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
   baton gateway --world town
-  baton gateway --world town --cot 127.0.0.1:8087 --cot-filter kind=vehicle,aircraft,fire
-  baton gateway --world ours --listen 0.0.0.0:8400 --token-file token --tls-cert c.pem --tls-key k.pem
+  baton gateway --world town --cot 127.0.0.1:8087 --cot-no-auth --cot-filter kind=vehicle,fire
+  baton gateway --world ours --listen 0.0.0.0:8400 --tls-cert c.pem --tls-key k.pem
 
-Whoever can reach it can command the agency's entities. docs/gateway.md has its API.")]
+Every request needs a token: one views, one also commands the agency's entities, and one also
+controls the exercise. They are generated at the first start, and Python on this machine finds them
+by itself. docs/gateway.md has the API.")]
 pub struct Gateway {
-    /// For HTTP and gRPC both. Beyond loopback it needs a token and TLS
+    /// For HTTP and gRPC both. Beyond loopback it needs TLS
     #[arg(long, default_value = "127.0.0.1:8400", value_name = "IP:PORT")]
     listen: SocketAddr,
-    /// Holds the token that requests must bear, such as the output of `openssl rand -hex 32`
-    #[arg(long, value_name = "FILE")]
-    token_file: Option<PathBuf>,
+    /// Holds view.token, command.token and control.token; any that is missing is generated
+    /// [default: keys/AGENCY.tokens in the world's folder]
+    #[arg(long, value_name = "FOLDER")]
+    tokens: Option<PathBuf>,
     /// The gateway's certificate chain
     #[arg(long, value_name = "PEM", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
@@ -40,15 +44,24 @@ pub struct Gateway {
     /// GeoJSON of roads, water and names for the map to draw under the entities: see docs/map.md
     #[arg(long, value_name = "FILE")]
     backdrop: Option<PathBuf>,
-    /// Also stream Cursor-on-Target here, over TCP. Beyond loopback it needs --cot-client-ca
-    #[arg(long, value_name = "IP:PORT")]
+    /// Also stream Cursor-on-Target here, over TCP. It needs --cot-client-ca or --cot-no-auth
+    #[arg(long, value_name = "IP:PORT", requires = "cot_clients")]
     cot: Option<SocketAddr>,
     /// What to stream, such as `kind=vehicle,fire&bbox=150.1,-33.5,150.2,-33.4&limit=500`
     #[arg(long, value_name = "QUERY", requires = "cot")]
     cot_filter: Option<String>,
     /// Stream over TLS, only to clients with a certificate from this authority
-    #[arg(long, value_name = "PEM", requires = "cot", requires = "tls_cert")]
+    #[arg(
+        long,
+        value_name = "PEM",
+        requires = "cot",
+        requires = "tls_cert",
+        group = "cot_clients"
+    )]
     cot_client_ca: Option<PathBuf>,
+    /// Stream to whoever connects, including through any proxy or tunnel. Only on loopback
+    #[arg(long, requires = "cot", group = "cot_clients")]
+    cot_no_auth: bool,
     /// Also stop when standard input ends
     #[arg(long, hide = true)]
     until_end_of_input: bool,
@@ -58,21 +71,24 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn run(self) -> Result<ExitCode> {
-        let read = |path: PathBuf| fs::read_to_string(&path).context(path.display().to_string());
+        let client = self.connection.open()?;
+        let agency = agency_name(client.world(), client.agency());
+        let folder = self.tokens.unwrap_or(self.connection.folder()?.tokens_folder(&agency));
+        let tokens = Tokens::load_or_create(&folder).context("the gateway's --tokens")?;
         let settings = Settings {
-            token: self.token_file.map(read).transpose()?.map(|token| token.trim().to_owned()),
             tls: self.tls_cert.zip(self.tls_key).map(|(certificate, key)| Tls { certificate, key }),
             web: self.web,
             backdrop: self.backdrop.as_deref().map(read_backdrop).transpose()?,
             cot: self.cot.map(|listen| Cot {
                 listen,
                 filter: self.cot_filter.unwrap_or_default(),
-                client_ca: self.cot_client_ca,
+                clients: self.cot_client_ca.map_or(CotClients::Anyone, CotClients::CertifiedBy),
             }),
-            ..Settings::new(self.listen)
+            ..Settings::new(self.listen, tokens)
         };
-        let gateway = baton_gateway::Gateway::new(self.connection.open()?, self.connection.timeout);
+        let gateway = baton_gateway::Gateway::new(client, self.connection.timeout);
         let server = Server::start(gateway.clone(), settings)?;
+        let _link = TokenLink::publish(server.address(), &folder);
         let stop = move || gateway.stop();
         if self.until_end_of_input {
             stop::on_end_of_input(stop.clone())?;
@@ -82,6 +98,13 @@ impl Gateway {
         say(format!("listening on {}", server.url()))?;
         if let Some(address) = server.cot_address() {
             say(format!("Cursor-on-Target on {address}"))?;
+        }
+        say(format!("its tokens are in {}", folder.display()))?;
+        // Output that is not a terminal is usually kept in a log, which is no place for a token.
+        if io::stdout().is_terminal() {
+            say(format!("the live map: {}", server.map_link(Role::View)))?;
+        } else {
+            say(format!("the live map: {}/#token= and then the view token", server.url()))?;
         }
         server.wait()?;
         Ok(ExitCode::SUCCESS)

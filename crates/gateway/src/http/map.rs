@@ -3,12 +3,12 @@
 use std::path::PathBuf;
 
 use axum::{
-    Json, Router,
+    Json,
     body::Bytes,
     extract::State,
     http::{StatusCode, Uri, header::CONTENT_TYPE},
     response::{Html, IntoResponse, Response},
-    routing::{MethodRouter, get},
+    routing::{MethodRouter, get, get_service},
 };
 use baton_protocol::{Velocity, World};
 use serde_json::{Value, json};
@@ -35,14 +35,14 @@ const CELLS_MAX: u32 = 512;
 /// Added to an entity's state.
 const STALE: u8 = 128;
 
-pub fn files(folder: Option<PathBuf>) -> Router {
+pub fn files<S: Clone + Send + Sync + 'static>(folder: Option<PathBuf>) -> MethodRouter<S> {
     let unbuilt = get(async |uri: Uri| match uri.path() {
         "/" => Html(include_str!("unbuilt.html")).into_response(),
         _ => StatusCode::NOT_FOUND.into_response(),
     });
     match folder.or_else(beside_the_build) {
-        Some(folder) => Router::new().fallback_service(ServeDir::new(folder).fallback(unbuilt)),
-        None => Router::new().fallback_service(unbuilt),
+        Some(folder) => get_service(ServeDir::new(folder).fallback(unbuilt)),
+        None => get_service(unbuilt),
     }
 }
 

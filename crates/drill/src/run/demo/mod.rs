@@ -19,7 +19,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use baton_client::Client;
-use baton_gateway::{Gateway, Server, Settings, axum::Router};
+use baton_gateway::{Gateway, Role, Routes, Server, Settings, TokenLink, Tokens};
 use baton_setup::Projection;
 use routes::{Board, Conclusion};
 use stunts::Stunts;
@@ -67,12 +67,15 @@ pub fn run_demo(demo: &Demo, stop: &AtomicBool) -> Result<Report> {
     let clients = Clients::start(stage, genesis, None, Vec::new())?;
 
     let board = Board::default();
-    let open = |web| open_gateway(stage, &town, web, demo.port, board.routes());
+    let tokens = root.path().join("tokens");
+    let open = |web| open_gateway(stage, &town, web, demo.port, &tokens, board.routes());
     let gateway = demo.web.as_deref().map(open).transpose()?;
+    let _link =
+        gateway.as_ref().and_then(|(_, server)| TokenLink::publish(server.address(), &tokens));
     if let Some((_, server)) = &gateway {
         progress.say(&format!(
             "\n    The live map: {}\n    The demo goes on for as long as it is open.\n",
-            server.url()
+            server.map_link(Role::Control)
         ));
     }
     let mut host = Host {
@@ -103,14 +106,16 @@ fn open_gateway(
     town: &Town,
     web: &Path,
     port: Option<u16>,
-    routes: Router,
+    tokens: &Path,
+    routes: Routes,
 ) -> Result<(Arc<Gateway>, Server)> {
     let on = |port| SocketAddr::from((Ipv4Addr::LOCALHOST, port));
     let port = port.unwrap_or_else(|| TcpListener::bind(on(USUAL_PORT)).map_or(0, |_| USUAL_PORT));
     let client = Client::connect_to_read(stage.world.clone(), &stage.agency_keys[0])?;
     let gateway = Gateway::new(client, GATEWAY_TIMEOUT);
     let backdrop = Some(town.backdrop(&Projection::new(stage.world.origin)));
-    let settings = Settings { routes, backdrop, web: Some(web.into()), ..Settings::new(on(port)) };
+    let usual = Settings::new(on(port), Tokens::load_or_create(tokens)?);
+    let settings = Settings { routes, backdrop, web: Some(web.into()), ..usual };
     Ok((gateway.clone(), Server::start(gateway, settings)?))
 }
 

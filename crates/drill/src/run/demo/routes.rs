@@ -3,11 +3,14 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use baton_gateway::axum::{
-    Json, Router,
-    extract::{Path, State},
-    http::StatusCode,
-    routing::{get, post},
+use baton_gateway::{
+    Role, Routes,
+    axum::{
+        Json,
+        extract::{Path, State},
+        http::StatusCode,
+        routing::{get, post},
+    },
 };
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -44,11 +47,11 @@ impl Board {
         self.0.lock().expect("no thread panics at the board")
     }
 
-    pub fn routes(&self) -> Router {
-        Router::new()
-            .route("/demo", get(read))
-            .route("/demo/finish", post(finish))
-            .route("/demo/{stunt}", post(ask))
+    pub fn routes(&self) -> Routes {
+        Routes::default()
+            .route(Role::View, "/demo", get(read))
+            .route(Role::Control, "/demo/finish", post(finish))
+            .route(Role::Control, "/demo/{stunt}", post(ask))
             .with_state(self.clone())
     }
 }

@@ -1,0 +1,46 @@
+//! How the user's own tools find a gateway's tokens without being told where they are.
+//!
+//! While a gateway runs, `~/.local/state/baton/gateways/IP:PORT` is a symbolic link to its folder of
+//! tokens. The link gives nothing away, since the tokens' own permissions still apply.
+//! `python/src/baton/tokens.py` follows it.
+
+use std::{
+    env, fs, io,
+    net::SocketAddr,
+    os::unix::fs::{DirBuilderExt, symlink},
+    path::{Path, PathBuf},
+};
+
+/// Removes the link when it is dropped.
+pub struct TokenLink(PathBuf);
+
+impl TokenLink {
+    /// A service often has no home folder. It goes without a link, and its tools are given tokens.
+    pub fn publish(address: SocketAddr, tokens: &Path) -> Option<Self> {
+        let link = Self::create(address, tokens);
+        link.inspect_err(|error| tracing::info!(%error, "local tools must be given a token")).ok()
+    }
+
+    fn create(address: SocketAddr, tokens: &Path) -> io::Result<Self> {
+        let state = env::var_os("XDG_STATE_HOME").filter(|it| !it.is_empty()).map(PathBuf::from);
+        let state = state.or_else(|| Some(env::home_dir()?.join(".local/state")));
+        let links =
+            state.ok_or(io::Error::other("there is no home folder"))?.join("baton/gateways");
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&links)?;
+        let link = links.join(address.to_string());
+        // A gateway that was killed leaves its link behind, often to a world that has been deleted.
+        for old in fs::read_dir(&links)?.flatten().map(|entry| entry.path()) {
+            if old == link || !old.exists() {
+                _ = fs::remove_file(old);
+            }
+        }
+        symlink(tokens.canonicalize()?, &link)?;
+        Ok(Self(link))
+    }
+}
+
+impl Drop for TokenLink {
+    fn drop(&mut self) {
+        _ = fs::remove_file(&self.0);
+    }
+}

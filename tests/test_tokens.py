@@ -1,0 +1,139 @@
+"""Who may use a real gateway. crates/gateway/src/guard/tests.rs tries every route and method."""
+
+import os
+import pty
+import re
+import signal
+import subprocess
+import threading
+import urllib.request
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from urllib.error import HTTPError
+
+import baton
+import pytest
+from baton import Close, Metres, Spawn
+from playwright.sync_api import expect
+
+from conftest import BATON, MAP, PATIENCE_S, free_ports
+
+DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def fetch(url, headers, body=None):
+    try:
+        return DIRECT.open(urllib.request.Request(url, body, headers), timeout=PATIENCE_S)
+    except HTTPError as refusal:
+        return refusal
+
+
+@pytest.fixture
+def proxied(world):
+    """A gateway, and the URL of a reverse proxy that rewrites `Host`, as nginx does by default."""
+    gateway = world.gateway("--web", MAP) if MAP.is_dir() else world.gateway()
+
+    class Proxy(BaseHTTPRequestHandler):
+        def forward(self):
+            headers = {name: value for name, value in self.headers.items() if name != "Host"}
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0))) or None
+            with fetch(gateway.url + self.path, headers, body) as answer:
+                self.send_response(answer.status)
+                self.send_header("Content-Type", answer.headers["Content-Type"])
+                self.end_headers()
+                self.wfile.write(answer.read())
+
+        do_GET = do_POST = forward  # noqa: N815
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
+        threading.Thread(target=proxy.serve_forever).start()
+        yield gateway, f"http://127.0.0.1:{proxy.server_port}"
+        proxy.shutdown()
+
+
+def test_behind_a_proxy_a_stranger_can_neither_look_nor_command(proxied):
+    gateway, url = proxied
+    spawn = b'{"spawn": {"kind": "aircraft", "at": {"x_m": 5, "y_m": 5}}}'
+
+    def status(path, role, body=None):
+        token = {"Authorization": f"Bearer {gateway.token(role)}"} if role else {}
+        with fetch(url + path, {"Content-Type": "application/json", **token}, body) as answer:
+            return answer.status
+
+    for path in ["/v1/snapshot", "/v1/entities.geojson", "/v1/cot", "/metrics"]:
+        assert [status(path, role) for role in [None, "view"]] == [401, 200]
+    assert [status("/v1/command", role, spawn) for role in [None, "view"]] == [401, 403]
+    assert status("/v1/command", "command", spawn) == 200
+    assert len(gateway.json("/v1/snapshot?kind=aircraft")["entities"]) == 1
+
+
+def test_the_maps_link_works_behind_a_proxy_and_leaves_no_token_in_sight(proxied, page):
+    gateway, url = proxied
+    asked = []
+    page.on("request", lambda request: asked.append(request.url))
+    page.goto(url)
+    expect(page.locator(".notice")).to_contain_text("view token")
+    page.goto(f"{url}/#token={gateway.token('view')}")
+    expect(page.locator(".region.live")).to_have_count(4)
+    page.reload()
+    expect(page.locator(".region.live")).to_have_count(4)
+    assert not any(gateway.token("view") in address for address in [page.url, *asked])
+
+
+def test_python_finds_the_token_of_the_role_that_it_asks_for(gateway):
+    spawn, local = Spawn("person", Metres(5, 5)), gateway.address.replace("127.0.0.1", "localhost")
+    with baton.connect(local, role="view") as viewer:
+        assert next(viewer.watch()).reset
+        with pytest.raises(baton.ForbiddenError, match="needs the command token"):
+            viewer.send(spawn)
+    regions = gateway.json("/v1/world")["regions"]
+    close = Close(next(it["region"] for it in regions if it["steward"] == "agency-0"), [])
+    with baton.connect(local) as commander:
+        refused, spawned = commander.try_all([close, spawn])
+        assert isinstance(refused, baton.ForbiddenError) and "control token" in str(refused)
+        assert commander.find(spawned.id).kind == "person"
+    with baton.connect(local, role="control") as controller:
+        assert len(controller.send_all([close, spawn])) == 2
+
+
+def test_another_user_must_be_given_a_token(gateway, monkeypatch, tmp_path):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    with pytest.raises(baton.ForbiddenError, match="BATON_TOKEN"):
+        baton.connect(gateway.address)
+    monkeypatch.setenv("BATON_TOKEN", gateway.token("view"))
+    baton.connect(gateway.address).close()
+
+
+def test_python_sends_no_token_in_the_clear_beyond_loopback(gateway):
+    """0.0.0.0 reaches this gateway, which has no TLS, yet is not a loopback address."""
+    address = gateway.url.replace("127.0.0.1", "0.0.0.0")
+    with pytest.raises(baton.UnavailableError, match=r"(?i)ssl|handshake"):
+        baton.connect(address, token=gateway.token("view"), timeout_s=PATIENCE_S)
+
+
+def test_one_agencys_token_is_nothing_to_anothers_gateway(world, gateway):
+    theirs = world.gateway(agency="agency-1")
+    with pytest.raises(baton.ForbiddenError):
+        baton.connect(theirs.address, token=gateway.token("control"))
+
+
+def test_no_token_is_logged_and_the_link_to_them_ends_with_the_gateway(world):
+    gateway = world.gateway("--log", "debug")
+    link = Path(os.environ["XDG_STATE_HOME"], "baton", "gateways", gateway.address)
+    assert link.resolve() == (world.folder / "keys" / "agency-0.tokens").resolve()
+    gateway.spawn("fire", 5, 5)
+    gateway.child.send_signal(signal.SIGTERM)
+    assert gateway.child.wait(PATIENCE_S) == 0
+    said = gateway.child.stdout.read() + gateway.log.read_text()
+    assert "the live map" in said and not link.is_symlink()
+    assert not any(gateway.token(role) in said for role in ["view", "command", "control"])
+
+
+def test_a_terminal_is_shown_a_link_that_can_only_view(world, tmp_path):
+    ours, theirs = pty.openpty()
+    options = ["--world", world.folder, "--tokens", tmp_path, "--until-end-of-input"]
+    command = [BATON, "gateway", "--listen", f"127.0.0.1:{free_ports()}", *options]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=theirs), open(ours) as terminal:
+        os.close(theirs)
+        link = next(line for line in terminal if "the live map" in line)
+    assert re.search(r"/#token=(\S+)", link)[1] == (tmp_path / "view.token").read_text().strip()

@@ -1,0 +1,9 @@
+import { expect, test } from "vitest";
+import { splitFragment } from "./token";
+
+test("a link holds a token, a camera or both", () => {
+  expect(splitFragment("#token=a+b/c=")).toEqual({ token: "a+b/c=", camera: "" });
+  expect(splitFragment("#token=ab&15/-33.5/150")).toEqual({ token: "ab", camera: "15/-33.5/150" });
+  expect(splitFragment("#15/-33.5/150")).toBeNull();
+  expect(splitFragment("#token=")).toBeNull();
+});
