@@ -4,7 +4,7 @@ import type { Layer } from "@deck.gl/core";
 import { MapLibreOverlay } from "@deck.gl/maplibre";
 import { computed } from "@preact/signals";
 import type { FeatureCollection } from "geojson";
-import { MapLibreMap, NavigationControl, ScaleControl, setWorkerUrl } from "maplibre-gl";
+import { Hash, MapLibreMap, NavigationControl, ScaleControl, setWorkerUrl } from "maplibre-gl";
 import workerUrl from "maplibre-gl/dist/maplibre-gl-worker.mjs?worker&url";
 import { degreesOf, type Pair } from "../model/geometry";
 import type { Picture } from "../model/picture";
@@ -18,12 +18,12 @@ const REACH_PX = 28;
 
 export function openMap(container: HTMLElement, picture: Picture, backdrop: FeatureCollection) {
   setWorkerUrl(workerUrl);
+  // The camera is kept in the address, so that a wall can be set to one place.
+  const hasCamera = location.hash !== "";
   const map = new MapLibreMap({
     container,
     style: groundStyle(picture.world, backdrop),
-    // The camera is kept in the address, so that a wall can be set to one place.
-    hash: true,
-    ...(location.hash ? {} : { bounds: degreesOf(picture.world.bounds) }),
+    ...(hasCamera ? { hash: true } : { bounds: degreesOf(picture.world.bounds) }),
     fitBoundsOptions: { padding: 14 },
     attributionControl: false,
     renderWorldCopies: false,
@@ -31,6 +31,8 @@ export function openMap(container: HTMLElement, picture: Picture, backdrop: Feat
     maxPitch: 0,
     maxZoom: 20,
   });
+  // Only now, or the address would at first hold 0°, 0°, and a quick reload would go there.
+  if (!hasCamera) new Hash().addTo(map);
   // North stays up: the box that is fetched, and the labels, rely on it.
   map.touchZoomRotate.disableRotation();
   map.keyboard.disableRotation();
