@@ -9,6 +9,7 @@ tests:
       - { series: 'up{job="another", instance="b"}', values: 0x33 }
       - { series: 'baton_server_reading_age_seconds{instance="a"}', values: 0.9x33 }
       - { series: 'baton_server_region_lag_seconds{instance="a", region="0"}', values: 0 _ _ 20 3 0x28 }
+      - { series: 'baton_server_region_stall_seconds{instance="a", region="0"}', values: 0 _ _ 4 0x29 }
       - { series: 'baton_server_region_standing{instance="a", region="0", standing="voting"}', values: 1 _ _ 0 0 1x28 }
       - { series: 'baton_server_region_standing{instance="a", region="0", standing="rejoining"}', values: 0x33 }
       - { series: 'baton_server_region_leader_changes_total{instance="a", region="0"}', values: 50 _ _ 0 1x29 }
@@ -90,6 +91,34 @@ tests:
             exp_annotations:
               summary: 2 regions are late or out of reach, as seen from g
               runbook: late-ticks-and-held-borders
+
+  - name: a stall whose reason keeps changing is one alert, which ends with it
+    interval: 10s
+    input_series:
+      - { series: 'baton_server_region_stall_seconds{instance="a", region="0"}', values: 0 5 15 25 0 }
+      - { series: 'baton_server_region_stall_reason{instance="a", region="0", reason="missing_inputs"}', values: 0 1 1 0 0 }
+      - { series: 'baton_server_region_stall_reason{instance="a", region="0", reason="too_few_votes"}', values: 0 0 0 1 0 }
+      - { series: 'baton_server_region_stall_seconds{instance="a", region="1"}', values: 0 0 0 0 0 }
+      - { series: 'baton_server_region_stall_seconds{instance="b", region="2"}', values: 0 0 4 0 0 }
+      - { series: 'baton_server_region_stall_reason{instance="b", region="2", reason="no_quorum"}', values: 0 0 1 0 0 }
+    alert_rule_test:
+      - alertname: BatonStalled
+        eval_time: 20s
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations:
+              summary: 1 regions have committed nothing for over 10 s on a
+              reasons: "region 0: missing_inputs; its log says more"
+              runbook: a-stalled-region
+      - alertname: BatonStalled
+        eval_time: 30s
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations:
+              summary: 1 regions have committed nothing for over 10 s on a
+              reasons: "region 0: too_few_votes; its log says more"
+              runbook: a-stalled-region
+      - { alertname: BatonStalled, eval_time: 40s, exp_alerts: [] }
 
   - name: a liar is named once, however many hold the proof
     interval: 10s

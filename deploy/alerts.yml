@@ -27,6 +27,17 @@ groups:
           summary: "{{ $value }} regions are over 2 s behind on {{ $labels.instance }}"
           runbook: late-ticks-and-held-borders
 
+      # The reasons are not labels, since they change from round to round and the alert would flap.
+      - alert: BatonStalled
+        expr: count by (instance) (baton_server_region_stall_seconds > 10)
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} regions have committed nothing for over 10 s on {{ $labels.instance }}"
+          reasons: >-
+            {{ range printf "baton_server_region_stall_reason{instance='%s'} == 1" $labels.instance | query | sortByLabel "region" -}}
+            region {{ .Labels.region }}: {{ .Labels.reason }}; {{ end }}its log says more
+          runbook: a-stalled-region
+
       - alert: BatonNotVoting
         expr: count by (instance) (baton_server_region_standing{standing="voting"} == 0)
         for: 2m

@@ -50,5 +50,5 @@ pub use fetch::VerifiedCheckpoint;
 pub use mirror::{Frozen, Mirror};
 pub use session::{Options, Session};
 pub use snapshot::{Listed, Snapshot};
-pub use status::{Conviction, GroupReport, Progress, Report};
+pub use status::{Conviction, GroupReport, GroupStall, Progress, Report};
 pub use update::{Answer, Issued, News, Ticket, Update, VerifiedBlock};

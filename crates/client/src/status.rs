@@ -5,7 +5,7 @@ mod group;
 use std::collections::BTreeMap;
 
 use baton_protocol::*;
-pub use group::{GroupReport, Progress};
+pub use group::{GroupReport, GroupStall, Progress};
 
 use crate::{
     News, Ticket,
@@ -36,6 +36,13 @@ pub struct Conviction {
 impl Report {
     fn check(server: ServerId, mut status: ServerStatus, verifier: &mut Verifier) -> Self {
         status.replicas.retain(|r| verifier.world().seat_of(r.region, server).is_some());
+        for replica in &mut status.replicas {
+            // Or a liar could fill the reader's screen, or blame a server that does not exist.
+            let group = &verifier.world().region(replica.region).servers;
+            if let Some(Stall { servers, .. }) = &mut replica.stall {
+                *servers = group.iter().copied().filter(|it| servers.contains(it)).collect();
+            }
+        }
         status.evidence.truncate(EVIDENCE_MAX);
         let offered = status.evidence.len();
         let convict = |evidence: Evidence| {

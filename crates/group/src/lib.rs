@@ -2,7 +2,8 @@
 //!
 //! Read `replica` first, then `chain`. `agreement` settles one height, on Malachite's Tendermint;
 //! `supply` holds what waits to enter a block; `courier` carries the streams to the neighbours;
-//! `watch` judges the leader; `admission` and `catch_up` bring a replica back.
+//! `watch` judges the leader; `admission` and `catch_up` bring a replica back; `stall` says when
+//! and why it has stopped committing.
 
 mod admission;
 mod agreement;
@@ -15,6 +16,7 @@ mod member;
 mod message;
 mod peers;
 mod replica;
+mod stall;
 mod supply;
 mod timetable;
 mod turn;

@@ -118,6 +118,8 @@ pub struct ReplicaStatus {
     pub leader_changes: u64,
     pub entities: u64,
     pub borders: Vec<BorderStatus>,
+    /// Present while a tick has been due for some seconds and nothing has been committed.
+    pub stall: Option<Stall>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]

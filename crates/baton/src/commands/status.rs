@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fmt, process::ExitCode};
 
 use anyhow::Result;
-use baton_client::{GroupReport, Progress, Report};
+use baton_client::{GroupReport, GroupStall, Progress, Report};
 use baton_protocol::*;
 use baton_transport::now;
 use serde::Serialize;
@@ -22,7 +22,8 @@ Example:
 
 Evidence is verified. The rest is the servers' word: each figure is the (f+1)th highest in its
 group, and a leader is one that f+1 name, so that f liars cannot make any of it up.
-Exits with 1 if some region has no quorum of voting replicas.")]
+Exits with 1 if some region has no quorum of voting replicas, or is stalled: all but at most f of
+the replicas that answer have committed nothing for 3 s. Each replica's reason is then shown.")]
 pub struct Status {
     #[command(flatten)]
     output: Output,
@@ -45,10 +46,18 @@ struct Survey {
 struct RegionRow {
     region: RegionId,
     quorum: bool,
+    stall: Option<StallView>,
     /// Absent unless f+1 replicas answered.
     #[serde(flatten)]
     progress: Option<ProgressView>,
     replicas: Vec<ReplicaRow>,
+}
+
+#[derive(Serialize)]
+struct StallView {
+    seconds: u32,
+    /// Null unless f+1 replicas give the same one.
+    reason: Option<StallReason>,
 }
 
 #[derive(Serialize)]
@@ -68,6 +77,8 @@ struct ReplicaRow {
     /// Both are null if it did not answer.
     standing: Option<Standing>,
     tick: Option<Tick>,
+    /// Null unless it says that it is stalled, which it may be while its group goes on.
+    stall: Option<Stall>,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -107,7 +118,7 @@ impl Survey {
         }
         let groups = GroupReport::all(world, reports);
         let regions = Vec::from_iter(groups.iter().map(|it| RegionRow::new(world, tick_due, it)));
-        let ok = regions.iter().all(|row| row.quorum);
+        let ok = regions.iter().all(|row| row.quorum && row.stall.is_none());
         Self { world: world.id(), tick_due, ok, regions, unreachable, evidence }
     }
 }
@@ -118,13 +129,26 @@ impl RegionRow {
             server: ServerView::new(world, *server),
             standing: group.replicas.get(server).map(|said| said.standing),
             tick: group.replicas.get(server).map(|said| said.tick),
+            stall: group.replicas.get(server).and_then(|said| said.stall.clone()),
         };
         Self {
             region: group.region,
             quorum: group.voting() >= world.quorum(),
+            stall: group
+                .stall(world)
+                .map(|GroupStall { seconds, reason }| StallView { seconds, reason }),
             progress: group.progress(world).map(|it| ProgressView::new(world, tick_due, it)),
             replicas: world.region(group.region).servers.iter().map(replica).collect(),
         }
+    }
+
+    /// If the group is stalled, writes a heading and what each replica gives as its reason.
+    fn explain_stall(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some(StallView { seconds, .. }) = self.stall else { return Ok(()) };
+        writeln!(f, "\nSTALLED: region {} has committed nothing for {seconds} s", self.region)?;
+        self.replicas.iter().try_for_each(|ReplicaRow { server, stall, .. }| {
+            stall.iter().try_for_each(|stall| writeln!(f, "  {server} says: {stall}"))
+        })
     }
 }
 
@@ -148,6 +172,7 @@ impl fmt::Display for Survey {
         writeln!(f, "world {:.12}; tick {} is due\n", self.world, self.tick_due)?;
         writeln!(f, "region\ttick\tlag\tentities\tleader\tchanges\tvoting\tnotes")?;
         self.regions.iter().try_for_each(|row| writeln!(f, "{row}"))?;
+        self.regions.iter().try_for_each(|row| row.explain_stall(f))?;
         if !self.unreachable.is_empty() {
             writeln!(f, "\nunreachable: {}", listed(&self.unreachable))?;
         }
@@ -171,13 +196,19 @@ impl fmt::Display for RegionRow {
             return write!(f, "{region}\t\t\t\t\t\t{voting}/{}\t{note}", replicas.len());
         };
         let mut notes = Vec::from_iter((!self.quorum).then(|| "NO QUORUM".to_owned()));
+        notes.extend(self.stall.as_ref().map(|stall| match stall.reason {
+            Some(reason) => format!("STALLED ({})", word(reason).replace('_', " ")),
+            None => "STALLED".to_owned(),
+        }));
         for BorderStatus { neighbour, held, frozen, .. } in &progress.held_borders {
             let border = if *frozen { "frozen border" } else { "border" };
             notes.push(format!("{held} held at the {border} with {neighbour}"));
         }
-        for ReplicaRow { server, standing, .. } in replicas {
+        for ReplicaRow { server, standing, stall, .. } in replicas {
             let unwell = standing.filter(|standing| *standing != Standing::Voting);
             notes.extend(unwell.map(|s| format!("{server} is {}", word(s).replace('_', " "))));
+            let alone = stall.as_ref().filter(|_| self.stall.is_none());
+            notes.extend(alone.map(|stall| format!("{server} says that it is stalled: {stall}")));
         }
         let ProgressView { tick, lag_ticks, leader, leader_changes, entities, .. } = progress;
         write!(

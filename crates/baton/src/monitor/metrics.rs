@@ -30,6 +30,7 @@ pub fn page(world: &Arc<World>, me: ServerId, reading: Option<&Reading>, healthy
         let age = now().steady - reading.taken.steady;
         metrics.single("reading_age_seconds", "How old these figures are", age.as_secs_f64());
         metrics.regions(reading);
+        metrics.stalls(&reading.status);
         metrics.borders(&reading.status);
         metrics.incidents(reading);
     }
@@ -58,6 +59,21 @@ impl Metrics<'_> {
             for standing in [Standing::CatchingUp, Standing::Rejoining, Standing::Voting] {
                 let sample = standings.with_label_values(&[&region[0], &word(standing)]);
                 sample.set((replica.standing == standing).into());
+            }
+        }
+    }
+
+    fn stalls(&self, status: &ServerStatus) {
+        let help = "For how long it has committed nothing, or 0 if it is not stalled";
+        let seconds = self.gauge("region_stall_seconds", help, &["region"]);
+        let reasons =
+            self.gauge("region_stall_reason", "1 for why it is stalled", &["region", "reason"]);
+        for ReplicaStatus { region, stall, .. } in &status.replicas {
+            let (region, stall) = (region.to_string(), stall.as_ref());
+            seconds.with_label_values(&[&region]).set(stall.map_or(0, |it| it.seconds).into());
+            for reason in StallReason::ALL {
+                let sample = reasons.with_label_values(&[&region, &word(reason)]);
+                sample.set(stall.is_some_and(|it| it.reason == reason).into());
             }
         }
     }

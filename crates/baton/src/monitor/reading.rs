@@ -36,6 +36,9 @@ impl Reading {
             if replica.standing != Standing::Voting {
                 return Some(format!("region {region}: {}", word(replica.standing)));
             }
+            if let Some(stall) = &replica.stall {
+                return Some(format!("region {region}: stalled for {} s: {stall}", stall.seconds));
+            }
             (lag > LAG_MAX).then(|| format!("region {region}: {} s behind", lag.as_secs()))
         };
         self.status.replicas.iter().filter_map(trouble).collect()

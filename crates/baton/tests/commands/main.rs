@@ -9,4 +9,5 @@ mod operating;
 mod recordings;
 mod servers;
 mod shell;
+mod stalls;
 mod world;

@@ -1,8 +1,9 @@
 //! Typing commands in a folder.
 
 use std::{
+    fmt::Display,
     fs,
-    io::{BufRead, BufReader, Lines},
+    io::{BufRead, BufReader, Lines, Write},
     path::PathBuf,
     process::{Child, ChildStdout, Command, ExitStatus, Stdio},
     thread,
@@ -98,6 +99,11 @@ impl Shell {
         Background::new(self.command(line).stderr(log))
     }
 
+    /// Starts it with no log, and a standard input that [`Background::tell`] writes to.
+    pub fn start_with_input(&self, line: &str) -> Background {
+        Background::new(self.command(line).stdin(Stdio::piped()).stderr(Stdio::null()))
+    }
+
     /// Starts `baton up`, and returns it with its servers' process ids.
     pub fn up(&self, world: &str) -> (Background, Vec<u32>) {
         let mut up = self.start(&format!("up {world}"));
@@ -134,6 +140,10 @@ impl Background {
     #[track_caller]
     pub fn line(&mut self) -> String {
         self.lines.next().expect("the command has ended").unwrap()
+    }
+
+    pub fn tell(&mut self, line: impl Display) {
+        writeln!(self.child.stdin.as_mut().unwrap(), "{line}").unwrap();
     }
 
     pub fn end(self, signal_name: &str) -> ExitStatus {

@@ -26,6 +26,15 @@ pub struct Progress {
     pub held_borders: Vec<BorderStatus>,
 }
 
+/// A whole group has stopped committing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GroupStall {
+    /// At least one honest replica has been stalled for this long.
+    pub seconds: u32,
+    /// The one that most replicas give, if more than f do.
+    pub reason: Option<StallReason>,
+}
+
 impl<'a> GroupReport<'a> {
     /// Sorts servers' reports into one for each region of the world, in order.
     pub fn all(world: &World, reports: &'a [(ServerId, Option<Report>)]) -> Vec<Self> {
@@ -55,6 +64,19 @@ impl<'a> GroupReport<'a> {
         })
     }
 
+    /// A group is stalled when more than f replicas say that they are, and at most f say that they
+    /// are not.
+    ///
+    /// In a real stall only liars deny it, and they are at most f. A group that is committing has
+    /// f+1 honest replicas that say so. Counting only those that report a stall would not do: f
+    /// liars and one honest replica that is cut off make f+1.
+    pub fn stall(&self, world: &World) -> Option<GroupStall> {
+        let seconds = self.vouched(world, |it| it.stall.as_ref().map(|stall| stall.seconds))??;
+        let reasons = || self.replicas.values().filter_map(|it| Some(it.stall.as_ref()?.reason));
+        let is_denied = self.replicas.len() - reasons().count() > world.f();
+        (!is_denied).then(|| GroupStall { seconds, reason: commonest(world, reasons().collect()) })
+    }
+
     fn vouched<T: Ord>(&self, world: &World, figure: impl Fn(&ReplicaStatus) -> T) -> Option<T> {
         let mut figures = Vec::from_iter(self.replicas.values().map(|it| Reverse(figure(it))));
         figures.sort();
@@ -62,10 +84,8 @@ impl<'a> GroupReport<'a> {
     }
 
     fn leader(&self, world: &World) -> Option<ServerId> {
-        let named = || self.replicas.values().map(|replica| replica.leader);
-        let backers = |seat: &Seat| named().filter(|other| other == seat).count();
-        let seat = named().max_by_key(backers).filter(|seat| backers(seat) > world.f())?;
-        world.server_at(self.region, seat)
+        let named = self.replicas.values().map(|replica| replica.leader);
+        world.server_at(self.region, commonest(world, named.collect())?)
     }
 
     fn border(&self, world: &World, neighbour: RegionId) -> Option<BorderStatus> {
@@ -82,4 +102,10 @@ impl<'a> GroupReport<'a> {
             frozen: vouched(|it| it.frozen.into())? > 0,
         })
     }
+}
+
+/// The answer that most replicas give, if more than f do, so that an honest one is among them.
+fn commonest<T: Copy + PartialEq>(world: &World, answers: Vec<T>) -> Option<T> {
+    let backers = |answer: &T| answers.iter().filter(|other| *other == answer).count();
+    answers.iter().copied().max_by_key(backers).filter(|answer| backers(answer) > world.f())
 }

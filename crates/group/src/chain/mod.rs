@@ -4,6 +4,7 @@
 
 mod claims;
 mod commit;
+mod diagnosis;
 mod voting;
 
 use std::{sync::Arc, time::Duration};

@@ -10,12 +10,16 @@ use baton_protocol::*;
 use baton_region::{RestoreError, Tip};
 use state::State;
 
-use crate::{admission::Admission, catch_up::CatchUp, forks::Forks, peers::Pace, turn::Turn, *};
+use crate::{
+    admission::Admission, catch_up::CatchUp, forks::Forks, peers::Pace, stall::Watchdog,
+    turn::Turn, *,
+};
 
 pub struct Replica {
     me: Member,
     pace: Pace,
     state: State,
+    watchdog: Watchdog,
 }
 
 impl Replica {
@@ -29,7 +33,7 @@ impl Replica {
             catch_up: CatchUp::default(),
             forks: Forks::default(),
         };
-        Self { pace: Peers::default().pace(&me, now), me, state }
+        Self { pace: Peers::default().pace(&me, now), me, state, watchdog: Watchdog::default() }
     }
 
     /// Loads a checkpoint from our own disk, and replays the blocks that the log has after it.
@@ -102,6 +106,8 @@ impl Replica {
     pub fn advance(&mut self, context: Context) -> Moment {
         let turn = &mut Turn::new(&self.me, self.pace, context);
         self.state.advance(turn);
+        let tick = self.tip().map_or(Tick(0), |tip| tip.tick);
+        self.watchdog.advance(turn, tick, |turn| self.state.diagnose(turn));
         turn.alarm
     }
 
@@ -148,6 +154,7 @@ impl Replica {
             leader_changes: chain.map_or(0, |chain| chain.leader_changes),
             entities: chain.map_or(0, |chain| chain.region.entity_count()),
             borders: chain.map_or(Vec::new(), |chain| chain.region.border_statuses()),
+            stall: self.watchdog.stall().cloned(),
         }
     }
 }

@@ -5,7 +5,15 @@ use std::sync::Arc;
 use baton_protocol::*;
 use baton_region::{Region, RestoreError};
 
-use crate::{admission::Admission, catch_up::CatchUp, chain::Chain, forks::Forks, turn::Turn, *};
+use crate::{
+    admission::Admission,
+    catch_up::CatchUp,
+    chain::Chain,
+    forks::Forks,
+    stall::{self, Diagnosis},
+    turn::Turn,
+    *,
+};
 
 /// All that a turn can change. It is apart from the rest of the replica, which the turn borrows.
 pub(super) struct State {
@@ -61,6 +69,14 @@ impl State {
                 && next > self.catch_up.proven_height();
             chain.advance(turn, may_vote.then_some(&mut self.pledges));
         }
+    }
+
+    pub fn diagnose(&self, turn: &Turn) -> Diagnosis {
+        let (chain, proven) = (self.chain.as_ref(), self.catch_up.proven_height());
+        let (reason, servers) = stall::outside_cause(turn, self.admission.standing())
+            .or_else(|| Some(chain?.diagnose(turn, proven)))
+            .unwrap_or((StallReason::CatchingUp, Vec::new()));
+        (reason, chain.map_or(Round(0), Chain::round), servers)
     }
 
     pub fn commit(&mut self, turn: &mut Turn, decided: Decided) -> bool {

@@ -71,3 +71,68 @@ fn what_one_server_alone_says_is_not_shown() {
     let disputed = row([alone(), None, None, Some(usurper)]);
     assert!(disputed.starts_with("0\t100\t") && !disputed.contains("agency"), "{disputed}");
 }
+
+fn stalled(seconds: u32, reason: StallReason) -> Option<Report> {
+    let mut report = report(Standing::Voting, 60, 0);
+    let servers = vec![ServerId(1)];
+    report.replicas[0].stall = Some(Stall { seconds, reason, round: Round(7), servers });
+    Some(report)
+}
+
+fn committing() -> Option<Report> {
+    Some(report(Standing::Voting, 100, 0))
+}
+
+/// A world of one region, in which the last f seats say `lie`, turned round by `turn` seats.
+fn survey(f: u8, honest: &[Option<Report>], lie: &Option<Report>, turn: usize) -> Survey {
+    let world = Fixture::grid(1, 1, f).world;
+    let mut reports = [honest, &vec![lie.clone(); f.into()]].concat();
+    reports.rotate_right(turn);
+    Survey::new(&world, Tick(100), &Vec::from_iter(world.server_ids().zip(reports)))
+}
+
+fn lies() -> [Option<Report>; 4] {
+    [committing(), stalled(0, StallReason::Diverged), stalled(9_999, StallReason::Diverged), None]
+}
+
+#[test]
+fn liars_cannot_hide_a_stall_or_change_its_reason_even_while_honest_servers_are_down() {
+    for (f, down) in [(1, 0), (1, 1), (2, 0), (2, 2), (3, 0), (3, 3)] {
+        let mut honest = vec![stalled(12, StallReason::MissingInputs); 2 * usize::from(f) + 1];
+        honest[..down].fill(None);
+        for (lie, turn) in lies().iter().flat_map(|lie| (0..4).map(move |turn| (lie, turn))) {
+            let survey = survey(f, &honest, lie, turn);
+            let text = survey.to_string();
+            assert!(!survey.ok, "{text}");
+            for expected in [
+                "STALLED (missing inputs)",
+                "STALLED: region 0 has committed nothing for 12 s",
+                "says: it lacks inputs of the proposal from server 1 in round 7",
+            ] {
+                assert!(text.contains(expected), "{expected} in {text}");
+            }
+        }
+    }
+}
+
+#[test]
+fn liars_cannot_fake_a_stall_even_while_honest_servers_are_cut_off() {
+    for (f, cut_off) in [(1, 0), (1, 1), (2, 0), (2, 2), (3, 0), (3, 3)] {
+        let mut honest = vec![committing(); 2 * usize::from(f) + 1];
+        honest[..cut_off].fill(stalled(12, StallReason::NoQuorum));
+        for (lie, turn) in lies().iter().flat_map(|lie| (0..4).map(move |turn| (lie, turn))) {
+            let survey = survey(f, &honest, lie, turn);
+            let text = survey.to_string();
+            assert!(survey.ok && !text.contains("STALLED"), "{text}");
+            assert_eq!(text.matches("that it is stalled: no quorum").count(), cut_off, "{text}");
+        }
+    }
+}
+
+#[test]
+fn a_reason_that_only_liars_might_give_is_not_the_regions() {
+    let reasons = [StallReason::NoProposal, StallReason::TooFewVotes, StallReason::MissingInputs];
+    let honest = reasons.map(|reason| stalled(5, reason));
+    let survey = survey(1, &honest, &stalled(5, StallReason::Diverged), 0);
+    assert!(!survey.ok && survey.regions[0].to_string().ends_with("\tSTALLED"), "{survey}");
+}

@@ -1,0 +1,89 @@
+//! Notices that a replica has stopped committing, and says so in the log and in its status.
+//! `chain/diagnosis.rs` works out why. Nothing here affects how the replica votes.
+
+use std::time::Duration;
+
+use baton_protocol::*;
+
+use crate::turn::Turn;
+
+/// Far more than a change of leader costs, so that ordinary fail-over is never called a stall.
+const STALLED_AFTER: Duration = Duration::from_secs(3);
+const DIAGNOSE_EVERY: Duration = Duration::from_millis(500);
+const WARN_EVERY: Duration = Duration::from_secs(30);
+
+/// Why a replica is not committing: the reason, its round, and the servers that the reason names.
+pub(crate) type Diagnosis = (StallReason, Round, Vec<ServerId>);
+
+#[derive(Default)]
+pub(crate) struct Watchdog {
+    /// The replica's newest committed tick, and when it was first seen to have it.
+    progress: Option<(Tick, Moment)>,
+    stalled: Option<Stalled>,
+}
+
+struct Stalled {
+    stall: Stall,
+    since: Moment,
+    next_diagnosis: Moment,
+    next_warning: Moment,
+}
+
+impl Watchdog {
+    pub fn stall(&self) -> Option<&Stall> {
+        self.stalled.as_ref().map(|stalled| &stalled.stall)
+    }
+
+    /// `tick` is the replica's newest committed tick. A replica that is far behind the clock but
+    /// committing is late, not stalled, and so is one whose next tick is not yet due.
+    pub fn advance(
+        &mut self,
+        turn: &mut Turn,
+        tick: Tick,
+        diagnose: impl FnOnce(&Turn) -> Diagnosis,
+    ) {
+        let (region, now) = (turn.me.region, turn.now);
+        if self.progress.take_if(|(seen, _)| *seen != tick).is_some()
+            && let Some(Stalled { since, .. }) = self.stalled.take()
+        {
+            tracing::info!(%region, %tick, seconds = (now - since).as_secs(), "the stall has ended");
+        }
+        let (_, committed) = *self.progress.get_or_insert((tick, now));
+        let (since, next_diagnosis, mut next_warning) = match &self.stalled {
+            Some(stalled) => (stalled.since, stalled.next_diagnosis, stalled.next_warning),
+            None => {
+                let since = committed.max(turn.due(tick.next()));
+                (since, since + STALLED_AFTER, now)
+            }
+        };
+        if !turn.reached(next_diagnosis) {
+            return;
+        }
+        let (reason, round, servers) = diagnose(turn);
+        let seconds = (now - since).as_secs() as u32;
+        let stall = Stall { seconds, reason, round, servers };
+        if now >= next_warning {
+            tracing::warn!(%region, %tick, seconds, reason = %stall, "the replica is stalled");
+            next_warning = now + WARN_EVERY;
+        }
+        let next_diagnosis = now + DIAGNOSE_EVERY;
+        turn.reached(next_diagnosis);
+        self.stalled = Some(Stalled { stall, since, next_diagnosis, next_warning });
+    }
+}
+
+/// The causes that lie outside the present height's voting, if there is one. They come first,
+/// because each of them also shows up as a missing proposal or missing votes.
+pub(crate) fn outside_cause(
+    turn: &Turn,
+    standing: Standing,
+) -> Option<(StallReason, Vec<ServerId>)> {
+    let unheard = turn.me.mates.iter().copied().filter(|mate| !turn.is_reachable(*mate));
+    let unheard = Vec::from_iter(unheard);
+    match standing {
+        _ if unheard.len() > turn.me.world.f() => Some((StallReason::NoQuorum, unheard)),
+        Standing::CatchingUp => Some((StallReason::CatchingUp, Vec::new())),
+        Standing::Rejoining => Some((StallReason::Rejoining, Vec::new())),
+        Standing::Voting => None,
+    }
+}

@@ -1,0 +1,76 @@
+//! A replica's account of why it is committing nothing. It is that replica's word, with no proof.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+
+use crate::{Round, ServerId};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Stall {
+    /// For how long a tick has been due with no block committed.
+    pub seconds: u32,
+    pub reason: StallReason,
+    /// The round that the replica is in.
+    pub round: Round,
+    /// The servers that the reason names, if any. All have seats in the group.
+    pub servers: Vec<ServerId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StallReason {
+    /// It does not hear from the servers named, and the rest are too few.
+    NoQuorum,
+    CatchingUp,
+    Rejoining,
+    /// The round's proposer, who is named, has sent no proposal.
+    NoProposal,
+    /// It lacks the block that the named server proposed, or inputs of that block.
+    MissingInputs,
+    /// It has executed the named server's block, and found it false.
+    InvalidProposal,
+    /// The servers named have not voted, or not for the proposal.
+    TooFewVotes,
+    /// A quorum has certified a block that does not follow from this replica's state.
+    Diverged,
+}
+
+impl StallReason {
+    pub const ALL: [Self; 8] = [
+        Self::NoQuorum,
+        Self::CatchingUp,
+        Self::Rejoining,
+        Self::NoProposal,
+        Self::MissingInputs,
+        Self::InvalidProposal,
+        Self::TooFewVotes,
+        Self::Diverged,
+    ];
+}
+
+/// The reason, in words.
+impl fmt::Display for Stall {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (round, plural) = (self.round, if self.servers.len() == 1 { "" } else { "s" });
+        let numbers = Vec::from_iter(self.servers.iter().map(ServerId::to_string)).join(", ");
+        let servers = format!("server{plural} {numbers}");
+        match self.reason {
+            StallReason::NoQuorum => write!(f, "no quorum: nothing is heard from {servers}"),
+            StallReason::CatchingUp => write!(f, "it has not caught up with its group"),
+            StallReason::Rejoining => write!(f, "it waits for its group to let it rejoin"),
+            StallReason::NoProposal => write!(f, "round {round} has no proposal from {servers}"),
+            StallReason::MissingInputs => {
+                write!(f, "it lacks inputs of the proposal from {servers} in round {round}")
+            }
+            StallReason::InvalidProposal => {
+                write!(f, "the proposal from {servers} in round {round} is invalid")
+            }
+            StallReason::TooFewVotes => {
+                write!(f, "round {round} has too few votes: it lacks those of {servers}")
+            }
+            StallReason::Diverged => write!(f, "a certified block does not follow from its state"),
+        }
+    }
+}
