@@ -135,6 +135,8 @@ fn checkpoint_faults(
         .flat_map(|(.., release)| release.residents())
         .map(|resident| resident.entity.id)
         .collect();
+    let neighbours = world.neighbours(checkpoint.region);
+    let has_stranger = checkpoint.borders.iter().any(|it| !neighbours.contains(&it.neighbour));
     let rest = Checkpoint { residents: Vec::new(), ..checkpoint };
     let served = Replay::new(world.clone(), rest).summary();
     let frozen = served.frozen.fault(truth.frozen, frozen_ids.into_iter());
@@ -143,6 +145,7 @@ fn checkpoint_faults(
     [
         live,
         frozen.map(|(entity, fault)| (entity, format!("{fault}, among its frozen copies"))),
+        wrong(has_stranger, "neighbours"),
         wrong(served.closed != truth.closed, "closure"),
         wrong(served.next_serial != truth.next_serial, "next id"),
         wrong(served.borders != truth.borders, "place in a border's stream"),

@@ -122,6 +122,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn forgeries_and_a_few_good_signatures_earn_no_table() {
+        let (key, tables) = (SecretKey::from_seed([7; 32]), AtomicUsize::new(0));
+        let (checking, signature) = (CheckingKey::new(key.public()).unwrap(), key.sign(b"block"));
+        for _ in 0..TABLED_AFTER {
+            assert!(checking.accepts(b"block", &signature, &tables));
+            assert!(!checking.accepts(b"other", &signature, &tables));
+        }
+        assert_eq!(tables.into_inner(), 0);
+    }
+
+    #[test]
     fn a_busy_key_gets_a_table_while_there_is_room_and_answers_the_same() {
         let (key, tables) = (SecretKey::from_seed([7; 32]), AtomicUsize::new(TABLED_KEYS_MAX - 1));
         for has_room in [true, false] {

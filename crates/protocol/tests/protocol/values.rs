@@ -18,6 +18,7 @@ fn bytes_decode_only_as_exactly_one_whole_value() {
 #[test]
 fn attributes_decode_up_to_a_mebibyte() {
     let decoded = |length| decode::<Attributes>(&encode(&vec![7u8; length]));
+    assert_eq!(*decoded(3).unwrap(), *Attributes::from(&[7; 3][..]));
     assert_eq!(*decoded(1 << 20).unwrap(), vec![7; 1 << 20]);
     assert!(decoded((1 << 20) + 1).unwrap_err().to_string().contains("over 1 MiB"));
 }

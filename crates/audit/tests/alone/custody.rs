@@ -1,0 +1,114 @@
+//! A chain of custody and a timeline rest only on what is certified.
+
+use baton_audit::*;
+use baton_protocol::*;
+use tempfile::TempDir;
+
+use crate::{effects::spawning, story::*};
+
+fn record(story: &Story, entries: &[Entry]) -> TempDir {
+    let dir = TempDir::new().unwrap();
+    let mut recorder =
+        Recorder::create(&story.fixture.world, dir.path(), Coverage::Passive).unwrap();
+    entries.iter().for_each(|entry| recorder.append(entry).unwrap());
+    recorder.finish().unwrap();
+    dir
+}
+
+/// Each owner with its first tick, or what is wrong.
+fn owners(story: &Story, entries: &[Entry], id: EntityId) -> Result<Vec<(RegionId, u32)>, String> {
+    let found = custody(story.fixture.world.clone(), record(story, entries).path(), id);
+    let tenures = found.map_err(|error| format!("{error:?}"))?.tenures;
+    Ok(tenures.iter().map(|tenure| (tenure.owner, tenure.since.0)).collect())
+}
+
+fn with_bad_signature(story: &Story, region: RegionId, tick: u32) -> Vec<Entry> {
+    let (genuine, mut entries) = (story.block(region, tick), story.entries());
+    let place = entries.iter().position(|entry| *entry == Entry::Block(genuine.clone())).unwrap();
+    entries[place] = Entry::Block(changed(&genuine, |block| spoil_signature(&mut block.commit)));
+    entries
+}
+
+#[test]
+fn each_link_of_a_custody_needs_its_certificate() {
+    let born = Entity { id: EntityId(2), born: Tick(4), ..standing(Kind::Fire, 9, 9) };
+    let retire = Order::Entity(SECOND, Action::Retire);
+    let story = spawning(&handoff(), WEST, &born, born.clone());
+    let story = story.obeying(command_id(1), retire, (EAST, 20), [Event::Retired(SECOND)]);
+    assert_eq!(owners(&story, &story.entries(), SECOND), Ok(vec![(WEST, 0), (EAST, 7)]));
+    assert_eq!(owners(&story, &story.entries(), born.id), Ok(vec![(WEST, 4)]));
+    for (id, region, tick) in
+        [(born.id, WEST, 4), (SECOND, WEST, 5), (SECOND, EAST, 7), (SECOND, EAST, 20)]
+    {
+        let due = format!("Uncertified({region:?}, BadSignature)");
+        assert_eq!(owners(&story, &with_bad_signature(&story, region, tick), id), Err(due));
+    }
+}
+
+#[test]
+fn a_custody_starts_only_from_a_state_that_is_vouched_for() {
+    let story = Story::new([standing(Kind::Fire, 9, 9)]);
+    let from = |start: Entry| owners(&story, &story.entries_from(WEST, 10, start), FIRST);
+    let (state, uncertified) =
+        (story.state(WEST, 10), |why| Err(format!("Uncertified(RegionId(0), {why})")));
+    assert_eq!(from(story.served(&state)), Ok(vec![(WEST, 10)]));
+    let Entry::Checkpoint { proof, bytes } = story.served(&state) else { unreachable!() };
+    let forged = changed(&proof, spoil_signature);
+    assert_eq!(
+        from(Entry::Checkpoint { proof: forged, bytes: bytes.clone() }),
+        uncertified("BadSignature")
+    );
+    let altered = encode(&changed(&state, |it| it.residents[0].entity.speed += 1)).into();
+    assert_eq!(from(Entry::Checkpoint { proof, bytes: altered }), uncertified("WrongContent"));
+    assert_eq!(
+        from(Entry::Genesis { region: WEST, bytes: bytes.clone() }),
+        uncertified("WrongContent")
+    );
+    let stray = story.and([Entry::Genesis { region: RegionId(3), bytes }]);
+    assert_eq!(owners(&stray, &stray.entries(), FIRST), Ok(vec![(WEST, 0)]));
+}
+
+#[test]
+fn an_owner_has_its_title_from_the_last_owners_own_release() {
+    let motion = truck().motion;
+    let out = |to, number, id| Event::Released { to, number, id, reached: Tick(5), motion };
+    let came = |from, hops| Event::Arrived {
+        from,
+        number: 0,
+        entity: Entity { hops, ..truck() }.into(),
+        riders: vec![],
+    };
+    let broken = || Err("Broken(RegionId(1), Tick(7))".to_owned());
+    for (source, tick, release, hops, due) in [
+        (WEST, 6, out(EAST, 0, FIRST), 1, Ok(vec![(WEST, 0), (EAST, 7)])),
+        (WEST, 7, out(EAST, 0, FIRST), 1, broken()),
+        (WEST, 6, out(FAR, 0, FIRST), 1, broken()),
+        (WEST, 6, out(EAST, 1, FIRST), 1, broken()),
+        (WEST, 6, out(EAST, 0, SECOND), 1, broken()),
+        (WEST, 6, out(EAST, 0, FIRST), 2, broken()),
+        (FAR, 6, out(EAST, 0, FIRST), 1, broken()),
+    ] {
+        let story =
+            Story::new([truck()]).at(source, tick, [release]).at(EAST, 7, [came(source, hops)]);
+        assert_eq!(owners(&story, &story.entries(), FIRST), due);
+    }
+    let story =
+        Story::new([truck()]).at(FAR, 6, [out(EAST, 0, FIRST)]).at(EAST, 7, [came(WEST, 1)]);
+    assert_eq!(owners(&story, &story.entries(), FIRST), broken());
+    let story = Story::new([truck()]).at(EAST, 7, [Event::Spawned(hopped(&truck()).into())]);
+    assert_eq!(owners(&story, &story.entries(), FIRST), broken());
+}
+
+#[test]
+fn a_timeline_runs_from_its_first_checkpoint_to_its_last_certified_block() {
+    let story = Story::new([eastbound(1_000)]);
+    let open = |entries: &[Entry]| {
+        Timeline::open(story.fixture.world.clone(), record(&story, entries).path()).unwrap()
+    };
+    let mut timeline = open(&with_bad_signature(&story, EAST, 21));
+    assert_eq!((timeline.first_tick().unwrap(), timeline.is_cut_short()), (Tick(0), false));
+    assert!(timeline.at(Tick(20)).unwrap().map(|owned| owned.position.x).eq([3_000]));
+    assert!(matches!(timeline.at(Tick(21)), Err(TimelineError::TooLate(Tick(21)))));
+    let mut timeline = open(&story.entries_from(WEST, 10, story.served(&story.state(WEST, 10))));
+    assert_eq!(timeline.first_tick().unwrap(), Tick(10));
+}

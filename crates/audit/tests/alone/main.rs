@@ -1,0 +1,13 @@
+//! Each check of the audit, alone. Each history here is short, written by hand, and valid except
+//! for one thing, and the audit must report that thing and nothing else. So no check can hide behind
+//! another, as it can in a doctored run.
+
+mod borders;
+mod chains;
+mod commands;
+mod custody;
+mod effects;
+mod handoffs;
+mod motion;
+mod reads;
+mod story;
