@@ -141,6 +141,17 @@ mod tests {
     }
 
     #[test]
+    fn a_frame_over_the_limit_is_refused_on_its_length_alone() {
+        let claiming = |length: u32| {
+            Inbox::default().take_in(&length.to_le_bytes(), 300, |_| panic!("not whole"))
+        };
+        assert_eq!(claiming(300), Ok(()));
+        for length in [301, u32::MAX - 1] {
+            assert_eq!(claiming(length), Err(Oversize { length: length as usize, limit: 300 }));
+        }
+    }
+
+    #[test]
     fn a_claimed_length_takes_no_memory() {
         let mut inbox = Inbox::default();
         inbox.take_in(&[0, 0, 0, 1, 7, 7], 1 << 24, |_| panic!("not whole")).unwrap();

@@ -181,3 +181,6 @@ impl ClientCertVerifier for Members {
         self.holder_of(key).map(|_| ClientCertVerified::assertion())
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -155,6 +155,41 @@ fn an_oversize_frame_closes_only_its_own_link() {
     assert!(!server.saw(&Down(honest_link)));
 }
 
+/// The frames are sent whole. After a length alone, silence would close the link in any case.
+#[test]
+fn each_kind_of_sender_has_its_own_limit_on_frames() {
+    let (stage, mut server) = Stage::listening(1);
+    server.endpoint.keep_connected(ServerId(0));
+    let (agency, peer) = (&stage.fixture.agency_keys[0], &stage.fixture.server_keys[0]);
+    for (key, limit) in [(agency, CLIENT_FRAME_BYTES_MAX), (peer, PEER_FRAME_BYTES_MAX)] {
+        let framed =
+            |length: usize| [&(length as u32).to_le_bytes()[..], &vec![7; length]].concat();
+        let frames = [limit, limit + 1, 1].map(framed).concat();
+        stage.by_hand(&mut server, key, key.public(), &frames);
+        assert_eq!(Vec::from_iter(server.frames().iter().map(|frame| frame.len())), [limit]);
+        server.events.clear();
+    }
+}
+
+#[test]
+fn a_server_gives_no_link_to_its_own_key() {
+    let (stage, mut server) = Stage::listening(1);
+    server.endpoint.keep_connected(ServerId(1));
+    let own = &stage.fixture.server_keys[1];
+    assert_eq!(stage.by_hand(&mut server, own, own.public(), b"\x02\0\0\0hi"), b"");
+    assert_eq!(server.events, []);
+}
+
+#[test]
+fn a_frame_that_its_receiver_would_refuse_is_dropped_and_the_link_goes_on() {
+    let (stage, mut server) = Stage::listening(1);
+    let (mut client, link) = stage.client_of(&mut server, 0);
+    client.endpoint.send(S1, &vec![7; CLIENT_FRAME_BYTES_MAX + 1]);
+    client.endpoint.send(S1, b"next");
+    until(&mut [&mut server, &mut client], |all| !all[0].events.is_empty());
+    assert_eq!(server.events, [Frame(link, b"next"[..].into())]);
+}
+
 #[test]
 fn garbage_and_idle_sockets_are_dropped_and_members_still_get_in() {
     let (stage, mut server) = Stage::listening(1);
