@@ -243,9 +243,9 @@ impl Connection {
         self.outbox.len() + self.unsent
     }
 
-    /// How much has come of the frame that is arriving.
+    /// The memory taken by the frame that is arriving.
     pub fn partial_bytes(&self) -> usize {
-        self.inbox.len()
+        self.inbox.capacity()
     }
 
     pub fn partial_age(&self) -> u32 {
@@ -295,7 +295,7 @@ impl Connection {
 
     pub fn sweep(&mut self) -> Result<(), Ending> {
         let heard = std::mem::take(&mut self.heard) || self.readable;
-        self.frame_sweeps += u32::from(self.inbox.len() > 0);
+        self.frame_sweeps += u32::from(self.inbox.capacity() > 0);
         self.silent_sweeps += 1;
         let (patience, ending) = match self.phase {
             Phase::Stranger { .. } => (bounds::HANDSHAKE_SWEEPS_MAX, Ending::SlowHandshake),

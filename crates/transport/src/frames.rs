@@ -25,8 +25,8 @@ pub struct Inbox {
 }
 
 impl Inbox {
-    pub fn len(&self) -> usize {
-        self.body.len()
+    pub fn capacity(&self) -> usize {
+        self.body.capacity()
     }
 
     pub fn take_in(
@@ -155,7 +155,7 @@ mod tests {
     fn a_claimed_length_takes_no_memory() {
         let mut inbox = Inbox::default();
         inbox.take_in(&[0, 0, 0, 1, 7, 7], 1 << 24, |_| panic!("not whole")).unwrap();
-        assert!(inbox.body.capacity() <= 8);
+        assert!(inbox.capacity() <= 8);
     }
 
     #[test]
