@@ -384,6 +384,14 @@
   already passed on. So while a region is stale, an entity is gone only if it was seen to retire or to leave (`d5c7837`). Each half came with a test that failed without it.
   The map and GeoJSON, which keep no table, can still leave such an entity out until no region is stale.
 
+## A watch of an area kept an old copy of a vehicle that had driven back in
+
+- **Found** by the independent check, under siege: 16 of 2,042 updates made while a region was stale.
+- **Cause.** A stale region still had the vehicle inside the area, while a current region had it, four handoffs later, just outside. Only the copy
+  inside was looked at, so it was shown. When the real one drove in, which makes no event, the vehicle was already in the table, and nothing was sent.
+- **Fix.** Before a stale or frozen copy is shown, the regions that the area's edge runs through are searched for a newer one.
+- **Test.** `an_old_copy_never_stands_for_one_that_has_walked_into_the_area`, which failed without it.
+
 ## An export put a crossing entity outside its owner
 
 - **Found** by the same two seeds, in 2.5% of the rows. Snapshots show it at the border, and the export showed it up to a tick's travel beyond.

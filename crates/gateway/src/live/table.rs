@@ -70,6 +70,7 @@ impl Table {
             let regions = touched_in.iter().copied().chain(shown.map(|shown| shown.region));
             let live = regions.filter_map(|region| picture.sheet(region)?.get(id));
             let newest = live.chain(frozen.get(&id).copied()).max_by_key(|seen| seen.entity.hops);
+            let newest = newest.map(|seen| self.newer_beyond_the_edge(picture, seen));
             let in_doubt = || shown.is_some() && !picture.has_seen_off(id);
             let newest = newest.or_else(|| in_doubt().then(|| picture.find(id))?);
             // A sheet that joins late does not show whom its region has passed on to a stale one.
@@ -88,5 +89,16 @@ impl Table {
             }
         }
         (put, gone)
+    }
+
+    /// A stale or frozen copy may have been overtaken by one that is now just outside the area. The
+    /// old copy must not be shown, or the new one would not be noticed when it walked in.
+    fn newer_beyond_the_edge<'a>(&self, picture: &'a Picture, seen: Seen<'a>) -> Seen<'a> {
+        if seen.tick == picture.tick() && seen.crossing_to.is_none() {
+            return seen;
+        }
+        let copies =
+            self.cut.iter().filter_map(|region| picture.sheet(*region)?.get(seen.entity.id));
+        copies.chain([seen]).max_by_key(|copy| copy.entity.hops).unwrap_or(seen)
     }
 }

@@ -194,17 +194,45 @@ fn nobody_is_gone_for_crossing_into_a_region_that_is_still_loading() {
     }
 }
 
-#[test]
-fn a_watch_of_an_area_is_exact_whenever_it_can_be_resumed() {
+/// Histories, each with an area: parts of all four regions, then of only the southern two.
+fn areas() -> impl Iterator<Item = (u64, Dice, History, Filter)> {
     let place = |x, y| Some(api::Place { x_m: Some(x), y_m: Some(y), lon: None, lat: None });
-    // Parts of all four regions, then of only the southern two.
-    for (seed, north) in (0..8).zip([150.0, 100.0].into_iter().cycle()) {
-        let dice = &mut Dice::seed_from_u64(seed);
-        let history = play(dice);
+    (0..8).zip([150.0, 100.0].into_iter().cycle()).map(move |(seed, north)| {
+        let mut dice = Dice::seed_from_u64(seed);
+        let history = play(&mut dice);
         let area =
             Some(api::Area { south_west: place(40.0, 40.0), north_east: place(160.0, north) });
         let given = api::Filter { area, ..api::Filter::default() };
         let filter = Filter::new(&history.fixture.world, Some(given)).unwrap();
+        (seed, dice, history, filter)
+    })
+}
+
+#[test]
+fn an_old_copy_never_stands_for_one_that_has_walked_into_the_area() {
+    for (seed, mut dice, history, filter) in areas() {
+        let mut checked = 0;
+        watch(&history, &filter, 0, &mut dice, |picture, table| {
+            let (truth, tick) = (&history.owners[picture.tick().0 as usize], picture.tick());
+            let sheets = filter.regions.iter().filter_map(|region| picture.sheet(*region));
+            let current = sheets.filter(|sheet| sheet.tick() == tick).flat_map(Sheet::live);
+            for Seen { entity, .. } in current.filter(|seen| filter.passes(seen)) {
+                assert_eq!(
+                    table.get(&entity.id),
+                    truth.get(&entity.id),
+                    "seed {seed}, tick {tick}"
+                );
+                checked += usize::from(!picture.stale(&filter.regions).is_empty());
+            }
+        });
+        assert!(checked > 50, "seed {seed} tried too little");
+    }
+}
+
+#[test]
+fn a_watch_of_an_area_is_exact_whenever_it_can_be_resumed() {
+    for (seed, mut dice, history, filter) in areas() {
+        let dice = &mut dice;
         let mut shown = 0;
         watch(&history, &filter, 0, dice, |picture, table| {
             if picture.stale(&filter.regions).is_empty() {
