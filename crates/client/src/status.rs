@@ -98,3 +98,21 @@ impl Surveys {
         self.0.iter().map(|survey| survey.deadline).fold(Moment::NEVER, Moment::min)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::testing::{Fixture, replica_status};
+
+    use super::*;
+
+    #[test]
+    fn a_stall_can_name_each_member_of_the_group_once_and_nobody_else() {
+        let servers = [3, 999, 1, 3].map(ServerId).to_vec();
+        let stall = Stall { seconds: 3, reason: StallReason::NoQuorum, round: Round(0), servers };
+        let replicas = vec![ReplicaStatus { stall: Some(stall), ..replica_status(1, 0) }];
+        let status = ServerStatus { server: ServerId(0), replicas, evidence: Vec::new() };
+        let verifier = &mut Verifier::new(Fixture::grid(2, 1, 1).world);
+        let stall = Report::check(ServerId(0), status, verifier).replicas.remove(0).stall;
+        assert_eq!(stall.unwrap().servers, [ServerId(1), ServerId(3)]);
+    }
+}
