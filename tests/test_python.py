@@ -103,6 +103,9 @@ def test_riders_cross_with_another_agencys_bus_and_alight(world, ours):
     riders = [receipt.id for receipt in ours.send_all([Spawn("person", stop)] * 5)]
     with baton.connect(world.gateway(agency="agency-1").address) as theirs:
         bus = theirs.spawn("vehicle", stop)
+        with pytest.raises(baton.BatonError, match="invited"):
+            ours.board(riders[0], bus)
+        theirs.invite(bus, "agency-0")
         boarded = ours.send_all(Board(rider, bus) for rider in riders)
         with ours.watch() as watch:
             until(watch, lambda update: update.tick >= max(each.tick for each in boarded))

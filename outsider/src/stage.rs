@@ -18,8 +18,8 @@ use anyhow::{Result, ensure};
 use baton_client::{Client, Options};
 use baton_protocol::{
     Agency, AgencyId, CHUNK_BYTES_MAX, Charter, Checkpoint, ClientId, Entity, EntityId, Kind,
-    Limits, Motion, Party, Plan, Point, Rect, RegionId, RegionPlan, Seat, SecretKey, Server,
-    ServerId, Status, Tick, WAYPOINTS_MAX, World,
+    Limits, Motion, Party, Plan, Point, Quotas, Rect, RegionId, RegionPlan, Seat, SecretKey,
+    Server, ServerId, Status, Tick, WAYPOINTS_MAX, World,
 };
 use baton_setup::{Ports, WorldFolder, new_key};
 use baton_transport::now;
@@ -183,7 +183,8 @@ fn limits() -> Limits {
 fn agency(id: AgencyId, key: &SecretKey) -> Agency {
     let tight = COMMANDERS.last() == Some(&id);
     let entities_max = if tight { WANDERERS_PER_AGENCY_AND_REGION + 15 } else { 100_000 };
-    Agency { name: format!("agency-{id}"), key: key.public(), entities_max, commands_max: 1_000 }
+    let quotas = Quotas { entities_max, commands_max: 1_000, ..Quotas::default_for(1) };
+    Agency { name: format!("agency-{id}"), key: key.public(), quotas }
 }
 
 fn bounds(region: RegionId) -> Rect {
@@ -215,6 +216,7 @@ fn crowd(region: RegionId, intruder: AgencyId, dice: &mut Dice) -> Vec<Entity> {
         id: EntityId(0),
         kind,
         agency,
+        invited: None,
         born: Tick(0),
         hops: 0,
         speed,

@@ -39,7 +39,7 @@ pub enum Grounds {
     /// The entity and its riders, as they arrived.
     Arrived(Vec<Entity>),
     /// The destination's state when it refused, with each agency's live entities.
-    Refused { id: EntityId, closed: Kinds, live: Vec<u32> },
+    Refused { id: EntityId, closed: Kinds, live: Vec<Holding> },
     /// It is from before the checkpoint at which the destination's replay began.
     Unknown,
 }
@@ -211,12 +211,12 @@ fn check_verdict(world: &World, release: &Frozen, judgement: &Judgement, log: &m
 }
 
 /// Never `Invalid`: what a sound region releases is in range, and is live nowhere else.
-pub fn verdict_due(world: &World, party: &[Entity], closed: Kinds, live: &[u32]) -> Verdict {
+pub fn verdict_due(world: &World, party: &[Entity], closed: Kinds, live: &[Holding]) -> Verdict {
     let over_quota = |entity: &Entity| {
         let agency = entity.agency.index();
-        let coming = party.iter().filter(|other| other.agency == entity.agency).count();
-        let quota = world.agencies.get(agency).zip(live.get(agency));
-        quota.is_none_or(|(quota, live)| *live as usize + coming > quota.entities_max as usize)
+        let coming = party.iter().filter(|other| other.agency == entity.agency).map(Holding::of);
+        let terms = world.agencies.get(agency).zip(live.get(agency));
+        terms.is_none_or(|(agency, live)| !agency.quotas.admits(coming.fold(*live, Holding::plus)))
     };
     if party.first().is_some_and(|traveller| closed.contains(traveller.kind)) {
         Verdict::Refuse(Refusal::Closed)

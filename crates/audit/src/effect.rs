@@ -77,6 +77,7 @@ fn ordered(action: &Action, [before, after]: &[Entity; 2]) -> Option<Entity> {
         Action::Board { vehicle } if !riding => {
             Some(Entity { motion, status: Status::Aboard(vehicle), ..before })
         }
+        Action::Invite(invited) => Some(Entity { invited, ..before }),
         Action::Alight if riding => Some(alighted(before, motion)),
         _ => None,
     }

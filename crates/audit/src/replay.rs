@@ -7,6 +7,7 @@
 
 mod answers;
 mod borders;
+mod budgets;
 mod motion;
 mod population;
 
@@ -21,7 +22,7 @@ use std::{
 use baton_protocol::*;
 use rustc_hash::FxHasher;
 
-use self::{borders::Border, population::Population};
+use self::{borders::Border, budgets::MotionBudget, population::Population};
 use crate::{
     Breach, HandoffCounts,
     crossings::{Judgement, Step},
@@ -63,6 +64,8 @@ pub struct Replay {
     next_serial: u32,
     /// In order of neighbour.
     borders: Vec<Border>,
+    /// By agency.
+    budgets: Vec<MotionBudget>,
     handoffs: HandoffCounts,
     pub facts: Facts,
     pub log: Log,
@@ -81,6 +84,7 @@ impl Replay {
             closed: checkpoint.closed,
             next_serial: checkpoint.next_serial,
             borders: world.neighbours(region).iter().copied().map(Border::new).collect(),
+            budgets: Vec::new(),
             handoffs: HandoffCounts::default(),
             facts: Facts::default(),
             log: Log::default(),
@@ -88,6 +92,7 @@ impl Replay {
         };
         checkpoint.residents.into_iter().for_each(|resident| replay.admit(resident.entity));
         checkpoint.borders.iter().for_each(|border| replay.restore_border(border));
+        replay.open_budgets(&checkpoint.accounts);
         replay
     }
 
@@ -113,11 +118,13 @@ impl Replay {
 
     pub fn tick(&mut self, events: Vec<Event>) {
         self.now = self.now.next();
+        self.refill_budgets();
         let mut events = events.into_iter().peekable();
         while let Some(event) = events.next() {
             self.apply(event, &mut events);
         }
         self.end_tick_at_borders();
+        self.end_tick_for_budgets();
     }
 
     /// Makes the checks that wait for an entity's next event.
@@ -147,6 +154,9 @@ impl Replay {
             }
             Event::Answered { command, outcome } => self.answered(command, outcome, rest),
             Event::BorderFrozen(neighbour) => self.freeze_border(neighbour),
+            Event::Throttled { agency, budget: Budget::Motion } => self.throttled(agency),
+            // That hangs on the size of the commands, which a block does not show to clients.
+            Event::Throttled { budget: Budget::Commands, .. } => {}
             Event::Changed(entity) => {
                 self.report(Breach::Seizure, entity.id, "it was changed with no command");
                 self.put(*entity);

@@ -1,6 +1,7 @@
 //! The choices that make a world, whether on one machine or among agencies.
 
 mod people;
+mod quotas;
 
 use std::{
     path::PathBuf,
@@ -33,15 +34,11 @@ pub struct Blueprint {
     /// up with it [default: now]
     #[arg(long, value_name = "UTC", value_parser = humantime::parse_rfc3339_weak)]
     start: Option<SystemTime>,
-    /// Each agency's most live entities in one region
-    #[arg(long, default_value_t = 10_000_000, value_name = "N")]
-    entities_max: u32,
-    /// Each agency's most commands in one region and tick
-    #[arg(long, default_value_t = 10_000, value_name = "N")]
-    commands_max: u32,
     /// More, smaller patches spread a hot spot over more servers [default: as few as are even]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     patches_per_server: Option<u16>,
+    #[command(flatten)]
+    quotas: quotas::QuotaOptions,
     #[command(flatten)]
     map: Map,
 }
@@ -85,10 +82,6 @@ impl Blueprint {
         let (sites, population) = self.map.draw(invented)?;
         let groups = place(&sites, agencies, self.f, self.patches_per_server)?;
         Ok(Draft { blueprint: self, population, regions: sites.into_iter().zip(groups).collect() })
-    }
-
-    pub fn members(&self, cards: &[Card]) -> (Vec<Agency>, Vec<Server>) {
-        members(cards, Quotas { entities_max: self.entities_max, commands_max: self.commands_max })
     }
 }
 
@@ -139,7 +132,7 @@ impl Draft<'_> {
     /// Writes the genesis files and the world file.
     pub fn write(self, folder: &WorldFolder, cards: &[Card]) -> Result<World> {
         let Self { blueprint, population, regions } = self;
-        let (agencies, servers) = blueprint.members(cards);
+        let (agencies, servers) = members(cards, blueprint.quotas.or_defaults(regions.len()));
         let mut plans = Vec::new();
         for ((site, group), region) in regions.into_iter().zip((0..=u16::MAX).map(RegionId)) {
             let here = population.iter().filter(|s| site.bounds.contains(s.at));

@@ -192,10 +192,15 @@ impl Commander {
                 && is_own
                 && self.signers.contains_key(&agency)
             {
-                let quota = self.world.agencies[agency.index()].commands_max;
+                let quota = self.world.agencies[agency.index()].quotas.commands_max;
                 self.watches.on_answered(region, tick, agency, quota);
             }
             match *event {
+                Event::Throttled { agency, budget: Budget::Commands }
+                    if is_own && self.signers.contains_key(&agency) =>
+                {
+                    self.watches.on_throttled(region, tick, agency);
+                }
                 Event::Answered { command: id, outcome } if is_own && id.client == self.client => {
                     if self.is_stale(id, region, tick, outcome) {
                         self.watches.on_stale(region, tick, id.agency);

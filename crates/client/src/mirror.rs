@@ -162,7 +162,10 @@ impl Mirror {
                 }
             }
             Event::Closed(kinds) => self.closed = *kinds,
-            Event::Refused { .. } | Event::Answered { .. } | Event::BorderFrozen(_) => {}
+            Event::Refused { .. }
+            | Event::Answered { .. }
+            | Event::BorderFrozen(_)
+            | Event::Throttled { .. } => {}
         }
         Some(())
     }

@@ -98,8 +98,7 @@ impl Draft {
                 .get(n)
                 .map_or_else(|| format!("agency-{n}"), ToString::to_string),
             key: key.public(),
-            entities_max: setting.quotas.entities_max,
-            commands_max: setting.quotas.commands_max,
+            quotas: setting.quotas.or_defaults(regions.len()),
         };
         let server = |((key, address), n): ((&SecretKey, String), u16)| Server {
             agency: AgencyId(n % setting.agencies),

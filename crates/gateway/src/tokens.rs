@@ -55,7 +55,8 @@ impl Role {
                 | Order::Set(_)
                 | Order::Retire(_)
                 | Order::Board(_)
-                | Order::Alight(_),
+                | Order::Alight(_)
+                | Order::Invite(_),
             )
             | None => Self::Command,
         }

@@ -10,7 +10,8 @@ use serde::Serialize;
 
 use crate::*;
 
-/// A batch takes no more releases once it has this many, or they take this many bytes.
+/// A batch takes no more releases once it has this many, or they take this many bytes. One agency
+/// alone can fill only half of it.
 pub const BATCH_RELEASES_MAX: usize = 8_192;
 pub const BATCH_BYTES_FULL: usize = 2 << 20;
 // At 20 ticks a second a border must drain faster than a stampede fills it.

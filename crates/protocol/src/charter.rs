@@ -29,9 +29,9 @@ pub struct Charter {
 )]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// H5: a border holds entities back when it has this many open releases,
+    /// H5: a border holds entities back before it has more than this many open releases,
     pub open_releases: u32,
-    /// or one that is this many ticks old.
+    /// and when it has one that is this many ticks old.
     pub open_ticks: u32,
     /// An entity accepted at most this long after its release keeps its path unbroken.
     pub prompt_ticks: u32,
@@ -63,9 +63,7 @@ impl Default for Limits {
 pub struct Agency {
     pub name: String,
     pub key: PublicKey,
-    /// Its quotas in any one region: live entities, and commands in a tick.
-    pub entities_max: u32,
-    pub commands_max: u32,
+    pub quotas: Quotas,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]

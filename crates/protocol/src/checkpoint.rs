@@ -36,6 +36,8 @@ pub struct Checkpoint {
     /// The serial number of the next entity to be born here.
     pub next_serial: u32,
     pub closed: Kinds,
+    /// One for each agency. Genesis has none, since they follow from the world and its residents.
+    pub accounts: Vec<Account>,
     /// In order of neighbour. A border on which nothing has happened may be left out.
     pub borders: Vec<BorderState>,
     /// Spawns and closures that were answered for good, in order, each until it expires.
@@ -59,6 +61,7 @@ impl Checkpoint {
             header: None,
             next_serial: residents.len() as u32,
             closed: Kinds::default(),
+            accounts: Vec::new(),
             borders: Vec::new(),
             answered: Vec::new(),
             retired: Vec::new(),

@@ -80,6 +80,9 @@ pub enum Action {
         vehicle: EntityId,
     },
     Alight,
+    /// Lets this agency's people board the vehicle, in place of any that was invited before.
+    /// Those who are aboard already stay.
+    Invite(Option<AgencyId>),
 }
 
 /// One client's commands for one region, applied in order.
@@ -134,8 +137,8 @@ pub enum Obstacle {
     OutOfOrder,
     /// `valid_from` is still to come.
     Early,
-    /// Too many other clients have commanded the entity lately, or the agency has used up its
-    /// share of this block's events.
+    /// Too many other clients have commanded the entity lately, or the agency's commands have
+    /// caused more events than its budget, or its share of this block, allows.
     Busy,
 }
 
@@ -156,11 +159,12 @@ pub enum Rejection {
     Retired,
     #[error("a value in the command is out of range")]
     Malformed,
-    #[error("the agency has as many entities in that region as its quota allows")]
+    #[error("the agency has as many entities, bytes or ids in that region as its quotas allow")]
     OverQuota,
     #[error(
         "the entity cannot do that now: a person can board a vehicle with room, within 100 m and \
-         in the same region, and a rider must alight before being driven"
+         in the same region, if it is their agency's or has invited their agency; and a rider must \
+         alight before being driven"
     )]
     Impossible,
 }

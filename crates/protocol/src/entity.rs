@@ -20,6 +20,8 @@ pub struct Entity {
     pub kind: Kind,
     /// Who commands it. That never changes, whichever region owns it.
     pub agency: AgencyId,
+    /// The one other agency whose people may board it now.
+    pub invited: Option<AgencyId>,
     pub born: Tick,
     /// Handoffs so far. It tells a newer copy from an older, frozen one.
     pub hops: u32,
@@ -38,6 +40,7 @@ impl Entity {
             id: EntityId::default(),
             kind,
             agency,
+            invited: None,
             born: Tick(0),
             hops: 0,
             speed: 0,

@@ -61,4 +61,10 @@ pub enum Event {
     Closed(Kinds),
     /// This neighbour has forked. Nothing crosses that border again.
     BorderFrozen(RegionId),
+    /// The agency ends this tick with one of its budgets used up, so its commands or its entities
+    /// may be waiting. These come last in a tick.
+    Throttled {
+        agency: AgencyId,
+        budget: Budget,
+    },
 }

@@ -75,8 +75,7 @@ impl Fixture {
         let agency = |(key, n): (&SecretKey, u16)| Agency {
             name: format!("agency-{n}"),
             key: key.public(),
-            entities_max: 1_000_000,
-            commands_max: 10_000,
+            quotas: Quotas { entities_max: 1_000_000, commands_max: 10_000, ..Quotas::LIFTED },
         };
         let server = |(key, n): (&SecretKey, u16)| Server {
             agency: AgencyId(n),

@@ -3,7 +3,7 @@
 //! A staged block never touches the committed [`BorderState`], which the group must be able to
 //! send from at any time. It works on a copy of the few numbers that move.
 
-use std::mem;
+use std::{collections::BTreeMap, mem};
 
 use baton_protocol::*;
 
@@ -45,12 +45,23 @@ pub(crate) struct Border {
     state: BorderState,
     committed: Progress,
     staged: Progress,
+    /// How many of the open releases are each agency's.
+    committed_open: BTreeMap<AgencyId, usize>,
+    staged_open: BTreeMap<AgencyId, usize>,
     /// The staged block's batches, which continue `state.outbox`.
     sent: Vec<Hashed<Batch>>,
     /// This tick's batch so far.
     verdicts: Vec<Verdict>,
     releases: Vec<Release>,
     release_bytes: usize,
+    /// How many of those releases, and of their bytes, are each agency's.
+    batch_shares: BTreeMap<AgencyId, (usize, usize)>,
+}
+
+/// An agency may take more of something only while it has less than is still free. So alone it
+/// gets half, busy agencies get equal parts, and some is left for one that has none.
+fn has_share(own: usize, used: usize, total: usize) -> bool {
+    own + used < total
 }
 
 impl Border {
@@ -77,8 +88,15 @@ impl Border {
             open_offset: (state.settled - state.outbox_first_release) as usize,
             keep_from: state.outbox_start.count,
         };
+        let mut open = BTreeMap::new();
+        for (.., release) in state.open() {
+            *open.entry(release.traveller.entity.agency).or_default() += 1;
+        }
         let mut border = Self {
             state,
+            committed_open: open.clone(),
+            staged_open: open,
+            batch_shares: BTreeMap::new(),
             committed: progress,
             staged: progress,
             sent: Vec::new(),
@@ -111,12 +129,14 @@ impl Border {
     }
 
     /// H5.
-    pub fn has_room(&self, limits: &Limits, now: Tick) -> bool {
+    pub fn has_room(&self, limits: &Limits, now: Tick, agency: AgencyId) -> bool {
+        let open = self.staged_open.get(&agency).copied().unwrap_or(0);
+        let (releases, bytes) = self.batch_shares.get(&agency).copied().unwrap_or_default();
         !self.staged.frozen
-            && self.open_count() < limits.open_releases.into()
             && !self.is_overdue(limits, now)
-            && self.releases.len() < BATCH_RELEASES_MAX
-            && self.release_bytes < BATCH_BYTES_FULL
+            && has_share(open, self.open_count() as usize, limits.open_releases as usize)
+            && has_share(releases, self.releases.len(), BATCH_RELEASES_MAX)
+            && has_share(bytes, self.release_bytes, BATCH_BYTES_FULL)
     }
 
     pub fn is_overdue(&self, limits: &Limits, now: Tick) -> bool {
@@ -129,9 +149,13 @@ impl Border {
         self.staged.released
     }
 
-    /// H1: appends a release to our stream.
-    pub fn release(&mut self, release: Release) {
-        self.release_bytes += encoded_len(&release);
+    /// H1: appends a release, which takes this many bytes, to our stream.
+    pub fn release(&mut self, release: Release, bytes: usize) {
+        let agency = release.traveller.entity.agency;
+        *self.staged_open.entry(agency).or_default() += 1;
+        let share = self.batch_shares.entry(agency).or_default();
+        *share = (share.0 + 1, share.1 + bytes);
+        self.release_bytes += bytes;
         self.releases.push(release);
         self.staged.released += 1;
     }
@@ -147,6 +171,7 @@ impl Border {
     pub fn settle(&mut self) -> Option<Frozen> {
         let Progress { settled: number, open_batch, open_offset: offset, .. } = self.staged;
         let batch = self.batch(open_batch)?.clone();
+        *self.staged_open.entry(batch.releases[offset].traveller.entity.agency).or_default() -= 1;
         self.staged.settled += 1;
         self.staged.open_offset += 1;
         self.skip_settled_batches();
@@ -171,6 +196,7 @@ impl Border {
             releases: mem::take(&mut self.releases),
         });
         self.release_bytes = 0;
+        self.batch_shares.clear();
         self.staged.head = self.staged.head.after(batch.hash());
         self.sent.push(batch);
         self.skip_settled_batches();
@@ -194,6 +220,7 @@ impl Border {
     /// Gives where our stream ended before, and what has been added to it.
     fn commit(&mut self) -> (Cursor, Vec<Hashed<Batch>>) {
         let before = mem::replace(&mut self.committed, self.staged).head;
+        self.committed_open.clone_from(&self.staged_open);
         let (state, staged) = (&mut self.state, &self.staged);
         (state.frozen, state.consumed) = (staged.frozen, staged.consumed);
         (state.judged, state.settled) = (staged.judged, staged.settled);
@@ -268,6 +295,7 @@ impl Borders {
         for index in self.touched.drain(..) {
             let border = &mut self.borders[index];
             border.staged = border.committed;
+            border.staged_open.clone_from(&border.committed_open);
             border.sent.clear();
         }
     }

@@ -39,11 +39,13 @@ impl Capture {
             header: Some(header.clone()),
             next_serial: state.registry.next_serial,
             closed: state.registry.closed,
+            accounts: state.accounts.committed().to_vec(),
             borders: state.borders.iter().map(|border| border.state().clone()).collect(),
             answered: state.answered.sweep(tick),
             retired: state.retired.sweep(tick),
             residents: Vec::new(),
         };
+        state.population.drop_expired_marks(tick);
         let pages = state.population.share();
         Self { height: header.height, tick, outline, pages, id: OnceLock::new() }
     }

@@ -35,6 +35,8 @@ pub enum InvalidBlock {
     CommandsSize(AgencyId),
     #[error("agency {0} has more commands in one tick than its quota allows")]
     CommandsOverQuota(AgencyId),
+    #[error("agency {0} has commands in the block after its command budget was used up")]
+    CommandsOverBudget(AgencyId),
 }
 
 fn require(holds: bool, otherwise: InvalidBlock) -> Result<(), InvalidBlock> {
@@ -46,6 +48,7 @@ pub(crate) struct Check<'a> {
     pub world: &'a World,
     pub region: RegionId,
     pub borders: &'a Borders,
+    pub accounts: &'a [Account],
     pub tick: Tick,
 }
 
@@ -77,7 +80,22 @@ impl Check<'_> {
             self.commands(&tick.commands, now)?;
             bytes += tick.commands.iter().map(Hashed::size).sum::<usize>();
         }
-        require(bytes <= BLOCK_INPUT_BYTES_MAX, InvalidBlock::TooLarge)
+        require(bytes <= BLOCK_INPUT_BYTES_MAX, InvalidBlock::TooLarge)?;
+        self.command_budgets(inputs)
+    }
+
+    /// A block spends only what each agency had before it, so that this needs no execution. The
+    /// last list may overdraw the budget, so that even the largest gets in.
+    fn command_budgets(&self, inputs: &Inputs) -> Result<(), InvalidBlock> {
+        let mut spent = BTreeMap::<AgencyId, i64>::new();
+        for commands in inputs.ticks.iter().flat_map(|tick| &tick.commands) {
+            let agency = commands.agency;
+            let spent = spent.entry(agency).or_default();
+            let balance = self.accounts[agency.index()].commands;
+            require(*spent < balance, InvalidBlock::CommandsOverBudget(agency))?;
+            *spent += commands_cost(commands);
+        }
+        Ok(())
     }
 
     fn open_border(&self, with: RegionId, forked: &BTreeSet<RegionId>) -> Result<(), InvalidBlock> {
@@ -91,7 +109,7 @@ impl Check<'_> {
             let Commands { region, agency, tick, .. } = **commands;
             require(region == self.region, InvalidBlock::CommandsElsewhere(region))?;
             let known = self.world.agencies.get(agency.index());
-            let quota = known.ok_or(InvalidBlock::NoSuchAgency(agency))?.commands_max;
+            let quota = known.ok_or(InvalidBlock::NoSuchAgency(agency))?.quotas.commands_max;
             let in_time = (tick..=commands.last_tick()).contains(&now);
             require(in_time, InvalidBlock::CommandsOutOfTime(agency))?;
             let sized = !commands.list.is_empty() && commands.size() <= COMMANDS_BYTES_MAX;

@@ -4,6 +4,7 @@
 //! stages another. There is no IO, clock or ambient randomness here, and a tick costs only what
 //! changed in it. To follow one crossing from release to settlement, read `tick/handoff.rs`.
 
+mod accounts;
 mod border;
 mod capture;
 mod dice;

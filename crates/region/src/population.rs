@@ -1,19 +1,18 @@
 //! A region's live entities, and every way of finding them: by id, by when they are due, by the
-//! border that holds them and by the vehicle that they ride.
+//! queue that they wait in and by the vehicle that they ride.
 //!
 //! All of those follow from the records, and are kept in step here and nowhere else. So undoing a
 //! block, or restoring a checkpoint, is only a matter of putting records back.
 
 mod index;
+mod queues;
 mod slab;
 mod wheel;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    mem,
-};
+use std::{collections::BTreeSet, mem};
 
 use baton_protocol::*;
+pub(crate) use queues::{Queue, Queues};
 pub(crate) use slab::{SharedPage, Slot};
 use smallvec::SmallVec;
 
@@ -36,6 +35,11 @@ const _: () = assert!(size_of::<Option<Record>>() <= 128);
 
 fn pack(marks: &[Mark]) -> Marks {
     (!marks.is_empty()).then(|| Box::new(SmallVec::from_slice(marks)))
+}
+
+/// A few expired marks may linger for ever. More would be memory that no quota bounds.
+fn has_many(marks: &Marks) -> bool {
+    marks.as_ref().is_some_and(|marks| marks.len() > 2)
 }
 
 impl Record {
@@ -71,9 +75,11 @@ pub(crate) struct Population {
     wheel: Wheel,
     /// The first tick whose wakes are still to come.
     next_wakes: Tick,
-    by_agency: Vec<u64>,
-    /// By neighbour: when each reached the border, and who.
-    held: BTreeMap<RegionId, BTreeSet<(Tick, EntityId)>>,
+    /// By agency.
+    holdings: Vec<Holding>,
+    queues: Queues,
+    /// The entities whose marks are worth sweeping.
+    much_marked: BTreeSet<EntityId>,
     /// Vehicle, then rider.
     riders: BTreeSet<(EntityId, EntityId)>,
     undo: Vec<Undo>,
@@ -90,8 +96,9 @@ impl Population {
             index: Index::sized_for(residents.iter().map(|resident| resident.entity.id)),
             wheel: Wheel::default(),
             next_wakes: tick.next(),
-            by_agency: vec![0; world.agencies.len()],
-            held: BTreeMap::new(),
+            holdings: vec![Holding::default(); world.agencies.len()],
+            queues: Queues::default(),
+            much_marked: BTreeSet::new(),
             riders: BTreeSet::new(),
             undo: Vec::new(),
             removed: Vec::new(),
@@ -103,11 +110,11 @@ impl Population {
     }
 
     pub fn count(&self) -> u64 {
-        self.by_agency.iter().sum()
+        self.holdings.iter().map(|holding| holding.entities).sum()
     }
 
-    pub fn count_of(&self, agency: AgencyId) -> u64 {
-        self.by_agency[agency.index()]
+    pub fn holdings(&self) -> &[Holding] {
+        &self.holdings
     }
 
     pub fn find(&self, id: EntityId) -> Option<Slot> {
@@ -133,20 +140,11 @@ impl Population {
         self.riders.range(all).map(|(_, rider)| *rider)
     }
 
-    /// The neighbours at whose borders anyone is held, in order.
-    pub fn holding_borders(&self) -> impl Iterator<Item = RegionId> {
-        self.held.keys().copied()
+    pub fn queues(&self) -> &Queues {
+        &self.queues
     }
 
-    pub fn held_count(&self, to: RegionId) -> u64 {
-        self.held.get(&to).map_or(0, |queue| queue.len() as u64)
-    }
-
-    pub fn longest_held(&self, to: RegionId) -> Option<(Tick, EntityId)> {
-        self.held.get(&to)?.first().copied()
-    }
-
-    /// Who must wake at `now`, in order of id. Each must then be moved or removed.
+    /// Who must wake at `now`, in order of id. Each must then be moved, put off or removed.
     pub fn take_due(&mut self, now: Tick) -> Vec<Slot> {
         assert_eq!(now, self.next_wakes, "every tick has its wakes, once");
         let hints = self.wheel.take(now);
@@ -197,10 +195,14 @@ impl Population {
         self.undo.push(undo);
     }
 
+    /// Leaves an entity that is due as it is. It is now overdue, and so joins its agency's queue.
+    pub fn put_off_wake(&mut self, slot: Slot) {
+        self.set_motion(slot, self.entity(slot).motion, Status::Free);
+    }
+
     pub fn set_marks(&mut self, slot: Slot, marks: &[Mark]) {
-        let record = self.slab.at_mut(slot);
-        let before = mem::replace(&mut record.marks, pack(marks));
-        self.undo.push(Undo::Marked(record.entity.id, before));
+        let before = self.swap_marks(slot, pack(marks));
+        self.undo.push(Undo::Marked(self.entity(slot).id, before));
     }
 
     pub fn commit(&mut self) {
@@ -221,7 +223,7 @@ impl Population {
                 Undo::Moved(id, motion, status) => {
                     self.swap_motion(self.slot_of(id), motion, status);
                 }
-                Undo::Marked(id, marks) => self.slab.at_mut(self.slot_of(id)).marks = marks,
+                Undo::Marked(id, marks) => _ = self.swap_marks(self.slot_of(id), marks),
             }
         }
     }
@@ -230,8 +232,25 @@ impl Population {
         self.slab.share()
     }
 
+    /// Frees the marks that have expired on entities that have many. It changes nothing that can
+    /// be seen, and is for a state that has just been committed.
+    pub fn drop_expired_marks(&mut self, now: Tick) {
+        for id in mem::take(&mut self.much_marked) {
+            let slot = self.slot_of(id);
+            let marks: Vec<_> = self.record(slot).marks(now).collect();
+            self.swap_marks(slot, pack(&marks));
+        }
+    }
+
+    /// Whether a free entity's motion ran out inside the region before the wakes that come next.
+    fn is_overdue(&self, motion: &Motion) -> bool {
+        motion.until < self.next_wakes
+            && self.bounds.contains(motion.position(motion.until, self.tick_hz))
+    }
+
     fn due(&self, entity: &Entity) -> Tick {
         match entity.status {
+            Status::Free if self.is_overdue(&entity.motion) => Tick::NEVER,
             Status::Free => next_turn(&entity.motion, self.bounds, self.next_wakes, self.tick_hz),
             Status::Refused { retry, .. } => retry.max(self.next_wakes),
             Status::Held { .. } | Status::Aboard(_) => Tick::NEVER,
@@ -239,58 +258,75 @@ impl Population {
     }
 
     fn put(&mut self, record: Record) {
-        let Entity { id, agency, status, .. } = record.entity;
-        let due = self.due(&record.entity);
+        let Entity { id, agency, .. } = record.entity;
+        let holding = &mut self.holdings[agency.index()];
+        *holding = holding.plus(Holding::of(&record.entity));
+        if has_many(&record.marks) {
+            self.much_marked.insert(id);
+        }
         let slot = self.slab.insert(record);
         self.index.insert(id, slot, &self.slab);
-        self.wheel.add(due, slot);
-        self.by_agency[agency.index()] += 1;
-        self.list(id, status);
+        self.list(slot);
     }
 
     fn take(&mut self, slot: Slot) -> Record {
+        self.unlist(slot);
         let record = self.slab.remove(slot);
-        let Entity { id, agency, status, .. } = record.entity;
+        let Entity { id, agency, .. } = record.entity;
         self.index.remove(id, slot);
-        self.by_agency[agency.index()] -= 1;
-        self.unlist(id, status);
+        let holding = &mut self.holdings[agency.index()];
+        *holding = holding.minus(Holding::of(&record.entity));
+        if has_many(&record.marks) {
+            self.much_marked.remove(&id);
+        }
         record
     }
 
-    fn swap_motion(&mut self, slot: Slot, motion: Motion, status: Status) -> Undo {
-        let entity = &mut self.slab.at_mut(slot).entity;
-        let id = entity.id;
-        let motion_before = mem::replace(&mut entity.motion, motion);
-        let status_before = mem::replace(&mut entity.status, status);
-        self.wheel.add(self.due(self.entity(slot)), slot);
-        if status != status_before {
-            self.unlist(id, status_before);
-            self.list(id, status);
+    fn swap_marks(&mut self, slot: Slot, marks: Marks) -> Marks {
+        let record = self.slab.at_mut(slot);
+        if has_many(&marks) {
+            self.much_marked.insert(record.entity.id);
+        } else if has_many(&record.marks) {
+            self.much_marked.remove(&record.entity.id);
         }
-        Undo::Moved(id, motion_before, status_before)
+        mem::replace(&mut record.marks, marks)
     }
 
-    fn list(&mut self, id: EntityId, status: Status) {
-        match status {
-            Status::Held { to, reached } => self.held.entry(to).or_default().insert((reached, id)),
-            Status::Aboard(vehicle) => self.riders.insert((vehicle, id)),
-            Status::Free | Status::Refused { .. } => return,
-        };
+    fn swap_motion(&mut self, slot: Slot, motion: Motion, status: Status) -> Undo {
+        self.unlist(slot);
+        let entity = &mut self.slab.at_mut(slot).entity;
+        let motion_before = mem::replace(&mut entity.motion, motion);
+        let undo = Undo::Moved(entity.id, motion_before, mem::replace(&mut entity.status, status));
+        self.list(slot);
+        undo
     }
 
-    fn unlist(&mut self, id: EntityId, status: Status) {
+    /// Enters an entity wherever its motion and its status call for.
+    fn list(&mut self, slot: Slot) {
+        let entity @ &Entity { id, agency, ref motion, status, .. } = &self.slab.at(slot).entity;
+        self.wheel.add(self.due(entity), slot);
         match status {
             Status::Held { to, reached } => {
-                let queue = self.held.get_mut(&to).expect("a held entity is in a queue");
-                queue.remove(&(reached, id));
-                if queue.is_empty() {
-                    self.held.remove(&to);
-                }
+                self.queues.join(Queue { to: Some(to), agency }, (reached, id));
             }
-            Status::Aboard(vehicle) => {
-                self.riders.remove(&(vehicle, id));
+            Status::Free if self.is_overdue(motion) => {
+                self.queues.join(Queue { to: None, agency }, (motion.until, id));
             }
+            Status::Aboard(vehicle) => _ = self.riders.insert((vehicle, id)),
             Status::Free | Status::Refused { .. } => {}
+        }
+    }
+
+    fn unlist(&mut self, slot: Slot) {
+        let &Entity { id, agency, ref motion, status, .. } = &self.slab.at(slot).entity;
+        match status {
+            Status::Held { to, reached } => {
+                self.queues.leave(Queue { to: Some(to), agency }, (reached, id));
+            }
+            // `is_overdue` cannot tell, since undoing a block turns `next_wakes` back.
+            Status::Free => self.queues.leave(Queue { to: None, agency }, (motion.until, id)),
+            Status::Aboard(vehicle) => _ = self.riders.remove(&(vehicle, id)),
+            Status::Refused { .. } => {}
         }
     }
 }

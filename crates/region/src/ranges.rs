@@ -17,6 +17,7 @@ pub(crate) fn action(world: &World, action: &Action) -> bool {
         Action::Steer(direction) => heading(*direction),
         Action::Drive { speed, plan } => course(world, *speed, plan),
         Action::Set(bytes) => attributes(bytes),
+        Action::Invite(agency) => invitation(world, *agency),
         Action::Retire | Action::Board { .. } | Action::Alight => true,
     }
 }
@@ -45,9 +46,14 @@ fn attributes(attributes: &Attributes) -> bool {
     attributes.len() <= ATTRIBUTE_BYTES_MAX
 }
 
+fn invitation(world: &World, agency: Option<AgencyId>) -> bool {
+    agency.is_none_or(|agency| agency.index() < world.agencies.len())
+}
+
 /// Everything but its status, which depends on who else is there.
 pub(crate) fn resident(world: &World, Resident { entity, marks }: &Resident) -> bool {
     entity.agency.index() < world.agencies.len()
+        && invitation(world, entity.invited)
         && course(world, entity.speed, &entity.plan)
         && attributes(&entity.attributes)
         && world.bounds().contains(entity.motion.from)
@@ -56,8 +62,12 @@ pub(crate) fn resident(world: &World, Resident { entity, marks }: &Resident) -> 
         && marks.is_sorted_by(|a, b| a.client < b.client)
 }
 
+pub(crate) fn takes_riders(entity: &Entity) -> bool {
+    matches!(entity.kind, Kind::Vehicle | Kind::Aircraft)
+}
+
 pub(crate) fn can_ride(rider: &Entity, vehicle: &Entity) -> bool {
-    rider.kind == Kind::Person && matches!(vehicle.kind, Kind::Vehicle | Kind::Aircraft)
+    rider.kind == Kind::Person && takes_riders(vehicle)
 }
 
 /// No id in it can be repeated: riders rise by id, and none has the traveller's.

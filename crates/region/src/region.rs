@@ -99,7 +99,8 @@ impl Region {
     /// Whether these inputs can make the block after the tip. It costs little, whatever they hold.
     pub fn check(&self, leader: Seat, inputs: &Inputs) -> Result<(), InvalidBlock> {
         let (world, region, tick) = (&*self.world, self.id, self.tip.tick);
-        Check { world, region, borders: &self.state.borders, tick }.block(leader, inputs)
+        let (borders, accounts) = (&self.state.borders, self.accounts());
+        Check { world, region, borders, accounts, tick }.block(leader, inputs)
     }
 
     /// Executes the block after the tip, in place of any that is staged. An invalid block changes
@@ -159,6 +160,11 @@ impl Region {
         Committed { sent, checkpoint }
     }
 
+    /// What each agency has left to spend, as committed.
+    pub fn accounts(&self) -> &[Account] {
+        self.state.accounts.committed()
+    }
+
     /// The committed end of the stream to every neighbour.
     pub fn heads(&self) -> &Hashed<StreamHeads> {
         &self.heads
@@ -188,7 +194,7 @@ impl Region {
     pub fn border_statuses(&self) -> Vec<BorderStatus> {
         let status = |border: &Border| {
             let BorderState { neighbour, frozen, .. } = *border.state();
-            let held = self.state.population.held_count(neighbour);
+            let held = self.state.population.queues().held_count(neighbour);
             let overdue = border.is_overdue(&self.world.limits, self.tip.tick);
             BorderStatus { neighbour, open: border.open_count(), held, overdue, frozen }
         };

@@ -4,6 +4,7 @@ use baton_protocol::*;
 
 use crate::{
     Tip,
+    accounts::Accounts,
     border::{Border, Borders},
     population::Population,
     ranges,
@@ -26,6 +27,8 @@ pub enum RestoreError {
     Border(RegionId),
     #[error("the checkpoint's entity {0} is out of place or has a value out of range")]
     Entity(EntityId),
+    #[error("the checkpoint's accounts do not fit the world's agencies or the region's ids")]
+    Accounts,
 }
 
 /// The state, the block that it follows, and the id of the bytes.
@@ -58,9 +61,16 @@ pub(crate) fn restore(
             crossings.extend(Crossing::all_in(release, border.neighbour, number));
         }
     }
+    let population = Population::new(world, region, tip.tick, checkpoint.residents);
+    let accounts = match checkpoint.header {
+        Some(_) => checkpoint.accounts,
+        None => Accounts::opening(world, registry.next_serial, &population),
+    };
     let state = State {
-        population: Population::new(world, region, tip.tick, checkpoint.residents),
+        population,
         borders,
+        accounts: Accounts::restore(world, registry.next_serial, accounts)
+            .ok_or(RestoreError::Accounts)?,
         crossings: crossings.into_iter().map(|crossing| (crossing, ())).collect(),
         answered: checkpoint.answered.into_iter().collect(),
         retired: checkpoint.retired.into_iter().collect(),

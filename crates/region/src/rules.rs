@@ -34,7 +34,8 @@ pub trait Rules: Send + Sync {
 pub struct Gate {
     /// The kinds that its steward has closed it to.
     pub closed: Kinds,
-    /// Whether the traveller and its riders would take an agency past `entities_max`.
+    /// Whether the traveller and its riders would take an agency past `entities_max` or
+    /// `held_bytes_max`.
     pub over_quota: bool,
 }
 

@@ -3,6 +3,7 @@
 use baton_protocol::*;
 
 use crate::{
+    accounts::Accounts,
     border::{Borders, Sent},
     ledger::Ledger,
     population::Population,
@@ -49,6 +50,7 @@ impl Registry {
 pub(crate) struct State {
     pub population: Population,
     pub borders: Borders,
+    pub accounts: Accounts,
     /// An index of the borders' open releases.
     pub crossings: Ledger<Crossing, ()>,
     /// Spawns and closures that were answered for good.
@@ -74,6 +76,7 @@ impl State {
 
     pub fn commit(&mut self) -> Vec<Sent> {
         self.population.commit();
+        self.accounts.commit();
         self.crossings.commit();
         self.answered.commit();
         self.retired.commit();
@@ -84,6 +87,7 @@ impl State {
     /// Back to the last commit, which was after `tick`.
     pub fn undo(&mut self, tick: Tick) {
         self.population.undo(tick);
+        self.accounts.undo();
         self.crossings.undo();
         self.answered.undo();
         self.retired.undo();

@@ -24,6 +24,7 @@ pub(crate) struct Execution<'a> {
 impl Execution<'_> {
     pub fn run(mut self, inputs: &TickInputs) {
         self.events.begin_tick();
+        self.state.accounts.begin_tick(self.world, &self.state.population);
         for neighbour in &inputs.forks {
             self.state.borders.with(*neighbour).freeze();
             self.events.push(&Event::BorderFrozen(*neighbour));
@@ -32,12 +33,13 @@ impl Execution<'_> {
             self.consume(*from, batch);
         }
         for commands in &inputs.commands {
-            for command in &commands.list {
-                self.answer(commands.id_of(command), command);
-            }
+            self.answer_all(commands);
         }
-        self.release_held();
+        self.serve_queues();
         self.wake_due();
+        for (agency, budget) in self.state.accounts.exhausted() {
+            self.events.push(&Event::Throttled { agency, budget });
+        }
         self.state.borders.end_tick(self.now);
         self.events.end_tick();
     }
@@ -65,9 +67,16 @@ impl Execution<'_> {
         self.state.registry.is_unissued(self.world, self.region, id)
     }
 
-    fn exceeds_quota(&self, agency: AgencyId, more: usize) -> bool {
-        let quota = self.world.agencies[agency.index()].entities_max;
-        self.state.population.count_of(agency) + more as u64 > quota.into()
+    fn quotas(&self, agency: AgencyId) -> &Quotas {
+        &self.world.agencies[agency.index()].quotas
+    }
+
+    fn holding(&self, agency: AgencyId) -> Holding {
+        self.state.population.holdings()[agency.index()]
+    }
+
+    fn exceeds_quota(&self, agency: AgencyId, more: Holding) -> bool {
+        !self.quotas(agency).admits(self.holding(agency).plus(more))
     }
 
     fn set_moving(&mut self, slot: Slot, motion: Motion) {

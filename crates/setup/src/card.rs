@@ -2,7 +2,7 @@
 
 use std::{fmt, ops::Deref, path::Path, str::FromStr};
 
-use baton_protocol::{Agency, AgencyId, PublicKey, Server, World};
+use baton_protocol::{Agency, AgencyId, PublicKey, Quotas, Server, World};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -95,13 +95,6 @@ pub struct CardServer {
     pub address: Address,
 }
 
-/// Every agency's quotas in any one region.
-#[derive(Clone, Copy, Debug)]
-pub struct Quotas {
-    pub entities_max: u32,
-    pub commands_max: u32,
-}
-
 impl Card {
     /// Makes an agency's keys in its folder.
     pub fn enrol(
@@ -151,13 +144,8 @@ impl Card {
 /// A charter's agencies and servers. Agencies keep the cards' order, and take turns in the list
 /// of servers: each one's first, then each one's second.
 pub fn members(cards: &[Card], quotas: Quotas) -> (Vec<Agency>, Vec<Server>) {
-    let Quotas { entities_max, commands_max } = quotas;
-    let agencies = cards.iter().map(|card| Agency {
-        name: card.name.to_string(),
-        key: card.key,
-        entities_max,
-        commands_max,
-    });
+    let agencies =
+        cards.iter().map(|card| Agency { name: card.name.to_string(), key: card.key, quotas });
     let most = cards.iter().map(|card| card.servers.len()).max().unwrap_or(0);
     let servers = (0..most).flat_map(|place| {
         cards.iter().zip(0..=u16::MAX).filter_map(move |(card, agency)| {

@@ -10,6 +10,7 @@ mod placement;
 mod population;
 mod ports;
 mod projection;
+mod quotas;
 mod toml_file;
 mod world_file;
 
@@ -22,5 +23,6 @@ pub use placement::*;
 pub use population::*;
 pub use ports::*;
 pub use projection::*;
+pub use quotas::*;
 pub use toml_file::*;
 pub use world_file::*;

@@ -33,8 +33,7 @@ struct Written {
 struct WrittenAgency {
     name: AgencyName,
     key: PublicKey,
-    entities_max: u32,
-    commands_max: u32,
+    quotas: Quotas,
 }
 
 #[derive(Deserialize)]
@@ -80,8 +79,7 @@ impl Written {
         let agencies = Vec::from_iter(self.agency.into_iter().map(|agency| Agency {
             name: agency.name.into(),
             key: agency.key,
-            entities_max: agency.entities_max,
-            commands_max: agency.commands_max,
+            quotas: agency.quotas,
         }));
         let names = agencies.iter().map(|agency| agency.name.as_str());
         let ids: BTreeMap<_, _> = names.zip((0..=u16::MAX).map(AgencyId)).collect();
@@ -155,8 +153,8 @@ impl fmt::Display for WorldText<'_> {
         write!(f, "\n[limits]\n{}", toml::to_string(&world.limits).map_err(|_| fmt::Error)?)?;
         for agency in &world.agencies {
             writeln!(f, "\n[[agency]]\nname = {}\nkey = \"{}\"", quoted(&agency.name), agency.key)?;
-            writeln!(f, "entities_max = {}  # in one region", agency.entities_max)?;
-            writeln!(f, "commands_max = {}  # in one region and tick", agency.commands_max)?;
+            let quotas = toml::to_string(&agency.quotas).map_err(|_| fmt::Error)?;
+            write!(f, "[agency.quotas]  # in each region\n{quotas}")?;
         }
         for (n, server) in world.servers.iter().enumerate() {
             writeln!(f, "\n[[server]]  # {n}\nagency = {}", name_of(server.agency))?;

@@ -76,8 +76,7 @@ fn an_agency_finds_its_own_keys_in_a_world_assembled_from_cards() {
         Card::read(&folder(name).card_file(name)).unwrap()
     });
     let mut charter = Charter::clone(&Fixture::grid(1, 1, 1).world);
-    (charter.agencies, charter.servers) =
-        members(&cards, Quotas { entities_max: 1, commands_max: 1 });
+    (charter.agencies, charter.servers) = members(&cards, Quotas::default_for(1));
     let world = World::new(charter.clone()).unwrap();
     assert!(cards.iter().all(|card| card.check_against(&world).is_ok()));
     assert_eq!(folder("d").own_agencies(&world), [AgencyId(3)]);

@@ -28,8 +28,7 @@ fn in_turn(servers: u16, agencies: u16) -> Vec<AgencyId> {
 fn world(sites: &[Site], agencies: &[AgencyId], f: u8, patches_per_server: Option<u16>) -> World {
     let key = |n: usize| SecretKey::from_seed(Hash::of(Domain::World, &(n as u64)).0).public();
     let mut charter = Charter::clone(&Fixture::grid(1, 1, f).world);
-    let agency =
-        |n| Agency { name: format!("a{n}"), key: key(n), entities_max: 1, commands_max: 1 };
+    let agency = |n| Agency { name: format!("a{n}"), key: key(n), quotas: Quotas::LIFTED };
     charter.agencies = (0..=agencies.iter().max().unwrap().index()).map(agency).collect();
     let server = |(n, agency)| Server { agency, key: key(70_000 + n), address: String::new() };
     charter.servers = agencies.iter().copied().enumerate().map(server).collect();

@@ -124,8 +124,11 @@ fn agency(dice: &mut Dice, key: &SecretKey, number: u16) -> Agency {
     Agency {
         name: format!("agency-{number}"),
         key: key.public(),
-        entities_max: dice.among([3, 5, 100, 100]),
-        commands_max: dice.among([2, 8, 1_000]),
+        quotas: Quotas {
+            entities_max: dice.among([3, 5, 100, 100]),
+            commands_max: dice.among([2, 8, 1_000]),
+            ..Quotas::default_for(1)
+        },
     }
 }
 

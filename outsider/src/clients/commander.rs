@@ -119,7 +119,11 @@ impl<'a> Orders<'a> {
                 let closed = [Kind::Aircraft].into_iter().filter(|_| dice.random_bool(0.4));
                 Order::Close { region, kinds: closed.collect() }
             }
-            192..196 => Order::Entity(vehicle, set),
+            192 | 193 => Order::Entity(vehicle, set),
+            194 | 195 => {
+                let guest = crate::stage::COMMANDERS.choose(&mut self.dice).copied();
+                Order::Entity(vehicle, Action::Invite(guest))
+            }
             196 | 197 => Order::Entity(EntityId::new(region, u32::MAX - speed), set),
             198 => Order::Entity(ours, Action::Steer(Velocity::default())),
             _ => Order::Entity(ours, Action::Drive { speed: SPEED_MAX + 1, plan: Plan::Stop }),

@@ -89,6 +89,8 @@ class Transport:
         self.buses = _spawn(
             gateway, (Spawn("vehicle", depot, attributes=f"Bus {n + 1}") for n in range(count))
         )
+        for bus in self.buses:
+            gateway.invite(bus, "council")
         self._town, self._rules = town, rules
         self._parked = dict(zip(self.buses, timetable.busloads, strict=True))
         self._loading = dict(self._parked)

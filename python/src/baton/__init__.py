@@ -7,6 +7,7 @@ from .commands import (
     Close,
     Command,
     Drive,
+    Invite,
     Receipt,
     Retire,
     Set,
@@ -32,8 +33,8 @@ from .world import World
 
 __all__ = [
     "Alight", "Answer", "Area", "BatonError", "Board", "Close", "Coast", "Command", "Drive",
-    "Entity", "ForbiddenError", "Gateway", "Goto", "ImpossibleError", "InvalidError", "Kind",
-    "LonLat", "Metres", "NotFoundError", "Orbit", "OutcomeUnknownError", "Patrol", "Place", "Plan",
-    "Receipt", "Retire", "Role", "Route", "Set", "Spawn", "State", "Steer", "Stop",
+    "Entity", "ForbiddenError", "Gateway", "Goto", "ImpossibleError", "InvalidError", "Invite",
+    "Kind", "LonLat", "Metres", "NotFoundError", "Orbit", "OutcomeUnknownError", "Patrol", "Place",
+    "Plan", "Receipt", "Retire", "Role", "Route", "Set", "Spawn", "State", "Steer", "Stop",
     "UnavailableError", "Update", "Wander", "Watch", "World", "connect", "local_token",
 ]  # fmt: skip

@@ -59,7 +59,10 @@ class Retire:
 
 @dataclass(frozen=True)
 class Board:
-    """A person boards any agency's vehicle or aircraft, within 100 m and in the same region."""
+    """A person boards a vehicle or aircraft within 100 m and in the same region.
+
+    It must be their own agency's, or have invited their agency.
+    """
 
     id: int
     vehicle: int
@@ -73,6 +76,17 @@ class Alight:
 
 
 @dataclass(frozen=True)
+class Invite:
+    """Lets this agency's people board a vehicle or aircraft, in place of any invited before.
+
+    `None` withdraws the invitation. Those who are aboard already stay.
+    """
+
+    id: int
+    agency: str | None
+
+
+@dataclass(frozen=True)
 class Close:
     """From now on the region refuses exactly these kinds. Only its steward may."""
 
@@ -80,7 +94,7 @@ class Close:
     kinds: Sequence[Kind]
 
 
-Command = Spawn | Drive | Steer | Set | Retire | Board | Alight | Close
+Command = Spawn | Drive | Steer | Set | Retire | Board | Alight | Invite | Close
 
 
 @dataclass(frozen=True)
@@ -131,6 +145,8 @@ def _encode(command: Command) -> wire.Command:
             return wire.Command(board=wire.Board(id=entity, vehicle=vehicle))
         case Alight(entity):
             return wire.Command(alight=wire.Alight(id=entity))
+        case Invite(vehicle, agency):
+            return wire.Command(invite=wire.Invite(id=vehicle, agency=agency))
         case Close(region, kinds):
             return wire.Command(close=wire.Close(region=region, kinds=map(encode_kind, kinds)))
     raise InvalidError(f"{command!r} is not a command, such as Spawn(...) or Drive(...)")

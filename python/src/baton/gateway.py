@@ -117,6 +117,9 @@ class Gateway:
     def alight(self, person: int) -> Receipt:
         return self.send(commands.Alight(person))
 
+    def invite(self, vehicle: int, agency: str | None) -> Receipt:
+        return self.send(commands.Invite(vehicle, agency))
+
     def retire(self, entity: int) -> Receipt:
         return self.send(commands.Retire(entity))
 

@@ -91,6 +91,7 @@ impl Replay {
         }
         let at = entity.motion.from;
         if (entity.born, entity.hops, entity.status) != (self.now, 0, Status::Free)
+            || entity.invited.is_some()
             || !self.bounds.contains(at)
         {
             self.report(Breach::WrongEffect, id, "it was not spawned new, free and in the region");
@@ -121,6 +122,15 @@ impl Replay {
             let message = "its kind, agency, birth or hops were changed, which no command can do";
             self.report(Breach::Seizure, after.id, message);
         }
+        let growth = Holding::of(&after).bytes.saturating_sub(Holding::of(&before).bytes);
+        let terms =
+            self.world.agencies.iter().zip(self.live.by_agency()).nth(before.agency.index());
+        let room = |(agency, held): (&Agency, &Holding)| {
+            u64::from(agency.quotas.held_bytes_max).saturating_sub(held.bytes)
+        };
+        if growth > terms.map_or(0, room) {
+            self.report(Breach::WrongAdmission, after.id, "it grew beyond its agency's quota");
+        }
         let course = |entity: &Entity| (entity.motion, entity.status);
         match after.status {
             _ if course(&before) == course(&after) => _ = self.put(after.clone()),
@@ -142,6 +152,7 @@ impl Replay {
         let square = |a: i32, b: i32| (i128::from(a) - i128::from(b)).pow(2);
         rider.kind == Kind::Person
             && matches!(vehicle.kind, Kind::Vehicle | Kind::Aircraft)
+            && [Some(vehicle.agency), vehicle.invited].contains(&Some(rider.agency))
             && square(here.x, there.x) + square(here.y, there.y) <= BOARDING_REACH_MM.pow(2)
             && self.live.riders(vehicle.id).count() < RIDERS_MAX
     }

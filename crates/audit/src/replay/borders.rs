@@ -1,22 +1,28 @@
 //! A region's own side of each handoff: releases, holds, verdicts and settlements (H1-H5).
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     iter,
     sync::Arc,
 };
 
 use baton_protocol::*;
 
-use super::{Events, Replay};
+use super::{Events, Replay, budgets::MARKS_BYTES_MAX};
 use crate::{
     Breach,
     crossings::{Frozen, Grounds, Judgement, Settlement, Step, verdict_due},
     digest::Digest,
 };
 
-/// The most that an entity's marks, which events do not show, add to a batch.
-const MARKS_BYTES_MAX: usize = 8 + 64 * 20;
+/// How much of a border's room is in use.
+#[derive(Clone, Copy, Default)]
+struct Usage {
+    open: usize,
+    /// This tick's releases, and the most that they can take, encoded.
+    batch_releases: usize,
+    batch_bytes_max: usize,
+}
 
 #[derive(Default)]
 pub struct Border {
@@ -28,9 +34,7 @@ pub struct Border {
     /// How many of the neighbour's releases have had their verdict, and any that jumped the queue.
     judged: u64,
     judged_early: BTreeSet<u64>,
-    /// This tick's releases, and the most that they can take, encoded.
-    batch_releases: usize,
-    batch_bytes_max: usize,
+    usage: BTreeMap<AgencyId, Usage>,
 }
 
 impl Border {
@@ -45,11 +49,16 @@ impl Border {
         (self.frozen, self.judged, self.released, ends)
     }
 
-    fn is_surely_full(&self, limits: &Limits, now: Tick) -> bool {
+    /// An agency has room while it uses less than is free. So its own use counts twice.
+    fn weighed(&self, agency: AgencyId, part: fn(&Usage) -> usize) -> usize {
+        self.usage.values().chain(self.usage.get(&agency)).map(part).sum()
+    }
+
+    fn is_surely_full(&self, limits: &Limits, now: Tick, agency: AgencyId) -> bool {
         self.frozen
-            || self.open.len() >= limits.open_releases as usize
+            || self.weighed(agency, |usage| usage.open) >= limits.open_releases as usize
             || self.open.front().is_some_and(|oldest| now.since(oldest.tick) >= limits.open_ticks)
-            || self.batch_releases >= BATCH_RELEASES_MAX
+            || self.weighed(agency, |usage| usage.batch_releases) >= BATCH_RELEASES_MAX
     }
 }
 
@@ -93,17 +102,21 @@ impl Replay {
     }
 
     pub(super) fn end_tick_at_borders(&mut self) {
-        for index in 0..self.borders.len() {
-            let border = &mut self.borders[index];
-            let (to, bytes) = (border.neighbour, border.batch_bytes_max);
-            let full =
-                bytes >= BATCH_BYTES_FULL || border.is_surely_full(&self.world.limits, self.now);
-            (border.batch_releases, border.batch_bytes_max) = (0, 0);
-            if !full && self.live.holds_any_for(to) {
+        for (to, agency) in self.live.holds().collect::<Vec<_>>() {
+            let Some(border) = self.borders.iter().find(|it| it.neighbour == to) else { continue };
+            let full = border.is_surely_full(&self.world.limits, self.now, agency)
+                || border.weighed(agency, |usage| usage.batch_bytes_max) >= BATCH_BYTES_FULL;
+            if !full && !self.is_throttled(agency) {
                 let message =
                     format_args!("the border to region {to} holds entities, and has room");
                 self.report(Breach::WrongHold, None, message);
             }
+        }
+        for border in &mut self.borders {
+            border.usage.retain(|_, usage| {
+                *usage = Usage { open: usage.open, ..Usage::default() };
+                usage.open > 0
+            });
         }
     }
 
@@ -131,6 +144,7 @@ impl Replay {
         {
             self.report(Breach::Seizure, id, "it was stopped, and had not reached that border");
         }
+        self.charge(entity.agency, WAKE_COST, WAKE_COST);
         let stopped = if entity.status == Status::Free { self.now } else { entity.motion.since };
         self.pause(entity, stopped, motion, status);
     }
@@ -154,7 +168,8 @@ impl Replay {
         let Some(index) = self.border(to, Breach::WrongRelease, Some(id)) else { return };
         let border = &self.borders[index];
         let (due, frozen) = (border.released, border.frozen);
-        if border.is_surely_full(&self.world.limits, self.now) {
+        let agency = self.live.get(id).map_or(AgencyId(0), |entity| entity.agency);
+        if border.is_surely_full(&self.world.limits, self.now, agency) {
             let kind = if frozen { Breach::FrozenBorder } else { Breach::WrongHold };
             self.report(kind, id, format_args!("it was released to region {to} with no room"));
         }
@@ -163,9 +178,13 @@ impl Replay {
             self.report(Breach::WrongRelease, id, message);
         }
         let party = self.take_party(id, to, reached, motion);
-        let border = &mut self.borders[index];
-        border.batch_releases += 1;
-        border.batch_bytes_max += encoded_len(&party) + party.len() * MARKS_BYTES_MAX;
+        // In a release, each entity is followed by the count of its marks.
+        let bytes = encoded_len(&party) + party.len() * size_of::<u32>();
+        let bytes_max = bytes + party.len() * MARKS_BYTES_MAX;
+        self.charge(agency, release_cost(party.len(), bytes), release_cost(party.len(), bytes_max));
+        let usage = self.borders[index].usage.entry(agency).or_default();
+        usage.batch_releases += 1;
+        usage.batch_bytes_max += bytes_max;
         self.freeze(index, number, self.now, id, party);
     }
 
@@ -185,6 +204,7 @@ impl Replay {
             let message = format_args!("it did not reach region {to}'s border at tick {reached}");
             self.report(Breach::WrongRelease, id, message);
         }
+        self.check_affords(&entity);
         let waited = match entity.status {
             Status::Free => 0,
             _ => self.now.since(entity.motion.since),
@@ -200,6 +220,9 @@ impl Replay {
     fn freeze(&mut self, index: usize, number: u64, tick: Tick, id: EntityId, party: Vec<Entity>) {
         let border = &mut self.borders[index];
         let digest = Digest::of(&party);
+        if let Some(traveller) = party.first() {
+            border.usage.entry(traveller.agency).or_default().open += 1;
+        }
         let release = Arc::new(Frozen { to: border.neighbour, number, tick, id, party, digest });
         self.frozen += digest;
         border.released = number.saturating_add(1);
@@ -221,7 +244,10 @@ impl Replay {
             let message = format_args!("it was accepted, where the rules call for {due:?}");
             self.report(Breach::WrongAdmission, id, message);
         }
-        party.iter().for_each(|entity| self.admit(entity.clone()));
+        for entity in &party {
+            self.admit(entity.clone());
+            self.credit_arrival(entity.agency);
+        }
         self.handoffs.done += 1;
         self.judge(from, number, id, Verdict::Accept, Grounds::Arrived(party));
     }
@@ -295,6 +321,9 @@ impl Replay {
             self.report(Breach::FrozenBorder, id, "it was settled over a frozen border");
         }
         let Some(release) = release else { return };
+        if let Some(traveller) = release.party.first() {
+            self.borders[index].usage.entry(traveller.agency).or_default().open -= 1;
+        }
         self.frozen -= release.digest;
         self.facts.steps.push(Step::Settled(Settlement { to, number, tick: self.now, verdict }));
         if verdict != Verdict::Accept {

@@ -37,6 +37,11 @@ impl Replay {
         } else if !ran_out || entity.status != Status::Free {
             self.report(Breach::Seizure, id, "it was turned with no command, and no cause to wake");
         }
+        // One that is stopped at the world's edge gets a motion that has run out already.
+        if motion.until > self.now {
+            self.check_affords(&entity);
+        }
+        self.charge(entity.agency, WAKE_COST, WAKE_COST);
         self.set_off(Entity { motion, status: Status::Free, ..entity }, place);
     }
 
@@ -67,7 +72,7 @@ impl Replay {
     /// straight and a region is convex, so the two ends speak for all the ticks between, and no
     /// entity needs looking at between its events.
     pub(super) fn lapse(&self, slot: &Slot, last: Tick) -> Option<Lapse> {
-        let Entity { id, motion, status, .. } = slot.entity;
+        let Entity { id, agency, motion, status, .. } = slot.entity;
         let outside = |tick| !self.bounds.contains(motion.position(tick, self.world.tick_hz));
         let (mut inside, mut beyond) = (slot.written, last);
         if status != Status::Free {
@@ -76,7 +81,8 @@ impl Replay {
             return Some(Lapse::Astray(id, inside));
         } else if !outside(beyond) {
             let due = motion.until.max(slot.written.next());
-            return (due <= last).then_some(Lapse::RanOut(id, due));
+            return (due <= last && !self.throttled_since(agency, due))
+                .then_some(Lapse::RanOut(id, due));
         }
         while inside.next() < beyond {
             let middle = Tick(inside.0.midpoint(beyond.0));

@@ -17,8 +17,8 @@ pub struct Slot {
 pub struct Population {
     slots: FxHashMap<EntityId, Slot>,
     digest: Digest,
-    by_agency: Vec<u32>,
-    held: BTreeMap<RegionId, i64>,
+    by_agency: Vec<Holding>,
+    held: BTreeMap<(RegionId, AgencyId), i64>,
     /// Vehicle and rider.
     aboard: BTreeSet<(EntityId, EntityId)>,
 }
@@ -28,7 +28,7 @@ impl Population {
         Self {
             slots: FxHashMap::with_capacity_and_hasher(entities, Default::default()),
             digest: Digest::default(),
-            by_agency: vec![0; agencies],
+            by_agency: vec![Holding::default(); agencies],
             held: BTreeMap::new(),
             aboard: BTreeSet::new(),
         }
@@ -46,12 +46,13 @@ impl Population {
         self.digest
     }
 
-    pub fn by_agency(&self) -> &[u32] {
+    pub fn by_agency(&self) -> &[Holding] {
         &self.by_agency
     }
 
-    pub fn holds_any_for(&self, neighbour: RegionId) -> bool {
-        self.held.get(&neighbour).is_some_and(|count| *count > 0)
+    /// Each border at which any of an agency's entities is held.
+    pub fn holds(&self) -> impl Iterator<Item = (RegionId, AgencyId)> {
+        self.held.iter().filter(|(_, count)| **count > 0).map(|(hold, _)| *hold)
     }
 
     pub fn held_in_all(&self) -> u64 {
@@ -68,9 +69,10 @@ impl Population {
     pub fn put(&mut self, entity: Entity, now: Tick) -> Option<Slot> {
         let slot = Slot { fingerprint: fingerprint(&entity), written: now, entity };
         let Entity { id, agency, status, .. } = slot.entity;
+        let size = Holding::of(&slot.entity);
         self.digest += Digest::new(id, slot.fingerprint);
         let earlier = self.slots.insert(id, slot).inspect(|earlier| self.discount(earlier));
-        self.count(id, agency, status, 1);
+        self.count(id, agency, status, size, 1);
         earlier
     }
 
@@ -81,15 +83,17 @@ impl Population {
     fn discount(&mut self, slot: &Slot) {
         let Entity { id, agency, status, .. } = slot.entity;
         self.digest -= Digest::new(id, slot.fingerprint);
-        self.count(id, agency, status, -1);
+        self.count(id, agency, status, Holding::of(&slot.entity), -1);
     }
 
-    fn count(&mut self, id: EntityId, agency: AgencyId, status: Status, step: i32) {
-        if let Some(count) = self.by_agency.get_mut(agency.index()) {
-            *count = count.strict_add_signed(step);
+    fn count(&mut self, id: EntityId, agency: AgencyId, status: Status, size: Holding, step: i32) {
+        if let Some(holding) = self.by_agency.get_mut(agency.index()) {
+            *holding = if step > 0 { holding.plus(size) } else { holding.minus(size) };
         }
         match status {
-            Status::Held { to, .. } => *self.held.entry(to).or_default() += i64::from(step),
+            Status::Held { to, .. } => {
+                *self.held.entry((to, agency)).or_default() += i64::from(step)
+            }
             Status::Aboard(vehicle) if step > 0 => _ = self.aboard.insert((vehicle, id)),
             Status::Aboard(vehicle) => _ = self.aboard.remove(&(vehicle, id)),
             Status::Free | Status::Refused { .. } => {}

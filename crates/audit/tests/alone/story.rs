@@ -86,7 +86,9 @@ impl Story {
 
     /// The same, where the owner may have this many entities in each region.
     pub fn with_quota(west: impl IntoIterator<Item = Entity>, entities_max: u32) -> Self {
-        Self::with(west, |charter| charter.agencies[OWNER.index()].entities_max = entities_max)
+        Self::with(west, |charter| {
+            charter.agencies[OWNER.index()].quotas.entities_max = entities_max
+        })
     }
 
     pub fn at(&self, region: RegionId, tick: u32, events: impl IntoIterator<Item = Event>) -> Self {

@@ -88,7 +88,12 @@ impl Client {
                 act(Action::Board { vehicle: near.choose(rng).unwrap().0 }),
                 Intent::Doubtful,
             ),
-            14..18 => (agency, act(Action::Alight), Intent::Doubtful),
+            14..17 => (agency, act(Action::Alight), Intent::Doubtful),
+            17 => (
+                agency,
+                act(Action::Invite(Some(AgencyId(rng.random_range(0..2))))),
+                Intent::Doubtful,
+            ),
             18..24 => (
                 agency,
                 act(Action::Drive { speed: spawn.speed, plan: spawn.plan }),

@@ -141,14 +141,16 @@ fn an_effect_other_than_what_was_ordered() {
         Action::Board { vehicle } => Action::Board { vehicle: EntityId(vehicle.0 + 1) },
         Action::Retire => Action::Alight,
         Action::Alight => Action::Retire,
+        Action::Invite(agency) => Action::Invite(agency.xor(Some(AgencyId(0)))),
     };
-    let kinds: [fn(&Action) -> bool; 6] = [
+    let kinds: [fn(&Action) -> bool; 7] = [
         |action| matches!(action, Action::Steer(_)),
         |action| matches!(action, Action::Drive { .. }),
         |action| matches!(action, Action::Set(_)),
         |action| matches!(action, Action::Board { .. }),
         |action| matches!(action, Action::Retire),
         |action| matches!(action, Action::Alight),
+        |action| matches!(action, Action::Invite(_)),
     ];
     for kind in kinds {
         let mut doctor = Doctor::new();

@@ -245,7 +245,19 @@ fn a_crossing_of_a_border_that_was_frozen_for_no_reason() {
     let [release, accept, _] = first_handoff(&doctor);
     doctor.replace(&release, [Event::BorderFrozen(accept.region), release.event.clone()]);
     doctor.assert_at(Breach::FrozenBorder, &release);
+
+    // Apart, because the audit lists only the first breaches of each kind.
+    let mut doctor = Doctor::new();
+    doctor.add(release.region, Tick(TICKS), [Event::BorderFrozen(accept.region)]);
     doctor.assert_named(Breach::FrozenBorder, None, (release.region, Tick(TICKS)));
+}
+
+#[test]
+fn an_agency_throttled_with_budget_left() {
+    let mut doctor = Doctor::new();
+    let throttled = Event::Throttled { agency: AgencyId(0), budget: Budget::Motion };
+    doctor.add(RegionId(0), Tick(9), [throttled]);
+    doctor.assert_named(Breach::WrongHold, None, (RegionId(0), Tick(9)));
 }
 
 #[test]

@@ -22,6 +22,8 @@ fn rare_path(event: &Event, tick: Tick) -> Option<&'static str> {
         Event::Released { reached, .. } if *reached < tick => "held",
         Event::Answered { outcome: Outcome::Rejected(Rejection::Replayed), .. } => "resent",
         Event::Answered { outcome: Outcome::TryAgain(Obstacle::Crossing(_)), .. } => "crossing",
+        Event::Throttled { agency: AgencyId(1), .. } => "over the rate",
+        Event::Throttled { agency: AgencyId(0), .. } => "over the peak",
         _ => return None,
     })
 }
@@ -53,7 +55,7 @@ fn random_histories_pass_with_everything_checked_and_counted() {
         paths.extend(all.iter().filter_map(|(_, tick, event)| rare_path(event, *tick)));
         abandoned += findings.handoffs.abandoned;
     }
-    assert_eq!(paths.len(), 6, "only {paths:?}");
+    assert_eq!(paths.len(), 8, "only {paths:?}");
     assert!(abandoned > 0);
 }
 

@@ -38,8 +38,9 @@ fn populate(rng: &mut ChaCha8Rng, bounds: Rect, world: Rect) -> Vec<Entity> {
     let entity = |n: u16| {
         let Spawn { kind, at, speed, plan, attributes } = random_spawn(rng, bounds, world);
         let entity = Entity { speed, plan, attributes, ..Entity::still(kind, AgencyId(n % 2), at) };
+        let invited = (kind != Kind::Person).then_some(AgencyId(1 - n % 2));
         let start = Tick(if n.is_multiple_of(6) { rng.random_range(1..TICKS) } else { 0 });
-        StandardRules::set_off(entity, start, 20)
+        StandardRules::set_off(Entity { invited, ..entity }, start, 20)
     };
     (0..PER_REGION).map(entity).collect()
 }
@@ -72,9 +73,13 @@ impl Run {
         let side = |count: u16| i32::from(count) * Fixture::REGION_SIDE_MM;
         let whole = Rect { min: Point::default(), max: Point { x: side(columns), y: side(rows) } };
         let adjust = |charter: &mut Charter| {
-            charter.agencies.iter_mut().for_each(|agency| agency.entities_max = 16);
+            charter.agencies.iter_mut().for_each(|agency| agency.quotas.entities_max = 16);
+            if seed % 4 == 3 {
+                charter.agencies[1].quotas.motion_bytes_per_s = 200;
+                charter.agencies[0].quotas.motion_bytes_per_tick = 50;
+            }
             charter.limits = Limits {
-                open_releases: 3,
+                open_releases: 4,
                 open_ticks: 12,
                 checkpoint_ticks: 20,
                 checkpoint_delay_ticks: 4,

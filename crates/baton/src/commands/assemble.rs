@@ -3,7 +3,8 @@
 use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
-use baton_setup::{Card, WorldFolder};
+use baton_protocol::Quotas;
+use baton_setup::{Card, WorldFolder, members};
 
 use crate::{blueprint::Blueprint, output::Output, view::WorldView};
 
@@ -34,7 +35,8 @@ impl Assemble {
         let mut cards =
             self.cards.iter().map(|path| Card::read(path)).collect::<Result<Vec<_>, _>>()?;
         cards.sort_by(|a, b| a.name.cmp(&b.name));
-        let (_, servers) = self.blueprint.members(&cards);
+        // Only the servers are wanted here: the quotas wait until the map is drawn.
+        let (_, servers) = members(&cards, Quotas::LIFTED);
         let owners = Vec::from_iter(servers.iter().map(|server| server.agency));
         let draft = self.blueprint.draft(&owners, 0)?.without_people();
         let world = draft.write(&WorldFolder::new(self.out), &cards)?;

@@ -65,10 +65,12 @@ enum Verb {
     Set { id: EntityId, attributes: String },
     /// Take an entity out of the world; its riders get off
     Retire { id: EntityId },
-    /// Put a person aboard a vehicle or aircraft within 100 m
+    /// Put a person aboard a vehicle or aircraft within 100 m: their own agency's, or one that has invited it
     Board { id: EntityId, vehicle: EntityId },
     /// Let a rider off
     Alight { id: EntityId },
+    /// Let this agency's people board a vehicle or aircraft; with no agency, only its own may
+    Invite { id: EntityId, guest: Option<String> },
     /// As a region's steward, refuse entry to these kinds and no others
     Close {
         region: RegionId,
@@ -108,7 +110,7 @@ struct Sent {
 impl Send {
     pub fn run(self) -> Result<ExitCode> {
         let client = self.connection.open()?;
-        let (issued, reply) = client.send(self.verb.into_order(client.world().tick_hz))?;
+        let (issued, reply) = client.send(self.verb.into_order(client.world())?)?;
         let answer = match reply.wait_for(self.connection.timeout) {
             Err(error @ Error::TimedOut(_)) => Err(error).with_context(|| {
                 let last = issued.command.valid_until;
@@ -127,8 +129,9 @@ impl Send {
 }
 
 impl Verb {
-    fn into_order(self, tick_hz: u32) -> Order {
-        match self {
+    fn into_order(self, world: &World) -> Result<Order> {
+        let tick_hz = world.tick_hz;
+        Ok(match self {
             Self::Spawn { kind, at, attributes, course } => {
                 let (speed, attributes) = (course.speed, attributes.as_bytes().into());
                 Order::Spawn(Box::new(Spawn {
@@ -149,11 +152,19 @@ impl Verb {
             Self::Retire { id } => Order::Entity(id, Action::Retire),
             Self::Board { id, vehicle } => Order::Entity(id, Action::Board { vehicle }),
             Self::Alight { id } => Order::Entity(id, Action::Alight),
+            Self::Invite { id, guest } => {
+                let named = |name: String| {
+                    world
+                        .agency_named(&name)
+                        .with_context(|| format!("there is no agency named {name:?}"))
+                };
+                Order::Entity(id, Action::Invite(guest.map(named).transpose()?))
+            }
             Self::Close { region, kinds } => {
                 Order::Close { region, kinds: Kinds::from_iter(kinds) }
             }
             Self::Open { region } => Order::Close { region, kinds: Kinds::default() },
-        }
+        })
     }
 }
 

@@ -68,6 +68,10 @@ pub enum EventView {
     BorderFrozen {
         neighbour: RegionId,
     },
+    Throttled {
+        agency: String,
+        budget: Budget,
+    },
 }
 
 impl EventView {
@@ -105,6 +109,9 @@ impl EventView {
                 kinds: Kind::ALL.into_iter().filter(|k| kinds.contains(*k)).collect(),
             },
             Event::BorderFrozen(neighbour) => Self::BorderFrozen { neighbour },
+            Event::Throttled { agency, budget } => {
+                Self::Throttled { agency: agency_name(world, agency), budget }
+            }
         }
     }
 }
@@ -150,6 +157,9 @@ impl fmt::Display for EventView {
             }
             Self::BorderFrozen { neighbour } => {
                 write!(f, "region {neighbour} has forked, and its border is frozen")
+            }
+            Self::Throttled { agency, budget } => {
+                write!(f, "{agency} has used up its budget for {}, and is throttled", word(budget))
             }
         }
     }

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use baton_protocol::{Hash, PublicKey, World};
+use baton_protocol::{Hash, PublicKey, Quotas, World};
 use baton_setup::metres;
 use serde::Serialize;
 
@@ -28,8 +28,8 @@ struct AgencyView {
     servers: usize,
     seats: usize,
     steward_of: usize,
-    entities_max: u32,
-    commands_max: u32,
+    #[serde(flatten)]
+    quotas: Quotas,
 }
 
 impl WorldView {
@@ -40,8 +40,7 @@ impl WorldView {
             servers: 0,
             seats: 0,
             steward_of: 0,
-            entities_max: agency.entities_max,
-            commands_max: agency.commands_max,
+            quotas: agency.quotas,
         }));
         world.servers.iter().for_each(|server| agencies[server.agency.index()].servers += 1);
         for region in &world.regions {
@@ -72,11 +71,20 @@ impl fmt::Display for WorldView {
         writeln!(out, "world\t{name:?}\nid\t{id}")?;
         writeln!(out, "map\t{regions} regions on {width} m by {height} m, with f = {f}")?;
         writeln!(out, "clock\t{tick_hz} ticks a second from {start}\n")?;
-        writeln!(out, "agency\tkey\tservers\tseats\tsteward of\tentities max\tcommands max")?;
+        write!(out, "agency\tkey\tservers\tseats\tsteward of\tentities max\tcommands max")?;
+        writeln!(out, "\theld MiB\tcommand KiB/s\tmotion KiB/s\tmotion KiB/tick")?;
         self.agencies.iter().try_for_each(|agency| {
-            let AgencyView { name, key, servers, seats, steward_of, .. } = agency;
+            let AgencyView { name, key, servers, seats, steward_of, quotas } = agency;
             write!(out, "{name}\t{key:.16}\t{servers}\t{seats}\t{steward_of}")?;
-            writeln!(out, "\t{}\t{}", agency.entities_max, agency.commands_max)
+            write!(out, "\t{}\t{}", quotas.entities_max, quotas.commands_max)?;
+            let rates = [
+                quotas.command_bytes_per_s,
+                quotas.motion_bytes_per_s,
+                quotas.motion_bytes_per_tick,
+            ];
+            let [commands, motion, peak] = rates.map(|bytes| f64::from(bytes) / 1_024.0);
+            let held = f64::from(quotas.held_bytes_max) / 1_048_576.0;
+            writeln!(out, "\t{held:.1}\t{commands:.0}\t{motion:.0}\t{peak:.0}")
         })
     }
 }

@@ -25,15 +25,21 @@ struct Load {
     bytes: usize,
     /// How many commands it may hold.
     room: usize,
+    /// It takes no more once it has this many bytes.
+    bytes_full: usize,
 }
 
 impl Load {
-    fn new(room: usize) -> Self {
-        Self { list: Vec::new(), bytes: 0, room }
+    /// A list is kept to an eighth of a second of the agency's budget, so that the few which are
+    /// on their way when the budget runs out get into a block before they expire.
+    fn new(room: usize, quotas: &Quotas, tick_hz: u32) -> Self {
+        let bytes_full = quotas.command_bytes_per_s.div_ceil(tick_hz.min(8)) as usize;
+        Self { list: Vec::new(), bytes: 0, room, bytes_full }
     }
 
     fn fits(&self, command: &Command) -> bool {
         self.list.len() < self.room
+            && self.bytes < self.bytes_full
             && self.bytes + encoded_len(command) + ENVELOPE_BYTES <= COMMANDS_BYTES_MAX
     }
 
@@ -102,9 +108,10 @@ impl Commander {
             if !servers.reaches_group(now, queue.place.region) {
                 continue;
             }
-            let quota = self.world.agencies[key.agency.index()].commands_max as usize;
+            let quotas = &self.world.agencies[key.agency.index()].quotas;
             let empty_load = |watches: &mut Watches, region| {
-                Load::new(watches.room(region, key.agency, quota, by_clock))
+                let room = watches.room(region, key.agency, quotas.commands_max as usize, by_clock);
+                Load::new(room, quotas, self.world.tick_hz)
             };
             for region in queue.haunts() {
                 let load = loads.entry((key.agency, region));

@@ -70,6 +70,13 @@ impl Watches {
         self.usage(region, agency).draining.get_or_insert(tick);
     }
 
+    /// The agency has used up its command budget, so what we have sent may be waiting, and more
+    /// would only expire in the queue.
+    pub fn on_throttled(&mut self, region: RegionId, tick: Tick, agency: AgencyId) {
+        self.usage(region, agency).crowded = tick;
+        self.on_stale(region, tick, agency);
+    }
+
     /// How many commands to send in the flush that the clock aims at this tick.
     pub fn room(
         &mut self,

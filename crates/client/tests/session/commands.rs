@@ -301,7 +301,7 @@ fn each_bad_command_gets_its_own_rejection() {
 #[test]
 fn quotas_and_sizes_are_kept_and_a_full_client_pushes_back() {
     for quota in [7, 10_000] {
-        let fixture = row(6, Vec::new(), |charter| charter.agencies[0].commands_max = quota);
+        let fixture = row(6, Vec::new(), |charter| charter.agencies[0].quotas.commands_max = quota);
         let mut bench = Bench::with(fixture, |options| options.unresolved_max = 600);
         let send =
             |bench: &mut Bench, order| bench.ask(|session, now| session.send(now, US, order));
@@ -320,7 +320,8 @@ fn quotas_and_sizes_are_kept_and_a_full_client_pushes_back() {
 #[test]
 fn commands_that_wait_behind_their_agencys_quota_are_not_sent_again() {
     let truck = vec![vehicle(50, 0, Plan::Stop)];
-    let mut bench = Bench::new(row(3, truck, |charter| charter.agencies[0].commands_max = 2));
+    let mut bench =
+        Bench::new(row(3, truck, |charter| charter.agencies[0].quotas.commands_max = 2));
     let ids = Vec::from_iter((0..200).map(|_| bench.send(set(TRUCK)).id));
     bench.run_ticks(5);
     // They come later and later, until ten ticks' worth is always ahead of the newest.
@@ -336,7 +337,8 @@ fn commands_that_wait_behind_their_agencys_quota_are_not_sent_again() {
 #[test]
 fn a_stalled_region_is_not_sent_a_quota_for_every_tick_that_it_misses() {
     let truck = vec![vehicle(50, 0, Plan::Stop)];
-    let mut bench = Bench::new(row(3, truck, |charter| charter.agencies[0].commands_max = 2));
+    let mut bench =
+        Bench::new(row(3, truck, |charter| charter.agencies[0].quotas.commands_max = 2));
     bench.group(WEST).is_stalled = true;
     let ids = bench.pester(2, 90);
     assert!(bench.copies_sent() < ids.len() / 4);
@@ -349,7 +351,7 @@ fn a_stalled_region_is_not_sent_a_quota_for_every_tick_that_it_misses() {
 fn a_queue_in_the_region_is_drained_once_its_copies_go_stale() {
     // The parked one keeps the west busy while the truck is away.
     let both = vec![vehicle(99, 10, Plan::Patrol(at(90), at(110))), vehicle(50, 0, Plan::Stop)];
-    let mut bench = Bench::new(row(3, both, |charter| charter.agencies[0].commands_max = 2));
+    let mut bench = Bench::new(row(3, both, |charter| charter.agencies[0].quotas.commands_max = 2));
     for id in [TRUCK, EntityId(1)] {
         (0..1_000).for_each(|_| _ = bench.send(set(id)));
     }

@@ -22,7 +22,7 @@ pub(super) struct Replay {
 
 /// Spends the agency's whole quota on copies, as an excuse for leaving out its new commands.
 fn crowd_out(world: &World, old: &Hashed<Commands>, tick: &mut TickInputs) {
-    let quota = world.agencies[old.agency.index()].commands_max as usize;
+    let quota = world.agencies[old.agency.index()].quotas.commands_max as usize;
     let share = BLOCK_INPUT_BYTES_MAX / 3 / world.agencies.len();
     tick.commands.retain(|commands| commands.agency != old.agency);
     let copies = (quota / old.list.len()).min(share.div_ceil(old.size()));

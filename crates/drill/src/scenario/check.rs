@@ -116,15 +116,9 @@ impl Table<'_> {
         let problem = "must be a longitude within 180 and a latitude within 85 degrees";
         self.require(longitude.abs() <= 180.0 && latitude.abs() <= 85.0, "origin", problem)?;
 
-        let counts = [
-            ("patches_per_server", world.patches_per_server.map_or(1, u32::from)),
-            ("quotas.entities_max", world.quotas.entities_max),
-            ("quotas.commands_max", world.quotas.commands_max),
-        ];
-        counts
-            .iter()
-            .try_for_each(|(key, count)| self.require(*count > 0, key, "must not be 0"))?;
-        world.limits.check().or_else(|error| self.require(false, &error.key, error.problem))
+        self.require(world.patches_per_server != Some(0), "patches_per_server", "must not be 0")?;
+        let checked = world.quotas.or_defaults(1).check().and(world.limits.check());
+        checked.or_else(|error| self.require(false, &error.key, error.problem))
     }
 
     fn lengths(&self, world: &Setting) -> Checked {

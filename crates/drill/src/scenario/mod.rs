@@ -67,21 +67,7 @@ pub struct Setting {
     #[serde(default)]
     pub limits: Limits,
     #[serde(default)]
-    pub quotas: Quotas,
-}
-
-/// Every agency's quotas in any one region.
-#[derive(Clone, Copy, Debug, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Quotas {
-    pub entities_max: u32,
-    pub commands_max: u32,
-}
-
-impl Default for Quotas {
-    fn default() -> Self {
-        Self { entities_max: 100_000_000, commands_max: 50_000 }
-    }
+    pub quotas: baton_setup::ChosenQuotas,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize)]

@@ -12,7 +12,7 @@ use super::{Offer, Roster};
 use crate::{
     Stage,
     population::{attributes, heading, newcomer},
-    scenario::{CommandFlow, Mix, Quotas},
+    scenario::{CommandFlow, Mix},
     seed::Purpose,
 };
 
@@ -102,7 +102,8 @@ impl<'a> Flow<'a> {
         } else if draw < mix.retire + mix.set + mix.spawn {
             let spawn = newcomer(crowd, offer.home, scenario, map, &mut self.rng);
             offer.order = Order::Spawn(Box::new(spawn));
-            if scenario.world.quotas.entities_max < Quotas::default().entities_max {
+            let chosen = scenario.world.quotas;
+            if chosen.entities_max.or(chosen.held_bytes_max).is_some() {
                 offer.intent = Intent::Doubtful;
             }
         }

@@ -13,7 +13,7 @@ use crate::{
 pub fn order(world: &World, command: api::Command) -> Result<Order> {
     use command::Order as Api;
     let on = |id: Option<u64>, action| Ok(Order::Entity(entity("id", id)?, action));
-    let orders = "spawn, drive, steer, set, retire, board, alight or close";
+    let orders = "spawn, drive, steer, set, retire, board, alight, invite or close";
     let (name, order) = match command.order {
         None => return Err(Error::invalid(format!("a command is one of {orders}"))),
         Some(Api::Spawn(it)) => ("spawn", spawn(world, it)),
@@ -31,8 +31,19 @@ pub fn order(world: &World, command: api::Command) -> Result<Order> {
             ("board", vehicle.and_then(|vehicle| on(it.id, Action::Board { vehicle })))
         }
         Some(Api::Alight(it)) => ("alight", on(it.id, Action::Alight)),
+        Some(Api::Invite(it)) => {
+            ("invite", invite(world, &it.agency).and_then(|action| on(it.id, action)))
+        }
     };
     order.map_err(|error| error.under(name))
+}
+
+fn invite(world: &World, name: &str) -> Result<Action> {
+    let agency = world.agency_named(name);
+    if agency.is_none() && !name.is_empty() {
+        return Err(Error::invalid(format!("there is no agency named {name:?}")).under("agency"));
+    }
+    Ok(Action::Invite(agency))
 }
 
 fn spawn(world: &World, spawn: api::Spawn) -> Result<Order> {

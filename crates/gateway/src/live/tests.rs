@@ -44,7 +44,7 @@ fn crowded_world() -> Fixture {
         (0..EACH as u32).map(wanderer).collect()
     };
     Fixture::with(2, 2, 1, populate, |charter| {
-        (charter.agencies[0].entities_max, charter.limits.open_ticks) = (EACH as u32, 10);
+        (charter.agencies[0].quotas.entities_max, charter.limits.open_ticks) = (EACH as u32, 10);
     })
 }
 

@@ -63,7 +63,7 @@ impl Supply {
     /// whole group, since deposing takes f+1, and go before our vote does: so a leader that needed
     /// our vote has them when it builds its next block.
     pub fn is_censored(&mut self, turn: &mut Turn, block: &Block, arrived: Moment) -> bool {
-        let Some(room) = Room::used_by(&turn.me.world, block) else { return true };
+        let Some(room) = Room::used_by(&turn.me.world, &self.accounts, block) else { return true };
         // They would use up their agency's room, and so excuse leaving out its new commands.
         if self.pool.has_repeats(&block.inputs) {
             return true;

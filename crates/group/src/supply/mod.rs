@@ -27,6 +27,8 @@ pub(crate) struct Supply {
     pub pool: Pool,
     forks: BTreeMap<RegionId, (Evidence, Wait)>,
     pub rejoins: Rejoins,
+    /// As committed: they say how many of each agency's commands the next block may hold.
+    accounts: Vec<Account>,
 }
 
 impl Supply {
@@ -40,6 +42,7 @@ impl Supply {
             pool: Pool::new(me.salt),
             forks: BTreeMap::new(),
             rejoins: Rejoins::default(),
+            accounts: region.accounts().to_vec(),
         }
     }
 
@@ -64,11 +67,12 @@ impl Supply {
             .retain(|neighbour, _| region.border(*neighbour).is_some_and(|border| !border.frozen));
         self.pool.on_commit(region.tip().tick, inputs);
         self.rejoins.on_commit(inputs);
+        self.accounts.copy_from_slice(region.accounts());
     }
 
     /// The inputs for these ticks: all that fits, each at the first tick that may take it.
     pub fn build(&self, world: &World, first: Tick, last: Tick) -> Inputs {
-        let mut room = Room::default();
+        let mut room = Room::new(&self.accounts);
         let mut waiting: Vec<_> =
             self.pool.entries.iter().map(|entry| &entry.signed.commands).collect();
         let mut streams: Vec<_> = self

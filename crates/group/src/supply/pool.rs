@@ -97,6 +97,7 @@ impl Pool {
             .agencies
             .get(commands.agency.index())
             .ok_or(ProofError::Stranger)?
+            .quotas
             .commands_max;
         let sound = commands.region == turn.me.region
             && (1..=quota as usize).contains(&commands.list.len())

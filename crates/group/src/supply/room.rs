@@ -12,8 +12,9 @@ const COMMANDS_BYTES_LEAST: usize = BLOCK_INPUT_BYTES_MAX / 3 / 4 / super::WANTE
 /// drains over several blocks, none of which holds up the server's other regions for long.
 pub(super) const BORDER_BYTES_FULL: usize = 3 << 19;
 
-#[derive(Default)]
 pub(super) struct Room {
+    /// What each agency has left of its command budget, by the rule that `Region::check` applies.
+    budgets: Vec<i64>,
     bytes: usize,
     border_bytes: BTreeMap<RegionId, usize>,
     agency_bytes: BTreeMap<AgencyId, usize>,
@@ -21,6 +22,17 @@ pub(super) struct Room {
 }
 
 impl Room {
+    /// An empty block, after one that left the agencies these accounts.
+    pub fn new(accounts: &[Account]) -> Self {
+        Self {
+            budgets: accounts.iter().map(|account| account.commands).collect(),
+            bytes: 0,
+            border_bytes: BTreeMap::new(),
+            agency_bytes: BTreeMap::new(),
+            agency_commands: BTreeMap::new(),
+        }
+    }
+
     pub fn fits_batch(&self, tick: Tick, from: RegionId, batch: &Hashed<Batch>) -> bool {
         batch.tick < tick
             && self.border_bytes.get(&from).is_none_or(|bytes| *bytes < BORDER_BYTES_FULL)
@@ -38,21 +50,23 @@ impl Room {
         let count = self.agency_commands.get(&(commands.agency, tick)).copied().unwrap_or(0);
         let share = BLOCK_INPUT_BYTES_MAX / 3 / world.agencies.len();
         (commands.tick..=commands.last_tick()).contains(&tick)
-            && count + commands.list.len() <= agency.commands_max as usize
+            && count + commands.list.len() <= agency.quotas.commands_max as usize
+            && self.budgets[commands.agency.index()] > 0
             && self.agency_bytes.get(&commands.agency).is_none_or(|bytes| *bytes < share)
             && self.bytes + commands.size() <= BLOCK_INPUT_BYTES_MAX
     }
 
     pub fn take_commands(&mut self, tick: Tick, commands: &Hashed<Commands>) {
         self.bytes += commands.size();
+        self.budgets[commands.agency.index()] -= commands_cost(commands);
         *self.agency_bytes.entry(commands.agency).or_default() +=
             commands.size().max(COMMANDS_BYTES_LEAST);
         *self.agency_commands.entry((commands.agency, tick)).or_default() += commands.list.len();
     }
 
     /// What a block uses, or `None` if some agency has more than its share of it.
-    pub fn used_by(world: &World, block: &Block) -> Option<Self> {
-        let mut room = Self::default();
+    pub fn used_by(world: &World, accounts: &[Account], block: &Block) -> Option<Self> {
+        let mut room = Self::new(accounts);
         for (inputs, step) in block.inputs.ticks.iter().zip(0..) {
             let tick = block.header.first_tick.plus(step);
             for commands in &inputs.commands {

@@ -29,6 +29,13 @@ pub(super) fn settings(charter: &Charter) -> Result<(), CharterError> {
             "there must be from 1 to 65535",
         )?;
     }
+    for (n, agency) in charter.agencies.iter().enumerate() {
+        let in_agency = |error: CharterError| CharterError {
+            key: format!("agency.{n}.{}", error.key),
+            ..error
+        };
+        agency.quotas.check().map_err(in_agency)?;
+    }
     charter.limits.check()
 }
 
@@ -153,5 +160,7 @@ mod tests {
         assert!(error_after(|c| c.regions[0].bounds.max.x -= 1).contains("gap"));
         assert!(error_after(|c| c.servers[1].agency = AgencyId(0)).contains("two seats"));
         assert!(error_after(|c| c.servers[1].key = c.servers[0].key).starts_with("server.1.key"));
+        let error = error_after(|c| c.agencies[2].quotas.motion_bytes_per_s = 0);
+        assert!(error.starts_with("agency.2.quotas.motion_bytes_per_s"));
     }
 }

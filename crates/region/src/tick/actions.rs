@@ -17,6 +17,7 @@ impl Execution<'_> {
             id,
             kind: spawn.kind,
             agency,
+            invited: None,
             born: self.now,
             hops: 0,
             speed: spawn.speed,
@@ -35,6 +36,7 @@ impl Execution<'_> {
         match action {
             Action::Set(_) | Action::Retire => true,
             Action::Alight => aboard,
+            Action::Invite(_) => ranges::takes_riders(entity),
             Action::Steer(_) | Action::Drive { .. } => !aboard,
             Action::Board { vehicle } => !aboard && self.can_board(entity, *vehicle),
         }
@@ -45,6 +47,7 @@ impl Execution<'_> {
         let vehicle = self.entity(slot);
         let gap = Offset::between(self.position(rider), self.position(vehicle));
         ranges::can_ride(rider, vehicle)
+            && (vehicle.agency == rider.agency || vehicle.invited == Some(rider.agency))
             && gap.is_within(BOARDING_REACH_MM)
             && self.state.population.riders(vehicle.id).count() < RIDERS_MAX
     }
@@ -60,6 +63,7 @@ impl Execution<'_> {
                 self.start_plan(Entity { speed: *speed, plan: plan.clone(), ..self.halted(entity) })
             }
             Action::Alight => self.halted(entity),
+            Action::Invite(agency) => Entity { invited: *agency, ..entity.clone() },
             Action::Board { vehicle } => Entity {
                 motion: Motion::still(self.bounds.clamp(self.position(entity)), self.now),
                 status: Status::Aboard(*vehicle),

@@ -21,10 +21,15 @@ fn defer_if(fits: bool, obstacle: Obstacle) -> Attempt {
 }
 
 impl Execution<'_> {
-    pub(super) fn answer(&mut self, id: CommandId, command: &Command) {
-        if let Err(outcome) = self.attempt(id, command) {
-            self.events.push(&Event::Answered { command: id, outcome });
+    /// The list is paid for last, so that its first command is never put off by its own cost.
+    pub(super) fn answer_all(&mut self, commands: &Hashed<Commands>) {
+        for command in &commands.list {
+            let id = commands.id_of(command);
+            if let Err(outcome) = self.attempt(id, command) {
+                self.events.push(&Event::Answered { command: id, outcome });
+            }
         }
+        self.state.accounts.charge_commands(commands.agency, commands_cost(commands));
     }
 
     fn attempt(&mut self, id: CommandId, command: &Command) -> Attempt {
@@ -39,23 +44,23 @@ impl Execution<'_> {
                 self.raise_mark(slot, id, command)?;
                 reject_if(!ranges::action(self.world, action), Rejection::Malformed)?;
                 reject_if(!self.is_possible(slot, action), Rejection::Impossible)?;
+                reject_if(self.outgrows_quota(slot, action), Rejection::OverQuota)?;
                 self.acknowledge(id, Some(*target));
-                let before = self.events.bytes();
-                self.act(slot, action);
-                let caused = self.events.bytes() - before;
+                let caused = self.charge_events(id.agency, |tick| tick.act(slot, action));
                 *self.events.commanded.entry(id.agency).or_default() += caused;
             }
             Order::Spawn(spawn) => {
                 reject_if(!self.bounds.contains(spawn.at), Rejection::Malformed)?;
                 self.remember(id, command)?;
                 reject_if(!ranges::spawn(self.world, spawn), Rejection::Malformed)?;
-                let serial = self.state.registry.next_serial;
-                let full = serial == u32::MAX || self.exceeds_quota(id.agency, 1);
-                reject_if(full, Rejection::OverQuota)?;
+                let more = Holding::of_one_with(&spawn.plan, &spawn.attributes);
+                let no_id = self.state.accounts.of(id.agency).ids_left == 0;
+                reject_if(no_id || self.exceeds_quota(id.agency, more), Rejection::OverQuota)?;
+                let born = EntityId::new(self.region, self.state.registry.next_serial);
                 self.state.registry.next_serial += 1;
-                let born = EntityId::new(self.region, serial);
+                self.state.accounts.use_id(id.agency);
                 self.acknowledge(id, Some(born));
-                self.spawn(born, id.agency, spawn);
+                self.charge_events(id.agency, |tick| tick.spawn(born, id.agency, spawn));
             }
             Order::Close { region, kinds } => {
                 reject_if(*region != self.region, Rejection::Malformed)?;
@@ -70,9 +75,34 @@ impl Execution<'_> {
         Ok(())
     }
 
+    /// Charges the agency for the events that `act` causes, and says how many bytes they take.
+    fn charge_events(&mut self, agency: AgencyId, act: impl FnOnce(&mut Self)) -> usize {
+        let before = self.events.bytes();
+        act(self);
+        let caused = self.events.bytes() - before;
+        self.state.accounts.charge_commands(agency, caused as i64);
+        caused
+    }
+
+    /// A small command can cause a large event, which the check of the block cannot foresee. So
+    /// events may overdraw the agency's budget, but by no more than one burst.
     fn has_used_its_share(&self, agency: AgencyId) -> bool {
         let share = BLOCK_COMMANDED_BYTES_MAX / self.world.agencies.len();
-        self.events.commanded.get(&agency).is_some_and(|bytes| *bytes >= share)
+        self.state.accounts.of(agency).commands <= -self.quotas(agency).command_burst()
+            || self.events.commanded.get(&agency).is_some_and(|bytes| *bytes >= share)
+    }
+
+    /// An agency that is over its quota, as after a refusal, can still change what does not grow.
+    fn outgrows_quota(&self, slot: Slot, action: &Action) -> bool {
+        let entity = self.entity(slot);
+        let after = match action {
+            Action::Set(attributes) => Holding::of_one_with(&entity.plan, attributes),
+            Action::Drive { plan, .. } => Holding::of_one_with(plan, &entity.attributes),
+            _ => return false,
+        };
+        let growth = after.bytes.saturating_sub(Holding::of(entity).bytes);
+        let quota = self.quotas(entity.agency).held_bytes_max;
+        growth > 0 && self.holding(entity.agency).bytes + growth > quota.into()
     }
 
     fn acknowledge(&mut self, command: CommandId, entity: Option<EntityId>) {

@@ -13,7 +13,7 @@ use baton_protocol::*;
 use super::Execution;
 use crate::{
     Gate,
-    border::Frozen,
+    border::{Border, Frozen},
     motion::rest_from,
     population::{Record, Slot},
     ranges,
@@ -22,9 +22,11 @@ use crate::{
 
 impl Execution<'_> {
     pub(super) fn reach_border(&mut self, slot: Slot, to: RegionId) {
-        if self.has_room(to) {
+        let agency = self.entity(slot).agency;
+        if self.may_release(agency, to) {
             return self.release(slot, to, self.now);
         }
+        self.state.accounts.charge_motion(agency, WAKE_COST);
         let entity = self.entity(slot);
         let paused = match entity.status {
             Status::Free => rest_from(entity.motion, self.now, self.world.tick_hz),
@@ -33,39 +35,32 @@ impl Execution<'_> {
         self.set_waiting(slot, paused, Status::Held { to, reached: self.now });
     }
 
-    /// H5: those who have waited go first.
-    pub(super) fn release_held(&mut self) {
-        for to in self.state.population.holding_borders().collect::<Vec<_>>() {
-            while self.has_room(to)
-                && let Some((reached, id)) = self.state.population.longest_held(to)
-            {
-                self.release(self.state.population.slot_of(id), to, reached);
-            }
-        }
+    /// H5: whether the border has room for this agency, and the agency can pay for a release.
+    pub(super) fn may_release(&self, agency: AgencyId, to: RegionId) -> bool {
+        let has_room = |border: &Border| border.has_room(&self.world.limits, self.now, agency);
+        self.state.accounts.may_move(agency) && self.state.borders.get(to).is_some_and(has_room)
     }
 
-    fn has_room(&self, to: RegionId) -> bool {
-        self.state.borders.get(to).is_some_and(|it| it.has_room(&self.world.limits, self.now))
-    }
-
-    /// H1.
-    fn release(&mut self, slot: Slot, to: RegionId, reached: Tick) {
+    /// H1. The traveller's agency pays for its riders too, since it let them board.
+    pub(super) fn release(&mut self, slot: Slot, to: RegionId, reached: Tick) {
         let mut traveller = self.freeze(slot);
         let entity = &mut traveller.entity;
         if entity.status != Status::Free {
             entity.motion = entity.motion.delayed(self.now.since(entity.motion.since));
             entity.status = Status::Free;
         }
-        let Entity { id, motion, .. } = *entity;
+        let Entity { id, agency, motion, .. } = *entity;
         let riders = self.rider_slots(id).into_iter().map(|rider| self.freeze(rider)).collect();
         let release = Release { traveller, riders };
+        let bytes = encoded_len(&release);
+        self.state.accounts.charge_motion(agency, release_cost(1 + release.riders.len(), bytes));
 
         let border = self.state.borders.with(to);
         let number = border.next_release();
         for crossing in Crossing::all_in(&release, to, number) {
             self.state.crossings.insert(crossing, ());
         }
-        border.release(release);
+        border.release(release, bytes);
         self.events.push(&Event::Released { to, number, id, reached, motion });
     }
 
@@ -105,9 +100,9 @@ impl Execution<'_> {
         {
             return Verdict::Refuse(Refusal::Invalid);
         }
-        let agencies = members.map(|entity| entity.agency);
-        let over_quota = agencies.clone().any(|agency| {
-            self.exceeds_quota(agency, agencies.clone().filter(|other| *other == agency).count())
+        let over_quota = members.clone().any(|Entity { agency, .. }| {
+            let coming = members.clone().filter(|other| other.agency == *agency).map(Holding::of);
+            self.exceeds_quota(*agency, coming.fold(Holding::default(), Holding::plus))
         });
         self.rules.admit(release, Gate { closed: self.state.registry.closed, over_quota })
     }
@@ -123,6 +118,8 @@ impl Execution<'_> {
             let motion = entity.motion.delayed(delay);
             let entity = Entity { hops: entity.hops + 1, motion, ..entity.clone() };
             self.state.population.add(Record::new(entity.clone(), marks));
+            let burst = self.quotas(entity.agency).motion_burst(self.holding(entity.agency));
+            self.state.accounts.credit_arrival(entity.agency, burst);
             entity
         };
         let entity = Box::new(admit(&release.traveller, delay));

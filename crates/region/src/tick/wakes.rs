@@ -1,11 +1,34 @@
 //! What an entity does when it is due: turn, bounce off the world's edge, or reach a border.
+//! One whose agency has used up its motion budget stands where it is, and waits its turn.
+
+use std::{cmp::Reverse, collections::BinaryHeap};
 
 use baton_protocol::*;
 
 use super::Execution;
-use crate::{motion::bounced, population::Slot};
+use crate::{
+    motion::bounced,
+    population::{Queue, Slot},
+};
 
 impl Execution<'_> {
+    /// H5: those who have waited go first, and the longest first. A queue that cannot move now
+    /// cannot move later in this tick either, since budgets and room only shrink.
+    pub(super) fn serve_queues(&mut self) {
+        let mut firsts: BinaryHeap<_> =
+            self.state.population.queues().firsts().map(Reverse).collect();
+        while let Some(Reverse(((since, id), queue @ Queue { to, agency }))) = firsts.pop() {
+            let slot = self.state.population.slot_of(id);
+            match to {
+                Some(to) if self.may_release(agency, to) => self.release(slot, to, since),
+                None if self.state.accounts.may_move(agency) => self.wake(slot),
+                _ => continue,
+            }
+            let next = self.state.population.queues().first(queue);
+            firsts.extend(next.map(|place| Reverse((place, queue))));
+        }
+    }
+
     pub(super) fn wake_due(&mut self) {
         let due = self.state.population.take_due(self.now);
         for (n, slot) in due.iter().enumerate() {
@@ -20,13 +43,19 @@ impl Execution<'_> {
             return self.reach_border(slot, to);
         }
         let at = self.position(entity);
-        if self.bounds.contains(at) {
-            self.set_moving(slot, self.next_motion(entity, at));
-        } else if self.world.bounds().contains(at) {
-            self.reach_border(slot, self.neighbour_towards(at));
-        } else {
-            self.set_moving(slot, self.turned_back(entity.motion, at));
+        let (agency, inside) = (entity.agency, self.bounds.contains(at));
+        if !inside && self.world.bounds().contains(at) {
+            return self.reach_border(slot, self.neighbour_towards(at));
         }
+        let motion = match (inside, self.state.accounts.may_move(agency)) {
+            (true, true) => self.next_motion(entity, at),
+            (true, false) => return self.state.population.put_off_wake(slot),
+            (false, true) => self.turned_back(entity.motion, at),
+            // It cannot stay outside the world, so it stops at the edge with its motion run out.
+            (false, false) => Motion { until: self.now, ..self.turned_back(entity.motion, at) },
+        };
+        self.state.accounts.charge_motion(agency, WAKE_COST);
+        self.set_moving(slot, motion);
     }
 
     /// An entity that has gone further than the neighbour is handed on from there.

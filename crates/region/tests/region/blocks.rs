@@ -22,7 +22,8 @@ fn next_capture(region: &mut Region) -> Arc<Capture> {
 
 #[test]
 fn invalid_blocks_are_named_and_change_nothing() {
-    let Land { mut regions, .. } = Land::with(&[], |charter| charter.agencies[0].commands_max = 2);
+    let Land { mut regions, .. } =
+        Land::with(&[], |charter| charter.agencies[0].quotas.commands_max = 2);
     let region = &mut regions[0];
     (0..3).for_each(|_| drop(advance(region, 40)));
     let staged = region.stage(Seat(1), &idle(1)).unwrap();
@@ -171,6 +172,11 @@ fn a_checkpoint_that_makes_no_sense_is_refused() {
         after(|it| it.residents[0].entity.status = Status::Aboard(SECOND)).contains("entity 0")
     );
     assert!(after(|it| it.residents[1].entity.speed = u32::MAX).contains("entity 1"));
+    assert!(after(|it| it.residents[1].entity.invited = Some(AgencyId(4))).contains("entity 1"));
+    assert!(after(|it| it.accounts.truncate(3)).contains("accounts"));
+    assert!(after(|it| it.accounts[0].ids_left += 2).contains("accounts"));
+    assert!(after(|it| it.accounts[0].motion = i64::MAX).contains("accounts"));
+    assert!(after(|it| it.accounts[3].commands = i64::MIN).contains("accounts"));
     assert!(after(|it| it.borders[0].settled = 1).contains("border with region 1"));
     assert!(after(|it| it.borders[2].neighbour = A).contains("border with region 0"));
 }

@@ -148,7 +148,7 @@ fn a_value_out_of_range_is_malformed_for_good() {
 
 #[test]
 fn spawns_stop_at_the_quota() {
-    let mut land = Land::with(&[], |charter| charter.agencies[0].entities_max = 1);
+    let mut land = Land::with(&[], |charter| charter.agencies[0].quotas.entities_max = 1);
     let order = spawn(metres(5, 5), Plan::Coast(EAST));
     assert_eq!(land.order(A, order.clone()), Applied(Some(FIRST)));
     assert_eq!(land.order(A, order.clone()), Rejected(OverQuota));
@@ -179,7 +179,11 @@ fn only_a_person_boards_and_a_rider_does_not_drive() {
 
 #[test]
 fn boarding_needs_a_seat_within_reach_but_not_the_same_agency() {
-    let bus = Entity { agency: AgencyId(1), ..entity(Vehicle, metres(1, 1), Plan::Stop) };
+    let bus = Entity {
+        agency: AgencyId(1),
+        invited: Some(AgencyId(0)),
+        ..entity(Vehicle, metres(1, 1), Plan::Stop)
+    };
     let mut entities = vec![bus, entity(Person, metres(99, 99), Plan::Stop)];
     entities.resize(RIDERS_MAX + 3, entity(Person, metres(61, 81), Plan::Stop));
     let mut land = Land::new(&entities);

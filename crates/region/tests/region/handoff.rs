@@ -112,7 +112,7 @@ fn a_vehicle_is_refused_with_its_riders_if_they_do_not_all_fit() {
     let rider = entity(Person, metres(90, 50), Plan::Stop);
     let local = entity(Person, metres(150, 50), Plan::Stop);
     let entities = [eastbound(Vehicle, 3), rider, local];
-    let mut land = Land::with(&entities, |charter| charter.agencies[0].entities_max = 2);
+    let mut land = Land::with(&entities, |charter| charter.agencies[0].quotas.entities_max = 2);
     land.act(SECOND, Action::Board { vehicle: FIRST });
     land.run(4);
     assert_eq!(land.seen(B, refused), [(4, (FIRST, Refusal::Full))]);
@@ -181,7 +181,9 @@ fn a_full_batch_holds_the_rest_for_the_next_tick() {
         riders: Vec::new(),
     });
     let light = eastbound(Person, 1);
-    for (entity, fit) in [(light, BATCH_RELEASES_MAX), (heavy, BATCH_BYTES_FULL.div_ceil(size))] {
+    // They are all one agency's, which may fill half of a batch.
+    let (count, bytes) = (BATCH_RELEASES_MAX / 2, BATCH_BYTES_FULL / 2);
+    for (entity, fit) in [(light, count), (heavy, bytes.div_ceil(size))] {
         let mut land = Land::new(&vec![entity; fit + 5]);
         land.run(1);
         assert_eq!(land.regions[0].border_statuses()[0].held, 5);

@@ -62,13 +62,25 @@ fn resident() -> impl Strategy<Value = Resident> {
         expires,
     });
     let statuses = [Status::Aboard(FIRST), Status::Held { to: RegionId(77), reached: Tick::NEVER }];
-    let who = (id(), select(&Kind::ALL[..2]), mostly(&[0], &[1, u16::MAX]));
+    let invited = mostly(&[None], &[Some(AgencyId(1)), Some(AgencyId(u16::MAX))]);
+    let who = (id(), select(&Kind::ALL[..2]), mostly(&[0], &[1, u16::MAX]), invited);
     let hops = mostly(&[0, u32::MAX - 1], &[u32::MAX]);
     (who, hops, course(), motion, mostly(&[Status::Free], &statuses), vec(mark, 0..3)).prop_map(
-        |((id, kind, agency), hops, (speed, plan), motion, status, marks)| {
+        |((id, kind, agency, invited), hops, (speed, plan), motion, status, marks)| {
             let (agency, born, attributes) = (AgencyId(agency), Tick(0), Attributes::default());
-            let entity =
-                Entity { id, kind, agency, born, hops, speed, plan, motion, status, attributes };
+            let entity = Entity {
+                id,
+                kind,
+                agency,
+                invited,
+                born,
+                hops,
+                speed,
+                plan,
+                motion,
+                status,
+                attributes,
+            };
             Resident { entity, marks }
         },
     )
@@ -99,7 +111,7 @@ fn commands() -> impl Strategy<Value = Hashed<Commands>> {
         velocity().prop_map(Action::Steer),
         course().prop_map(|(speed, plan)| Action::Drive { speed, plan }),
         id().prop_map(|vehicle| Action::Board { vehicle }),
-        select(&[Action::Alight, Action::Retire][..]),
+        select(&[Action::Alight, Action::Retire, Action::Invite(Some(AgencyId(u16::MAX)))][..]),
     ];
     let order = prop_oneof![
         4 => (id(), action).prop_map(|(id, action)| Order::Entity(id, action)),

@@ -167,7 +167,9 @@ impl Land {
         let bounds = self.fixture.world.region(id).bounds;
         for entity in view.live.values().filter(|entity| entity.status == Status::Free) {
             assert!(bounds.contains(entity.motion.position(self.now, HZ)), "{entity:?} strayed");
-            assert!(entity.motion.until > self.now, "{entity:?} overslept");
+            let throttled = Event::Throttled { agency: entity.agency, budget: Budget::Motion };
+            let on_time = entity.motion.until > self.now || events.contains(&throttled);
+            assert!(on_time, "{entity:?} overslept");
         }
         assert_eq!(region.entity_count(), view.live.len() as u64);
 

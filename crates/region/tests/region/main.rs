@@ -7,4 +7,5 @@ mod hostile;
 mod land;
 mod motion;
 mod properties;
+mod quotas;
 mod view;

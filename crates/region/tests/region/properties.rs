@@ -65,20 +65,26 @@ fn happening() -> impl Strategy<Value = Happening> {
     prop_oneof![
         3 => (1..5_u32).prop_map(Happening::Wait),
         1 => (region(), region()).prop_map(|(from, to)| Happening::CutOrHeal(from, to)),
-        8 => (0..3_u64, order).prop_map(|(client, order)| Happening::Order(client, order)),
+        8 => (0..5_u64, order).prop_map(|(client, order)| Happening::Order(client, order)),
     ]
 }
 
-fn story() -> impl Strategy<Value = (Vec<Spawn>, Vec<Happening>)> {
-    (vec(spawn(), 1..40), vec(happening(), 1..200))
+/// The first entities, what happens, and the motion budget for a second and for a tick.
+type Story = (Vec<Spawn>, Vec<Happening>, (u32, u32));
+
+fn story() -> impl Strategy<Value = Story> {
+    let budget = || select(&[100, 1_000, u32::MAX][..]);
+    (vec(spawn(), 1..40), vec(happening(), 1..200), (budget(), budget()))
 }
 
-/// With limits so tight that holds and refusals are common.
-fn play((first, happenings): (Vec<Spawn>, Vec<Happening>)) -> Land {
+/// With limits so tight that holds, refusals and throttling are common.
+fn play((first, happenings, budget): Story) -> Land {
     let born = |it: Spawn| at_speed(it.kind, it.at, it.speed, it.plan);
     let mut land = Land::with(&first.into_iter().map(born).collect::<Vec<_>>(), |charter| {
-        (charter.limits.open_releases, charter.limits.open_ticks) = (3, 6);
-        charter.agencies[0].entities_max = 12;
+        (charter.limits.open_releases, charter.limits.open_ticks) = (5, 6);
+        let quotas = &mut charter.agencies[0].quotas;
+        quotas.entities_max = 12;
+        (quotas.motion_bytes_per_s, quotas.motion_bytes_per_tick) = budget;
     });
     for happening in happenings {
         match happening {

@@ -48,6 +48,7 @@ impl View {
             }
             Event::Refused { .. }
             | Event::Answered { .. }
+            | Event::Throttled { .. }
             | Event::Closed(_)
             | Event::BorderFrozen(_) => {}
         }

@@ -119,6 +119,10 @@ impl Traffic {
                 let boards = dice.percent(70);
                 (if boards { Action::Board { vehicle } } else { Action::Alight }, Intent::Doubtful)
             }
+            8..13 if kind == Kind::Vehicle => {
+                let guest = dice.pick(self.entities.iter()).map(|known| known.agency);
+                (Action::Invite(guest), Intent::Good)
+            }
             13..17 => (Action::Steer(stage::heading(dice)), moving),
             17..21 => (
                 Action::Drive { speed: stage::speed(dice), plan: stage::plan(dice, &rects) },

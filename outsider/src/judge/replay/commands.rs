@@ -76,7 +76,7 @@ impl Step<'_, '_> {
             }
             (Rejection::OverQuota, Order::Spawn(_)) => {
                 self.head_count(id.agency)
-                    >= world.agencies[id.agency.index()].entities_max as usize
+                    >= world.agencies[id.agency.index()].quotas.entities_max as usize
             }
             (_, Order::Entity(target, action)) => match why {
                 Rejection::WrongAgency => {
@@ -103,6 +103,7 @@ impl Step<'_, '_> {
         match action {
             Action::Set(_) | Action::Retire => true,
             Action::Alight => aboard,
+            Action::Invite(_) => matches!(entity.kind, Kind::Vehicle | Kind::Aircraft),
             Action::Steer(_) | Action::Drive { .. } => !aboard,
             Action::Board { vehicle } => self.region().live.get(vehicle).is_some_and(|vehicle| {
                 // Commands come before wakes, so one that is free may just have left the region.
@@ -113,6 +114,7 @@ impl Step<'_, '_> {
                 !aboard
                     && entity.kind == Kind::Person
                     && matches!(vehicle.kind, Kind::Vehicle | Kind::Aircraft)
+                    && (vehicle.agency == entity.agency || vehicle.invited == Some(entity.agency))
                     && f64::from(a.x - b.x).hypot((a.y - b.y).into()) <= BOARDING_MM_MAX
             }),
         }
@@ -190,7 +192,7 @@ impl Step<'_, '_> {
     fn give_birth(&mut self, entity: &Entity, agency: AgencyId) {
         let new = self.replay.born.insert(entity.id, agency).is_none();
         let native = entity.id.birth() == Some(self.here) && entity.born == self.replay.tick;
-        let quota = self.replay.world.agencies[agency.index()].entities_max as usize;
+        let quota = self.replay.world.agencies[agency.index()].quotas.entities_max as usize;
         let lawful = new && native && entity.agency == agency && self.head_count(agency) < quota;
         self.case(Promise::Caused, lawful, "its id, its agency or its quota is wrong");
         self.region_mut().live.insert(entity.id, entity.clone());
@@ -242,6 +244,7 @@ impl Step<'_, '_> {
                 self.change(Entity { status: Status::Aboard(*vehicle), ..old }, rest)
             }
             Action::Alight => self.alight(old, rest),
+            Action::Invite(invited) => self.change(Entity { invited: *invited, ..old }, rest),
             Action::Retire => {
                 self.riders_of(id).into_iter().try_for_each(|rider| self.alight(rider, rest))?;
                 (*rest.pop_front()? == Event::Retired(id)).then_some(())?;

@@ -3,7 +3,8 @@
 use std::{collections::VecDeque, iter};
 
 use baton_protocol::{
-    Entity, EntityId, Event, Motion, Point, Refusal, RegionId, Status, Tick, Verdict as Word,
+    AgencyId, Entity, EntityId, Event, Motion, Point, Refusal, RegionId, Status, Tick,
+    Verdict as Word,
 };
 
 use super::{Events, Owned, Replay, Step};
@@ -54,10 +55,11 @@ impl Replay<'_> {
         })
     }
 
-    pub(super) fn has_room(&self, from: RegionId, to: RegionId) -> bool {
+    pub(super) fn has_room(&self, from: RegionId, to: RegionId, agency: AgencyId) -> bool {
         let limits = self.world.limits;
         self.borders.get(&(from, to)).is_none_or(|Border { open, .. }| {
-            open.len() < limits.open_releases as usize
+            let own = open.iter().filter(|it| it.traveller.agency == agency).count();
+            own + open.len() < limits.open_releases as usize
                 && open.front().is_none_or(|first| self.tick.since(first.tick) < limits.open_ticks)
         })
     }
@@ -106,7 +108,8 @@ impl Step<'_, '_> {
 
     pub(super) fn hold(&mut self, id: EntityId, motion: Motion, to: RegionId, reached: Tick) {
         let Some(entity) = self.live(id) else { return };
-        let needed = self.is_at_border(&entity, to) && !self.replay.has_room(self.here, to);
+        let needed =
+            self.is_at_border(&entity, to) && !self.replay.has_room(self.here, to, entity.agency);
         self.case(Promise::Hold, needed, "it is not at that border, or there is room");
         self.replace(Entity { motion, status: Status::Held { to, reached }, ..entity });
     }
@@ -118,13 +121,17 @@ impl Step<'_, '_> {
         let next = number == border.settled + border.open.len() as u64;
         let lawful = next && self.is_at_border(&entity, to);
         self.case(Promise::Release, lawful, "it is out of turn, or not at that border");
-        let room = self.replay.has_room(here, to);
+        let room = self.replay.has_room(here, to, entity.agency);
         self.require(Promise::Hold, room, "the border has no room");
         let place_in_queue = |entity: &Entity| match entity.status {
             Status::Held { to: beyond, reached } if beyond == to => Some((reached, entity.id)),
             _ => None,
         };
-        let first = self.region().live.values().filter_map(place_in_queue).min();
+        let held = self.region().live.values().filter(|it| place_in_queue(it).is_some());
+        let first = held
+            .filter(|it| self.replay.has_room(here, to, it.agency))
+            .filter_map(place_in_queue)
+            .min();
         self.require(Promise::Hold, first == place_in_queue(&entity), "another has waited longer");
 
         let traveller = Entity { motion, status: Status::Free, ..entity };
@@ -165,8 +172,12 @@ impl Step<'_, '_> {
     fn grounds_to_refuse(&self, frozen: &Frozen) -> Option<Refusal> {
         let over_quota = |entity: &Entity| {
             let coming = frozen.everyone().filter(|other| other.agency == entity.agency).count();
-            let quota =
-                self.replay.world.agencies.get(entity.agency.index()).map_or(0, |a| a.entities_max);
+            let quota = self
+                .replay
+                .world
+                .agencies
+                .get(entity.agency.index())
+                .map_or(0, |a| a.quotas.entities_max);
             self.head_count(entity.agency) + coming > quota as usize
         };
         let closed = self.region().closed.contains(frozen.traveller.kind);

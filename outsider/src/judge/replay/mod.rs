@@ -220,6 +220,10 @@ impl Step<'_, '_> {
                 self.settle(to, number, id, verdict, rest)
             }
             Event::Answered { command, outcome } => self.answer(command, outcome, rest),
+            // Only a flood comes near a budget under this load.
+            Event::Throttled { agency, budget: baton_protocol::Budget::Commands } => {
+                self.require(Promise::Caused, self.replay.is_rogue(agency), "it has budget left");
+            }
             _ => self.case(Promise::Caused, false, "nothing caused it"),
         }
     }

@@ -16,7 +16,9 @@ impl Replay<'_> {
                         let inside = self.world.region(here).bounds.contains(at);
                         (Promise::Wakes, inside && entity.motion.until > tick)
                     }
-                    Status::Held { to, .. } => (Promise::Hold, !self.has_room(here, to)),
+                    Status::Held { to, .. } => {
+                        (Promise::Hold, !self.has_room(here, to, entity.agency))
+                    }
                     Status::Refused { retry, .. } => {
                         (Promise::Wakes, tick < retry && retry <= tick.plus(self.world.tick_hz))
                     }

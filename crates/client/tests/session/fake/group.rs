@@ -94,7 +94,8 @@ impl Group {
                 inputs.batches.push((*from, batch));
             }
         }
-        let mut room: Vec<_> = world.agencies.iter().map(|a| a.commands_max as usize).collect();
+        let mut room: Vec<_> =
+            world.agencies.iter().map(|a| a.quotas.commands_max as usize).collect();
         self.pool.retain(|(came_ms, commands)| {
             let room = &mut room[commands.agency.index()];
             if commands.last_tick() < tick {

@@ -94,7 +94,7 @@ impl FakeServer {
                 let mut verifier = Verifier::new(all.world.clone());
                 for signed in list {
                     let commands = verifier.commands(signed).unwrap().into_inner().commands;
-                    let quota = all.world.agencies[commands.agency.index()].commands_max;
+                    let quota = all.world.agencies[commands.agency.index()].quotas.commands_max;
                     assert!(commands.list.len() <= quota as usize);
                     groups[commands.region.index()].offer(commands, ms);
                 }

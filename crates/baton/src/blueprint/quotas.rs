@@ -1,0 +1,41 @@
+//! The options that set the quotas of a new world.
+
+use baton_protocol::Quotas;
+use baton_setup::ChosenQuotas;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Each agency's quotas in each region")]
+pub struct QuotaOptions {
+    /// Most live entities [default: 400000]
+    #[arg(long, value_name = "N")]
+    entities_max: Option<u32>,
+    /// Most bytes that they hold [default: 40 MiB]
+    #[arg(long, value_name = "N")]
+    held_bytes_max: Option<u32>,
+    /// Most commands in a tick [default: 10000]
+    #[arg(long, value_name = "N")]
+    commands_max: Option<u32>,
+    /// Budget for commands and their events [default: 256 KiB to 4 MiB, by the size of the world]
+    #[arg(long, value_name = "N")]
+    command_bytes_per_s: Option<u32>,
+    /// Budget for turns and border crossings [default: the same]
+    #[arg(long, value_name = "N")]
+    motion_bytes_per_s: Option<u32>,
+    /// How fast a saved motion budget may be spent [default: 1 MiB]
+    #[arg(long, value_name = "N")]
+    motion_bytes_per_tick: Option<u32>,
+}
+
+impl QuotaOptions {
+    pub fn or_defaults(&self, regions: usize) -> Quotas {
+        let chosen = ChosenQuotas {
+            entities_max: self.entities_max,
+            held_bytes_max: self.held_bytes_max,
+            commands_max: self.commands_max,
+            command_bytes_per_s: self.command_bytes_per_s,
+            motion_bytes_per_s: self.motion_bytes_per_s,
+            motion_bytes_per_tick: self.motion_bytes_per_tick,
+        };
+        chosen.or_defaults(regions)
+    }
+}

@@ -1,0 +1,160 @@
+//! What one agency may spend in one region, and what each thing costs.
+//!
+//! Work is priced in bytes, at about what it makes a replica write to its log. Each agency has two
+//! token buckets in each region, so that entities which have used up its budget for motion can
+//! still be told to stop. `docs/region.md` has the rules.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::*;
+
+/// A bucket holds this many seconds of its rate.
+pub const BURST_SECONDS: i64 = 4;
+/// One new leg of motion.
+pub const WAKE_COST: i64 = 40;
+/// The source pays this for each entity in a release, and the destination credits it on arrival.
+/// So a crowd that has just arrived can come to a stop without throttling its agency there.
+pub const ARRIVAL_CREDIT: i64 = 3 * WAKE_COST;
+/// A list of commands, apart from its bytes: its signature must be checked and passed on.
+const LIST_COST: i64 = 256;
+/// A command, apart from its bytes: its answer, and the mark or tombstone that it leaves.
+const COMMAND_COST: i64 = 64;
+/// The events with which both regions report one release, apart from the entities in it.
+const RELEASE_COST: i64 = 96;
+/// What an entity counts for in `held_bytes_max`, apart from its attributes and waypoints.
+const ENTITY_BYTES: u64 = 80;
+
+/// One agency's quotas, which apply in each region separately.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Quotas {
+    /// Live entities,
+    pub entities_max: u32,
+    /// and the bytes that they hold.
+    pub held_bytes_max: u32,
+    /// Commands in one tick.
+    pub commands_max: u32,
+    /// The budget for commands and the events that they cause.
+    pub command_bytes_per_s: u32,
+    /// The budget for wakes and releases,
+    pub motion_bytes_per_s: u32,
+    /// and how fast the agency may spend what it has saved of that.
+    pub motion_bytes_per_tick: u32,
+}
+
+impl Quotas {
+    /// For measuring what the quotas prevent, and for worlds whose members all trust each other.
+    pub const LIFTED: Self = Self {
+        entities_max: u32::MAX,
+        held_bytes_max: u32::MAX,
+        commands_max: u32::MAX,
+        command_bytes_per_s: u32::MAX,
+        motion_bytes_per_s: u32::MAX,
+        motion_bytes_per_tick: u32::MAX,
+    };
+
+    /// The defaults for a world of this many regions. The rates grow with the world, because its
+    /// busiest region does: one popular entity draws commands from everywhere.
+    pub fn default_for(regions: usize) -> Self {
+        let bytes_per_s = regions.saturating_mul(3 << 10).clamp(256 << 10, 4 << 20) as u32;
+        Self {
+            entities_max: 400_000,
+            held_bytes_max: 40 << 20,
+            commands_max: 10_000,
+            command_bytes_per_s: bytes_per_s,
+            motion_bytes_per_s: bytes_per_s,
+            motion_bytes_per_tick: 1 << 20,
+        }
+    }
+
+    pub fn admits(&self, holding: Holding) -> bool {
+        holding.entities <= self.entities_max.into() && holding.bytes <= self.held_bytes_max.into()
+    }
+
+    pub fn command_burst(&self) -> i64 {
+        i64::from(self.command_bytes_per_s) * BURST_SECONDS
+    }
+
+    /// An agency can save enough to move all that it holds over a border once. That is what tells
+    /// a stampede, in which many entities cross once, from a few that cross for ever.
+    pub fn motion_burst(&self, holding: Holding) -> i64 {
+        let to_move_all = 4 * holding.bytes + 256 * holding.entities;
+        i64::from(self.motion_bytes_per_s) * BURST_SECONDS + to_move_all as i64
+    }
+
+    /// A quota of zero would stop an agency's entities for good, so the first such one is an error.
+    pub fn check(&self) -> Result<(), CharterError> {
+        let quotas = [
+            ("entities_max", self.entities_max),
+            ("held_bytes_max", self.held_bytes_max),
+            ("commands_max", self.commands_max),
+            ("command_bytes_per_s", self.command_bytes_per_s),
+            ("motion_bytes_per_s", self.motion_bytes_per_s),
+            ("motion_bytes_per_tick", self.motion_bytes_per_tick),
+        ];
+        quotas.iter().find(|(_, quota)| *quota == 0).map_or(Ok(()), |(name, _)| {
+            Err(CharterError { key: format!("quotas.{name}"), problem: "must not be 0".into() })
+        })
+    }
+}
+
+/// Which of an agency's two token buckets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Budget {
+    Commands,
+    Motion,
+}
+
+/// What one agency has left to spend in one region. It may spend while a balance is above zero,
+/// and so go into debt by one item: nothing is too large ever to be afforded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Account {
+    /// How many more entities it may spawn here, out of its equal share of the region's ids.
+    pub ids_left: u32,
+    pub commands: i64,
+    pub motion: i64,
+}
+
+/// Some live entities of one agency, as its quotas count them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Holding {
+    pub entities: u64,
+    pub bytes: u64,
+}
+
+impl Holding {
+    pub fn of(entity: &Entity) -> Self {
+        Self::of_one_with(&entity.plan, &entity.attributes)
+    }
+
+    pub fn of_one_with(plan: &Plan, attributes: &Attributes) -> Self {
+        let waypoints = if let Plan::Route(points) = plan { points.len() } else { 0 };
+        let bytes = ENTITY_BYTES + (attributes.len() + waypoints * size_of::<Point>()) as u64;
+        Self { entities: 1, bytes }
+    }
+
+    #[must_use]
+    pub fn plus(self, other: Self) -> Self {
+        Self { entities: self.entities + other.entities, bytes: self.bytes + other.bytes }
+    }
+
+    /// `other` must be part of this holding.
+    #[must_use]
+    pub fn minus(self, other: Self) -> Self {
+        Self { entities: self.entities - other.entities, bytes: self.bytes - other.bytes }
+    }
+}
+
+/// What it costs to put a list into a block, whatever becomes of its commands. A replica logs a
+/// block's inputs twice.
+pub fn commands_cost(commands: &Hashed<Commands>) -> i64 {
+    LIST_COST + 2 * commands.size() as i64 + COMMAND_COST * commands.list.len() as i64
+}
+
+/// What it costs to release this many entities, which take this many bytes with their marks. The
+/// destination logs them twice as input, and once as an event.
+pub fn release_cost(entities: usize, bytes: usize) -> i64 {
+    RELEASE_COST + 3 * bytes as i64 + ARRIVAL_CREDIT * entities as i64
+}

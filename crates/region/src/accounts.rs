@@ -1,0 +1,104 @@
+//! Each agency's token buckets and its share of the ids. They are part of the replicated state,
+//! so every replica throttles the same entities in the same tick.
+
+use baton_protocol::*;
+
+use crate::population::Population;
+
+/// No balance can come near this, and arithmetic within it cannot overflow.
+const BALANCE_MAX: i64 = 1 << 60;
+
+pub(crate) struct Accounts {
+    staged: Vec<Account>,
+    committed: Vec<Account>,
+    /// What each agency has left of `motion_bytes_per_tick` in the present tick.
+    left_in_tick: Vec<i64>,
+}
+
+/// Adds to a balance, up to the burst. One that is above the burst, as when a crowd has begun to
+/// leave, stays there: the rest of the crowd needs it.
+fn top_up(balance: &mut i64, amount: i64, burst: i64) {
+    *balance = (*balance + amount).min(burst).max(*balance);
+}
+
+impl Accounts {
+    /// At genesis every bucket is full, and the agencies share the ids that are left equally.
+    pub fn opening(world: &World, next_serial: u32, population: &Population) -> Vec<Account> {
+        let ids_left = (u32::MAX - next_serial) / world.agencies.len() as u32;
+        let open = |(Agency { quotas, .. }, holding): (&Agency, &Holding)| Account {
+            ids_left,
+            commands: quotas.command_burst(),
+            motion: quotas.motion_burst(*holding),
+        };
+        world.agencies.iter().zip(population.holdings()).map(open).collect()
+    }
+
+    /// `None` unless each agency has one account, and the region has all the ids that they claim.
+    pub fn restore(world: &World, next_serial: u32, accounts: Vec<Account>) -> Option<Self> {
+        let ids: u64 = accounts.iter().map(|account| u64::from(account.ids_left)).sum();
+        let mut balances = accounts.iter().flat_map(|account| [account.commands, account.motion]);
+        let sound = accounts.len() == world.agencies.len()
+            && ids <= u64::from(u32::MAX - next_serial)
+            && balances.all(|balance| (-BALANCE_MAX..=BALANCE_MAX).contains(&balance));
+        let left_in_tick = vec![0; accounts.len()];
+        sound.then(|| Self { staged: accounts.clone(), committed: accounts, left_in_tick })
+    }
+
+    pub fn committed(&self) -> &[Account] {
+        &self.committed
+    }
+
+    pub fn of(&self, agency: AgencyId) -> &Account {
+        &self.staged[agency.index()]
+    }
+
+    pub fn begin_tick(&mut self, world: &World, population: &Population) {
+        let accounts = self.staged.iter_mut().zip(&mut self.left_in_tick);
+        let terms = world.agencies.iter().zip(population.holdings());
+        for ((account, left_in_tick), (Agency { quotas, .. }, holding)) in accounts.zip(terms) {
+            let per_tick = |per_s: u32| i64::from(per_s.div_ceil(world.tick_hz));
+            let (commands, motion) = (quotas.command_bytes_per_s, quotas.motion_bytes_per_s);
+            top_up(&mut account.commands, per_tick(commands), quotas.command_burst());
+            top_up(&mut account.motion, per_tick(motion), quotas.motion_burst(*holding));
+            *left_in_tick = quotas.motion_bytes_per_tick.into();
+        }
+    }
+
+    pub fn may_move(&self, agency: AgencyId) -> bool {
+        self.of(agency).motion > 0 && self.left_in_tick[agency.index()] > 0
+    }
+
+    pub fn charge_motion(&mut self, agency: AgencyId, cost: i64) {
+        self.staged[agency.index()].motion -= cost;
+        self.left_in_tick[agency.index()] -= cost;
+    }
+
+    pub fn credit_arrival(&mut self, agency: AgencyId, burst: i64) {
+        top_up(&mut self.staged[agency.index()].motion, ARRIVAL_CREDIT, burst);
+    }
+
+    pub fn charge_commands(&mut self, agency: AgencyId, cost: i64) {
+        self.staged[agency.index()].commands -= cost;
+    }
+
+    /// The agency must have one left.
+    pub fn use_id(&mut self, agency: AgencyId) {
+        self.staged[agency.index()].ids_left -= 1;
+    }
+
+    /// The budgets that are used up, in order of agency.
+    pub fn exhausted(&self) -> impl Iterator<Item = (AgencyId, Budget)> {
+        (0..self.staged.len() as u16).map(AgencyId).flat_map(|agency| {
+            let commands = (self.of(agency).commands <= 0).then_some((agency, Budget::Commands));
+            commands.into_iter().chain((!self.may_move(agency)).then_some((agency, Budget::Motion)))
+        })
+    }
+
+    pub fn commit(&mut self) {
+        self.committed.copy_from_slice(&self.staged);
+    }
+
+    pub fn undo(&mut self) {
+        self.staged.copy_from_slice(&self.committed);
+    }
+}

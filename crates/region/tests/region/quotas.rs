@@ -1,0 +1,282 @@
+//! What one agency can spend, and that it slows nobody else by spending it.
+
+use std::collections::BTreeSet;
+
+use baton_protocol::{Kind::*, Obstacle::*, Outcome::*, Rejection::*, *};
+use baton_region::InvalidBlock;
+
+use crate::land::*;
+
+const GREEDY: AgencyId = AgencyId(0);
+
+fn with_quotas(entities: &[Entity], adjust: impl FnOnce(&mut Quotas)) -> Land {
+    Land::with(entities, |charter| adjust(&mut charter.agencies[GREEDY.index()].quotas))
+}
+
+fn others(entity: Entity) -> Entity {
+    Entity { agency: AgencyId(1), ..entity }
+}
+
+fn bytes(count: usize) -> Attributes {
+    vec![7; count][..].into()
+}
+
+fn spawn(attribute_bytes: usize) -> Order {
+    let (at, attributes) = (metres(10, 10), bytes(attribute_bytes));
+    Order::Spawn(Box::new(Spawn { kind: Person, at, speed: 0, plan: Plan::Stop, attributes }))
+}
+
+/// It turns in every tick, and gets nowhere.
+fn fidget() -> Entity {
+    let (here, there) = (metres(50, 50), Point { x: 50_001, y: 50_000 });
+    at_speed(Person, here, 20_000, Plan::Patrol(here, there))
+}
+
+fn shuttle() -> Entity {
+    let (west, east) = (metres(98, 50), metres(102, 50));
+    Entity { attributes: bytes(1_000), ..entity(Vehicle, west, Plan::Patrol(west, east)) }
+}
+
+/// Who turned in region A, in the ticks after `since`.
+fn turns(land: &Land, since: u32) -> Vec<EntityId> {
+    let seen = land.seen(A, |event| match event {
+        Event::Moved { id, .. } => Some(*id),
+        _ => None,
+    });
+    seen.into_iter().filter(|(tick, _)| *tick > since).map(|(_, id)| id).collect()
+}
+
+fn releases(land: &Land, region: RegionId) -> Vec<(u32, EntityId)> {
+    land.seen(region, |event| match event {
+        Event::Released { id, .. } => Some(*id),
+        _ => None,
+    })
+}
+
+fn throttles(land: &Land, region: RegionId) -> BTreeSet<(AgencyId, bool)> {
+    let seen = land.seen(region, |event| match event {
+        Event::Throttled { agency, budget } => Some((*agency, *budget == Budget::Motion)),
+        _ => None,
+    });
+    seen.into_iter().map(|(_, it)| it).collect()
+}
+
+#[test]
+fn wakes_beyond_the_budget_take_turns_and_slow_no_other_agency() {
+    let mut entities = vec![others(fidget())];
+    entities.resize(51, fidget());
+    let per_tick = 5;
+    let rate = per_tick * WAKE_COST as u32 * HZ;
+    let mut land = with_quotas(&entities, |quotas| quotas.motion_bytes_per_s = rate);
+    land.run(200);
+    let turns = turns(&land, 100);
+    let count = |id| turns.iter().filter(|it| **it == EntityId(id)).count();
+    assert_eq!(count(0), 100);
+    assert!((1..=50).all(|id| count(id) == 10), "five in each tick, each in its turn");
+    assert_eq!(throttles(&land, A), [(GREEDY, true)].into());
+    // Its commands have a budget of their own.
+    land.act(SECOND, Action::Retire);
+}
+
+#[test]
+fn savings_are_spent_no_faster_than_the_quota_for_a_tick() {
+    let peak = 7 * WAKE_COST as u32;
+    let mut land = with_quotas(&vec![fidget(); 50], |quotas| quotas.motion_bytes_per_tick = peak);
+    land.run(10);
+    assert_eq!(turns(&land, 0).len(), 70);
+}
+
+#[test]
+fn entities_that_cross_for_ever_are_held_to_the_rate_and_none_is_starved() {
+    let mut entities = vec![others(shuttle())];
+    entities.resize(21, shuttle());
+    let rate = 20_000;
+    let mut land = with_quotas(&entities, |quotas| quotas.motion_bytes_per_s = rate);
+    land.run(600);
+    let late = releases(&land, A).into_iter().filter(|(tick, _)| *tick > 200);
+    let (theirs, greedy): (Vec<_>, Vec<_>) = late.map(|(_, id)| id).partition(|id| *id == FIRST);
+    let mut alone = Land::new(&[others(shuttle())]);
+    alone.run(600);
+    assert_eq!(theirs.len(), releases(&alone, A).iter().filter(|(tick, _)| *tick > 200).count());
+    let affordable = (20 * i64::from(rate) / release_cost(1, 1_000)) as usize;
+    assert!((affordable * 3 / 4..=affordable).contains(&greedy.len()), "{}", greedy.len());
+    assert_eq!(BTreeSet::from_iter(greedy).len(), 20);
+}
+
+#[test]
+fn a_crowd_crosses_once_and_stops_at_full_speed_whatever_the_rate() {
+    let crowd = vec![entity(Person, metres(98, 50), Plan::Goto(metres(103, 50))); 500];
+    let mut land = with_quotas(&crowd, |quotas| quotas.motion_bytes_per_s = 1);
+    land.run(10);
+    assert!(releases(&land, A).iter().all(|(tick, _)| *tick == 2));
+    assert_eq!(land.views[B.index()].live.len(), 500);
+    assert!(throttles(&land, A).is_empty() && throttles(&land, B).is_empty());
+}
+
+#[test]
+fn retries_after_a_refusal_are_paid_for() {
+    let heavy = Entity { attributes: bytes(4_000), ..eastbound(Vehicle, 3) };
+    let mut land = with_quotas(&vec![heavy; 10], |quotas| quotas.motion_bytes_per_s = 13_000);
+    land.close(B, &[Vehicle]);
+    land.run(400);
+    let late = releases(&land, A).into_iter().filter(|(tick, _)| *tick > 200).count();
+    assert!(
+        (9..=11).contains(&late),
+        "{late} retries in ten seconds, where one a second is paid for"
+    );
+    land.close(B, &[]);
+    land.run(250);
+    assert!((0..10).all(|id| land.entity(EntityId(id)).hops > 0));
+}
+
+#[test]
+fn a_throttled_entity_stops_at_the_worlds_edge_and_goes_on_later() {
+    let mut entities = vec![entity(Person, metres(60, 10), Plan::Coast(WEST))];
+    entities.resize(51, fidget());
+    let mut land = with_quotas(&entities, |quotas| quotas.motion_bytes_per_s = 800);
+    land.run(70);
+    assert_eq!(land.position(FIRST), metres(0, 10));
+    (1..=50).for_each(|id| land.act(EntityId(id), Action::Retire));
+    land.run(10);
+    assert!(land.position(FIRST).x > 0);
+}
+
+#[test]
+fn bytes_held_bound_spawns_growth_and_arrivals() {
+    let local = Entity { attributes: bytes(100), ..entity(Person, metres(150, 50), Plan::Stop) };
+    let mut land = with_quotas(&[eastbound(Person, 20), local], |it| it.held_bytes_max = 259);
+    assert_eq!(land.order(A, spawn(100)), Rejected(OverQuota));
+    assert_eq!(land.order(A, spawn(99)), Applied(Some(SECOND)));
+    assert_eq!(land.attempt(FIRST, Action::Set(bytes(1))), Rejected(OverQuota));
+    land.act(SECOND, Action::Set(bytes(83)));
+    let route =
+        |points| Action::Drive { speed: 0, plan: Plan::Route(vec![metres(1, 1); points].into()) };
+    assert_eq!(land.attempt(SECOND, route(3)), Rejected(OverQuota));
+    land.act(SECOND, route(2));
+    land.run(20);
+    assert!(matches!(land.entity(FIRST).status, Status::Refused { .. }));
+    land.act(EntityId::new(B, 0), Action::Set(bytes(99)));
+    land.run(25);
+    assert_eq!(land.home(FIRST), Some(B));
+}
+
+#[test]
+fn an_agency_over_its_bytes_can_still_change_what_does_not_grow() {
+    let large = Entity { attributes: bytes(100), ..entity(Person, metres(10, 10), Plan::Stop) };
+    let mut land = with_quotas(&[large], |quotas| quotas.held_bytes_max = 1);
+    land.act(FIRST, Action::Set(bytes(100)));
+}
+
+#[test]
+fn a_block_holds_commands_only_while_their_agency_has_budget() {
+    let mut land = with_quotas(&[], |quotas| quotas.command_bytes_per_s = 2_000);
+    let command = land.command(spawn(ATTRIBUTE_BYTES_MAX));
+    let list = |agency, client| {
+        let (client, list) = (ClientId(client), vec![command.clone()]);
+        Hashed::new(Commands { region: A, agency, client, tick: Tick(0), list })
+    };
+    let tick = |commands| TickInputs { commands, ..TickInputs::default() };
+    let over = Err(InvalidBlock::CommandsOverBudget(GREEDY));
+    let check = |land: &Land, ticks: Vec<TickInputs>| land.regions[0].check(Seat(0), &block(ticks));
+
+    // One list gets in though it costs more than the bucket holds. A second does not.
+    assert!(commands_cost(&list(GREEDY, 1)) > 2_000 * BURST_SECONDS);
+    assert_eq!(check(&land, vec![tick(vec![list(GREEDY, 1), list(AgencyId(1), 1)])]), Ok(()));
+    assert_eq!(check(&land, vec![tick(vec![list(GREEDY, 1)]), tick(vec![list(GREEDY, 2)])]), over);
+    assert_eq!(land.send(A, &command), Applied(Some(FIRST)));
+    assert_eq!(throttles(&land, A), [(GREEDY, false)].into());
+
+    let event = encoded_len(&Event::Spawned(Box::new(land.entity(FIRST).clone()))) as i64;
+    let debt = commands_cost(&list(GREEDY, 1)) + event - 2_000 * BURST_SECONDS;
+    land.run((debt / 100) as u32);
+    assert_eq!(check(&land, vec![tick(vec![list(GREEDY, 2)])]), over);
+    land.run(1);
+    assert_eq!(check(&land, vec![tick(vec![list(GREEDY, 2)])]), Ok(()));
+}
+
+#[test]
+fn small_commands_that_cause_large_events_overdraw_the_budget_by_one_burst() {
+    let large = Entity { attributes: bytes(4_000), ..entity(Vehicle, metres(9, 9), Plan::Stop) };
+    let mut land = with_quotas(&[large], |quotas| quotas.command_bytes_per_s = 2_500);
+    let list = (0..9).map(|_| land.command(Order::Entity(FIRST, Action::Invite(None)))).collect();
+    let commands = Commands { region: A, agency: GREEDY, client: ClientId(1), tick: Tick(0), list };
+    land.next[A.index()].commands.push(Hashed::new(commands));
+    land.run(1);
+    let outcomes = land.seen(A, |event| match event {
+        Event::Answered { outcome, .. } => Some(*outcome),
+        _ => None,
+    });
+    assert_eq!(outcomes[..5], [(1, Applied(Some(FIRST))); 5]);
+    assert_eq!(outcomes[5..], [(1, TryAgain(Busy)); 4]);
+}
+
+#[test]
+fn an_agency_that_has_used_up_its_ids_leaves_the_others_theirs() {
+    let mut land = Land::new(&[eastbound(Person, 50)]);
+    assert!(land.regions[0].accounts().iter().all(|it| it.ids_left == (u32::MAX - 1) / 4));
+    land.run(7);
+    let mut late: Checkpoint = decode(land.history[0][6].checkpoint.as_ref().unwrap()).unwrap();
+    late.accounts[GREEDY.index()].ids_left = 1;
+    land.regions[0] = restore(&land.fixture, A, &encode(&late));
+    assert_eq!(land.order(A, spawn(0)), Applied(Some(SECOND)));
+    assert_eq!(land.order(A, spawn(0)), Rejected(OverQuota));
+    let command = land.command(spawn(0));
+    assert_eq!(land.send_as(A, 1, 2, &command), Applied(Some(THIRD)));
+}
+
+#[test]
+fn one_agency_cannot_take_all_of_a_borders_open_releases() {
+    let mut entities = vec![others(eastbound(Person, 5))];
+    entities.resize(21, eastbound(Person, 2));
+    let mut land = Land::with(&entities, |charter| charter.limits.open_releases = 8);
+    land.cut.insert((A, B));
+    land.run(5);
+    let expected = [(2, 1), (2, 2), (2, 3), (2, 4), (5, 0)].map(|(tick, id)| (tick, EntityId(id)));
+    assert_eq!(releases(&land, A), expected);
+    land.cut.clear();
+    land.run(12);
+    assert_eq!(land.views[B.index()].live.len(), 21);
+}
+
+#[test]
+fn one_agency_cannot_fill_a_batch() {
+    let light = eastbound(Person, 1);
+    let heavy = Entity { attributes: bytes(ATTRIBUTE_BYTES_MAX), ..light.clone() };
+    let traveller = Resident { entity: heavy.clone(), marks: Vec::new() };
+    let heavy_fit =
+        (BATCH_BYTES_FULL / 2).div_ceil(encoded_len(&Release { traveller, riders: Vec::new() }));
+    for (greedy, fit) in [(light.clone(), BATCH_RELEASES_MAX / 2), (heavy, heavy_fit)] {
+        let mut entities = vec![greedy; 2 * fit + 1];
+        entities.push(others(light.clone()));
+        let mut land = Land::new(&entities);
+        land.run(1);
+        let released = releases(&land, A);
+        assert_eq!((released.len(), released[fit].1), (fit + 1, EntityId(2 * fit as u64 + 1)));
+        land.run(1);
+        assert_eq!(releases(&land, A).len(), 2 * fit + 1);
+    }
+}
+
+#[test]
+fn another_agencys_people_board_only_while_they_are_invited() {
+    let person = others(entity(Person, metres(10, 10), Plan::Stop));
+    let bus = entity(Vehicle, metres(10, 10), Plan::Stop);
+    let mut land = Land::new(&[bus, person.clone(), person]);
+    let guest = |land: &mut Land, id, action| {
+        let command = land.command(Order::Entity(id, action));
+        land.send_as(A, 1, 2, &command)
+    };
+    let board = || Action::Board { vehicle: FIRST };
+    let invite = |agency| Action::Invite(Some(AgencyId(agency)));
+    assert_eq!(guest(&mut land, SECOND, board()), Rejected(Impossible));
+    assert_eq!(guest(&mut land, FIRST, invite(1)), Rejected(WrongAgency));
+    assert_eq!(guest(&mut land, SECOND, invite(0)), Rejected(Impossible));
+    assert_eq!(land.attempt(FIRST, invite(4)), Rejected(Malformed));
+    land.act(FIRST, invite(2));
+    assert_eq!(guest(&mut land, SECOND, board()), Rejected(Impossible));
+    land.act(FIRST, invite(1));
+    assert_eq!(guest(&mut land, SECOND, board()), Applied(Some(SECOND)));
+    land.act(FIRST, Action::Invite(None));
+    assert_eq!(guest(&mut land, THIRD, board()), Rejected(Impossible));
+    assert_eq!(land.entity(SECOND).status, Status::Aboard(FIRST));
+}

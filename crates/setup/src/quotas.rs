@@ -1,0 +1,33 @@
+//! The quotas that whoever makes a world may choose in place of the defaults.
+
+use baton_protocol::Quotas;
+use serde::Deserialize;
+
+/// Each is as in [`Quotas`], and applies to every agency.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ChosenQuotas {
+    pub entities_max: Option<u32>,
+    pub held_bytes_max: Option<u32>,
+    pub commands_max: Option<u32>,
+    pub command_bytes_per_s: Option<u32>,
+    pub motion_bytes_per_s: Option<u32>,
+    pub motion_bytes_per_tick: Option<u32>,
+}
+
+impl ChosenQuotas {
+    /// With the defaults for a world of this many regions wherever nothing was chosen.
+    pub fn or_defaults(self, regions: usize) -> Quotas {
+        let default = Quotas::default_for(regions);
+        Quotas {
+            entities_max: self.entities_max.unwrap_or(default.entities_max),
+            held_bytes_max: self.held_bytes_max.unwrap_or(default.held_bytes_max),
+            commands_max: self.commands_max.unwrap_or(default.commands_max),
+            command_bytes_per_s: self.command_bytes_per_s.unwrap_or(default.command_bytes_per_s),
+            motion_bytes_per_s: self.motion_bytes_per_s.unwrap_or(default.motion_bytes_per_s),
+            motion_bytes_per_tick: self
+                .motion_bytes_per_tick
+                .unwrap_or(default.motion_bytes_per_tick),
+        }
+    }
+}
