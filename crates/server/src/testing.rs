@@ -1,5 +1,7 @@
 //! A fixture's servers on one thread, with time made up and a network that is instant and perfect.
 
+mod cached_disk;
+
 use std::{
     collections::BTreeMap,
     io, mem,
@@ -10,6 +12,7 @@ use std::{
 use baton_protocol::{testing::Fixture, *};
 use baton_region::StandardRules;
 use bytes::Bytes;
+pub use cached_disk::CachedDisk;
 
 use crate::{Config, Disk, Machine, Node, ServerError, init};
 

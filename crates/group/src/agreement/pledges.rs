@@ -35,11 +35,33 @@ impl Pledges {
             self.heard.clear();
         }
         match record {
-            Record::Pledge(claim) => self.claims.push(*claim),
+            Record::Pledge(claim) => self.add_claim(*claim),
             Record::Lock { block, polka } => self.lock = Some((block.clone(), polka.clone())),
             Record::Heard(votes) => self.heard.clone_from(votes),
             Record::Commit { .. } | Record::Fence(_) => {}
         }
+    }
+
+    /// A restart resumes in the newest round, so claims from before the last two rounds cannot be
+    /// contradicted. They are dropped, or a halted group would gather them for ever. Those of the
+    /// lock's round stay, because a mate may need them for a certificate.
+    fn add_claim(&mut self, claim: Claim) {
+        let locked = self.lock.as_ref().map(|(_, polka)| polka.round);
+        let matters = |round| round >= claim.round.minus(1) || Some(round) == locked;
+        self.claims.retain(|ours| *ours != claim && matters(ours.round));
+        self.claims.push(claim);
+    }
+
+    /// The newest height at which anything was pledged.
+    pub fn height(&self) -> Height {
+        self.height
+    }
+
+    /// Records that say all this again, whichever of the earlier ones come before them in a log.
+    pub fn records(&self) -> impl Iterator<Item = Record> {
+        let lock = self.lock.clone().map(|(block, polka)| Record::Lock { block, polka });
+        let heard = (!self.heard.is_empty()).then(|| Record::Heard(self.heard.clone()));
+        lock.into_iter().chain(heard).chain(self.claims.iter().copied().map(Record::Pledge))
     }
 
     /// For the start of a life, once the whole log has been noted.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use baton_group::{Fence, Pledges, Record};
+use baton_group::{Fence, Record};
 use baton_protocol::*;
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -30,11 +30,19 @@ pub(super) fn offence(evidence: &Evidence, servers: Vec<ServerId>) -> Offence {
     (servers, evidence.name(), matches!(evidence, Evidence::Fork(_)).then(|| evidence.region()))
 }
 
+/// What keeps a segment from being trimmed.
+#[derive(Default)]
+pub(super) struct Segment {
+    /// By region, the highest height that it holds anything about which may still be needed.
+    pub heights: BTreeMap<RegionId, Height>,
+    /// The log's serial when something was last copied out of it.
+    pub copied_at: Option<u64>,
+}
+
 pub(super) struct Index {
     pub shelves: BTreeMap<RegionId, Shelf>,
     pub evidence: BTreeMap<Offence, Evidence>,
-    /// For each segment in use, the highest height that it holds anything about, by region.
-    pub segments: BTreeMap<u64, BTreeMap<RegionId, Height>>,
+    pub segments: BTreeMap<u64, Segment>,
     damage_seen: BTreeSet<Place>,
 }
 
@@ -49,18 +57,10 @@ impl Index {
         }
     }
 
-    /// Takes an entry that an earlier life wrote, and adds what it promised to `pledges`.
-    pub fn replay(
-        &mut self,
-        extent: Extent,
-        bytes: &[u8],
-        pledges: &mut BTreeMap<RegionId, Pledges>,
-    ) -> Result<(), ServerError> {
+    /// Takes an entry that an earlier life wrote.
+    pub fn replay(&mut self, extent: Extent, bytes: &[u8]) -> Result<(), ServerError> {
         match decode(bytes).map_err(ServerError::AnotherVersion)? {
-            Entry::Replica(region, record) => {
-                pledges.entry(region).or_default().note(&record);
-                self.note_record(region, &record, extent);
-            }
+            Entry::Replica(region, record) => self.note_record(region, &record, extent),
             Entry::Evidence(evidence, servers) => {
                 self.evidence.insert(offence(&evidence, servers), evidence);
             }
@@ -80,7 +80,13 @@ impl Index {
                 shelf.add_block(&decided.commit, extent);
                 Some(decided.commit.header.height)
             }
-            pledge => pledge.pledged_height(),
+            pledge => {
+                if pledge.pledged_height() > Some(shelf.pledges.height()) {
+                    shelf.pledged_since = extent.place.segment;
+                }
+                shelf.pledges.note(pledge);
+                pledge.pledged_height()
+            }
         };
         self.note_height(region, height.unwrap_or_default(), extent);
     }
@@ -91,9 +97,9 @@ impl Index {
         self.note_height(region, height, extent);
     }
 
-    fn note_height(&mut self, region: RegionId, height: Height, extent: Extent) {
-        let highest =
-            self.segments.entry(extent.place.segment).or_default().entry(region).or_default();
+    pub fn note_height(&mut self, region: RegionId, height: Height, extent: Extent) {
+        let segment = self.segments.entry(extent.place.segment).or_default();
+        let highest = segment.heights.entry(region).or_default();
         *highest = height.max(*highest);
     }
 

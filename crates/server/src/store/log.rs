@@ -26,7 +26,9 @@ struct FlushHead {
 }
 
 /// Where an entry, or a flush, starts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
 pub(super) struct Place {
     pub segment: u64,
     pub offset: u64,
@@ -120,8 +122,19 @@ impl Log {
     }
 
     pub fn append(&mut self, entry: &impl BorshSerialize) -> Extent {
+        self.append_with(|pending| push_entry(entry, pending))
+    }
+
+    /// Appends again an entry that is on disk. `None` if it has rotted since it was written.
+    pub fn copy(&mut self, Extent { place, len }: Extent) -> io::Result<Option<Extent>> {
+        let bytes = self.disk.read_at(&segment_name(place.segment), place.offset, len)?;
+        let is_sound = entry_len(&bytes) == Some(len) && parse_entry(&bytes).is_some();
+        Ok(is_sound.then(|| self.append_with(|pending| pending.extend(bytes))))
+    }
+
+    fn append_with(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Extent {
         let start = self.pending.len();
-        push_entry(entry, &mut self.pending);
+        write(&mut self.pending);
         Extent {
             place: Place { offset: self.end.offset + start as u64, ..self.end },
             len: self.pending.len() - start,

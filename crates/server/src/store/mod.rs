@@ -1,14 +1,18 @@
 //! All that a server keeps on disk: one log for every replica, and each region's checkpoints.
 //!
-//! This file writes. `index` is what the log says, `reading` serves it, and `trimming` lets it go.
+//! This file writes. `index` is what the log says, `reading` serves it, `trimming` lets it go, and
+//! `compaction` moves what a halted region still needs out of the way of that.
 
 mod checkpoint_file;
+mod compaction;
 mod identity;
 mod index;
 mod jobs;
 mod log;
 mod reading;
 mod shelf;
+#[cfg(test)]
+mod tests;
 mod trimming;
 
 use std::{
@@ -27,9 +31,9 @@ pub use identity::{init, trust_disk};
 use index::{Entry, Index};
 pub use jobs::Job;
 use jobs::{Done, Results, Task};
-use log::{Log, Place, segment_name, segment_number};
+use log::{Log, segment_name, segment_number};
 pub(crate) use shelf::Gap;
-use trimming::NextSegment;
+use trimming::{Horizon, NextSegment};
 
 use crate::{Disk, ServerError};
 
@@ -45,9 +49,10 @@ pub(crate) struct Store {
     next_segment: NextSegment,
     /// A trimmed segment, kept to become the next.
     recyclable: Option<u64>,
-    /// Where the log ended at times in the last `keep_ticks`, and just before them.
-    ages: VecDeque<(Moment, Place)>,
-    old_before: Place,
+    /// The end of the log `keep_ticks` ago. What came after is kept for clients.
+    kept: Horizon,
+    /// What came before this is older than a running region needs.
+    overdue: Horizon,
     tasks: VecDeque<Task>,
     results: Results,
     reads: Cell<usize>,
@@ -67,10 +72,9 @@ impl Store {
             blake3::derive_key("baton log checks, version 1", &encode(&(key.seed(), world.id())));
         let names = disk.list()?;
         let numbers: BTreeSet<u64> = names.iter().filter_map(|name| segment_number(name)).collect();
-        let (mut index, mut pledges) = (Index::new(&world, me), BTreeMap::new());
-        let (mut log, damage) = Log::open(disk.clone(), secret, &numbers, |extent, bytes| {
-            index.replay(extent, bytes, &mut pledges)
-        })?;
+        let mut index = Index::new(&world, me);
+        let (mut log, damage) =
+            Log::open(disk.clone(), secret, &numbers, |extent, bytes| index.replay(extent, bytes))?;
         for &segment in numbers.range(..=log.end.segment) {
             index.segments.entry(segment).or_default();
         }
@@ -78,6 +82,8 @@ impl Store {
             index.note_written(region, height);
         }
         index.note_damage(damage, &mut log);
+        let pledges =
+            index.shelves.iter().map(|(region, it)| (*region, it.pledges.clone())).collect();
         // Prepared and never used, or damaged from end to end.
         let unused = numbers.range(log.end.segment + 1..);
         let store = Self {
@@ -89,8 +95,8 @@ impl Store {
             segment_bytes,
             next_segment: NextSegment::Unprepared,
             recyclable: None,
-            ages: VecDeque::new(),
-            old_before: Place { segment: 0, offset: 0 },
+            kept: Horizon::default(),
+            overdue: Horizon::default(),
             results: Results::default(),
             reads: Cell::new(0),
         };
@@ -132,10 +138,11 @@ impl Store {
 
     /// Makes all that was appended durable.
     pub fn flush(&mut self, serial: u64) -> io::Result<()> {
+        let previous = self.log.serial;
         self.log.flush(serial)?;
         self.index.segments.entry(self.log.end.segment).or_default();
-        self.rotate();
-        Ok(())
+        self.rotate(previous);
+        self.compact()
     }
 
     pub fn capture(&mut self, capture: Arc<Capture>) {

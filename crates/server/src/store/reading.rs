@@ -14,7 +14,7 @@ use super::{
 };
 
 /// A read from the log takes about as long to begin as to go through this much.
-const READ_OVERHEAD_BYTES: usize = 4 << 10;
+pub(super) const READ_OVERHEAD_BYTES: usize = 4 << 10;
 
 impl Store {
     /// The newest checkpoint on disk that is what its header says.

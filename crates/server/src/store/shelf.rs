@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use baton_group::Fence;
+use baton_group::{Fence, Pledges};
 use baton_protocol::*;
 
 use super::log::{Extent, Place};
@@ -27,6 +27,9 @@ pub(crate) enum Gap {
 
 pub(super) struct Shelf {
     pub fence: Fence,
+    pub pledges: Pledges,
+    /// The log from this segment on holds all of the pledges.
+    pub pledged_since: u64,
     pub blocks: BTreeMap<Height, Extent>,
     /// By each block's last tick: its first tick and its height.
     ticks: BTreeMap<Tick, (Tick, Height)>,
@@ -44,6 +47,8 @@ impl Shelf {
     pub fn new(genesis: CheckpointId) -> Self {
         Self {
             fence: Fence::Forgotten,
+            pledges: Pledges::default(),
+            pledged_since: 0,
             blocks: BTreeMap::new(),
             ticks: BTreeMap::new(),
             runs: BTreeMap::new(),

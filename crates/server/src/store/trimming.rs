@@ -1,11 +1,17 @@
 //! Moving the log on to its next segment, and letting go of the segments and checkpoints that
 //! nobody needs any more.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use baton_protocol::*;
 
-use super::{Store, checkpoint_file::checkpoint_name, jobs::Task, log::segment_name};
+use super::{
+    Store,
+    checkpoint_file::checkpoint_name,
+    index::Segment,
+    jobs::Task,
+    log::{Place, segment_name},
+};
 
 pub(super) enum NextSegment {
     Unprepared,
@@ -13,15 +19,32 @@ pub(super) enum NextSegment {
     Ready(u64),
 }
 
+/// Where the log ended a fixed time ago.
+#[derive(Default)]
+pub(super) struct Horizon {
+    pub place: Place,
+    since: VecDeque<(Moment, Place)>,
+}
+
+impl Horizon {
+    fn advance(&mut self, now: Moment, end: Place, span: Duration) {
+        self.since.push_back((now, end));
+        while let Some((_, place)) = self.since.pop_front_if(|(at, _)| now - *at >= span) {
+            self.place = place;
+        }
+    }
+}
+
 impl Store {
     /// Starts the next segment if this one is nearly full, and has one prepared if none is.
-    pub(super) fn rotate(&mut self) {
+    /// `previous` is the serial of the flush before the last.
+    pub(super) fn rotate(&mut self, previous: u64) {
         match self.next_segment {
             // A server's first segment grows as it is written, so it is left as soon as possible.
             NextSegment::Ready(next)
                 if self.log.end.offset >= self.segment_bytes * 15 / 16 || next == 1 =>
             {
-                self.trim();
+                self.trim(previous);
                 self.log.start_segment(next);
                 self.index.restate(&mut self.log);
                 self.next_segment = NextSegment::Unprepared;
@@ -38,29 +61,34 @@ impl Store {
     /// Blocks are kept for `keep_ticks` by the clock too: after an outage a region commits that
     /// many in a moment, and its clients must have time to read them.
     pub fn age(&mut self, now: Moment) {
-        let keep = Duration::from_secs(self.world.limits.keep_ticks.into()) / self.world.tick_hz;
-        self.ages.push_back((now, self.log.end));
-        while let Some((_, place)) = self.ages.pop_front_if(|(at, _)| now - *at >= keep) {
-            self.old_before = place;
-        }
+        let Limits { keep_ticks, checkpoint_ticks, .. } = self.world.limits;
+        let time = |ticks: u32| Duration::from_secs(ticks.into()) / self.world.tick_hz;
+        self.kept.advance(now, self.log.end, time(keep_ticks));
+        // A running region needs a block until the next checkpoint is `keep_ticks` old. One more
+        // interval leaves room for a region that lags.
+        self.overdue.advance(now, self.log.end, time(keep_ticks) + 2 * time(checkpoint_ticks));
     }
 
     /// Only straight after a flush, so that nothing is let go on the strength of what is not durable.
-    fn trim(&mut self) {
+    pub(super) fn trim_shelves(&mut self) {
         for (region, shelf) in &mut self.index.shelves {
-            let gone = shelf.trim(self.world.limits.keep_ticks, self.old_before);
+            let gone = shelf.trim(self.world.limits.keep_ticks, self.kept.place);
             self.tasks.extend(
                 gone.into_iter().map(|height| Task::Remove(checkpoint_name(*region, height))),
             );
         }
+    }
+
+    fn trim(&mut self, previous: u64) {
+        self.trim_shelves();
         while let Some(oldest) =
             self.index.segments.first_entry().filter(|oldest| *oldest.key() < self.log.end.segment)
         {
-            if oldest
-                .get()
-                .iter()
-                .any(|(region, height)| *height > self.index.shelves[region].floor)
-            {
+            let Segment { heights, copied_at } = oldest.get();
+            let is_needed = heights.iter().any(|(it, top)| *top > self.index.shelves[it].floor);
+            // A copy counts once another flush follows it. Until then its loss would look like a
+            // torn write, and go unnoticed.
+            if is_needed || *copied_at >= Some(previous) {
                 break;
             }
             // The older one goes first: a hole in the middle of the log would look like damage.

@@ -1,0 +1,80 @@
+//! Keeps a halted region from holding up the trimming of the log that it shares.
+//!
+//! The log is trimmed from its oldest end, and a halted region needs its last blocks, its votes
+//! and its lock for as long as it stays halted. So once a segment is older than a running region
+//! would need, whatever is still needed in it is appended to the log again. The old segment is
+//! trimmed only when the copies are durable, and a restart that finds both reads the same state.
+
+use std::io;
+
+use baton_protocol::*;
+
+use super::{Store, reading::READ_OVERHEAD_BYTES};
+
+/// How much is copied with one flush, because the votes in that flush wait for it.
+const COPY_BYTES: usize = 256 << 10;
+
+impl Store {
+    /// Copies a little. Only straight after a flush, since it trims the shelves.
+    pub(super) fn compact(&mut self) -> io::Result<()> {
+        let mut budget = COPY_BYTES;
+        if self.next_overdue().is_some() {
+            self.trim_shelves();
+        }
+        while let Some((segment, region)) = self.next_overdue() {
+            if !self.copy_blocks(segment, region, &mut budget)? {
+                break;
+            }
+            self.copy_pledges(segment, region, &mut budget);
+            self.index.segments.entry(segment).or_default().heights.remove(&region);
+        }
+        Ok(())
+    }
+
+    /// The oldest overdue segment that a region may still need, and that region.
+    fn next_overdue(&self) -> Option<(u64, RegionId)> {
+        let mut overdue = self.index.segments.range(..self.overdue.place.segment);
+        overdue.find_map(|(number, segment)| Some((*number, *segment.heights.keys().next()?)))
+    }
+
+    /// Returns whether it finished with some of the budget left.
+    fn copy_blocks(&mut self, from: u64, region: RegionId, budget: &mut usize) -> io::Result<bool> {
+        let blocks = self.index.shelves[&region].blocks.iter();
+        let here = blocks.filter(|(_, extent)| extent.place.segment == from);
+        for (height, extent) in Vec::from_iter(here.map(|(height, extent)| (*height, *extent))) {
+            if *budget == 0 {
+                break;
+            }
+            *budget = budget.saturating_sub(extent.len + READ_OVERHEAD_BYTES);
+            let blocks = &mut self.index.shelves.get_mut(&region).expect("it was just read").blocks;
+            let Some(copy) = self.log.copy(extent)? else {
+                tracing::warn!(%region, %height, "a block in the log has rotted, and is dropped");
+                blocks.remove(&height);
+                continue;
+            };
+            blocks.insert(height, copy);
+            self.index.note_height(region, height, copy);
+            self.note_copy(from);
+        }
+        Ok(*budget > 0)
+    }
+
+    /// All of them at once, because a replay takes the last lock that it reads for the newest.
+    fn copy_pledges(&mut self, from: u64, region: RegionId, budget: &mut usize) {
+        let shelf = self.index.shelves.get_mut(&region).expect("only hosted regions are logged");
+        if shelf.pledged_since > from || shelf.pledges.height() <= shelf.floor {
+            return;
+        }
+        shelf.pledged_since = self.log.end.segment;
+        let before = self.log.pending_bytes();
+        for record in Vec::from_iter(shelf.pledges.records()) {
+            self.append(region, &record);
+        }
+        *budget = budget.saturating_sub(self.log.pending_bytes() - before);
+        self.note_copy(from);
+    }
+
+    fn note_copy(&mut self, from: u64) {
+        self.index.segments.entry(from).or_default().copied_at = Some(self.log.serial);
+    }
+}

@@ -1,0 +1,189 @@
+//! West halts, and East goes on filling the log that they share.
+
+use super::*;
+
+const HALT: u32 = 40;
+const FENCE: Fence = Fence::Above(Height(3));
+
+/// West has committed up to `HALT`, and has locked a block at the next height in round 0.
+fn halted(block_bytes: usize) -> Rig {
+    let mut rig = Rig { block_bytes, ..Rig::new() };
+    rig.store.append(WEST, &Record::Fence(FENCE));
+    rig.run(HALT, &[WEST, EAST]);
+    rig.block_bytes = 300;
+    rig.vote_in(0);
+    rig.flush();
+    rig
+}
+
+/// It locks in round 0, and again in every round that is a multiple of 50.
+fn lock_round(round: u32) -> u32 {
+    round / 50 * 50
+}
+
+fn votes_in(round: u32) -> [Record; 2] {
+    [ClaimKind::Prevote, ClaimKind::Precommit]
+        .map(|it| Record::Pledge(claim(WEST, HALT + 1, round, it)))
+}
+
+impl Rig {
+    fn heard_before(&self, round: u32) -> Record {
+        let claim = claim(WEST, HALT + 1, round, ClaimKind::Prevote);
+        let seal = Seal { serial: 1, signature: Signature([0; 64]), path: Vec::new() };
+        Record::Heard(vec![SignedClaim { claim, seat: Seat(1), seal }])
+    }
+
+    fn vote_in(&mut self, round: u32) {
+        let [prevote, precommit] = votes_in(round);
+        let lock = (round == lock_round(round)).then(|| self.lock(WEST, HALT + 1, round));
+        for record in [self.heard_before(round), prevote].iter().chain(&lock).chain([&precommit]) {
+            self.store.append(WEST, record);
+        }
+    }
+
+    /// Whether the last start found West's votes as they were after this round.
+    fn stands_after(&self, round: u32) -> bool {
+        let rounds = BTreeSet::from([lock_round(round), round.saturating_sub(1), round]);
+        let grounds = [self.lock(WEST, HALT + 1, lock_round(round)), self.heard_before(round)];
+        let votes = rounds.into_iter().flat_map(votes_in);
+        self.pledges[&WEST].records().eq(grounds.into_iter().chain(votes))
+    }
+
+    /// West has its fence, its newest checkpoint, and every block that a client may ask for.
+    #[track_caller]
+    fn assert_west_is_whole(&mut self) {
+        assert_eq!(self.store.fence(WEST), FENCE);
+        assert_eq!(self.store.load_checkpoint(WEST), Some(checkpoint_bytes(36)));
+        assert!(self.blocks(WEST).ends_with(&Vec::from_iter(25..=HALT)), "{:?}", self.blocks(WEST));
+        assert!(self.store.decided(WEST, Height(HALT)).is_some());
+        assert_eq!(
+            self.store.find_checkpoint(WEST, Tick(28 * STEP_TICKS)).unwrap().id.height.0,
+            24
+        );
+        assert!(self.store.gap(WEST).is_none());
+    }
+}
+
+#[test]
+fn three_hours_of_rounds_and_restarts_lose_nothing_and_do_not_grow_the_disk() {
+    let mut rig = halted(300);
+    let mut most = [0; 3];
+    for round in 1..1_080 {
+        rig.vote_in(round);
+        rig.run(1, &[EAST]);
+        most[round as usize / 360] = rig.disk.bytes().max(most[round as usize / 360]);
+        if round % 97 == 0 {
+            rig = rig.after_power_loss();
+            assert!(rig.stands_after(round));
+            rig.assert_west_is_whole();
+        }
+    }
+    println!("the most bytes on the disk in each hour: {most:?}");
+    // A step writes a page. A start takes every segment for new, which can double their life.
+    let bound = 2 * OVERDUE_STEPS as usize * PAGE + 6 * SEGMENT as usize;
+    assert!(most.iter().all(|most| *most <= bound), "{most:?} against {bound}");
+
+    rig.run(60, &[WEST, EAST]);
+    assert!(rig.blocks(WEST)[0] > HALT + 24, "it is not trimmed after it has resumed");
+}
+
+#[test]
+fn a_power_loss_at_any_moment_of_a_halt_loses_no_vote_lock_or_block() {
+    let mut rig = halted(300);
+    let segments_at_halt = rig.files("log-");
+    rig.disk.take_crashes();
+    let mut round = 0;
+    for step in 0..3 * OVERDUE_STEPS {
+        let before = round;
+        // There are rounds at first, a second lock among them, and then none.
+        for _ in 0..if step < 30 { 2 } else { 0 } {
+            round += 1;
+            rig.vote_in(round);
+        }
+        rig.run(1, &[EAST]);
+        for disk in rig.disk.take_crashes() {
+            let mut restarted = rig.on(disk);
+            assert!(restarted.stands_after(before) || restarted.stands_after(round), "step {step}");
+            restarted.assert_west_is_whole();
+        }
+    }
+    assert!(rig.files("log-").iter().all(|name| !segments_at_halt.contains(name)));
+}
+
+#[test]
+fn large_blocks_are_copied_a_little_with_each_flush() {
+    let mut rig = halted(100 << 10);
+    let last_at_halt = segment_name(rig.store.index.shelves[&WEST].pledged_since);
+    // East fills that segment, and then everything is overdue at once.
+    rig.run(8, &[EAST]);
+    rig.now = rig.now + OVERDUE_STEPS * STEP;
+    rig.store.age(rig.now);
+    rig.now = rig.now + OVERDUE_STEPS * STEP;
+    let mut most = 0;
+    for _ in 0..OVERDUE_STEPS {
+        rig.run(1, &[EAST]);
+        most = rig.store.unflushed_bytes().max(most);
+    }
+    assert!((256 << 10..360 << 10).contains(&most), "{most}");
+    assert!(!rig.files("log-").contains(&last_at_halt));
+    rig.after_power_loss().assert_west_is_whole();
+}
+
+#[test]
+fn running_regions_are_never_copied_and_a_halted_one_once_in_a_while() {
+    let is_copying = |rig: &Rig| rig.store.unflushed_bytes() > 200;
+    let mut rig = Rig::new();
+    for _ in 0..5 * OVERDUE_STEPS {
+        rig.run(1, &[WEST, EAST]);
+        assert!(!is_copying(&rig));
+    }
+    let mut rig = halted(300);
+    let mut copies = BTreeSet::new();
+    for _ in 0..5 * OVERDUE_STEPS {
+        rig.run(1, &[EAST]);
+        let shelf = &rig.store.index.shelves[&WEST];
+        copies.insert(shelf.blocks[&Height(HALT)].place);
+    }
+    assert!((4..=6).contains(&copies.len()), "{}", copies.len());
+}
+
+#[test]
+fn a_copy_that_rots_while_it_is_the_last_flush_still_has_its_original() {
+    // Whether the copy is the flush that fills a segment depends on how the log happens to lie.
+    for shift in 0..8 {
+        let mut rig = halted(300);
+        for step in 0..2 * OVERDUE_STEPS {
+            (0..shift * u32::from(step == 12)).for_each(|_| rig.flush());
+            let last = rig.store.log.end;
+            rig.run(1, &[EAST]);
+            let spoil = |file: &mut Vec<u8>| file[last.offset as usize] ^= 1;
+            let mut restarted = rig.with_file(&segment_name(last.segment), spoil);
+            assert!(restarted.stands_after(0));
+            restarted.assert_west_is_whole();
+        }
+    }
+}
+
+#[test]
+fn a_block_that_has_rotted_is_not_copied_and_holds_up_nothing() {
+    let mut rig = halted(300);
+    let extent = rig.store.index.shelves[&WEST].blocks[&Height(30)];
+    let name = segment_name(extent.place.segment);
+    rig.rot(&name, extent.place.offset as usize + extent.len - 1);
+    rig.run(2 * OVERDUE_STEPS, &[EAST]);
+    assert!(!rig.files("log-").contains(&name));
+    let restarted = rig.after_power_loss();
+    assert_eq!(restarted.blocks(WEST), Vec::from_iter((25..=HALT).filter(|it| *it != 30)));
+    assert!(restarted.stands_after(0) && restarted.store.fence(WEST) == FENCE);
+}
+
+#[test]
+fn a_block_that_cannot_be_read_stops_the_server_and_is_not_dropped() {
+    let mut rig = halted(300);
+    let segment = rig.store.index.shelves[&WEST].blocks[&Height(HALT)].place.segment;
+    rig.run(8, &[EAST]);
+    rig.disk.cache.files().remove(&segment_name(segment));
+    rig.store.age(rig.now + OVERDUE_STEPS * STEP);
+    assert!(rig.store.flush(rig.store.serial() + 1).is_err());
+    rig.after_power_loss().assert_west_is_whole();
+}

@@ -1,0 +1,82 @@
+//! Whose disk it is, and what an operator may do to it.
+
+use super::*;
+use crate::{Folder, testing::at};
+
+#[test]
+fn a_disk_of_another_server_or_world_is_refused_and_left_as_it_is() {
+    let rig = Rig::new();
+    let before = rig.disk.cache.files().clone();
+    let start =
+        |world: &Arc<World>, key| Store::open(world.clone(), key, rig.disk.clone(), SEGMENT).err();
+    let Fixture { world, server_keys, agency_keys, .. } = &*rig.fixture;
+    let other = Fixture::with(2, 1, 1, |_, _| Vec::new(), |it| it.name = "other".into()).world;
+    assert!(matches!(start(world, &server_keys[1]), Some(ServerError::AnotherServer(ServerId(0)))));
+    assert!(matches!(start(&other, &server_keys[0]), Some(ServerError::AnotherWorld(_))));
+    assert!(matches!(start(world, &agency_keys[0]), Some(ServerError::WrongKey(_))));
+    assert!(*rig.disk.cache.files() == before);
+}
+
+#[test]
+fn a_damaged_identity_is_written_again_and_not_taken_for_anothers() {
+    let rig = Rig::new();
+    let sound = rig.disk.read_at("identity", 0, usize::MAX).unwrap();
+    // The world, the server and the CRC.
+    for offset in [0, 32, 34] {
+        let mended = rig.with_file("identity", |file| file[offset] ^= 1);
+        assert_eq!(mended.disk.durable.files()["identity"], sound);
+        assert_eq!(mended.store.fence(WEST), Fence::Above(Height(0)));
+    }
+}
+
+#[test]
+fn a_file_that_cannot_be_read_or_removed_is_not_taken_for_one_that_is_missing() {
+    let fixture = Fixture::grid(2, 1, 1);
+    // A link to itself cannot be opened, though a rename would replace it.
+    let folder = tempfile::tempdir().unwrap();
+    std::os::unix::fs::symlink("identity", folder.path().join("identity")).unwrap();
+    let disk = Arc::new(Folder::open(folder.path()).unwrap());
+    assert!(matches!(open(&fixture, disk.clone()).err(), Some(ServerError::Disk(_))));
+
+    std::fs::create_dir(folder.path().join("log-00000000")).unwrap();
+    let results = Results::default();
+    Job { task: Task::Remove(segment_name(0)), disk, results: results.clone() }.run(&mut || {});
+    assert!(results.lock().unwrap()[0].is_err());
+}
+
+#[test]
+fn a_disk_is_initialised_once_and_only_with_the_worlds_genesis() {
+    let rig = Rig::new();
+    let Fixture { world, server_keys, genesis, .. } = &*rig.fixture;
+    let again =
+        init(world, &server_keys[0], rig.disk.clone(), |it| Ok(genesis[it.index()].clone()));
+    assert!(matches!(again, Err(ServerError::Initialised)));
+
+    let blank = Arc::new(CachedDisk::default());
+    let swapped = init(world, &server_keys[0], blank.clone(), |_| Ok(genesis[0].clone()));
+    assert!(matches!(swapped, Err(ServerError::WrongGenesis(EAST))));
+    assert_eq!(rig.on(blank).store.fence(WEST), Fence::Forgotten);
+}
+
+#[test]
+fn a_disk_is_trusted_only_where_it_has_forgotten_and_only_above_its_blocks() {
+    let mut rig = Rig::new().on(Arc::default());
+    rig.run(3, &[WEST]);
+    let now = at(&rig.fixture.world, Moment(0));
+    let trust = |regions: &[RegionId], now| {
+        trust_disk(&rig.fixture.world, &rig.fixture.server_keys[0], rig.disk.clone(), regions, now)
+    };
+    assert!(matches!(
+        trust(&[WEST, RegionId(2)], now),
+        Err(ServerError::NotForgotten(RegionId(2)))
+    ));
+    assert_eq!(trust(&[WEST], now).unwrap(), [Height(3)]);
+    assert!(matches!(trust(&[WEST], now), Err(ServerError::NotForgotten(WEST))));
+    let store = rig.after_power_loss().store;
+    assert_eq!([WEST, EAST].map(|it| store.fence(it)), [Fence::Above(Height(3)), Fence::Forgotten]);
+    assert_eq!(store.serial(), now.unix_us as u64 + 1, "a blank disk answers for earlier lives");
+
+    // It votes in West by now, so an old stamp must still be able to show that it has lost some.
+    assert_eq!(trust(&[EAST], Now { unix_us: 2 * now.unix_us, ..now }).unwrap(), [Height(0)]);
+    assert_eq!(rig.after_power_loss().store.serial(), store.serial() + 1);
+}
