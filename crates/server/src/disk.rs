@@ -152,3 +152,6 @@ impl Disk for Folder {
         self.directory.sync_all()
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -10,4 +10,5 @@ mod recordings;
 mod servers;
 mod shell;
 mod stalls;
+mod syncs;
 mod world;

@@ -49,7 +49,13 @@ impl Shell {
     }
 
     fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_baton"));
+        self.command_under(&[], line)
+    }
+
+    fn command_under(&self, wrapper: &[&str], line: &str) -> Command {
+        let words = [wrapper, &[env!("CARGO_BIN_EXE_baton")]].concat();
+        let mut command = Command::new(words[0]);
+        command.args(&words[1..]);
         command.args(line.split_whitespace()).current_dir(&self.folder).env_clear();
         command.env("BATON_TIMEOUT", PATIENCE.as_secs().to_string());
         command
@@ -102,6 +108,12 @@ impl Shell {
     /// Starts it with no log, and a standard input that [`Background::tell`] writes to.
     pub fn start_with_input(&self, line: &str) -> Background {
         Background::new(self.command(line).stdin(Stdio::piped()).stderr(Stdio::null()))
+    }
+
+    /// Starts it under a program such as strace, with its standard error in `errors.log`.
+    pub fn start_under(&self, wrapper: &[&str], line: &str) -> Background {
+        let log = fs::File::create(self.path("errors.log")).unwrap();
+        Background::new(self.command_under(wrapper, line).stderr(log))
     }
 
     /// Starts `baton up`, and returns it with its servers' process ids.

@@ -1,0 +1,113 @@
+//! What a real server asks of the kernel, as strace sees it.
+//!
+//! Votes travel encrypted, so these tests show that nothing at all is sent between a write to the
+//! log and its sync. The server's own tests show that every vote is in such a write first.
+
+use std::{collections::BTreeMap, env, fs, process::Command};
+
+use crate::{
+    servers::{Servers, key},
+    shell::{Shell, eventually},
+    world::with_world,
+};
+
+const CALLS: &str = "trace=/^(rename|pwrite|write|send|f(data)?sync)";
+
+/// Only CI insists on strace, since a laptop may lack it or forbid tracing.
+fn can_trace() -> bool {
+    let works = Command::new("strace").args(["-D", "-o/dev/null", "true"]).output();
+    let works = works.is_ok_and(|it| it.status.success() && it.stderr.is_empty());
+    if !works {
+        assert!(env::var_os("CI").is_none(), "strace is missing, or may not trace");
+        eprintln!("SKIPPED: it needs strace");
+    }
+    works
+}
+
+/// A call that succeeded, and the file or socket of its first argument.
+struct Call {
+    name: String,
+    target: String,
+}
+
+impl Call {
+    fn parse(line: &str) -> Option<Self> {
+        let (name, arguments) = line.split_once('(')?;
+        let target = arguments.trim_start_matches("AT_FDCWD").split(['<', '>', '"']).nth(1)?;
+        let has_succeeded = line.rsplit_once(" = ")?.1.starts_with(|c: char| c.is_ascii_digit());
+        has_succeeded.then(|| Self { name: name.into(), target: target.into() })
+    }
+
+    fn syncs(&self, suffix: &str) -> bool {
+        self.name.ends_with("sync") && self.target.ends_with(suffix)
+    }
+}
+
+/// The calls of each thread so far, in order.
+fn threads(shell: &Shell) -> Vec<Vec<Call>> {
+    let files = fs::read_dir(shell.path("")).unwrap().map(|entry| entry.unwrap().path());
+    let traces = files.filter(|path| path.file_stem().is_some_and(|stem| stem == "trace"));
+    let texts = traces.map(|path| fs::read_to_string(path).unwrap());
+    texts.map(|text| text.lines().filter_map(Call::parse).collect()).collect()
+}
+
+/// Checks the order of one thread's calls, and counts what it checked.
+fn check(calls: &[Call], counts: &mut BTreeMap<&'static str, usize>) {
+    // The other writes are to standard error.
+    let matters = |call: &&Call| call.name != "write" || call.target.starts_with("socket:");
+    let calls = Vec::from_iter(calls.iter().filter(matters));
+    for &[before, call, after] in calls.array_windows() {
+        let (kind, is_in_order) = match &call.name {
+            name if name.starts_with("pwrite") && call.target.contains("/log-") => {
+                ("flush", after.syncs(&call.target))
+            }
+            name if name.starts_with("rename") => {
+                ("rename", before.syncs("/unfinished") && after.syncs("/server-0"))
+            }
+            _ if call.target.starts_with("socket:") => ("send", true),
+            _ => continue,
+        };
+        let around = [before, call, after].map(|call| format!("{} {}", call.name, call.target));
+        assert!(is_in_order, "{around:#?}");
+        *counts.entry(kind).or_default() += 1;
+    }
+}
+
+#[test]
+fn a_real_server_sends_nothing_between_a_write_to_its_log_and_the_sync() {
+    if !can_trace() {
+        return;
+    }
+    let shell = with_world("--grid 2x1");
+    let mut servers = Servers::start(&shell, 4);
+    // The others have no quorum without the traced server, so its votes are really being sent.
+    servers.stop(3);
+    servers.stop(0);
+    let strace = ["strace", "-D", "-ff", "-y", "-s0", "-otrace", "-e", CALLS];
+    let _traced = shell.start_under(&strace, &format!("serve {}", key(0)));
+    let tick = || shell.run("status --json").json()["regions"][0]["tick"].as_u64();
+    let halted_at = eventually(tick);
+    eventually(|| {
+        let mut counts = BTreeMap::from([("flush", 0), ("send", 0), ("rename", 0)]);
+        threads(&shell).iter().for_each(|calls| check(calls, &mut counts));
+        let is_enough = counts["flush"] > 50 && counts["send"] > 50 && counts["rename"] > 0;
+        (is_enough && tick() > Some(halted_at + 20)).then_some(())
+    });
+}
+
+#[test]
+fn a_real_server_stops_when_the_kernel_cannot_sync_its_log() {
+    if !can_trace() {
+        return;
+    }
+    let shell = with_world("--grid 2x1");
+    let mut servers = Servers::start(&shell, 4);
+    servers.stop(0);
+    // Each thread's calls are counted apart, and only the log's thread makes this many.
+    let inject = "inject=fdatasync:error=EIO:when=100";
+    let strace = ["strace", "-D", "-f", "-o/dev/null", "-e", "trace=fdatasync", "-e", inject];
+    let traced = shell.start_under(&strace, &format!("serve {}", key(0)));
+    assert_eq!(traced.wait().code(), Some(2));
+    let log = fs::read_to_string(shell.path("errors.log")).unwrap();
+    assert!(log.contains("the disk failed, so the server stops"), "{log}");
+}
