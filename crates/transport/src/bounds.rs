@@ -22,9 +22,9 @@ pub const REDIAL: Duration = Duration::from_millis(75);
 /// A wrong key, world or host name will not mend soon, and each try costs real work.
 pub const REDIAL_MISTAKEN: Duration = Duration::from_secs(1);
 
-/// Connections that the kernel keeps for us to accept. We empty a full queue in under two seconds,
-/// which a dialler waits for.
-pub const ACCEPT_QUEUE: i32 = 1_024;
+/// Connections that the kernel keeps for us to accept. We empty a full queue in under a second, so
+/// a dialler that gets into it is answered before its first timeout.
+pub const ACCEPT_QUEUE: i32 = 512;
 /// Accepted connections that have neither knocked nor proven a key. The oldest makes room for the
 /// next, as it does among the handshakes that one member has knocked for.
 pub const STRANGERS_MAX: usize = 512;
@@ -43,6 +43,9 @@ pub const AGENCY_SERVERS_INBOX_BYTES_MAX: usize = PEER_FRAME_BYTES_MAX + (8 << 2
 /// Frames for a server are dropped while this much is queued for its agency's servers together,
 /// unless it has less than an equal part of this queued itself.
 pub const AGENCY_SERVERS_QUEUE_BYTES: usize = 24 << 20;
+/// What the kernel may hold for one client's connection, unread or unsent. At a round trip of 30 ms
+/// that still lets in some megabytes a second.
+pub const CLIENT_KERNEL_BYTES: usize = 512 << 10;
 /// Frames are dropped while this much is queued on a link between a client and a server.
 pub const CLIENT_QUEUE_BYTES: usize = 16 << 20;
 
@@ -67,15 +70,18 @@ pub const HANDSHAKE_BYTES_MAX: u64 = 8 << 10;
 pub mod price {
     /// One connection's turn: the wake, the system calls, and the step that the server then takes.
     pub const TURN: u64 = 30_000;
-    /// Taking a socket out of the set that wakes us, and putting it back.
-    pub const MUTE: u64 = 15_000;
+    /// Taking a socket out of the set that wakes us, putting it back, and the two wakes for that.
+    pub const MUTE: u64 = 60_000;
     pub const BYTE: u64 = 1;
+    /// A byte of a frame that is longer than `LONG_FRAME_BYTES`, for which memory is mapped afresh.
+    pub const LONG_FRAME_BYTE: u64 = 2;
+    pub const LONG_FRAME_BYTES: usize = 4 << 20;
     pub const RECORD: u64 = 500;
-    pub const FRAME: u64 = 200;
+    pub const FRAME: u64 = 150;
     /// Accepting a connection, checking its knock, and closing it in the end.
     pub const ACCEPT: u64 = 40_000;
     /// The key exchange, both signatures, and the link's `Up` and `Down`.
-    pub const HANDSHAKE: u64 = 400_000;
+    pub const HANDSHAKE: u64 = 500_000;
 }
 
 /// One payer's part of a core. Amounts are in the nanoseconds of [`price`].
@@ -88,27 +94,42 @@ pub struct Share {
     pub poll: u64,
     /// A connection's turn ends once it has cost this much.
     pub turn: u64,
+    /// We sleep at least this long while the payer is in debt, so that one wake serves many turns.
+    pub retry: Duration,
 }
 
-/// About 60 MB a second, of which 20 MB may come at once.
-pub const SERVERS: Share =
-    Share { per_mille: 70, burst: 20_000_000, poll: 2_000_000, turn: 550_000 };
-/// About 25 MB a second in long frames, or a thousand small flushes.
-pub const CLIENTS: Share =
-    Share { per_mille: 35, burst: 10_000_000, poll: 1_000_000, turn: 160_000 };
-/// About 10 handshakes a second, and 100 at once.
-pub const HANDSHAKES: Share = Share { per_mille: 5, burst: 50_000_000, poll: 1_000_000, turn: 0 };
-/// About 750 connections a second.
-pub const LISTENER: Share = Share { per_mille: 30, burst: 40_000_000, poll: 1_000_000, turn: 0 };
+/// About 53 MB a second, of which 20 MB may come at once.
+pub const SERVERS: Share = Share {
+    per_mille: 60,
+    burst: 20_000_000,
+    poll: 2_000_000,
+    turn: 550_000,
+    retry: Duration::from_millis(2),
+};
+/// About 23 MB a second in long frames, or a thousand small flushes.
+pub const CLIENTS: Share = Share {
+    per_mille: 30,
+    burst: 10_000_000,
+    poll: 1_000_000,
+    turn: 160_000,
+    retry: Duration::from_millis(5),
+};
+/// About 9 handshakes a second, and 100 at once.
+pub const HANDSHAKES: Share = Share {
+    per_mille: 5,
+    burst: 60_000_000,
+    poll: 1_000_000,
+    turn: 0,
+    retry: Duration::from_millis(20),
+};
+/// 750 connections a second.
+pub const LISTENER: Share = Share { per_mille: 30, burst: 40_000_000, ..HANDSHAKES };
 const _: () = assert!(
     SERVERS.per_mille + CLIENTS.per_mille + 3 * HANDSHAKES.per_mille + LISTENER.per_mille <= 150
 );
-/// A client has asked for all that it is sent, so it reads at full speed.
 pub const UNLIMITED: Share =
-    Share { per_mille: 1_000_000, burst: 1_000_000_000, poll: u64::MAX, turn: SERVERS.turn };
+    Share { per_mille: 1_000_000, burst: 1_000_000_000, poll: u64::MAX, ..SERVERS };
 
 /// A turn may cost this much even if its payer must go into debt. In shorter turns, a sender that
 /// is at its limit would spend its share on being woken and not on bytes.
-pub const TURN_ON_CREDIT: u64 = 200_000;
-/// We wake for payers that have come out of debt no more often than this.
-pub const RETRY: Duration = Duration::from_millis(1);
+pub const TURN_ON_CREDIT: u64 = 300_000;

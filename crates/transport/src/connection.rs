@@ -8,6 +8,7 @@ use std::{
 use baton_protocol::{Link, LinkEvent, Party, ServerId};
 use mio::{event::Event, net::TcpStream};
 use rustls::{AlertDescription, Error::AlertReceived};
+use socket2::SockRef;
 
 use crate::{
     bounds,
@@ -144,6 +145,15 @@ impl Connection {
             idle_sweeps: 0,
             silent_sweeps: 0,
         }
+    }
+
+    /// Left alone, the kernel lets each socket's buffers grow to many megabytes.
+    pub fn limit_kernel_buffers(&self) -> io::Result<()> {
+        let socket = SockRef::from(&self.socket);
+        #[cfg(target_os = "linux")]
+        socket.set_tcp_notsent_lowat(bounds::CLIENT_KERNEL_BYTES as u32)?;
+        // The kernel doubles this.
+        socket.set_recv_buffer_size(bounds::CLIENT_KERNEL_BYTES / 2)
     }
 
     pub fn has_begun(&self) -> bool {

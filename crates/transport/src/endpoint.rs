@@ -14,8 +14,8 @@ use std::{
 };
 
 use baton_protocol::{
-    CLIENT_FRAME_BYTES_MAX, Link, LinkEvent, Moment, Outlet, Party, PublicKey, SecretKey, ServerId,
-    World,
+    AgencyId, CLIENT_FRAME_BYTES_MAX, Link, LinkEvent, Moment, Outlet, Party, PublicKey, SecretKey,
+    ServerId, World,
 };
 use mio::{Events, Interest, Poll, Token, net::TcpListener};
 use rustc_hash::FxHashMap;
@@ -23,7 +23,7 @@ use socket2::SockRef;
 
 use crate::{
     alarm::Alarm, bounds, clock::steady, connection::Connection, dial::Dial, knock::Knocks,
-    muffled::Muffled, rate_limit::RateLimits, tls::Tls,
+    muffled::Muffled, rate_limit::RateLimits, syn_filter::SynFilter, tls::Tls,
 };
 
 const LISTENER: Token = Token(0);
@@ -67,6 +67,7 @@ pub struct Endpoint {
     listener: Option<TcpListener>,
     may_accept: bool,
     listener_muted: bool,
+    syn_filter: SynFilter,
 
     /// Tokens rise and are never used again.
     connections: FxHashMap<Token, Connection>,
@@ -120,6 +121,7 @@ impl Endpoint {
             listener: listen.map(|address| bind(&poll, address)).transpose()?,
             may_accept: false,
             listener_muted: false,
+            syn_filter: SynFilter::default(),
             poll,
             connections: FxHashMap::default(),
             last_token: ALARM,
@@ -166,7 +168,8 @@ impl Endpoint {
     /// Keeps a link to this server up from now on. Two servers share one connection, which the
     /// lower id dials, so both must ask. Any other server that dials is refused.
     pub fn keep_connected(&mut self, server: ServerId) {
-        self.peers[self.world.servers[server.index()].agency.index()].insert(server);
+        let agency = self.agency_of(server);
+        self.peers[agency.index()].insert(server);
         if !matches!(self.me, Party::Server(me) if me >= server) {
             let address = &self.world.servers[server.index()].address;
             self.dials.entry(server).or_insert_with(|| Dial::new(address));
@@ -214,6 +217,10 @@ impl Endpoint {
             }
         }
         self.write_line = line;
+    }
+
+    fn agency_of(&self, server: ServerId) -> AgencyId {
+        self.world.servers[server.index()].agency
     }
 
     fn sweep(&mut self, now: Moment) {

@@ -34,6 +34,7 @@ mod knock;
 mod muffled;
 mod rate_limit;
 mod records;
+mod syn_filter;
 mod tls;
 
 pub use clock::now;

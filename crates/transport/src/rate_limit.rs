@@ -14,7 +14,8 @@ use crate::bounds::{self, Share};
 /// Whose share some work comes out of. Each poll serves them in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Payer {
-    /// On a client, all the servers that it reads from.
+    /// What a client reads, all of which it has asked for; and knocks, which were paid for when
+    /// their connections were accepted.
     Unlimited,
     Servers(AgencyId),
     Clients(AgencyId),
@@ -23,7 +24,7 @@ pub enum Payer {
     ClientHandshakes(AgencyId),
     /// Handshakes that began without a valid knock.
     Anonymous,
-    /// Accepting connections and reading their knocks, when nobody can be told from anybody else.
+    /// Accepting connections, when nobody can be told from anybody else.
     Listener,
 }
 
@@ -89,11 +90,18 @@ impl RateLimits {
         self.0.get(&payer).map_or(Moment(0), |account| account.solvent_at(payer.share()))
     }
 
+    fn balance(&self, payer: Payer, now: Moment) -> u64 {
+        (now - self.solvent_at(payer)).as_micros() as u64 * payer.share().per_mille
+    }
+
+    /// Whether the payer has spent most of what it could save up.
+    pub fn is_low(&self, payer: Payer, now: Moment) -> bool {
+        self.balance(payer, now) < payer.share().burst / 4
+    }
+
     /// What the payer's next turn may cost.
     pub fn turn_allowance(&self, payer: Payer, now: Moment) -> u64 {
-        let share = payer.share();
-        let saved = (now - self.solvent_at(payer)).as_micros() as u64 * share.per_mille;
-        saved.max(bounds::TURN_ON_CREDIT).min(share.turn)
+        self.balance(payer, now).max(bounds::TURN_ON_CREDIT).min(payer.share().turn)
     }
 
     /// Puts a connection in line: behind those that are due now, however long it has been idle.

@@ -21,10 +21,14 @@ impl Endpoint {
             let Some(listener) = self.listener.as_ref().filter(|_| due) else { break };
             let opened = match listener.accept() {
                 Ok((socket, address)) => {
+                    if self.limits.is_low(Payer::Listener, now) {
+                        self.syn_filter.note_late(listener, address);
+                    }
                     self.open(socket, address, Phase::Stranger { caller: None })
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     self.may_accept = false;
+                    self.syn_filter.note_queue_empty(listener);
                     break;
                 }
                 // Most likely out of file descriptors, which strangers must not be able to hoard.
@@ -75,7 +79,7 @@ impl Endpoint {
     }
 
     pub(super) fn check_peer(&self, server: ServerId) -> Result<(), Ending> {
-        let peers = &self.peers[self.world.servers[server.index()].agency.index()];
+        let peers = &self.peers[self.agency_of(server).index()];
         if peers.contains(&server) { Ok(()) } else { Err(Ending::NotAPeer) }
     }
 

@@ -65,7 +65,7 @@ impl Endpoint {
                 let payer = self.payer_for(Link::Server(server));
                 (self.tls.dial(server)?, payer, Some(self.knocks.for_dialling(server)))
             }
-            _ => (self.tls.accept()?, Payer::Listener, None),
+            _ => (self.tls.accept()?, Payer::Unlimited, None),
         };
         self.last_token.0 += 1;
         let token = self.last_token;
@@ -81,7 +81,7 @@ impl Endpoint {
     fn payer_for(&self, link: Link) -> Payer {
         match (self.me, link) {
             (Party::Agency(_), _) => Payer::Unlimited,
-            (_, Link::Server(server)) => Payer::Servers(self.world.servers[server.index()].agency),
+            (_, Link::Server(server)) => Payer::Servers(self.agency_of(server)),
             (_, Link::Client { agency, .. }) => Payer::Clients(agency),
         }
     }
@@ -94,6 +94,7 @@ impl Endpoint {
             }
             Party::Server(server) => self.check_peer(server).map(|()| Link::Server(server))?,
             Party::Agency(agency) => {
+                self.connections[&token].limit_kernel_buffers()?;
                 let open = &mut self.agency_connections[agency.index()];
                 if *open == bounds::AGENCY_CONNECTIONS_MAX {
                     return Err(Ending::Crowded);
@@ -119,6 +120,11 @@ impl Endpoint {
         if let Phase::Stranger { caller } = self.connections[&token].phase {
             self.remove_stranger(caller, token);
         }
+        let agency = match link {
+            Link::Server(server) => self.agency_of(server),
+            Link::Client { agency, .. } => agency,
+        };
+        self.syn_filter.note_link(self.connections[&token].address, agency);
         let payer = self.payer_for(link);
         self.links.insert(link, token);
         self.connections.entry(token).and_modify(|connection| connection.come_up(link, payer));

@@ -12,7 +12,7 @@ impl Endpoint {
         let (Party::Server(_), Link::Server(server)) = (self.me, to) else {
             return self.backlog(to) < bounds::CLIENT_QUEUE_BYTES;
         };
-        let peers = &self.peers[self.world.servers[server.index()].agency.index()];
+        let peers = &self.peers[self.agency_of(server).index()];
         let backlogs = peers.iter().map(|peer| self.backlog(Link::Server(*peer)));
         self.backlog(to) * peers.len() < bounds::AGENCY_SERVERS_QUEUE_BYTES
             || backlogs.sum::<usize>() < bounds::AGENCY_SERVERS_QUEUE_BYTES
@@ -43,8 +43,7 @@ impl Endpoint {
         let Party::Server(_) = self.me else { return };
         let servers = self.links.iter().filter_map(|(link, token)| {
             let Link::Server(server) = link else { return None };
-            let (connection, agency) =
-                (&self.connections[token], self.world.servers[server.index()].agency);
+            let (connection, agency) = (&self.connections[token], self.agency_of(*server));
             Some((connection.partial_age(), connection.partial_bytes(), *token, agency.index()))
         });
         let mut newest_first = Vec::from_iter(servers);

@@ -49,8 +49,11 @@ impl Endpoint {
     /// When there will next be something that we may read or accept.
     fn next_read(&self, now: Moment) -> Moment {
         let payers = self.limits.waiting().chain(self.may_accept.then_some(Payer::Listener));
-        let first = payers.map(|payer| self.limits.solvent_at(payer)).min();
-        first.map_or(Moment::NEVER, |at| if at <= now { now } else { at.max(now + bounds::RETRY) })
+        let due = |payer: Payer| match self.limits.solvent_at(payer) {
+            at if at <= now => now,
+            at => at.max(now + payer.share().retry),
+        };
+        payers.map(due).min().unwrap_or(Moment::NEVER)
     }
 
     /// Every packet wakes us even if we do not read it, so a socket whose payer is in debt is muted
@@ -59,6 +62,9 @@ impl Endpoint {
         let Some(connection) = self.connections.get_mut(&token) else { return };
         if connection.muffled || mem::replace(&mut connection.muted, muted) == muted {
             return;
+        }
+        if !muted {
+            self.limits.charge(connection.payer, steady(), price::MUTE);
         }
         let interest =
             if muted { Interest::WRITABLE } else { Interest::WRITABLE | Interest::READABLE };
@@ -97,15 +103,13 @@ impl Endpoint {
 
     /// Returns what the turn cost.
     fn take_turn(&mut self, token: Token, payer: Payer, now: Moment, scratch: &mut [u8]) -> u64 {
-        if payer == Payer::Listener {
-            // The price of accepting the connection covers this.
+        let (phase, mut bytes) = (self.connections[&token].phase, 0);
+        if let (Phase::Stranger { .. }, Payer::Unlimited) = (phase, payer) {
             self.identify(token).unwrap_or_else(|ending| self.close(token, ending));
             return 0;
         }
         let allowance = self.limits.turn_allowance(payer, now);
-        let connection = &self.connections[&token];
-        let (phase, mut bytes) = (connection.phase, 0);
-        let mut cost = price::TURN + u64::from(connection.muted) * price::MUTE;
+        let mut cost = price::TURN;
         loop {
             match self.read_once(token, scratch, &mut cost) {
                 Ok(count) => bytes += count,
@@ -141,8 +145,10 @@ impl Endpoint {
         let wire = connection.read(scratch)?;
         *cost += u64::from(!began && !wire.is_empty()) * price::HANDSHAKE;
         let taken = self.take_in(token, wire);
-        *cost += wire.len() as u64 * price::BYTE
-            + (self.connections[&token].records_read() - records) * price::RECORD
+        let connection = &self.connections[&token];
+        let long = connection.partial_bytes() > price::LONG_FRAME_BYTES;
+        *cost += wire.len() as u64 * if long { price::LONG_FRAME_BYTE } else { price::BYTE }
+            + (connection.records_read() - records) * price::RECORD
             + (self.events.len() - events) as u64 * price::FRAME;
         taken.map(|()| wire.len())
     }

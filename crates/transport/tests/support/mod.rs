@@ -1,7 +1,7 @@
 //! A world whose members all run on the test's thread, and a client that breaks the rules.
 
 use std::{
-    io::{Read, Write},
+    io::{self, Read, Write},
     net::{SocketAddr, TcpStream},
     sync::Arc,
     thread,
@@ -123,20 +123,7 @@ impl Stage {
         shown: PublicKey,
         bytes: &[u8],
     ) -> Vec<u8> {
-        let secret = [b"0.\x02\x01\x000\x05\x06\x03+ep\x04\x22\x04\x20", &held.seed()[..]].concat();
-        let public = [b"0*0\x05\x06\x03+ep\x03\x21\x00", &shown.0[..]].concat();
-        let identity =
-            CertifiedKey::new(vec![public.into()], any_eddsa_type(&secret.into()).unwrap());
-        #[allow(deprecated, reason = "the only provider that is built is ring")]
-        let mut config = ClientConfig::builder()
-            .dangerous()
-            .with_custom_certificate_verifier(Arc::new(Anyone))
-            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
-                identity.into(),
-            )));
-        config.alpn_protocols = vec![format!("baton/1/{}", self.fixture.world.id()).into()];
-        let session = ClientConnection::new(config.into(), "any".try_into().unwrap()).unwrap();
-        let mut stream = StreamOwned::new(session, TcpStream::connect(self.address).unwrap());
+        let mut stream = tls_client(&self.fixture.world, self.address, held, shown).unwrap();
         let bytes = bytes.to_vec();
         let talk = thread::spawn(move || {
             let mut heard = Vec::new();
@@ -146,6 +133,30 @@ impl Stage {
         until(&mut [server], |_| talk.is_finished());
         talk.join().unwrap()
     }
+}
+
+pub type TlsStream = StreamOwned<ClientConnection, TcpStream>;
+
+/// Connects without a knock. The handshake happens at the first read or write.
+pub fn tls_client(
+    world: &World,
+    address: SocketAddr,
+    held: &SecretKey,
+    shown: PublicKey,
+) -> io::Result<TlsStream> {
+    let secret = [b"0.\x02\x01\x000\x05\x06\x03+ep\x04\x22\x04\x20", &held.seed()[..]].concat();
+    let public = [b"0*0\x05\x06\x03+ep\x03\x21\x00", &shown.0[..]].concat();
+    let identity = CertifiedKey::new(vec![public.into()], any_eddsa_type(&secret.into()).unwrap());
+    #[allow(deprecated, reason = "the only provider that is built is ring")]
+    let mut config = ClientConfig::builder()
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(Anyone))
+        .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
+            identity.into(),
+        )));
+    config.alpn_protocols = vec![format!("baton/1/{}", world.id()).into()];
+    let session = ClientConnection::new(config.into(), "any".try_into().unwrap()).unwrap();
+    Ok(StreamOwned::new(session, TcpStream::connect(address)?))
 }
 
 #[derive(Debug)]
