@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use baton_group::{Decided, Message};
+use baton_group::{BlockOutline, Message, PackedDecided};
 use baton_protocol::*;
 use baton_server::PeerFrame;
 
@@ -91,7 +91,7 @@ impl Keys {
     }
 
     fn parcel(&self, parcel: &mut Parcel) {
-        let hashes = parcel.batches.iter().map(Hashed::hash).chain(parcel.rest.iter().copied());
+        let hashes = parcel.batches.iter().map(Packed::hash).chain(parcel.rest.iter().copied());
         let head = hashes.fold(parcel.start, Cursor::after);
         parcel.heads = Hashed::new(StreamHeads(vec![(parcel.to, head)]));
         self.commit(&mut parcel.commit, |header| header.streams = parcel.heads.hash());
@@ -100,9 +100,12 @@ impl Keys {
     pub fn message(&self, region: RegionId, message: &mut Message) {
         match message {
             Message::Claim(signed) => self.claim(signed),
-            Message::Block(block) => {
-                let Block { header, inputs } = Arc::make_mut(block);
-                *header = Hashed::new(Header { inputs: inputs.hash(), ..Header::clone(header) });
+            Message::Outline(block) => {
+                let BlockOutline { header, outline } = Arc::make_mut(block);
+                *header = Hashed::new(Header { inputs: outline.hash(), ..Header::clone(header) });
+            }
+            Message::Block { header, inputs } => {
+                *header = Hashed::new(Header { inputs: named(inputs), ..Header::clone(header) });
             }
             Message::Polka { height, value, certificate: Certificate { round, seals } } => {
                 let (height, round, value) = (*height, *round, Some(*value));
@@ -113,10 +116,15 @@ impl Keys {
             }
             Message::Parcel(parcel) => self.parcel(parcel),
             Message::Commands(signed) => *signed = commands(signed.commands.clone()),
+            Message::Wanted(packed) => {
+                if let Ok(list) = packed.commands.unpack() {
+                    *packed = commands(list).into();
+                }
+            }
             Message::Head { commit: Some(commit), .. } => self.commit(commit, |_| {}),
             Message::Fetched { blocks, head } => {
-                for Decided { commit, inputs } in blocks {
-                    self.commit(commit, |header| header.inputs = inputs.hash());
+                for PackedDecided { commit, inputs } in blocks {
+                    self.commit(commit, |header| header.inputs = named(inputs));
                 }
                 head.iter_mut().for_each(|commit| self.commit(commit, |_| {}));
             }
@@ -124,4 +132,14 @@ impl Keys {
             _ => {}
         }
     }
+}
+
+/// Makes the outline name the inputs that come with it, and returns its hash.
+fn named(PackedInputs { outline, batches, commands }: &mut PackedInputs) -> Hash {
+    let (mut batches, mut commands) = (batches.iter(), commands.iter());
+    for tick in &mut outline.ticks {
+        tick.batches.iter_mut().zip(&mut batches).for_each(|((_, name), it)| *name = it.hash());
+        tick.commands.iter_mut().zip(&mut commands).for_each(|(name, it)| *name = it.hash());
+    }
+    outline.hash()
 }

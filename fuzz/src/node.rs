@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use baton_group::{Envelope, Message, Nudge, Pulse, Want};
+use baton_group::{Envelope, Lacking, Message, Nudge, Pulse, Want};
 use baton_protocol::*;
 use baton_server::{Node, PeerFrame, testing::Huddle};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -141,9 +141,13 @@ fn signed(keys: &Keys, (round, mut envelope): (u8, Envelope)) -> Parts {
     let region = envelope.region;
     keys.message(region, &mut envelope.message);
     let mut envelopes = Vec::new();
-    if let Message::Block(block) = &envelope.message {
-        let (height, round, value) =
-            (block.header.height, Round(round.into()), Some(block.header.hash()));
+    let header = match &envelope.message {
+        Message::Outline(block) => Some(&block.header),
+        Message::Block { header, .. } => Some(header),
+        _ => None,
+    };
+    if let Some(header) = header {
+        let (height, round, value) = (header.height, Round(round.into()), Some(header.hash()));
         for kind in [ClaimKind::Proposal { polka: None }, ClaimKind::Prevote, ClaimKind::Precommit]
         {
             let sign =
@@ -227,19 +231,29 @@ fn rare_messages() -> Vec<Message> {
         round: Round(4),
         ..claim
     };
+    let tick = TickInputs {
+        forks: Vec::new(),
+        batches: vec![(RegionId(1), crate::region::batch())],
+        commands: vec![town::commands().commands],
+    };
+    let inputs = Inputs { ticks: vec![tick], rejoins: Vec::new() };
     vec![
         Message::Parcel(Parcel {
             commit: commit.clone(),
             heads: Hashed::new(StreamHeads::default()),
             to: RegionId(0),
             start: Cursor::default(),
-            batches: vec![crate::region::batch()],
+            batches: vec![crate::region::batch().into()],
             rest: vec![Hash::ZERO],
         }),
         Message::Polka { height, value: Hash::ZERO, certificate: certificate.clone() },
         Message::Claim(sign(proposal)),
         Message::Claim(sign(Claim { height, kind: ClaimKind::Accusation, ..claim })),
-        Message::Want(Want { block: value, borders: vec![RegionId(1)], ..Want::default() }),
+        Message::Want(Want::Outline(Hash::ZERO)),
+        Message::Want(Want::Block(Hash::ZERO)),
+        Message::Want(Want::Inputs(Lacking { borders: vec![RegionId(1)], ..Lacking::default() })),
+        Message::Wanted(town::commands().into()),
+        Message::whole(&Block { header: commit.header.clone(), inputs }),
         Message::Nudge(Nudge { from: RegionId(1), received: 0, sent: Some(9) }),
         Message::Commands(town::commands()),
         Message::Evidence(Evidence::Equivocation(

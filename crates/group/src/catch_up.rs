@@ -10,6 +10,8 @@ use crate::{turn::Turn, *};
 /// One answer's worth. Small enough that neither side neglects its other regions for long.
 const FETCH_BLOCKS: u32 = 32;
 const FETCH_BYTES: usize = 1 << 20;
+/// Each input counts for this much more, so that an answer has no more fields than a peer decodes.
+const FETCH_INPUT_BYTES: usize = 128;
 
 #[derive(Default)]
 pub(crate) struct CatchUp {
@@ -173,8 +175,10 @@ pub(crate) fn answer_fetch(turn: &mut Turn, to: ServerId, from: Height, head: Op
     let kept = (0..FETCH_BLOCKS).map_while(|step| {
         let decided = (bytes < FETCH_BYTES)
             .then(|| turn.history.decided(turn.me.region, from.plus(step)))??;
-        bytes += encoded_len(&decided.inputs);
-        Some(decided)
+        let packed = PackedDecided::from(&decided);
+        let inputs = packed.inputs.batches.len() + packed.inputs.commands.len();
+        bytes += encoded_len(&packed.inputs) + inputs * FETCH_INPUT_BYTES;
+        Some(packed)
     });
     let blocks = kept.collect();
     turn.tell(to, Message::Fetched { blocks, head });

@@ -69,6 +69,8 @@ pub enum Path {
     LeaderChanged,
     LeaderLate,
     LeaderCensored,
+    /// It was the turn of a server that is proven to have lied.
+    LiarPassedOver,
     FalseBlock,
     ProposedAgain,
     ProposalForgone,
@@ -77,6 +79,8 @@ pub enum Path {
     Rebroadcast,
     InputWanted,
     InputRelayed,
+    /// Commands were dropped, since their agency had used up its room in the mempool.
+    MempoolFull,
     StreamResent,
     BlocksFetched,
     /// Blocks that the disk lacked were fetched for clients.

@@ -26,7 +26,10 @@ pub use admission::Fence;
 pub use agreement::Pledges;
 pub use effect::{Effect, History, Path, Recipients, Record};
 pub use member::{Builder, Member};
-pub use message::{Decided, Envelope, Message, Nudge, Want};
+pub use message::{
+    BlockOutline, Decided, Envelope, Lacking, Message, MessageKind, Nudge, PackedDecided, Want,
+};
 pub use peers::{Peers, Pulse};
 pub use replica::Replica;
+pub use supply::{RELAYS_TAKEN, RelayLimit};
 pub use turn::Context;

@@ -1,23 +1,56 @@
 //! What replicas say to each other. Any of it may be lost, repeated, late or a lie.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use baton_protocol::*;
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// A message, and the region of the replica that it is for.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// A message, and the region of the replica that it is for. On the wire the message follows its
+/// length, so that a receiver can skip it without decoding it.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Envelope {
     pub region: RegionId,
     pub message: Message,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+impl Envelope {
+    pub fn encode_into(&self, bytes: &mut Vec<u8>) {
+        encode_into(&(self.region, 0_u32), bytes);
+        let start = bytes.len();
+        encode_into(&self.message, bytes);
+        let length = ((bytes.len() - start) as u32).to_le_bytes();
+        bytes[start - length.len()..start].copy_from_slice(&length);
+    }
+}
+
+impl BorshSerialize for Envelope {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.region, encode(&self.message)).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Envelope {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (region, bytes) = <(RegionId, Vec<u8>)>::deserialize_reader(reader)?;
+        Ok(Self { region, message: borsh::from_slice(&bytes)? })
+    }
+}
+
+/// Its first byte on the wire is its [`MessageKind`].
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::EnumDiscriminants,
+)]
+#[strum_discriminants(name(MessageKind), derive(strum::FromRepr))]
 pub enum Message {
     /// A proposal, a vote or an accusation: the sender's own, or one that it passes on.
     Claim(SignedClaim),
-    /// The block that a proposal names. It follows the proposal, or answers a [`Want`].
-    Block(Arc<Block>),
+    /// What a proposal's block holds. It follows the proposal, or answers a [`Want`].
+    Outline(Arc<BlockOutline>),
+    /// A whole block, for one who has seen a quorum vote for it. It answers a [`Want`].
+    Block {
+        header: Hashed<Header>,
+        inputs: PackedInputs,
+    },
     /// 2f+1 prevotes for one block, whole, since one of them may be a liar's second vote.
     Polka {
         height: Height,
@@ -25,11 +58,13 @@ pub enum Message {
         certificate: Certificate,
     },
     Want(Want),
+    /// Commands that an outline names. It answers a [`Want`].
+    Wanted(PackedCommands),
 
     /// From a neighbour, or passed on within the group.
     Parcel(Parcel),
     Nudge(Nudge),
-    /// Passed on within the group.
+    /// Passed on within the group, since the leader has left them out.
     Commands(SignedCommands),
     /// A replica has forgotten its votes, and asks the group to commit this nonce. Also passed on.
     Rejoin(Rejoin),
@@ -44,7 +79,7 @@ pub enum Message {
     },
     /// Answers a `Fetch`. It has no blocks if the sender lacks the first one asked for.
     Fetched {
-        blocks: Vec<Decided>,
+        blocks: Vec<PackedDecided>,
         head: Option<Arc<Commit>>,
     },
     FetchChunk(ChunkRequest),
@@ -61,33 +96,58 @@ pub enum Message {
 }
 
 impl Message {
+    pub fn outline_of(block: &Block) -> Self {
+        let (header, outline) = (block.header.clone(), block.inputs.outline());
+        Self::Outline(Arc::new(BlockOutline { header, outline }))
+    }
+
+    pub fn whole(block: &Block) -> Self {
+        Self::Block { header: block.header.clone(), inputs: (&block.inputs).into() }
+    }
+
     /// The height, for a message that means something at one height only.
     pub(crate) fn height(&self) -> Option<Height> {
         match self {
             Self::Claim(signed) => Some(signed.claim.height),
-            Self::Block(block) => Some(block.header.height),
+            Self::Outline(proposed) => Some(proposed.header.height),
             Self::Polka { height, .. } => Some(*height),
             _ => None,
         }
     }
+}
 
-    /// Whether answering may cost far more than asking.
-    pub fn asks_for_bulk(&self) -> bool {
-        matches!(
-            self,
-            Self::Want(_)
-                | Self::Nudge(_)
-                | Self::Fetch { .. }
-                | Self::FetchChunk(_)
-                | Self::FetchPast { .. }
-        )
+/// A block with its inputs named and not carried.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockOutline {
+    pub header: Hashed<Header>,
+    pub outline: Outline,
+}
+
+impl BlockOutline {
+    /// Checks that the outline is the header's, and no longer than any block's can be.
+    pub(crate) fn check(&self, world: &World) -> Result<(), ProofError> {
+        let Self { header, outline } = self;
+        let inputs =
+            outline.forks().count() + outline.batches().count() + outline.commands().count();
+        let sound = outline.ticks.len() <= BLOCK_TICKS_MAX as usize
+            && outline.rejoins.len() <= world.group_size()
+            && inputs <= BLOCK_INPUTS_MAX
+            && outline.hash() == header.inputs;
+        sound.then_some(()).ok_or(ProofError::WrongContent)
     }
 }
 
-/// What the sender lacks before it can vote: a block, or the proofs of some of its inputs.
+/// What the sender needs before it can vote or commit. Blocks are named by their headers' hashes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Want {
+    Outline(Hash),
+    Inputs(Lacking),
+    Block(Hash),
+}
+
+/// The inputs of an outline that a replica does not hold. They are sent to it with their proofs.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Want {
-    pub block: Option<Hash>,
+pub struct Lacking {
     pub forks: Vec<RegionId>,
     pub borders: Vec<RegionId>,
     pub commands: Vec<Hash>,
@@ -108,4 +168,17 @@ pub struct Nudge {
 pub struct Decided {
     pub commit: Arc<Commit>,
     pub inputs: Inputs,
+}
+
+/// The same as it travels. Its inputs are decoded only once its certificate has been checked.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PackedDecided {
+    pub commit: Arc<Commit>,
+    pub inputs: PackedInputs,
+}
+
+impl From<&Decided> for PackedDecided {
+    fn from(Decided { commit, inputs }: &Decided) -> Self {
+        Self { commit: commit.clone(), inputs: inputs.into() }
+    }
 }

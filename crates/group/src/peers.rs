@@ -1,7 +1,7 @@
 //! What a server has measured of the servers that it shares groups with, and of itself.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -102,6 +102,7 @@ impl Peak {
 #[derive(Default)]
 pub struct Peers {
     peers: BTreeMap<ServerId, Peer>,
+    convicted: BTreeSet<ServerId>,
     lag: Peak,
     worst_lag: Peak,
 }
@@ -129,6 +130,19 @@ impl Peers {
 
     pub fn mates(&self) -> impl Iterator<Item = ServerId> {
         self.peers.keys().copied()
+    }
+
+    pub fn is_mate(&self, server: ServerId) -> bool {
+        self.peers.contains_key(&server)
+    }
+
+    /// The server is proven to have lied, in any region. Returns whether that is news.
+    pub fn convict(&mut self, server: ServerId) -> bool {
+        self.convicted.insert(server)
+    }
+
+    pub(crate) fn is_convicted(&self, server: ServerId) -> bool {
+        self.convicted.contains(&server)
     }
 
     pub fn on_frame(&mut self, from: ServerId, now: Moment) {

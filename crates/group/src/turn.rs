@@ -16,6 +16,7 @@ pub struct Context<'a> {
     pub now: Moment,
     pub verifier: &'a mut Verifier,
     pub peers: &'a Peers,
+    pub relays: &'a mut RelayLimit,
     pub history: &'a dyn History,
     pub effects: &'a mut Vec<Effect>,
 }
@@ -26,6 +27,7 @@ pub(crate) struct Turn<'a> {
     pub now: Moment,
     pub verifier: &'a mut Verifier,
     pub peers: &'a Peers,
+    pub relays: &'a mut RelayLimit,
     pub history: &'a dyn History,
     effects: &'a mut Vec<Effect>,
     /// The earliest moment that anything was found to be waiting for.
@@ -34,8 +36,8 @@ pub(crate) struct Turn<'a> {
 
 impl<'a> Turn<'a> {
     pub fn new(me: &'a Member, pace: Pace, context: Context<'a>) -> Self {
-        let Context { now, verifier, peers, history, effects } = context;
-        Self { me, pace, now, verifier, peers, history, effects, alarm: Moment::NEVER }
+        let Context { now, verifier, peers, relays, history, effects } = context;
+        Self { me, pace, now, verifier, peers, relays, history, effects, alarm: Moment::NEVER }
     }
 
     /// Whether `moment` has come. If not, the replica gets another turn when it does.

@@ -34,6 +34,7 @@ struct Victim {
     now: Moment,
     verifier: Verifier,
     peers: Peers,
+    relays: RelayLimit,
     effects: Vec<Effect>,
 }
 
@@ -48,6 +49,7 @@ impl Victim {
             replica: Replica::new(me, now, Fence::Above(Height(0)), Pledges::default(), Hash::ZERO),
             now: now.steady,
             peers: Peers::new(world.mates_of(ME)),
+            relays: RelayLimit::default(),
             verifier: Verifier::new(world),
             effects: Vec::new(),
             fixture,
@@ -63,8 +65,8 @@ impl Victim {
     }
 
     fn call<T>(&mut self, call: impl FnOnce(&mut Replica, Context) -> T) -> T {
-        let Self { replica, now, verifier, peers, effects, .. } = self;
-        call(replica, Context { now: *now, verifier, peers, history: &NoHistory, effects })
+        let Self { replica, now, verifier, peers, relays, effects, .. } = self;
+        call(replica, Context { now: *now, verifier, peers, relays, history: &NoHistory, effects })
     }
 
     fn hear(&mut self, from: ServerId, message: Message) -> Result<(), ProofError> {
@@ -153,11 +155,15 @@ fn an_invalid_block_is_accused_at_once_and_neither_asked_about_nor_passed_on() {
     let (value, header) = (header.hash(), Hashed::new(header));
     let proposal = victim.lie(1, ClaimKind::Proposal { polka: None }, value);
     victim.hear(LIAR, Message::Claim(proposal)).unwrap();
-    victim.hear(LIAR, Message::Block(Arc::new(Block { header, inputs }))).unwrap();
+    victim.hear(LIAR, Message::outline_of(&Block { header, inputs })).unwrap();
 
     victim.now = victim.now + Duration::from_millis(5);
-    victim.hear(MATE, Message::Want(Want { block: Some(value), ..Want::default() })).unwrap();
-    assert!(!victim.told(MATE).any(|told| matches!(told, Message::Want(_) | Message::Block(_))));
+    for want in [Want::Outline(value), Want::Block(value)] {
+        victim.hear(MATE, Message::Want(want)).unwrap();
+    }
+    let spreads =
+        |told| matches!(told, &(Message::Want(_) | Message::Outline(_) | Message::Block { .. }));
+    assert!(!victim.told(MATE).chain(victim.told(LIAR)).any(spreads));
     let accuses =
         |effect: &Effect| matches!(effect, Effect::Sign(Claim { kind: ClaimKind::Accusation, .. }));
     assert!(victim.effects.iter().any(accuses));
@@ -180,13 +186,16 @@ fn a_want_gets_what_it_names_once_and_in_order_unless_it_is_too_long() {
     for signed in &all {
         victim.call(|replica, context| replica.on_commands(context, signed)).unwrap();
     }
-    let want = |commands| Message::Want(Want { commands, ..Want::default() });
+    let want = |commands| Message::Want(Want::Inputs(Lacking { commands, ..Lacking::default() }));
     let [first, _, last] = all.each_ref().map(|signed| signed.commands.hash());
     victim.hear(MATE, want(vec![last, Hash::ZERO, first, last])).unwrap();
-    let answers = victim.told(MATE).filter(|told| matches!(told, Message::Commands(_)));
-    assert!(answers.cloned().eq([0, 2].map(|n| Message::Commands(all[n].clone()))));
+    let answers = victim.told(MATE).filter(|told| matches!(told, Message::Wanted(_)));
+    assert!(answers.cloned().eq([0, 2].map(|n| Message::Wanted(all[n].clone().into()))));
 
-    assert_eq!(victim.hear(LIAR, want(vec![first; 2_000])), Err(ProofError::WrongContent));
+    assert_eq!(
+        victim.hear(LIAR, want(vec![first; BLOCK_INPUTS_MAX + 1])),
+        Err(ProofError::WrongContent)
+    );
 }
 
 #[test]
@@ -195,7 +204,7 @@ fn a_new_leader_is_shown_the_commit_whose_last_precommit_a_liar_kept_from_it() {
     let block = victim.block(Seat(1));
     let header = block.header.clone();
     victim.hear_all(victim.votes(ClaimKind::Precommit, 1, Some(header.hash())));
-    victim.hear(MATE, Message::Block(block)).unwrap();
+    victim.hear(MATE, Message::whole(&block)).unwrap();
     assert!(victim.told(MATE).any(
         |told| matches!(told, Message::Head { commit: Some(head), .. } if head.header == header)
     ));
@@ -208,7 +217,7 @@ fn a_block_that_a_mate_may_be_locked_on_is_proposed_again_though_its_polka_came_
     let value = Some(block.header.hash());
     victim.hear_all(victim.votes(ClaimKind::Precommit, 0, None));
     victim.hear_all(victim.votes(ClaimKind::Prevote, 0, value));
-    victim.hear(MATE, Message::Block(block)).unwrap();
+    victim.hear(MATE, Message::whole(&block)).unwrap();
     victim.hear_all(victim.votes(ClaimKind::Precommit, 1, None));
     let proposal = victim.signed().find(|claim| matches!(claim.kind, ClaimKind::Proposal { .. }));
     let again = ClaimKind::Proposal { polka: Some(Round(0)) };

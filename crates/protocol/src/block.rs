@@ -14,6 +14,8 @@ pub const BLOCK_TICKS_MAX: u32 = 40;
 pub const PROPOSAL_LEAD: Duration = Duration::from_millis(11);
 /// The most that a block's batches and commands may take together, encoded.
 pub const BLOCK_INPUT_BYTES_MAX: usize = 12 << 20;
+/// The most batches and lists of commands in one block, so that its outline is small.
+pub const BLOCK_INPUTS_MAX: usize = 12 << 10;
 /// Agencies share this equally, for the events of their commands to entities in one block. A
 /// command of thirty bytes can cause an event of twelve thousand, and a block must fit in a frame.
 pub const BLOCK_COMMANDED_BYTES_MAX: usize = 16 << 20;
@@ -77,18 +79,6 @@ pub struct Rejoin {
 pub struct Inputs {
     pub ticks: Vec<TickInputs>,
     pub rejoins: Vec<Rejoin>,
-}
-
-impl Inputs {
-    /// Built on the parts' own hashes, so a stampede's bytes are hashed once.
-    pub fn hash(&self) -> Hash {
-        let outline = self.ticks.iter().map(|tick| {
-            let batches: Vec<_> =
-                tick.batches.iter().map(|(from, batch)| (*from, batch.hash())).collect();
-            (&tick.forks, batches, tick.commands.iter().map(Hashed::hash).collect::<Vec<_>>())
-        });
-        Hash::of(Domain::Inputs, &(outline.collect::<Vec<_>>(), &self.rejoins))
-    }
 }
 
 /// A block as replicas see it.

@@ -17,6 +17,12 @@ pub const BATCH_BYTES_FULL: usize = 2 << 20;
 // At 20 ticks a second a border must drain faster than a stampede fills it.
 const _: () = assert!(BATCH_RELEASES_MAX * 20 > 2 * 60_000);
 
+/// The most batches that a parcel may hold or name. Checking one hashes them all.
+pub const PARCEL_BATCHES_MAX: usize = 16 << 10;
+/// The most that a world may set `open_ticks` to. A region keeps at most one unacknowledged batch of
+/// releases for each open tick, and two of verdicts, so that one parcel can always name them all.
+pub const OPEN_TICKS_MAX: u32 = PARCEL_BATCHES_MAX as u32 / 4;
+
 /// An entity with all that travels with it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Resident {
@@ -101,7 +107,7 @@ pub struct Parcel {
     pub heads: Hashed<StreamHeads>,
     pub to: RegionId,
     pub start: Cursor,
-    pub batches: Vec<Hashed<Batch>>,
+    pub batches: Vec<Packed<Batch>>,
     /// The hashes of the batches between these and the head, when they would not all fit.
     pub rest: Vec<Hash>,
 }
@@ -117,7 +123,10 @@ impl Parcel {
     }
 
     pub(crate) fn matches_header(&self) -> bool {
-        let hashes = self.batches.iter().map(Hashed::hash).chain(self.rest.iter().copied());
+        if self.batches.len() + self.rest.len() > PARCEL_BATCHES_MAX {
+            return false;
+        }
+        let hashes = self.batches.iter().map(Packed::hash).chain(self.rest.iter().copied());
         let head = hashes.fold(self.start, Cursor::after);
         self.heads.hash() == self.commit.header.streams && self.heads.0.contains(&(self.to, head))
     }

@@ -43,6 +43,11 @@ pub struct Limits {
     pub keep_ticks: u32,
     /// How late a leader may be, in all, on machines that are running smoothly.
     pub leader_credit_ms: u32,
+    /// The memory that one agency's waiting commands may take in one replica. Each other member of
+    /// the group may pass on a quarter as much again.
+    pub mempool_bytes: u32,
+    /// The memory that one member's messages for later heights may take in one replica.
+    pub early_bytes: u32,
 }
 
 impl Default for Limits {
@@ -55,6 +60,8 @@ impl Default for Limits {
             checkpoint_delay_ticks: 100,
             keep_ticks: 2_400,
             leader_credit_ms: 30,
+            mempool_bytes: 2 << 20,
+            early_bytes: 512 << 10,
         }
     }
 }

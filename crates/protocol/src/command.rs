@@ -117,6 +117,14 @@ pub struct SignedCommands {
     pub seal: Seal,
 }
 
+impl SignedCommands {
+    /// The most memory that they take. A decoded command is up to three times as long as its
+    /// encoding. The rest is generous, so that a limit on bytes keeps a queue short too.
+    pub fn footprint(&self) -> usize {
+        3 * self.commands.size() + (4 << 10)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {

@@ -121,6 +121,11 @@ impl<T: Hashable> Hashed<T> {
 }
 
 impl<T> Hashed<T> {
+    /// For a value that has just been decoded from `size` bytes with this hash.
+    pub(crate) fn already(value: T, hash: Hash, size: usize) -> Self {
+        Self(Arc::new((value, hash, size)))
+    }
+
     pub fn hash(&self) -> Hash {
         self.0.1
     }

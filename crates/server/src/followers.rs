@@ -5,10 +5,7 @@ use std::{collections::BTreeMap, ops::Bound, time::Duration};
 
 use baton_protocol::*;
 
-use crate::{
-    budget::{Budgets, Work},
-    store::Store,
-};
+use crate::{rate_limits::RateLimits, store::Store};
 
 /// Nothing more is queued for a client that has this much unread.
 pub(crate) const BACKLOG_BYTES_MAX: usize = 512 << 10;
@@ -84,7 +81,7 @@ impl Followers {
         &mut self,
         now: Moment,
         block: CertifiedBlock,
-        budgets: &mut Budgets,
+        limits: &mut RateLimits,
         out: &mut dyn Outlet,
     ) {
         let Header { region, first_tick, last_tick, .. } = **block.header();
@@ -95,9 +92,9 @@ impl Followers {
         level.retain(|link, owed| {
             if (first_tick..=last_tick).contains(&owed.next())
                 && out.backlog(*link) < BACKLOG_BYTES_MAX
-                && budgets.allows(*link, now)
+                && limits.allows(*link, now)
             {
-                budgets.charge(*link, now, Work::of(3, frame.len(), 0));
+                limits.charge(*link, now, Work::micros(3) + Work::bytes(frame.len()));
                 out.send(*link, &frame);
                 let Some(left) = owed.after(last_tick) else { return false };
                 *owed = left;
@@ -115,7 +112,7 @@ impl Followers {
         now: Moment,
         tip: impl Fn(RegionId) -> Tick,
         store: &Store,
-        budgets: &mut Budgets,
+        limits: &mut RateLimits,
         out: &mut dyn Outlet,
     ) -> Moment {
         if now >= self.next_spurt && !self.behind.is_empty() {
@@ -127,9 +124,9 @@ impl Followers {
                     && let Some(follower @ (link, region)) = self.first_behind(after)
                     && last.is_none_or(|last| follower <= last)
                 {
-                    if !budgets.allows_bulk(link, now) {
+                    if !limits.allows_bulk(link, now) {
                         after = Some(last_of_agency(link));
-                    } else if self.serve(now, follower, tip(region), store, budgets, out) {
+                    } else if self.serve(now, follower, tip(region), store, limits, out) {
                         (blocks, self.served) = (blocks + 1, Some(follower));
                     } else {
                         after = Some(follower);
@@ -153,11 +150,11 @@ impl Followers {
         follower @ (link, region): Follower,
         tip: Tick,
         store: &Store,
-        budgets: &mut Budgets,
+        limits: &mut RateLimits,
         out: &mut dyn Outlet,
     ) -> bool {
         if out.backlog(link) >= BACKLOG_BYTES_MAX {
-            budgets.charge(link, now, Work::of(1, 0, 0));
+            limits.charge(link, now, Work::micros(1));
             return false;
         }
         let owed = self.behind[&follower];
@@ -165,7 +162,7 @@ impl Followers {
             Ok(block) => {
                 self.place(follower, owed.after(block.header().last_tick), tip);
                 let frame = encode(&Response::Block(block));
-                budgets.charge(link, now, Work::of(10, 2 * frame.len(), 0));
+                limits.charge(link, now, Work::micros(10) + Work::bytes(2 * frame.len()));
                 out.send(link, &frame);
                 true
             }

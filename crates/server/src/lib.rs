@@ -4,12 +4,12 @@
 //! [`Disk`], so the seeded simulator runs the very same code.
 
 mod backfill;
-mod budget;
 mod disk;
 mod error;
 mod followers;
 mod node;
 mod post;
+mod rate_limits;
 mod shell;
 mod store;
 pub mod testing;

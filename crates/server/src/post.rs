@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, io};
 
-use baton_group::{Envelope, Pulse};
+use baton_group::{Envelope, Message, MessageKind, Pulse};
 use baton_protocol::*;
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -17,18 +17,60 @@ pub struct PeerFrame {
 const FRAME_BYTES_FULL: usize = 1 << 20;
 /// Room for a frame that is nearly full, and then the longest message: a block, or fetched blocks.
 const FRAME_BYTES_MAX: usize = BLOCK_INPUT_BYTES_MAX + 4 * FRAME_BYTES_FULL;
+/// It is also sent once it has this many envelopes. Even skipping one takes some time.
+const FRAME_ENVELOPES_MAX: u32 = 1 << 16;
+/// The most fields that a message may have. A block of the most inputs has about four for each.
+const FIELDS_MAX: usize = 1 << 17;
+const _: () = assert!(FIELDS_MAX >= 8 * BLOCK_INPUTS_MAX && FIELDS_MAX >= COMMANDS_BYTES_MAX / 3);
+
+/// An envelope whose message has not been decoded.
+pub(crate) struct Unopened<'a> {
+    pub region: RegionId,
+    pub kind: MessageKind,
+    bytes: &'a [u8],
+}
+
+impl<'a> Unopened<'a> {
+    fn take(frame: &mut &'a [u8]) -> io::Result<Self> {
+        let (region, length) = <(RegionId, u32)>::deserialize(frame)?;
+        let bytes = frame.split_off(..length as usize).ok_or(io::ErrorKind::UnexpectedEof)?;
+        let kind = bytes.first().and_then(|tag| MessageKind::from_repr((*tag).into()));
+        let kind = kind.filter(|kind| bytes.len() <= bytes_max(*kind));
+        Ok(Self { region, kind: kind.ok_or(io::ErrorKind::InvalidData)?, bytes })
+    }
+
+    /// The message, and what decoding it has cost.
+    pub fn open(&self) -> (Result<Message, DecodeError>, Work) {
+        decode_metered(self.bytes, FIELDS_MAX)
+    }
+}
+
+/// No honest message of this kind is longer.
+fn bytes_max(kind: MessageKind) -> usize {
+    use MessageKind::*;
+    /// Room for two certificates of the largest group.
+    const SMALL: usize = 64 << 10;
+    match kind {
+        Claim | Polka | Head | Rejoin | Nudge | Evidence | Fetch | FetchChunk | FetchPast => SMALL,
+        Outline | Want => SMALL + BLOCK_INPUTS_MAX * size_of::<(RegionId, Hash)>(),
+        Commands | Wanted => SMALL + COMMANDS_BYTES_MAX,
+        // All but a little of these stays packed until a certificate has vouched for it.
+        Block | Parcel | Fetched | Chunk | Past => FRAME_BYTES_MAX,
+    }
+}
 
 impl PeerFrame {
-    /// Decodes the envelopes only as they are taken, so that the reader can stop when it has spent
-    /// enough on this sender. Millions of tiny ones would take gigabytes at once.
+    /// Finds the envelopes without decoding them, so that the reader can skip those that their
+    /// sender cannot pay for. After an error the rest of the frame means nothing.
     pub(crate) fn open(
         mut frame: &[u8],
-    ) -> io::Result<(Option<Pulse>, impl Iterator<Item = io::Result<Envelope>>)> {
-        if frame.len() > FRAME_BYTES_MAX {
+    ) -> io::Result<(Option<Pulse>, impl ExactSizeIterator<Item = io::Result<Unopened<'_>>>)> {
+        let length = frame.len();
+        let (pulse, count) = <(Option<Pulse>, u32)>::deserialize(&mut frame)?;
+        if length > FRAME_BYTES_MAX || count > FRAME_ENVELOPES_MAX {
             return Err(io::ErrorKind::InvalidData.into());
         }
-        let (pulse, count) = <(Option<Pulse>, u32)>::deserialize(&mut frame)?;
-        Ok((pulse, (0..count).map(move |_| Envelope::deserialize(&mut frame))))
+        Ok((pulse, (0..count).map(move |_| Unopened::take(&mut frame))))
     }
 }
 
@@ -52,6 +94,8 @@ impl Bag {
 
 #[derive(Default)]
 pub(crate) struct Post {
+    /// All that has been added, over all recipients, so that a sender can be charged for its answers.
+    pub bytes: usize,
     bags: BTreeMap<ServerId, Bag>,
     envelope: Vec<u8>,
     frame: Vec<u8>,
@@ -62,28 +106,25 @@ impl Post {
         self.bags.entry(to).or_default().pulse = Some(pulse);
     }
 
-    /// Returns the bytes that it took, over all the recipients.
     pub fn add(
         &mut self,
         to: impl Iterator<Item = ServerId>,
         envelope: &Envelope,
         out: &mut dyn Outlet,
-    ) -> usize {
+    ) {
         self.envelope.clear();
-        let mut total = 0;
         for server in to {
             if self.envelope.is_empty() {
-                encode_into(envelope, &mut self.envelope);
+                envelope.encode_into(&mut self.envelope);
             }
             let bag = self.bags.entry(server).or_default();
             bag.count += 1;
             bag.bytes.extend_from_slice(&self.envelope);
-            total += self.envelope.len();
-            if bag.bytes.len() >= FRAME_BYTES_FULL {
+            self.bytes += self.envelope.len();
+            if bag.bytes.len() >= FRAME_BYTES_FULL || bag.count == FRAME_ENVELOPES_MAX {
                 bag.send(server, &mut self.frame, out);
             }
         }
-        total
     }
 
     pub fn send(&mut self, out: &mut dyn Outlet) {

@@ -110,13 +110,13 @@ impl Stage {
 fn limits(dice: &mut Dice) -> Limits {
     let checkpoint_ticks = dice.scale(6..=80) as u32;
     Limits {
-        leader_credit_ms: Limits::default().leader_credit_ms,
         open_releases: dice.among([1, 2, 4, 1_000]),
         open_ticks: dice.scale(2..=40) as u32,
         prompt_ticks: dice.roll(0..10),
         checkpoint_ticks,
         checkpoint_delay_ticks: dice.roll(1..checkpoint_ticks.min(15)),
         keep_ticks: dice.scale(30..=120) as u32,
+        ..Limits::default()
     }
 }
 

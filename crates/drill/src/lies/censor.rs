@@ -6,7 +6,10 @@ use std::collections::BTreeMap;
 use baton_group::{Envelope, Message};
 use baton_protocol::*;
 
-use super::trick::{Scene, Trick};
+use super::{
+    memory::Memory,
+    trick::{Scene, Trick},
+};
 
 #[derive(Default)]
 pub(super) struct Censor(BTreeMap<RegionId, Grudge>);
@@ -43,6 +46,20 @@ impl Grudge {
         }
         removed
     }
+
+    /// Counts what another's block lets in, and returns whether any of that is unwelcome.
+    fn resents(&mut self, memory: &Memory, outline: &Outline) -> bool {
+        let heard = outline.commands().filter_map(|hash| memory.commands(hash));
+        let commands = Vec::from_iter(heard.map(|signed| &signed.commands));
+        for each in &commands {
+            *self.agencies.entry(each.agency).or_default() += each.list.len();
+        }
+        outline.batches().for_each(|(from, _)| *self.borders.entry(from).or_default() += 1);
+        let (border, agency) = (busiest(&self.borders), busiest(&self.agencies));
+        !outline.rejoins.is_empty()
+            || outline.batches().any(|(from, _)| Some(from) == border)
+            || commands.iter().any(|each| Some(each.agency) == agency)
+    }
 }
 
 impl Trick for Censor {
@@ -51,11 +68,11 @@ impl Trick for Censor {
     }
 
     fn hear(&mut self, scene: &mut Scene, Envelope { region, message }: &Envelope) {
-        if let Message::Block(block) = message
+        if let Message::Outline(block) = message
             && !scene.is_accomplice(*region, block.header.leader)
         {
             let grudge = self.0.entry(*region).or_default();
-            if grudge.sift(&mut block.inputs.clone()) > 0 {
+            if grudge.resents(scene.memory, &block.outline) {
                 grudge.boycotted = Some(block.header.hash());
             }
         }
@@ -67,7 +84,9 @@ impl Trick for Censor {
                 grudge.boycotted.is_some() && signed.claim.value == grudge.boycotted
             }
             // No courier and no relay of anything: the others must do it all.
-            (message, _) => matches!(message, Message::Parcel(_) | Message::Commands(_)),
+            (message, _) => {
+                matches!(message, Message::Parcel(_) | Message::Commands(_) | Message::Wanted(_))
+            }
         };
         if withheld { scene.act(None) } else { Some(envelope) }
     }

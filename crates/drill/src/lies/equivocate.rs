@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use baton_group::{Envelope, Message};
+use baton_group::{BlockOutline, Envelope, Message};
 use baton_protocol::*;
 
 use super::trick::{Scene, Trick};
@@ -12,16 +12,16 @@ use super::trick::{Scene, Trick};
 #[derive(Default)]
 pub(super) struct Equivocate {
     /// The hash of each region's newest block by an accomplice, and its twin.
-    twins: BTreeMap<RegionId, (Hash, Arc<Block>)>,
+    twins: BTreeMap<RegionId, (Hash, Arc<BlockOutline>)>,
 }
 
 /// A rejoin that nobody asked for changes a header and nothing else, so every accomplice can work
 /// out the twin for itself.
-fn twin_of(block: &Block) -> Block {
-    let mut inputs = block.inputs.clone();
-    inputs.rejoins = vec![Rejoin { seat: block.header.leader, nonce: block.header.hash() }];
-    let header = Header { inputs: inputs.hash(), ..(*block.header).clone() };
-    Block { header: Hashed::new(header), inputs }
+fn twin_of(block: &BlockOutline) -> BlockOutline {
+    let mut outline = block.outline.clone();
+    outline.rejoins = vec![Rejoin { seat: block.header.leader, nonce: block.header.hash() }];
+    let header = Header { inputs: outline.hash(), ..(*block.header).clone() };
+    BlockOutline { header: Hashed::new(header), outline }
 }
 
 fn is_in_second_half(scene: &Scene, region: RegionId, server: ServerId) -> bool {
@@ -31,7 +31,7 @@ fn is_in_second_half(scene: &Scene, region: RegionId, server: ServerId) -> bool 
 
 impl Trick for Equivocate {
     fn hear(&mut self, scene: &mut Scene, Envelope { region, message }: &Envelope) {
-        let Message::Block(block) = message else { return };
+        let Message::Outline(block) = message else { return };
         let hash = block.header.hash();
         let known = self
             .twins
@@ -51,7 +51,9 @@ impl Trick for Equivocate {
             self.twins.get(&region).filter(|(first, _)| Some(*first) == value).map(|(_, twin)| twin)
         };
         let message = match &envelope.message {
-            Message::Block(block) => twin(Some(block.header.hash())).cloned().map(Message::Block),
+            Message::Outline(block) => {
+                twin(Some(block.header.hash())).cloned().map(Message::Outline)
+            }
             Message::Claim(signed @ SignedClaim { claim, .. }) if scene.pen.is_ours(signed) => {
                 let value = match (twin(claim.value), claim.kind, claim.value) {
                     (Some(twin), ..) => Some(twin.header.hash()),

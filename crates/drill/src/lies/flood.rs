@@ -1,7 +1,7 @@
 //! Buries peers and clients. Nearly all of it is well formed and costs its receiver far more than
 //! its sender; now and then comes garbage, or a frame built to be slow to decode.
 
-use baton_group::{Envelope, Message, Nudge, Want};
+use baton_group::{Envelope, Lacking, Message, Nudge, Want};
 use baton_protocol::*;
 use baton_server::PeerFrame;
 use rand::{RngExt, seq::IndexedRandom};
@@ -61,7 +61,10 @@ impl Flood {
                 let received = scene.memory.stream_end(region, from).count.saturating_sub(1);
                 Message::Nudge(Nudge { from, received, sent: Some(u64::MAX) })
             }
-            4 => Message::Want(Want { borders: neighbours.to_vec(), ..Want::default() }),
+            4 => Message::Want(Want::Inputs(Lacking {
+                borders: neighbours.to_vec(),
+                ..Lacking::default()
+            })),
             5 => {
                 let seat = scene.pen.seat_in(region).unwrap_or_default();
                 Message::Rejoin(Rejoin { seat, nonce: Hash::of(Domain::Claim, &self.count) })

@@ -1,9 +1,9 @@
 //! Proofs that are not: flawed certificates on all that carries one, votes and commands in others'
 //! names, and evidence against the honest.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use baton_group::{Envelope, Message};
+use baton_group::{Envelope, Message, Want};
 use baton_protocol::*;
 
 use super::{
@@ -13,7 +13,11 @@ use super::{
     wire::Letter,
 };
 
-pub(super) struct Forge;
+#[derive(Default)]
+pub(super) struct Forge {
+    /// What we have put in each region's newest block, for those who ask for its proof.
+    proposed: BTreeMap<RegionId, SignedCommands>,
+}
 
 /// Retires an entity in the name of an agency that is not ours.
 fn in_anothers_name(scene: &Scene, region: RegionId, tick: Tick) -> SignedCommands {
@@ -71,8 +75,18 @@ fn forgery(scene: &mut Scene, model: &Arc<Commit>) -> Message {
 
 impl Trick for Forge {
     fn edit(&mut self, scene: &mut Scene, region: RegionId, first: Tick, inputs: &mut Inputs) {
-        let forged = in_anothers_name(scene, region, first).commands;
-        inputs.ticks[0].commands.push(scene.act(forged));
+        let forged = in_anothers_name(scene, region, first);
+        inputs.ticks[0].commands.push(scene.act(forged.commands.clone()));
+        self.proposed.insert(region, forged);
+    }
+
+    fn hear(&mut self, scene: &mut Scene, Envelope { region, message }: &Envelope) {
+        if let (Message::Want(Want::Inputs(lacking)), Some(forged)) =
+            (message, self.proposed.get(region))
+            && lacking.commands.contains(&forged.commands.hash())
+        {
+            scene.tell_group(*region, &Message::Wanted(forged.clone().into()));
+        }
     }
 
     /// True blocks under certificates that are not theirs.

@@ -11,6 +11,7 @@ use baton_protocol::*;
 use super::{pen::Pen, wire::Letter};
 
 const BLOCKS_KEPT: usize = 16;
+const COMMANDS_KEPT: usize = 1_024;
 
 pub(super) struct Memory {
     pub peers: Vec<ServerId>,
@@ -20,6 +21,8 @@ pub(super) struct Memory {
     followed: BTreeSet<RegionId>,
     blocks: BTreeMap<RegionId, VecDeque<CertifiedBlock>>,
     streams: BTreeMap<RegionId, Hashed<StreamHeads>>,
+    /// What clients have sent lately, newest first. An outline gives only its hash.
+    commands: VecDeque<SignedCommands>,
 }
 
 impl Memory {
@@ -32,6 +35,7 @@ impl Memory {
             followed: BTreeSet::new(),
             blocks: BTreeMap::new(),
             streams: BTreeMap::new(),
+            commands: VecDeque::new(),
         }
     }
 
@@ -41,6 +45,17 @@ impl Memory {
             LinkEvent::Down(link) => self.clients.remove(link),
             _ => false,
         };
+    }
+
+    pub fn note_request(&mut self, frame: &[u8]) {
+        if let Ok(Request::Commands(all)) = decode(frame) {
+            all.into_iter().for_each(|signed| self.commands.push_front(signed));
+            self.commands.truncate(COMMANDS_KEPT);
+        }
+    }
+
+    pub fn commands(&self, hash: Hash) -> Option<&SignedCommands> {
+        self.commands.iter().find(|signed| signed.commands.hash() == hash)
     }
 
     /// Requests for the regions that are not followed yet.

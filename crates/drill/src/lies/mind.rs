@@ -92,7 +92,7 @@ impl Mind {
             Lie::Erase => Some(Box::new(Theft::Erase)),
             Lie::Seize => Some(Box::new(Theft::Seize)),
             Lie::Replay => Some(Box::<Replay>::default()),
-            Lie::Forge => Some(Box::new(Forge)),
+            Lie::Forge => Some(Box::<Forge>::default()),
             Lie::Mislead => Some(Box::new(Mislead)),
             Lie::Flood => Some(Box::new(Flood::new(self.flood_per_s))),
             Lie::Wedge | Lie::Grind | Lie::Hoard => None,
@@ -138,6 +138,9 @@ impl Mind {
     pub fn overhear(&mut self, now: Now, event: LinkEvent) -> LinkEvent {
         self.tick = self.pen.world.tick_at(now.unix_us);
         self.memory.note_link(&event);
+        if let (LinkEvent::Frame(Link::Client { .. }, frame), false) = (&event, self.is_honest()) {
+            self.memory.note_request(frame);
+        }
         let LinkEvent::Frame(from @ Link::Server(_), bytes) = &event else { return event };
         let opened = (!self.is_honest()).then(|| decode::<PeerFrame>(bytes));
         let Some(Ok(mut frame)) = opened else { return event };

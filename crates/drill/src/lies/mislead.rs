@@ -1,7 +1,7 @@
 //! Votes honestly, and lies to those who depend on it for the past: clients, and replicas that are
 //! catching up.
 
-use baton_group::{Decided, Envelope, Message};
+use baton_group::{Envelope, Message, PackedDecided};
 use baton_protocol::*;
 
 use super::{
@@ -74,9 +74,9 @@ fn false_status(scene: &mut Scene, status: &mut ServerStatus) {
         Vec::from_iter(scene.some_block().map(|block| frame_up(scene, &block.commit)));
 }
 
-fn false_past(scene: &mut Scene, mut blocks: Vec<Decided>) -> Vec<Decided> {
+fn false_past(scene: &mut Scene, mut blocks: Vec<PackedDecided>) -> Vec<PackedDecided> {
     match (scene.roll(4), blocks.first_mut()) {
-        (0, Some(first)) => first.inputs.ticks.push(TickInputs::default()),
+        (0, Some(first)) => first.inputs.outline.ticks.push(TickOutline::default()),
         (1, Some(first)) => {
             let header = Header { changes: Hash::ZERO, ..(*first.commit.header).clone() };
             first.commit = scene.pen.certify(header, &first.commit, Defect::any(scene.rng));

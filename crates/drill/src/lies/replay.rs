@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_group::{Envelope, Message};
+use baton_group::{Envelope, Message, Want};
 use baton_protocol::*;
 use rand::seq::IndexedRandom;
 
@@ -15,9 +15,9 @@ const MESSAGE_BYTES_MAX: usize = 64 << 10;
 #[derive(Default)]
 pub(super) struct Replay {
     heard: Vec<Envelope>,
-    /// The last of each that was in one of the region's blocks.
+    /// The last of each that was in one of the region's blocks. Of batches, we see only our own blocks'.
     batches: BTreeMap<RegionId, (RegionId, Hashed<Batch>)>,
-    commands: BTreeMap<RegionId, Hashed<Commands>>,
+    commands: BTreeMap<RegionId, SignedCommands>,
 }
 
 /// Spends the agency's whole quota on copies, as an excuse for leaving out its new commands.
@@ -31,13 +31,20 @@ fn crowd_out(world: &World, old: &Hashed<Commands>, tick: &mut TickInputs) {
 
 impl Trick for Replay {
     fn hear(&mut self, scene: &mut Scene, envelope: &Envelope) {
-        if let Message::Block(block) = &envelope.message {
-            for tick in &block.inputs.ticks {
-                self.batches
-                    .extend(tick.batches.last().map(|last| (envelope.region, last.clone())));
-                self.commands
-                    .extend(tick.commands.last().map(|last| (envelope.region, last.clone())));
+        let region = envelope.region;
+        match &envelope.message {
+            Message::Outline(block) => {
+                let named = block.outline.commands().filter_map(|hash| scene.memory.commands(hash));
+                self.commands.extend(named.last().map(|last| (region, last.clone())));
             }
+            // The node has let go of them, since a block has held them.
+            Message::Want(Want::Inputs(lacking)) => {
+                let old = self.commands.get(&region);
+                if let Some(old) = old.filter(|it| lacking.commands.contains(&it.commands.hash())) {
+                    scene.tell_group(region, &Message::Wanted(old.clone().into()));
+                }
+            }
+            _ => {}
         }
         if encoded_len(envelope) > MESSAGE_BYTES_MAX {
             return;
@@ -58,12 +65,15 @@ impl Trick for Replay {
                 && (old.tick..=old.last_tick()).contains(&first)
         };
         // A region sticks to one kind, so that the cruder cannot hide that the subtler goes unnoticed.
-        let commands = self.commands.get(&region).filter(usable);
-        match (self.batches.get(&region), commands) {
+        let commands = self.commands.get(&region).map(|old| &old.commands).filter(usable);
+        let newest = inputs.ticks.iter().flat_map(|tick| &tick.batches).last().cloned();
+        let batch = self.batches.get(&region).cloned();
+        self.batches.extend(newest.map(|newest| (region, newest)));
+        match (batch, commands) {
             (batch, Some(old)) if batch.is_none() || region.0.is_multiple_of(2) => {
                 crowd_out(world, old, &mut inputs.ticks[0]);
             }
-            (Some(old), _) => inputs.ticks[0].batches.insert(0, old.clone()),
+            (Some(old), _) => inputs.ticks[0].batches.insert(0, old),
             (None, _) => return,
         }
         *scene.acts += 1;

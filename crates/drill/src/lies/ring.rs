@@ -56,7 +56,7 @@ impl Trick for Ring {
                     self.proposals.insert(*region, (*claim, false));
                 }
             }
-            Message::Block(block) => {
+            Message::Outline(block) => {
                 let Some((proposal, voted @ false)) = self.proposals.get_mut(region) else {
                     return;
                 };

@@ -71,8 +71,8 @@ impl Theft {
         let Some(&to) = scene.pen.world.neighbours(from).choose(scene.rng) else { return };
         let start = scene.memory.stream_end(from, to);
         // Several, or a receiver that is a little ahead of us would not look at them.
-        let batches = vec![Hashed::new(self.batch(scene, from, to)); 4];
-        let end = batches.iter().map(Hashed::hash).fold(start, Cursor::after);
+        let batches = vec![Packed::from(Hashed::new(self.batch(scene, from, to))); 4];
+        let end = batches.iter().map(Packed::hash).fold(start, Cursor::after);
         let heads = Hashed::new(StreamHeads(vec![(to, end)]));
         let header = Header { streams: heads.hash(), ..successor(&model.header, 1) };
         let commit = scene.pen.certify(header, model, Defect::any(scene.rng));

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use baton_protocol::*;
 
-use crate::turn::Turn;
+use crate::{BlockOutline, turn::Turn};
 
 /// Claims are kept for this many rounds past the highest that an honest member is known to be in.
 const ROUNDS_AHEAD: u32 = 2;
@@ -21,6 +21,9 @@ pub(crate) struct Ballot {
     pub polkas: Vec<(Hash, Certificate)>,
     /// This height's certificate, from a mate that may never send the block.
     pub certified: Option<Arc<Commit>>,
+    /// At most one for each proposal, with when it arrived.
+    outlines: Vec<(Arc<BlockOutline>, Moment)>,
+    /// Only blocks whose inputs are proven: by us, or by a quorum's votes.
     blocks: Vec<(Arc<Block>, Moment)>,
     /// For seats that say that they are further ahead than we keep claims for.
     far: BTreeMap<Seat, Round>,
@@ -28,9 +31,9 @@ pub(crate) struct Ballot {
 
 impl Ballot {
     pub fn new(height: Height, leader: Seat) -> Self {
-        let (claims, polkas, blocks, far) =
-            (Vec::with_capacity(10), Vec::new(), Vec::new(), BTreeMap::new());
-        Self { height, leader, round: Round(0), claims, polkas, certified: None, blocks, far }
+        let (polkas, certified, outlines, blocks, far) = Default::default();
+        let (round, claims) = (Round(0), Vec::with_capacity(10));
+        Self { height, leader, round, claims, polkas, certified, outlines, blocks, far }
     }
 
     /// Adds a claim of this height, or returns the evidence that it completes.
@@ -122,26 +125,51 @@ impl Ballot {
         Ok(())
     }
 
-    /// Keeps a block if it is whole, and a proposal or a quorum names it.
+    /// Keeps an outline if a proposal names it.
+    pub fn add_outline(
+        &mut self,
+        turn: &Turn,
+        proposed: Arc<BlockOutline>,
+        arrived: Moment,
+    ) -> Result<(), ProofError> {
+        let value = proposed.header.hash();
+        if self.proposer_of(value).is_some() && self.outline(value).is_none() {
+            proposed.check(&turn.me.world)?;
+            self.outlines.push((proposed, arrived));
+        }
+        Ok(())
+    }
+
+    /// Decodes and keeps a whole block, if a quorum has voted for it.
     pub fn add_block(
         &mut self,
         turn: &Turn,
-        block: Arc<Block>,
-        arrived: Moment,
+        header: Hashed<Header>,
+        inputs: &PackedInputs,
     ) -> Result<(), ProofError> {
-        let value = block.header.hash();
-        let proposed =
-            |held: &SignedClaim| is_proposal(&held.claim) && held.claim.value == Some(value);
-        let named = self.claims.iter().any(proposed)
-            || self.has_polka_for(turn, value)
-            || self.decision(turn).is_some_and(|claim| claim.value == Some(value));
-        if named && self.block(value).is_none() {
-            if block.inputs.hash() != block.header.inputs {
-                return Err(ProofError::WrongContent);
-            }
-            self.keep_block(block, arrived);
+        let value = header.hash();
+        if self.is_vouched_for(turn, value) && self.block(value).is_none() {
+            let arrived = self.outline(value).map_or(turn.now, |(_, arrived)| *arrived);
+            self.keep_block(Arc::new(Block { inputs: inputs.unpack(&header)?, header }), arrived);
         }
         Ok(())
+    }
+
+    pub fn outline(&self, value: Hash) -> Option<&(Arc<BlockOutline>, Moment)> {
+        self.outlines.iter().find(|(proposed, _)| proposed.header.hash() == value)
+    }
+
+    /// Who proposed the block last.
+    pub fn proposer_of(&self, value: Hash) -> Option<Seat> {
+        let names =
+            |held: &&SignedClaim| is_proposal(&held.claim) && held.claim.value == Some(value);
+        self.claims.iter().filter(names).max_by_key(|held| held.claim.round).map(|held| held.seat)
+    }
+
+    /// Whether a quorum has prevoted or precommitted the block.
+    pub fn is_vouched_for(&self, turn: &Turn, value: Hash) -> bool {
+        self.has_polka_for(turn, value)
+            || self.decision(turn).is_some_and(|claim| claim.value == Some(value))
     }
 
     pub fn keep_block(&mut self, block: Arc<Block>, arrived: Moment) {

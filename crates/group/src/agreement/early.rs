@@ -1,4 +1,7 @@
-//! Messages for heights that this replica has yet to reach, within a quota per sender.
+//! Messages for heights that this replica has yet to reach, within a quota for each sender.
+//!
+//! All of them are small: a proposal comes with an outline, and whole blocks are never early. What is
+//! dropped here is sent again when the height is overdue.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -7,9 +10,10 @@ use baton_protocol::*;
 use crate::{Message, turn::Turn};
 
 const HEIGHTS_AHEAD: u32 = 16;
-/// Four messages a height from a leader, and room for one full block.
+/// A leader sends four messages at each height.
 const MESSAGES_MAX: usize = 4 * HEIGHTS_AHEAD as usize;
-const BYTES_MAX: usize = BLOCK_INPUT_BYTES_MAX + (1 << 20);
+/// The most that a checked message takes in memory beyond its encoding: an outline's empty lists.
+const OVERHEAD_BYTES: usize = BLOCK_TICKS_MAX as usize * size_of::<TickOutline>() + 512;
 
 struct Waiting {
     height: Height,
@@ -34,11 +38,10 @@ impl Early {
             return Ok(());
         };
         let queue = self.0.entry(from).or_default();
-        let bytes = encoded_len(&message);
-        if queue.len() < MESSAGES_MAX
-            && bytes + queue.iter().map(|held| held.bytes).sum::<usize>() <= BYTES_MAX
-        {
-            check_signatures(turn, &message)?;
+        let bytes = 2 * encoded_len(&message) + OVERHEAD_BYTES;
+        let room = turn.me.world.limits.early_bytes as usize;
+        if queue.len() < MESSAGES_MAX && bytes + bytes_of(queue) <= room {
+            check(turn, &message)?;
             queue.push_back(Waiting { height, bytes, arrived: turn.now, message });
         }
         Ok(())
@@ -52,10 +55,18 @@ impl Early {
         })?;
         Some((waiting.arrived, waiting.message))
     }
+
+    pub fn held_bytes(&self) -> usize {
+        self.0.values().map(bytes_of).sum()
+    }
 }
 
-/// Now, while the sender can be charged for it. The verifier remembers them for the ballot.
-fn check_signatures(turn: &mut Turn, message: &Message) -> Result<(), ProofError> {
+fn bytes_of(queue: &VecDeque<Waiting>) -> usize {
+    queue.iter().map(|held| held.bytes).sum()
+}
+
+/// Checks it now, while the sender can be charged. The verifier remembers signatures for the ballot.
+fn check(turn: &mut Turn, message: &Message) -> Result<(), ProofError> {
     match message {
         Message::Claim(signed) => turn.verifier.claim(signed),
         Message::Polka { height, value, certificate: Certificate { round, seals } } => {
@@ -63,6 +74,7 @@ fn check_signatures(turn: &mut Turn, message: &Message) -> Result<(), ProofError
             let claim = Claim { region, height: *height, round: *round, kind, value: Some(*value) };
             turn.verifier.seals(&claim, seals, turn.me.world.quorum())
         }
+        Message::Outline(proposed) => proposed.check(&turn.me.world),
         _ => Ok(()),
     }
 }

@@ -6,7 +6,7 @@ use super::Chain;
 use crate::{agreement::is_proposal, turn::Turn, *};
 
 impl Chain {
-    /// Takes a claim, a block or a polka from a mate, and returns any evidence that it completes.
+    /// Takes a claim, an outline, a block or a polka from a mate, and returns any evidence that it completes.
     pub fn hear(
         &mut self,
         turn: &mut Turn,
@@ -31,8 +31,11 @@ impl Chain {
                 Err(ProofError::Stranger)
             }
             Message::Claim(signed) => self.enter_claim(turn, signed),
-            Message::Block(block) if current => {
-                self.ballot.add_block(turn, block, arrived).map(|()| None)
+            Message::Outline(proposed) if current => {
+                self.ballot.add_outline(turn, proposed, arrived).map(|()| None)
+            }
+            Message::Block { header, inputs } => {
+                self.ballot.add_block(turn, header, &inputs).map(|()| None)
             }
             Message::Polka { value, certificate, .. } if current => {
                 self.ballot.add_polka(turn, value, certificate).map(|()| None)
@@ -113,7 +116,7 @@ impl Chain {
         }
         let proposed = claim.value.filter(|_| current && is_proposal(&claim));
         if let Some((block, _)) = proposed.and_then(|value| self.ballot.block(value)) {
-            turn.tell_group(Message::Block(block.clone()));
+            turn.tell_group(Message::outline_of(block));
         }
         self.enter_in_ballot(turn, turn.now, Message::Claim(signed)).ok().flatten()
     }

@@ -31,8 +31,9 @@ impl Chain {
     }
 
     /// The block that a quorum has precommitted at this height, if we have both.
-    pub fn decided(&self, turn: &Turn) -> Option<Decided> {
+    pub fn decided(&mut self, turn: &Turn) -> Option<Decided> {
         let claim = self.ballot.decision(turn).filter(|claim| claim.value != self.refuted)?;
+        self.assemble(claim.value?);
         let (block, _) = self.ballot.block(claim.value?)?;
         let commit = self.ballot.certified.clone().unwrap_or_else(|| {
             let certificate = Certificate { round: claim.round, seals: self.ballot.seals(&claim) };
@@ -73,6 +74,7 @@ impl Chain {
         };
         self.supply.on_commit(&self.region, inputs);
         self.review_term(turn, commit);
+        self.note_laps(turn, commit);
         self.begin_height_after(turn.now, commit);
         if let Some(capture) = committed.checkpoint {
             turn.emit(Effect::Capture(capture));
@@ -117,6 +119,7 @@ impl Chain {
         self.head = Some(commit.clone());
         self.voting = None;
         self.began = now;
+        self.assembly = None;
         self.next_want = None;
     }
 }

@@ -1,13 +1,16 @@
 //! A replica that has its region's state: it takes in claims and inputs, and commits blocks.
 //!
-//! `claims` fills the ballot, `voting` acts on it, and `commit` ends the height.
+//! `claims` fills the ballot, `obtaining` gets the blocks that it names, `voting` acts on it, and
+//! `commit` ends the height. `succession` keeps proven liars from leading.
 
 mod claims;
 mod commit;
 mod diagnosis;
+mod obtaining;
+mod succession;
 mod voting;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use baton_protocol::*;
 use baton_region::{Region, Staged};
@@ -15,16 +18,14 @@ use baton_region::{Region, Staged};
 use crate::{
     agreement::{Ballot, Early, Pledges},
     courier::{self, Courier},
-    supply::Supply,
+    supply::{Assembly, Supply},
     timetable::Weight,
     turn::Turn,
     watch::Watch,
     *,
 };
+use obtaining::Asking;
 use voting::Voting;
-
-/// What the proposer had a moment ago is usually about to reach us too.
-const WANT_AFTER: Duration = Duration::from_millis(2);
 
 pub(crate) struct Chain {
     pub region: Region,
@@ -46,11 +47,15 @@ pub(crate) struct Chain {
     /// When we last sent one.
     precommitted: Moment,
     weight: Weight,
-    /// When this height began here, and when to ask again for what it lacks.
+    /// When this height began here.
     began: Moment,
-    next_want: Option<Moment>,
+    /// The block that we are putting together, and our requests for it.
+    assembly: Option<Assembly>,
+    next_want: Option<Asking>,
     next_rebroadcast: Moment,
     watch: Watch,
+    /// Until then a proven liar may lead, since no other seat could.
+    amnesty_until: Moment,
     courier: Courier,
 }
 
@@ -71,9 +76,11 @@ impl Chain {
             precommitted: Moment::NEVER,
             weight: Weight::default(),
             began: turn.now,
+            assembly: None,
             next_want: None,
             next_rebroadcast: turn.now,
             watch: Watch::new(turn.now, tip.height),
+            amnesty_until: Moment(0),
             courier: Courier::default(),
             region,
         }
@@ -107,22 +114,10 @@ impl Chain {
         }
     }
 
-    pub fn answer_want(
-        &self,
-        turn: &mut Turn,
-        to: ServerId,
-        want: &Want,
-    ) -> Result<(), ProofError> {
-        let held = want.block.and_then(|value| self.ballot.block(value));
-        if let Some((block, _)) = held.filter(|(block, _)| self.is_valid(block)) {
-            turn.tell(to, Message::Block(block.clone()));
-        }
-        self.supply.answer(turn, to, want)
-    }
-
-    /// Only a valid block is bounded: any other may be too long to pass on, or built to be slow.
-    fn is_valid(&self, block: &Block) -> bool {
-        self.region.check(block.header.leader, &block.inputs).is_ok()
+    /// The memory taken by what others have sent us and no quorum has yet accepted.
+    pub fn held_bytes(&self) -> usize {
+        let assembly = self.assembly.as_ref().map_or(0, Assembly::held_bytes);
+        self.supply.pool.held_bytes() + self.early.held_bytes() + assembly
     }
 
     /// Whether this proof against `servers` is news about the leader, which the group should hear.
@@ -137,7 +132,7 @@ impl Chain {
 
     /// Does all that is due at this height. `pledges` is there if the replica may vote.
     pub fn advance(&mut self, turn: &mut Turn, pledges: Option<&mut Pledges>) {
-        let want = match pledges {
+        let lacking = match pledges {
             Some(pledges) => self.vote(turn, pledges),
             None => {
                 self.voting = None;
@@ -149,20 +144,8 @@ impl Chain {
             .decision(turn)
             .and_then(|claim| claim.value)
             .filter(|value| self.ballot.block(*value).is_none());
-        self.ask(
-            turn,
-            undelivered.map(|value| Want { block: Some(value), ..Want::default() }).or(want),
-        );
+        self.ask(turn, undelivered.or(lacking));
         self.rebroadcast(turn);
         self.courier.advance(turn, &self.region, &self.supply);
-    }
-
-    fn ask(&mut self, turn: &mut Turn, want: Option<Want>) {
-        let Some(want) = want else { return self.next_want = None };
-        let next = self.next_want.get_or_insert(turn.now + WANT_AFTER);
-        if turn.retry_due(next) {
-            turn.took(Path::InputWanted);
-            turn.tell_group(Message::Want(want));
-        }
     }
 }

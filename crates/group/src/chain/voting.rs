@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use baton_protocol::*;
 
-use super::{Chain, WANT_AFTER};
+use super::{Chain, obtaining::WANT_AFTER};
 use crate::{
     agreement::{Pledges, Voter},
     turn::Turn,
@@ -23,22 +23,26 @@ pub(super) struct Voting {
 }
 
 impl Chain {
-    /// Returns what we lack in order to vote.
-    pub(super) fn vote(&mut self, turn: &mut Turn, pledges: &mut Pledges) -> Option<Want> {
+    /// Returns the block that we lack in order to vote, if any.
+    pub(super) fn vote(&mut self, turn: &mut Turn, pledges: &mut Pledges) -> Option<Hash> {
         let mut voting = self.voting.take().unwrap_or_else(|| self.start_voting(turn, pledges));
-        let want = loop {
+        let lacking = loop {
             voting.voter.advance(turn, &self.ballot);
             self.ballot.round = self.ballot.round.max(voting.voter.round);
             let round = voting.voter.round;
+            if voting.voter.awaits_proposal() && self.passes_over(turn, round) {
+                turn.took(Path::LiarPassedOver);
+                voting.voter.give_up_on_proposal(turn, &self.ballot);
+            }
             self.propose(turn, &mut voting.voter, pledges);
-            let want = self.examine(turn, &mut voting);
+            let lacking = self.examine(turn, &mut voting);
             self.time_proposer(turn, &mut voting);
             if !voting.voter.pledge(turn, &self.ballot, pledges) && voting.voter.round == round {
-                break want;
+                break lacking;
             }
         };
         self.voting = Some(voting);
-        want
+        lacking
     }
 
     fn start_voting(&mut self, turn: &mut Turn, pledges: &Pledges) -> Voting {
@@ -91,30 +95,27 @@ impl Chain {
         voter.propose(turn, &self.ballot, staged.header.hash());
     }
 
-    /// Takes this round's proposal as far as it can go, and returns what it lacks to go further.
-    fn examine(&mut self, turn: &mut Turn, voting: &mut Voting) -> Option<Want> {
+    /// Takes this round's proposal as far as it can go. Returns its block's hash if we lack that.
+    fn examine(&mut self, turn: &mut Turn, voting: &mut Voting) -> Option<Hash> {
         let round = voting.voter.round;
         let signed = self.ballot.proposal(round).filter(|_| !voting.voter.judged)?;
         let (claim, proposer, value) = (signed.claim, signed.seat, signed.claim.value?);
-        let Some((block, arrived)) = self.ballot.block(value).cloned() else {
-            return Some(Want { block: Some(value), ..Want::default() });
-        };
-        // With a polka, honest members have seen the proofs and the time come.
+        // The height is over, and the block that ends it is the one to put together.
+        if self.ballot.decision(turn).is_some_and(|decided| decided.value != claim.value) {
+            return None;
+        }
+        if !self.assemble(value) {
+            return self.wait_for_inputs(turn, voting, claim);
+        }
+        let (block, arrived) = self.ballot.block(value).cloned()?;
+        // With a polka, honest members have seen the time come.
         let vouched = self.ballot.has_polka_for(turn, value);
         if voting.checked != Some(round) {
-            if !vouched
-                && self.is_valid(&block)
-                && let Some(want) = self.supply.unproven(&block.inputs)
-            {
-                voting.asking = WANT_AFTER + turn.pace.round_trip + turn.hold_up();
-                return Some(want);
-            }
             let fresh = claim.kind == ClaimKind::Proposal { polka: None };
             if (fresh && block.header.leader != proposer)
                 || !self.execute(&block.header, &block.inputs)
             {
-                self.accuse(turn, claim, &block);
-                voting.voter.judge(turn, &self.ballot, &claim, false);
+                self.refuse(turn, voting, claim, &block.header);
                 return None;
             }
             voting.checked = Some(round);
@@ -128,12 +129,27 @@ impl Chain {
         None
     }
 
-    fn accuse(&self, turn: &mut Turn, proposal: Claim, block: &Block) {
+    /// The proposal's block cannot be put together yet. Returns its hash, unless it never could be.
+    fn wait_for_inputs(&self, turn: &mut Turn, voting: &mut Voting, claim: Claim) -> Option<Hash> {
+        let Some((proposed, _)) = self.ballot.outline(claim.value?) else { return claim.value };
+        let outline = &proposed.outline;
+        let mut sources = outline.forks().chain(outline.batches().map(|(from, _)| from));
+        if sources.any(|source| !turn.me.neighbours().contains(&source)) {
+            self.refuse(turn, voting, claim, &proposed.header);
+            return None;
+        }
+        voting.asking = WANT_AFTER + turn.pace.round_trip + turn.hold_up();
+        claim.value
+    }
+
+    /// Votes against a false block, and accuses its proposer.
+    fn refuse(&self, turn: &mut Turn, voting: &mut Voting, proposal: Claim, header: &Header) {
         turn.took(Path::FalseBlock);
         // On another parent it may be an honest block on the other side of a fork.
-        if block.header.parent == self.region.tip().hash {
+        if header.parent == self.region.tip().hash {
             turn.emit(Effect::Sign(Claim { kind: ClaimKind::Accusation, ..proposal }));
         }
+        voting.voter.judge(turn, &self.ballot, &proposal, false);
     }
 
     /// Holds the leader's true block against what it should have been. An unfair block is still

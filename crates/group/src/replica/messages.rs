@@ -66,6 +66,7 @@ impl State {
                 chain.supply.rejoins.add(turn.now, seat, rejoin)
             }
             (Message::Want(want), Some(chain)) => return chain.answer_want(turn, from, &want),
+            (Message::Wanted(packed), Some(chain)) => return chain.on_wanted(turn, packed),
             (message, Some(chain)) => {
                 if let Some(height) =
                     message.height().filter(|height| *height > chain.height().next())
@@ -113,12 +114,12 @@ impl State {
     fn on_fetched(
         &mut self,
         turn: &mut Turn,
-        blocks: Vec<Decided>,
+        blocks: Vec<PackedDecided>,
         head: Option<Arc<Commit>>,
     ) -> Result<(), ProofError> {
         let mut gained = 0;
-        for decided in blocks {
-            let header = &decided.commit.header;
+        for PackedDecided { commit, inputs } in blocks {
+            let header = &commit.header;
             let Some(tip) = self.chain.as_ref().map(|chain| chain.region.tip()) else { break };
             if header.height <= tip.height {
                 continue;
@@ -128,10 +129,8 @@ impl State {
             {
                 break;
             }
-            if decided.inputs.hash() != header.inputs {
-                return Err(ProofError::WrongContent);
-            }
-            turn.verifier.commit(&decided.commit)?;
+            turn.verifier.commit(&commit)?;
+            let decided = Decided { inputs: inputs.unpack(header)?, commit };
             turn.took(Path::BlocksFetched);
             gained += u32::from(self.commit(turn, decided));
         }

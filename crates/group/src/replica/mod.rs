@@ -115,6 +115,20 @@ impl Replica {
         self.me.region
     }
 
+    /// The memory taken by what others have sent it and no quorum has yet accepted.
+    pub fn held_bytes(&self) -> usize {
+        self.state.chain.as_ref().map_or(0, |chain| chain.held_bytes())
+    }
+
+    /// Rises with each block that it commits and each new batch that it receives. Both are certified
+    /// and count once, so a message that raises it was no waste of time.
+    pub fn progress(&self) -> u64 {
+        self.state.chain.as_ref().map_or(0, |chain| {
+            let received = chain.supply.inboxes.iter().map(|inbox| inbox.received());
+            received.fold(chain.height().0.into(), u64::saturating_add)
+        })
+    }
+
     pub fn fence(&self) -> Fence {
         self.state.admission.fence()
     }

@@ -111,7 +111,7 @@ impl State {
                     turn.tell_group(Message::Evidence(evidence.clone()));
                 }
             }
-            (Some(_), _) => return Ok(()),
+            (Some(_), _) => {}
         }
         turn.emit(Effect::Convict(evidence, servers));
         Ok(())

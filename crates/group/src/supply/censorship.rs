@@ -1,15 +1,18 @@
 //! Noticing what the leader leaves out. An overdue input is passed to the whole group, and a leader
 //! that leaves it out again is censoring.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
 
 use baton_protocol::*;
 
-use super::{Room, Supply, pool::Entry};
+use super::{
+    Room, Supply,
+    pool::{Entry, relay_room},
+};
 use crate::{Message, Path, turn::Turn};
-
-/// The most of one agency's commands that is passed on after one block.
-const RELAY_BYTES_MAX: usize = 512 << 10;
 
 /// How long an input has waited for the present leader.
 #[derive(Clone, Copy)]
@@ -33,10 +36,14 @@ pub(super) struct Review {
 }
 
 impl Review {
+    fn is_overdue(&self, wait: &Wait) -> bool {
+        wait.since < self.cutoff
+    }
+
     /// Notes that an input was left out, and returns whether to pass it to the group. The first
     /// time, the leader may not have had it. The second time, we gave it to the leader ourselves.
     pub fn left_out(&mut self, wait: &mut Wait) -> bool {
-        let overdue = wait.since < self.cutoff;
+        let overdue = self.is_overdue(wait);
         if overdue {
             self.censored |= wait.relayed;
             *wait = Wait { since: if wait.relayed { wait.since } else { self.now }, relayed: true };
@@ -74,7 +81,7 @@ impl Supply {
         let mut relays = Vec::from_iter(overdue.map(Message::Rejoin));
         relays.extend(self.overdue_forks(&mut review, block));
         relays.extend(self.overdue_batches(&mut review, block, &room, turn.me.region));
-        relays.extend(self.overdue_commands(&mut review, block, &room, &turn.me.world));
+        relays.extend(self.overdue_commands(turn, &mut review, block, &room));
         if !relays.is_empty() {
             turn.took(Path::InputRelayed);
         }
@@ -115,28 +122,39 @@ impl Supply {
         relays
     }
 
+    /// We pass on only what an honest leader is sure to take, and blame it for nothing else. So an
+    /// agency cannot have one deposed by giving us more commands than the leader has room for.
     fn overdue_commands(
         &mut self,
+        turn: &mut Turn,
         review: &mut Review,
         block: &Block,
         room: &Room,
-        world: &World,
     ) -> Vec<Message> {
         let in_block = block.inputs.ticks.iter().flat_map(|tick| &tick.commands);
         let taken: BTreeSet<_> = in_block.map(Hashed::hash).collect();
-        let (mut relays, mut relayed_bytes) = (Vec::new(), BTreeMap::<AgencyId, usize>::new());
-        for Entry { signed, wait, .. } in &mut self.pool.entries {
+        let mut outstanding = BTreeMap::<AgencyId, usize>::new();
+        for Entry { signed, .. } in self.pool.entries.iter().filter(|entry| entry.passed_on) {
+            *outstanding.entry(signed.commands.agency).or_default() += signed.footprint();
+        }
+        let (world, mut relays) = (&turn.me.world, Vec::new());
+        for Entry { signed, wait, passed_on, .. } in &mut self.pool.entries {
             let commands = &signed.commands;
-            if taken.contains(&commands.hash()) {
+            let tick = block.header.last_tick.min(commands.last_tick());
+            if !review.is_overdue(wait)
+                || taken.contains(&commands.hash())
+                || !room.fits_commands(world, tick, commands)
+            {
                 continue;
             }
-            let bytes = relayed_bytes.entry(commands.agency).or_default();
-            let tick = block.header.last_tick.min(commands.last_tick());
-            let fitted = room.fits_commands(world, tick, commands);
-            if fitted && *bytes < RELAY_BYTES_MAX && review.left_out(wait) {
-                *bytes += commands.size();
+            let bytes = outstanding.entry(commands.agency).or_default();
+            if (*passed_on || *bytes < relay_room(world)) && turn.relays.admits(turn.now, signed) {
+                *bytes += if mem::replace(passed_on, true) { 0 } else { signed.footprint() };
                 relays.push(Message::Commands(signed.clone()));
+            } else if !wait.relayed {
+                continue;
             }
+            review.left_out(wait);
         }
         relays
     }

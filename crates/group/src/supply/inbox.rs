@@ -63,12 +63,12 @@ impl Inbox {
         let Parcel { commit, heads, start, batches, rest, .. } = parcel;
         let (old, new) = batches.split_at(known as usize);
         // Certified, yet not the stream that we have been reading: the other side of a fork.
-        if old.iter().map(Hashed::hash).fold(start, Cursor::after) != self.end {
+        if old.iter().map(Packed::hash).fold(start, Cursor::after) != self.end {
             return Ok(());
         }
-        for batch in new {
+        for batch in new.iter().map(Packed::unpack).collect::<Result<Vec<_>, _>>()? {
             self.end = self.end.after(batch.hash());
-            self.batches.push_back((batch.clone(), Wait::from(turn.now)));
+            self.batches.push_back((batch, Wait::from(turn.now)));
         }
         self.lacks_more = !rest.is_empty();
         self.proof = Some(Proof { commit, heads, rest });
@@ -106,12 +106,12 @@ impl Inbox {
 pub(crate) fn split_for_parcel<'a>(
     all: impl Iterator<Item = &'a Hashed<Batch>>,
     full_bytes: usize,
-) -> (Vec<Hashed<Batch>>, Vec<Hash>) {
+) -> (Vec<Packed<Batch>>, Vec<Hash>) {
     let (mut batches, mut rest, mut bytes) = (Vec::new(), Vec::new(), 0);
     for batch in all {
         if bytes < full_bytes {
             bytes += batch.size();
-            batches.push(batch.clone());
+            batches.push(batch.clone().into());
         } else {
             rest.push(batch.hash());
         }

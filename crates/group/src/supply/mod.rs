@@ -1,25 +1,27 @@
 //! The proven inputs that wait to enter a block. Every replica keeps them, not only the leader:
-//! a replica votes only for inputs that it holds, and notices those that the leader leaves out.
+//! it puts proposed blocks together from them, and notices those that the leader leaves out.
 
+mod assembly;
 mod censorship;
 mod inbox;
 mod pool;
 mod rejoins;
+mod relays;
 mod room;
 
 use std::collections::BTreeMap;
 
+pub(crate) use assembly::Assembly;
 use baton_protocol::*;
 use baton_region::Region;
 use censorship::{Review, Wait};
 pub(crate) use inbox::{Inbox, split_for_parcel};
 use pool::Pool;
 use rejoins::Rejoins;
+pub use relays::{RELAYS_TAKEN, RelayLimit};
 use room::Room;
 
 use crate::{turn::Turn, *};
-
-const WANTED_MAX: usize = 1_024;
 
 pub(crate) struct Supply {
     /// One for each border that is not frozen.
@@ -48,6 +50,12 @@ impl Supply {
 
     pub fn inbox(&mut self, neighbour: RegionId) -> Option<&mut Inbox> {
         self.inboxes.iter_mut().find(|inbox| inbox.neighbour == neighbour)
+    }
+
+    /// The batch at this place among those that wait in a neighbour's stream.
+    fn batch(&self, neighbour: RegionId, place: usize) -> Option<&Hashed<Batch>> {
+        let inbox = self.inboxes.iter().find(|inbox| inbox.neighbour == neighbour)?;
+        Some(&inbox.batches.get(place)?.0)
     }
 
     /// Stops reading a neighbour that has forked, and waits for the group to freeze the border.
@@ -85,7 +93,7 @@ impl Supply {
             waiting.retain(|commands| {
                 let fits = room.fits_commands(world, tick, commands);
                 if fits {
-                    room.take_commands(tick, commands);
+                    room.take_commands(world, tick, commands);
                     inputs.commands.push((*commands).clone());
                 }
                 !fits
@@ -111,33 +119,10 @@ impl Supply {
         Inputs { ticks, rejoins: self.rejoins.waiting() }
     }
 
-    /// The inputs of a valid block for which we hold no proof, if there are any.
-    pub fn unproven(&self, inputs: &Inputs) -> Option<Want> {
-        let mut want = Want::default();
-        let mut taken = vec![0; self.inboxes.len()];
-        for tick in &inputs.ticks {
-            want.forks.extend(tick.forks.iter().filter(|forked| !self.forks.contains_key(forked)));
-            for (from, batch) in &tick.batches {
-                let next =
-                    self.inboxes.iter().zip(&mut taken).find(|(inbox, _)| inbox.neighbour == *from);
-                let held = next.and_then(|(inbox, taken)| {
-                    inbox.batches.get(std::mem::replace(taken, *taken + 1))
-                });
-                if held.is_none_or(|(held, _)| held != batch) && !want.borders.contains(from) {
-                    want.borders.push(*from);
-                }
-            }
-            let unknown = tick.commands.iter().filter(|commands| !self.pool.knows(commands));
-            want.commands.extend(unknown.map(Hashed::hash));
-        }
-        // A liar's block must not make us flood our mates. What is left out is asked for next time.
-        want.commands.truncate(WANTED_MAX);
-        (want != Want::default()).then_some(want)
-    }
-
-    pub fn answer(&self, turn: &mut Turn, to: ServerId, want: &Want) -> Result<(), ProofError> {
+    /// Sends a mate the inputs that it lacks, with their proofs.
+    pub fn answer(&self, turn: &mut Turn, to: ServerId, want: &Lacking) -> Result<(), ProofError> {
         let borders = want.forks.len().max(want.borders.len());
-        if want.commands.len() > WANTED_MAX || borders > turn.me.neighbours().len() {
+        if want.commands.len() > BLOCK_INPUTS_MAX || borders > turn.me.neighbours().len() {
             return Err(ProofError::WrongContent);
         }
         let region = turn.me.region;
@@ -146,7 +131,7 @@ impl Supply {
         forks
             .map(|(_, (fork, _))| Message::Evidence(fork.clone()))
             .chain(inboxes.filter_map(|inbox| inbox.parcel(region)).map(Message::Parcel))
-            .chain(self.pool.find(&want.commands).cloned().map(Message::Commands))
+            .chain(self.pool.find(&want.commands).map(|it| Message::Wanted(it.clone().into())))
             .for_each(|message| turn.tell(to, message));
         Ok(())
     }

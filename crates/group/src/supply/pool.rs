@@ -1,4 +1,8 @@
 //! Signed commands that wait for a block, in order of arrival.
+//!
+//! An agency has a fixed room here for what its clients send, and one for what each mate passes on.
+//! What does not fit is dropped, and its client sends it again. Nothing depends on the mempool having
+//! room except that agency's own commands.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -6,22 +10,30 @@ use baton_protocol::*;
 use foldhash::fast::FixedState;
 
 use super::Wait;
-use crate::turn::Turn;
+use crate::{Path, turn::Turn};
 
-/// For each agency and each way in, so that a flood through one cannot crowd out another.
-const BYTES_MAX: usize = 4 << 20;
-/// What an entry costs in memory beyond its commands.
-const ENTRY_BYTES: usize = 512;
 /// What has expired is forgotten in one pass, this often. One at a time, each is a cache miss.
 const SWEEP_TICKS: u32 = 32;
+/// A list is dropped once a block holds one from the same client that is this much newer. The leader
+/// never had it, so the client has sent its commands again, and it would only use up their quota. A
+/// leader that leaves it out on purpose is found out long before.
+const OVERTAKEN_TICKS: u32 = 30;
 
 pub(crate) struct Entry {
     pub signed: SignedCommands,
     pub wait: Wait,
+    /// We have passed it on to the group, which counts against `relay_room` until it is gone.
+    pub passed_on: bool,
     /// The mate that passed it on, if it did not come from its client.
     via: Option<ServerId>,
     /// Rises in order of arrival, from 1.
     number: u64,
+}
+
+/// The room for one agency's commands that one mate passes on. An honest mate has no more than this
+/// outstanding, so a leader always has room for what it will be blamed for leaving out.
+pub(super) fn relay_room(world: &World) -> usize {
+    (world.limits.mempool_bytes as usize).div_ceil(4)
 }
 
 enum Known {
@@ -56,21 +68,24 @@ impl Pool {
         }
     }
 
-    pub fn knows(&self, commands: &Hashed<Commands>) -> bool {
-        self.known.contains_key(&commands.hash())
+    pub fn held_bytes(&self) -> usize {
+        self.bytes.values().sum()
     }
 
-    /// Those of these that wait here, in order. The cost must not grow with the pool, which the
-    /// one who asks may have filled.
+    /// The cost must not grow with the pool, which the one who makes us look may have filled.
+    pub fn get(&self, hash: &Hash) -> Option<&SignedCommands> {
+        self.place_of(hash).map(|place| &self.entries[place].signed)
+    }
+
+    fn place_of(&self, hash: &Hash) -> Option<usize> {
+        let Known::Waiting { number } = self.known.get(hash)? else { return None };
+        self.entries.binary_search_by_key(number, |entry| entry.number).ok()
+    }
+
+    /// Those of these that wait here, once each and in order.
     pub fn find(&self, hashes: &[Hash]) -> impl Iterator<Item = &SignedCommands> {
-        let numbers = hashes.iter().filter_map(|hash| match self.known.get(hash)? {
-            Known::Waiting { number } => Some(number),
-            Known::Included { .. } => None,
-        });
-        BTreeSet::from_iter(numbers).into_iter().filter_map(|number| {
-            let index = self.entries.binary_search_by_key(number, |entry| entry.number).ok()?;
-            Some(&self.entries[index].signed)
-        })
+        let places = BTreeSet::from_iter(hashes.iter().filter_map(|hash| self.place_of(hash)));
+        places.into_iter().map(|place| &self.entries[place].signed)
     }
 
     /// Whether a block holds commands twice, or any that an earlier block held.
@@ -103,35 +118,43 @@ impl Pool {
             && (1..=quota as usize).contains(&commands.list.len())
             && commands.size() <= COMMANDS_BYTES_MAX;
         let timely = commands.last_tick() > tip && turn.now >= turn.pooling_time(commands.tick);
-        if !sound || !timely || self.knows(commands) {
+        if !sound || !timely || self.known.contains_key(&commands.hash()) {
             return Ok(());
         }
         let bytes = self.bytes.entry((commands.agency, via)).or_default();
-        if *bytes < BYTES_MAX {
-            let signed = turn.verifier.commands(signed)?.into_inner();
-            *bytes += signed.commands.size() + ENTRY_BYTES;
-            self.arrivals += 1;
-            let number = self.arrivals;
-            self.known.insert(signed.commands.hash(), Known::Waiting { number });
-            self.entries.push(Entry { signed, wait: Wait::from(turn.now), via, number });
+        let world = &turn.me.world;
+        if *bytes >= via.map_or(world.limits.mempool_bytes as usize, |_| relay_room(world)) {
+            turn.took(Path::MempoolFull);
+            return Ok(());
         }
+        let signed = turn.verifier.commands(signed)?.into_inner();
+        *bytes += signed.footprint();
+        self.arrivals += 1;
+        let (number, wait) = (self.arrivals, Wait::from(turn.now));
+        self.known.insert(signed.commands.hash(), Known::Waiting { number });
+        self.entries.push(Entry { signed, wait, passed_on: false, via, number });
         Ok(())
     }
 
     pub fn on_commit(&mut self, tip: Tick, inputs: &Inputs) {
+        let mut newest = BTreeMap::<(AgencyId, ClientId), Tick>::new();
         for commands in inputs.ticks.iter().flat_map(|tick| &tick.commands) {
+            let tick = newest.entry((commands.agency, commands.client)).or_default();
+            *tick = commands.tick.max(*tick);
             self.known.insert(commands.hash(), Known::Included { last_tick: commands.last_tick() });
         }
-        self.entries.retain(|Entry { signed: SignedCommands { commands, .. }, via, .. }| {
+        self.entries.retain(|Entry { signed, via, .. }| {
+            let commands = &signed.commands;
             let waiting = matches!(self.known.get(&commands.hash()), Some(Known::Waiting { .. }));
-            let expired = waiting && commands.last_tick() <= tip;
+            let newest = newest.get(&(commands.agency, commands.client));
+            let overtaken = newest.is_some_and(|it| it.since(commands.tick) >= OVERTAKEN_TICKS);
+            let expired = waiting && (commands.last_tick() <= tip || overtaken);
             if expired {
                 self.known.remove(&commands.hash());
             }
             let done = expired || !waiting;
             if done {
-                *self.bytes.entry((commands.agency, *via)).or_default() -=
-                    commands.size() + ENTRY_BYTES;
+                *self.bytes.entry((commands.agency, *via)).or_default() -= signed.footprint();
             }
             !done
         });

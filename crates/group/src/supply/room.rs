@@ -5,8 +5,28 @@ use std::collections::BTreeMap;
 
 use baton_protocol::*;
 
-/// However small, commands use this much of their agency's share: so one `Want` can name them all.
-const COMMANDS_BYTES_LEAST: usize = BLOCK_INPUT_BYTES_MAX / 3 / 4 / super::WANTED_MAX;
+/// However small, an input uses this much of a block, which bounds how many an outline names.
+const INPUT_BYTES_LEAST: usize = 1 << 10;
+/// Forks are named too, and a few of those must always fit.
+const BYTES_MAX: usize = BLOCK_INPUT_BYTES_MAX - 256 * INPUT_BYTES_LEAST;
+const _: () = assert!(BLOCK_INPUT_BYTES_MAX / INPUT_BYTES_LEAST <= BLOCK_INPUTS_MAX);
+
+fn weight<T>(input: &Hashed<T>) -> usize {
+    input.size().max(INPUT_BYTES_LEAST)
+}
+
+/// Agencies share a third of a block equally, so none can fill it to excuse censorship. A block
+/// takes no more of an agency's commands once it has this much.
+pub(super) fn commands_share(world: &World) -> usize {
+    BLOCK_INPUT_BYTES_MAX / 3 / world.agencies.len()
+}
+
+/// A replica may have to check a signature for each list, if the agency sent them to the leader alone.
+const LISTS_OF_ONE_AGENCY_MAX: usize = 64;
+
+pub(super) fn share_used_by(world: &World, commands: &Hashed<Commands>) -> usize {
+    commands.size().max(commands_share(world).div_ceil(LISTS_OF_ONE_AGENCY_MAX))
+}
 
 /// A block takes no more from a border once it has this much, some 14,000 entities. A backlog then
 /// drains over several blocks, none of which holds up the server's other regions for long.
@@ -36,31 +56,29 @@ impl Room {
     pub fn fits_batch(&self, tick: Tick, from: RegionId, batch: &Hashed<Batch>) -> bool {
         batch.tick < tick
             && self.border_bytes.get(&from).is_none_or(|bytes| *bytes < BORDER_BYTES_FULL)
-            && self.bytes + batch.size() <= BLOCK_INPUT_BYTES_MAX
+            && self.bytes + weight(batch) <= BYTES_MAX
     }
 
     pub fn take_batch(&mut self, from: RegionId, batch: &Hashed<Batch>) {
-        self.bytes += batch.size();
+        self.bytes += weight(batch);
         *self.border_bytes.entry(from).or_default() += batch.size();
     }
 
-    /// Agencies share a third of a block equally, so none can fill it to excuse censorship.
     pub fn fits_commands(&self, world: &World, tick: Tick, commands: &Hashed<Commands>) -> bool {
         let Some(agency) = world.agencies.get(commands.agency.index()) else { return false };
         let count = self.agency_commands.get(&(commands.agency, tick)).copied().unwrap_or(0);
-        let share = BLOCK_INPUT_BYTES_MAX / 3 / world.agencies.len();
+        let share = commands_share(world);
         (commands.tick..=commands.last_tick()).contains(&tick)
             && count + commands.list.len() <= agency.quotas.commands_max as usize
             && self.budgets[commands.agency.index()] > 0
             && self.agency_bytes.get(&commands.agency).is_none_or(|bytes| *bytes < share)
-            && self.bytes + commands.size() <= BLOCK_INPUT_BYTES_MAX
+            && self.bytes + weight(commands) <= BYTES_MAX
     }
 
-    pub fn take_commands(&mut self, tick: Tick, commands: &Hashed<Commands>) {
-        self.bytes += commands.size();
+    pub fn take_commands(&mut self, world: &World, tick: Tick, commands: &Hashed<Commands>) {
+        self.bytes += weight(commands);
         self.budgets[commands.agency.index()] -= commands_cost(commands);
-        *self.agency_bytes.entry(commands.agency).or_default() +=
-            commands.size().max(COMMANDS_BYTES_LEAST);
+        *self.agency_bytes.entry(commands.agency).or_default() += share_used_by(world, commands);
         *self.agency_commands.entry((commands.agency, tick)).or_default() += commands.list.len();
     }
 
@@ -71,7 +89,7 @@ impl Room {
             let tick = block.header.first_tick.plus(step);
             for commands in &inputs.commands {
                 room.fits_commands(world, tick, commands)
-                    .then(|| room.take_commands(tick, commands))?;
+                    .then(|| room.take_commands(world, tick, commands))?;
             }
             inputs.batches.iter().for_each(|(from, batch)| room.take_batch(*from, batch));
         }

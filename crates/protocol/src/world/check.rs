@@ -42,7 +42,12 @@ pub(super) fn settings(charter: &Charter) -> Result<(), CharterError> {
 impl Limits {
     pub fn check(&self) -> Result<(), CharterError> {
         require(self.open_releases > 0, "limits.open_releases", "must be at least 1")?;
-        require(self.open_ticks > 0, "limits.open_ticks", "must be at least 1")?;
+        require(
+            (1..=OPEN_TICKS_MAX).contains(&self.open_ticks),
+            "limits.open_ticks",
+            format_args!("must be from 1 to {OPEN_TICKS_MAX}"),
+        )?;
+        require(self.mempool_bytes > 0, "limits.mempool_bytes", "must be at least 1")?;
         require(
             self.checkpoint_delay_ticks > 0,
             "limits.checkpoint_delay_ticks",

@@ -26,7 +26,7 @@ fn parcel(fixture: &Fixture, first: u32, end: u32) -> Parcel {
         heads,
         to: WEST,
         start: cursor_after(first),
-        batches: (first..end).map(westward).collect(),
+        batches: (first..end).map(|n| westward(n).into()).collect(),
         rest: (end..5).map(|tick| westward(tick).hash()).collect(),
     }
 }
@@ -59,18 +59,18 @@ fn a_parcel_cannot_be_readdressed() {
 #[test]
 fn a_parcel_cannot_change_drop_repeat_or_reorder_batches() {
     let changes: [Change<Parcel>; 8] = [
-        |parcel| parcel.batches[0] = westward(9),
-        |parcel| parcel.batches[1] = westward(9),
+        |parcel| parcel.batches[0] = westward(9).into(),
+        |parcel| parcel.batches[1] = westward(9).into(),
         |parcel| parcel.batches.swap(0, 1),
         |parcel| parcel.batches.truncate(1),
-        |parcel| parcel.batches.push(westward(2)),
+        |parcel| parcel.batches.push(westward(2).into()),
         |parcel| parcel.rest.swap(0, 1),
         |parcel| parcel.rest.truncate(1),
         |parcel| parcel.rest.push(Hash::ZERO),
     ];
     changes.into_iter().for_each(|change| assert_refused(1, 3, WrongContent, change));
-    assert_refused(1, 5, WrongContent, |parcel| parcel.batches[3] = westward(9));
-    assert_refused(1, 5, WrongContent, |parcel| parcel.batches.push(westward(5)));
+    assert_refused(1, 5, WrongContent, |parcel| parcel.batches[3] = westward(9).into());
+    assert_refused(1, 5, WrongContent, |parcel| parcel.batches.push(westward(5).into()));
 }
 
 /// With a false count, batches that were consumed already would be consumed again.
@@ -85,7 +85,7 @@ fn a_parcel_cannot_misstate_where_it_starts() {
 #[test]
 fn a_parcels_heads_must_be_those_of_its_header() {
     assert_refused(1, 5, WrongContent, |parcel| {
-        parcel.batches.push(westward(5));
+        parcel.batches.push(westward(5).into());
         parcel.heads = Hashed::new(changed(&*parcel.heads, |heads| heads.0[0].1 = cursor_after(6)));
     });
     assert_refused(0, 5, WrongContent, |parcel| {

@@ -5,24 +5,50 @@ use baton_protocol::*;
 
 use super::Node;
 use crate::{
-    budget::{Account, Work},
     followers::{BACKLOG_BYTES_MAX, Owed},
+    rate_limits::Account,
 };
+
+/// No command has more than one field for every three bytes.
+const FIELDS_MAX: usize = CLIENT_FRAME_BYTES_MAX / 3;
 
 impl Node {
     pub(super) fn on_request(
         &mut self,
         now: Moment,
-        link: Link,
+        (agency, connection): (AgencyId, u64),
         frame: &[u8],
         out: &mut dyn Outlet,
     ) {
-        self.budgets.charge(link, now, Work::of(5, 2 * frame.len(), 0));
-        let Ok(request) = decode(frame) else {
+        let link = Link::Client { agency, connection };
+        let account = match Request::holds_commands(frame) {
+            true => Account::Commands(agency),
+            false => Account::Reads(agency),
+        };
+        if !self.limits.allows(account, now) {
+            return;
+        }
+        let (request, decoding) = decode_metered(frame, FIELDS_MAX);
+        let Ok(request) = request else {
             return self.penalise(link, now, &"an undecodable request");
         };
+        self.serve_request(now, (agency, link), request, out);
+        // Afterwards, or one long frame of commands would use up the share that it needs itself.
+        self.limits.charge(account, now, Work::micros(5) + decoding);
+    }
+
+    fn serve_request(
+        &mut self,
+        now: Moment,
+        (agency, link): (AgencyId, Link),
+        request: Request,
+        out: &mut dyn Outlet,
+    ) {
         let response = match request {
-            Request::Commands(all) => return self.on_commands(now, link, all, out),
+            Request::Commands(all) => {
+                let refused = self.on_commands(now, agency, all, out).err();
+                return refused.into_iter().for_each(|why| self.penalise(link, now, &why));
+            }
             Request::Unfollow { region } => return self.followers.unfollow(link, region),
             // One that does not read its answers gets no more.
             _ if out.backlog(link) > 8 * BACKLOG_BYTES_MAX => return,
@@ -38,18 +64,18 @@ impl Node {
                 Err(why) => Response::Unavailable { region, topic: Topic::Blocks, why },
             },
             // Whoever asks too much loses these first, and keeps its commands and its ticks.
-            _ if !self.budgets.allows_bulk(link, now) => return,
+            _ if !self.limits.allows_bulk(link, now) => return,
             Request::FindCheckpoint { region, at_most } => self.find_checkpoint(region, at_most),
             Request::Chunk(request) => self.chunk(request),
             Request::Locate { query, mut ids } => {
                 ids.truncate(LOCATE_IDS_MAX);
-                self.budgets.charge(link, now, Work::of(ids.len() * self.replicas.len() / 4, 0, 0));
+                self.limits.charge(link, now, Work::micros(ids.len() * self.replicas.len() / 4));
                 self.locate(now, query, &ids)
             }
             Request::Status => Response::Status(Box::new(self.status())),
         };
         let frame = encode(&response);
-        self.budgets.charge(link, now, Work::of(5, frame.len(), 0));
+        self.limits.charge(link, now, Work::micros(5) + Work::bytes(frame.len()));
         out.send(link, &frame);
     }
 
@@ -92,36 +118,36 @@ impl Node {
     }
 
     pub(super) fn take_postdated(&mut self, now: Moment, out: &mut dyn Outlet) {
-        while let Some((link, signed)) = self.postdated.take_due(now) {
-            if self.budgets.allows(link, now) {
-                self.on_commands(now, link, [signed], out);
+        while let Some((agency, signed)) = self.postdated.take_due(now) {
+            if let Err(why) = self.on_commands(now, agency, [signed], out) {
+                self.penalise(Link::Client { agency, connection: 0 }, now, &why);
             }
         }
     }
 
+    /// Takes as many as the agency that sends them can pay for.
     fn on_commands(
         &mut self,
         now: Moment,
-        link: Link,
+        agency: AgencyId,
         all: impl IntoIterator<Item = SignedCommands>,
         out: &mut dyn Outlet,
-    ) {
-        let account = Account::for_commands_of(link);
+    ) -> Result<(), ProofError> {
+        let account = Account::Commands(agency);
         for signed in all {
-            if !self.budgets.allows(account, now) {
-                return;
+            if !self.limits.allows(account, now) {
+                break;
             }
             let (checks, region) = (self.verifier.checks(), signed.commands.region);
             let result = self.with_replica(region, now, out, |replica, context| {
                 replica.on_commands(context, &signed)
             });
-            let work = Work::of_commands(signed.commands.size(), self.verifier.checks() - checks);
-            self.budgets.charge(account, now, work);
-            match result {
-                Some((Err(why), _)) => return self.penalise(link, now, &why),
-                Some((Ok(Some(until)), _)) => self.postdated.keep(until, link, signed),
-                Some((Ok(None), _)) | None => {}
+            let checking = Work::signatures(self.verifier.checks() - checks);
+            self.limits.charge(account, now, Work::micros(1) + checking);
+            if let Some(until) = result.transpose()?.flatten() {
+                self.postdated.keep(until, agency, signed);
             }
         }
+        Ok(())
     }
 }

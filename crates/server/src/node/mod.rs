@@ -5,6 +5,7 @@
 //! Frames come in through `peers` and `clients`, and reach the replicas through `turns`.
 
 mod clients;
+mod convictions;
 mod past;
 mod peers;
 mod postdated;
@@ -17,7 +18,9 @@ use std::{
     sync::Arc,
 };
 
-use baton_group::{Builder, Effect, Envelope, Fence, Member, Path, Peers, Pledges, Replica};
+use baton_group::{
+    Builder, Effect, Envelope, Fence, Member, Path, Peers, Pledges, RelayLimit, Replica,
+};
 use baton_protocol::*;
 use baton_region::Rules;
 use postdated::Postdated;
@@ -26,9 +29,9 @@ use serials::Serials;
 use crate::{
     Disk, Job, Machine, ServerError,
     backfill::Backfill,
-    budget::Budgets,
     followers::Followers,
     post::Post,
+    rate_limits::RateLimits,
     store::{Store, server_with},
 };
 
@@ -67,7 +70,8 @@ pub struct Node {
     followers: Followers,
     backfill: Backfill,
     postdated: Postdated,
-    budgets: Budgets,
+    limits: RateLimits,
+    relays: RelayLimit,
     effects: Vec<Effect>,
     /// From one of our replicas to another.
     local: VecDeque<Envelope>,
@@ -116,19 +120,23 @@ impl Node {
         let regions: Vec<_> = world.hosted_by(me).collect();
 
         let blank = regions.iter().all(|region| store.fence(*region) == Fence::Forgotten);
+        let contacts = contacts_of(&world, me);
+        let mut peers = Peers::new(world.mates_of(me));
+        store.convictions().flat_map(|(liars, _)| liars).for_each(|liar| _ = peers.convict(*liar));
         let mut node = Self {
             replicas: BTreeMap::new(),
             serials: Serials::new(store.serial(), blank, now),
             serial_at_pulse: 0,
             store,
             verifier: Verifier::new(world.clone()),
-            contacts: contacts_of(&world, me),
-            peers: Peers::new(world.mates_of(me)),
+            limits: RateLimits::new(&world, me, &Vec::from_iter(contacts.iter().copied())),
+            contacts,
+            peers,
             post: Post::default(),
             followers: Followers::default(),
             backfill: Backfill::default(),
             postdated: Postdated::default(),
-            budgets: Budgets::default(),
+            relays: RelayLimit::default(),
             effects: Vec::new(),
             local: VecDeque::new(),
             unsealed: Vec::new(),
@@ -159,7 +167,7 @@ impl Node {
         let restored = self.with_replica(region, now.steady, &mut Nowhere, |replica, context| {
             replica.restore(context, &checkpoint)
         });
-        if let Some((Err(why), _)) = restored {
+        if let Some(Err(why)) = restored {
             tracing::error!(%region, %why, "a checkpoint is unsound");
         }
     }
@@ -181,6 +189,12 @@ impl Node {
             replicas: self.replicas.values().map(|hosted| hosted.replica.status()).collect(),
             evidence: self.store.evidence().cloned().collect(),
         }
+    }
+
+    /// The memory taken by what others have sent and no quorum has yet accepted.
+    pub fn held_bytes(&self) -> usize {
+        let replicas = self.replicas.values().map(|hosted| hosted.replica.held_bytes());
+        replicas.sum::<usize>() + self.postdated.held_bytes()
     }
 
     /// How often each of the rarer paths has been taken since the start.
@@ -217,14 +231,16 @@ impl Machine for Node {
     fn handle(&mut self, now: Now, event: LinkEvent, out: &mut dyn Outlet) {
         self.needed = self.needed.min(now.steady);
         match event {
-            // Or an agency would have a budget here for every server that it runs anywhere.
-            LinkEvent::Frame(Link::Server(from), _) if !self.contacts.contains(&from) => {}
-            LinkEvent::Frame(link, _) if !self.budgets.allows(link, now.steady) => {}
             LinkEvent::Frame(Link::Server(from), frame) => {
                 self.on_peer_frame(now, from, &frame, out)
             }
-            LinkEvent::Frame(client, frame) => self.on_request(now.steady, client, &frame, out),
-            LinkEvent::Up(Link::Server(server)) => self.pulse(now, server),
+            LinkEvent::Frame(Link::Client { agency, connection }, frame) => {
+                self.on_request(now.steady, (agency, connection), &frame, out)
+            }
+            LinkEvent::Up(Link::Server(server)) => {
+                self.pulse(now, server);
+                self.remind_of_liars(server, out);
+            }
             LinkEvent::Up(Link::Client { .. }) => {}
             LinkEvent::Down(Link::Server(server)) => self.on_peer_down(server),
             LinkEvent::Down(client) => self.followers.forget(client),
@@ -245,7 +261,7 @@ impl Machine for Node {
         self.take_postdated(now.steady, out);
         let alarm = self.take_turns(now.steady, out).min(self.postdated.next_due());
         let tip = |region| self.replicas[&region].replica.tip().map_or(Tick(0), |tip| tip.tick);
-        let spurt = self.followers.advance(now.steady, tip, &self.store, &mut self.budgets, out);
+        let spurt = self.followers.advance(now.steady, tip, &self.store, &mut self.limits, out);
         self.ask_for_past(now.steady, out);
         self.needed = alarm.min(spurt).min(self.backfill.alarm()).min(self.next_pulse);
         if must_flush || !self.unsealed.is_empty() {

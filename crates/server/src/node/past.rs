@@ -4,7 +4,7 @@ use baton_group::{Envelope, Message, Path};
 use baton_protocol::*;
 
 use super::Node;
-use crate::{backfill::blocks_below, budget::Work};
+use crate::backfill::blocks_below;
 
 impl Node {
     pub(super) fn ask_for_past(&mut self, now: Moment, out: &mut dyn Outlet) {
@@ -31,11 +31,8 @@ impl Node {
                 {
                     return Err(ProofError::Stranger);
                 }
-                let reads = self.store.reads();
                 let answer = Envelope { region, message: blocks_below(&self.store, region, below) };
-                let sent = self.post.add([from].into_iter(), &answer, out);
-                let work = Work::of(0, 2 * sent + self.store.reads() - reads, 0);
-                self.budgets.charge(Link::Server(from), now, work);
+                self.post.add([from].into_iter(), &answer, out);
             }
             Message::Past(blocks) => {
                 let Self { backfill, store, verifier, .. } = self;

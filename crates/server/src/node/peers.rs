@@ -1,16 +1,39 @@
 //! What a server does with other servers' frames.
 
-use baton_group::{Envelope, Message, Peers, Pulse};
+use baton_group::{MessageKind, Peers, Pulse};
 use baton_protocol::*;
 
 use super::Node;
 use crate::{
     PeerFrame,
-    budget::{Account, Work},
+    post::Unopened,
+    rate_limits::{Account, Lane},
 };
 
 /// While this much is queued for a peer, what it asks for is probably in the queue already.
 const BULK_BACKLOG_BYTES_MAX: usize = 2 << 20;
+
+/// Why a sender is ignored for a while.
+#[derive(Debug, thiserror::Error)]
+enum Offence {
+    #[error("an undecodable frame")]
+    Undecodable,
+    #[error(transparent)]
+    Unproven(#[from] ProofError),
+}
+
+/// What the sender of one message owes for it.
+#[derive(Default)]
+struct Bill {
+    handling: Work,
+    signatures: Work,
+}
+
+/// Whether answering may cost far more than asking.
+fn asks_for_bulk(kind: MessageKind) -> bool {
+    use MessageKind::*;
+    matches!(kind, Want | Nudge | Fetch | FetchChunk | FetchPast)
+}
 
 impl Node {
     pub(super) fn on_peer_frame(
@@ -20,73 +43,83 @@ impl Node {
         frame: &[u8],
         out: &mut dyn Outlet,
     ) {
-        let link = Link::Server(from);
-        let Ok((pulse, mut envelopes)) = PeerFrame::open(frame) else {
-            return self.penalise(link, now.steady, &"an undecodable frame");
-        };
-        self.peers.on_frame(from, now.steady);
-        if let Some(Err(why)) = pulse.map(|pulse| self.on_pulse(now, from, &pulse, out)) {
-            self.penalise(link, now.steady, &why);
+        if let Err(why) = self.read_frame(now, from, frame, out) {
+            self.penalise(Link::Server(from), now.steady, &why);
         }
-        while self.budgets.allows(link, now.steady) {
-            let Some(envelope) = envelopes.next() else { break };
-            match envelope.map(|envelope| self.on_envelope(now.steady, from, envelope, out)) {
-                Ok(Ok(())) => {}
-                Ok(Err(why)) => self.penalise(link, now.steady, &why),
-                Err(why) => self.penalise(link, now.steady, &why),
+    }
+
+    fn read_frame(
+        &mut self,
+        now: Now,
+        from: ServerId,
+        frame: &[u8],
+        out: &mut dyn Outlet,
+    ) -> Result<(), Offence> {
+        let is_mate = self.peers.is_mate(from);
+        let account = |kind| Account::Server(from, Lane::of(kind, is_mate));
+        // The frame itself, with its heartbeat, is paid for as a vote is.
+        let postage = account(MessageKind::Claim);
+        if !self.limits.allows(postage, now.steady) {
+            return Ok(());
+        }
+        let (pulse, envelopes) = PeerFrame::open(frame).map_err(|_| Offence::Undecodable)?;
+        self.peers.on_frame(from, now.steady);
+        let checks = self.verifier.checks();
+        pulse.map_or(Ok(()), |pulse| self.on_pulse(now, from, &pulse, out))?;
+        let checking = Work::signatures(self.verifier.checks() - checks);
+        self.limits.charge(postage, now.steady, checking + Work::micros(5 + envelopes.len() / 32));
+        for envelope in envelopes {
+            let envelope = envelope.map_err(|_| Offence::Undecodable)?;
+            let (kind, link) = (envelope.kind, Link::Server(from));
+            let for_signatures = match kind {
+                MessageKind::Wanted if is_mate => Account::Server(from, Lane::Wanted),
+                _ => account(kind),
+            };
+            if self.limits.allows(account(kind), now.steady)
+                && self.limits.allows(for_signatures, now.steady)
+                && !(asks_for_bulk(kind) && out.backlog(link) > BULK_BACKLOG_BYTES_MAX)
+            {
+                let bill = self.on_envelope(now.steady, from, &envelope, out)?;
+                self.limits.charge(account(kind), now.steady, bill.handling);
+                self.limits.charge(for_signatures, now.steady, bill.signatures);
             }
         }
-        self.budgets.charge(link, now.steady, Work::of(5, frame.len(), 0));
+        Ok(())
     }
 
     fn on_envelope(
         &mut self,
         now: Moment,
         from: ServerId,
-        Envelope { region, message }: Envelope,
+        envelope: &Unopened,
         out: &mut dyn Outlet,
-    ) -> Result<(), ProofError> {
-        let (link, agency) = (Link::Server(from), self.world.servers[from.index()].agency);
-        self.budgets.charge(link, now, Work::of(1, 0, 0));
-        let own_commands = match &message {
-            Message::Commands(signed) if signed.commands.agency == agency => {
-                Some(signed.commands.size())
-            }
-            _ => None,
-        };
-        let affordable = if message.asks_for_bulk() {
-            self.budgets.allows_bulk(link, now) && out.backlog(link) <= BULK_BACKLOG_BYTES_MAX
-        } else {
-            own_commands.is_none() || self.budgets.allows(Account::OwnRelays(agency), now)
-        };
-        if !affordable {
-            return Ok(());
+    ) -> Result<Bill, Offence> {
+        let region = envelope.region;
+        let progress = |node: &Self| Some(node.replicas.get(&region)?.replica.progress());
+        let before = progress(self).ok_or(ProofError::Stranger)?;
+        let (message, decoding) = envelope.open();
+        let message = message.map_err(|_| Offence::Undecodable)?;
+        let (checks, reads, posted) = (self.verifier.checks(), self.store.reads(), self.post.bytes);
+        if let Some(message) = self.on_past_message(now, (region, from), message, out)? {
+            let called = self.with_replica(region, now, out, |replica, context| {
+                replica.on_message(context, from, message)
+            });
+            called.transpose()?;
         }
-        let Some(message) = self.on_past_message(now, (region, from), message, out)? else {
-            return Ok(());
-        };
-        let height = |node: &Self| {
-            node.replicas.get(&region).and_then(|hosted| hosted.replica.tip()).map(|tip| tip.height)
-        };
-        let before = matches!(message, Message::Fetched { .. }).then(|| height(self));
-        let (checks, reads) = (self.verifier.checks(), self.store.reads());
-        let called = self.with_replica(region, now, out, |replica, context| {
-            replica.on_message(context, from, message)
-        });
-        let (result, sent) = called.ok_or(ProofError::Stranger)?;
-        let (checks, reads) = (self.verifier.checks() - checks, self.store.reads() - reads);
-        if let Some(bytes) = own_commands {
-            self.budgets.charge(Account::OwnRelays(agency), now, Work::of_commands(bytes, checks));
-        } else if before.is_none_or(|before| before == height(self)) {
-            // Catching up is our own business, and is not held against the mate that helps.
-            self.budgets.charge(link, now, Work::of(0, 2 * sent + reads, checks));
+        // A new batch or block is our own business, and is not held against the one who brings it.
+        if progress(self) > Some(before) {
+            return Ok(Bill::default());
         }
-        result
+        let bytes = (self.post.bytes - posted) + 2 * (self.store.reads() - reads);
+        Ok(Bill {
+            handling: Work::micros(1) + decoding + Work::bytes(bytes),
+            signatures: Work::signatures(self.verifier.checks() - checks),
+        })
     }
 
     pub(super) fn penalise(&mut self, link: Link, now: Moment, why: &dyn std::fmt::Display) {
         tracing::warn!(?link, %why, "ignoring a sender for a while");
-        self.budgets.charge(link, now, Work::PENALTY);
+        self.limits.penalise(link, now);
     }
 
     fn on_pulse(

@@ -5,41 +5,43 @@ use std::collections::BTreeMap;
 
 use baton_protocol::*;
 
-use crate::budget::Account;
-
-/// For each agency.
+/// The memory that each agency may take.
 const BYTES_MAX: usize = 16 << 20;
 
 #[derive(Default)]
 pub(super) struct Postdated {
     /// By when they may be taken, and then in order of arrival.
-    waiting: BTreeMap<(Moment, u64), (Link, SignedCommands)>,
+    waiting: BTreeMap<(Moment, u64), (AgencyId, SignedCommands)>,
     arrivals: u64,
-    bytes: BTreeMap<Account, usize>,
+    bytes: BTreeMap<AgencyId, usize>,
 }
 
-/// With what an entry costs in memory.
+/// Its seal has not been checked, and so may be of any length.
 fn bytes_of(signed: &SignedCommands) -> usize {
-    signed.commands.size() + encoded_len(&signed.seal) + 512
+    signed.footprint() + encoded_len(&signed.seal)
 }
 
 impl Postdated {
-    pub fn keep(&mut self, until: Moment, link: Link, signed: SignedCommands) {
-        let bytes = self.bytes.entry(link.into()).or_default();
+    pub fn keep(&mut self, until: Moment, sender: AgencyId, signed: SignedCommands) {
+        let bytes = self.bytes.entry(sender).or_default();
         if *bytes < BYTES_MAX {
             *bytes += bytes_of(&signed);
             self.arrivals += 1;
-            self.waiting.insert((until, self.arrivals), (link, signed));
+            self.waiting.insert((until, self.arrivals), (sender, signed));
         }
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.bytes.values().sum()
     }
 
     pub fn next_due(&self) -> Moment {
         self.waiting.first_key_value().map_or(Moment::NEVER, |((at, _), _)| *at)
     }
 
-    pub fn take_due(&mut self, now: Moment) -> Option<(Link, SignedCommands)> {
-        let (link, signed) = self.waiting.first_entry().filter(|it| it.key().0 <= now)?.remove();
-        *self.bytes.entry(link.into()).or_default() -= bytes_of(&signed);
-        Some((link, signed))
+    pub fn take_due(&mut self, now: Moment) -> Option<(AgencyId, SignedCommands)> {
+        let (sender, signed) = self.waiting.first_entry().filter(|it| it.key().0 <= now)?.remove();
+        *self.bytes.entry(sender).or_default() -= bytes_of(&signed);
+        Some((sender, signed))
     }
 }

@@ -9,51 +9,44 @@ use super::Node;
 
 impl Node {
     /// Calls one replica, gives it a turn in the next step, and carries out its effects. Returns
-    /// the result and the bytes that it sent, or `None` if we do not host the region.
+    /// `None` if we do not host the region.
     pub(super) fn with_replica<T>(
         &mut self,
         region: RegionId,
         now: Moment,
         out: &mut dyn Outlet,
         call: impl FnOnce(&mut Replica, Context) -> T,
-    ) -> Option<(T, usize)> {
+    ) -> Option<T> {
         let hosted = self.replicas.get_mut(&region)?;
         let mut effects = mem::take(&mut self.effects);
         let context = Context {
             now,
             verifier: &mut self.verifier,
             peers: &self.peers,
+            relays: &mut self.relays,
             history: &self.store,
             effects: &mut effects,
         };
         let result = call(&mut hosted.replica, context);
         hosted.alarm = Moment(0);
-        let sent = effects.drain(..).map(|effect| self.carry_out(region, now, effect, out)).sum();
+        effects.drain(..).for_each(|effect| self.carry_out(region, now, effect, out));
         self.effects = effects;
-        Some((result, sent))
+        Some(result)
     }
 
-    /// Returns the bytes that it sent to peers.
-    fn carry_out(
-        &mut self,
-        region: RegionId,
-        now: Moment,
-        effect: Effect,
-        out: &mut dyn Outlet,
-    ) -> usize {
+    fn carry_out(&mut self, region: RegionId, now: Moment, effect: Effect, out: &mut dyn Outlet) {
         match effect {
             Effect::Send(to, envelope) => {
                 let others = to.iter().copied().filter(|server| *server != self.me);
-                let sent = self.post.add(others, &envelope, out);
+                self.post.add(others, &envelope, out);
                 self.local.extend(to.contains(&self.me).then_some(envelope));
-                return sent;
             }
             Effect::Log(record) => {
                 self.store.append(region, &record);
                 // A certificate needs no sync of ours: the locks behind it are on a quorum's disks.
                 if let Record::Commit { decided, changes } = record {
                     let block = CertifiedBlock { commit: decided.commit, changes };
-                    self.followers.on_block(now, block, &mut self.budgets, out);
+                    self.followers.on_block(now, block, &mut self.limits, out);
                 }
             }
             Effect::Sign(claim) => {
@@ -63,18 +56,12 @@ impl Node {
             Effect::SignAtOnce(claim) => self.unsealed.push(claim),
             Effect::Capture(capture) => self.store.capture(capture),
             Effect::Install { proof, bytes } => self.store.install(region, proof, bytes),
-            Effect::Convict(evidence, servers) => {
-                let (offence, region) = (evidence.name(), evidence.region());
-                if self.store.add_evidence(evidence, servers.clone()) {
-                    tracing::warn!(%region, offence, ?servers, "misbehaviour is proven");
-                }
-            }
+            Effect::Convict(evidence, servers) => self.convict(evidence, servers, out),
             Effect::Took(path) => {
                 tracing::debug!(%region, ?path);
                 *self.paths.entry(path).or_default() += 1;
             }
         }
-        0
     }
 
     /// Gives a turn to each replica that needs one, until none does. Returns the next alarm.
@@ -93,9 +80,8 @@ impl Node {
                 return alarms.fold(Moment::NEVER, Moment::min);
             }
             for region in due {
-                let alarm = self
-                    .with_replica(region, now, out, Replica::advance)
-                    .map_or(Moment::NEVER, |(alarm, _)| alarm);
+                let alarm =
+                    self.with_replica(region, now, out, Replica::advance).unwrap_or(Moment::NEVER);
                 self.replicas.entry(region).and_modify(|hosted| hosted.alarm = alarm);
             }
         }

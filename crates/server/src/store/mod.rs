@@ -128,6 +128,11 @@ impl Store {
         self.index.evidence.values()
     }
 
+    /// Each proof, with the servers that it convicts.
+    pub fn convictions(&self) -> impl Iterator<Item = (&[ServerId], &Evidence)> {
+        self.index.evidence.iter().map(|((servers, ..), evidence)| (&servers[..], evidence))
+    }
+
     pub fn serial(&self) -> u64 {
         self.log.serial
     }

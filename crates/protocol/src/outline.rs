@@ -1,0 +1,71 @@
+//! A block's inputs by name. This is what a header commits to, and all that a proposer sends,
+//! since every replica is sent the inputs themselves by those who made them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::*;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Outline {
+    pub ticks: Vec<TickOutline>,
+    pub rejoins: Vec<Rejoin>,
+}
+
+/// [`TickInputs`], with hashes in place of the batches and the commands.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TickOutline {
+    pub forks: Vec<RegionId>,
+    pub batches: Vec<(RegionId, Hash)>,
+    pub commands: Vec<Hash>,
+}
+
+impl Hashable for Outline {
+    const DOMAIN: Domain = Domain::Inputs;
+}
+
+impl Inputs {
+    pub fn outline(&self) -> Outline {
+        let ticks = self.ticks.iter().map(|tick| TickOutline {
+            forks: tick.forks.clone(),
+            batches: tick.batches.iter().map(|(from, batch)| (*from, batch.hash())).collect(),
+            commands: tick.commands.iter().map(Hashed::hash).collect(),
+        });
+        Outline { ticks: ticks.collect(), rejoins: self.rejoins.clone() }
+    }
+
+    /// Built on the parts' own hashes, so a stampede's bytes are hashed once.
+    pub fn hash(&self) -> Hash {
+        self.outline().hash()
+    }
+}
+
+impl Outline {
+    pub fn forks(&self) -> impl Iterator<Item = RegionId> {
+        self.ticks.iter().flat_map(|tick| &tick.forks).copied()
+    }
+
+    pub fn batches(&self) -> impl Iterator<Item = (RegionId, Hash)> {
+        self.ticks.iter().flat_map(|tick| &tick.batches).copied()
+    }
+
+    pub fn commands(&self) -> impl Iterator<Item = Hash> {
+        self.ticks.iter().flat_map(|tick| &tick.commands).copied()
+    }
+
+    /// The inputs, given all the batches and all the commands that it names, each in order.
+    pub fn filled_with(
+        &self,
+        batches: Vec<Hashed<Batch>>,
+        commands: Vec<Hashed<Commands>>,
+    ) -> Inputs {
+        debug_assert!(self.batches().map(|(_, hash)| hash).eq(batches.iter().map(Hashed::hash)));
+        debug_assert!(self.commands().eq(commands.iter().map(Hashed::hash)));
+        let (mut batches, mut commands) = (batches.into_iter(), commands.into_iter());
+        let ticks = self.ticks.iter().map(|tick| TickInputs {
+            forks: tick.forks.clone(),
+            batches: tick.batches.iter().map(|(from, _)| *from).zip(&mut batches).collect(),
+            commands: commands.by_ref().take(tick.commands.len()).collect(),
+        });
+        Inputs { ticks: ticks.collect(), rejoins: self.rejoins.clone() }
+    }
+}

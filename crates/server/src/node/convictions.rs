@@ -1,0 +1,53 @@
+//! Spreading the proof that a server has lied, so that no group lets it lead.
+//!
+//! It may have lied in a group that shares no other server with ours. So every server passes the
+//! first proof against each liar to all its contacts, and repeats it to a mate that reconnects, which
+//! may have missed it or lost its disk.
+
+use baton_group::{Envelope, Message};
+use baton_protocol::*;
+
+use super::Node;
+
+impl Node {
+    pub(super) fn convict(
+        &mut self,
+        evidence: Evidence,
+        servers: Vec<ServerId>,
+        out: &mut dyn Outlet,
+    ) {
+        let (offence, region) = (evidence.name(), evidence.region());
+        if self.store.add_evidence(evidence.clone(), servers.clone()) {
+            tracing::warn!(%region, offence, ?servers, "misbehaviour is proven");
+        }
+        if servers.into_iter().filter(|server| self.peers.convict(*server)).count() > 0 {
+            for contact in self.contacts.clone() {
+                self.show(contact, evidence.clone(), out);
+            }
+        }
+    }
+
+    /// Shows a server the proof against each liar that it shares a group with.
+    pub(super) fn remind_of_liars(&mut self, server: ServerId, out: &mut dyn Outlet) {
+        if self.store.convictions().next().is_none() || !self.contacts.contains(&server) {
+            return;
+        }
+        let mut unproven = self.world.mates_of(server);
+        let proofs = self
+            .store
+            .convictions()
+            .filter(|(liars, _)| liars.iter().filter(|liar| unproven.remove(*liar)).count() > 0);
+        for evidence in Vec::from_iter(proofs.map(|(_, evidence)| evidence.clone())) {
+            self.show(server, evidence, out);
+        }
+    }
+
+    fn show(&mut self, to: ServerId, evidence: Evidence, out: &mut dyn Outlet) {
+        // Any of its replicas will check it, but the one that it is about acts on it at once.
+        let concerned = self.world.seat_of(evidence.region(), to).map(|_| evidence.region());
+        if let Some(region) = concerned.or_else(|| self.world.hosted_by(to).next()) {
+            let envelope = Envelope { region, message: Message::Evidence(evidence) };
+            self.post.add([to].into_iter(), &envelope, out);
+        }
+    }
+}

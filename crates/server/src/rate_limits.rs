@@ -1,0 +1,143 @@
+//! How much of a server's time each other server and each agency's clients may take (P7).
+//!
+//! A sender has several lanes, each with a token bucket of its own. So one that sends too much bulk
+//! loses that bulk and keeps its votes, and nothing that a third party can make it send uses up the
+//! lane that its votes need. The shares are for a whole agency: its servers divide them. The
+//! transport limits the bytes that are read, which are not charged here unless they are decoded.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use baton_group::{MessageKind, RELAYS_TAKEN};
+use baton_protocol::*;
+
+/// A sender of something that no honest member would send is ignored for this long.
+const PENALTY: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::EnumIter)]
+pub(crate) enum Lane {
+    /// Votes, heartbeats and the other small messages that a group needs in order to agree.
+    Votes,
+    /// Outlines, and the asking for and giving of what they name.
+    Proposals,
+    /// Only the signatures on commands that an outline names and that we had to ask for. An agency
+    /// can cause these by sending its commands to an honest leader alone, so this lane is wider than
+    /// all the ways into that leader's mempool together.
+    Wanted,
+    /// Commands that a leader has left out.
+    Relays,
+    /// Old blocks and checkpoints.
+    CatchUp,
+    /// Batches from neighbouring regions, and all else from a server that shares no group with us.
+    Borders,
+    Evidence,
+}
+
+impl Lane {
+    pub fn of(kind: MessageKind, from_mate: bool) -> Self {
+        use MessageKind::*;
+        match kind {
+            Evidence => Self::Evidence,
+            _ if !from_mate => Self::Borders,
+            Claim | Polka | Head | Rejoin => Self::Votes,
+            Outline | Block | Want | Wanted => Self::Proposals,
+            Commands => Self::Relays,
+            Parcel | Nudge => Self::Borders,
+            Fetch | Fetched | FetchChunk | Chunk | FetchPast | Past => Self::CatchUp,
+        }
+    }
+
+    /// For one of an agency's servers, when `mates` of them share a group with us, and `contacts`
+    /// of them a group or a border.
+    fn share(self, f: u32, mates: u32, contacts: u32) -> Share {
+        let (per_thousand, burst_micros) = match self {
+            Self::Votes => (80 / mates, 6_000),
+            Self::Proposals => (40 / mates, 3_000),
+            // These two are not divided, since an honest sender counts on them.
+            Self::Wanted => (f * (COMMANDS.per_thousand + RELAYS_TAKEN.per_thousand + 10), 250_000),
+            Self::Relays => return RELAYS_TAKEN,
+            Self::CatchUp => (100 / mates, 8_000),
+            Self::Borders => (50 / contacts, 3_000),
+            Self::Evidence => return Share { per_thousand: 2, burst: Work::micros(2_000) },
+        };
+        Share { per_thousand: per_thousand.max(LEAST), burst: Work::micros(burst_micros) }
+    }
+}
+
+/// In thousandths of a core. However many servers an agency has, each needs this much in a lane.
+const LEAST: u32 = 10;
+/// For sending an agency's clients their ticks, and answering their questions.
+const READS: Share = Share { per_thousand: 250, burst: Work::micros(20_000) };
+/// For its commands. They are paid for apart, or too many of them would shut out the blocks that
+/// answer them, and none would ever be done.
+const COMMANDS: Share = Share { per_thousand: 40, burst: Work::micros(4_000) };
+
+/// Who pays. Clients do by agency, or one could multiply its share by connecting again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Account {
+    Server(ServerId, Lane),
+    Reads(AgencyId),
+    Commands(AgencyId),
+}
+
+/// What a link's requests for data are charged to.
+impl From<Link> for Account {
+    fn from(link: Link) -> Self {
+        match link {
+            Link::Server(server) => Self::Server(server, Lane::CatchUp),
+            Link::Client { agency, .. } => Self::Reads(agency),
+        }
+    }
+}
+
+pub(crate) struct RateLimits(BTreeMap<Account, TokenBucket>);
+
+impl RateLimits {
+    /// Only `contacts` get a share: other servers have nothing to tell us.
+    pub fn new(world: &World, me: ServerId, contacts: &[ServerId]) -> Self {
+        let mates = Vec::from_iter(world.mates_of(me));
+        let mut shares = Vec::new();
+        for &server in contacts {
+            let agency = world.agency_of(server);
+            let among = |all: &[ServerId]| {
+                all.iter().filter(|other| world.agency_of(**other) == agency).count().max(1) as u32
+            };
+            let (mates, contacts) = (among(&mates), among(contacts));
+            shares.extend(lanes().map(|it| {
+                (Account::Server(server, it), it.share(world.f() as u32, mates, contacts))
+            }));
+        }
+        for agency in (0..world.agencies.len() as u16).map(AgencyId) {
+            shares.extend([(Account::Reads(agency), READS), (Account::Commands(agency), COMMANDS)]);
+        }
+        Self(
+            shares.into_iter().map(|(account, share)| (account, TokenBucket::new(share))).collect(),
+        )
+    }
+
+    pub fn allows(&mut self, payer: impl Into<Account>, now: Moment) -> bool {
+        self.0.get_mut(&payer.into()).is_some_and(|bucket| bucket.allows(now))
+    }
+
+    /// A client's bulk stops early, so that it never costs its agency the newest ticks.
+    pub fn allows_bulk(&mut self, payer: impl Into<Account>, now: Moment) -> bool {
+        self.0.get_mut(&payer.into()).is_some_and(|bucket| bucket.has_spare(now))
+    }
+
+    pub fn charge(&mut self, payer: impl Into<Account>, now: Moment, work: Work) {
+        self.0.entry(payer.into()).and_modify(|bucket| bucket.charge(now, work));
+    }
+
+    pub fn penalise(&mut self, link: Link, now: Moment) {
+        let accounts = match link {
+            Link::Server(server) => lanes().map(|lane| Account::Server(server, lane)).collect(),
+            Link::Client { agency, .. } => vec![Account::Reads(agency), Account::Commands(agency)],
+        };
+        for account in accounts {
+            self.0.entry(account).and_modify(|bucket| bucket.suspend(now, PENALTY));
+        }
+    }
+}
+
+fn lanes() -> impl Iterator<Item = Lane> {
+    <Lane as strum::IntoEnumIterator>::iter()
+}
