@@ -72,6 +72,10 @@ impl Chain {
         match proposer.filter(|server| unanswered.is_none() && turn.is_reachable(*server)) {
             Some(proposer) => {
                 asking.asked_proposer = Some(turn.now);
+                // Nothing else may give us a turn in time to ask the others.
+                if vouched {
+                    turn.reached(turn.now + turn.allowance());
+                }
                 turn.tell(proposer, Message::Want(want));
             }
             None => {
