@@ -1,0 +1,140 @@
+//! Frames from other servers.
+
+use baton_group::Nudge;
+
+use crate::cluster::*;
+
+const EDGE: RegionId = RegionId(1);
+
+fn vote(cluster: &Cluster) -> SignedClaim {
+    let (height, round, kind) = (Height(9), Round(0), ClaimKind::Prevote);
+    cluster.fixture.sign(Seat(2), Claim { region: HOME, height, round, kind, value: None })
+}
+
+fn answers_nudge(cluster: &mut Cluster, from: ServerId) -> bool {
+    let nudge = Nudge { from: ABROAD, received: 0, sent: Some(1) };
+    cluster.tell(from, EDGE, Message::Nudge(nudge)).iter().any(|it| matches!(it, Message::Nudge(_)))
+}
+
+#[test]
+fn a_mate_that_sends_what_no_honest_server_would_is_ignored_for_a_while_and_nobody_else_is() {
+    let mut cluster = Cluster::new();
+    let vote = vote(&cluster);
+    let sound = frame_of(HOME, Message::Claim(vote.clone()));
+    cluster.answer_to(Link::Server(MATE), sound.clone());
+    assert!(cluster.listens_to(MATE));
+
+    let forged = Message::Claim(SignedClaim { seat: Seat(1), ..vote.clone() });
+    for frame in [
+        frame_of(HOME, forged),
+        frame_of(ABROAD, Message::Claim(vote.clone())),
+        frame_of(RegionId(999), Message::Claim(vote)),
+        frame_of(ABROAD, Message::FetchPast { below: Height(5) }),
+        sound[..sound.len() - 1].to_vec(),
+        vec![0xff; 9],
+        Vec::new(),
+    ] {
+        cluster.answer_to(Link::Server(MATE), frame.clone());
+        assert!(!cluster.listens_to(MATE) && cluster.listens_to(ServerId(1)), "{frame:?}");
+        cluster.run_ms(1_000);
+        assert!(cluster.listens_to(MATE));
+    }
+}
+
+#[test]
+fn nothing_more_is_read_of_a_frame_after_a_forgery() {
+    let mut cluster = Cluster::new();
+    let forged = Message::Claim(SignedClaim { seat: Seat(1), ..vote(&cluster) });
+    let messages = [forged, Message::Head { commit: None, ask: true }];
+    let envelopes = messages.map(|message| Envelope { region: HOME, message }).into();
+    let frame = encode(&PeerFrame { pulse: None, envelopes });
+    assert_eq!(cluster.answer_to(Link::Server(MATE), frame).messages(MATE), []);
+}
+
+#[test]
+fn old_blocks_are_given_to_mates_alone() {
+    let mut cluster = Cluster::new();
+    let request = Message::FetchPast { below: Height(5) };
+    assert!(
+        matches!(&cluster.tell(MATE, EDGE, request.clone())[..], [Message::Past(blocks)] if blocks.len() == 4)
+    );
+    assert!(answers_nudge(&mut cluster, NEIGHBOUR));
+    assert_eq!(cluster.tell(NEIGHBOUR, EDGE, request), []);
+    assert!(!answers_nudge(&mut cluster, NEIGHBOUR));
+}
+
+/// A parcel from the server's own replicas is believed without its certificate.
+#[test]
+fn a_frame_that_comes_in_our_own_name_is_not_read() {
+    let mut cluster = Cluster::new();
+    let evidence = Message::Evidence(cluster.fixture.equivocation(Seat(1)));
+    let held = [ME, MATE].map(|from| {
+        cluster.tell(from, HOME, evidence.clone());
+        cluster.me().node.status().evidence.len()
+    });
+    assert_eq!(held, [0, 1]);
+}
+
+#[test]
+fn only_true_evidence_is_kept_and_it_outlives_a_restart() {
+    let mut cluster = Cluster::new();
+    let evidence = cluster.fixture.equivocation(Seat(2));
+    let Evidence::Equivocation(mut pair) = evidence.clone() else { unreachable!() };
+    pair[1].seal = pair[0].seal.clone();
+    cluster.tell(NEIGHBOUR, HOME, Message::Evidence(Evidence::Equivocation(pair)));
+    assert_eq!(cluster.me().node.status().evidence, []);
+
+    cluster.tell(ServerId(5), HOME, Message::Evidence(evidence.clone()));
+    cluster.run_ms(500);
+    cluster.restart();
+    assert_eq!(cluster.me().node.status().evidence, [evidence]);
+}
+
+#[test]
+fn a_peer_that_does_not_read_what_it_asked_for_gets_no_more_bulk_and_is_still_heard() {
+    let mut cluster = Cluster::new();
+    let chunk = ChunkRequest { region: HOME, height: Height(0), offset: 0 };
+    for request in [
+        Message::Fetch { from: Height(1) },
+        Message::FetchPast { below: Height(5) },
+        Message::FetchChunk(chunk),
+    ] {
+        for (backlog, answers) in [(1 << 20, 1), (8 << 20, 0)] {
+            cluster.me().backlogs.insert(Link::Server(MATE), backlog);
+            assert_eq!(cluster.tell(MATE, HOME, request.clone()).len(), answers, "{request:?}");
+            assert!(cluster.listens_to(MATE));
+        }
+    }
+}
+
+#[test]
+fn a_leader_whose_link_goes_down_is_given_up_on_at_once() {
+    let mut cluster = Cluster::new();
+    cluster.deliver(LinkEvent::Down(Link::Server(MATE)));
+    cluster.step();
+    assert_eq!(cluster.took(Path::LeaderLate), 0);
+    cluster.deliver(LinkEvent::Down(Link::Server(ServerId(0))));
+    cluster.step();
+    assert_eq!(cluster.took(Path::LeaderLate), 1);
+}
+
+/// Simulator seed 107240. Until the distance is known it counts as none, and a distant leader as late.
+#[test]
+fn a_mates_first_heartbeat_is_answered_at_once_and_later_ones_are_not() {
+    let mut cluster = Cluster::new();
+    cluster.restart();
+    cluster.step();
+    let pulse = Some(Peers::default().pulse(ME, cluster.now(), None));
+    let frame = encode(&PeerFrame { pulse, envelopes: Vec::new() });
+    let echoes = [(); 2].map(|()| {
+        let answers = cluster.answer_to(Link::Server(MATE), frame.clone()).peer_frames(MATE);
+        answers.iter().any(|answer| answer.pulse.is_some_and(|pulse| pulse.echo_us.is_some()))
+    });
+    assert_eq!(echoes, [true, false]);
+}
+
+#[test]
+fn a_server_dials_its_mates_and_its_regions_neighbours() {
+    let mut cluster = Cluster::new();
+    assert_eq!(cluster.me().peers(), [0, 1, 2, 4, 5, 6, 7].map(ServerId));
+}

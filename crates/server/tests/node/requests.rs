@@ -1,0 +1,178 @@
+//! Clients' commands and questions.
+
+use crate::cluster::*;
+
+fn commands(cluster: &Cluster, signer: AgencyId, tick: u32) -> SignedCommands {
+    let (order, tick) = (Order::Entity(EntityId(0), Action::Alight), Tick(tick));
+    let (number, valid_until) = (tick.0.into(), tick.plus(50));
+    let list = vec![Command { number, after: None, valid_from: tick, valid_until, order }];
+    let commands = Commands { region: HOME, agency: AgencyId(0), client: ClientId(0), tick, list };
+    let key = &cluster.fixture.agency_keys[signer.index()];
+    let seal = Seal::all(key, cluster.fixture.world.id(), 1, &[commands.hash()]).remove(0);
+    SignedCommands { commands: Hashed::new(commands), seal }
+}
+
+/// How many commands the region answers in this time.
+fn answered(cluster: &mut Cluster, ms: u64) -> usize {
+    let watcher = Link::Client { agency: AgencyId(2), connection: 0 };
+    let from = Some(cluster.status().tick.next());
+    cluster.request(watcher, Request::Follow { region: HOME, from });
+    let events = cluster.run_ms(ms).ticks(watcher).into_iter().flat_map(|(_, events)| events);
+    events.filter(|event| matches!(event, Event::Answered { .. })).count()
+}
+
+fn is_served(cluster: &mut Cluster, client: Link) -> bool {
+    !cluster.ask(client, Request::Status).is_empty()
+}
+
+fn questions_about(region: RegionId) -> [(Request, Topic); 4] {
+    [
+        (Request::Follow { region, from: Some(Tick(1)) }, Topic::Blocks),
+        (Request::Await { region, tick: Tick(1) }, Topic::Blocks),
+        (Request::FindCheckpoint { region, at_most: Tick(5) }, Topic::Checkpoint),
+        (Request::Chunk(ChunkRequest { region, height: Height(0), offset: 0 }), Topic::Checkpoint),
+    ]
+}
+
+#[test]
+fn commands_need_their_own_agencys_signature_whether_they_are_for_now_or_for_later() {
+    for tick in [9, 30] {
+        for (signer, answers) in [(AgencyId(0), 1), (AgencyId(1), 0)] {
+            let mut cluster = Cluster::new();
+            cluster
+                .request(OTHER_AGENCY, Request::Commands(vec![commands(&cluster, signer, tick)]));
+            assert_eq!(answered(&mut cluster, 1_500), answers);
+        }
+    }
+}
+
+#[test]
+fn commands_for_a_tick_that_is_too_far_off_are_not_kept() {
+    let mut cluster = Cluster::new();
+    let ticks = [8 + COMMANDS_LIFE_TICKS, 9 + COMMANDS_LIFE_TICKS, u32::MAX];
+    let all = ticks.map(|tick| commands(&cluster, AgencyId(0), tick));
+    cluster.request(CLIENT, Request::Commands(all.into()));
+    assert_eq!(answered(&mut cluster, 6_000), 1);
+}
+
+#[test]
+fn commands_for_a_region_that_is_not_hosted_do_not_hold_up_the_rest() {
+    let mut cluster = Cluster::new();
+    let sound = commands(&cluster, AgencyId(0), 9);
+    let astray = Hashed::new(Commands { region: ABROAD, ..Commands::clone(&sound.commands) });
+    let astray = SignedCommands { commands: astray, ..sound.clone() };
+    cluster.request(CLIENT, Request::Commands(vec![astray, sound]));
+    assert_eq!(answered(&mut cluster, 500), 1);
+}
+
+#[test]
+fn junk_or_a_forgery_gets_its_senders_whole_agency_ignored_for_a_while_and_no_other() {
+    let mut cluster = Cluster::new();
+    let forged = Request::Commands(vec![commands(&cluster, AgencyId(1), 9)]);
+    for frame in [encode(&forged), vec![0xff], [encode(&Request::Status), vec![0]].concat()] {
+        cluster.answer_to(Link::Client { agency: AgencyId(1), connection: 7 }, frame);
+        assert!(!is_served(&mut cluster, OTHER_AGENCY) && is_served(&mut cluster, CLIENT));
+        cluster.run_ms(1_000);
+        assert!(is_served(&mut cluster, OTHER_AGENCY));
+    }
+}
+
+#[test]
+fn a_question_about_a_region_that_is_not_hosted_is_told_so() {
+    let mut cluster = Cluster::new();
+    for region in [ABROAD, RegionId(999)] {
+        for (request, topic) in questions_about(region) {
+            let why = Unavailable::NotHosted;
+            assert_eq!(
+                cluster.ask(CLIENT, request),
+                [Response::Unavailable { region, topic, why }]
+            );
+        }
+    }
+}
+
+#[test]
+fn a_server_that_has_yet_to_hear_its_group_answers_nothing_from_its_disk() {
+    let mut cluster = Cluster::new();
+    cluster.restart();
+    for (request, topic) in questions_about(HOME) {
+        let unavailable =
+            Response::Unavailable { region: HOME, topic, why: Unavailable::CatchingUp };
+        assert_eq!(cluster.ask(CLIENT, request), [unavailable]);
+    }
+    let locate = Request::Locate { query: 1, ids: vec![EntityId::new(HOME, 0)] };
+    let nothing = Response::Located { query: 1, found: Vec::new(), current: Vec::new() };
+    assert_eq!(cluster.ask(CLIENT, locate), [nothing]);
+
+    cluster.run_ms(500);
+    for (request, _) in questions_about(HOME) {
+        assert!(!matches!(cluster.ask(CLIENT, request)[0], Response::Unavailable { .. }));
+    }
+}
+
+#[test]
+fn a_search_is_cut_off_at_its_limit_and_names_only_the_regions_that_are_current() {
+    let mut cluster = Cluster::new();
+    let locate = |cluster: &mut Cluster, unknown| {
+        let mut ids = vec![EntityId(u64::MAX); unknown];
+        ids.push(EntityId::new(HOME, 0));
+        match cluster.ask(CLIENT, Request::Locate { query: 1, ids }).remove(0) {
+            Response::Located { found, current, .. } => (found.len(), current.len()),
+            other => panic!("{other:?}"),
+        }
+    };
+    assert_eq!(locate(&mut cluster, LOCATE_IDS_MAX - 1), (1, 2));
+    assert_eq!(locate(&mut cluster, LOCATE_IDS_MAX), (0, 2));
+    cluster.cut_off = Some(ME);
+    cluster.run_ms(1_000);
+    assert_eq!(locate(&mut cluster, 0), (1, 0));
+}
+
+#[test]
+fn a_checkpoint_is_offered_with_a_proof_and_is_not_newer_than_was_asked() {
+    let mut cluster = Cluster::new();
+    cluster.run_ms(4_500);
+    let request = Request::FindCheckpoint { region: HOME, at_most: Tick(79) };
+    let Response::Checkpoint { proof: Some(proof), .. } = cluster.ask(CLIENT, request).remove(0)
+    else {
+        panic!("no checkpoint was offered");
+    };
+    assert_eq!(Verifier::new(cluster.fixture.world.clone()).commit(&proof), Ok(()));
+    let id = proof.header.checkpoint;
+    assert_eq!(id.tick, Tick(40));
+
+    let request = ChunkRequest { region: HOME, height: id.height, offset: 0 };
+    let answer = cluster.ask(CLIENT, Request::Chunk(request));
+    assert!(matches!(&answer[..], [Response::Chunk(chunk)] if chunk.is_part_of(&id)));
+    for request in [
+        ChunkRequest { offset: u64::MAX, ..request },
+        ChunkRequest { height: Height(7), ..request },
+    ] {
+        let answer = cluster.ask(CLIENT, Request::Chunk(request));
+        assert!(matches!(answer[..], [Response::Unavailable { .. }]));
+    }
+}
+
+#[test]
+fn a_client_that_does_not_read_its_answers_gets_no_more_and_may_still_command() {
+    let mut cluster = Cluster::new();
+    cluster.me().backlogs.insert(CLIENT, 1 << 20);
+    assert!(is_served(&mut cluster, CLIENT));
+    cluster.me().backlogs.insert(CLIENT, 16 << 20);
+    assert!(!is_served(&mut cluster, CLIENT));
+    cluster.request(CLIENT, Request::Commands(vec![commands(&cluster, AgencyId(0), 9)]));
+    assert_eq!(answered(&mut cluster, 500), 1);
+}
+
+#[test]
+fn an_agency_that_asks_too_much_loses_its_answers_and_keeps_its_ticks() {
+    let search = Request::Locate { query: 1, ids: vec![EntityId(0); LOCATE_IDS_MAX] };
+    for (request, most) in [(Request::Status, 3_000), (search, 10)] {
+        let mut cluster = Cluster::new();
+        let served = (0..most).take_while(|_| !cluster.ask(CLIENT, request.clone()).is_empty());
+        assert!((1..most).contains(&served.count()));
+        assert!(is_served(&mut cluster, OTHER_AGENCY));
+        cluster.request(CLIENT, Request::Follow { region: HOME, from: Some(Tick(9)) });
+        assert_eq!(cluster.run_ms(100).tick_numbers(CLIENT), [9, 10]);
+    }
+}
