@@ -1,0 +1,319 @@
+//! What a replica that is behind believes of its mates.
+
+use crate::harness::*;
+
+/// `D` alone at genesis. It has been shown the head of the chain, and has asked `A` for blocks.
+fn behind(blocks: u32) -> (Story, Branch) {
+    let mut story = Story::solo(D);
+    let chain = story.branch(HOME).grown(A, blocks);
+    story.say(B, head(Some(chain.head()))).unwrap();
+    assert_eq!(fetches(&story), [(A, 1)]);
+    (story, chain)
+}
+
+/// Whom `D` has asked for blocks, and from which height.
+fn fetches(story: &Story) -> Vec<(ServerId, u32)> {
+    let asked = story[D].sent.iter().filter_map(|letter| match letter.message {
+        Message::Fetch { from } => Some((letter.to, from.0)),
+        _ => None,
+    });
+    asked.collect()
+}
+
+/// `A` no longer has the blocks, so `D` has asked it for the checkpoint. This is the true answer.
+fn downloading() -> (Story, Branch, Chunk) {
+    let (mut story, chain) = behind(CHECKPOINT_TICKS + 5);
+    story.say(A, wire::fetched([], None)).unwrap();
+    let chunk = wire::chunk(CHECKPOINT_TICKS, &chain.checkpoint);
+    assert!(story[D].told(A).any(|message| *message == Message::FetchChunk(chunk.request)));
+    (story, chain, chunk)
+}
+
+#[test]
+fn a_fetched_block_needs_a_true_certificate() {
+    let (mut story, chain) = behind(3);
+    for forged in false_commits(&chain.commit(1)) {
+        assert!(story.say(A, wire::fetched([(forged, idle())], None)).is_err());
+        assert_eq!(story[D].height(), 0);
+    }
+    story.say(A, wire::fetched([chain.decided(1)], None)).unwrap();
+    assert_eq!(story[D].height(), 1);
+}
+
+#[test]
+fn every_block_of_an_answer_needs_its_own_certificate() {
+    for height in 1..=3 {
+        let (mut story, chain) = behind(3);
+        let mut blocks = [1, 2, 3].map(|height| chain.decided(height));
+        blocks[height as usize - 1].0 = false_commits(&chain.commit(height)).remove(0);
+        assert_eq!(story.say(A, wire::fetched(blocks, None)), Err(ProofError::BadSignature));
+        assert_eq!(story[D].height(), height - 1);
+    }
+}
+
+#[test]
+fn a_fetched_block_with_other_inputs_is_refused_and_the_true_one_is_still_taken() {
+    let (mut story, chain) = behind(3);
+    let swapped = wire::fetched([(chain.commit(1), idle_for(2))], None);
+    assert_eq!(story.say(A, swapped), Err(ProofError::WrongContent));
+    story.say(A, wire::fetched([chain.decided(1)], None)).unwrap();
+    assert_eq!(story[D].height(), 1);
+}
+
+#[test]
+fn a_certified_block_is_taken_only_if_it_is_the_next_of_our_chain_and_true() {
+    let changes: [fn(&mut Header); 4] = [
+        |header| header.region = EAST,
+        |header| header.height = Height(2),
+        |header| header.parent = Hash([1; 32]),
+        |header| header.changes = Hash::ZERO,
+    ];
+    for (change, executed) in changes.into_iter().zip([0, 0, 0, 1]) {
+        let (mut story, chain) = behind(3);
+        let header = Header::clone(&with_header(chain.block(1), change).header);
+        story.say(A, wire::fetched([(F1.certify(header).into(), idle())], None)).unwrap();
+        assert_eq!((story[D].height(), story[D].took(Path::BlocksFetched)), (0, executed));
+    }
+}
+
+#[test]
+fn blocks_that_we_have_meanwhile_committed_are_stepped_over() {
+    let (mut story, chain) = behind(3);
+    story.decide(&[A, B, C], chain.block(1));
+    story.say(A, wire::fetched([1, 2, 3].map(|height| chain.decided(height)), None)).unwrap();
+    assert!(story[D].stands_on(chain.block(3)));
+}
+
+#[test]
+fn only_the_mate_that_was_asked_may_answer() {
+    let (mut story, chain) = behind(3);
+    let answer = wire::fetched([chain.decided(1)], None);
+    story.say(B, answer.clone()).unwrap();
+    assert_eq!(story[D].height(), 0);
+
+    let mut story = Story::solo(D);
+    story.say(A, answer).unwrap();
+    assert_eq!(story[D].height(), 0);
+}
+
+#[test]
+fn a_mate_that_is_silent_or_gives_too_little_is_passed_over() {
+    let (mut story, chain) = behind(10);
+    story.run_until(|story| fetches(story).len() == 2);
+    story.say(B, wire::fetched([chain.decided(1)], None)).unwrap();
+    assert_eq!(fetches(&story), [(A, 1), (B, 1), (C, 2)]);
+}
+
+#[test]
+fn a_mate_that_is_down_is_not_asked() {
+    let mut story = Story::solo(D);
+    story.kill(A);
+    story.say(B, head(Some(story.branch(HOME).grown(A, 3).head()))).unwrap();
+    assert_eq!(fetches(&story), [(B, 1)]);
+}
+
+#[test]
+fn a_head_with_a_false_certificate_neither_stops_our_votes_nor_decides_a_block() {
+    let mut story = Story::solo(D);
+    let chain = story.branch(HOME).grown(A, 5);
+    for forged in [chain.commit(1), chain.commit(5)].iter().flat_map(|it| false_commits(it)) {
+        assert!(story.say(B, head(Some(forged))).is_err());
+    }
+    story.propose(A, proposal(0, chain.block(1)), chain.block(1));
+    assert_eq!(story[D].signed, [prevote(0, chain.block(1))]);
+    assert_eq!((story[D].height(), fetches(&story)), (0, vec![]));
+}
+
+#[test]
+fn the_head_that_comes_with_fetched_blocks_must_be_true_and_our_regions() {
+    let (mut story, chain) = behind(2);
+    let blocks = || [1, 2].map(|height| chain.decided(height));
+    let longer = story.branch(HOME).grown(A, 9);
+    let forged = false_commits(&longer.head()).remove(0);
+    assert_eq!(story.say(A, wire::fetched([], Some(forged))), Err(ProofError::BadSignature));
+    let theirs = story.branch(EAST).grown(A, 9).head();
+    story.say(A, wire::fetched(blocks(), Some(theirs))).unwrap();
+    story.run_ticks(2);
+    story.propose(A, proposal(0, longer.block(3)), longer.block(3));
+    assert_eq!(story[D].signed, [prevote(0, longer.block(3))]);
+}
+
+#[test]
+fn an_older_head_does_not_make_a_replica_forget_a_newer_one() {
+    let (mut story, chain) = behind(5);
+    story.say(C, head(Some(chain.commit(1)))).unwrap();
+    story.decide(&[A, B, C], chain.block(1));
+    story.run_ticks(5);
+    assert_eq!((story[D].height(), &story[D].signed[..]), (1, &[][..]));
+}
+
+#[test]
+fn a_liars_vote_for_a_far_height_costs_one_question_and_no_vote() {
+    let mut story = Story::solo(D);
+    let block = story.first_block(A);
+    story.cast(&[B], Claim { height: Height(1_000), ..prevote(0, &block) });
+    story.run_ms(10);
+    story.say(A, wire::fetched([], None)).unwrap();
+    story.propose(A, proposal(0, &block), &block);
+    story.run_ticks(20);
+    assert_eq!((fetches(&story), story[D].has_signed(prevote(0, &block))), (vec![(A, 1)], true));
+}
+
+#[test]
+fn a_checkpoint_that_is_altered_but_of_the_same_size_is_refused_and_another_mate_is_asked() {
+    let (mut story, chain, chunk) = downloading();
+    let mut checkpoint: Checkpoint = decode(&chain.checkpoint).unwrap();
+    checkpoint.next_serial += 1;
+    let altered = Chunk { bytes: encode(&checkpoint).into(), ..chunk.clone() };
+    story.say(A, Message::Chunk(altered)).unwrap();
+    assert_eq!((story[D].height(), story[D].took(Path::CheckpointRejected)), (0, 1));
+
+    assert!(story[D].told(B).any(|message| *message == Message::FetchChunk(chunk.request)));
+    story.say(B, Message::Chunk(chunk)).unwrap();
+    assert!(story[D].stands_on(chain.block(CHECKPOINT_TICKS)));
+    story.restart(D);
+    assert!(story[D].stands_on(chain.block(CHECKPOINT_TICKS)));
+}
+
+#[test]
+fn a_chunk_must_be_the_one_that_was_asked_for_and_whole() {
+    let (mut story, chain, chunk) = downloading();
+    let (request, bytes) = (chunk.request, chunk.bytes.clone());
+    for (request, bytes) in [
+        (ChunkRequest { offset: 1, ..request }, bytes.clone()),
+        (ChunkRequest { region: EAST, ..request }, bytes.clone()),
+        (ChunkRequest { height: Height(51), ..request }, bytes.clone()),
+        (request, bytes.slice(..1)),
+        (request, [&bytes[..], &[0]].concat().into()),
+    ] {
+        story.say(A, Message::Chunk(Chunk { request, bytes, ..chunk.clone() })).unwrap();
+        assert_eq!(story[D].height(), 0);
+    }
+    story.say(A, Message::Chunk(chunk)).unwrap();
+    assert!(story[D].stands_on(chain.block(CHECKPOINT_TICKS)));
+}
+
+#[test]
+fn a_checkpoint_that_blocks_have_overtaken_does_not_take_a_replica_back() {
+    let (mut story, chain, chunk) = downloading();
+    let blocks =
+        wire::fetched((1..=CHECKPOINT_TICKS + 2).map(|height| chain.decided(height)), None);
+    story.run_until(|story| fetches(story).len() == 2);
+    let (source, _) = fetches(&story)[1];
+    // Both come in one frame, so the replica has no turn between them.
+    let now = story.now;
+    for message in [blocks, Message::Chunk(chunk)] {
+        story[D]
+            .call(now, |replica, context| replica.on_message(context, source, message))
+            .unwrap();
+    }
+    assert!(story[D].stands_on(chain.block(CHECKPOINT_TICKS + 2)));
+}
+
+#[test]
+fn a_replica_that_is_past_the_checkpoint_does_not_download_it() {
+    let (mut story, chain, chunk) = downloading();
+    story.say(A, Message::Chunk(chunk)).unwrap();
+    story[D].sent.clear();
+    story.say(A, wire::fetched([], Some(chain.head()))).unwrap();
+    assert!(!story[D].told(A).any(|message| matches!(message, Message::FetchChunk(_))));
+}
+
+#[test]
+fn a_mate_is_given_at_most_32_blocks_and_only_this_regions_checkpoint() {
+    let mut story = Story::of(&F1, &[A, B, C]);
+    story.run_ticks(40);
+    for from in [2, 40, 99, u32::MAX] {
+        story.send(D, A, Message::Fetch { from: Height(from) }).unwrap();
+    }
+    let answers = [(2..34).collect(), vec![40, 41], vec![], vec![]];
+    assert!(story[A].told(D).filter_map(wire::fetched_in).eq(answers));
+
+    let chunks =
+        |story: &Story| story[A].told(D).filter(|it| matches!(it, Message::Chunk(_))).count();
+    for (region, answered) in [(EAST, 0), (HOME, 1)] {
+        let request = ChunkRequest { region, height: Height(0), offset: 0 };
+        story.send(D, A, Message::FetchChunk(request)).unwrap();
+        assert_eq!(chunks(&story), answered);
+    }
+}
+
+#[test]
+fn a_replica_that_was_cut_off_catches_up_by_blocks_or_by_a_checkpoint() {
+    for is_trimmed in [false, true] {
+        let mut story = Story::group();
+        story.isolate(D);
+        story.run_ticks(60);
+        [A, B, C].into_iter().filter(|_| is_trimmed).for_each(|mate| story[mate].disk.trim());
+        story.drop_held();
+        story.run_ticks(10);
+        assert_eq!(story[D].replica.tip(), story[A].replica.tip());
+        assert_eq!(story[D].took(Path::CheckpointInstalled), usize::from(is_trimmed));
+    }
+}
+
+#[test]
+fn an_answer_to_a_fetch_stops_after_about_a_megabyte() {
+    let mut story = Story::solo(D);
+    let mut chain = story.branch(HOME);
+    for tick in 1..=10 {
+        let mut long = commands(1, tick);
+        long.list[0].order = Order::Entity(EntityId(0), Action::Set(vec![0; 250_000][..].into()));
+        let commands = vec![Hashed::new(long)];
+        let block = chain.push(A, one_tick(TickInputs { commands, ..TickInputs::default() }));
+        story.cast(&[A, B, C], precommit(0, &block));
+        story.say(A, wire::wanted_block(&block)).unwrap();
+    }
+    story.say(B, Message::Fetch { from: Height(1) }).unwrap();
+    assert!(story[D].told(B).filter_map(wire::fetched_in).eq([vec![1, 2, 3, 4, 5]]));
+}
+
+#[test]
+fn a_mate_that_gives_full_answers_is_asked_again_at_once() {
+    let (mut story, chain) = behind(40);
+    story.say(A, wire::fetched((1..=32).map(|height| chain.decided(height)), None)).unwrap();
+    assert_eq!(fetches(&story), [(A, 1), (A, 33)]);
+}
+
+#[test]
+fn a_replica_that_is_one_block_behind_waits_a_moment_for_the_votes_and_then_fetches() {
+    for votes_come in [true, false] {
+        let mut story = Story::solo(D);
+        let chain = story.branch(HOME).grown(A, 2);
+        story.cast(&[A], prevote(0, chain.block(2)));
+        story.run_ms(2);
+        if votes_come {
+            story.decide(&[A, B, C], chain.block(1));
+        }
+        story.run_ms(10);
+        assert_eq!(fetches(&story).is_empty(), votes_come);
+    }
+}
+
+#[test]
+fn a_replica_that_is_proven_to_be_one_block_behind_asks_every_mate_in_turn() {
+    let mut story = Story::solo(D);
+    story.say(B, head(Some(story.branch(HOME).grown(A, 1).head()))).unwrap();
+    story.run_until(|story| fetches(story) == [(A, 1), (B, 1), (C, 1)]);
+}
+
+#[test]
+fn an_empty_answer_is_not_followed_at_once_by_another_question() {
+    let (mut story, _) = behind(3);
+    story.say(A, wire::fetched([], None)).unwrap();
+    assert_eq!(fetches(&story), [(A, 1)]);
+    story.run_ms(20);
+    assert_eq!(fetches(&story), [(A, 1), (B, 1)]);
+}
+
+#[test]
+fn a_replica_whose_checkpoint_no_mate_sends_asks_again_and_takes_a_newer_one() {
+    let (mut story, chain, _) = downloading();
+    story.run_ms(100);
+    assert_eq!(fetches(&story).len(), 1);
+    story.run_until(|story| fetches(story).len() == 2);
+    let (source, chain) = (fetches(&story)[1].0, chain.grown(A, CHECKPOINT_TICKS));
+    story.say(source, wire::fetched([], Some(chain.head()))).unwrap();
+    story.say(C, Message::Chunk(wire::chunk(2 * CHECKPOINT_TICKS, &chain.checkpoint))).unwrap();
+    assert!(story[D].stands_on(chain.block(2 * CHECKPOINT_TICKS)));
+}

@@ -1,0 +1,139 @@
+//! What mates' heartbeats can do to a replica's time and patience.
+
+use crate::harness::*;
+
+/// When the leader proposes tick 2, in milliseconds, with the mates' clocks so far ahead.
+fn proposes_at(ahead_ms: [i64; 3]) -> u64 {
+    let mut story = Story::solo(A);
+    story.measure(A, |mate| (0, ahead_ms[mate.index() - 1]));
+
+    let block = story.first_block(A);
+    story.cast(&[B, C, D], precommit(0, &block));
+    story.run_until(|story| story[A].signed.iter().any(|claim| claim.height == Height(2)));
+    story.now.0 / 1_000
+}
+
+/// When `D` gives up on a silent leader, in milliseconds, with these round trips to its mates.
+fn gives_up_at(round_trips_ms: [u64; 3]) -> u64 {
+    let mut story = Story::new(&F1);
+    story.run_ms(10_000);
+    story.restart(D);
+    story.measure(D, |mate| (round_trips_ms[mate.index()], 0));
+    story.run_until(|story| !story[D].signed.is_empty());
+    story.now.0 / 1_000 - 10_050
+}
+
+#[test]
+fn one_wrong_clock_moves_nothing_and_three_that_agree_overrule_ours() {
+    let on_time = proposes_at([0; 3]);
+    for wrong in [-3_600_000, 3_600_000] {
+        assert_eq!(proposes_at([wrong, 0, 0]), on_time);
+        assert_eq!(proposes_at([0, 0, wrong]), on_time);
+    }
+    // Two milliseconds of the difference are within the error of the measurement.
+    assert_eq!(proposes_at([22; 3]), on_time - 20);
+    assert_eq!(proposes_at([-22; 3]), on_time + 20);
+}
+
+#[test]
+fn f_wrong_clocks_and_f_slow_mates_move_nothing_in_a_larger_group() {
+    let gives_up_at = |of: fn(ServerId) -> (u64, i64)| {
+        let mut story = Story::of(&F2, &[D]);
+        story.run_ms(1);
+        story.measure(D, of);
+        let block = story.first_block(A);
+        story.cast(&[0, 1, 2, 4, 5].map(ServerId), precommit(0, &block));
+        story.say(A, wire::wanted_block(&block)).unwrap();
+        story.run_until(|story| !story[D].signed.is_empty());
+        story.now
+    };
+    let usual = gives_up_at(|_| (10, 0));
+    assert_eq!(gives_up_at(|mate| if mate.0 < 2 { (50, 900) } else { (10, 0) }), usual);
+    assert_eq!(gives_up_at(|mate| if mate.0 < 2 { (0, -900) } else { (10, 0) }), usual);
+    assert_eq!(gives_up_at(|mate| if mate.0 < 2 { (10, 0) } else { (10, 20) }), usual);
+    assert!(gives_up_at(|mate| if mate.0 == 0 { (10, 0) } else { (10, 20) }) < usual);
+}
+
+#[test]
+fn one_mate_cannot_make_a_replica_more_patient_or_less() {
+    for said in [0, 1_000] {
+        for round_trips in [[said, 20, 20], [20, said, 20], [20, 20, said]] {
+            assert_eq!(gives_up_at(round_trips), gives_up_at([20; 3]));
+        }
+    }
+    assert_eq!(gives_up_at([20; 3]), gives_up_at([0; 3]) + 30);
+    assert_eq!(gives_up_at([9_000; 3]), gives_up_at([2_000; 3]));
+}
+
+#[test]
+fn absurd_numbers_in_a_heartbeat_do_no_harm() {
+    let mut story = Story::group();
+    for (steady_us, unix_us) in [(u64::MAX, i64::MAX), (0, i64::MIN)] {
+        for echo_us in [Some(0), Some(u64::MAX), None] {
+            let now = story.clocks();
+            let Server { peers, replica, .. } = &mut story[B];
+            peers.on_pulse(D, now.steady, &Pulse { steady_us, unix_us, echo_us, highest: None });
+            peers.pulse(D, now, None);
+            replica.observe(peers, now);
+            story.run_ticks(4);
+        }
+    }
+    assert_eq!((story[B].height(), story[B].took(Path::LeaderLate)), (25, 0));
+}
+
+/// The same, at a height that begins after this server's heartbeats and hiccups.
+fn patience_after(past: impl FnOnce(&mut Story)) -> u64 {
+    let mut story = Story::new(&F1);
+    story.run_ms(10_000);
+    story.boot(D);
+    past(&mut story);
+    let began = story.now;
+    story.admit(D);
+    story.run_until(|story| !story[D].signed.is_empty());
+    (story.now - began).as_millis() as u64
+}
+
+/// Heartbeats come as often as they should, with these round trips to every mate.
+fn heartbeats(story: &mut Story, round_trips_ms: &[u64]) {
+    for round_trip in round_trips_ms {
+        story.run_ms(193);
+        story.measure(D, |_| (*round_trip, 0));
+    }
+}
+
+#[test]
+fn the_distance_is_the_fastest_of_the_last_eight_round_trips() {
+    let after = |round_trips: &[u64]| patience_after(|story| heartbeats(story, round_trips));
+    assert_eq!(after(&[0, 20, 20, 20, 20, 20, 20, 20]), after(&[0]));
+    assert_eq!(after(&[0, 20, 20, 20, 20, 20, 20, 20, 20]), after(&[20]));
+}
+
+#[test]
+fn a_leader_gets_more_time_while_all_mates_are_strained_but_not_for_one_hiccup() {
+    let after = |round_trips: &[u64]| patience_after(|story| heartbeats(story, round_trips));
+    let calm = after(&[2, 2]);
+    assert_eq!(after(&[2, 500, 2]), calm);
+    // Ten milliseconds of queueing more than is usual, in each of six steps.
+    assert_eq!(after(&[2, 37, 37]), calm + 60);
+    assert_eq!(after(&[2, 9_000, 9_000]), calm + 6_000);
+    // The worst strain fades slowly while some is left, and ends with it.
+    let fading = after(&[2, 127, 127, 2, 2, 2, 2, 2, 37, 37]);
+    assert!((calm + 500..calm + 600).contains(&fading), "{fading}");
+    assert_eq!(after(&[2, 127, 127, 2, 2, 2, 2, 2, 2, 2]), calm);
+}
+
+#[test]
+fn a_leader_gets_more_time_for_a_while_after_our_own_server_was_held_up() {
+    let after = |lag_ms, since_ms| {
+        patience_after(|story| {
+            for (lag_ms, wait_ms) in [(lag_ms, since_ms), (0, 0)] {
+                let now = story.now;
+                story[D].peers.note_lag(now, std::time::Duration::from_millis(lag_ms));
+                story.run_ms(wait_ms);
+            }
+        })
+    };
+    // Half as much again as the recent lag, and twice the worst in place of the usual credit.
+    let lags = [(0, 0), (100, 0), (100, 200), (100, 5_000), (100, 20_000), (60_000, 0)];
+    assert_eq!(lags.map(|(lag, since)| after(lag, since)), [40, 360, 281, 110, 40, 1_260]);
+}

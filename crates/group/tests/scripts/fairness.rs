@@ -1,0 +1,199 @@
+//! What a leader may leave out of its blocks, and what it may not put in.
+
+use crate::harness::*;
+
+fn rejoin(server: ServerId, nonce: u8) -> Rejoin {
+    Rejoin { seat: seat(server), nonce: Hash([nonce; 32]) }
+}
+
+fn with_commands(all: &[&SignedCommands]) -> Inputs {
+    let commands = all.iter().map(|signed| signed.commands.clone()).collect();
+    one_tick(TickInputs { commands, ..TickInputs::default() })
+}
+
+/// One input of each kind as `C` would send it, and the inputs of a block that holds it.
+fn each_input() -> [(Message, Inputs); 4] {
+    let signed = Story::new(&F1).seal(AgencyId(0), commands(1, 1));
+    let parcel = Branch::new(&F1, EAST).grown(A, 1).parcel(HOME, 0);
+    let batches = vec![(EAST, wire::batches_of(&parcel).remove(0))];
+    let fork = [A, B].map(|leader| Branch::new(&F1, EAST).grown(leader, 1).head());
+    let forks = vec![EAST];
+    [
+        (Message::Commands(signed.clone()), with_commands(&[&signed])),
+        (wire::parcel(parcel), one_tick(TickInputs { batches, ..TickInputs::default() })),
+        (
+            Message::Evidence(Evidence::Fork(fork)),
+            one_tick(TickInputs { forks, ..TickInputs::default() }),
+        ),
+        (Message::Rejoin(rejoin(C, 0)), Inputs { rejoins: vec![rejoin(C, 0)], ..idle() }),
+    ]
+}
+
+/// `D` alone, after one block.
+struct Follower {
+    story: Story,
+    chain: Branch,
+}
+
+impl Follower {
+    fn new() -> Self {
+        let mut follower = Self { story: Story::solo(D), chain: Branch::new(&F1, HOME) };
+        assert!(follower.prevotes(A, idle()));
+        follower
+    }
+
+    /// Whether it prevotes this punctual block, which the others then commit in any case.
+    fn prevotes(&mut self, leader: ServerId, inputs: Inputs) -> bool {
+        let block = self.chain.push(leader, inputs);
+        self.story.lead(&block, 0);
+        self.story.run_ms(2);
+        self.story.cast(&[A, B, C], precommit(0, &block));
+        self.story.say(leader, wire::wanted_block(&block)).unwrap();
+        assert!(self.story[D].stands_on(&block));
+        self.story[D].has_signed(prevote(0, &block))
+    }
+
+    fn relays(&self) -> usize {
+        self.story[D].took(Path::InputRelayed)
+    }
+}
+
+#[test]
+fn an_input_that_is_left_out_is_passed_on_and_a_block_that_leaves_it_out_again_is_refused() {
+    for (input, _) in each_input() {
+        let mut follower = Follower::new();
+        follower.story.say(C, input.clone()).unwrap();
+        follower.story[D].sent.clear();
+        assert!(follower.prevotes(A, idle()));
+        assert!(follower.story[D].told(A).any(|told| *told == input), "{input:?}");
+        // Sending it again does not restart the wait.
+        follower.story.run_ms(45);
+        follower.story.say(C, input).unwrap();
+        assert!(!follower.prevotes(A, idle()) && !follower.prevotes(A, idle()));
+    }
+}
+
+#[test]
+fn a_leader_that_takes_an_input_once_it_has_been_passed_on_is_not_blamed() {
+    for (input, inputs) in each_input() {
+        let mut follower = Follower::new();
+        follower.story.say(C, input).unwrap();
+        for inputs in [idle(), inputs, idle(), idle(), idle()] {
+            assert!(follower.prevotes(A, inputs));
+        }
+        assert_eq!(follower.relays(), 1);
+    }
+}
+
+#[test]
+fn an_input_that_came_just_before_the_block_may_have_missed_it() {
+    for (input, _) in each_input() {
+        let mut follower = Follower::new();
+        follower.story.run_ms(45);
+        follower.story.say(C, input).unwrap();
+        assert!(follower.prevotes(A, idle()));
+        assert_eq!(follower.relays(), 0);
+    }
+}
+
+#[test]
+fn a_new_leader_is_not_blamed_for_what_the_old_one_left_out() {
+    for (input, _) in each_input() {
+        let mut follower = Follower::new();
+        follower.story.say(C, input).unwrap();
+        assert!(follower.prevotes(A, idle()));
+        follower.prevotes(B, idle());
+        assert!(follower.prevotes(B, idle()) && !follower.prevotes(B, idle()));
+    }
+}
+
+#[test]
+fn a_leader_is_not_blamed_for_a_batch_whose_tick_has_not_passed() {
+    let mut follower = Follower::new();
+    let east = Branch::new(&F1, EAST).grown(A, 3);
+    let parcel = east.parcel(HOME, 0);
+    follower.story.say(C, wire::parcel(parcel.clone())).unwrap();
+    for batch in wire::batches_of(&parcel) {
+        let batches = vec![(EAST, batch)];
+        assert!(follower.prevotes(A, one_tick(TickInputs { batches, ..TickInputs::default() })));
+    }
+    assert_eq!(follower.relays(), 0);
+}
+
+#[test]
+fn a_block_that_repeats_commands_is_refused() {
+    let signed = Story::new(&F1).seal(AgencyId(0), commands(1, 1));
+    let mut follower = Follower::new();
+    follower.story.command(D, &signed).unwrap();
+    assert!(!follower.prevotes(A, with_commands(&[&signed, &signed])));
+
+    let mut follower = Follower::new();
+    follower.story.command(D, &signed).unwrap();
+    assert!(follower.prevotes(A, with_commands(&[&signed])));
+    (0..70).for_each(|_| assert!(follower.prevotes(A, idle())));
+    let (mut story, again) = (follower.story, follower.chain.push(A, with_commands(&[&signed])));
+    story.lead(&again, 0);
+    story.run_ms(2);
+    story.say(A, wire::wanted_commands(signed)).unwrap();
+    assert!(story[D].has_signed(nil(prevote(0, &again))));
+}
+
+#[test]
+fn commands_beyond_an_agencys_quota_wait_for_later_ticks_and_depose_nobody() {
+    let mut story = Story::group();
+    for number in 1..=5 {
+        let list = vec![
+            commands(number, 1).list[0].clone();
+            COMMANDS_MAX as usize / 2 + number as usize % 2
+        ];
+        let signed = story.seal(AgencyId(0), Commands { list, ..commands(number, 1) });
+        [A, B, C, D].into_iter().for_each(|server| story.command(server, &signed).unwrap());
+    }
+    story.run_ticks(6);
+    let counts = story[B].inputs().into_iter().map(|tick| tick.commands.len());
+    assert!(counts.eq([0, 1, 2, 1, 1, 0, 0]));
+    assert_eq!((story[B].leader(), story[B].took(Path::InputRelayed)), (A, 0));
+}
+
+#[test]
+fn a_block_of_many_ticks_holds_each_input_once_at_the_first_tick_that_may_take_it() {
+    let mut story = Story::group();
+    story.now = story.now + std::time::Duration::from_millis(250);
+    let (signed, now) = (story.seal(AgencyId(0), commands(1, 4)), story.now);
+    let parcel = wire::parcel(story.branch(EAST).grown(A, 3).parcel(HOME, 0));
+    for server in [A, B, C, D] {
+        for input in [Message::Commands(signed.clone()), parcel.clone()] {
+            let mate = ServerId((server.0 + 1) % 4);
+            story[server].call(now, |it, context| it.on_message(context, mate, input)).unwrap();
+        }
+    }
+    story.settle();
+    let counts = story[B].inputs().into_iter().map(|it| (it.batches.len(), it.commands.len()));
+    assert_eq!(Vec::from_iter(counts), [(0, 0), (1, 0), (1, 0), (1, 1), (0, 0), (0, 0)]);
+}
+
+#[test]
+fn a_liar_cannot_get_a_leader_blamed_with_requests_to_rejoin() {
+    let mut follower = Follower::new();
+    // One in another's name is not ours to back.
+    follower.story.say(C, Message::Rejoin(rejoin(B, 0))).unwrap();
+    (0..3).for_each(|_| assert!(follower.prevotes(A, idle())));
+    assert_eq!(follower.relays(), 0);
+
+    // Of its own, the leader is held to the one that we passed on, whatever it has said since.
+    follower.story.say(C, Message::Rejoin(rejoin(C, 1))).unwrap();
+    assert!(follower.prevotes(A, idle()));
+    follower.story.say(C, Message::Rejoin(rejoin(C, 2))).unwrap();
+    assert!(follower.prevotes(A, Inputs { rejoins: vec![rejoin(C, 1)], ..idle() }));
+}
+
+#[test]
+fn a_liar_cannot_displace_a_request_to_rejoin_and_a_new_request_replaces_an_old_one() {
+    let mut story = Story::of(&F1, &[A, B, C]);
+    for (from, request) in [(D, rejoin(D, 1)), (D, rejoin(D, 2)), (C, rejoin(D, 3))] {
+        story.send(from, A, Message::Rejoin(request)).unwrap();
+    }
+    story.run_ticks(3);
+    let rejoins = story[B].disk.commits().flat_map(|decided| wire::inputs_of(decided).rejoins);
+    assert!(rejoins.eq([rejoin(D, 3), rejoin(D, 2)]));
+}

@@ -1,0 +1,256 @@
+//! The least that a replica needs of a server, and a record of all that the replica did.
+
+use std::{collections::BTreeMap, mem, sync::Arc};
+
+use baton_protocol::testing::Fixture;
+use baton_region::StandardRules;
+
+use super::*;
+
+/// A log and checkpoints. Each signature syncs the log, and a crash loses what came after that.
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub log: Vec<Record>,
+    synced: usize,
+    checkpoints: BTreeMap<Height, Vec<u8>>,
+    /// The checkpoint that a restart begins from.
+    base: Height,
+}
+
+impl Disk {
+    pub fn at_genesis(fixture: &Fixture) -> Self {
+        let checkpoints = [(Height(0), fixture.genesis[HOME.index()].clone())].into();
+        Self {
+            log: vec![Record::Fence(Fence::Above(Height(0)))],
+            synced: 1,
+            checkpoints,
+            base: Height(0),
+        }
+    }
+
+    pub fn sync(&mut self) {
+        self.synced = self.log.len();
+    }
+
+    /// Forgets the blocks up to the newest checkpoint.
+    pub fn trim(&mut self) {
+        self.base = *self.checkpoints.keys().next_back().unwrap();
+        let is_old = |decided: &Decided| decided.commit.header.height <= self.base;
+        self.log.retain(|it| !matches!(it, Record::Commit { decided, .. } if is_old(decided)));
+        self.sync();
+    }
+
+    pub fn commits(&self) -> impl DoubleEndedIterator<Item = &Decided> {
+        self.log.iter().filter_map(|record| match record {
+            Record::Commit { decided, .. } => Some(decided),
+            _ => None,
+        })
+    }
+
+    fn fence(&self) -> Fence {
+        let newest = self.log.iter().rev().find_map(|record| match record {
+            Record::Fence(fence) => Some(*fence),
+            _ => None,
+        });
+        newest.unwrap_or(Fence::Forgotten)
+    }
+}
+
+impl History for Disk {
+    fn decided(&self, _: RegionId, height: Height) -> Option<Decided> {
+        self.commits().rfind(|decided| decided.commit.header.height == height).cloned()
+    }
+
+    fn height_at(&self, _: RegionId, tick: Tick) -> Option<Height> {
+        let mut headers = self.commits().map(|decided| &decided.commit.header);
+        Some(headers.find(|it| (it.first_tick..=it.last_tick).contains(&tick))?.height)
+    }
+
+    fn chunk(&self, request: ChunkRequest) -> Option<Chunk> {
+        Some(wire::chunk(request.height.0, self.checkpoints.get(&request.height)?))
+    }
+}
+
+pub struct Server {
+    pub id: ServerId,
+    pub replica: Replica,
+    pub peers: Peers,
+    pub disk: Disk,
+    /// What it has done since it started.
+    pub signed: Vec<Claim>,
+    pub signed_without_sync: Vec<Claim>,
+    pub sent: Vec<Letter>,
+    pub convicted: Vec<ServerId>,
+    paths: Vec<Path>,
+    fixture: &'static Fixture,
+    pub verifier: Verifier,
+    /// Checks what the replica sends.
+    auditor: Verifier,
+    relays: RelayLimit,
+    /// What it has sent that the network has yet to take, and when it next needs a turn.
+    pub(super) outbox: Vec<Letter>,
+    pub(super) alarm: Moment,
+    unsealed: Vec<Claim>,
+}
+
+impl Server {
+    /// Starts on whatever the disk had synced.
+    pub(super) fn start(fixture: &'static Fixture, id: ServerId, mut disk: Disk, now: Now) -> Self {
+        disk.log.truncate(disk.synced);
+        let mut pledges = Pledges::default();
+        disk.log.iter().for_each(|record| pledges.note(record));
+        let world = fixture.world.clone();
+        let member = Member::new(world.clone(), Arc::new(StandardRules), HOME, id, 0).unwrap();
+        let nonce = Hash::of(Domain::Root, &(id, now.steady.0));
+        let mut server = Self {
+            id,
+            replica: Replica::new(member, now, disk.fence(), pledges, nonce),
+            peers: Peers::new(world.mates_of(id)),
+            disk,
+            signed: Vec::new(),
+            signed_without_sync: Vec::new(),
+            sent: Vec::new(),
+            convicted: Vec::new(),
+            paths: Vec::new(),
+            fixture,
+            verifier: Verifier::new(world.clone()),
+            auditor: Verifier::new(world),
+            relays: RelayLimit::default(),
+            outbox: Vec::new(),
+            alarm: now.steady,
+            unsealed: Vec::new(),
+        };
+        if let Some(checkpoint) = server.disk.checkpoints.get(&server.disk.base).cloned() {
+            server.call(now.steady, |it, context| it.restore(context, &checkpoint)).unwrap();
+        }
+        server
+    }
+
+    /// Calls the replica, and carries out what it asks for, except for signing.
+    pub fn call<T>(&mut self, now: Moment, call: impl FnOnce(&mut Replica, Context) -> T) -> T {
+        let (Self { replica, verifier, peers, relays, disk, .. }, mut effects) =
+            (&mut *self, Vec::new());
+        let result = call(
+            replica,
+            Context { now, verifier, peers, relays, history: disk, effects: &mut effects },
+        );
+        effects.into_iter().for_each(|effect| self.carry_out(effect));
+        self.alarm = now;
+        result
+    }
+
+    fn carry_out(&mut self, effect: Effect) {
+        match effect {
+            Effect::Send(recipients, Envelope { message, .. }) => {
+                self.check_proof(&message);
+                for to in recipients {
+                    let letter = Letter { from: self.id, to, message: message.clone() };
+                    self.sent.push(letter.clone());
+                    self.outbox.push(letter);
+                }
+            }
+            Effect::Log(record) => {
+                if let Record::Lock { block, polka: certificate } = &record {
+                    self.check_proof(&polka(block, certificate.clone()));
+                }
+                self.disk.log.push(record)
+            }
+            Effect::Sign(claim) => {
+                let is_logged = self.disk.log.contains(&Record::Pledge(claim));
+                assert!(
+                    is_logged || claim.kind == ClaimKind::Accusation,
+                    "{claim:?} is not logged"
+                );
+                self.disk.sync();
+                self.unsealed.push(claim);
+            }
+            Effect::SignAtOnce(claim) => {
+                assert!(matches!(claim.kind, ClaimKind::Proposal { .. }), "{claim:?} needs a sync");
+                self.signed_without_sync.push(claim);
+                self.unsealed.push(claim);
+            }
+            Effect::Capture(capture) => {
+                self.disk.checkpoints.insert(capture.height(), capture.encode().1);
+            }
+            Effect::Install { proof, bytes } => {
+                self.disk.base = proof.map_or(Height(0), |proof| proof.header.checkpoint.height);
+                self.disk.checkpoints.insert(self.disk.base, bytes);
+            }
+            Effect::Convict(_, servers) => {
+                servers.iter().for_each(|server| _ = self.peers.convict(*server));
+                self.convicted.extend(servers);
+            }
+            Effect::Took(path) => self.paths.push(path),
+        }
+    }
+
+    /// Whoever is sent a false proof would ignore this server for it.
+    fn check_proof(&mut self, message: &Message) {
+        let auditor = &mut self.auditor;
+        let checked = match message {
+            Message::Claim(signed) => auditor.claim(signed),
+            Message::Polka { height, value, certificate: Certificate { round, seals } } => {
+                let (kind, value) = (ClaimKind::Prevote, Some(*value));
+                let claim = Claim { region: HOME, height: *height, round: *round, kind, value };
+                auditor.seals(&claim, seals, self.fixture.world.quorum())
+            }
+            Message::Head { commit: Some(commit), .. } => auditor.commit(commit),
+            Message::Evidence(evidence) => evidence.verify(auditor).map(drop),
+            other => wire::parcel_in(other).map_or(Ok(()), |it| auditor.parcel(it).map(drop)),
+        };
+        assert_eq!(checked, Ok(()), "{message:?}");
+    }
+
+    /// Gives the replica a turn, and returns the claims that were then signed.
+    pub(super) fn step(&mut self, now: Moment) -> Vec<Claim> {
+        self.alarm = self.call(now, Replica::advance);
+        let claims = mem::take(&mut self.unsealed);
+        for claim in &claims {
+            let seal = self.fixture.sign(seat(self.id), *claim).seal;
+            self.call(now, |replica, context| replica.on_sealed(context, *claim, seal));
+        }
+        self.signed.extend(&claims);
+        claims
+    }
+
+    pub fn height(&self) -> u32 {
+        self.replica.status().height.0
+    }
+
+    /// Whether this is the newest block that it has committed.
+    pub fn stands_on(&self, block: &Block) -> bool {
+        self.replica.tip().is_some_and(|tip| tip.hash == block.header.hash())
+    }
+
+    pub fn leader(&self) -> ServerId {
+        ServerId(self.replica.status().leader.0.into())
+    }
+
+    pub fn has_signed(&self, claim: Claim) -> bool {
+        self.signed.contains(&claim)
+    }
+
+    pub fn took(&self, path: Path) -> usize {
+        self.paths.iter().filter(|taken| **taken == path).count()
+    }
+
+    pub fn told(&self, to: ServerId) -> impl DoubleEndedIterator<Item = &Message> {
+        self.sent.iter().filter(move |letter| letter.to == to).map(|letter| &letter.message)
+    }
+
+    pub fn has_sent(&self, claim: Claim) -> bool {
+        let own = Message::Claim(self.fixture.sign(seat(self.id), claim));
+        self.sent.iter().any(|letter| letter.message == own)
+    }
+
+    /// How often it has sent a mate a polka for this block.
+    pub fn polkas_sent(&self, to: ServerId, block: &Block) -> usize {
+        let is_for = |it: &&Message| matches!(it, Message::Polka { value, .. } if *value == block.header.hash());
+        self.told(to).filter(is_for).count()
+    }
+
+    /// The inputs of every tick in its log.
+    pub fn inputs(&self) -> Vec<TickInputs> {
+        self.disk.commits().flat_map(|decided| wire::inputs_of(decided).ticks).collect()
+    }
+}

@@ -1,0 +1,354 @@
+//! The clock, the network, and the parts that a story plays.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    ops::{Index, IndexMut},
+    sync::Arc,
+    time::Duration,
+};
+
+use baton_protocol::testing::Fixture;
+
+use super::{server::Disk, *};
+
+const TICK_MS: u64 = 50;
+
+#[derive(Clone, Debug)]
+pub struct Letter {
+    pub from: ServerId,
+    pub to: ServerId,
+    pub message: Message,
+}
+
+impl Letter {
+    pub fn claim(&self) -> Option<Claim> {
+        let Message::Claim(signed) = &self.message else { return None };
+        Some(signed.claim)
+    }
+
+    pub fn is(&self, kind: ClaimKind) -> bool {
+        self.claim().is_some_and(|claim| claim.kind == kind)
+    }
+}
+
+type Filter = Box<dyn Fn(&Letter) -> bool>;
+
+pub struct Story {
+    pub fixture: &'static Fixture,
+    pub now: Moment,
+    servers: BTreeMap<ServerId, Server>,
+    /// Every server but these seems to be connected, whether it is run or played.
+    down: BTreeSet<ServerId>,
+    holds: Vec<Filter>,
+    held: Vec<Letter>,
+    /// What each server has signed, in all its lives.
+    signed: BTreeSet<(ServerId, Claim)>,
+}
+
+impl Story {
+    /// Nobody runs yet. Tick 1 is just due.
+    pub fn new(fixture: &'static Fixture) -> Self {
+        let (servers, down, holds, held, signed) = Default::default();
+        Self { fixture, now: Moment(TICK_MS * 1_000), servers, down, holds, held, signed }
+    }
+
+    /// These seats vote at height 1, and the story plays the rest.
+    pub fn of(fixture: &'static Fixture, running: &[ServerId]) -> Self {
+        let mut story = Self::new(fixture);
+        story.restart_all(running);
+        assert!(running.iter().all(|server| story[*server].replica.standing() == Standing::Voting));
+        story
+    }
+
+    pub fn solo(server: ServerId) -> Self {
+        Self::of(&F1, &[server])
+    }
+
+    pub fn group() -> Self {
+        Self::of(&F1, &[A, B, C, D])
+    }
+
+    /// Starts a server on a new disk, or again on what its disk had synced. It has heard no mate.
+    pub fn boot(&mut self, server: ServerId) {
+        let old = self.servers.remove(&server).map(|old| old.disk);
+        self.boot_on(server, old.unwrap_or_else(|| Disk::at_genesis(self.fixture)));
+    }
+
+    pub fn boot_on(&mut self, server: ServerId, disk: Disk) {
+        self.down.remove(&server);
+        self.servers.insert(server, Server::start(self.fixture, server, disk, self.clocks()));
+    }
+
+    /// Gives `server` a first heartbeat from `mate`, so old that it says nothing of the time.
+    pub fn greet(&mut self, server: ServerId, mate: ServerId) {
+        let now = self.clocks();
+        let pulse = Pulse { unix_us: 0, ..Peers::default().pulse(server, now, None) };
+        self[server].peers.on_pulse(mate, now.steady, &pulse);
+    }
+
+    /// Gives `server` a heartbeat from each mate that shows this round trip to it, and its clock
+    /// this far ahead, both in milliseconds.
+    pub fn measure(&mut self, server: ServerId, of: impl Fn(ServerId) -> (u64, i64)) {
+        let now = self.clocks();
+        for mate in self.fixture.world.mates_of(server) {
+            let (round_trip_ms, ahead_ms) = of(mate);
+            let echo_us = Some(now.steady.0.checked_sub(round_trip_ms * 1_000).unwrap());
+            let unix_us = now.unix_us + ahead_ms * 1_000 - round_trip_ms as i64 * 500;
+            let pulse = Pulse { unix_us, echo_us, ..Peers::default().pulse(server, now, None) };
+            self[server].peers.on_pulse(mate, now.steady, &pulse);
+        }
+        let Server { replica, peers, alarm, .. } = &mut self[server];
+        replica.observe(peers, now);
+        *alarm = now.steady;
+    }
+
+    /// Every mate greets the server and says where it is. Those that are played have no blocks.
+    pub fn admit(&mut self, server: ServerId) {
+        let mates = Vec::from_iter(self.fixture.world.mates_of(server));
+        mates.iter().for_each(|mate| self.greet(server, *mate));
+        self.settle();
+        for mate in mates {
+            if self.servers.contains_key(&mate) {
+                self.send(server, mate, Message::Head { commit: None, ask: true }).unwrap();
+            } else if !self.down.contains(&mate) {
+                self.send(mate, server, head(None)).unwrap();
+            }
+        }
+    }
+
+    pub fn restart(&mut self, server: ServerId) {
+        self.restart_all(&[server]);
+    }
+
+    pub fn restart_all(&mut self, servers: &[ServerId]) {
+        servers.iter().for_each(|server| self.boot(*server));
+        servers.iter().for_each(|server| self.admit(*server));
+    }
+
+    /// Restarts a server as if it had crashed just after it signed this claim.
+    pub fn restart_after(&mut self, server: ServerId, last: Claim) {
+        let Server { disk, signed, .. } = self.servers.get_mut(&server).unwrap();
+        disk.log.truncate(disk.log.iter().position(|it| *it == Record::Pledge(last)).unwrap() + 1);
+        disk.sync();
+        for undone in signed.iter().skip_while(|claim| **claim != last).skip(1) {
+            self.signed.remove(&(server, *undone));
+        }
+        self.restart(server);
+    }
+
+    /// Restarts a server with nothing on its disk.
+    pub fn wipe(&mut self, server: ServerId) {
+        self.signed.retain(|(signer, _)| *signer != server);
+        self.boot_on(server, Disk::default());
+        self.admit(server);
+    }
+
+    /// Ends a server for good, and its mates see its link go down.
+    pub fn kill(&mut self, server: ServerId) {
+        self.servers.remove(&server);
+        self.down.insert(server);
+        for mate in self.servers.values_mut() {
+            mate.peers.on_down(server);
+            mate.alarm = self.now;
+        }
+    }
+
+    /// Keeps back such messages between running replicas, until they are released or lost.
+    pub fn hold(&mut self, such: impl Fn(&Letter) -> bool + 'static) {
+        self.holds.push(Box::new(such));
+    }
+
+    pub fn isolate(&mut self, server: ServerId) {
+        self.hold(move |letter| letter.from == server || letter.to == server);
+    }
+
+    /// Holds nothing more, and delivers what was held.
+    pub fn release(&mut self) {
+        self.holds.clear();
+        mem::take(&mut self.held).into_iter().for_each(|letter| self.deliver(letter));
+        self.settle();
+    }
+
+    /// Holds nothing more, and loses what was held.
+    pub fn drop_held(&mut self) {
+        self.holds.clear();
+        self.held.clear();
+    }
+
+    pub fn run_ms(&mut self, ms: u64) {
+        let end = self.now + Duration::from_millis(ms);
+        while self.now < end {
+            self.now = self.next_alarm().clamp(self.now, end);
+            self.settle();
+        }
+    }
+
+    pub fn run_ticks(&mut self, ticks: u64) {
+        self.run_ms(ticks * TICK_MS);
+    }
+
+    /// Fails unless it comes true within ten seconds.
+    #[track_caller]
+    pub fn run_until(&mut self, done: impl Fn(&Self) -> bool) {
+        for _ in 0..10_000 {
+            if done(self) {
+                return;
+            }
+            self.run_ms(1);
+        }
+        panic!("it never came true");
+    }
+
+    pub fn clocks(&self) -> Now {
+        Now { steady: self.now, unix_us: self.fixture.world.due_us(Tick(0)) + self.now.0 as i64 }
+    }
+
+    fn next_alarm(&self) -> Moment {
+        self.servers.values().map(|server| server.alarm).fold(Moment::NEVER, Moment::min)
+    }
+
+    /// Lets the replicas do all that they can without waiting.
+    pub fn settle(&mut self) {
+        for _ in 0..10_000 {
+            // A replica yields for a microsecond when it wants its messages to leave first.
+            if self.next_alarm() > self.now + Duration::from_micros(1) {
+                return;
+            }
+            self.now = self.now.max(self.next_alarm());
+            Vec::from_iter(self.servers.keys().copied()).into_iter().for_each(|id| self.step(id));
+        }
+        panic!("the replicas keep each other busy");
+    }
+
+    fn step(&mut self, id: ServerId) {
+        let server = self.servers.get_mut(&id).unwrap();
+        if server.alarm > self.now {
+            return;
+        }
+        for mate in self.fixture.world.mates_of(id).into_iter().filter(|it| !self.down.contains(it))
+        {
+            server.peers.on_frame(mate, self.now);
+        }
+        for claim in server.step(self.now) {
+            let rival = |(signer, old): &&(ServerId, Claim)| {
+                *signer == id && old.shares_slot_with(&claim) && *old != claim
+            };
+            assert_eq!(self.signed.iter().find(rival), None, "it also signed {claim:?}");
+            self.signed.insert((id, claim));
+        }
+        mem::take(&mut server.outbox).into_iter().for_each(|letter| self.deliver(letter));
+    }
+
+    fn deliver(&mut self, letter: Letter) {
+        if self.holds.iter().any(|holds| holds(&letter)) {
+            self.held.push(letter);
+        } else if let Some(server) = self.servers.get_mut(&letter.to) {
+            let Letter { from, message, .. } = letter.clone();
+            let result = server.call(self.now, |it, context| it.on_message(context, from, message));
+            assert_eq!(result, Ok(()), "an honest replica would be penalised for {letter:?}");
+        }
+    }
+
+    /// Gives one replica a message in any server's name. An error would penalise that server.
+    pub fn send(
+        &mut self,
+        from: ServerId,
+        to: ServerId,
+        message: Message,
+    ) -> Result<(), ProofError> {
+        let now = self.now;
+        let result = self[to].call(now, |it, context| it.on_message(context, from, message));
+        self.settle();
+        result
+    }
+
+    /// The same for every running replica.
+    pub fn say(&mut self, from: ServerId, message: Message) -> Result<(), ProofError> {
+        let running = Vec::from_iter(self.servers.keys().copied().filter(|to| *to != from));
+        let results =
+            Vec::from_iter(running.iter().map(|to| self.send(from, *to, message.clone())));
+        results.into_iter().collect()
+    }
+
+    pub fn sign(&self, voter: ServerId, claim: Claim) -> SignedClaim {
+        self.fixture.sign(seat(voter), claim)
+    }
+
+    pub fn certificate(&self, voters: &[ServerId], claim: Claim) -> Certificate {
+        let seals = voters.iter().map(|voter| (seat(*voter), self.sign(*voter, claim).seal));
+        Certificate { round: claim.round, seals: seals.collect() }
+    }
+
+    /// Each of these signs the claim, and says it.
+    #[track_caller]
+    pub fn cast(&mut self, voters: &[ServerId], claim: Claim) {
+        for voter in voters {
+            self.say(*voter, Message::Claim(self.sign(*voter, claim))).unwrap();
+        }
+    }
+
+    /// Says a proposal, and then its block.
+    #[track_caller]
+    pub fn propose(&mut self, proposer: ServerId, claim: Claim, block: &Arc<Block>) {
+        self.cast(&[proposer], claim);
+        self.say(proposer, wire::proposed_block(block)).unwrap();
+    }
+
+    /// The block's builder proposes it in round 0, this long after its first tick is due.
+    #[track_caller]
+    pub fn lead(&mut self, block: &Arc<Block>, late_ms: u64) {
+        let at = u64::from(block.header.first_tick.0) * TICK_MS + late_ms;
+        self.run_ms(at.saturating_sub(self.now.0 / 1_000));
+        self.propose(ServerId(block.header.leader.0.into()), proposal(0, block), block);
+    }
+
+    /// The block's builder proposes it in round 0, and these prevote and precommit it.
+    #[track_caller]
+    pub fn decide(&mut self, voters: &[ServerId], block: &Arc<Block>) {
+        self.propose(ServerId(block.header.leader.0.into()), proposal(0, block), block);
+        self.cast(voters, prevote(0, block));
+        self.cast(voters, precommit(0, block));
+    }
+
+    pub fn branch(&self, region: RegionId) -> Branch {
+        Branch::new(self.fixture, region)
+    }
+
+    /// A true, idle block for height 1.
+    pub fn first_block(&self, leader: ServerId) -> Arc<Block> {
+        self.branch(HOME).draft(leader, idle())
+    }
+
+    pub fn server_of(&self, region: RegionId, seat: usize) -> ServerId {
+        self.fixture.world.region(region).servers[seat]
+    }
+
+    pub fn seal(&self, signer: AgencyId, commands: Commands) -> SignedCommands {
+        let key = &self.fixture.agency_keys[signer.index()];
+        let seal = Seal::all(key, self.fixture.world.id(), 1, &[commands.hash()]).remove(0);
+        SignedCommands { commands: Hashed::new(commands), seal }
+    }
+
+    /// Gives one replica a client's commands.
+    pub fn command(&mut self, to: ServerId, signed: &SignedCommands) -> Result<(), ProofError> {
+        let now = self.now;
+        let result = self[to].call(now, |it, context| it.on_commands(context, signed));
+        self.settle();
+        result.map(drop)
+    }
+}
+
+impl Index<ServerId> for Story {
+    type Output = Server;
+
+    fn index(&self, server: ServerId) -> &Server {
+        &self.servers[&server]
+    }
+}
+
+impl IndexMut<ServerId> for Story {
+    fn index_mut(&mut self, server: ServerId) -> &mut Server {
+        self.servers.get_mut(&server).expect("the server is running")
+    }
+}

@@ -1,0 +1,310 @@
+//! Who loses the lead, and who does not.
+
+use crate::harness::*;
+
+/// The story plays `A`, which proposes each block this long after its tick was due.
+fn lead(story: &mut Story, chain: &mut Branch, blocks: u32, late_ms: u64) {
+    for _ in 0..blocks {
+        story.lead(&chain.push(A, idle()), late_ms);
+    }
+}
+
+#[test]
+fn a_sound_leader_commits_every_tick_on_time_and_keeps_the_lead_though_a_mate_gives_up_on_it() {
+    let mut story = Story::of(&F1, &[A, B, C]);
+    for height in 2..20 {
+        let vote = Claim { height: Height(height), ..nil(prevote(0, &story.first_block(A))) };
+        story.cast(&[D], vote);
+        story.cast(&[D], Claim { kind: ClaimKind::Precommit, ..vote });
+        story.run_ms(u64::from(height) * 50 - 1 - story.now.0 / 1_000);
+        assert_eq!(story[B].height(), height - 1);
+        story.run_ms(1);
+        assert_eq!((story[B].height(), story[B].leader()), (height, A));
+    }
+}
+
+#[test]
+fn a_silent_leader_is_replaced_within_two_ticks() {
+    let mut story = Story::of(&F1, &[B, C, D]);
+    story.run_ticks(2);
+    assert_eq!((story[C].leader(), story[C].replica.status().tick), (B, Tick(3)));
+}
+
+#[test]
+fn a_leader_whose_link_is_down_is_not_waited_for() {
+    let mut story = Story::group();
+    story.run_ticks(2);
+    story.kill(A);
+    story.run_ticks(1);
+    assert_eq!((story[C].leader(), story[C].height()), (B, 4));
+}
+
+#[test]
+fn a_leader_that_is_always_a_little_late_is_replaced_and_one_that_is_seldom_late_is_not() {
+    let mut story = Story::of(&F1, &[B, C, D]);
+    let mut chain = story.branch(HOME);
+    for _ in 0..5 {
+        lead(&mut story, &mut chain, 1, 15);
+        lead(&mut story, &mut chain, 10, 0);
+    }
+    assert_eq!((story[C].leader(), story[C].height()), (A, 55));
+    lead(&mut story, &mut chain, 3, 15);
+    assert_eq!(story[C].leader(), B);
+}
+
+#[test]
+fn a_leader_that_answers_at_once_but_leaves_out_ticks_that_are_due_is_replaced() {
+    let mut story = Story::new(&F1);
+    story.run_ticks(20);
+    story.restart_all(&[B, C, D]);
+    let mut chain = story.branch(HOME);
+    lead(&mut story, &mut chain, 1, 0);
+    assert_eq!(story[C].leader(), B);
+}
+
+#[test]
+fn a_leader_that_proposes_two_blocks_is_convicted_by_all_and_replaced() {
+    let mut story = Story::of(&F1, &[B, C, D]);
+    let rejoins = vec![Rejoin { seat: seat(A), nonce: Hash::ZERO }];
+    let blocks = [idle(), Inputs { rejoins, ..idle() }].map(|it| story.branch(HOME).draft(A, it));
+    for (to, block) in [(B, &blocks[0]), (C, &blocks[1])] {
+        story.send(A, to, Message::Claim(story.sign(A, proposal(0, block)))).unwrap();
+        story.send(A, to, wire::proposed_block(block)).unwrap();
+    }
+    assert!([B, C, D].iter().all(|server| story[*server].convicted.contains(&A)));
+    story.run_until(|story| story[C].leader() == B);
+}
+
+#[test]
+fn proof_against_the_leader_deposes_it_and_proof_against_another_seat_does_not() {
+    let mut story = Story::group();
+    story.send(C, B, Message::Evidence(F1.equivocation(seat(D)))).unwrap();
+    // The same seat as the leader's, but of another region's group.
+    let vote = Claim { region: EAST, ..prevote(0, &story.first_block(A)) };
+    let pair = [vote, nil(vote)].map(|claim| story.sign(A, claim));
+    story
+        .say(story.server_of(EAST, 1), Message::Evidence(Evidence::Equivocation(pair.into())))
+        .unwrap();
+    story.run_ticks(2);
+    assert_eq!(story[C].leader(), A);
+
+    story.send(C, B, Message::Evidence(F1.equivocation(seat(A)))).unwrap();
+    story.run_ticks(2);
+    assert_eq!(story[C].leader(), B);
+}
+
+#[test]
+fn a_liar_cannot_say_for_a_proposer_that_it_is_rejoining() {
+    let mut story = Story::solo(D);
+    let block = story.first_block(B);
+    story.say(A, Message::Rejoin(Rejoin { seat: seat(B), nonce: Hash::ZERO })).unwrap();
+    story.say(B, Message::Rejoin(Rejoin { seat: seat(C), nonce: Hash::ZERO })).unwrap();
+    story.cast(&[A, B, C], nil(precommit(0, &block)));
+    story.propose(B, proposal(1, &block), &block);
+    assert!(story[D].has_signed(prevote(1, &block)));
+}
+
+/// Simulator seeds 2069317 and 2092043.
+#[test]
+fn a_leader_whose_block_was_committed_only_in_a_later_round_is_refused_at_the_next_height() {
+    let mut story = Story::solo(D);
+    let chain = story.branch(HOME).grown(A, 2);
+    story.propose(A, proposal(0, chain.block(1)), chain.block(1));
+    story.cast(&[A, B, C], precommit(1, chain.block(1)));
+    story.run_ticks(1);
+    story.propose(A, proposal(0, chain.block(2)), chain.block(2));
+    assert!(story[D].has_signed(nil(prevote(0, chain.block(2)))));
+}
+
+/// Simulator seed 1245. An agency can force the wait by giving its commands to the leader alone.
+#[test]
+fn the_round_trip_of_asking_for_a_proof_is_not_held_against_a_distant_leader() {
+    let mut story = Story::solo(D);
+    story.measure(D, |_| (30, 0));
+    let mut chain = story.branch(HOME);
+    for tick in (1..80).step_by(2) {
+        let signed = story.seal(AgencyId(0), commands(tick.into(), tick));
+        let mut inputs = idle_for(2);
+        inputs.ticks[0].commands.push(signed.commands.clone());
+        let block = chain.push(A, inputs);
+        // The block itself comes just within the allowance, and the proof a round trip later.
+        story.lead(&block, 30);
+        story.run_ms(30);
+        story.say(A, wire::wanted_commands(signed)).unwrap();
+        assert!(story[D].has_signed(prevote(0, &block)), "at {tick}");
+        story.cast(&[A, B, C], precommit(0, &block));
+    }
+}
+
+#[test]
+fn a_leader_whose_two_blocks_nobody_could_prevote_is_convicted_all_the_same() {
+    let mut story = Story::of(&F1, &[B, C, D]);
+    for (to, number) in [(B, 1), (C, 2)] {
+        let commands = vec![Hashed::new(commands(number, 1))];
+        let block =
+            story.branch(HOME).draft(A, one_tick(TickInputs { commands, ..TickInputs::default() }));
+        story.send(A, to, Message::Claim(story.sign(A, proposal(0, &block)))).unwrap();
+        story.send(A, to, wire::proposed_block(&block)).unwrap();
+    }
+    story.run_until(|story| story[D].height() > 0);
+    assert!(story[D].convicted.contains(&A));
+}
+
+/// How long `D` waits for the proposer of a round, and then for the rest of each kind of vote.
+fn waits_ms(round: u32) -> [u64; 3] {
+    let mut story = Story::solo(D);
+    let block = story.first_block(A);
+    let mut wait_for = |votes: &[(ServerId, Claim)], done: Claim| {
+        let began = story.now;
+        votes.iter().for_each(|(voter, vote)| story.cast(&[*voter], *vote));
+        story.run_until(|story| story[D].has_signed(done));
+        (story.now - began).as_millis() as u64
+    };
+    let (pre, com) = (prevote(round, &block), precommit(round, &block));
+    [
+        wait_for(&[(A, pre), (B, nil(com))], nil(pre)),
+        wait_for(&[(A, pre), (C, pre)], nil(com)),
+        wait_for(&[(C, com)], nil(prevote(round + 1, &block))),
+    ]
+}
+
+/// Tendermint ends only if they do.
+#[test]
+fn every_timeout_grows_with_the_round() {
+    let [early, late] = [4, 40].map(waits_ms);
+    assert!(early.iter().zip(late).all(|(early, late)| *early >= 40 && late > 5 * early));
+}
+
+#[test]
+fn f_plus_1_votes_for_no_block_end_the_first_two_rounds_at_once_and_later_ones_in_time() {
+    for round in 0..3 {
+        let mut story = Story::solo(D);
+        let block = story.first_block(A);
+        story.cast(&[A], nil(prevote(round, &block)));
+        assert_eq!(story[D].signed, []);
+        story.cast(&[B], nil(prevote(round, &block)));
+        assert_eq!(story[D].has_signed(nil(precommit(round, &block))), round < 2);
+    }
+}
+
+#[test]
+fn a_split_vote_is_waited_out_unless_f_plus_1_are_for_no_block_in_an_early_round() {
+    for (round, refusers, waits) in [(0, &[B][..], true), (0, &[B, C], false), (2, &[A, B], true)] {
+        let mut story = Story::solo(D);
+        let proposer = ServerId(round as u16);
+        let block = story.first_block(proposer);
+        story.cast(refusers.get(1..).unwrap(), nil(prevote(round, &block)));
+        story.propose(proposer, proposal(round, &block), &block);
+        story.cast(&[proposer], prevote(round, &block));
+        story.cast(&refusers[..1], nil(prevote(round, &block)));
+        assert_eq!(story[D].has_signed(nil(precommit(round, &block))), !waits);
+        story.run_until(|story| story[D].has_signed(nil(precommit(round, &block))));
+    }
+}
+
+/// When `D` gives up on a silent leader of the next height, in milliseconds after it was due.
+fn patience_ms(story: &mut Story) -> u64 {
+    let status = story[D].replica.status();
+    story.run_until(|story| story[D].signed.iter().any(|vote| vote.height > status.height));
+    story.now.0 / 1_000 - u64::from(status.tick.next().0) * 50
+}
+
+#[test]
+fn leaders_get_more_time_when_terms_are_short_and_less_again_after_a_calm_spell() {
+    let patience_after = |changes: u32, calm_blocks| {
+        let mut story = Story::solo(D);
+        let mut chain = story.branch(HOME);
+        for leader in [B, A].into_iter().cycle().take(changes as usize) {
+            let block = chain.push(leader, idle());
+            story.cast(&[A, B, C], precommit(1, &block));
+            story.say(A, wire::wanted_block(&block)).unwrap();
+        }
+        for _ in 0..calm_blocks {
+            let block = chain.push(A, idle());
+            story.lead(&block, 0);
+            story.cast(&[A, B, C], precommit(0, &block));
+        }
+        patience_ms(&mut story)
+    };
+    let usual = patience_after(0, 1);
+    assert!(patience_after(2, 1) > usual && patience_after(4, 1) > 2 * patience_after(2, 1));
+    assert_eq!(patience_after(20, 1), patience_after(10, 1));
+    assert!(patience_after(4, 60) > 2 * usual);
+    assert_eq!(patience_after(4, 150), usual);
+}
+
+#[test]
+fn a_leader_answers_for_a_block_that_came_after_we_had_given_up_on_it() {
+    let patience_after = |late_ms| {
+        let mut story = Story::solo(D);
+        let block = story.first_block(A);
+        story.run_ms(late_ms);
+        story.cast(&[A, B, C], precommit(0, &block));
+        story.say(A, wire::wanted_block(&block)).unwrap();
+        patience_ms(&mut story)
+    };
+    assert!(patience_after(41) + 20 < patience_after(0));
+}
+
+#[test]
+fn a_leader_is_not_blamed_twice_for_one_late_block_nor_for_its_successors_round() {
+    let patience_after = |story: &mut Story, block: &Block| {
+        story.cast(&[A, B, C], precommit(0, block));
+        patience_ms(story)
+    };
+    let block = Story::solo(D).first_block(A);
+    let mut story = Story::solo(D);
+    story.lead(&block, 0);
+    let usual = patience_after(&mut story, &block);
+
+    // The block came in time, and it was the votes that were slow.
+    let mut story = Story::solo(D);
+    story.lead(&block, 0);
+    story.run_ms(35);
+    assert_eq!(patience_after(&mut story, &block), usual);
+
+    // Others gave up first, and then the block came in time after all.
+    let mut story = Story::solo(D);
+    story.cast(&[B, C], nil(prevote(0, &block)));
+    story.lead(&block, 0);
+    story.run_ms(35);
+    assert_eq!(patience_after(&mut story, &block), usual);
+}
+
+#[test]
+fn a_leader_is_waited_for_before_the_world_starts_or_if_its_proposal_has_come() {
+    let mut story = Story::solo(D);
+    let chain = story.branch(HOME).grown(A, 2);
+    story.kill(A);
+    story.run_ms(5);
+    story.decide(&[A, B, C], chain.block(1));
+    assert!(story[D].has_signed(prevote(0, chain.block(1))));
+
+    let mut story = Story::solo(D);
+    story.decide(&[A, B, C], chain.block(1));
+    story.propose(A, proposal(0, chain.block(2)), chain.block(2));
+    story.kill(A);
+    story.run_ticks(1);
+    assert!(story[D].has_signed(prevote(0, chain.block(2))));
+}
+
+#[test]
+fn a_leader_that_catches_up_as_fast_as_blocks_allow_is_not_blamed_for_the_ticks_that_are_left() {
+    let mut story = Story::group();
+    story.now = story.now + std::time::Duration::from_secs(5);
+    story.restart_all(&[A, B, C, D]);
+    story.run_until(|story| story[B].replica.status().tick > Tick(100));
+    let blocks = story[B].disk.commits().map(|decided| wire::inputs_of(decided).ticks.len());
+    assert_eq!(Vec::from_iter(blocks), [1, 40, 40, 20]);
+    assert_eq!(story[B].replica.status().leader_changes, 1, "only for the restart");
+}
+
+#[test]
+fn a_proven_liar_is_passed_over_in_its_round() {
+    let mut story = Story::solo(D);
+    let block = story.first_block(B);
+    story.say(C, Message::Evidence(F1.equivocation(seat(B)))).unwrap();
+    assert_eq!(story[D].signed, []);
+    story.cast(&[A, B, C], nil(precommit(0, &block)));
+    assert!(story[D].has_signed(nil(prevote(1, &block))));
+}

@@ -1,0 +1,20 @@
+//! Short stories about real replicas. Most show a forgery that is wrong in exactly one way, see it
+//! refused, and then see the true message taken, so that no other check can hide a missing one.
+//!
+//! `harness` explains how to write one.
+
+mod admission;
+mod ballot;
+mod borders;
+mod catch_up;
+mod clocks;
+mod commands;
+mod fairness;
+mod forks;
+mod harness;
+mod leaders;
+mod outlines;
+mod proposals;
+mod restarts;
+mod stalls;
+mod traffic;

@@ -1,0 +1,99 @@
+//! Which outlines and whole blocks a replica keeps, and what it asks for.
+
+use std::sync::Arc;
+
+use crate::harness::*;
+
+/// A header and inputs that belong together, whether or not they make a valid block.
+fn holding(inputs: Inputs, height: u32) -> Arc<Block> {
+    let header = Header { height: Height(height), inputs: inputs.hash(), ..Header::default() };
+    Arc::new(Block { header: Hashed::new(header), inputs })
+}
+
+#[test]
+fn an_outline_that_is_longer_than_any_blocks_is_refused_now_or_for_a_later_height() {
+    let rejoin = Rejoin { seat: seat(A), nonce: Hash::ZERO };
+    let batch = Batch { tick: Tick(0), consumed: 0, verdicts: Vec::new(), releases: Vec::new() };
+    let third = BLOCK_INPUTS_MAX / 3;
+    let with = |extra: usize| {
+        let many = TickInputs {
+            forks: vec![EAST; BLOCK_INPUTS_MAX - 2 * third + extra],
+            batches: vec![(EAST, Hashed::new(batch.clone())); third],
+            commands: vec![Hashed::new(commands(1, 1)); third],
+        };
+        let rejoins = Inputs { rejoins: vec![rejoin; 4 + extra], ..idle() };
+        [idle_for(BLOCK_TICKS_MAX as usize + extra), rejoins, one_tick(many)]
+    };
+    for (height, kinds) in [(1, 3), (2, 2)] {
+        for (extra, result) in [(0, Ok(())), (1, Err(ProofError::WrongContent))] {
+            for inputs in with(extra).into_iter().take(kinds) {
+                let (mut story, block) = (Story::solo(D), holding(inputs, height));
+                story.cast(&[A], proposal(0, &block));
+                assert_eq!(story.say(A, wire::proposed_block(&block)), result);
+            }
+        }
+    }
+}
+
+#[test]
+fn an_outline_is_kept_only_once_a_proposal_names_it() {
+    let mut story = Story::solo(D);
+    let (block, other) = (story.first_block(A), story.first_block(B));
+    story.cast(&[B], proposal(1, &other));
+    story.say(A, wire::proposed_block(&block)).unwrap();
+    story.cast(&[A], proposal(0, &block));
+    story.run_ms(5);
+    assert!(story[D].signed.is_empty() && story[D].told(A).any(wire::is_want));
+}
+
+#[test]
+fn a_whole_block_is_not_kept_for_a_decision_on_another() {
+    let mut story = Story::solo(D);
+    let (decided, stray) = (story.first_block(A), story.first_block(B));
+    story.cast(&[A, B, C], precommit(0, &decided));
+    story.say(B, wire::wanted_block(&stray)).unwrap();
+    story.say(C, wire::want_block(&stray)).unwrap();
+    assert_eq!(story[D].told(C).filter_map(wire::block_in).count(), 0);
+}
+
+#[test]
+fn a_replica_asks_the_proposer_for_just_the_proofs_that_it_lacks() {
+    let parcel = |blocks| Branch::new(&F1, EAST).grown(A, blocks).parcel(HOME, 0);
+    let batches = wire::batches_of(&parcel(3)).into_iter().map(|batch| (EAST, batch));
+    let known = Story::new(&F1).seal(AgencyId(0), commands(1, 1));
+    let (batches, commands) = (batches.collect(), vec![known.commands.clone()]);
+    let forks = vec![EAST, EAST];
+    let block = holding(one_tick(TickInputs { forks, batches, commands }), 1);
+    for (blocks, borders) in [(1, &[EAST][..]), (2, &[EAST]), (3, &[])] {
+        let mut story = Story::solo(D);
+        story.command(D, &known).unwrap();
+        story.say(A, wire::parcel(parcel(blocks))).unwrap();
+        story.propose(A, proposal(0, &block), &block);
+        story.run_ms(5);
+        let wants = story[D].sent.iter().filter(|letter| wire::is_want(&letter.message));
+        assert!(
+            wants.map(|it| (it.to, &it.message)).eq([(A, &wire::want_proofs(&[EAST], borders))])
+        );
+    }
+}
+
+#[test]
+fn a_block_that_a_quorum_has_prevoted_is_asked_for_whole() {
+    let mut story = Story::solo(D);
+    let block = story.first_block(A);
+    story.cast(&[A], proposal(0, &block));
+    story.cast(&[A, B, C], prevote(0, &block));
+    story.run_ms(20);
+    assert!(
+        [A, B, C].iter().all(|mate| story[D].told(*mate).any(|it| *it == wire::want_block(&block)))
+    );
+}
+
+#[test]
+fn a_proposer_that_lacks_the_block_of_a_polka_proposes_a_new_one() {
+    let mut story = Story::solo(C);
+    let unseen = story.first_block(A);
+    story.cast(&[A, B, D], prevote(0, &unseen));
+    story.cast(&[A, B], nil(prevote(2, &unseen)));
+    assert!(story[C].has_signed(proposal(2, &story.first_block(C))));
+}
