@@ -87,7 +87,8 @@ fn a_rejection_is_final_and_is_never_of_a_good_command() {
     }
     let good = story().and([offered(Intent::Good)]);
     good.at(WEST, 10, rejected(why)).breaks(&[(GoodCommandRejected, "")]);
-    good.and([told_rejected(why)]).breaks(&[(GoodCommandRejected, "")]);
+    let findings = good.and([told_rejected(why)]).breaks(&[(GoodCommandRejected, "entity 0")]);
+    assert_eq!(findings.commands.sent.unanswered, 0);
     let doubtful = story().and([offered(Intent::Doubtful)]).at(WEST, 10, applied(1));
     doubtful
         .at(WEST, 9, rejected(why))
@@ -115,7 +116,9 @@ fn each_command_takes_effect_once_whatever_its_number() {
     all.passes();
     for number in numbers {
         let again = all.at(WEST, 20, applied(number));
-        again.breaks(&[(AppliedTwice, &format!("command {number} of client 7 of agency 1"))]);
+        let twice = (AppliedTwice, &*format!("command {number} of client 7 of agency 1"));
+        again.breaks(&[twice]);
+        again.at(WEST, 21, applied(number)).breaks(&[twice, twice]);
         Story { coverage: Coverage::Passive, extra: vec![], ..again }.breaks(&[(AppliedTwice, "")]);
     }
 }
@@ -147,6 +150,7 @@ fn a_replay_may_be_acknowledged_only_if_the_command_took_effect() {
     let acknowledged = [replay.clone(), told_applied(WEST, 10)];
     obeying(&story(), command_id(1), FIRST, 10).and(acknowledged.clone()).passes();
     let failed = story().and([offered(Intent::Doubtful), told_rejected(Rejection::Expired)]);
+    let failed = obeying(&failed, command_id(2), SECOND, 10);
     failed.and(acknowledged).breaks(&[(LostCommand, "tick 10")]);
     // While the first offer has no answer, an acknowledgement is the first offer's.
     let pending = story().at(WEST, 10, applied(1)).and([offered(Intent::Good), replay]);
@@ -156,4 +160,12 @@ fn a_replay_may_be_acknowledged_only_if_the_command_took_effect() {
     pending
         .and([replayed.clone(), replayed])
         .breaks(&[(RejectedButApplied, "said to have failed")]);
+}
+
+#[test]
+fn only_an_agency_that_is_declared_unrecorded_may_command_without_an_offer() {
+    let story = story().at(WEST, 10, applied(1));
+    story.and([Entry::Unrecorded(OWNER)]).passes();
+    story.and([Entry::Unrecorded(AgencyId(2))]).breaks(&[(AppliedUnoffered, "")]);
+    story.at(WEST, 11, applied(1)).and([Entry::Unrecorded(OWNER)]).breaks(&[(AppliedTwice, "")]);
 }

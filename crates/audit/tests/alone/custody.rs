@@ -37,6 +37,12 @@ fn each_link_of_a_custody_needs_its_certificate() {
     let story = story.obeying(command_id(1), retire, (EAST, 20), [Event::Retired(SECOND)]);
     assert_eq!(owners(&story, &story.entries(), SECOND), Ok(vec![(WEST, 0), (EAST, 7)]));
     assert_eq!(owners(&story, &story.entries(), born.id), Ok(vec![(WEST, 4)]));
+    let retired = |id| {
+        let found =
+            custody(story.fixture.world.clone(), record(&story, &story.entries()).path(), id);
+        found.unwrap().retired.map(|proof| proof.tick)
+    };
+    assert_eq!([FIRST, SECOND].map(retired), [None, Some(Tick(20))]);
     for (id, region, tick) in
         [(born.id, WEST, 4), (SECOND, WEST, 5), (SECOND, EAST, 7), (SECOND, EAST, 20)]
     {
@@ -111,4 +117,10 @@ fn a_timeline_runs_from_its_first_checkpoint_to_its_last_certified_block() {
     assert!(matches!(timeline.at(Tick(21)), Err(TimelineError::TooLate(Tick(21)))));
     let mut timeline = open(&story.entries_from(WEST, 10, story.served(&story.state(WEST, 10))));
     assert_eq!(timeline.first_tick().unwrap(), Tick(10));
+
+    let dir = record(&story, &story.entries());
+    let file = std::fs::File::options().write(true).open(dir.path().join(ENTRIES_FILE)).unwrap();
+    file.set_len(file.metadata().unwrap().len() - 1).unwrap();
+    let mut timeline = Timeline::open(story.fixture.world.clone(), dir.path()).unwrap();
+    assert!(timeline.at(Tick(END + 1)).is_err() && timeline.is_cut_short());
 }

@@ -36,7 +36,7 @@ fn a_spawn_is_new_free_and_just_as_ordered() {
         |change: Change<Entity>| spawning(&story, WEST, &ordered, changed(&ordered, change));
     assert_eq!(spawn(|_| {}).passes().entities, 2);
     let not_new = (WrongEffect, "not spawned new, free and in the region");
-    let changes: [(Change<Entity>, Due); 11] = [
+    let changes: [(Change<Entity>, Due); 12] = [
         (|it| it.kind = Kind::Fire, DISOBEYED),
         (|it| it.motion.from.y += 1, DISOBEYED),
         (|it| it.speed += 1, DISOBEYED),
@@ -45,6 +45,7 @@ fn a_spawn_is_new_free_and_just_as_ordered() {
         (|it| it.agency = AgencyId(2), (WrongAgency, "only agency 2 may")),
         (|it| it.born = Tick(3), not_new),
         (|it| it.hops = 1, not_new),
+        (|it| it.invited = Some(AgencyId(2)), not_new),
         (|it| it.status = Status::Aboard(EntityId(9)), not_new),
         (|it| it.id = EntityId::new(EAST, 1), (WrongId, "next id is 1")),
         (|it| it.motion.velocity.x = 100, (Teleport, "it jumps")),
@@ -195,7 +196,9 @@ fn steering_changes_only_the_heading() {
 #[test]
 fn a_person_boards_a_vehicle_that_is_near_and_has_room() {
     let boarding = |cast: Vec<Entity>| {
-        let aboard = becoming(&cast[1], |it| (it.id, it.status) = (SECOND, Status::Aboard(FIRST)));
+        let aboard = becoming(&cast[1], |it| {
+            (it.id, it.status, it.motion.since) = (SECOND, Status::Aboard(FIRST), Tick(10))
+        });
         acting(&cast, SECOND, Action::Board { vehicle: FIRST }, aboard)
     };
     let pair = |vehicle, kind, x, y| vec![standing(vehicle, 1_000, 2_000), standing(kind, x, y)];
@@ -261,4 +264,36 @@ fn a_retired_vehicle_sets_its_riders_down_unharmed() {
     let set =
         acting(&cast, FIRST, Action::Set(Attributes::default()), becoming(&set_down(), |_| {}));
     set.at(WEST, 10, becoming(&cast[0], |_| {})).breaks(&[(Seizure, "a vehicle that goes on")]);
+}
+
+#[test]
+fn an_entity_that_waits_at_a_border_keeps_its_place_or_is_turned_away() {
+    let (motion, status) =
+        (restarted(truck().motion, 5), Status::Held { to: EAST, reached: Tick(5) });
+    let held = Story::with([truck(), truck()], |charter| charter.limits.open_releases = 1).at(
+        WEST,
+        5,
+        [release(&truck(), 0), Event::Waiting { id: SECOND, motion, status }],
+    );
+    let ordering = |action, event| {
+        held.obeying(command_id(1), Order::Entity(SECOND, action), (WEST, 10), [event])
+    };
+    let counts = |story: Story| {
+        let HandoffCounts { abandoned, held_at_end, .. } = story.passes().handoffs;
+        (abandoned, held_at_end)
+    };
+    let outward = Event::Waiting { id: SECOND, motion, status };
+    assert_eq!(counts(ordering(Action::Steer(motion.velocity), outward)), (0, 1));
+    let (from, velocity) = (Point { x: 99_999, y: 50_000 }, Velocity { x: -2_000, y: 0 });
+    let motion = Motion { from, velocity, since: Tick(10), until: Tick(99), ..motion };
+    assert_eq!(
+        counts(ordering(Action::Steer(velocity), Event::Moved { id: SECOND, motion })),
+        (1, 0)
+    );
+    let (speed, plan) = (2_000, Plan::Coast(velocity));
+    let driven = Entity { id: SECOND, plan: plan.clone(), motion, ..truck() };
+    assert_eq!(
+        counts(ordering(Action::Drive { speed, plan }, Event::Changed(driven.into()))),
+        (1, 0)
+    );
 }

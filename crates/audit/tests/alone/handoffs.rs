@@ -43,9 +43,10 @@ fn handoffs_are_counted_by_how_they_end() {
 
 #[test]
 fn what_arrives_is_what_was_released_with_one_more_hop() {
-    let changes: [Change<Entity>; 9] = [
+    let changes: [Change<Entity>; 10] = [
         |it| it.kind = Kind::Aircraft,
         |it| it.agency = AgencyId(2),
+        |it| it.invited = Some(AgencyId(2)),
         |it| it.born = Tick(1),
         |it| it.hops = 0,
         |it| it.speed += 1,

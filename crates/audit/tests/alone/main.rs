@@ -9,5 +9,6 @@ mod custody;
 mod effects;
 mod handoffs;
 mod motion;
+mod quotas;
 mod reads;
 mod story;

@@ -291,3 +291,47 @@ fn a_watcher_is_given_each_tick_once_under_the_header_that_holds_it() {
     });
     story.and([misled]).breaks(&[(FalseDelivery, "ticks to 10")]);
 }
+
+#[test]
+fn a_recording_whose_regions_share_no_tick_shows_only_that() {
+    let story = Story { ends: [5, END, END], ..campfire() };
+    let entries = story.entries_from(EAST, 10, story.served(&story.state(EAST, 10)));
+    story.audit(entries, &[(Uncheckable, "no tick is there in every region")]);
+}
+
+#[test]
+fn a_delivery_from_before_the_recording_or_from_long_ago_is_counted_as_unchecked() {
+    let given = |story: &Story, watcher, tick| {
+        let (watcher, header) = (WatcherId(watcher), story.block(WEST, tick).header().hash());
+        Entry::Delivered {
+            watcher,
+            region: WEST,
+            first_tick: Tick(tick),
+            last_tick: Tick(tick),
+            header,
+        }
+    };
+    let story = campfire();
+    let story = story.and([given(&story, 1, 5), given(&story, 2, 6)]);
+    let findings =
+        story.audit(story.entries_from(WEST, 10, story.served(&story.state(WEST, 10))), &[]);
+    assert_eq!(findings.deliveries, Tally { checked: 1, unchecked: 1 });
+
+    // Servers keep 10 ticks in all, and a client may be a minute late: so from tick 30 on.
+    let story = Story::with([], |Charter { tick_hz, limits, .. }| {
+        (*tick_hz, limits.keep_ticks, limits.checkpoint_ticks, limits.checkpoint_delay_ticks) =
+            (1, 5, 3, 2);
+    });
+    let story = story.until(100);
+    // These copies are ignored. They make the audit work through all that came before them.
+    let story = story.and(vec![story.entries().remove(0); 100]);
+    let late = [
+        given(&story, 1, 25),
+        given(&story, 2, 30),
+        snapshot(29, &[], &[]),
+        snapshot(30, &[], &[]),
+    ];
+    let findings = story.and(late).passes();
+    assert_eq!(findings.deliveries, Tally { checked: 1, unchecked: 1 });
+    assert_eq!(findings.snapshots, Tally { checked: 2, unchecked: 2 });
+}

@@ -7,6 +7,7 @@ mod charters;
 mod evidence;
 mod hashes;
 mod parcels;
+mod quotas;
 mod samples;
 mod stamps;
 mod values;
