@@ -46,6 +46,9 @@ fn each_setting_is_refused_just_outside_its_range() {
 fn each_limit_is_refused_just_outside_its_range() {
     refused("limits.open_releases:", |c| c.limits.open_releases = 0);
     refused("limits.open_ticks:", |c| c.limits.open_ticks = 0);
+    refused("limits.open_ticks:", |c| c.limits.open_ticks = OPEN_TICKS_MAX + 1);
+    refused("limits.mempool_bytes:", |c| c.limits.mempool_bytes = 0);
+    accepted(|c| (c.limits.open_ticks, c.limits.mempool_bytes) = (OPEN_TICKS_MAX, 1));
     refused("limits.checkpoint_delay_ticks:", |c| c.limits.checkpoint_delay_ticks = 0);
     refused("limits.checkpoint_ticks:", |c| {
         c.limits.checkpoint_ticks = c.limits.checkpoint_delay_ticks;

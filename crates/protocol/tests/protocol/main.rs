@@ -6,6 +6,7 @@ mod certificates;
 mod charters;
 mod evidence;
 mod hashes;
+mod packed;
 mod parcels;
 mod quotas;
 mod samples;

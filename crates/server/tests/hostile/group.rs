@@ -1,0 +1,133 @@
+//! A few servers that a test can switch off, and speak for.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_group::{Envelope, Message, Path};
+use baton_protocol::{testing::Fixture, *};
+use baton_server::{
+    Job, Machine, Node, PeerFrame, ServerError,
+    testing::{self, Huddle, MemoryDisk},
+};
+
+pub const TICK: Duration = Duration::from_millis(50);
+/// Server 0 leads it at first.
+pub const REGION: RegionId = RegionId(0);
+
+pub struct Switched {
+    pub node: Node,
+    pub is_on: bool,
+    disk: Arc<MemoryDisk>,
+}
+
+impl Machine for Switched {
+    fn peers(&self) -> Vec<ServerId> {
+        self.node.peers()
+    }
+
+    fn handle(&mut self, now: Now, event: LinkEvent, out: &mut dyn Outlet) {
+        if self.is_on {
+            self.node.handle(now, event, out);
+        }
+    }
+
+    fn step(&mut self, now: Now, out: &mut dyn Outlet) -> Result<Moment, ServerError> {
+        if self.is_on { self.node.step(now, out) } else { Ok(Moment::NEVER) }
+    }
+
+    fn take_job(&mut self) -> Option<Job> {
+        self.node.take_job()
+    }
+}
+
+pub struct Group {
+    pub fixture: Fixture,
+    pub huddle: Huddle<Switched>,
+    numbers: u64,
+}
+
+impl Group {
+    /// Ten ticks into the world.
+    pub fn new(fixture: Fixture) -> Self {
+        let huddle = Huddle::new(fixture.world.clone(), |server| {
+            let disk = Arc::new(MemoryDisk::default());
+            testing::init_disk(&fixture, server, disk.clone());
+            let node = testing::start(&fixture, server, disk.clone(), Moment(0)).unwrap();
+            Switched { node, is_on: true, disk }
+        });
+        let mut group = Self { fixture, huddle, numbers: 0 };
+        group.run(10);
+        group
+    }
+
+    pub fn run(&mut self, ticks: u32) {
+        self.huddle.run_for(ticks * TICK, |_, _, _| {});
+    }
+
+    pub fn switch(&mut self, server: u16, is_on: bool) {
+        self.huddle.machines[usize::from(server)].is_on = is_on;
+    }
+
+    /// Starts it again on its own disk, or on an empty one.
+    pub fn restart(&mut self, server: u16, wiped: bool) {
+        let (now, Switched { node, disk, .. }) =
+            (self.huddle.now, &mut self.huddle.machines[usize::from(server)]);
+        if wiped {
+            *disk = Arc::default();
+        }
+        *node = testing::start(&self.fixture, ServerId(server), disk.clone(), now).unwrap();
+    }
+
+    pub fn present(&self) -> Tick {
+        Tick((self.huddle.now.0 / TICK.as_micros() as u64) as u32)
+    }
+
+    pub fn node(&self, server: u16) -> &Node {
+        &self.huddle.machines[usize::from(server)].node
+    }
+
+    /// Its first replica's.
+    pub fn status(&self, server: u16) -> ReplicaStatus {
+        self.node(server).status().replicas.remove(0)
+    }
+
+    pub fn keeps_time(&self, server: u16) -> bool {
+        self.status(server).tick >= self.present().minus(2)
+    }
+
+    pub fn took(&self, server: u16, path: Path) -> u64 {
+        self.node(server).paths().get(&path).copied().unwrap_or(0)
+    }
+
+    pub fn tell(&mut self, from: u16, to: u16, region: RegionId, messages: Vec<Message>) {
+        let envelopes = messages.into_iter().map(|message| Envelope { region, message }).collect();
+        let frame = encode(&PeerFrame { pulse: None, envelopes });
+        self.huddle
+            .deliver(ServerId(to), LinkEvent::Frame(Link::Server(ServerId(from)), frame.into()));
+    }
+
+    /// Lists of one command each, all different, under one signature.
+    pub fn sign(&mut self, agency: u16, tick: Tick, lists: usize) -> Vec<SignedCommands> {
+        let list = |_| {
+            self.numbers += 1;
+            let (number, order) = (self.numbers, Order::Entity(EntityId(0), Action::Alight));
+            let list =
+                vec![Command { number, after: None, valid_from: tick, valid_until: tick, order }];
+            let (agency, client) = (AgencyId(agency), ClientId(number));
+            Hashed::new(Commands { region: REGION, agency, client, tick, list })
+        };
+        let all = Vec::from_iter((0..lists).map(list));
+        let leaves = Vec::from_iter(all.iter().map(Hashed::hash));
+        let key = &self.fixture.agency_keys[usize::from(agency)];
+        let seals = Seal::all(key, self.fixture.world.id(), 1, &leaves);
+        all.into_iter()
+            .zip(seals)
+            .map(|(commands, seal)| SignedCommands { commands, seal })
+            .collect()
+    }
+
+    pub fn submit(&mut self, to: u16, all: Vec<SignedCommands>) {
+        let client = Link::Client { agency: all[0].commands.agency, connection: 0 };
+        let frame = encode(&Request::Commands(all));
+        self.huddle.deliver(ServerId(to), LinkEvent::Frame(client, frame.into()));
+    }
+}
