@@ -117,15 +117,6 @@ impl Chain {
         let proposed = claim.value.filter(|_| current && is_proposal(&claim));
         if let Some((block, _)) = proposed.and_then(|value| self.ballot.block(value)) {
             turn.tell_group(Message::outline_of(block));
-            let outline = block.inputs.outline();
-            let mut borders = Vec::from_iter(outline.batches().map(|(from, _)| from));
-            borders.sort();
-            borders.dedup();
-            let (forks, commands) = (outline.forks().collect(), outline.commands().collect());
-            let all = Lacking { forks, borders, commands };
-            for mate in turn.me.mates.clone() {
-                self.supply.answer(turn, mate, &all).ok();
-            }
         }
         self.enter_in_ballot(turn, turn.now, Message::Claim(signed)).ok().flatten()
     }

@@ -39,10 +39,6 @@ impl Chain {
     }
 
     pub fn on_wanted(&mut self, turn: &mut Turn, packed: PackedCommands) -> Result<(), ProofError> {
-        let proposed = self.ballot.proposal(self.ballot.round).and_then(|it| it.claim.value);
-        if self.assembly.is_none() && proposed.is_some_and(|value| !self.assemble(value)) {
-            self.assembly.iter_mut().for_each(|assembly| drop(assembly.lacking(&self.supply)));
-        }
         self.assembly.as_mut().map_or(Ok(()), |assembly| assembly.give(turn, packed))
     }
 
