@@ -39,5 +39,4 @@ it needs them all to catch up. However long a pause is, it is one sweep.
 **A trap.** In TLS 1.3 the client's handshake ends before the server has judged its key. So a dialled
 link is not `Up` until the server's first heartbeat; otherwise a stranger would see `Up`, then `Down`.
 
-**What it does not stop.** Whoever can open 512 connections within one round trip can push members'
-handshakes out of the list of strangers. Links that are up are not affected. That needs a firewall.
+What a hostile member or a stranger can cost is in [`transport-rate-limits.md`](transport-rate-limits.md).

@@ -98,7 +98,7 @@ pub struct Share {
     pub retry: Duration,
 }
 
-/// About 53 MB a second, of which 20 MB may come at once.
+/// About 50 MB a second, of which 20 MB may come at once.
 pub const SERVERS: Share = Share {
     per_mille: 60,
     burst: 20_000_000,
