@@ -16,5 +16,6 @@ mod leaders;
 mod outlines;
 mod proposals;
 mod restarts;
+mod stall_reasons;
 mod stalls;
 mod traffic;
