@@ -197,3 +197,35 @@ fn a_liar_cannot_displace_a_request_to_rejoin_and_a_new_request_replaces_an_old_
     let rejoins = story[B].disk.commits().flat_map(|decided| wire::inputs_of(decided).rejoins);
     assert!(rejoins.eq([rejoin(D, 3), rejoin(D, 2)]));
 }
+
+#[test]
+fn a_block_that_gives_one_agency_more_than_its_share_is_refused() {
+    // A share is 64 small lists, and the quota is ten commands in a tick.
+    for (lists, is_prevoted) in [(64, true), (65, false)] {
+        let mut story = Story::new(&F1);
+        story.run_ticks(6);
+        story.restart(D);
+        let mut inputs = idle_for(7);
+        for number in 0..lists {
+            let signed = story.seal(AgencyId(0), commands(number, 1));
+            story.command(D, &signed).unwrap();
+            inputs.ticks[number as usize / 10].commands.push(signed.commands);
+        }
+        let block = story.branch(HOME).draft(A, inputs);
+        story.lead(&block, 0);
+        assert_eq!(story[D].has_signed(prevote(0, &block)), is_prevoted);
+    }
+}
+
+#[test]
+fn a_leader_is_not_blamed_until_what_was_passed_on_has_had_time_to_reach_it() {
+    for (input, _) in each_input() {
+        let mut follower = Follower::new();
+        follower.story.say(C, input).unwrap();
+        // The first block is so late that the next follows at once.
+        follower.story.now = Moment(145_000);
+        follower.prevotes(A, idle());
+        assert_eq!(follower.relays(), 1);
+        assert!(follower.prevotes(A, idle()));
+    }
+}

@@ -1,6 +1,6 @@
 //! Finding a fork, which takes more than f colluders, and going on after one.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use crate::{
     borders::{consumed, offer},
@@ -35,6 +35,7 @@ fn two_heads_of_a_neighbour_prove_a_fork_only_if_both_are_certified() {
         story.say(other, head(Some(second.clone()))).unwrap();
         assert_eq!(story[D].convicted, [honest, liar, other]);
         assert!(was_told(&story, A) && was_told(&story, story.server_of(EAST, 3)));
+        assert!(story[D].sent.iter().all(|letter| letter.region != NORTH));
     }
 }
 
@@ -219,12 +220,13 @@ fn a_replica_on_the_losing_branch_shows_its_head_before_it_takes_the_others_chec
 fn every_replica_shows_the_same_few_ticks_to_its_mates_and_neighbours() {
     let mut story = Story::group();
     story.run_ticks(135);
-    for (from, to) in [(A, B), (B, story.server_of(EAST, 0)), (D, story.server_of(EAST, 2))] {
-        let shown = story[from].told(to).filter_map(|message| match message {
+    for (from, to, region) in [(A, B, HOME), (D, story.server_of(EAST, 2), EAST)] {
+        let sent = story[from].sent.iter().filter(|it| (it.to, it.region) == (to, region));
+        let shown = sent.filter_map(|letter| match &letter.message {
             Message::Head { commit: Some(commit), .. } => Some(commit.header.last_tick.0),
             _ => None,
         });
-        assert!(shown.filter(|tick| *tick > 1).eq([64, 128]));
+        assert_eq!(BTreeSet::from_iter(shown.filter(|tick| *tick > 1)), [64, 128].into());
     }
 }
 
@@ -235,9 +237,9 @@ fn the_proof_of_a_fork_is_given_to_a_mate_that_asks_for_it() {
     story[D].sent.clear();
     story.say(B, wire::want_proofs(&[], &[EAST])).unwrap();
     assert!(!was_told(&story, B));
-    story.say(B, wire::want_proofs(&[EAST], &[])).unwrap();
+    story.say(B, wire::want_proofs(F1.world.neighbours(HOME), &[])).unwrap();
     assert!(was_told(&story, B));
-    for (forks, borders) in [(&[EAST, FAR][..], &[][..]), (&[], &[EAST, FAR])] {
+    for (forks, borders) in [(&[EAST; 9][..], &[][..]), (&[], &[EAST; 9])] {
         assert_eq!(story.say(B, wire::want_proofs(forks, borders)), Err(ProofError::WrongContent));
     }
 }

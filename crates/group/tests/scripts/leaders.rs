@@ -308,3 +308,18 @@ fn a_proven_liar_is_passed_over_in_its_round() {
     story.cast(&[A, B, C], nil(precommit(0, &block)));
     assert!(story[D].has_signed(nil(prevote(1, &block))));
 }
+
+#[test]
+fn a_leader_that_was_once_very_late_soon_works_off_its_debt() {
+    let mut story = Story::solo(D);
+    let mut chain = story.branch(HOME);
+    story.run_ticks(20);
+    let late = chain.push(A, idle_for(21));
+    story.decide(&[A, B, C], &late);
+    for _ in 0..25 {
+        let block = chain.push(A, idle());
+        story.lead(&block, 0);
+        story.cast(&[A, B, C], precommit(0, &block));
+    }
+    assert_eq!(patience_ms(&mut story), 32);
+}

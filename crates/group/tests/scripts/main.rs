@@ -18,4 +18,5 @@ mod proposals;
 mod restarts;
 mod stall_reasons;
 mod stalls;
+mod streams;
 mod traffic;

@@ -97,3 +97,16 @@ fn heartbeats_that_queued_up_during_a_pause_do_not_make_the_group_seem_far_away(
     story.run_ticks(5);
     assert!(story[D].told(B).any(|message| matches!(message, Message::Fetch { .. })));
 }
+
+#[test]
+fn a_retry_that_was_booked_when_the_group_seemed_far_away_comes_sooner_once_it_seems_near() {
+    let mut story = Story::new(&F1);
+    story.run_ms(2_000);
+    story.boot(D);
+    story.measure(D, |_| (2_000, 0));
+    story.run_ms(1);
+    story.measure(D, |_| (1, 0));
+    story[D].sent.clear();
+    story.run_ticks(5);
+    assert!(story[D].told(A).any(|message| matches!(message, Message::Head { ask: true, .. })));
+}

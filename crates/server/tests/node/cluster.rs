@@ -184,6 +184,10 @@ impl Output {
         self.0.0.iter().filter(move |(link, _)| *link == to).map(|(_, frame)| &frame[..])
     }
 
+    pub fn frames_for_clients(&self) -> usize {
+        self.0.0.iter().filter(|(link, _)| matches!(link, Link::Client { .. })).count()
+    }
+
     pub fn responses(&self, client: Link) -> Vec<Response> {
         self.frames(client).map(|frame| decode(frame).unwrap()).collect()
     }

@@ -1,6 +1,7 @@
 //! What a server makes of frames that are wrong in one way, from peers and from clients.
 
 mod cluster;
+mod costs;
 mod followers;
 mod old_disks;
 mod peers;

@@ -2,18 +2,19 @@
 
 use crate::cluster::*;
 
-fn commands(cluster: &Cluster, signer: AgencyId, tick: u32) -> SignedCommands {
+pub fn commands(cluster: &Cluster, signer: AgencyId, tick: u32, client: u64) -> SignedCommands {
     let (order, tick) = (Order::Entity(EntityId(0), Action::Alight), Tick(tick));
     let (number, valid_until) = (tick.0.into(), tick.plus(50));
     let list = vec![Command { number, after: None, valid_from: tick, valid_until, order }];
-    let commands = Commands { region: HOME, agency: AgencyId(0), client: ClientId(0), tick, list };
+    let commands =
+        Commands { region: HOME, agency: AgencyId(0), client: ClientId(client), tick, list };
     let key = &cluster.fixture.agency_keys[signer.index()];
     let seal = Seal::all(key, cluster.fixture.world.id(), 1, &[commands.hash()]).remove(0);
     SignedCommands { commands: Hashed::new(commands), seal }
 }
 
 /// How many commands the region answers in this time.
-fn answered(cluster: &mut Cluster, ms: u64) -> usize {
+pub fn answered(cluster: &mut Cluster, ms: u64) -> usize {
     let watcher = Link::Client { agency: AgencyId(2), connection: 0 };
     let from = Some(cluster.status().tick.next());
     cluster.request(watcher, Request::Follow { region: HOME, from });
@@ -21,7 +22,7 @@ fn answered(cluster: &mut Cluster, ms: u64) -> usize {
     events.filter(|event| matches!(event, Event::Answered { .. })).count()
 }
 
-fn is_served(cluster: &mut Cluster, client: Link) -> bool {
+pub fn is_served(cluster: &mut Cluster, client: Link) -> bool {
     !cluster.ask(client, Request::Status).is_empty()
 }
 
@@ -39,8 +40,10 @@ fn commands_need_their_own_agencys_signature_whether_they_are_for_now_or_for_lat
     for tick in [9, 30] {
         for (signer, answers) in [(AgencyId(0), 1), (AgencyId(1), 0)] {
             let mut cluster = Cluster::new();
-            cluster
-                .request(OTHER_AGENCY, Request::Commands(vec![commands(&cluster, signer, tick)]));
+            cluster.request(
+                OTHER_AGENCY,
+                Request::Commands(vec![commands(&cluster, signer, tick, 0)]),
+            );
             assert_eq!(answered(&mut cluster, 1_500), answers);
         }
     }
@@ -50,7 +53,7 @@ fn commands_need_their_own_agencys_signature_whether_they_are_for_now_or_for_lat
 fn commands_for_a_tick_that_is_too_far_off_are_not_kept() {
     let mut cluster = Cluster::new();
     let ticks = [8 + COMMANDS_LIFE_TICKS, 9 + COMMANDS_LIFE_TICKS, u32::MAX];
-    let all = ticks.map(|tick| commands(&cluster, AgencyId(0), tick));
+    let all = ticks.map(|tick| commands(&cluster, AgencyId(0), tick, 0));
     cluster.request(CLIENT, Request::Commands(all.into()));
     assert_eq!(answered(&mut cluster, 6_000), 1);
 }
@@ -58,7 +61,7 @@ fn commands_for_a_tick_that_is_too_far_off_are_not_kept() {
 #[test]
 fn commands_for_a_region_that_is_not_hosted_do_not_hold_up_the_rest() {
     let mut cluster = Cluster::new();
-    let sound = commands(&cluster, AgencyId(0), 9);
+    let sound = commands(&cluster, AgencyId(0), 9, 0);
     let astray = Hashed::new(Commands { region: ABROAD, ..Commands::clone(&sound.commands) });
     let astray = SignedCommands { commands: astray, ..sound.clone() };
     cluster.request(CLIENT, Request::Commands(vec![astray, sound]));
@@ -68,7 +71,7 @@ fn commands_for_a_region_that_is_not_hosted_do_not_hold_up_the_rest() {
 #[test]
 fn junk_or_a_forgery_gets_its_senders_whole_agency_ignored_for_a_while_and_no_other() {
     let mut cluster = Cluster::new();
-    let forged = Request::Commands(vec![commands(&cluster, AgencyId(1), 9)]);
+    let forged = Request::Commands(vec![commands(&cluster, AgencyId(1), 9, 0)]);
     for frame in [encode(&forged), vec![0xff], [encode(&Request::Status), vec![0]].concat()] {
         cluster.answer_to(Link::Client { agency: AgencyId(1), connection: 7 }, frame);
         assert!(!is_served(&mut cluster, OTHER_AGENCY) && is_served(&mut cluster, CLIENT));
@@ -160,7 +163,7 @@ fn a_client_that_does_not_read_its_answers_gets_no_more_and_may_still_command() 
     assert!(is_served(&mut cluster, CLIENT));
     cluster.me().backlogs.insert(CLIENT, 16 << 20);
     assert!(!is_served(&mut cluster, CLIENT));
-    cluster.request(CLIENT, Request::Commands(vec![commands(&cluster, AgencyId(0), 9)]));
+    cluster.request(CLIENT, Request::Commands(vec![commands(&cluster, AgencyId(0), 9, 0)]));
     assert_eq!(answered(&mut cluster, 500), 1);
 }
 

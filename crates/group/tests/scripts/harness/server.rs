@@ -141,12 +141,12 @@ impl Server {
 
     fn carry_out(&mut self, effect: Effect) {
         match effect {
-            Effect::Send(recipients, Envelope { message, .. }) => {
+            Effect::Send(recipients, Envelope { region, message }) => {
                 self.check_proof(&message);
                 for to in recipients {
-                    let letter = Letter { from: self.id, to, message: message.clone() };
+                    let letter = Letter { from: self.id, to, region, message: message.clone() };
                     self.sent.push(letter.clone());
-                    self.outbox.push(letter);
+                    self.outbox.extend((region == HOME).then_some(letter));
                 }
             }
             Effect::Log(record) => {
@@ -234,8 +234,11 @@ impl Server {
         self.paths.iter().filter(|taken| **taken == path).count()
     }
 
+    /// What it has sent a server, leaving out the copies for `NORTH`, which its mates host too.
     pub fn told(&self, to: ServerId) -> impl DoubleEndedIterator<Item = &Message> {
-        self.sent.iter().filter(move |letter| letter.to == to).map(|letter| &letter.message)
+        let letters =
+            self.sent.iter().filter(move |letter| letter.to == to && letter.region != NORTH);
+        letters.map(|letter| &letter.message)
     }
 
     pub fn has_sent(&self, claim: Claim) -> bool {

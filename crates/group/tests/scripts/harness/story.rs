@@ -18,6 +18,8 @@ const TICK_MS: u64 = 50;
 pub struct Letter {
     pub from: ServerId,
     pub to: ServerId,
+    /// The region of the replica that it is for.
+    pub region: RegionId,
     pub message: Message,
 }
 

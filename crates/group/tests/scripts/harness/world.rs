@@ -1,4 +1,4 @@
-//! Three regions in a row, each on its own servers, and chains of true blocks for them.
+//! Two rows of three regions, each column on its own servers, and chains of true blocks for them.
 
 use std::sync::{Arc, LazyLock};
 
@@ -9,8 +9,10 @@ use super::*;
 
 pub const HOME: RegionId = RegionId(0);
 pub const EAST: RegionId = RegionId(1);
-/// It borders on `EAST` alone.
+/// It borders on `EAST`, and not on `HOME`.
 pub const FAR: RegionId = RegionId(2);
+/// Another neighbour of `HOME`, on the same servers.
+pub const NORTH: RegionId = RegionId(3);
 
 /// The first seats of `HOME`. `A` leads at first, `B` proposes in round 1, and so on.
 pub const A: ServerId = ServerId(0);
@@ -43,14 +45,14 @@ fn fixture(f: u8) -> Fixture {
             _ => Vec::new(),
         }
     };
-    let fixture = Fixture::with(3, 1, f, populate, |charter| {
+    let fixture = Fixture::with(3, 2, f, populate, |charter| {
         let server = |n: u16| baton_protocol::Server {
             agency: AgencyId(n % size),
             key: keys[usize::from(n)].public(),
             address: format!("127.0.0.1:{}", 7_400 + n),
         };
         charter.servers = (0..3 * size).map(server).collect();
-        for (plan, n) in charter.regions.iter_mut().zip(0..) {
+        for (plan, n) in charter.regions.iter_mut().zip((0..3).cycle()) {
             plan.servers = (n * size..(n + 1) * size).map(ServerId).collect();
         }
         charter.agencies.iter_mut().for_each(|agency| agency.quotas.commands_max = COMMANDS_MAX);

@@ -1,0 +1,100 @@
+//! Each thing that a sender can make a server do is paid for, so that it cannot be repeated for ever.
+
+use crate::{
+    cluster::*,
+    requests::{answered, commands, is_served},
+};
+
+/// How often it works with no time passing. Fails unless that is at least once and less than `most`.
+#[track_caller]
+fn times(most: usize, mut works: impl FnMut(usize) -> bool) -> usize {
+    let count = (0..most).take_while(|n| works(*n)).count();
+    assert!((1..most).contains(&count), "it worked {count} times");
+    count
+}
+
+fn connection(n: usize) -> Link {
+    Link::Client { agency: AgencyId(0), connection: n as u64 }
+}
+
+#[test]
+fn requests_that_need_no_answer_are_paid_for() {
+    let mut cluster = Cluster::new();
+    (0..10_000).for_each(|_| cluster.request(CLIENT, Request::Unfollow { region: HOME }));
+    let astray = Request::Follow { region: ABROAD, from: None };
+    assert_eq!(cluster.ask(CLIENT, astray.clone()), []);
+    assert_eq!(cluster.ask(OTHER_AGENCY, astray).len(), 1);
+}
+
+#[test]
+fn an_answer_is_paid_for_as_well_as_its_question() {
+    let mut cluster = Cluster::new();
+    times(1_200, |_| is_served(&mut cluster, CLIENT));
+}
+
+#[test]
+fn old_blocks_are_paid_for_and_an_agency_that_cannot_pay_holds_up_no_other() {
+    let mut cluster = Cluster::new();
+    let follow = Request::Follow { region: HOME, from: Some(Tick(1)) };
+    times(200, |n| cluster.ask(connection(n), follow.clone()).len() == 8);
+    assert_eq!(cluster.ask(OTHER_AGENCY, follow).len(), 8);
+}
+
+#[test]
+fn new_blocks_are_paid_for_and_those_who_had_to_wait_miss_nothing() {
+    let mut cluster = Cluster::new();
+    let followers = 8_000;
+    for n in 0..followers {
+        cluster.request(connection(n), Request::Await { region: HOME, tick: Tick(30) });
+        if n % 400 == 399 {
+            cluster.run_ms(50);
+        }
+    }
+    cluster.run_ms(89);
+    let at_once = cluster.run_ms(2).frames_for_clients();
+    assert!((1..followers).contains(&at_once), "{at_once}");
+    assert_eq!(at_once + cluster.run_ms(1_000).frames_for_clients(), followers);
+}
+
+#[test]
+fn the_signatures_of_commands_are_paid_for_within_one_frame() {
+    let mut cluster = Cluster::new();
+    let all = (0..300).map(|client| commands(&cluster, AgencyId(0), 9, client));
+    cluster.request(CLIENT, Request::Commands(all.collect()));
+    assert!((10..200).contains(&answered(&mut cluster, 1_000)));
+}
+
+#[test]
+fn commands_that_wait_for_their_tick_take_bounded_memory_and_give_it_back() {
+    let mut cluster = Cluster::new();
+    let mut signed = commands(&cluster, AgencyId(0), 105, 0);
+    let mut long = Commands::clone(&signed.commands);
+    long.list[0].order = Order::Entity(EntityId(0), Action::Set(vec![0; 200_000][..].into()));
+    signed.commands = Hashed::new(long);
+    let mut held = Vec::new();
+    for _ in 0..200 {
+        cluster.request(CLIENT, Request::Commands(vec![signed.clone()]));
+        cluster.run_ms(20);
+        held.push(cluster.me().node.held_bytes());
+    }
+    assert!(held[0] >= 200_000 && held[1] == 2 * held[0] && held[150] == held[199]);
+
+    // They turn out to be forged, which their sender pays for then.
+    cluster.run_ms(750);
+    assert!(cluster.me().node.held_bytes() == 0 && !is_served(&mut cluster, CLIENT));
+}
+
+#[test]
+fn a_peers_empty_frames_and_its_signatures_are_paid_for() {
+    let mut cluster = Cluster::new();
+    let empty = LinkEvent::Frame(Link::Server(MATE), encode(&PeerFrame::default()).into());
+    (0..5_000).for_each(|_| cluster.deliver(empty.clone()));
+    assert!(!cluster.listens_to(MATE));
+
+    let (height, kind) = (Height(9), ClaimKind::Prevote);
+    times(300, |n| {
+        let vote = Claim { region: HOME, height, round: Round(n as u32), kind, value: None };
+        cluster.tell(ServerId(1), HOME, Message::Claim(cluster.fixture.sign(Seat(1), vote)));
+        cluster.listens_to(ServerId(1))
+    });
+}
