@@ -10,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::{
     Kit,
+    bloat::Bloat,
     censor::Censor,
     equivocate::Equivocate,
     flood::Flood,
@@ -96,7 +97,7 @@ impl Mind {
             Lie::Mislead => Some(Box::new(Mislead)),
             Lie::Flood => Some(Box::new(Flood::new(self.flood_per_s))),
             Lie::Wedge | Lie::Grind | Lie::Hoard => None,
-            Lie::Bloat => None,
+            Lie::Bloat => Some(Box::<Bloat>::default()),
         };
         let ring: Box<dyn Trick> = Box::<Ring>::default();
         let mut tricks: Vec<_> = [ring].into_iter().chain(own).collect();

@@ -5,6 +5,7 @@
 //! Each kind of lie is a `Trick`. Besides its own, every liar plays `ring`, which backs its
 //! accomplices. With no orders it passes everything through untouched.
 
+mod bloat;
 mod censor;
 mod equivocate;
 mod flood;

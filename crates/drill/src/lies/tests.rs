@@ -1,5 +1,7 @@
 //! Each lie against real nodes in made-up time, where nothing but the lie can depose a leader.
 
+mod bloat;
+
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use baton_protocol::{testing::Fixture, *};

@@ -18,7 +18,6 @@ pub(super) enum Letter {
     /// A whole frame, sent as it is.
     Raw(Link, Vec<u8>),
     /// An encoded [`Request`] that the liar's agency sends as a client, over a link of its own.
-    #[expect(dead_code, reason = "the lies of a siege are still to be written")]
     Request(ServerId, Vec<u8>),
 }
 
