@@ -57,7 +57,7 @@ impl Quotas {
     /// The defaults for a world of this many regions. The rates grow with the world, because its
     /// busiest region does: one popular entity draws commands from everywhere.
     pub fn default_for(regions: usize) -> Self {
-        let bytes_per_s = regions.saturating_mul(3 << 10).clamp(256 << 10, 4 << 20) as u32;
+        let bytes_per_s = regions.saturating_mul(4 << 10).clamp(192 << 10, 4 << 20) as u32;
         Self {
             entities_max: 400_000,
             held_bytes_max: 40 << 20,

@@ -15,7 +15,7 @@ pub struct QuotaOptions {
     /// Most commands in a tick [default: 10000]
     #[arg(long, value_name = "N")]
     commands_max: Option<u32>,
-    /// Budget for commands and their events [default: 256 KiB to 4 MiB, by the size of the world]
+    /// Budget for commands and their events [default: 192 KiB to 4 MiB, by the size of the world]
     #[arg(long, value_name = "N")]
     command_bytes_per_s: Option<u32>,
     /// Budget for turns and border crossings [default: the same]

@@ -11,7 +11,7 @@ use super::{
     wire::Letter,
 };
 
-/// Each region gets one list this often. That is about three times a small world's command budget.
+/// Each region gets one list this often. That is about four times a small world's command budget.
 const PERIOD_TICKS: u32 = 4;
 const SHUTTLES_IN_A_LIST: u32 = 16;
 const FIDGETS_IN_A_LIST: u32 = 400;
