@@ -146,7 +146,7 @@ pub enum Obstacle {
     /// `valid_from` is still to come.
     Early,
     /// Too many other clients have commanded the entity lately, or the agency's commands have
-    /// caused more events than its budget, or its share of this block, allows.
+    /// caused more events, marks or tombstones than its quotas allow for now.
     Busy,
 }
 

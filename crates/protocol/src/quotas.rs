@@ -18,7 +18,7 @@ pub const WAKE_COST: i64 = 40;
 pub const ARRIVAL_CREDIT: i64 = 3 * WAKE_COST;
 /// A list of commands, apart from its bytes: its signature must be checked and passed on.
 const LIST_COST: i64 = 256;
-/// A command, apart from its bytes: its answer, and the mark or tombstone that it leaves.
+/// A command, apart from its bytes: looking up its target, and its answer.
 const COMMAND_COST: i64 = 64;
 /// The events with which both regions report one release, apart from the entities in it.
 const RELEASE_COST: i64 = 96;
@@ -33,6 +33,9 @@ pub struct Quotas {
     pub entities_max: u32,
     /// and the bytes that they hold.
     pub held_bytes_max: u32,
+    /// The marks and tombstones that its commands may leave at once. It may leave as many again in
+    /// each [`COMMAND_LIFE_TICKS_MAX`], which is the longest that one lasts.
+    pub records_max: u32,
     /// Commands in one tick.
     pub commands_max: u32,
     /// The budget for commands and the events that they cause.
@@ -48,6 +51,7 @@ impl Quotas {
     pub const LIFTED: Self = Self {
         entities_max: u32::MAX,
         held_bytes_max: u32::MAX,
+        records_max: u32::MAX,
         commands_max: u32::MAX,
         command_bytes_per_s: u32::MAX,
         motion_bytes_per_s: u32::MAX,
@@ -59,12 +63,13 @@ impl Quotas {
     pub fn default_for(regions: usize) -> Self {
         let bytes_per_s = regions.saturating_mul(4 << 10).clamp(192 << 10, 4 << 20) as u32;
         Self {
-            entities_max: 400_000,
-            held_bytes_max: 40 << 20,
+            entities_max: 320_000,
+            held_bytes_max: 32 << 20,
+            records_max: 200_000,
             commands_max: 10_000,
             command_bytes_per_s: bytes_per_s,
             motion_bytes_per_s: bytes_per_s,
-            motion_bytes_per_tick: 1 << 20,
+            motion_bytes_per_tick: 512 << 10,
         }
     }
 
@@ -88,6 +93,7 @@ impl Quotas {
         let quotas = [
             ("entities_max", self.entities_max),
             ("held_bytes_max", self.held_bytes_max),
+            ("records_max", self.records_max),
             ("commands_max", self.commands_max),
             ("command_bytes_per_s", self.command_bytes_per_s),
             ("motion_bytes_per_s", self.motion_bytes_per_s),
@@ -113,6 +119,8 @@ pub enum Budget {
 pub struct Account {
     /// How many more entities it may spawn here, out of its equal share of the region's ids.
     pub ids_left: u32,
+    /// How many more marks and tombstones its commands may leave.
+    pub records: i64,
     pub commands: i64,
     pub motion: i64,
 }

@@ -136,6 +136,7 @@ pub fn replica_status(tick: u32, held: u64) -> ReplicaStatus {
         leader_changes: 0,
         entities: 5,
         borders: vec![BorderStatus { neighbour, open: 0, held, overdue: false, frozen: false }],
+        throttled: Vec::new(),
         stall: None,
     }
 }

@@ -27,6 +27,7 @@ impl Accounts {
         let ids_left = (u32::MAX - next_serial) / world.agencies.len() as u32;
         let open = |(Agency { quotas, .. }, holding): (&Agency, &Holding)| Account {
             ids_left,
+            records: quotas.records_max.into(),
             commands: quotas.command_burst(),
             motion: quotas.motion_burst(*holding),
         };
@@ -36,11 +37,12 @@ impl Accounts {
     /// `None` unless each agency has one account, and the region has all the ids that they claim.
     pub fn restore(world: &World, next_serial: u32, accounts: Vec<Account>) -> Option<Self> {
         let ids: u64 = accounts.iter().map(|account| u64::from(account.ids_left)).sum();
-        let mut balances = accounts.iter().flat_map(|account| [account.commands, account.motion]);
+        let mut balances =
+            accounts.iter().flat_map(|account| [account.records, account.commands, account.motion]);
         let sound = accounts.len() == world.agencies.len()
             && ids <= u64::from(u32::MAX - next_serial)
             && balances.all(|balance| (-BALANCE_MAX..=BALANCE_MAX).contains(&balance));
-        let left_in_tick = vec![0; accounts.len()];
+        let left_in_tick = vec![i64::MAX; accounts.len()];
         sound.then(|| Self { staged: accounts.clone(), committed: accounts, left_in_tick })
     }
 
@@ -60,6 +62,8 @@ impl Accounts {
             let (commands, motion) = (quotas.command_bytes_per_s, quotas.motion_bytes_per_s);
             top_up(&mut account.commands, per_tick(commands), quotas.command_burst());
             top_up(&mut account.motion, per_tick(motion), quotas.motion_burst(*holding));
+            let records = quotas.records_max.div_ceil(COMMAND_LIFE_TICKS_MAX);
+            top_up(&mut account.records, records.into(), quotas.records_max.into());
             *left_in_tick = quotas.motion_bytes_per_tick.into();
         }
     }
@@ -79,6 +83,11 @@ impl Accounts {
 
     pub fn charge_commands(&mut self, agency: AgencyId, cost: i64) {
         self.staged[agency.index()].commands -= cost;
+    }
+
+    /// For a mark or a tombstone, which outlives its command.
+    pub fn charge_record(&mut self, agency: AgencyId) {
+        self.staged[agency.index()].records -= 1;
     }
 
     /// The agency must have one left.

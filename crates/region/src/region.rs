@@ -190,6 +190,11 @@ impl Region {
         self.state.population.count()
     }
 
+    /// The budgets that are used up, in order of agency. A hint: it may reflect a staged block.
+    pub fn throttled(&self) -> Vec<(AgencyId, Budget)> {
+        self.state.accounts.exhausted().collect()
+    }
+
     /// In order of neighbour. A hint: it may reflect a staged block.
     pub fn border_statuses(&self) -> Vec<BorderStatus> {
         let status = |border: &Border| {

@@ -9,6 +9,7 @@ use serde::Deserialize;
 pub struct ChosenQuotas {
     pub entities_max: Option<u32>,
     pub held_bytes_max: Option<u32>,
+    pub records_max: Option<u32>,
     pub commands_max: Option<u32>,
     pub command_bytes_per_s: Option<u32>,
     pub motion_bytes_per_s: Option<u32>,
@@ -22,6 +23,7 @@ impl ChosenQuotas {
         Quotas {
             entities_max: self.entities_max.unwrap_or(default.entities_max),
             held_bytes_max: self.held_bytes_max.unwrap_or(default.held_bytes_max),
+            records_max: self.records_max.unwrap_or(default.records_max),
             commands_max: self.commands_max.unwrap_or(default.commands_max),
             command_bytes_per_s: self.command_bytes_per_s.unwrap_or(default.command_bytes_per_s),
             motion_bytes_per_s: self.motion_bytes_per_s.unwrap_or(default.motion_bytes_per_s),

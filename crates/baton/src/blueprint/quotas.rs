@@ -6,12 +6,15 @@ use baton_setup::ChosenQuotas;
 #[derive(clap::Args)]
 #[command(next_help_heading = "Each agency's quotas in each region")]
 pub struct QuotaOptions {
-    /// Most live entities [default: 400000]
+    /// Most live entities [default: 320000]
     #[arg(long, value_name = "N")]
     entities_max: Option<u32>,
-    /// Most bytes that they hold [default: 40 MiB]
+    /// Most bytes that they hold [default: 32 MiB]
     #[arg(long, value_name = "N")]
     held_bytes_max: Option<u32>,
+    /// Most marks and tombstones that commands may leave at once [default: 200000]
+    #[arg(long, value_name = "N")]
+    records_max: Option<u32>,
     /// Most commands in a tick [default: 10000]
     #[arg(long, value_name = "N")]
     commands_max: Option<u32>,
@@ -21,7 +24,7 @@ pub struct QuotaOptions {
     /// Budget for turns and border crossings [default: the same]
     #[arg(long, value_name = "N")]
     motion_bytes_per_s: Option<u32>,
-    /// How fast a saved motion budget may be spent [default: 1 MiB]
+    /// How fast a saved motion budget may be spent [default: 512 KiB]
     #[arg(long, value_name = "N")]
     motion_bytes_per_tick: Option<u32>,
 }
@@ -31,6 +34,7 @@ impl QuotaOptions {
         let chosen = ChosenQuotas {
             entities_max: self.entities_max,
             held_bytes_max: self.held_bytes_max,
+            records_max: self.records_max,
             commands_max: self.commands_max,
             command_bytes_per_s: self.command_bytes_per_s,
             motion_bytes_per_s: self.motion_bytes_per_s,

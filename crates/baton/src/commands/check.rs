@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Result, anyhow};
-use baton_protocol::{Limits, Party, World};
+use baton_protocol::{Agency, Limits, Party, Quotas, World};
 use baton_setup::{Card, WorldFolder};
 use serde::Serialize;
 
@@ -57,7 +57,11 @@ impl Check {
         confirmed.extend(check_own_files(&world, &folder)?);
         let names = world.agencies.iter().map(|agency| agency.name.clone());
         let unconfirmed = names.filter(|name| !confirmed.contains(name)).collect();
-        let unusual_limits = unusual(world.limits)?;
+        let mut unusual_limits = unusual("", world.limits, Limits::default())?;
+        for Agency { name, quotas, .. } in &world.agencies {
+            let usual = Quotas::default_for(world.regions.len());
+            unusual_limits.extend(unusual(&format!("{name}'s "), *quotas, usual)?);
+        }
         self.output.show(&Checked {
             world: WorldView::new(&world),
             unconfirmed,
@@ -67,10 +71,12 @@ impl Check {
     }
 }
 
-fn unusual(limits: Limits) -> Result<Vec<String>> {
-    let (limits, usual) = (serde_json::to_value(limits)?, serde_json::to_value(Limits::default())?);
+fn unusual<T: Serialize>(whose: &str, limits: T, usual: T) -> Result<Vec<String>> {
+    let (limits, usual) = (serde_json::to_value(limits)?, serde_json::to_value(usual)?);
     let changed = limits.as_object().into_iter().flatten().filter(|(key, it)| **it != usual[key]);
-    Ok(changed.map(|(key, value)| format!("{key} = {value} (usually {})", usual[key])).collect())
+    Ok(changed
+        .map(|(key, value)| format!("{whose}{key} = {value} (usually {})", usual[key]))
+        .collect())
 }
 
 /// Returns the agency's name.

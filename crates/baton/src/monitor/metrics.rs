@@ -31,6 +31,7 @@ pub fn page(world: &Arc<World>, me: ServerId, reading: Option<&Reading>, healthy
         metrics.single("reading_age_seconds", "How old these figures are", age.as_secs_f64());
         metrics.regions(reading);
         metrics.stalls(&reading.status);
+        metrics.throttles(&reading.status);
         metrics.borders(&reading.status);
         metrics.incidents(reading);
     }
@@ -74,6 +75,17 @@ impl Metrics<'_> {
             for reason in StallReason::ALL {
                 let sample = reasons.with_label_values(&[&region, &word(reason)]);
                 sample.set(stall.is_some_and(|it| it.reason == reason).into());
+            }
+        }
+    }
+
+    fn throttles(&self, status: &ServerStatus) {
+        let help = "1 while an agency has used up its budget for commands or for motion";
+        let gauge = self.gauge("region_throttled", help, &["region", "agency", "budget"]);
+        for ReplicaStatus { region, throttled, .. } in &status.replicas {
+            for (agency, budget) in throttled {
+                let labels = [region.to_string(), agency_name(self.world, *agency), word(budget)];
+                gauge.with_label_values(&labels).set(1.0);
             }
         }
     }

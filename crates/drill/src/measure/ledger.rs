@@ -78,12 +78,21 @@ pub struct Ledger {
     borders: BTreeMap<(RegionId, RegionId), Border>,
     accepted: u64,
     pub sieges: Sieges,
+    /// How often a region has ended a tick with one of each agency's budgets used up.
+    pub throttled: BTreeMap<AgencyId, u64>,
 }
 
 impl Ledger {
     pub fn new(world: Arc<World>) -> Self {
         let regions = world.region_ids().map(|_| RegionLog::default()).collect();
-        Self { world, regions, borders: BTreeMap::new(), accepted: 0, sieges: Sieges::default() }
+        Self {
+            world,
+            regions,
+            borders: BTreeMap::new(),
+            accepted: 0,
+            sieges: Sieges::default(),
+            throttled: BTreeMap::new(),
+        }
     }
 
     /// Takes each region's verified blocks in order, with the events of all their ticks.
@@ -124,6 +133,7 @@ impl Ledger {
             Event::Waiting { id, status, .. } => log.note_status(here, id, status, at_us),
             Event::Changed(ref entity) => log.note_status(here, entity.id, entity.status, at_us),
             Event::Spawned(ref entity) => self.sieges.note_entity(entity),
+            Event::Throttled { agency, .. } => *self.throttled.entry(agency).or_default() += 1,
             Event::Moved { id, .. } | Event::Retired(id) => {
                 log.note_status(here, id, Status::Free, at_us);
             }

@@ -2,6 +2,8 @@
 
 mod census;
 mod crowd;
+#[cfg(test)]
+mod quota_tests;
 mod stampede;
 #[cfg(test)]
 mod tests;

@@ -28,6 +28,8 @@ pub struct Report {
     pub flow: Flow,
     pub commands: CommandCounts,
     pub command_ms: Latency,
+    /// By agency: how often a region ended a tick with one of its budgets used up.
+    pub throttled: std::collections::BTreeMap<baton_protocol::AgencyId, u64>,
     pub faults: Vec<FaultReport>,
     pub cost: Cost,
     pub expect: Vec<Expectation>,

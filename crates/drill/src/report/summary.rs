@@ -52,6 +52,9 @@ impl Report {
         write!(f, "commands   {offered} offered, {acknowledged} acknowledged, ")?;
         writeln!(f, "{rejected} rejected, {unanswered} unanswered, {lost} lost")?;
         writeln!(f, "leaders    {} changes", self.flow.leader_changes)?;
+        for (agency, ticks) in &self.throttled {
+            writeln!(f, "throttled  agency {agency}, in {ticks} ticks of its regions")?;
+        }
         writeln!(f, "servers    {}", self.cost)
     }
 

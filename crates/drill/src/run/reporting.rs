@@ -56,6 +56,7 @@ pub(super) fn report(
             ..commands.counts(&ledger.sieges)
         },
         command_ms: commands.latency(&ledger.sieges),
+        throttled: ledger.throttled.clone(),
         faults,
         cost,
         expect: Vec::new(),

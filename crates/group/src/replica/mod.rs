@@ -168,6 +168,7 @@ impl Replica {
             leader_changes: chain.map_or(0, |chain| chain.leader_changes),
             entities: chain.map_or(0, |chain| chain.region.entity_count()),
             borders: chain.map_or(Vec::new(), |chain| chain.region.border_statuses()),
+            throttled: chain.map_or(Vec::new(), |chain| chain.region.throttled()),
             stall: self.watchdog.stall().cloned(),
         }
     }

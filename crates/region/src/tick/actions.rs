@@ -102,7 +102,8 @@ impl Execution<'_> {
     }
 
     fn retire(&mut self, slot: Slot) {
-        let id = self.entity(slot).id;
+        let Entity { id, agency, .. } = *self.entity(slot);
+        self.state.accounts.charge_record(agency);
         for rider in self.rider_slots(id) {
             self.change(rider, self.halted(self.entity(rider)));
         }

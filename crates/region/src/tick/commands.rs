@@ -135,7 +135,10 @@ impl Execution<'_> {
         let highest = place.map_or(0, |place| marks[place].number);
         reject_if(id.number <= highest, Rejection::Replayed)?;
         defer_if(command.after > Some(highest), Obstacle::OutOfOrder)?;
-        defer_if(place.is_err() && marks.len() >= MARKS_MAX, Obstacle::Busy)?;
+        if place.is_err() {
+            defer_if(marks.len() >= MARKS_MAX, Obstacle::Busy)?;
+            self.afford_record(id.agency)?;
+        }
         let mark = Mark { client: id.client, number: id.number, expires: command.valid_until };
         match place {
             Ok(at) => marks[at] = Mark { expires: mark.expires.max(marks[at].expires), ..mark },
@@ -150,7 +153,14 @@ impl Execution<'_> {
         let answered = |number| self.state.answered.remembers(CommandId { number, ..id }, self.now);
         reject_if(answered(id.number), Rejection::Replayed)?;
         defer_if(command.after.is_some_and(|after| !answered(after)), Obstacle::OutOfOrder)?;
+        self.afford_record(id.agency)?;
         self.state.answered.insert(id, command.valid_until);
+        Ok(())
+    }
+
+    fn afford_record(&mut self, agency: AgencyId) -> Attempt {
+        defer_if(self.state.accounts.of(agency).records <= 0, Obstacle::Busy)?;
+        self.state.accounts.charge_record(agency);
         Ok(())
     }
 }

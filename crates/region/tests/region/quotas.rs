@@ -74,6 +74,7 @@ fn wakes_beyond_the_budget_take_turns_and_slow_no_other_agency() {
     assert_eq!(count(0), 100);
     assert!((1..=50).all(|id| count(id) == 10), "five in each tick, each in its turn");
     assert_eq!(throttles(&land, A), [(GREEDY, true)].into());
+    assert_eq!(land.regions[0].throttled(), [(GREEDY, Budget::Motion)]);
     // Its commands have a budget of their own.
     land.act(SECOND, Action::Retire);
 }
@@ -208,6 +209,25 @@ fn small_commands_that_cause_large_events_overdraw_the_budget_by_one_burst() {
     });
     assert_eq!(outcomes[..5], [(1, Applied(Some(FIRST))); 5]);
     assert_eq!(outcomes[5..], [(1, TryAgain(Busy)); 4]);
+}
+
+#[test]
+fn marks_and_tombstones_are_rationed() {
+    let people = vec![entity(Person, metres(10, 10), Plan::Stop); 2];
+    let mut land = with_quotas(&people, |quotas| quotas.records_max = 4);
+    let set = |id| Order::Entity(id, Action::Set(bytes(1)));
+    let retire = Order::Entity(FIRST, Action::Retire);
+    for order in [spawn(0), set(FIRST), set(FIRST), retire, spawn(0), spawn(0), set(SECOND)] {
+        let command = land.command(order);
+        land.queue(A, 0, 1, &command);
+    }
+    land.run(1);
+    let busy = land.seen(A, |event| match event {
+        Event::Answered { command, outcome: TryAgain(Busy) } => Some(command.number),
+        _ => None,
+    });
+    assert_eq!(busy, [(1, 6), (1, 7)]);
+    land.act(SECOND, Action::Set(bytes(1)));
 }
 
 #[test]

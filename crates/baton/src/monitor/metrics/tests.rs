@@ -8,6 +8,7 @@ use super::*;
 fn reading(fixture: &Fixture, standing: Standing, tick: u32) -> Reading {
     let mut replica = ReplicaStatus { standing, leader_changes: 4, ..replica_status(tick, 6) };
     replica.borders[0].frozen = true;
+    replica.throttled.push((AgencyId(3), Budget::Motion));
     let evidence = vec![fixture.equivocation(Seat(2))];
     Reading {
         taken: Now { steady: Moment(0), unix_us: fixture.world.due_us(Tick(11)) + 3_500_000 },
@@ -27,6 +28,7 @@ fn trouble_shows_in_the_metrics_with_whom_to_blame() {
         r#"region_standing{region="0",standing="voting"} 0"#,
         r#"region_leading{region="0"} 0"#,
         r#"region_leader_changes_total{region="0"} 4"#,
+        r#"region_throttled{agency="agency-3",budget="motion",region="0"} 1"#,
         r#"border_held{neighbour="1",region="0"} 6"#,
         r#"border_frozen{neighbour="1",region="0"} 1"#,
         r#"evidence{agency="agency-2",offence="equivocation",server="2"} 1"#,
