@@ -136,6 +136,7 @@ class Exercise:
             "fire": len(self._fire.engines) + self._fire.cells_lit,
             "transport": len(self._transport.buses),
         }
+        invitations = len(self._transport.buses)
         by_agency = world.groupby("agency", observed=False)["hops"]
         return Outcome(
             residents=len(residents),
@@ -143,7 +144,7 @@ class Exercise:
             stayed=int((stays & ~arrived).sum()),
             cut_off=int((~stays & ~arrived).sum()),
             rode_buses=self._council.boarded,
-            commands=orders + sum(spawned.values()) - self._fire.cells_lit,
+            commands=orders + invitations + sum(spawned.values()) - self._fire.cells_lit,
             spawned=spawned,
             found={str(agency): int(count) for agency, count in by_agency.size().items()},
             handoffs={str(agency): int(hops) for agency, hops in by_agency.sum().items()},

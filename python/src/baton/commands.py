@@ -146,7 +146,7 @@ def _encode(command: Command) -> wire.Command:
         case Alight(entity):
             return wire.Command(alight=wire.Alight(id=entity))
         case Invite(vehicle, agency):
-            return wire.Command(invite=wire.Invite(id=vehicle, agency=agency))
+            return wire.Command(invite=wire.Invite(id=vehicle, agency=agency or ""))
         case Close(region, kinds):
             return wire.Command(close=wire.Close(region=region, kinds=map(encode_kind, kinds)))
     raise InvalidError(f"{command!r} is not a command, such as Spawn(...) or Drive(...)")
