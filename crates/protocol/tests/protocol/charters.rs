@@ -126,6 +126,8 @@ fn a_worlds_id_covers_all_of_its_charter_but_the_addresses() {
         |c| c.limits.checkpoint_ticks += 1,
         |c| c.limits.checkpoint_delay_ticks += 1,
         |c| c.limits.keep_ticks += 1,
+        |c| c.limits.mempool_bytes += 1,
+        |c| c.limits.early_bytes += 1,
         |c| c.limits.leader_credit_ms += 1,
         |c| c.agencies[4].name.push('2'),
         |c| c.agencies[4].key = SecretKey::from_seed([250; 32]).public(),

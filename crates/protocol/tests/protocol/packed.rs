@@ -54,8 +54,20 @@ fn no_part_of_them_can_be_changed_dropped_or_added() {
 }
 
 #[test]
+fn no_byte_of_them_can_be_changed() {
+    let genuine = PackedInputs::from(&inputs());
+    assert!(genuine.outline.forks().eq([1, 2].map(RegionId)));
+    for forged in near_misses(&genuine) {
+        assert_eq!(after_a_journey(&forged), Err(WrongContent));
+    }
+}
+
+#[test]
 fn bytes_that_are_no_value_have_a_hash_and_do_not_unpack() {
     let junk: Packed<Batch> = decode(&encode(&vec![0xff_u8; 3])).unwrap();
     assert_eq!((junk.size(), junk.hash()), (3, Hash::of_bytes(Domain::Batch, &[0xff; 3])));
     assert_eq!(junk.unpack(), Err(WrongContent));
+    let padded: Packed<Batch> = decode(&encode(&encode(&(batch(1), 0_u8)))).unwrap();
+    assert_eq!(padded.unpack(), Err(WrongContent));
+    assert_ne!(padded, junk);
 }

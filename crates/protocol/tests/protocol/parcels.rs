@@ -121,11 +121,11 @@ fn no_part_of_a_parcel_can_be_changed() {
 fn a_parcel_may_name_only_so_many_batches() {
     let fixture = fixture(1);
     let naming = |count| {
-        let rest = vec![Hash::ZERO; count];
-        let head = rest.iter().copied().fold(Cursor::default(), Cursor::after);
+        let rest = vec![Hash::ZERO; count - 5];
+        let head = rest.iter().copied().fold(cursor_after(5), Cursor::after);
         let heads = Hashed::new(StreamHeads(vec![(WEST, head)]));
         let commit = commit(&fixture, Header { streams: heads.hash(), ..header() });
-        let parcel = Parcel { commit, heads, rest, ..parcel(&fixture, 0, 0) };
+        let parcel = Parcel { commit, heads, rest, ..parcel(&fixture, 0, 5) };
         verifier(&fixture).parcel(parcel).err()
     };
     assert_eq!(

@@ -30,6 +30,11 @@ fn the_largest_things_fit_in_what_carries_them() {
         assert!(COMMANDS_BYTES_MAX < CLIENT_FRAME_BYTES_MAX);
         assert!(COMMANDS_BYTES_MAX < BATCH_BYTES_FULL && BATCH_BYTES_FULL < BLOCK_INPUT_BYTES_MAX);
         assert!(COMMANDS_BYTES_MAX < BLOCK_COMMANDED_BYTES_MAX);
+        assert!(BLOCK_INPUT_BYTES_MAX + 64 * BLOCK_INPUTS_MAX < PEER_FRAME_BYTES_MAX);
+        assert!(
+            BLOCK_INPUTS_MAX > 8 * BLOCK_TICKS_MAX as usize,
+            "a batch from each neighbour in each tick"
+        );
         assert!(BLOCK_INPUT_BYTES_MAX + BLOCK_COMMANDED_BYTES_MAX < SERVER_FRAME_BYTES_MAX);
         assert!(0 < CHUNK_BYTES_MAX && CHUNK_BYTES_MAX < SERVER_FRAME_BYTES_MAX);
     }
@@ -126,4 +131,37 @@ fn moments_saturate_and_the_wall_clock_maps_onto_them() {
     assert_eq!([Moment(130) - Moment(100), Moment(100) - Moment(130)], [wait, Duration::ZERO]);
     let now = Now { steady: Moment(100), unix_us: 5_000 };
     assert_eq!([5_030, 4_970, 0].map(|unix_us| now.moment_of(unix_us)), [130, 70, 0].map(Moment));
+}
+
+#[test]
+fn a_queue_of_commands_is_charged_for_at_least_the_memory_that_they_take() {
+    let smallest = Command { after: None, ..commands().list.remove(0) };
+    for count in [1, 5_000] {
+        let commands = Hashed::new(Commands { list: vec![smallest.clone(); count], ..commands() });
+        let path = vec![Hash::ZERO; Seal::PATH_MAX];
+        let memory = size_of_val(&commands.list[..]) + size_of_val(&path[..]);
+        let seal = Seal { serial: 0, signature: Signature([0; 64]), path };
+        let footprint = SignedCommands { commands, seal }.footprint();
+        assert!((memory..2 * memory + 8_192).contains(&footprint), "{footprint} for {memory}");
+    }
+}
+
+#[test]
+fn a_stall_names_its_reason_round_and_servers() {
+    let stall = |reason, servers: &[u16]| {
+        let servers = servers.iter().copied().map(ServerId).collect();
+        Stall { seconds: 5, reason, round: Round(3), servers }.to_string()
+    };
+    assert_eq!(stall(StallReason::NoProposal, &[2]), "round 3 has no proposal from server 2");
+    assert_eq!(
+        stall(StallReason::NoQuorum, &[1, 2]),
+        "no quorum: nothing is heard from servers 1, 2"
+    );
+}
+
+#[test]
+fn each_kind_of_work_has_its_price() {
+    assert_eq!(Work::signatures(3), Work::micros(120));
+    assert_eq!(Work::bytes(5_000), Work::micros(5));
+    assert_eq!(Work::decoding(60, 8_000), Work::micros(5));
 }
