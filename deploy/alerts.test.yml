@@ -144,3 +144,18 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, region: "1" }
             exp_annotations: { summary: Region 1 keeps changing its leader, runbook: late-ticks-and-held-borders }
+
+  - name: a clock that is off either way is named, and one that is nearly right is not
+    interval: 10s
+    input_series:
+      - { series: 'baton_gateway_clock_error_seconds{instance="slow"}', values: -30x12 }
+      - { series: 'baton_gateway_clock_error_seconds{instance="fast"}', values: 2x12 }
+      - { series: 'baton_gateway_clock_error_seconds{instance="near"}', values: 0.2x12 }
+    alert_rule_test:
+      - alertname: BatonClockWrong
+        eval_time: 90s
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: slow }
+            exp_annotations: { summary: The clock of slow is 30s off, runbook: a-wrong-clock }
+          - exp_labels: { severity: warning, instance: fast }
+            exp_annotations: { summary: The clock of fast is 2s off, runbook: a-wrong-clock }

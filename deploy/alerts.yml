@@ -104,3 +104,11 @@ groups:
         annotations:
           summary: "{{ $value }} servers do not answer {{ $labels.instance }}"
           runbook: a-server-has-stopped
+
+      - alert: BatonClockWrong
+        expr: abs(baton_gateway_clock_error_seconds) > 0.5
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} off"
+          runbook: a-wrong-clock

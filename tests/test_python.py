@@ -224,7 +224,7 @@ def test_a_slow_simulator_never_slows_a_tick(make_world):
                 if unread > 25e6 and not update.stale:
                     break
             assert unread > 25e6
-            due = ours.world.tick_due()
+            due = ours.tick_due()
             truck = next(iter(update.entities))
             eventually(lambda: ours.send(Set(truck, "on time")).tick >= due, "the tick now due")
 

@@ -214,7 +214,7 @@ pub(crate) enum Failure {
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         match error {
-            Error::TimedOut(regions) => Self::TimedOut(regions),
+            Error::TimedOut(regions) | Error::TimeUnknown(regions) => Self::TimedOut(regions),
             Error::Trimmed { region, oldest } => Self::Trimmed { region, oldest },
             Error::NotFound(_) => Self::NotFound,
             Error::Retired { id, .. } => Self::Retired(id),

@@ -88,6 +88,7 @@ impl Client {
     }
 
     /// See [`Session::send`]. The command stays in force if the reply is dropped or times out.
+    /// Its ticks of validity are final only if the time was confirmed when it was issued.
     pub fn send(&self, order: Order) -> Result<(Issued, Reply<Answer>), Error> {
         self.request(|shared| {
             let issued = shared.session.send(now(), self.agency, order)?;
@@ -133,6 +134,25 @@ impl Client {
         self.ask(
             |session| session.snapshot(now(), regions, tick, timeout),
             |news| if let News::Snapshot(_, snapshot) = news { Some(snapshot) } else { None },
+        )
+    }
+
+    /// The groups' time, as far as it is known already. Use it in place of the machine's clock.
+    pub fn time(&self) -> Time {
+        let mut shared = lock(&self.shared);
+        let time = shared.session.time(now());
+        if !time.is_confirmed() {
+            // The clock may have been stepped just now, and then the servers must be asked.
+            self.waker.wake();
+        }
+        time
+    }
+
+    /// See [`Session::confirm_time`].
+    pub fn confirm_time(&self, regions: &[RegionId], timeout: Duration) -> Reply<Time> {
+        self.ask(
+            |session| session.confirm_time(now(), regions, timeout),
+            |news| if let News::Time(_, time) = news { Some(time) } else { None },
         )
     }
 

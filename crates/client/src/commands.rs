@@ -6,6 +6,7 @@
 //! come; so they are in doubt until every region that had a copy has been read that far.
 
 mod cadence;
+mod dating;
 mod flush;
 mod places;
 mod queue;
@@ -15,6 +16,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use baton_protocol::*;
 use cadence::Cadence;
+use dating::Undated;
 use places::{Place, Places};
 use queue::{Copies, Queue};
 use rustc_hash::FxHashMap;
@@ -64,6 +66,7 @@ pub(crate) struct Commander {
     places: Places,
     watches: Watches,
     cadence: Cadence,
+    undated: Vec<Undated>,
     flushes: usize,
 }
 
@@ -83,6 +86,7 @@ impl Commander {
             places: Places::new(options.places_max),
             watches: Watches::default(),
             cadence: Cadence::new(world.clone()),
+            undated: Vec::new(),
             flushes: 0,
             world,
         })
@@ -92,24 +96,30 @@ impl Commander {
         self.queued.len() + self.doubts.len()
     }
 
-    pub fn issue(&mut self, now: Now, agency: AgencyId, order: Order) -> Result<Issued, Error> {
+    pub fn issue(
+        &mut self,
+        now: Now,
+        is_time_confirmed: bool,
+        agency: AgencyId,
+        order: Order,
+    ) -> Result<Issued, Error> {
         let key = Key { target: self.target_of(&order)?, agency, replay: None };
-        // A command is for an entity born before it is valid, and it was born by any tick at
-        // which it was seen, whatever this machine's clock says.
-        let seen_at = self.places.of(key.target, &self.world).tick;
-        let valid_from = self.cadence.present(now, seen_at).next();
+        let (valid_from, valid_until) = self.validity(now, key.target);
         let signer = self.signers.get_mut(&agency).ok_or(Error::NoKey(agency))?;
         let command = Command {
             number: signer.issued + 1,
             after: self.queues.get(&key).and_then(Queue::last_number),
             valid_from,
-            valid_until: valid_from.plus(self.validity_ticks - 1),
+            valid_until,
             order,
         };
         check_size(&command)?;
         signer.issued += 1;
         let id = CommandId { agency, client: self.client, number: command.number };
         self.enqueue(now, id, key, command.clone());
+        if !is_time_confirmed {
+            self.undated.push(Undated { id, issued_at: now });
+        }
         Ok(Issued { id, command })
     }
 

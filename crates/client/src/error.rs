@@ -23,6 +23,9 @@ pub enum Error {
     /// The regions whose ticks or checkpoints were still missing.
     #[error("timed out{}", waiting_for(.0))]
     TimedOut(Vec<RegionId>),
+    /// The regions whose groups were asked.
+    #[error("timed out{}: too few servers answer to tell what time it is", waiting_for(.0))]
+    TimeUnknown(Vec<RegionId>),
     #[error("no region is known to hold entity {0}")]
     NotFound(EntityId),
     #[error("entity {id} was retired in region {region}")]

@@ -4,6 +4,7 @@
 //! - [`Session`] is the client itself: a state machine with no IO, clock or randomness.
 //! - [`Client`] runs one on a thread. Its answers can be waited for, or awaited.
 //! - [`Mirror`] keeps a region's entities up to date from its blocks.
+//! - [`Time`] is the groups' time, which the client works by even if its own clock is wrong.
 //!
 //! ```no_run
 //! use std::{sync::Arc, time::Duration};
@@ -32,12 +33,14 @@
 //! ```
 
 mod client;
+mod clock;
 mod commands;
 mod error;
 mod feed;
 mod fetch;
 mod locate;
 mod mirror;
+mod present;
 mod servers;
 mod session;
 mod snapshot;
@@ -45,6 +48,7 @@ mod status;
 mod update;
 
 pub use client::{Blocks, Client, Found, Handoff, Reply};
+pub use clock::{ClockError, Time};
 pub use error::Error;
 pub use fetch::VerifiedCheckpoint;
 pub use mirror::{Frozen, Mirror};

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use baton_protocol::*;
 
-use crate::Options;
+use crate::{Options, clock::Clock};
 
 /// A server that sent what no honest one would is not listened to for this long,
 const SHUN: Duration = Duration::from_secs(5);
@@ -41,6 +41,7 @@ struct Known {
 }
 
 pub(crate) struct Servers {
+    pub clock: Clock,
     verifier: Verifier,
     known: Vec<Known>,
     /// Makes different clients start from different seats.
@@ -56,6 +57,7 @@ impl Servers {
         Self {
             known: world.server_ids().map(known).collect(),
             salt: (options.client.0 % world.group_size() as u64) as usize,
+            clock: Clock::new(world.clone()),
             verifier: Verifier::new(world),
             changes: 0,
             wanted: VecDeque::new(),
@@ -71,7 +73,7 @@ impl Servers {
         &mut self.verifier
     }
 
-    /// Rises whenever a link comes or goes, or a server falls under suspicion.
+    /// Rises whenever a link comes or goes, a server falls under suspicion, or the time jumps.
     pub fn changes(&self) -> u64 {
         self.changes
     }
@@ -92,6 +94,25 @@ impl Servers {
         }
         self.changes += 1;
         None
+    }
+
+    /// Takes in what the servers have said of the time, and returns the time by that.
+    pub fn read_clock(&mut self, machine: Now) -> Now {
+        self.clock.watch_for_step(machine);
+        self.changes += u64::from(self.clock.update(machine));
+        self.clock.correct(machine)
+    }
+
+    /// Asks the time of each connected server whose turn it is, and says when to call again.
+    pub fn poll_time(&mut self, now: Now) -> Moment {
+        let mut wake = Moment::NEVER;
+        for server in self.world().clone().server_ids() {
+            let Some(connection) = self.connection(server) else { continue };
+            let (question, next) = self.clock.poll(now.steady, server, connection);
+            question.and_then(|question| self.send(server, &question));
+            wake = wake.min(next);
+        }
+        wake
     }
 
     pub fn want(&mut self, now: Now, server: ServerId) {

@@ -1,5 +1,7 @@
 //! The client as a state machine: time and frames in, frames and [`Update`]s out.
 
+mod driving;
+
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_protocol::*;
@@ -9,16 +11,14 @@ use crate::{
     error::check_region,
     feed::{Feeds, Owner},
     fetch::{Fetches, Orderer},
-    locate::{Finding, Locator, Reach, Seeker},
+    locate::{Locator, Reach, Seeker},
+    present::{Purpose, Waiter, Waiters},
     servers::Servers,
     snapshot::Snapshots,
     status::Surveys,
     update::Updates,
     *,
 };
-
-/// How soon to look again whether the caller has made room for more blocks.
-const CONGESTION_CHECK: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -59,7 +59,8 @@ struct Subscription {
 /// Make requests, pass it link events with [`handle`](Self::handle), then call
 /// [`step`](Self::step), and take its [`next_link`](Self::next_link)s and
 /// [`next_update`](Self::next_update)s. [`turn`](Self::turn) does that over a real network.
-/// It asks servers for nothing, and connects to none, beyond what its requests need.
+/// It connects to no server that its requests do not need, and of its own accord asks only the time.
+/// Each `now` is the machine's own reading, however wrong: the session works by the groups' time.
 pub struct Session {
     world: Arc<World>,
     options: Options,
@@ -73,10 +74,10 @@ pub struct Session {
     fetches: Fetches,
     snapshots: Snapshots,
     surveys: Surveys,
+    waiters: Waiters,
     updates: Updates,
 }
 
-/// Requests.
 impl Session {
     /// `keys` are those of the agencies that it will send commands for; a watcher needs none.
     pub fn new(world: Arc<World>, keys: &[SecretKey], options: Options) -> Result<Self, Error> {
@@ -91,6 +92,7 @@ impl Session {
             fetches: Fetches::default(),
             snapshots: Snapshots::default(),
             surveys: Surveys::default(),
+            waiters: Waiters::default(),
             updates: Updates::default(),
             world,
             options,
@@ -129,16 +131,18 @@ impl Session {
 
     /// Issues a command. It takes effect at most once, after this agency's earlier commands for
     /// the same entity (or, for a spawn or a closure, region), and gets one [`News::Answer`].
+    /// It leaves only once the time is confirmed, and may be [`News::Redated`] then.
     pub fn send(&mut self, now: Now, agency: AgencyId, order: Order) -> Result<Issued, Error> {
         self.check_room()?;
-        self.commander.issue(now, agency, order)
+        let now = self.servers.read_clock(now);
+        self.commander.issue(now, self.servers.clock.is_confirmed(), agency, order)
     }
 
     /// Sends an answered command once more, unchanged, as an attacker might. It gets another
     /// [`News::Answer`], which is a rejection unless the region is broken.
     pub fn replay(&mut self, now: Now, issued: Issued) -> Result<(), Error> {
         self.check_room()?;
-        self.commander.replay(now, issued)
+        self.commander.replay(self.servers.read_clock(now), issued)
     }
 
     /// Says that an entity was in a region at a tick, which saves a search when it is commanded.
@@ -170,7 +174,8 @@ impl Session {
     }
 
     /// H6: a [`News::Snapshot`] of these regions at one tick (or the newest that is due), or
-    /// [`Error::TimedOut`] with the regions and neighbours that it hangs on.
+    /// [`Error::TimedOut`] with the regions and neighbours that it hangs on. With no tick, it
+    /// fails with [`Error::TimeUnknown`] rather than go by a clock that is not confirmed.
     pub fn snapshot(
         &mut self,
         now: Now,
@@ -180,8 +185,34 @@ impl Session {
     ) -> Result<Ticket, Error> {
         regions.iter().try_for_each(|region| check_region(&self.world, *region))?;
         let ticket = self.ticket();
-        let tick = tick.unwrap_or_else(|| self.world.tick_at(now.unix_us));
-        self.snapshots.add(ticket, regions, tick, now.steady + timeout, &mut self.fetches);
+        let deadline = now.steady + timeout;
+        match tick {
+            Some(tick) => self.snapshots.add(ticket, regions, tick, deadline, &mut self.fetches),
+            None => {
+                let (purpose, regions) = (Purpose::Snapshot, regions.to_vec());
+                self.waiters.add(Waiter { ticket, purpose, regions, deadline });
+            }
+        }
+        Ok(ticket)
+    }
+
+    /// The groups' time at this reading of the machine's clocks, as far as it is known already.
+    pub fn time(&mut self, now: Now) -> Time {
+        self.servers.read_clock(now);
+        self.servers.clock.time(now)
+    }
+
+    /// A [`News::Time`] as soon as the time is confirmed, or [`Error::TimeUnknown`]. If need be, it
+    /// connects to these regions' groups to ask.
+    pub fn confirm_time(
+        &mut self,
+        now: Now,
+        regions: &[RegionId],
+        timeout: Duration,
+    ) -> Result<Ticket, Error> {
+        regions.iter().try_for_each(|region| check_region(&self.world, *region))?;
+        let (ticket, regions, deadline) = (self.ticket(), regions.to_vec(), now.steady + timeout);
+        self.waiters.add(Waiter { ticket, purpose: Purpose::Time, regions, deadline });
         Ok(ticket)
     }
 
@@ -216,148 +247,5 @@ impl Session {
     fn check_room(&self) -> Result<(), Error> {
         let held = self.unresolved() + self.updates.len();
         (held < self.options.unresolved_max).then_some(()).ok_or(Error::Backlog)
-    }
-}
-
-/// Driving it.
-impl Session {
-    pub fn handle(&mut self, now: Now, event: LinkEvent, out: &mut dyn Outlet) {
-        if let Some((server, response)) = self.servers.on_event(now, event) {
-            self.on_response(now, server, response);
-        }
-        self.servers.drain_into(out);
-    }
-
-    /// Does what is due, and says when to call again. Call it after requests and events, too.
-    pub fn step(&mut self, now: Now, out: &mut dyn Outlet) -> Moment {
-        let congestion_check =
-            if self.check_congestion() { now.steady + CONGESTION_CHECK } else { Moment::NEVER };
-        for (orderer, result) in self.fetches.finished(now, &self.world) {
-            self.on_checkpoint(now, orderer, result);
-        }
-        for finding in self.locator.findings(now, &self.servers) {
-            self.on_finding(now, finding);
-        }
-        let Self { servers, feeds, fetches, locator, updates, .. } = self;
-        // Each of these may make work for those after it, and for none before.
-        let wakes = [
-            congestion_check,
-            self.snapshots.step(now, feeds, fetches, updates),
-            self.commander.step(now, servers, feeds, locator),
-            self.surveys.step(now, servers, updates),
-            locator.step(now, servers),
-            fetches.step(now, servers),
-            feeds.step(now, servers),
-        ];
-        servers.drain_into(out);
-        wakes.into_iter().fold(Moment::NEVER, Moment::min)
-    }
-
-    /// A server to keep a link to from now on. Each is named once.
-    pub fn next_link(&mut self) -> Option<ServerId> {
-        self.servers.next_wanted()
-    }
-
-    pub fn next_update(&mut self) -> Option<Update> {
-        self.updates.pop()
-    }
-
-    pub(crate) fn has_updates(&self) -> bool {
-        self.updates.len() > 0
-    }
-
-    fn on_response(&mut self, now: Now, server: ServerId, response: Response) {
-        let servers = &mut self.servers;
-        match response {
-            Response::Block(block) => self.on_block(now, server, block),
-            Response::Checkpoint { region, proof } => {
-                self.fetches.on_offer(now, server, region, proof, servers);
-            }
-            Response::Chunk(chunk) => self.fetches.on_chunk(now, server, chunk, servers),
-            Response::Located { query, found, current } => {
-                self.locator.on_located(server, query, found, current, &self.world);
-            }
-            Response::Status(status) => self.surveys.on_status(server, *status, servers.verifier()),
-            Response::Unavailable { region, topic: Topic::Checkpoint, why } => {
-                self.fetches.on_unavailable(now, server, region, why);
-            }
-            Response::Unavailable { region, topic: Topic::Blocks, why } => {
-                let Some(feed) = self.feeds.of(region) else { return };
-                for (owner, oldest) in feed.on_unavailable(now, server, why, servers) {
-                    self.on_trimmed(now, owner, region, oldest);
-                }
-            }
-        }
-    }
-
-    fn on_block(&mut self, now: Now, server: ServerId, block: CertifiedBlock) {
-        let Self { servers, feeds, updates, .. } = self;
-        let Some(feed) = feeds.of(block.header().region) else { return };
-        if let Some(evidence) = feed.check_for_fork(now, server, &block.commit, servers) {
-            updates.push(now, News::Fork(evidence));
-        }
-        let Some((block, owners)) = feed.on_block(now, server, block, servers) else { return };
-        // The caller gets a block before the answers that are in it.
-        for owner in &owners {
-            match *owner {
-                Owner::Stream(ticket) => updates.push(now, News::Block(ticket, block.clone())),
-                Owner::Snapshot(part) => self.snapshots.on_block(part, &block, &self.world, feeds),
-                Owner::Commands => {}
-            }
-        }
-        self.commander.on_block(now, &block, owners.contains(&Owner::Commands), feeds, updates);
-        self.check_congestion();
-    }
-
-    fn on_trimmed(&mut self, now: Now, owner: Owner, region: RegionId, oldest: Tick) {
-        let error = Error::Trimmed { region, oldest };
-        match owner {
-            Owner::Stream(ticket) => {
-                self.streams.remove(&ticket);
-                self.updates.push(now, News::Failed(ticket, error));
-            }
-            Owner::Commands => self.commander.on_trimmed(now, region, oldest, &mut self.updates),
-            Owner::Snapshot(part) => self.snapshots.on_trimmed(part, error, &mut self.fetches),
-        }
-    }
-
-    fn on_checkpoint(&mut self, now: Now, by: Orderer, result: Result<VerifiedCheckpoint, Error>) {
-        match (by, result) {
-            (Orderer::Caller(ticket), Ok(checkpoint)) => {
-                self.updates.push(now, News::Checkpoint(ticket, Box::new(checkpoint)));
-            }
-            (Orderer::Caller(ticket), Err(error)) => {
-                self.updates.push(now, News::Failed(ticket, error));
-            }
-            (Orderer::Snapshot(part), result) => {
-                self.snapshots.on_checkpoint(part, result, &self.world, &mut self.feeds);
-            }
-        }
-    }
-
-    fn on_finding(&mut self, now: Now, Finding { seeker, id, sighting }: Finding) {
-        match (seeker, sighting) {
-            (Seeker::Commands, Ok(sighting)) => self.commander.on_sighting(id, sighting),
-            (Seeker::Commands, Err(_)) => {}
-            (Seeker::Caller(ticket), Ok(sighting)) => {
-                self.updates.push(now, News::Located(ticket, sighting));
-            }
-            (Seeker::Caller(ticket), Err(why)) => {
-                self.updates.push(now, News::Failed(ticket, why));
-            }
-        }
-    }
-
-    /// Pauses all streams while the caller is behind, until it has taken half of what waits.
-    fn check_congestion(&mut self) -> bool {
-        let limit = self.options.untaken_bytes_max / if self.congested { 2 } else { 1 };
-        if self.congested != (self.updates.block_bytes() > limit) {
-            self.congested = !self.congested;
-            for (ticket, stream) in &self.streams {
-                let paused = stream.paused || self.congested;
-                self.feeds.pause(stream.region, Owner::Stream(*ticket), paused);
-            }
-        }
-        self.congested
     }
 }

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use baton_protocol::*;
 
-use crate::{Error, Report, Snapshot, VerifiedCheckpoint};
+use crate::{Error, Report, Snapshot, Time, VerifiedCheckpoint};
 
 /// Names one request, and so the updates that answer it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -12,7 +12,7 @@ pub struct Ticket(pub(crate) u64);
 
 #[derive(Debug)]
 pub struct Update {
-    /// When the frame that completed it was received.
+    /// When the frame that completed it was received, by the groups' time.
     pub at: Now,
     pub news: News,
 }
@@ -21,6 +21,9 @@ pub struct Update {
 pub enum News {
     /// A stream's next block. Its first block may begin before the tick that was asked for.
     Block(Ticket, Arc<VerifiedBlock>),
+    /// A command was issued before the servers had confirmed the time, and this machine's clock
+    /// turned out to be wrong. It had not been sent. This is the command that will be.
+    Redated(Issued),
     /// The last word on a command.
     Answer(Answer),
     /// The command may or may not have taken effect: the client was away for so long that the
@@ -32,6 +35,8 @@ pub enum News {
     Located(Ticket, Sighting),
     /// Each server that was asked, in order, with its report if it gave one in time.
     Status(Ticket, Vec<(ServerId, Option<Report>)>),
+    /// The servers have confirmed it.
+    Time(Ticket, Time),
     /// Ends the request.
     Failed(Ticket, Error),
     /// A region has certified two headers for one height. Streams keep to the branch they are on.

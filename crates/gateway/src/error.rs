@@ -97,7 +97,7 @@ impl From<baton_client::Error> for Error {
             NotFound(_) => Code::NotFound,
             Retired { .. } => Code::Retired,
             Inconsistent { .. } => Code::Inconsistent,
-            TimedOut(_) | Network(_) | Stopped => Code::Unavailable,
+            TimedOut(_) | TimeUnknown(_) | Network(_) | Stopped => Code::Unavailable,
         };
         code.because(error)
     }

@@ -2,9 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use baton_client::{Client, Handoff};
+use baton_client::{Client, Handoff, Time};
 use baton_protocol::*;
-use baton_transport::now;
 use futures_util::{Stream, StreamExt, stream};
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
@@ -68,13 +67,19 @@ impl Gateway {
         outgoing::world(self.world(), self.client.agency())
     }
 
-    fn tick_due(&self) -> Tick {
-        self.world().tick_at(now().unix_us)
+    /// The groups' time. It fails rather than go by this machine's clock alone.
+    async fn confirmed_time(&self, regions: &[RegionId]) -> Result<Time> {
+        Ok(self.client.confirm_time(regions, self.timeout).await?)
     }
 
-    fn past(&self, field: &str, tick: u32) -> Result<Tick> {
-        let due = self.tick_due();
-        // Another gateway's clock may be a little ahead of this one's.
+    pub(crate) async fn time(&self) -> Result<api::Time> {
+        let time = self.confirmed_time(&Vec::from_iter(self.world().region_ids())).await?;
+        Ok(api::Time { tick_due: time.tick.0, unix_ms: (time.unix_us / 1_000) as u64 })
+    }
+
+    async fn past(&self, field: &str, tick: u32, regions: &[RegionId]) -> Result<Tick> {
+        let due = self.confirmed_time(regions).await?.tick;
+        // Another gateway's time may be a little ahead of this one's.
         if Tick(tick) > due.plus(self.world().tick_hz) {
             let problem = format!("{field}: {tick} is yet to come: it is now tick {due}");
             return Err(Code::OutOfRange.because(problem));
@@ -89,7 +94,10 @@ impl Gateway {
         encode: fn(&World, Tick, &[Seen]) -> T,
     ) -> Result<impl Stream<Item = Result<T>> + use<T>> {
         let filter = Filter::new(self.world(), request.filter)?;
-        let tick = request.tick.map(|tick| self.past("tick", tick)).transpose()?;
+        let tick = match request.tick {
+            Some(tick) => Some(self.past("tick", tick, &filter.regions).await?),
+            None => None,
+        };
         let turn = self.turns.take(self.timeout).await?;
         let snapshot = self.client.snapshot(&filter.regions, tick, self.timeout).await?;
         let world = self.world().clone();
@@ -105,7 +113,7 @@ impl Gateway {
     }
 
     /// It ends only with an error, when the gateway stops.
-    pub(crate) fn watch(
+    pub(crate) async fn watch(
         &self,
         request: api::WatchRequest,
     ) -> Result<impl Stream<Item = Result<api::Update>> + use<>> {
@@ -113,7 +121,9 @@ impl Gateway {
         filter.spans_at_most(WATCHED_REGIONS_MAX)?;
         let every_ticks = request.every_ticks.max(1);
         within("every_ticks", every_ticks.into(), 1.0, EVERY_TICKS_MAX.into(), "ticks")?;
-        let resume = Some(self.past("resume", request.resume)?).filter(|tick| *tick > Tick(0));
+        // This also has the time confirmed before a watch of the present begins.
+        let resume = self.past("resume", request.resume, &filter.regions).await?;
+        let resume = Some(resume).filter(|tick| *tick > Tick(0));
         let regions = filter.regions.len().max(1) as u32;
         let room = self.watched_regions.clone().try_acquire_many_owned(regions).map_err(|_| {
             let problem = format!("all watches together may span {WATCHED_REGIONS_MAX} regions");
@@ -158,7 +168,8 @@ impl Gateway {
 
     /// The entities now, from the live mirrors, once those have had time to load.
     pub(crate) async fn present(&self, filter: &Filter, limit: usize) -> Result<(Present, Turn)> {
-        self.atlas.ready(&filter.regions, self.tick_due(), self.timeout).await?;
+        let due = self.confirmed_time(&filter.regions).await?.tick;
+        self.atlas.ready(&filter.regions, due, self.timeout).await?;
         let (atlas, world, filter) = (self.atlas.clone(), self.world().clone(), filter.clone());
         let turn = self.turns.take(self.timeout).await?;
         Ok(blocking(move || (Present::new(&world, &atlas.picture(), &filter, limit), turn)).await)

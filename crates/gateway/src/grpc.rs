@@ -23,8 +23,9 @@ type Reply<T> = Result<Response<T>, Status>;
 type Replies<T> = BoxStream<'static, Result<T, Status>>;
 
 /// A call that is not listed here is never served.
-const CALLS: [(&str, Role); 8] = [
+const CALLS: [(&str, Role); 9] = [
     ("GetWorld", Role::View),
+    ("GetTime", Role::View),
     ("GetStatus", Role::View),
     ("Snapshot", Role::View),
     ("SnapshotColumns", Role::View),
@@ -71,6 +72,10 @@ impl api::gateway_server::Gateway for Service {
 
     async fn get_world(&self, _: Request<api::GetWorldRequest>) -> Reply<api::World> {
         Ok(self.0.describe().into())
+    }
+
+    async fn get_time(&self, _: Request<api::GetTimeRequest>) -> Reply<api::Time> {
+        Ok(self.0.time().await?.into())
     }
 
     async fn get_status(&self, _: Request<api::GetStatusRequest>) -> Reply<api::Status> {
@@ -121,7 +126,7 @@ impl api::gateway_server::Gateway for Service {
     }
 
     async fn watch(&self, request: Request<api::WatchRequest>) -> Reply<Self::WatchStream> {
-        Ok(self.0.watch(request.into_inner())?.err_into().boxed().into())
+        Ok(self.0.watch(request.into_inner()).await?.err_into().boxed().into())
     }
 
     async fn find(&self, request: Request<api::FindRequest>) -> Reply<api::Found> {

@@ -45,6 +45,7 @@ pub fn routes(gateway: Arc<Gateway>, web: Option<PathBuf>, backdrop: Option<Valu
             "/v1/world",
             get(async |State(gateway): Shared| Json(gateway.describe())),
         )
+        .route(Role::View, "/v1/time", get(time))
         .route(Role::View, "/v1/status", get(status))
         .route(Role::Command, "/v1/command", post(command).layer(body_limit))
         .route(Role::Command, "/v1/commands", post(commands).layer(body_limit))
@@ -83,6 +84,10 @@ pub async fn observe(State(gateway): Shared, request: Request, next: Next) -> Re
         tracing::debug!(%method, path, status, ms, "request");
     }
     response
+}
+
+async fn time(State(gateway): Shared) -> Result<Json<api::Time>> {
+    Ok(Json(gateway.time().await?))
 }
 
 async fn status(State(gateway): Shared) -> Result<Response> {
@@ -133,7 +138,7 @@ async fn watch(State(gateway): Shared, mut params: Params) -> Result<Response> {
         Ok(update) => to_json(&update) + "\n",
         Err(error) => to_json(&error.json()) + "\n",
     };
-    Ok(streamed("application/x-ndjson", gateway.watch(request)?.map(line).map(Ok)))
+    Ok(streamed("application/x-ndjson", gateway.watch(request).await?.map(line).map(Ok)))
 }
 
 async fn find(
@@ -171,7 +176,10 @@ async fn health(State(gateway): Shared) -> Result<Response> {
         ok if ok < regions => (StatusCode::OK, "degraded"),
         _ => (StatusCode::OK, "ok"),
     };
-    let body = json!({"health": health, "regions": regions, "regions_ok": regions_ok});
+    let mut body = json!({"health": health, "regions": regions, "regions_ok": regions_ok});
+    if let Some(warning) = &status.clock_warning {
+        body["clock_warning"] = json!(warning);
+    }
     Ok((code, Json(body)).into_response())
 }
 

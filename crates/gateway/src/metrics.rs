@@ -58,6 +58,11 @@ pub fn text(gateway: &Gateway, status: &api::Status) -> Result<String> {
         gauge(name, help, &[])?.with_label_values::<&str>(&[]).set(count as f64);
     }
 
+    if let Some(seconds) = status.clock_error_s {
+        let help = "How far this machine's clock is ahead of the servers' time";
+        gauge("clock_error_seconds", help, &[])?.with_label_values::<&str>(&[]).set(seconds);
+    }
+
     let by_region = |name, help, value: fn(&api::RegionStatus) -> Option<f64>| -> Result<()> {
         let gauge = gauge(name, help, &["region"])?;
         for (region, value) in status.regions.iter().filter_map(|it| Some((it.region, value(it)?)))

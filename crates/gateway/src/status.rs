@@ -6,9 +6,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use baton_client::{Client, Conviction, GroupReport, Report};
+use baton_client::{Client, ClockError, Conviction, GroupReport, Report};
 use baton_protocol::*;
-use baton_transport::now;
 use tokio::sync::Mutex;
 
 use crate::{
@@ -39,9 +38,11 @@ impl Gateway {
         if let Some((_, status)) = memory.last.as_ref().filter(|(at, _)| at.elapsed() < FRESH) {
             return Ok(status.clone());
         }
-        let (world, unix_us) = (self.world(), now().unix_us);
-        let due = world.tick_at(unix_us);
+        let (world, asked) = (self.world(), Instant::now());
         let reports = self.client.status(&Vec::from_iter(world.server_ids()), SURVEY_TIME).await?;
+        // The first survey is also what tells the client the time.
+        let time = self.client.time().earlier(world, asked.elapsed());
+        let due = time.tick;
         let offered = reports.iter().flat_map(|(_, report)| report).flat_map(|r| &r.convictions);
         offered.chain(&own_convictions(&self.client)).for_each(|it| memory.note(it, due));
 
@@ -54,7 +55,9 @@ impl Gateway {
         });
         let status = Arc::new(api::Status {
             tick_due: due.0,
-            unix_ms: (unix_us / 1_000) as u64,
+            unix_ms: (time.unix_us / 1_000) as u64,
+            clock_error_s: time.clock_error.map(ClockError::seconds),
+            clock_warning: time.clock_warning(),
             regions: regions(world, due, &reports),
             unreachable: silent.map(|(server, _)| outgoing::server(world, *server)).collect(),
             evidence: evidence.collect(),

@@ -77,7 +77,11 @@ impl Pace {
     }
 
     pub fn tick_at(&self, world: &World, moment: Moment) -> Tick {
-        world.tick_at(self.epoch_us.saturating_add_unsigned(moment.0))
+        world.tick_at(self.unix_us(moment))
+    }
+
+    pub fn unix_us(&self, moment: Moment) -> i64 {
+        self.epoch_us.saturating_add_unsigned(moment.0)
     }
 }
 

@@ -42,6 +42,10 @@ pub enum Request {
         region: RegionId,
         tick: Tick,
     },
+    /// What time is it for this server's groups? `asked_us` is the client's, and comes back.
+    Time {
+        asked_us: u64,
+    },
 }
 
 impl Request {
@@ -74,6 +78,10 @@ pub enum Response {
         region: RegionId,
         topic: Topic,
         why: Unavailable,
+    },
+    Time {
+        asked_us: u64,
+        unix_us: i64,
     },
 }
 

@@ -94,7 +94,7 @@ class Exercise:
             "aviation": self._aviation,
         }
         council, next_word_s = self._gateways["council"], 0.0
-        mustered = council.world.tick_due() + 1
+        mustered = council.tick_due() + 1
         dispatch = Dispatch()
         with council.watch() as watch:
             updates = map(_unless_lost, watch)

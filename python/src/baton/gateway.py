@@ -103,6 +103,11 @@ class Gateway:
     def close(self) -> None:
         self._channel.close()
 
+    def tick_due(self) -> int:
+        """The newest tick that is due by the servers' time, whatever this machine's clock says."""
+        with plainly(self._address):
+            return self._stub.GetTime(wire.GetTimeRequest()).tick_due
+
     def spawn(self, kind: Kind, at: Place, *, attributes: bytes | str = b"") -> int:
         """Makes an entity that stands still, and returns its id."""
         return self.send(commands.Spawn(kind, at, attributes=attributes)).id

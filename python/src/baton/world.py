@@ -1,7 +1,5 @@
 """What never changes about a world."""
 
-import math
-import time
 from dataclasses import dataclass
 
 from .places import Metres
@@ -20,10 +18,6 @@ class World:
     tick_hz: int
     regions: tuple[tuple[Metres, Metres], ...]
     """Each region's south-west and north-east corners."""
-
-    def tick_due(self) -> int:
-        """The newest tick that is due, by this machine's clock."""
-        return math.floor((time.time() - self.start_unix_ms / 1_000) * self.tick_hz)
 
 
 def decode_world(world: world_pb2.World) -> World:

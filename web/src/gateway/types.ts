@@ -67,6 +67,7 @@ export interface Status {
   regions: RegionStatus[];
   unreachable: Server[];
   evidence: Evidence[];
+  clock_warning?: string | null;
 }
 
 export interface Entity extends Place {

@@ -51,3 +51,10 @@ test("a fork that names nobody is laid to its group", () => {
     "the group of region 1 caught lying: fork",
   ]);
 });
+
+test("a wrong clock at the gateway is told when it begins and when it ends", () => {
+  const off = (seconds: number) => status([], { clock_warning: `the clock is ${seconds} s off` });
+  expect(told(status([]), off(30))).toEqual(["at the gateway, the clock is 30 s off"]);
+  expect(told(off(30), off(31))).toEqual([]);
+  expect(told(off(31), status([]))).toEqual(["the gateway no longer finds its clock wrong"]);
+});

@@ -14,7 +14,9 @@ type Finding = [Incident["tone"], string];
 
 /** With no status before, all that is wrong is news. */
 export function incidents(before: Status | null, now: Status): Incident[] {
-  const findings = [servers, leaders, regions, borders, lies].flatMap((of) => of(before, now));
+  const findings = [servers, leaders, regions, borders, lies, clock].flatMap((of) =>
+    of(before, now),
+  );
   return findings.map(([tone, text]) => ({ tick: now.tick_due, tone, text }));
 }
 
@@ -66,6 +68,13 @@ function lies(before: Status | null, now: Status): Finding[] {
     });
   const known = new Set(charges(before));
   return [...new Set(charges(now))].filter((text) => !known.has(text)).map((text) => ["lie", text]);
+}
+
+/** The figure in the warning wavers, so only its coming and going is news. */
+function clock(before: Status | null, now: Status): Finding[] {
+  const [was, is] = [before?.clock_warning, now.clock_warning];
+  if (is && !was) return [["held", `at the gateway, ${is}`]];
+  return was && !is ? [["plain", "the gateway no longer finds its clock wrong"]] : [];
 }
 
 function regionsBy<K>(status: Status, keyOf: (region: RegionStatus) => K | null): [K, number[]][] {

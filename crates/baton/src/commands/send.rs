@@ -112,8 +112,15 @@ impl Send {
         let client = self.connection.open()?;
         let (issued, reply) = client.send(self.verb.into_order(client.world())?)?;
         let answer = match reply.wait_for(self.connection.timeout) {
+            Err(Error::TimedOut(_)) if !client.time().is_confirmed() => {
+                let unknown = Err(Error::TimeUnknown(Vec::new()));
+                unknown.context("no answer; the command may have taken effect")?
+            }
             Err(error @ Error::TimedOut(_)) => Err(error).with_context(|| {
-                let last = issued.command.valid_until;
+                let time = client.time();
+                let Command { valid_from, valid_until, .. } = issued.command;
+                // It may have been dated again since, but from no later than now.
+                let last = time.tick.next().plus(valid_until.since(valid_from));
                 format!("no answer; the command may have taken effect, or yet may, by tick {last}")
             })?,
             answer => answer?,

@@ -1,11 +1,10 @@
 //! `baton status`.
 
-use std::{collections::BTreeSet, fmt, process::ExitCode};
+use std::{collections::BTreeSet, fmt, process::ExitCode, time::Instant};
 
 use anyhow::Result;
-use baton_client::{GroupReport, GroupStall, Progress, Report};
+use baton_client::{ClockError, GroupReport, GroupStall, Progress, Report};
 use baton_protocol::*;
-use baton_transport::now;
 use serde::Serialize;
 
 use crate::{
@@ -36,6 +35,9 @@ struct Survey {
     world: Hash,
     /// The newest tick that was due when the servers were asked.
     tick_due: Tick,
+    /// How far this machine's clock is ahead of the servers'. Null if too few answered to tell.
+    clock_error_s: Option<f64>,
+    clock_warning: Option<String>,
     ok: bool,
     regions: Vec<RegionRow>,
     unreachable: Vec<ServerView>,
@@ -92,10 +94,16 @@ impl Status {
     pub fn run(self) -> Result<ExitCode> {
         let client = self.connection.open()?;
         let world = client.world();
-        let tick_due = world.tick_at(now().unix_us);
+        let asked = Instant::now();
         let servers = Vec::from_iter(world.server_ids());
         let reports = client.status(&servers, self.connection.timeout).wait()?;
-        let survey = Survey::new(world, tick_due, &reports);
+        // The servers have told the client the time along with their reports.
+        let time = client.time().earlier(world, asked.elapsed());
+        let survey = Survey {
+            clock_error_s: time.clock_error.map(ClockError::seconds),
+            clock_warning: time.clock_warning(),
+            ..Survey::new(world, time.tick, &reports)
+        };
         self.output.show(&survey)?;
         Ok(exit_code(survey.ok))
     }
@@ -119,7 +127,16 @@ impl Survey {
         let groups = GroupReport::all(world, reports);
         let regions = Vec::from_iter(groups.iter().map(|it| RegionRow::new(world, tick_due, it)));
         let ok = regions.iter().all(|row| row.quorum && row.stall.is_none());
-        Self { world: world.id(), tick_due, ok, regions, unreachable, evidence }
+        Self {
+            world: world.id(),
+            tick_due,
+            clock_error_s: None,
+            clock_warning: None,
+            ok,
+            regions,
+            unreachable,
+            evidence,
+        }
     }
 }
 
@@ -175,6 +192,9 @@ impl fmt::Display for Survey {
         self.regions.iter().try_for_each(|row| row.explain_stall(f))?;
         if !self.unreachable.is_empty() {
             writeln!(f, "\nunreachable: {}", listed(&self.unreachable))?;
+        }
+        if let Some(warning) = &self.clock_warning {
+            writeln!(f, "\nWRONG CLOCK: on this machine {warning}")?;
         }
         self.evidence.iter().try_for_each(|Proof { region, offence, culprits }| {
             let by = if culprits.is_empty() { "its group".into() } else { listed(culprits) };

@@ -20,7 +20,7 @@ as long as --timeout.")]
 pub struct Watch {
     /// The region's number
     region: RegionId,
-    /// The first tick [default: the newest]
+    /// The first tick [default: the one that is due]
     #[arg(long, value_name = "TICK")]
     from: Option<Tick>,
     /// Stop after this many ticks
@@ -44,11 +44,14 @@ struct TickView {
 impl Watch {
     pub fn run(self) -> Result<ExitCode> {
         let client = self.connection.open()?;
-        let blocks = client.follow(self.region, self.from)?;
+        let present = || client.confirm_time(&[self.region], self.connection.timeout).wait();
+        // The newest block of a region that has stalled is not the present, so it is not shown.
+        let from = self.from.map_or_else(|| present().map(|time| time.tick), Ok)?;
+        let blocks = client.follow(self.region, Some(from))?;
         let mut left = self.ticks.unwrap_or(u64::MAX);
         while left > 0 {
             let block = blocks.next(self.connection.timeout)?;
-            let wanted = block.ticks.iter().filter(|(tick, _)| Some(*tick) >= self.from);
+            let wanted = block.ticks.iter().filter(|(tick, _)| *tick >= from);
             for (tick, events) in wanted.take(left.try_into().unwrap_or(usize::MAX)) {
                 let view = TickView {
                     region: self.region,

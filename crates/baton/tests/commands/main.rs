@@ -2,6 +2,7 @@
 
 mod agencies;
 mod bad_input;
+mod clocks;
 mod exercise;
 mod guests;
 mod local_world;

@@ -1,6 +1,9 @@
 //! One tick's commands on the wire: one signature for each agency, one frame for each server.
 
-use std::{collections::BTreeMap, mem};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
 
 use baton_protocol::*;
 
@@ -9,6 +12,7 @@ use crate::{
     feed::Feeds,
     locate::{Locator, Seeker},
     servers::Servers,
+    update::Updates,
 };
 
 /// In one tick. When servers are overloaded every region looks stalled, and a search for every
@@ -58,10 +62,18 @@ impl Commander {
         servers: &mut Servers,
         feeds: &mut Feeds,
         locator: &mut Locator,
+        updates: &mut Updates,
     ) -> Moment {
         if self.queues.is_empty() {
             return Moment::NEVER;
         }
+        if !servers.clock.is_confirmed() {
+            // Their groups will say what time it is, and the answers will wake the session.
+            let regions = BTreeSet::from_iter(self.queues.values().map(|queue| queue.place.region));
+            regions.into_iter().for_each(|region| servers.want_group(now, region));
+            return Moment::NEVER;
+        }
+        self.redate(now, &servers.clock, updates);
         if let Some(aim) = self.cadence.take_flush(now) {
             self.review_queues(aim, feeds, locator);
             let loads = self.load(now, aim, servers);

@@ -116,6 +116,11 @@ impl Queue {
         &self.pending[self.index_of(number)].copies
     }
 
+    pub fn command_mut(&mut self, number: u64) -> &mut Command {
+        let index = self.index_of(number);
+        &mut self.pending[index].command
+    }
+
     fn index_of(&self, number: u64) -> usize {
         let found = self.pending.binary_search_by_key(&number, |pending| pending.command.number);
         found.expect("a queued command is in its queue")

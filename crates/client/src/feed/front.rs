@@ -117,7 +117,9 @@ impl Front {
         let gap = self.last.as_ref().map_or(Duration::ZERO, |(_, at)| now.steady - *at);
         // Blocks that come in a burst are a backlog, and say nothing about the usual lag.
         let may_rise = self.runners.len() > 1 && gap >= span / 2;
-        self.lag.learn(now.unix_us.saturating_sub(world.due_us(header.first_tick)), may_rise);
+        if servers.clock.is_confirmed() {
+            self.lag.learn(now.unix_us.saturating_sub(world.due_us(header.first_tick)), may_rise);
+        }
         // A long block of a backlog is followed by another, which takes longer than usual to come.
         let behind = now.steady - now.moment_of(world.due_us(header.last_tick.next()));
         self.grace = (self.grace + span / CATCH_UP_PACE)

@@ -138,7 +138,7 @@ impl Feed {
         let header = block.header().clone();
         let is_front = self.front.wants(server, &header);
         let is_newest = is_front && self.front.position.next.is_none();
-        if is_newest && !is_recent(now, header.last_tick, servers.world()) {
+        if is_newest && !is_recent(now, header.last_tick, servers) {
             self.on_stale_newest(now, server, block, servers);
             return None;
         }
@@ -240,6 +240,10 @@ impl Feed {
         self.wake = self.step_back(now, servers);
         if self.active().next().is_some() {
             servers.want_group(now, self.region);
+            // The newest block is asked for only once the client can tell whether it is new.
+            if self.front.position.next.is_none() && !servers.clock.is_confirmed() {
+                return self.wake;
+            }
             let taken = self.back.as_ref().map(|back| back.source.server);
             let allowed = |s| Some(s) != taken && is_rested(&self.excuses, now, s);
             self.wake = self.wake.min(self.front.step(now, servers, allowed));
@@ -250,9 +254,11 @@ impl Feed {
     /// Moves the front if it feeds nobody, or if it has yet to start and could feed more.
     fn place_front(&mut self, now: Now, servers: &mut Servers) {
         let front = self.front.position;
-        if self.front.has_advanced()
-            && front.next.is_some_and(|t| is_recent(now, t, servers.world()))
-        {
+        if self.readers.iter().all(|reader| reader.position.next.is_some()) {
+            // What was a replica's newest block for one reader may be ancient for the next.
+            self.stale_newest.clear();
+        }
+        if self.front.has_advanced() && front.next.is_some_and(|t| is_recent(now, t, servers)) {
             self.stale_newest.clear();
             self.place_newest(front);
         }
@@ -307,8 +313,9 @@ impl Feed {
     }
 }
 
-fn is_recent(now: Now, tick: Tick, world: &World) -> bool {
-    tick.plus(RECENT_TICKS) >= world.tick_at(now.unix_us)
+/// Nothing is recent by a clock that is not confirmed: a slow one makes any old block look new.
+fn is_recent(now: Now, tick: Tick, servers: &Servers) -> bool {
+    servers.clock.is_confirmed() && tick.plus(RECENT_TICKS) >= servers.world().tick_at(now.unix_us)
 }
 
 fn is_rested(excuses: &BTreeMap<ServerId, Excuse>, now: Now, server: ServerId) -> bool {

@@ -43,13 +43,6 @@ impl Bench {
         ids
     }
 
-    fn answers(&self) -> impl Iterator<Item = &Answer> {
-        self.updates.iter().filter_map(|update| match &update.news {
-            News::Answer(answer) => Some(answer),
-            _ => None,
-        })
-    }
-
     fn answer_to(&mut self, id: CommandId) -> Verdict {
         self.finish();
         self.answers().filter(|answer| answer.id == id).last().unwrap().result

@@ -3,7 +3,7 @@
 mod group;
 mod server;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use baton_client::*;
 use baton_protocol::{testing::Fixture, *};
@@ -57,12 +57,15 @@ pub struct Bench {
     pub fixture: Fixture,
     pub groups: Vec<Group>,
     pub servers: Vec<FakeServer>,
-    /// All that the session has sent, and handed back.
+    /// All that the session has sent, with its questions about the time counted apart.
     pub requests: Vec<(ServerId, Request)>,
+    pub time_questions: usize,
     pub updates: Vec<Update>,
     pub takes_updates: bool,
     pub uplink_ms: u64,
     pub clock_error_ms: i64,
+    /// For how long the client's machine has slept in all, with its steady clock stopped.
+    slept_ms: u64,
     session: Session,
     /// Since the world's start.
     ms: u64,
@@ -86,10 +89,12 @@ impl Bench {
             session: Session::new(world, &fixture.agency_keys[..2], options).unwrap(),
             fixture,
             requests: Vec::new(),
+            time_questions: 0,
             updates: Vec::new(),
             takes_updates: true,
             uplink_ms: 1,
             clock_error_ms: 0,
+            slept_ms: 0,
             ms: 0,
             wake: Moment(0),
             to_servers: BTreeMap::new(),
@@ -99,7 +104,7 @@ impl Bench {
 
     pub fn now(&self) -> Now {
         let unix_ms = (self.fixture.world.start_unix_ms + self.ms) as i64 + self.clock_error_ms;
-        Now { steady: Moment(self.ms * 1_000), unix_us: unix_ms * 1_000 }
+        Now { steady: Moment((self.ms - self.slept_ms) * 1_000), unix_us: unix_ms * 1_000 }
     }
 
     pub fn tick(&self) -> Tick {
@@ -149,6 +154,19 @@ impl Bench {
         }
     }
 
+    /// The world goes on while the client's machine sleeps. What was on its way arrives afterwards.
+    pub fn sleep_ms(&mut self, ms: u64) {
+        for _ in 0..ms {
+            (self.ms, self.slept_ms) = (self.ms + 1, self.slept_ms + 1);
+            self.run_groups();
+            self.run_servers();
+        }
+        let later = self.to_client.split_off(&(self.ms + 1));
+        let missed =
+            Vec::from_iter(mem::replace(&mut self.to_client, later).into_values().flatten());
+        self.to_client.entry(self.ms + 1).or_default().splice(..0, missed);
+    }
+
     pub fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) {
         for _ in 0..60_000 {
             if is_done(self) {
@@ -195,7 +213,10 @@ impl Bench {
         for (link, frame) in sent.0 {
             let Link::Server(server) = link else { panic!("a client speaks only to servers") };
             let request: Request = decode(&frame).unwrap();
-            self.requests.push((server, request.clone()));
+            match request {
+                Request::Time { .. } => self.time_questions += 1,
+                _ => self.requests.push((server, request.clone())),
+            }
             self.to_servers.entry(self.ms + self.uplink_ms).or_default().push((server, request));
         }
         while let Some(update) = self.takes_updates.then(|| self.session.next_update()).flatten() {
@@ -214,6 +235,13 @@ impl Bench {
         })
     }
 
+    pub fn answers(&self) -> impl Iterator<Item = &Answer> {
+        self.updates.iter().filter_map(|update| match &update.news {
+            News::Answer(answer) => Some(answer),
+            _ => None,
+        })
+    }
+
     /// The update that ended a request.
     pub fn last_word(&self, ticket: Ticket) -> Option<&News> {
         self.updates.iter().map(|update| &update.news).find(|news| match news {
@@ -221,6 +249,7 @@ impl Bench {
             | News::Snapshot(of, _)
             | News::Located(of, _)
             | News::Status(of, _)
+            | News::Time(of, _)
             | News::Failed(of, _) => *of == ticket,
             _ => false,
         })

@@ -1,5 +1,6 @@
 //! The session against scripted servers, in simulated time. The regions behind them are real.
 
+mod clocks;
 mod commands;
 mod fake;
 mod following;

@@ -18,9 +18,10 @@ use crate::{Gateway, Role::*, api, server::built_in_routes};
 
 /// Written out apart from the routers, so that a new route fails these tests until it is listed.
 const PUBLIC: [&str; 3] = ["/", "/{*file}", "/healthz"];
-const PROTECTED: [(&str, Role); 26] = [
+const PROTECTED: [(&str, Role); 28] = [
     ("/metrics", View),
     ("/v1/world", View),
+    ("/v1/time", View),
     ("/v1/status", View),
     ("/v1/snapshot", View),
     ("/v1/watch", View),
@@ -35,6 +36,7 @@ const PROTECTED: [(&str, Role); 26] = [
     ("/v1/command", Command),
     ("/v1/commands", Command),
     ("/baton.v1.Gateway/GetWorld", View),
+    ("/baton.v1.Gateway/GetTime", View),
     ("/baton.v1.Gateway/GetStatus", View),
     ("/baton.v1.Gateway/Snapshot", View),
     ("/baton.v1.Gateway/SnapshotColumns", View),

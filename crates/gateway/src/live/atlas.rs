@@ -10,7 +10,6 @@ use std::{
 
 use baton_client::Client;
 use baton_protocol::*;
-use baton_transport::now;
 
 use super::{
     Picture,
@@ -109,11 +108,18 @@ impl Atlas {
 
 fn keep_up(atlas: &Weak<Atlas>, client: &Arc<Client>) {
     let mut pump = Pump::new(client.clone());
-    let mut tick = Tick(0);
+    let (mut tick, mut knows_time) = (Tick(0), false);
     while let Some(atlas) = atlas.upgrade() {
+        // The picture never goes back, so it must not start by a clock that may be hours ahead.
+        // Asking at once also puts a wrong clock in the log before any request comes.
+        if !knows_time {
+            let regions = Vec::from_iter(atlas.wanted().keys().copied());
+            knows_time = client.confirm_time(&regions, 5 * GLANCE).wait().is_ok();
+            continue;
+        }
         // It steps even if no new tick is due, so that genesis is shown before the world starts.
         pump.sleep_towards(tick.next());
-        tick = tick.max(client.world().tick_at(now().unix_us));
+        tick = tick.max(client.time().tick);
         atlas.step(&mut pump, tick);
     }
 }

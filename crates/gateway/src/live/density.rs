@@ -12,7 +12,6 @@ use std::{
 use baton_client::{Client, VerifiedCheckpoint};
 use baton_protocol::*;
 use baton_setup::{Projection, metres};
-use baton_transport::now;
 use serde::Serialize;
 
 use super::{Picture, sheet::Sheet};
@@ -79,7 +78,7 @@ impl Census {
         let Limits { checkpoint_ticks, checkpoint_delay_ticks, .. } = world.limits;
         let mut next = Tick(0);
         while !self.forget_if_idle(region) {
-            if world.tick_at(now().unix_us) >= next
+            if client.time().tick >= next
                 && let Ok(checkpoint) =
                     client.checkpoint(region, Tick::NEVER, CHECKPOINT_TIME).await
             {

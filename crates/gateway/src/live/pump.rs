@@ -9,7 +9,6 @@ use std::{
 
 use baton_client::{Blocks, Client, Error, VerifiedBlock};
 use baton_protocol::*;
-use baton_transport::now;
 
 use super::{picture::Delivery, sheet::Sheet};
 
@@ -70,9 +69,9 @@ impl Pump {
 
     /// Sleeps a little, or until `tick` is due, and says whether it is.
     pub fn sleep_towards(&self, tick: Tick) -> bool {
-        let wait = |now: Now| now.moment_of(self.client.world().due_us(tick)) - now.steady;
-        thread::sleep(wait(now()).min(5 * GLANCE));
-        wait(now()).is_zero()
+        let wait = || self.client.time().until(self.client.world(), tick);
+        thread::sleep(wait().min(5 * GLANCE));
+        wait().is_zero()
     }
 
     /// What each region has up to `tick`. One that could not be loaded has nothing: add it again.

@@ -11,7 +11,6 @@ use std::{
 
 use baton_client::Client;
 use baton_protocol::*;
-use baton_transport::now;
 use tokio::sync::mpsc::Sender;
 
 use super::{
@@ -51,7 +50,7 @@ impl Watch {
     /// Returns when it cannot go on without a new snapshot.
     fn follow(&self, resume: Option<Tick>) -> Result<(), ReaderLeft> {
         let world = self.client.world();
-        let mut tick = resume.unwrap_or_else(|| world.tick_at(now().unix_us));
+        let mut tick = resume.unwrap_or_else(|| self.client.time().tick);
         let mut run = Run {
             pump: Pump::new(self.client.clone()),
             picture: Picture::default(),

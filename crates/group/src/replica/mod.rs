@@ -141,6 +141,11 @@ impl Replica {
         Some(self.state.chain.as_ref()?.region.tip())
     }
 
+    /// The Unix time by which its group's ticks are due. This server's own clock may be wrong.
+    pub fn unix_us(&self, now: Moment) -> i64 {
+        self.pace.unix_us(now)
+    }
+
     /// Whether it may answer clients, and is no more than half a second behind the clock.
     pub fn is_current(&self, now: Moment) -> bool {
         let recent = self.pace.tick_at(&self.me.world, now - Duration::from_millis(500));

@@ -63,6 +63,10 @@ impl Node {
                 Ok(tip) => return self.followers.follow(link, region, Owed::One(tick), tip),
                 Err(why) => Response::Unavailable { region, topic: Topic::Blocks, why },
             },
+            Request::Time { asked_us } => match self.groups_time(now) {
+                Some(unix_us) => Response::Time { asked_us, unix_us },
+                None => return,
+            },
             // Whoever asks too much loses these first, and keeps its commands and its ticks.
             _ if !self.limits.allows_bulk(link, now) => return,
             Request::FindCheckpoint { region, at_most } => self.find_checkpoint(region, at_most),
@@ -77,6 +81,11 @@ impl Node {
         let frame = encode(&response);
         self.limits.charge(link, now, Work::micros(5) + Work::bytes(frame.len()));
         out.send(link, &frame);
+    }
+
+    /// Any one of its groups will do: each has overruled its own f wrong clocks already.
+    fn groups_time(&self, now: Moment) -> Option<i64> {
+        self.replicas.values().next().map(|hosted| hosted.replica.unix_us(now))
     }
 
     fn find_checkpoint(&self, region: RegionId, at_most: Tick) -> Response {

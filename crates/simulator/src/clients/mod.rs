@@ -2,7 +2,7 @@
 
 mod traffic;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_audit::{Entry, Fate, WatcherId};
 use baton_client::{Error, Listed, News, Options, Session, Ticket, VerifiedBlock};
@@ -10,7 +10,7 @@ use baton_protocol::*;
 use traffic::Traffic;
 
 use crate::{
-    clock::Clock,
+    clock::{Clock, DAWN_UNIX_US},
     dice::{Dice, ms},
     judge::{Failure, Judge, require},
     network::{Host, Network, Outbox},
@@ -26,6 +26,8 @@ const COMMANDER: usize = 1;
 pub const ROAMER: usize = 2;
 
 const PATIENCE: Duration = ms(2_000);
+/// The most by which a client may be unsure of the time.
+const STALE_SECONDS: u32 = 2;
 
 pub struct Client {
     stage: Arc<Stage>,
@@ -45,6 +47,8 @@ pub struct Client {
     pub rests: Moment,
     /// The closing snapshot, until it has come.
     finale: Option<Ticket>,
+    /// Its snapshots of "now", each with the tick that was truly due when it asked.
+    reads_of_now: BTreeMap<Ticket, Tick>,
 }
 
 impl Client {
@@ -54,6 +58,8 @@ impl Client {
 
     fn new(stage: Arc<Stage>, part: usize, mut dice: Dice) -> Self {
         let mut options = Options::new(ClientId(dice.roll(0..u64::MAX)));
+        // A fork would take a draw, and so change the traffic of every seed.
+        let clock_dice = Dice::new(options.client.0);
         options.prefer.extend(dice.pick(stage.world.server_ids()));
         if part == ROAMER {
             options.validity_ticks = dice.scale(2..=200) as u32;
@@ -73,13 +79,24 @@ impl Client {
             next_request: if part == OBSERVER { Moment::NEVER } else { stage.due(Tick(0)) },
             rests: Moment::NEVER,
             finale: None,
+            reads_of_now: BTreeMap::new(),
             stage,
             dice,
         };
+        client.upset_clock(clock_dice);
         for region in client.stage.world.region_ids().filter(|_| part == OBSERVER) {
             client.follow(region, Some(Tick(1)));
         }
         client
+    }
+
+    /// Half of all clients have a clock that is wrong by up to a day. Half of those are stepped.
+    fn upset_clock(&mut self, mut dice: Dice) {
+        if dice.percent(50) {
+            let by_us = dice.millis(100..=86_400_000).as_micros() as i64 * dice.among([-1, 1]);
+            let put_right = Moment(0) + dice.millis(500..=30_000);
+            self.clock.skew(by_us, dice.among([put_right, Moment::NEVER]));
+        }
     }
 
     fn follow(&mut self, region: RegionId, from: Option<Tick>) {
@@ -127,18 +144,16 @@ impl Client {
     fn request(&mut self, now: Now, judge: &mut Judge) -> Result<(), Error> {
         let world = self.stage.world.clone();
         let region = RegionId(self.dice.roll(0..world.regions.len() as u16));
-        let past =
-            world.tick_at(now.unix_us).minus(self.dice.scale(1..=200) as u32 - 1).max(Tick(1));
+        // A client's steady clock shows the true time.
+        let present = world.tick_at(DAWN_UNIX_US + now.steady.0 as i64);
+        let past = present.minus(self.dice.scale(1..=200) as u32 - 1).max(Tick(1));
         match if self.part == ROAMER { self.dice.roll(0..12) } else { u8::MAX } {
             0 => {
                 let regions = self.dice.shuffled(world.region_ids());
                 let regions = &regions[self.dice.roll(0..regions.len())..];
-                self.session.snapshot(
-                    now,
-                    regions,
-                    self.dice.among([None, Some(past)]),
-                    PATIENCE,
-                )?;
+                let tick = self.dice.among([None, Some(past)]);
+                let ticket = self.session.snapshot(now, regions, tick, PATIENCE)?;
+                self.reads_of_now.extend(tick.is_none().then_some((ticket, present)));
             }
             1 => {
                 _ = self.session.checkpoint(
@@ -212,6 +227,12 @@ impl Client {
             }
             News::Snapshot(ticket, snapshot) => {
                 self.finale.take_if(|finale| *finale == ticket);
+                let asked = self.reads_of_now.remove(&ticket).unwrap_or_default();
+                require!(
+                    asked.since(snapshot.tick) <= STALE_SECONDS * self.stage.world.tick_hz,
+                    "tick {} was given as the present at tick {asked}",
+                    snapshot.tick
+                );
                 let entities = |listed: Vec<Listed>| listed.into_iter().map(|l| l.entity).collect();
                 let regions = snapshot.regions.into_iter().map(|(r, listed)| (r, entities(listed)));
                 Entry::Snapshot { tick: snapshot.tick, regions: regions.collect() }
@@ -226,7 +247,11 @@ impl Client {
             }
             News::Fork(evidence) => Entry::Evidence(evidence),
             News::Failed(_, error) | News::Unknown(_, error) => return self.on_error(error, judge),
-            News::Located(..) => return Ok(()),
+            News::Redated(issued) => {
+                self.traffic.on_redated(issued, &mut judge.auditor);
+                return Ok(());
+            }
+            News::Located(..) | News::Time(..) => return Ok(()),
         };
         judge.auditor.feed(entry);
         Ok(())
@@ -243,7 +268,8 @@ impl Client {
     }
 
     fn on_error(&self, error: Error, judge: &mut Judge) -> Result<(), Failure> {
-        let excusable = matches!(error, Error::Trimmed { .. } | Error::TimedOut(_));
+        let excusable =
+            matches!(error, Error::Trimmed { .. } | Error::TimedOut(_) | Error::TimeUnknown(_));
         // Colluders can show a client both branches before any honest server has sent the second.
         let alleges_fork = matches!(error, Error::Inconsistent { region, .. } if judge.wire.may_have_forked(region));
         judge.is_fork_alleged |= alleges_fork;

@@ -26,7 +26,7 @@ pub struct Traffic {
     /// The founders, whom nobody retires, and then those that this client spawned.
     entities: Vec<Known>,
     founders: usize,
-    unanswered: BTreeMap<CommandId, Issued>,
+    unanswered: BTreeMap<CommandId, (Issued, Intent)>,
     /// The last command that took effect, for a replay.
     applied: Option<Issued>,
 }
@@ -89,7 +89,7 @@ impl Traffic {
         let intent =
             if intent == Intent::Good && !self.is_steady { Intent::Doubtful } else { intent };
         auditor.feed(Entry::Offered { id: issued.id, command: issued.command.clone(), intent });
-        self.unanswered.insert(issued.id, issued);
+        self.unanswered.insert(issued.id, (issued, intent));
     }
 
     fn draw(&mut self, target: usize) -> (AgencyId, Order, Intent) {
@@ -157,9 +157,16 @@ impl Traffic {
         (agency, order, Intent::Bad(flaw))
     }
 
+    /// The audit holds the answer against the last offer of a command.
+    pub fn on_redated(&mut self, issued: Issued, auditor: &mut Auditor) {
+        let (_, intent) = self.unanswered[&issued.id];
+        self.note(issued, intent, auditor);
+    }
+
     pub fn on_answer(&mut self, answer: &Answer) {
         tracing::debug!(id = ?answer.id, result = ?answer.result, tick = %answer.tick);
-        let (Some(issued), Ok(entity)) = (self.unanswered.remove(&answer.id), answer.result) else {
+        let (Some((issued, _)), Ok(entity)) = (self.unanswered.remove(&answer.id), answer.result)
+        else {
             return;
         };
         if let (Order::Spawn(spawn), Some(id)) = (&issued.command.order, entity) {

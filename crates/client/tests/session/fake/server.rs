@@ -16,6 +16,8 @@ pub enum Conduct {
     Honest,
     Down,
     Silent,
+    /// Tells the time and nothing else, so that a test can speak for it.
+    Puppet,
     /// Sends everything this many milliseconds late.
     Slow(u64),
     /// Sends each chunk just before the client would give up on it, and all else at once.
@@ -39,6 +41,7 @@ pub struct FakeServer {
     pub id: ServerId,
     pub conduct: Conduct,
     pub is_wanted: bool,
+    pub clock_error_ms: i64,
     pub oldest: Tick,
     pub evidence: Vec<Evidence>,
     /// The tick that each stream sends next.
@@ -56,6 +59,7 @@ impl FakeServer {
             id,
             conduct: Conduct::Honest,
             is_wanted: false,
+            clock_error_ms: 0,
             oldest: Tick(0),
             evidence: Vec::new(),
             follows: BTreeMap::new(),
@@ -105,6 +109,7 @@ impl FakeServer {
                 let proof = commits.find(|c| !misleads && c.header.checkpoint.tick <= at_most);
                 Response::Checkpoint { region, proof: proof.cloned() }
             }
+            Request::Chunk(_) if self.conduct == Conduct::Puppet => return,
             Request::Chunk(request) => {
                 let (region, why) = (request.region, Unavailable::CatchingUp);
                 match groups[region.index()].checkpoints.get(&request.height) {
@@ -119,6 +124,10 @@ impl FakeServer {
                     found: found.collect(),
                     current: (0..groups.len() as u16).map(RegionId).collect(),
                 }
+            }
+            Request::Time { asked_us } => {
+                let unix_ms = (all.world.start_unix_ms + ms) as i64 + self.clock_error_ms;
+                Response::Time { asked_us, unix_us: unix_ms.saturating_mul(1_000) }
             }
             Request::Status => {
                 let (server, evidence) = (self.id, self.evidence.clone());
@@ -164,7 +173,8 @@ impl FakeServer {
     fn frame(&self, mut response: Response) -> Option<Bytes> {
         let flip = |bytes: &Bytes| bytes.iter().map(|byte| byte ^ 1).collect();
         match (self.conduct, &mut response) {
-            (Conduct::Silent, _) => return None,
+            (Conduct::Puppet, Response::Time { .. }) => {}
+            (Conduct::Silent | Conduct::Puppet, _) => return None,
             (Conduct::Babble, _) => return Some(Bytes::from_static(&[0xff; 9])),
             (Conduct::Forge, Response::Chunk(chunk)) => chunk.bytes = flip(&chunk.bytes),
             (Conduct::Forge, Response::Block(block)) => {

@@ -1,0 +1,211 @@
+//! What time it is. The rest of the client, and the gateway, take their time from here alone.
+//!
+//! Ticks are due by the groups' clocks, and this machine's may be wrong by any amount. So the
+//! client asks each server that it is connected to, and works out [`Bounds`] that no f servers of
+//! a group can move. It reads its own wall clock, and holds the reading within those bounds: a
+//! clock that is right is left alone. The bounds run on the steady clock, so a step of the wall
+//! clock does not move them.
+
+mod bounds;
+
+use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
+
+use baton_protocol::*;
+use bounds::Bounds;
+
+use crate::servers::Connection;
+
+/// How often each connected server is asked.
+const POLL: Duration = Duration::from_secs(2);
+/// An older answer no longer counts, so that silent servers cannot outvote those that answer.
+const SAMPLE_LIFE: Duration = Duration::from_secs(10);
+/// Answers that leave the time more uncertain than this are not used, or "now" could be as old.
+const UNCERTAINTY_MAX: Duration = Duration::from_secs(2);
+/// A wall clock that moves this far against the steady clock has been stepped.
+const STEP_US: u64 = 200_000;
+/// A clock that is this far off is complained of, again and again until it is put right.
+const TOLERANCE_US: u64 = 500_000;
+const WARN_EVERY: Duration = Duration::from_secs(60);
+
+/// The groups' time, as well as the client knows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Time {
+    /// The newest tick that is due.
+    pub tick: Tick,
+    pub unix_us: i64,
+    /// How wrong this machine's clock is. It is `None` until the servers have confirmed the time,
+    /// since the client started or its clock was last stepped. Until then the rest is a guess.
+    pub clock_error: Option<ClockError>,
+}
+
+impl Time {
+    pub fn is_confirmed(&self) -> bool {
+        self.clock_error.is_some()
+    }
+
+    /// What to tell an operator, if the clock is far enough off to need putting right.
+    pub fn clock_warning(&self) -> Option<String> {
+        let seconds = self.clock_error.filter(|error| error.is_large())?.seconds();
+        let side = if seconds < 0.0 { "behind" } else { "ahead of" };
+        Some(format!("the clock is {:.1} s {side} the servers' time", seconds.abs()))
+    }
+
+    /// The time a while ago, by what is known now.
+    pub fn earlier(self, world: &World, by: Duration) -> Self {
+        let unix_us = self.unix_us.saturating_sub_unsigned(by.as_micros() as u64);
+        Self { tick: world.tick_at(unix_us), unix_us, ..self }
+    }
+
+    /// How long it is until a tick is due: zero if it is already.
+    pub fn until(&self, world: &World, tick: Tick) -> Duration {
+        Duration::from_micros(world.due_us(tick).saturating_sub(self.unix_us).max(0) as u64)
+    }
+}
+
+/// How far this machine's clock is ahead of the groups'. Negative if it is behind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ClockError {
+    pub ahead_us: i64,
+}
+
+impl ClockError {
+    pub fn seconds(self) -> f64 {
+        self.ahead_us as f64 / 1e6
+    }
+
+    fn is_large(self) -> bool {
+        self.ahead_us.unsigned_abs() > TOLERANCE_US
+    }
+}
+
+#[derive(Clone, Default)]
+struct Source {
+    /// On which connection it was last asked, and when.
+    asked: Option<(Connection, Moment)>,
+    /// One answer is taken for each question, so that a liar cannot keep the client calculating.
+    owes_answer: bool,
+    sample: Option<Bounds>,
+}
+
+pub(crate) struct Clock {
+    world: Arc<World>,
+    /// Each set of servers that runs a region, once.
+    groups: BTreeSet<Vec<ServerId>>,
+    sources: Vec<Source>,
+    has_new_samples: bool,
+    /// The last that the servers agreed on. They are kept while no server can be reached.
+    bounds: Option<Bounds>,
+    is_confirmed: bool,
+    /// The wall clock less the steady clock when they were last read, and when it last jumped.
+    own_epoch_us: Option<i64>,
+    stepped_at: Moment,
+    warned_at: Option<Moment>,
+}
+
+impl Clock {
+    pub fn new(world: Arc<World>) -> Self {
+        Self {
+            groups: world.regions.iter().map(|plan| plan.servers.clone()).collect(),
+            sources: vec![Source::default(); world.servers.len()],
+            has_new_samples: false,
+            bounds: None,
+            is_confirmed: false,
+            own_epoch_us: None,
+            stepped_at: Moment(0),
+            warned_at: None,
+            world,
+        }
+    }
+
+    /// Call it with each reading of the machine's clocks, before anything else.
+    pub fn watch_for_step(&mut self, machine: Now) {
+        let epoch_us = machine.unix_us.saturating_sub_unsigned(machine.steady.0);
+        let before = self.own_epoch_us.replace(epoch_us);
+        if before.is_some_and(|before| before.abs_diff(epoch_us) > STEP_US) {
+            // Either the wall clock was set, or the machine slept and the steady clock stopped.
+            // Only the servers can tell which, and what they said before does not count.
+            self.sources.fill(Source::default());
+            (self.is_confirmed, self.stepped_at) = (false, machine.steady);
+        }
+    }
+
+    /// A reading, which may be an old one, with the groups' time in place of the wall clock's.
+    pub fn correct(&self, now: Now) -> Now {
+        self.bounds.map_or(now, |bounds| bounds.hold(now))
+    }
+
+    /// Whether servers have vouched for the time since the start, or since the last step.
+    pub fn is_confirmed(&self) -> bool {
+        self.is_confirmed
+    }
+
+    pub fn time(&self, machine: Now) -> Time {
+        let unix_us = self.correct(machine).unix_us;
+        let error = ClockError { ahead_us: machine.unix_us.saturating_sub(unix_us) };
+        let clock_error = self.is_confirmed.then_some(error);
+        Time { tick: self.world.tick_at(unix_us), unix_us, clock_error }
+    }
+
+    /// The question to send to a connected server, if one is due, and when the next will be.
+    pub fn poll(
+        &mut self,
+        now: Moment,
+        server: ServerId,
+        connection: Connection,
+    ) -> (Option<Request>, Moment) {
+        let source = &mut self.sources[server.index()];
+        match source.asked {
+            Some((on, at)) if on == connection && now < at + POLL => (None, at + POLL),
+            _ => {
+                (source.asked, source.owes_answer) = (Some((connection, now)), true);
+                (Some(Request::Time { asked_us: now.0 }), now + POLL)
+            }
+        }
+    }
+
+    /// `asked` is the server's word too, but by lying about it a server spoils only its own sample.
+    pub fn on_answer(&mut self, now: Moment, server: ServerId, asked: Moment, unix_us: i64) {
+        let source = &mut self.sources[server.index()];
+        if (self.stepped_at..=now).contains(&asked) && mem::take(&mut source.owes_answer) {
+            let sample = Bounds::measured(asked, now, unix_us);
+            source.sample = Some(source.sample.map_or(sample, |older| sample.narrowed_by(older)));
+            self.has_new_samples = true;
+        }
+    }
+
+    /// Takes in the answers that have come. Returns whether the time has just been confirmed, or
+    /// has moved so far that the waits which were worked out from it are wrong.
+    pub fn update(&mut self, machine: Now) -> bool {
+        if !mem::take(&mut self.has_new_samples) {
+            return false;
+        }
+        let now = machine.steady;
+        let of_group = |group: &Vec<ServerId>| {
+            let samples = group.iter().filter_map(|server| self.sources[server.index()].sample);
+            let fresh = samples.filter(|sample| sample.age(now) < SAMPLE_LIFE);
+            Bounds::of_group(fresh.map(|sample| sample.at(now)).collect(), self.world.f())
+                .filter(|bounds| bounds.width() <= UNCERTAINTY_MAX)
+        };
+        let Some(bounds) = Bounds::median(self.groups.iter().filter_map(of_group).collect()) else {
+            return false;
+        };
+        let moved_us = self.correct(machine).unix_us.abs_diff(bounds.hold(machine).unix_us);
+        self.bounds = Some(bounds);
+        let was_confirmed = mem::replace(&mut self.is_confirmed, true);
+        self.warn(machine);
+        !was_confirmed || moved_us > STEP_US
+    }
+
+    fn warn(&mut self, machine: Now) {
+        match self.time(machine).clock_warning() {
+            Some(warning) if self.warned_at.is_none_or(|at| machine.steady - at >= WARN_EVERY) => {
+                tracing::warn!("on this machine {warning}, which is used instead");
+                self.warned_at = Some(machine.steady);
+            }
+            None if self.warned_at.take().is_some() => {
+                tracing::info!("this machine's clock agrees with the servers' again");
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! Driving a session: what it does with each frame, and as time passes.
+
+use std::time::Duration;
+
+use baton_protocol::*;
+
+use crate::{
+    feed::Owner,
+    fetch::Orderer,
+    locate::{Finding, Seeker},
+    present::{Purpose, Waiter},
+    *,
+};
+
+/// How soon to look again whether the caller has made room for more blocks.
+const CONGESTION_CHECK: Duration = Duration::from_millis(10);
+
+impl Session {
+    pub fn handle(&mut self, now: Now, event: LinkEvent, out: &mut dyn Outlet) {
+        // New answers about the time are taken in at the next step, all together.
+        self.servers.clock.watch_for_step(now);
+        let now = self.servers.clock.correct(now);
+        if let Some((server, response)) = self.servers.on_event(now, event) {
+            self.on_response(now, server, response);
+        }
+        self.servers.drain_into(out);
+    }
+
+    /// Does what is due, and says when to call again. Call it after requests and events, too.
+    pub fn step(&mut self, machine: Now, out: &mut dyn Outlet) -> Moment {
+        let now = self.servers.read_clock(machine);
+        let time = self.servers.clock.time(machine);
+        for waiter in self.waiters.take_finished(now, time.is_confirmed()) {
+            self.on_time(now, waiter, time);
+        }
+        let congestion_check =
+            if self.check_congestion() { now.steady + CONGESTION_CHECK } else { Moment::NEVER };
+        for (orderer, result) in self.fetches.finished(now, &self.world) {
+            self.on_checkpoint(now, orderer, result);
+        }
+        for finding in self.locator.findings(now, &self.servers) {
+            self.on_finding(now, finding);
+        }
+        let Self { servers, feeds, fetches, locator, updates, .. } = self;
+        // Each of these may make work for those after it, and for none before.
+        let wakes = [
+            congestion_check,
+            servers.poll_time(now),
+            self.waiters.step(now, servers),
+            self.snapshots.step(now, feeds, fetches, updates),
+            self.commander.step(now, servers, feeds, locator, updates),
+            self.surveys.step(now, servers, updates),
+            locator.step(now, servers),
+            fetches.step(now, servers),
+            feeds.step(now, servers),
+        ];
+        servers.drain_into(out);
+        wakes.into_iter().fold(Moment::NEVER, Moment::min)
+    }
+
+    /// A server to keep a link to from now on. Each is named once.
+    pub fn next_link(&mut self) -> Option<ServerId> {
+        self.servers.next_wanted()
+    }
+
+    pub fn next_update(&mut self) -> Option<Update> {
+        self.updates.pop()
+    }
+
+    pub(crate) fn has_updates(&self) -> bool {
+        self.updates.len() > 0
+    }
+
+    fn on_response(&mut self, now: Now, server: ServerId, response: Response) {
+        let servers = &mut self.servers;
+        match response {
+            Response::Block(block) => self.on_block(now, server, block),
+            Response::Checkpoint { region, proof } => {
+                self.fetches.on_offer(now, server, region, proof, servers);
+            }
+            Response::Chunk(chunk) => self.fetches.on_chunk(now, server, chunk, servers),
+            Response::Located { query, found, current } => {
+                self.locator.on_located(server, query, found, current, &self.world);
+            }
+            Response::Status(status) => self.surveys.on_status(server, *status, servers.verifier()),
+            Response::Time { asked_us, unix_us } => {
+                servers.clock.on_answer(now.steady, server, Moment(asked_us), unix_us);
+            }
+            Response::Unavailable { region, topic: Topic::Checkpoint, why } => {
+                self.fetches.on_unavailable(now, server, region, why);
+            }
+            Response::Unavailable { region, topic: Topic::Blocks, why } => {
+                let Some(feed) = self.feeds.of(region) else { return };
+                for (owner, oldest) in feed.on_unavailable(now, server, why, servers) {
+                    self.on_trimmed(now, owner, region, oldest);
+                }
+            }
+        }
+    }
+
+    fn on_time(&mut self, now: Now, waiter: Waiter, time: Time) {
+        let Waiter { ticket, purpose, regions, deadline } = waiter;
+        match purpose {
+            _ if !time.is_confirmed() => {
+                self.updates.push(now, News::Failed(ticket, Error::TimeUnknown(regions)));
+            }
+            Purpose::Time => self.updates.push(now, News::Time(ticket, time)),
+            Purpose::Snapshot => {
+                self.snapshots.add(ticket, &regions, time.tick, deadline, &mut self.fetches);
+            }
+        }
+    }
+
+    fn on_block(&mut self, now: Now, server: ServerId, block: CertifiedBlock) {
+        let Self { servers, feeds, updates, .. } = self;
+        let Some(feed) = feeds.of(block.header().region) else { return };
+        if let Some(evidence) = feed.check_for_fork(now, server, &block.commit, servers) {
+            updates.push(now, News::Fork(evidence));
+        }
+        let Some((block, owners)) = feed.on_block(now, server, block, servers) else { return };
+        // The caller gets a block before the answers that are in it.
+        for owner in &owners {
+            match *owner {
+                Owner::Stream(ticket) => updates.push(now, News::Block(ticket, block.clone())),
+                Owner::Snapshot(part) => self.snapshots.on_block(part, &block, &self.world, feeds),
+                Owner::Commands => {}
+            }
+        }
+        self.commander.on_block(now, &block, owners.contains(&Owner::Commands), feeds, updates);
+        self.check_congestion();
+    }
+
+    fn on_trimmed(&mut self, now: Now, owner: Owner, region: RegionId, oldest: Tick) {
+        let error = Error::Trimmed { region, oldest };
+        match owner {
+            Owner::Stream(ticket) => {
+                self.streams.remove(&ticket);
+                self.updates.push(now, News::Failed(ticket, error));
+            }
+            Owner::Commands => self.commander.on_trimmed(now, region, oldest, &mut self.updates),
+            Owner::Snapshot(part) => self.snapshots.on_trimmed(part, error, &mut self.fetches),
+        }
+    }
+
+    fn on_checkpoint(&mut self, now: Now, by: Orderer, result: Result<VerifiedCheckpoint, Error>) {
+        match (by, result) {
+            (Orderer::Caller(ticket), Ok(checkpoint)) => {
+                self.updates.push(now, News::Checkpoint(ticket, Box::new(checkpoint)));
+            }
+            (Orderer::Caller(ticket), Err(error)) => {
+                self.updates.push(now, News::Failed(ticket, error));
+            }
+            (Orderer::Snapshot(part), result) => {
+                self.snapshots.on_checkpoint(part, result, &self.world, &mut self.feeds);
+            }
+        }
+    }
+
+    fn on_finding(&mut self, now: Now, Finding { seeker, id, sighting }: Finding) {
+        match (seeker, sighting) {
+            (Seeker::Commands, Ok(sighting)) => self.commander.on_sighting(id, sighting),
+            (Seeker::Commands, Err(_)) => {}
+            (Seeker::Caller(ticket), Ok(sighting)) => {
+                self.updates.push(now, News::Located(ticket, sighting));
+            }
+            (Seeker::Caller(ticket), Err(why)) => {
+                self.updates.push(now, News::Failed(ticket, why));
+            }
+        }
+    }
+
+    /// Pauses all streams while the caller is behind, until it has taken half of what waits.
+    fn check_congestion(&mut self) -> bool {
+        let limit = self.options.untaken_bytes_max / if self.congested { 2 } else { 1 };
+        if self.congested != (self.updates.block_bytes() > limit) {
+            self.congested = !self.congested;
+            for (ticket, stream) in &self.streams {
+                let paused = stream.paused || self.congested;
+                self.feeds.pause(stream.region, Owner::Stream(*ticket), paused);
+            }
+        }
+        self.congested
+    }
+}

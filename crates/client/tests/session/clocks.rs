@@ -1,0 +1,291 @@
+//! A client works by its groups' time, whatever its own clock and up to f of each group say.
+
+use baton_client::*;
+use baton_protocol::{testing::Fixture, *};
+
+use crate::fake::*;
+
+const TRUCK: EntityId = EntityId(0);
+const HOUR_MS: i64 = 3_600_000;
+const ERRORS_MS: [i64; 8] = [-5 * HOUR_MS, -600_000, -30_000, -800, 2_000, 5_000, 600_000, HOUR_MS];
+/// The client's slack, and a round trip on the bench.
+const NEAR_MS: i64 = 8;
+
+/// A world that has run for 30 s, and a client that has yet to connect.
+fn bench(clock_error_ms: i64) -> Bench {
+    let fixture = row(1, vec![vehicle(50, 0, Plan::Stop)], |_| {});
+    let mut bench = Bench::with(fixture, |options| options.prefer = vec![ServerId(0)]);
+    bench.clock_error_ms = clock_error_ms;
+    bench.run_ms(30_020);
+    bench
+}
+
+impl Bench {
+    fn time(&mut self) -> Time {
+        self.ask(|session, now| session.time(now))
+    }
+
+    /// How far the client's time is ahead of the truth.
+    fn time_error_ms(&mut self) -> i64 {
+        (self.time().unix_us - self.now().unix_us) / 1_000 + self.clock_error_ms
+    }
+
+    fn confirm_time(&mut self) -> Result<Time, Error> {
+        let ticket = self.ask(|session, now| session.confirm_time(now, &[], TIMEOUT)).unwrap();
+        match self.wait_for(ticket) {
+            News::Time(_, time) => Ok(*time),
+            News::Failed(_, error) => Err(error.clone()),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn read_now(&mut self) -> Result<Tick, Error> {
+        let ticket = self.ask(|session, now| session.snapshot(now, &[WEST], None, TIMEOUT));
+        match self.wait_for(ticket.unwrap()) {
+            News::Snapshot(_, snapshot) => Ok(snapshot.tick),
+            News::Failed(_, error) => Err(error.clone()),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    #[track_caller]
+    fn assert_now_is_current(&mut self) {
+        let asked = self.tick();
+        let tick = self.read_now().unwrap();
+        assert!((asked..=self.tick()).contains(&tick), "tick {tick} for {asked}");
+    }
+
+    fn command(&mut self) -> Issued {
+        let order = Order::Entity(TRUCK, Action::Set(b"new"[..].into()));
+        self.ask(|session, now| session.send(now, US, order)).unwrap()
+    }
+
+    #[track_caller]
+    fn assert_command_is_prompt(&mut self) {
+        let (id, asked) = (self.command().id, self.tick());
+        self.run_ticks(3);
+        let answer = self.answers().find(|answer| answer.id == id).expect("an answer");
+        assert!(answer.result.is_ok() && answer.tick <= asked.plus(2), "{:?}", answer.result);
+    }
+
+    fn signed_commands(&self) -> Vec<&Command> {
+        let frames = self.requests.iter().filter_map(|(_, request)| match request {
+            Request::Commands(frame) => Some(frame),
+            _ => None,
+        });
+        frames.flatten().flat_map(|signed| &signed.commands.list).collect()
+    }
+
+    fn redated(&self) -> Vec<&Issued> {
+        let redated = self.updates.iter().filter_map(|update| match &update.news {
+            News::Redated(issued) => Some(issued),
+            _ => None,
+        });
+        redated.collect()
+    }
+}
+
+#[test]
+fn a_right_clock_is_left_alone_and_servers_are_asked_sparingly() {
+    let mut bench = bench(0);
+    bench.set(ServerId(1), Conduct::Slow(300));
+    bench.assert_command_is_prompt();
+    bench.run_ms(9_000);
+    let time = bench.time();
+    assert_eq!((time.unix_us, time.tick), (bench.now().unix_us, bench.tick()));
+    assert_eq!((time.clock_error, time.clock_warning()), (Some(ClockError { ahead_us: 0 }), None));
+    assert_eq!((bench.redated().len(), bench.time_questions), (0, 4 * 5));
+}
+
+#[test]
+fn the_first_request_of_each_kind_works_by_any_clock() {
+    for error_ms in ERRORS_MS {
+        bench(error_ms).assert_command_is_prompt();
+        bench(error_ms).assert_now_is_current();
+
+        let mut bench = bench(error_ms);
+        bench.set(ServerId(0), Conduct::Rewind);
+        let (asked, ticket) = (bench.tick(), bench.ask(|s, _| s.follow(WEST, None)).unwrap());
+        bench.run_ticks(5);
+        assert!(bench.blocks(ticket).next().expect("a block").0.header().first_tick >= asked);
+    }
+}
+
+#[test]
+fn a_wrong_clock_is_measured_and_complained_of() {
+    for error_ms in ERRORS_MS {
+        let measured = bench(error_ms).confirm_time().unwrap().clock_error.unwrap();
+        assert!((measured.ahead_us / 1_000 - error_ms).abs() <= NEAR_MS);
+    }
+    let warning = |error_ms| bench(error_ms).confirm_time().unwrap().clock_warning();
+    assert_eq!(warning(-30_000).unwrap(), "the clock is 30.0 s behind the servers' time");
+    assert_eq!(warning(600).unwrap(), "the clock is 0.6 s ahead of the servers' time");
+    assert_eq!(warning(400), None);
+}
+
+#[test]
+fn a_command_is_signed_only_with_the_dates_that_the_caller_was_last_told() {
+    for error_ms in [-HOUR_MS, HOUR_MS] {
+        let mut bench = bench(error_ms);
+        let (first, asked) = (bench.command(), bench.tick());
+        bench.run_ticks(3);
+        let [told] = bench.redated()[..] else { panic!("{:?}", bench.redated()) };
+        let (valid_from, valid_until) = (asked.next(), asked.plus(6_000));
+        assert_eq!(told.command, Command { valid_from, valid_until, ..first.command });
+        assert_eq!((told.id, bench.signed_commands()), (first.id, vec![&told.command; 4]));
+    }
+}
+
+#[test]
+fn one_agency_with_f_seats_cannot_move_the_time_by_lying_or_delaying() {
+    for f in 1..=3 {
+        for own_ms in [-HOUR_MS, 0, HOUR_MS] {
+            for (lie_ms, delay_ms) in [(own_ms, 0), (i64::MAX / 2, 0), (-900, 0), (0, 1_500)] {
+                let mut bench = Bench::new(Fixture::grid(1, 1, f));
+                bench.clock_error_ms = own_ms;
+                // The liars' answers come first, unless they choose otherwise.
+                bench.servers.iter_mut().for_each(|server| server.conduct = Conduct::Slow(20));
+                for liar in &mut bench.servers[..f.into()] {
+                    (liar.clock_error_ms, liar.conduct) = (lie_ms, Conduct::Slow(delay_ms));
+                }
+                bench.confirm_time().unwrap();
+                for _ in 0..50 {
+                    assert!(bench.time_error_ms().abs() <= 20 + NEAR_MS, "{f} {own_ms} {lie_ms}");
+                    bench.run_ms(100);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_step_of_the_wall_clock_moves_nothing() {
+    let mut bench = bench(0);
+    let ticket = bench.follow(WEST, 600);
+    bench.run_ticks(10);
+    for error_ms in ERRORS_MS.into_iter().chain([0]) {
+        bench.clock_error_ms = error_ms;
+        assert!(bench.time_error_ms().abs() <= NEAR_MS);
+        bench.assert_command_is_prompt();
+        bench.assert_now_is_current();
+        assert_eq!(bench.time().clock_warning().is_some(), error_ms != 0);
+    }
+    bench.run_ticks(1);
+    assert!(bench.blocks(ticket).skip(2).all(|(_, lag)| lag == COMMIT_MS + 1));
+    assert_eq!((bench.redated().len(), bench.sources(WEST).len()), (0, 1));
+}
+
+#[test]
+fn a_machine_that_has_slept_does_not_take_the_time_when_it_dozed_off_for_now() {
+    let requests: [fn(&mut Bench); 2] =
+        [Bench::assert_now_is_current, Bench::assert_command_is_prompt];
+    for request in requests {
+        let fixture = row(1, vec![vehicle(50, 0, Plan::Stop)], |_| {});
+        let mut bench = Bench::with(fixture, |options| options.validity_ticks = 50);
+        bench.confirm_time().unwrap();
+        // It falls asleep with questions on their way, whose answers are old when it wakes.
+        bench.run_until(|bench| bench.time_questions > 4);
+        bench.sleep_ms(20_020);
+        request(&mut bench);
+    }
+}
+
+#[test]
+fn a_client_follows_when_all_the_servers_clocks_are_set() {
+    let mut bench = bench(0);
+    bench.confirm_time().unwrap();
+    bench.servers.iter_mut().for_each(|server| server.clock_error_ms = 7_000);
+    bench.run_ms(2_100);
+    assert!((bench.time_error_ms() - 7_000).abs() <= NEAR_MS);
+}
+
+#[test]
+fn the_old_word_of_silent_servers_does_not_outvote_those_that_answer() {
+    let mut bench = bench(0);
+    bench.confirm_time().unwrap();
+    for (n, server) in bench.servers.iter_mut().enumerate() {
+        server.clock_error_ms = 7_000;
+        server.conduct = if n < 2 { Conduct::Silent } else { Conduct::Honest };
+    }
+    bench.run_ms(12_100);
+    assert!((bench.time_error_ms() - 7_000).abs() <= NEAR_MS);
+}
+
+#[test]
+fn one_server_alone_cannot_say_what_time_it_is() {
+    let mut bench = bench(-20_000);
+    bench.set(ServerId(0), Conduct::Rewind);
+    bench.servers[0].clock_error_ms = -20_000;
+    (1..4).for_each(|server| bench.set(ServerId(server), Conduct::Down));
+    let (id, newest) = (bench.command().id, bench.ask(|s, _| s.follow(WEST, None)).unwrap());
+    assert_eq!(bench.read_now(), Err(Error::TimeUnknown(vec![WEST])));
+    assert_eq!(bench.time().clock_error, None);
+    assert_eq!((bench.signed_commands().len(), bench.blocks(newest).count()), (0, 0));
+
+    (0..4).for_each(|server| bench.set(ServerId(server), Conduct::Honest));
+    let restored = bench.tick();
+    bench.run_ticks(5);
+    assert!(bench.answers().any(|answer| answer.id == id && answer.result.is_ok()));
+    assert!(bench.blocks(newest).next().expect("a block").0.header().first_tick >= restored);
+}
+
+#[test]
+fn a_read_that_names_its_tick_needs_no_clock() {
+    let mut bench = bench(-HOUR_MS);
+    (1..4).for_each(|server| bench.set(ServerId(server), Conduct::Down));
+    let past = bench.follow(WEST, 500);
+    bench.run_ticks(5);
+    assert!(bench.blocks(past).count() > 100 && !bench.time().is_confirmed());
+}
+
+#[test]
+fn answers_that_are_seconds_late_do_not_confirm_the_time() {
+    for (delay_ms, is_confirmed) in [(1_900, true), (2_100, false)] {
+        let mut bench = bench(-20_000);
+        bench.servers.iter_mut().for_each(|server| server.conduct = Conduct::Slow(delay_ms));
+        assert_eq!(bench.confirm_time().is_ok(), is_confirmed);
+    }
+}
+
+#[test]
+fn a_stalled_or_lost_region_gives_no_old_tick_as_now() {
+    let faults: [fn(&mut Bench); 2] = [
+        |bench| bench.group(WEST).is_stalled = true,
+        |bench| bench.servers.iter_mut().for_each(|server| server.conduct = Conduct::Down),
+    ];
+    for (fault, error_ms) in faults.into_iter().flat_map(|f| [(f, 0), (f, -20_000)]) {
+        let mut bench = bench(error_ms);
+        bench.assert_now_is_current();
+        fault(&mut bench);
+        bench.run_ms(15_000);
+        assert_eq!(bench.read_now(), Err(Error::TimedOut(vec![WEST])));
+        assert!(bench.time_error_ms().abs() <= 2 * NEAR_MS, "its time runs on by itself");
+    }
+}
+
+#[test]
+fn a_server_has_one_say_for_each_question_and_none_from_the_future() {
+    let mut bench = bench(0);
+    (2..4).for_each(|server| bench.set(ServerId(server), Conduct::Down));
+    bench.servers[0].clock_error_ms = 60_000;
+    bench.set(ServerId(1), Conduct::Silent);
+    assert!(bench.confirm_time().is_err());
+    let mut says = |server, asked_in_us| {
+        let Now { steady, unix_us } = bench.now();
+        let answer = Response::Time { asked_us: steady.0 + asked_in_us, unix_us };
+        bench.inject(ServerId(server), &answer);
+        bench.run_ms(2);
+        bench.time().is_confirmed()
+    };
+    assert!(!says(1, 0), "it disagrees with server 0");
+    assert!(!says(0, 0), "server 0 has answered already");
+
+    bench.set(ServerId(0), Conduct::Silent);
+    bench.run_ms(2_000);
+    for (asked_in_us, is_taken) in [(9_000, false), (0, true)] {
+        let Now { steady, unix_us } = bench.now();
+        bench.inject(ServerId(0), &Response::Time { asked_us: steady.0 + asked_in_us, unix_us });
+        bench.run_ms(2);
+        assert_eq!(bench.time().is_confirmed(), is_taken);
+    }
+}
