@@ -4,4 +4,5 @@ mod clocks;
 mod commands;
 mod fake;
 mod following;
+mod forgeries;
 mod reading;

@@ -1,0 +1,174 @@
+//! Offers of checkpoints, their bytes, and the word that they are gone.
+
+use super::*;
+
+/// Its header names the checkpoint of tick 80, and the block of tick 50 names that of tick 40.
+const NEWEST: usize = 100;
+const OLDER: usize = 50;
+
+impl Bench {
+    fn fetch(&mut self, at_most: Tick) -> Ticket {
+        self.ask(|session, now| session.checkpoint(now, WEST, at_most, TIMEOUT)).unwrap()
+    }
+
+    pub(super) fn offer(&mut self, server: u16, block: &CertifiedBlock) {
+        let (region, proof) = (WEST, Some(block.commit.clone()));
+        self.say(server, &Response::Checkpoint { region, proof });
+    }
+
+    fn last_chunk_request(&self) -> Option<(u16, ChunkRequest)> {
+        self.requests.iter().rev().find_map(|(server, request)| match request {
+            Request::Chunk(request) => Some((server.0, *request)),
+            _ => None,
+        })
+    }
+
+    /// Answers the last request for a chunk out of these bytes.
+    pub(super) fn serve(&mut self, bytes: &[u8]) {
+        let (server, request) = self.last_chunk_request().expect("a chunk was asked for");
+        self.say(server, &Response::Chunk(testing::chunk_of(bytes, request).unwrap()));
+    }
+
+    /// Has the group certify these bytes as the west's checkpoint of tick 80, and offer them.
+    pub(super) fn offer_as_certified(&mut self, bytes: &[u8]) {
+        let id = CheckpointId::of(Height(80), Tick(80), bytes);
+        let proof = self.recertified(&self.block(WEST, NEWEST), |it| it.checkpoint = id);
+        (0..3).for_each(|server| self.offer(server, &proof));
+    }
+}
+
+/// The height that the client starts to download when one server makes this offer, and all the
+/// others offer the older checkpoint.
+fn chosen(server: u16, at_most: Tick, offer: impl Fn(&Bench) -> CertifiedBlock) -> Height {
+    let mut bench = puppets();
+    bench.fetch(at_most);
+    bench.offer(server, &offer(&bench));
+    (1..4).for_each(|server| bench.offer(server, &bench.block(WEST, OLDER)));
+    bench.last_chunk_request().expect("a download").1.height
+}
+
+#[test]
+fn an_offered_checkpoint_needs_a_whole_certificate() {
+    assert_eq!(chosen(0, Tick::NEVER, |bench| bench.block(WEST, NEWEST)), Height(80));
+    for flaw in FLAWS {
+        let height = chosen(0, Tick::NEVER, |bench| flawed(&bench.block(WEST, NEWEST), flaw));
+        assert_eq!(height, Height(40));
+    }
+}
+
+#[test]
+fn an_offered_checkpoint_must_be_of_the_region_that_was_asked_about() {
+    assert_eq!(chosen(0, Tick::NEVER, |bench| bench.block(MIDDLE, NEWEST)), Height(40));
+}
+
+#[test]
+fn an_offered_checkpoint_must_be_no_later_than_was_asked_for() {
+    let heights = [80, 79].map(|tick| chosen(0, Tick(tick), |bench| bench.block(WEST, NEWEST)));
+    assert_eq!(heights, [Height(80), Height(40)]);
+}
+
+#[test]
+fn an_offered_checkpoint_must_fit_in_memory() {
+    let sized = |size| {
+        let edit = |it: &mut Header| it.checkpoint.size = size;
+        chosen(0, Tick::NEVER, |bench| bench.recertified(&bench.block(WEST, NEWEST), edit))
+    };
+    assert_eq!([4 << 30, (4 << 30) + 1].map(sized), [Height(80), Height(40)]);
+}
+
+#[test]
+fn an_offer_counts_only_from_a_server_that_was_asked() {
+    assert_eq!(chosen(OUTSIDER.0, Tick::NEVER, |bench| bench.block(WEST, NEWEST)), Height(40));
+}
+
+#[test]
+fn the_first_to_offer_cannot_pass_off_an_old_checkpoint_as_the_newest() {
+    let mut bench = puppets();
+    bench.fetch(Tick::NEVER);
+    [0, 0, 1].into_iter().for_each(|server| bench.offer(server, &bench.block(WEST, OLDER)));
+    bench.run_ms(400);
+    assert_eq!(bench.last_chunk_request(), None);
+    bench.offer(2, &bench.block(WEST, NEWEST));
+    assert_eq!(bench.last_chunk_request().unwrap().1.height, Height(80));
+}
+
+#[test]
+fn a_lone_offer_is_taken_when_the_others_have_had_their_time() {
+    let mut bench = puppets();
+    bench.fetch(Tick::NEVER);
+    bench.offer(3, &bench.block(WEST, OLDER));
+    bench.run_ms(500);
+    assert_eq!(bench.last_chunk_request().unwrap().1.height, Height(40));
+}
+
+#[test]
+fn a_checkpoint_needs_the_very_bytes_that_were_certified() {
+    let mut bench = puppets();
+    let ticket = bench.fetch(Tick::NEVER);
+    (0..4).for_each(|server| bench.offer(server, &bench.block(WEST, NEWEST)));
+    let bytes = bench.groups[0].checkpoints[&Height(80)].clone();
+    let mut state: Checkpoint = decode(&bytes).unwrap();
+    state.residents[0].entity.agency = THEM;
+    assert_eq!(encode(&state).len(), bytes.len());
+    bench.serve(&encode(&state));
+    assert!(bench.last_word(ticket).is_none());
+    bench.serve(&bytes);
+    assert!(
+        matches!(bench.last_word(ticket), Some(News::Checkpoint(_, it)) if it.bytes() == bytes)
+    );
+}
+
+#[test]
+fn certified_bytes_must_be_a_state_of_that_region() {
+    let inconsistent = Some(Error::Inconsistent { region: WEST, tick: Tick(80) });
+    let state = |region| encode(&Checkpoint::genesis(region, []));
+    for (bytes, error) in
+        [(state(WEST), None), (state(MIDDLE), inconsistent.clone()), (vec![0], inconsistent)]
+    {
+        let mut bench = puppets();
+        let ticket = bench.fetch(Tick::NEVER);
+        bench.offer_as_certified(&bytes);
+        bench.serve(&bytes);
+        assert_eq!((bench.last_word(ticket).is_some(), bench.error(ticket)), (true, error));
+    }
+}
+
+#[test]
+fn genesis_is_only_what_the_world_names() {
+    let Fixture { world, genesis, .. } = row(2, vec![vehicle(50, 0, Plan::Stop)], |_| {});
+    let other = encode(&Checkpoint::genesis(WEST, [vehicle(51, 0, Plan::Stop)]));
+    assert_eq!(other.len(), genesis[0].len());
+    assert!(VerifiedCheckpoint::genesis(&world, WEST, genesis[0].clone()).is_some());
+    assert!(VerifiedCheckpoint::genesis(&world, WEST, other).is_none());
+    assert!(VerifiedCheckpoint::genesis(&world, EAST, genesis[0].clone()).is_none());
+}
+
+/// How a fetch at tick 50 ends when each of these servers names the oldest tick that it keeps.
+fn end_after(claims: &[(u16, u32)]) -> Option<Error> {
+    let mut bench = puppets();
+    let ticket = bench.fetch(Tick(50));
+    for (server, oldest) in claims {
+        bench.say(*server, &trimmed(Topic::Checkpoint, *oldest));
+    }
+    bench.error(ticket)
+}
+
+#[test]
+fn a_checkpoint_is_gone_only_if_a_quorum_of_those_asked_lack_it() {
+    let gone = Error::Trimmed { region: WEST, oldest: Tick(51) };
+    assert_eq!(end_after(&[(0, 9_999), (1, 51), (2, 80)]), Some(gone));
+    assert_eq!(end_after(&[(0, 9_999), (1, 50), (2, 80)]), None);
+    assert_eq!(end_after(&[(0, 9_999), (1, 51), (1, 80)]), None);
+    assert_eq!(end_after(&[(0, 9_999), (1, 51), (OUTSIDER.0, 80)]), None);
+}
+
+#[test]
+fn a_fetch_that_nobody_answers_asks_again_and_ends_at_its_timeout() {
+    let mut bench = puppets();
+    let ticket = bench.fetch(Tick::NEVER);
+    bench.run_ms(TIMEOUT.as_millis() as u64 - 1);
+    assert_eq!(bench.count_requests(|it| matches!(it, Request::FindCheckpoint { .. })), 4 * 6);
+    assert_eq!(bench.error(ticket), None);
+    bench.run_ms(1);
+    assert_eq!(bench.error(ticket), Some(Error::TimedOut(vec![WEST])));
+}
