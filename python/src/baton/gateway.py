@@ -106,7 +106,7 @@ class Gateway:
     def tick_due(self) -> int:
         """The newest tick that is due by the servers' time, whatever this machine's clock says."""
         with plainly(self._address):
-            return self._stub.GetTime(wire.GetTimeRequest()).tick_due
+            return self._stub.GetTime(wire.GetTimeRequest(), metadata=self._auth).tick_due
 
     def spawn(self, kind: Kind, at: Place, *, attributes: bytes | str = b"") -> int:
         """Makes an entity that stands still, and returns its id."""
