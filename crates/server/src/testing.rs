@@ -40,8 +40,11 @@ impl Disk for MemoryDisk {
     fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut files = self.files();
         let (file, start) = (files.entry(name.into()).or_default(), offset as usize);
-        file.resize(file.len().max(start + bytes.len()), 0);
-        file[start..][..bytes.len()].copy_from_slice(bytes);
+        file.resize(file.len().max(start), 0);
+        // Not by resizing further, which goes a byte at a time in a build that is not optimised.
+        let (within, beyond) = bytes.split_at(bytes.len().min(file.len() - start));
+        file[start..][..within.len()].copy_from_slice(within);
+        file.extend_from_slice(beyond);
         Ok(())
     }
 
