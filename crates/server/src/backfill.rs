@@ -170,27 +170,4 @@ pub(crate) fn blocks_below(store: &Store, region: RegionId, below: Height) -> Me
 }
 
 #[cfg(test)]
-mod tests {
-    use baton_protocol::testing::Fixture;
-
-    use super::*;
-    use crate::{PeerFrame, SEGMENT_BYTES, testing::MemoryDisk};
-
-    #[test]
-    fn an_answer_stops_short_of_a_block_that_no_mate_would_take() {
-        let (fixture, region) = (Fixture::grid(1, 1, 1), RegionId(0));
-        let (world, disk) = (fixture.world.clone(), Arc::new(MemoryDisk::default()));
-        let (mut store, _) =
-            Store::open(world, &fixture.server_keys[0], disk, SEGMENT_BYTES).unwrap();
-        for (height, bytes) in [(1, BLOCK_COMMANDED_BYTES_MAX), (2, 100)] {
-            let header = Header { height: Height(height), ..Header::default() };
-            let (commit, changes) = (fixture.certify(header).into(), vec![0; bytes].into());
-            store.append_past(CertifiedBlock { commit, changes });
-        }
-        let message = blocks_below(&store, region, Height(3));
-        let envelopes = vec![Envelope { region, message }];
-        let frame = PeerFrame { pulse: None, envelopes };
-        assert!(PeerFrame::open(&encode(&frame)).is_ok(), "its sender would be ignored for it");
-        assert!(matches!(&frame.envelopes[0].message, Message::Past(blocks) if blocks.len() == 1));
-    }
-}
+mod tests;

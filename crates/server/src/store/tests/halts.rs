@@ -138,13 +138,17 @@ fn running_regions_are_never_copied_and_a_halted_one_once_in_a_while() {
         assert!(!is_copying(&rig));
     }
     let mut rig = halted(300);
-    let mut copies = BTreeSet::new();
-    for _ in 0..5 * OVERDUE_STEPS {
+    let (mut blocks, mut pledges) = (BTreeSet::new(), BTreeSet::new());
+    assert_eq!(rig.store.index.shelves[&WEST].pledged_since, rig.store.log.end.segment);
+    for round in 1..=5 * OVERDUE_STEPS {
+        rig.vote_in(round);
         rig.run(1, &[EAST]);
         let shelf = &rig.store.index.shelves[&WEST];
-        copies.insert(shelf.blocks[&Height(HALT)].place);
+        blocks.insert(shelf.blocks[&Height(HALT)].place);
+        pledges.insert(shelf.pledged_since);
     }
-    assert!((4..=6).contains(&copies.len()), "{}", copies.len());
+    let places = [blocks.len(), pledges.len()];
+    assert!(places.iter().all(|places| (4..=6).contains(places)), "{places:?}");
 }
 
 #[test]

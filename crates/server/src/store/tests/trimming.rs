@@ -94,6 +94,17 @@ fn nothing_is_trimmed_for_a_checkpoint_that_a_restart_could_not_use() {
 }
 
 #[test]
+fn an_idle_log_keeps_its_fences_even_if_it_loses_the_flush_that_restates_them() {
+    let mut rig = Rig::new();
+    for _ in 0..30 {
+        let last = rig.store.log.end;
+        rig.run(1, &[]);
+        let torn = rig.with_file(&segment_name(last.segment), |it| it[last.offset as usize] ^= 1);
+        assert_eq!(torn.store.fence(WEST), Fence::Above(Height(0)));
+    }
+}
+
+#[test]
 fn evidence_outlives_every_segment_and_each_offence_is_kept_once() {
     let mut rig = Rig::new();
     let proofs = [Seat(1), Seat(2)].map(|seat| rig.fixture.equivocation(seat));

@@ -1,0 +1,163 @@
+use baton_protocol::testing::{Fixture, chunk_of};
+
+use super::*;
+use crate::{PeerFrame, SEGMENT_BYTES, testing::MemoryDisk};
+
+const WEST: RegionId = RegionId(0);
+const EAST: RegionId = RegionId(1);
+const TIP: u32 = 100;
+
+/// Server 0 of two regions, with a disk that holds only each region's newest block.
+struct Rig {
+    fixture: Fixture,
+    store: Store,
+    backfill: Backfill,
+    /// By region, and then oldest first.
+    chains: [Vec<CertifiedBlock>; 2],
+    now: Moment,
+}
+
+impl Rig {
+    fn new(block_bytes: usize) -> Self {
+        let fixture = Fixture::grid(2, 1, 1);
+        let (world, disk) = (fixture.world.clone(), Arc::new(MemoryDisk::default()));
+        let (mut store, _) =
+            Store::open(world, &fixture.server_keys[0], disk, SEGMENT_BYTES).unwrap();
+        let chains = [WEST, EAST].map(|region| chain(&fixture, region, block_bytes));
+        chains.iter().for_each(|chain| store.append_past(chain.last().unwrap().clone()));
+        Self { fixture, store, backfill: Backfill::default(), chains, now: Moment(0) }
+    }
+
+    /// After so long, whom it asks and about which region, if only these are ready.
+    fn ask(&mut self, wait: Duration, ready: &[RegionId]) -> Option<(u16, RegionId)> {
+        self.now = self.now + wait;
+        let (us, ready) = ((&*self.fixture.world, ServerId(0)), |it| ready.contains(&it));
+        let (mate, envelope) = self.backfill.ask(self.now, us, &self.store, ready)?;
+        Some((mate.0, envelope.region))
+    }
+
+    /// A mate sends up to so many of the next blocks. Returns how many were kept.
+    fn answer(&mut self, from: u16, region: RegionId, count: usize) -> usize {
+        let lacks = |it: &&CertifiedBlock| self.store.block(region, it.header().height).is_none();
+        let blocks = self.chains[region.index()].iter().rev().filter(lacks);
+        let blocks = blocks.take(count).cloned().collect();
+        let (sender, verifier) =
+            ((region, ServerId(from)), &mut Verifier::new(self.fixture.world.clone()));
+        self.backfill.on_blocks(self.now, sender, blocks, &mut self.store, verifier).unwrap()
+    }
+
+    fn send_genesis(&mut self, from: u16) {
+        let request = ChunkRequest { region: WEST, height: Height(0), offset: 0 };
+        let chunk = chunk_of(&self.fixture.genesis[0], request).unwrap();
+        self.backfill.on_chunk(self.now, ServerId(from), &chunk, &mut self.store);
+    }
+
+    /// West lacks only its genesis, and has asked mate 1 for it.
+    fn downloading() -> Self {
+        let mut rig = Self::new(10);
+        rig.chains[0].iter().rev().skip(1).for_each(|block| rig.store.append_past(block.clone()));
+        assert_eq!(rig.ask(Duration::ZERO, &[WEST]), Some((1, WEST)));
+        rig
+    }
+}
+
+fn chain(fixture: &Fixture, region: RegionId, block_bytes: usize) -> Vec<CertifiedBlock> {
+    let (changes, mut parent) = (bytes::Bytes::from(vec![0; block_bytes]), Hash::ZERO);
+    let common = Header {
+        region,
+        changes: Hash::of_bytes(Domain::Changes, &changes),
+        checkpoint: fixture.world.region(region).genesis,
+        ..Header::default()
+    };
+    let block = |n| {
+        let (height, first_tick, last_tick) = (Height(n), Tick(n), Tick(n));
+        let commit = fixture.certify(Header { height, parent, first_tick, last_tick, ..common });
+        parent = commit.header.hash();
+        CertifiedBlock { commit: commit.into(), changes: changes.clone() }
+    };
+    (1..=TIP).map(block).collect()
+}
+
+#[test]
+fn ready_regions_take_turns_and_a_silent_mate_is_passed_over() {
+    let mut rig = Rig::new(10);
+    assert_eq!((rig.ask(Duration::ZERO, &[]), rig.backfill.alarm()), (None, Moment::NEVER));
+    assert_eq!(rig.ask(REST / 2, &[WEST, EAST]), None);
+    let asked = [(); 7].map(|()| rig.ask(PATIENCE, &[WEST, EAST]).unwrap());
+    assert_eq!(
+        asked,
+        [(1, WEST), (2, EAST), (2, WEST), (3, EAST), (3, WEST), (1, EAST), (1, WEST)]
+    );
+    assert_eq!(rig.backfill.alarm(), rig.now + PATIENCE);
+    assert_eq!(rig.ask(PATIENCE - PAUSE, &[WEST, EAST]), None);
+}
+
+#[test]
+fn a_mate_is_kept_only_while_its_answers_are_full_and_prompt() {
+    for (delay, count, pause, next) in
+        [(PROMPT, BLOCKS, PAUSE, 1), (PROMPT + PAUSE, BLOCKS, PAUSE, 2), (PROMPT, 1, PROMPT, 2)]
+    {
+        let mut rig = Rig::new(10);
+        rig.ask(Duration::ZERO, &[WEST]);
+        rig.now = rig.now + delay;
+        assert_eq!((rig.answer(1, WEST, count), rig.backfill.alarm()), (count, rig.now + pause));
+        assert_eq!(rig.ask(pause, &[WEST]), Some((next, WEST)));
+    }
+}
+
+#[test]
+fn only_one_answer_of_bounded_size_is_taken_and_only_from_the_mate_that_was_asked() {
+    for (block_bytes, most) in [(10, BLOCKS), (64 << 10, 4)] {
+        let mut rig = Rig::new(block_bytes);
+        assert_eq!(rig.answer(1, WEST, 50), 0);
+        rig.ask(Duration::ZERO, &[WEST]);
+        let answers = [(2, WEST), (1, EAST), (1, WEST), (1, WEST)];
+        assert_eq!(answers.map(|(from, region)| rig.answer(from, region, 50)), [0, 0, most, 0]);
+        assert_eq!(rig.ask(PAUSE, &[WEST]), Some((1, WEST)));
+        let Message::Past(ours) = blocks_below(&rig.store, WEST, Height(TIP + 1)) else { panic!() };
+        assert!(ours.iter().eq(rig.chains[0].iter().rev().take(most)));
+    }
+}
+
+#[test]
+fn a_chunk_is_no_answer_to_a_request_for_blocks_nor_blocks_to_one_for_a_chunk() {
+    let mut rig = Rig::new(10);
+    rig.ask(Duration::ZERO, &[WEST]);
+    rig.send_genesis(1);
+    assert_eq!(rig.backfill.alarm(), rig.now + PATIENCE);
+
+    let mut rig = Rig::downloading();
+    rig.answer(1, WEST, 0);
+    assert_eq!(rig.backfill.alarm(), rig.now + PATIENCE);
+    rig.send_genesis(1);
+    assert!(rig.backfill.alarm() == rig.now + PAUSE && rig.store.gap(WEST).is_none());
+}
+
+#[test]
+fn a_download_is_dropped_once_its_checkpoint_is_no_longer_the_one_that_is_lacking() {
+    let mut rig = Rig::downloading();
+    assert_eq!(rig.ask(PATIENCE, &[WEST]), Some((2, WEST)));
+    let checkpoint = CheckpointId::of(Height(TIP), Tick(TIP), b"newer");
+    let tip = (**rig.chains[0].last().unwrap().header()).clone();
+    let commit = rig.fixture.certify(Header { height: Height(TIP + 1), checkpoint, ..tip }).into();
+    rig.store.append_past(CertifiedBlock { commit, changes: Default::default() });
+    assert_eq!(rig.ask(PATIENCE, &[WEST]), Some((1, WEST)));
+    assert_eq!(rig.backfill.downloads[&WEST].0.id(), checkpoint);
+}
+
+#[test]
+fn an_answer_stops_short_of_a_block_that_no_mate_would_take() {
+    let (fixture, region) = (Fixture::grid(1, 1, 1), RegionId(0));
+    let (world, disk) = (fixture.world.clone(), Arc::new(MemoryDisk::default()));
+    let (mut store, _) = Store::open(world, &fixture.server_keys[0], disk, SEGMENT_BYTES).unwrap();
+    for (height, bytes) in [(1, BLOCK_COMMANDED_BYTES_MAX), (2, 100)] {
+        let header = Header { height: Height(height), ..Header::default() };
+        let (commit, changes) = (fixture.certify(header).into(), vec![0; bytes].into());
+        store.append_past(CertifiedBlock { commit, changes });
+    }
+    let message = blocks_below(&store, region, Height(3));
+    let envelopes = vec![Envelope { region, message }];
+    let frame = PeerFrame { pulse: None, envelopes };
+    assert!(PeerFrame::open(&encode(&frame)).is_ok(), "its sender would be ignored for it");
+    assert!(matches!(&frame.envelopes[0].message, Message::Past(blocks) if blocks.len() == 1));
+}
