@@ -1,5 +1,7 @@
 //! Checkpoint files that are sound except in one way.
 
+use baton_region::{Region, StandardRules};
+
 use super::*;
 use crate::store::checkpoint_file::{self, checkpoint_name};
 
@@ -26,6 +28,21 @@ fn with_large() -> (Rig, CheckpointId) {
     assert_eq!(rig.store.chunk(request(6, 0)), None, "it is not written yet");
     rig.run_jobs();
     (rig, checkpoint)
+}
+
+#[test]
+fn a_captured_state_is_written_as_the_checkpoint_that_its_id_names() {
+    let mut rig = Rig::new();
+    let (world, genesis) = (rig.fixture.world.clone(), &rig.fixture.genesis[0]);
+    let mut region = Region::restore(world, Arc::new(StandardRules), WEST, genesis).unwrap();
+    let inputs = Inputs { ticks: vec![TickInputs::default()], ..Inputs::default() };
+    let capture = (0..Limits::default().checkpoint_ticks).find_map(|_| {
+        region.stage(Seat(0), &inputs).unwrap();
+        region.commit().checkpoint
+    });
+    rig.store.capture(capture.clone().unwrap());
+    rig.run_jobs();
+    assert!(checkpoint_file::read(&rig.disk.durable, WEST, capture.unwrap().id()).is_some());
 }
 
 #[test]

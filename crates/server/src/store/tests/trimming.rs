@@ -113,7 +113,9 @@ fn evidence_outlives_every_segment_and_each_offence_is_kept_once() {
     }
     for steps in [1, 60] {
         rig.run(steps, &[WEST, EAST]);
-        assert!(rig.after_power_loss().store.evidence().eq(&proofs));
+        let store = rig.after_power_loss().store;
+        assert!(store.evidence().eq(&proofs));
+        assert!(store.convictions().map(|(servers, _)| servers).eq([[ServerId(1)], [ServerId(2)]]));
     }
 }
 
