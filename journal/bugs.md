@@ -447,3 +447,11 @@
 - **Seen** in one run, near `1a21f74`: `more_than_f_colluders…` and three tests in `crates/baton/tests/commands`. Their logs were not kept.
 - **Cause**, inferred and not proven: the machine's disk was full in that minute, and other work on it failed for that reason.
 - **Nothing was changed.** The fork drill then passed eight times of eight, and all four have passed since, which does not rule out a rare bug.
+
+## Stale copies used up a small quota
+
+- **Found** by seed 3090814, once new commands and limits had changed what it draws. Ten commands were unanswered 15 s after the healing.
+- **Cause.** During an outage, a client's lists had reached only the followers. Afterwards the client sent the commands again, and they were
+  applied. The followers then passed on the old lists, and the leader had to include them. With a quota of two commands a tick, 40 copies that could
+  only be answered `Replayed` took two seconds of it.
+- **Fix.** A list leaves the mempool when a block holds one from the same client that is 30 ticks newer.

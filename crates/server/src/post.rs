@@ -16,7 +16,7 @@ pub struct PeerFrame {
 /// A frame is sent once it is this full, which keeps it well inside the limit on frames.
 const FRAME_BYTES_FULL: usize = 1 << 20;
 /// Room for a frame that is nearly full, and then the longest message: a block, or fetched blocks.
-const FRAME_BYTES_MAX: usize = BLOCK_INPUT_BYTES_MAX + 4 * FRAME_BYTES_FULL;
+const _: () = assert!(PEER_FRAME_BYTES_MAX >= BLOCK_INPUT_BYTES_MAX + 4 * FRAME_BYTES_FULL);
 /// It is also sent once it has this many envelopes. Even skipping one takes some time.
 const FRAME_ENVELOPES_MAX: u32 = 1 << 16;
 /// The most fields that a message may have. A block of the most inputs has about four for each.
@@ -55,7 +55,7 @@ fn bytes_max(kind: MessageKind) -> usize {
         Outline | Want => SMALL + BLOCK_INPUTS_MAX * size_of::<(RegionId, Hash)>(),
         Commands | Wanted => SMALL + COMMANDS_BYTES_MAX,
         // All but a little of these stays packed until a certificate has vouched for it.
-        Block | Parcel | Fetched | Chunk | Past => FRAME_BYTES_MAX,
+        Block | Parcel | Fetched | Chunk | Past => PEER_FRAME_BYTES_MAX,
     }
 }
 
@@ -67,7 +67,7 @@ impl PeerFrame {
     ) -> io::Result<(Option<Pulse>, impl ExactSizeIterator<Item = io::Result<Unopened<'_>>>)> {
         let length = frame.len();
         let (pulse, count) = <(Option<Pulse>, u32)>::deserialize(&mut frame)?;
-        if length > FRAME_BYTES_MAX || count > FRAME_ENVELOPES_MAX {
+        if length > PEER_FRAME_BYTES_MAX || count > FRAME_ENVELOPES_MAX {
             return Err(io::ErrorKind::InvalidData.into());
         }
         Ok((pulse, (0..count).map(move |_| Unopened::take(&mut frame))))

@@ -1,0 +1,22 @@
+# A proven liar does not lead
+
+**The problem.** Evidence deposed a leader for its present term only. In a review, server 0 equivocated, the other three were
+each killed for 3 s in turn, and server 0 then led all four regions.
+
+**The options.** They were reasoned, and only the second was built.
+
+1. *Commit the evidence, and leave convicted seats out of the rotation.* All replicas then agree on who leads. But the evidence
+   needs a block first, the rotation becomes state in headers and checkpoints, and it needs a rule for when the clean seats are down.
+2. **Keep the rotation, and have each replica vote for no block in a liar's round.** That is always safe in Tendermint, needs no
+   agreement, and changes no format. It costs two message delays for each liar that is passed over.
+
+**Three things that it needed.**
+
+- *The proof must reach groups that never saw the lie.* Every server passes the first proof against each liar to all its
+  contacts, and repeats it to one that reconnects.
+- *A group must go on when its clean seats cannot lead.* A replica passes over liars only while it can reach a clean seat, and
+  only on the first lap.
+- *A clean seat may only pretend to be up.* Every height would then cost a lap of rounds. So once a lap has failed, whoever could
+  lead does so for ten seconds.
+
+**What it leaves.** A conviction never ends, so a server that lied once and was repaired stays a follower until it has a new key.
