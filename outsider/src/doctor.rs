@@ -1,10 +1,10 @@
 //! Falsified records, to show that the judge can fail.
 
-use std::sync::Arc;
+use std::{cell::Cell, sync::Arc};
 
 use baton_protocol::{
-    AgencyId, CertifiedBlock, Changes, Command, Entity, Event, Obstacle, Order, Outcome, Refusal,
-    Rejection, Verdict as Word, decode, encode,
+    AgencyId, CertifiedBlock, Changes, Command, Entity, EntityId, Event, Obstacle, Order, Outcome,
+    Refusal, Rejection, Verdict as Word, decode, encode,
 };
 use rayon::prelude::*;
 use serde_json::Value;
@@ -43,12 +43,7 @@ const FORGERIES: &[(&str, Promise, Forgery)] = &[
             Some(vec![Event::Arrived { from, number, entity, riders }])
         })
     }),
-    ("an erasure", Promise::Caused, |entries| {
-        edit_event(entries, |event| match *event {
-            Event::Moved { id, .. } => Some(vec![Event::Retired(id)]),
-            _ => None,
-        })
-    }),
+    ("an erasure", Promise::Caused, |entries| edit_turn(entries, |id| vec![Event::Retired(id)])),
     ("a command applied twice", Promise::Once, |entries| {
         edit_event(entries, |event| is_applied(event).then(|| vec![event.clone(); 2]))
     }),
@@ -167,9 +162,7 @@ const FORGERIES: &[(&str, Promise, Forgery)] = &[
         entries[place].unix_us = 0;
         Some(())
     }),
-    ("a turn left out", Promise::Wakes, |entries| {
-        edit_event(entries, |event| matches!(event, Event::Moved { .. }).then(Vec::new))
-    }),
+    ("a turn left out", Promise::Wakes, |entries| edit_turn(entries, |_| Vec::new())),
     ("a false excuse", Promise::PutOff, |entries| {
         edit_event(entries, |event| match *event {
             Event::Answered { command, outcome: Outcome::TryAgain(Obstacle::NotHere) }
@@ -260,6 +253,16 @@ fn edit_event(entries: &mut [Entry], edit: impl Fn(&Event) -> Option<Vec<Event>>
         })?;
         block.changes = encode(&changes).into();
         Some(())
+    })
+}
+
+/// Replaces the first move that an entity made by itself. Spoiling one that a command ordered would
+/// break the promise about commands instead, and which kind comes first differs from run to run.
+fn edit_turn(entries: &mut [Entry], edit: impl Fn(EntityId) -> Vec<Event>) -> Option<()> {
+    let was_ordered = Cell::new(false);
+    edit_event(entries, |event| match (was_ordered.replace(is_applied(event)), event) {
+        (false, Event::Moved { id, .. }) => Some(edit(*id)),
+        _ => None,
     })
 }
 
