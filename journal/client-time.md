@@ -44,3 +44,15 @@ even with a right clock. It cannot know that its clock is right.
   confirmed and was dropped, so the stream began a tick late. It now asks one round trip later.
 - *After a step of the wall clock, the steady clock is the one to believe.* Not on a laptop that has slept: there
   the steady clock stopped, and the wall clock is right. The two cases look the same, so any step has the client ask again.
+
+## Does it slow recovery?
+
+With the change, three of the simulator's old seeds failed at one time or another with a backlog at the quota
+([`quota.md`](quota.md)). The new frames shift every later draw of a seed, and those seeds offer about as many commands as their quota
+can clear in time. To tell luck from harm, a copy of the simulator drew only that hard case, as it did there, and was not
+committed. These are its seeds 0..1000, and the time from the healing until the world was healthy.
+
+| client | failed | mean, s | p90, s | p99, s | slowest, s |
+| --- | --- | --- | --- | --- | --- |
+| goes by its own right clock, and asks nothing | 0 | 1.66 | 4.1 | 7.2 | 12.9 |
+| asks the time; half of the clocks are wrong | 0 | 1.66 | 4.1 | 7.9 | 11.0 |

@@ -92,6 +92,7 @@ pub fn requests() -> Vec<Request> {
         Request::Chunk(ChunkRequest { region, height: Height(0), offset: 0 }),
         Request::Locate { query: 1, ids: vec![EntityId::new(region, 1)] },
         Request::Status,
+        Request::Time { asked_us: 0 },
         Request::Await { region, tick: Tick(2) },
     ]
 }

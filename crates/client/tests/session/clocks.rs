@@ -1,5 +1,7 @@
 //! A client works by its groups' time, whatever its own clock and up to f of each group say.
 
+use std::time::Duration;
+
 use baton_client::*;
 use baton_protocol::{testing::Fixture, *};
 
@@ -121,6 +123,17 @@ fn a_wrong_clock_is_measured_and_complained_of() {
     assert_eq!(warning(-30_000).unwrap(), "the clock is 30.0 s behind the servers' time");
     assert_eq!(warning(600).unwrap(), "the clock is 0.6 s ahead of the servers' time");
     assert_eq!(warning(400), None);
+}
+
+#[test]
+fn a_time_says_what_was_due_before_and_how_long_it_is_until_a_tick() {
+    let mut bench = bench(HOUR_MS);
+    let (time, world) = (bench.confirm_time().unwrap(), bench.fixture.world.clone());
+    let before = time.earlier(&world, Duration::from_secs(1));
+    assert_eq!((before.tick, before.unix_us), (Tick(580), time.unix_us - 1_000_000));
+    let wait = time.until(&world, Tick(621)).as_micros() as i64;
+    assert_eq!(time.unix_us + wait, world.due_us(Tick(621)));
+    assert_eq!(time.until(&world, Tick(600)), Duration::ZERO);
 }
 
 #[test]

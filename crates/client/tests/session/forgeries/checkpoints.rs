@@ -172,3 +172,41 @@ fn a_fetch_that_nobody_answers_asks_again_and_ends_at_its_timeout() {
     bench.run_ms(1);
     assert_eq!(bench.error(ticket), Some(Error::TimedOut(vec![WEST])));
 }
+
+#[test]
+fn a_snapshot_that_gives_up_takes_its_own_fetch_with_it_and_no_other() {
+    let mut bench = puppets();
+    let snapshot = bench.ask(|s, now| s.snapshot(now, &[WEST], Some(Tick(50)), TIMEOUT / 10));
+    let ticket = bench.fetch(Tick::NEVER);
+    bench.wait_for(snapshot.unwrap());
+    (0..3).for_each(|server| bench.offer(server, &bench.block(WEST, NEWEST)));
+    bench.serve(&bench.groups[0].checkpoints[&Height(80)].clone());
+    assert!(matches!(bench.last_word(ticket), Some(News::Checkpoint(..))));
+}
+
+#[test]
+fn a_replica_that_offered_the_checkpoint_is_asked_for_it_first() {
+    let mut bench = puppets();
+    bench.fetch(Tick::NEVER);
+    (0..2).for_each(|server| bench.offer(server, &bench.block(WEST, OLDER)));
+    bench.offer(2, &bench.block(WEST, NEWEST));
+    assert_eq!(bench.last_chunk_request().unwrap().0, 2);
+    bench.run_ms(100);
+    assert_eq!(bench.count_requests(|it| matches!(it, Request::FindCheckpoint { .. })), 4);
+}
+
+#[test]
+fn eight_checkpoints_are_downloaded_at_once_and_no_more() {
+    let mut bench = puppets_of(row(10, Vec::new(), |_| {}));
+    let regions = (0..10).map(RegionId);
+    for region in regions.clone() {
+        bench.ask(|session, now| session.checkpoint(now, region, Tick(0), TIMEOUT)).unwrap();
+    }
+    bench.run_ms(1);
+    for (region, server) in regions.flat_map(|region| (0..3).map(move |server| (region, server))) {
+        bench.inject(ServerId(server), &Response::Checkpoint { region, proof: None });
+    }
+    bench.run_ms(2);
+    bench.say(3, &Response::Checkpoint { region: RegionId(9), proof: None });
+    assert_eq!(bench.count_requests(|it| matches!(it, Request::Chunk(_))), 8);
+}
