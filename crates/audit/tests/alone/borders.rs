@@ -36,7 +36,15 @@ fn a_release_is_of_a_live_entity_at_that_border_under_the_next_number() {
     releasing(EAST, 0, 5, motion.delayed(1)).breaks(&[(Teleport, "not its own")]);
     releasing(FAR, 0, 5, motion).breaks(&[(WrongRelease, "not a neighbour"), (Astray, "tick 5")]);
     let twice = story.at(WEST, 5, [release(&truck(), 0), release(&truck(), 1)]);
-    twice.breaks(&[(WrongRelease, "is not live there")]);
+    let absent = (WrongRelease, "is not live there");
+    twice.breaks(&[absent]);
+    let both =
+        twice.at(EAST, 7, [0, 1].map(|number| arrival(&[hopped(&truck())], number))).until(7);
+    both.breaks(&[
+        absent,
+        (Duplicate, "region 0 did not own"),
+        (Duplicate, "live in that region already"),
+    ]);
     let reused =
         Story::new([truck(), second()]).at(WEST, 5, [release(&truck(), 0), release(&second(), 0)]);
     reused.breaks(&[(WrongRelease, "where 1 is next")]);

@@ -2,22 +2,12 @@
 
 use baton_audit::*;
 use baton_protocol::*;
-use tempfile::TempDir;
 
-use crate::{effects::spawning, story::*};
-
-fn record(story: &Story, entries: &[Entry]) -> TempDir {
-    let dir = TempDir::new().unwrap();
-    let mut recorder =
-        Recorder::create(&story.fixture.world, dir.path(), Coverage::Passive).unwrap();
-    entries.iter().for_each(|entry| recorder.append(entry).unwrap());
-    recorder.finish().unwrap();
-    dir
-}
+use crate::{effects::spawning, reads::frozen_state, story::*};
 
 /// Each owner with its first tick, or what is wrong.
 fn owners(story: &Story, entries: &[Entry], id: EntityId) -> Result<Vec<(RegionId, u32)>, String> {
-    let found = custody(story.fixture.world.clone(), record(story, entries).path(), id);
+    let found = custody(story.fixture.world.clone(), story.record(entries).path(), id);
     let tenures = found.map_err(|error| format!("{error:?}"))?.tenures;
     Ok(tenures.iter().map(|tenure| (tenure.owner, tenure.since.0)).collect())
 }
@@ -38,8 +28,7 @@ fn each_link_of_a_custody_needs_its_certificate() {
     assert_eq!(owners(&story, &story.entries(), SECOND), Ok(vec![(WEST, 0), (EAST, 7)]));
     assert_eq!(owners(&story, &story.entries(), born.id), Ok(vec![(WEST, 4)]));
     let retired = |id| {
-        let found =
-            custody(story.fixture.world.clone(), record(&story, &story.entries()).path(), id);
+        let found = custody(story.fixture.world.clone(), story.record(&story.entries()).path(), id);
         found.unwrap().retired.map(|proof| proof.tick)
     };
     assert_eq!([FIRST, SECOND].map(retired), [None, Some(Tick(20))]);
@@ -107,9 +96,9 @@ fn an_owner_has_its_title_from_the_last_owners_own_release() {
 
 #[test]
 fn a_timeline_runs_from_its_first_checkpoint_to_its_last_certified_block() {
-    let story = Story::new([eastbound(1_000)]);
+    let story = Story { coverage: Coverage::Passive, ..Story::new([eastbound(1_000)]) };
     let open = |entries: &[Entry]| {
-        Timeline::open(story.fixture.world.clone(), record(&story, entries).path()).unwrap()
+        Timeline::open(story.fixture.world.clone(), story.record(entries).path()).unwrap()
     };
     let mut timeline = open(&with_bad_signature(&story, EAST, 21));
     assert_eq!((timeline.first_tick().unwrap(), timeline.is_cut_short()), (Tick(0), false));
@@ -118,9 +107,24 @@ fn a_timeline_runs_from_its_first_checkpoint_to_its_last_certified_block() {
     let mut timeline = open(&story.entries_from(WEST, 10, story.served(&story.state(WEST, 10))));
     assert_eq!(timeline.first_tick().unwrap(), Tick(10));
 
-    let dir = record(&story, &story.entries());
+    let dir = story.record(&story.entries());
     let file = std::fs::File::options().write(true).open(dir.path().join(ENTRIES_FILE)).unwrap();
     file.set_len(file.metadata().unwrap().len() - 1).unwrap();
     let mut timeline = Timeline::open(story.fixture.world.clone(), dir.path()).unwrap();
     assert!(timeline.at(Tick(END + 1)).is_err() && timeline.is_cut_short());
+}
+
+#[test]
+fn a_frozen_entity_is_its_sources_until_the_accept_even_if_its_release_is_not_recorded() {
+    let party = [hopped(&truck()), hopped(&rider())];
+    let story = Story::new([truck(), rider()]).at(WEST, 5, [release(&truck(), 0)]);
+    let story = story.at(EAST, 12, [arrival(&party, 0)]);
+    let entries = story.entries_from(WEST, 10, story.served(&frozen_state(&story)));
+    assert_eq!(owners(&story, &entries, SECOND), Ok(vec![(WEST, 10), (EAST, 12)]));
+    let mut timeline =
+        Timeline::open(story.fixture.world.clone(), story.record(&entries).path()).unwrap();
+    for (tick, due) in [(11, (WEST, 99_999)), (12, (EAST, 100_750))] {
+        let owned = timeline.at(Tick(tick)).unwrap().map(|it| (it.owner, it.position.x));
+        assert_eq!(Vec::from_iter(owned), [due; 2]);
+    }
 }

@@ -11,4 +11,5 @@ mod handoffs;
 mod motion;
 mod quotas;
 mod reads;
+mod recordings;
 mod story;

@@ -10,7 +10,7 @@ fn campfire() -> Story {
 }
 
 /// The west's true state at tick 10 of [`handoff`]: its truck is frozen, and accepted next door.
-fn frozen_state(story: &Story) -> Checkpoint {
+pub fn frozen_state(story: &Story) -> Checkpoint {
     let [traveller, rider] = [truck(), rider()].map(|entity| Resident { entity, marks: vec![] });
     let releases = vec![Release { traveller, riders: vec![rider] }];
     let outbox =
@@ -282,6 +282,9 @@ fn a_watcher_is_given_each_tick_once_under_the_header_that_holds_it() {
     let findings = story.and([given(2, 6, 6), given(1, 9, 10), given(3, END, END)]).passes();
     assert_eq!(findings.deliveries, Tally { checked: 4, unchecked: 0 });
     story.and([given(1, 8, 10)]).breaks(&[(Rewind, "tick 8 after 8")]);
+    story.and([trimmed(1, WEST), given(1, 20, 20)]).passes();
+    story.and([trimmed(1, WEST), given(1, 20, 20), given(1, 22, 22)]).breaks(&[(TickGap, "")]);
+    story.and([trimmed(1, WEST), given(1, 8, 8)]).breaks(&[(Rewind, "")]);
     story.and([trimmed(2, WEST), trimmed(1, EAST), given(1, 10, 10)]).breaks(&[(TickGap, "")]);
     story.and([given(1, 9, 11)]).breaks(&[(FalseDelivery, "ticks to 11")]);
     story.and([given(1, 9, 8)]).breaks(&[(FalseDelivery, "ticks to 8")]);
@@ -312,24 +315,30 @@ fn a_delivery_from_before_the_recording_or_from_long_ago_is_counted_as_unchecked
         }
     };
     let story = campfire();
-    let story = story.and([given(&story, 1, 5), given(&story, 2, 6)]);
+    let story =
+        story.and([given(&story, 1, 5), given(&story, 2, 6), story.served(&story.state(WEST, 5))]);
     let findings =
         story.audit(story.entries_from(WEST, 10, story.served(&story.state(WEST, 10))), &[]);
     assert_eq!(findings.deliveries, Tally { checked: 1, unchecked: 1 });
 
+    assert_eq!(findings.checkpoints, Tally { checked: 0, unchecked: 1 });
+
     // Servers keep 10 ticks in all, and a client may be a minute late: so from tick 30 on.
-    let story = Story::with([], |Charter { tick_hz, limits, .. }| {
+    let slow = changed(&truck(), |it| it.motion.velocity.x = 100);
+    let story = Story::with([slow.clone()], |Charter { tick_hz, limits, .. }| {
         (*tick_hz, limits.keep_ticks, limits.checkpoint_ticks, limits.checkpoint_delay_ticks) =
             (1, 5, 3, 2);
     });
-    let story = story.until(100);
+    // The accept is among what is forgotten, and still decides the owner, since it is never settled.
+    let came = [hopped(&slow)];
+    let story = story.at(WEST, 5, [release(&slow, 0)]).at(EAST, 7, [arrival(&came, 0)]).until(100);
     // These copies are ignored. They make the audit work through all that came before them.
     let story = story.and(vec![story.entries().remove(0); 100]);
     let late = [
         given(&story, 1, 25),
         given(&story, 2, 30),
         snapshot(29, &[], &[]),
-        snapshot(30, &[], &[]),
+        snapshot(30, &[], &came),
     ];
     let findings = story.and(late).passes();
     assert_eq!(findings.deliveries, Tally { checked: 1, unchecked: 1 });

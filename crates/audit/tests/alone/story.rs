@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use baton_audit::*;
 use baton_protocol::{testing::Fixture, *};
+use tempfile::TempDir;
 
 pub const WEST: RegionId = RegionId(0);
 pub const EAST: RegionId = RegionId(1);
@@ -192,6 +193,15 @@ impl Story {
         let missed = |header: &Header| header.region == region && header.last_tick <= Tick(tick);
         entries.retain(|entry| !matches!(entry, Entry::Block(block) if missed(block.header())));
         entries
+    }
+
+    pub fn record(&self, entries: &[Entry]) -> TempDir {
+        let dir = TempDir::new().unwrap();
+        let mut recorder =
+            Recorder::create(&self.fixture.world, dir.path(), self.coverage).unwrap();
+        entries.iter().for_each(|entry| recorder.append(entry).unwrap());
+        recorder.finish().unwrap();
+        dir
     }
 
     #[track_caller]

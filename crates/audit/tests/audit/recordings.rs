@@ -3,7 +3,7 @@
 use std::{fs, sync::Arc};
 
 use baton_audit::*;
-use baton_protocol::{testing::Fixture, *};
+use baton_protocol::*;
 use tempfile::TempDir;
 
 use crate::{
@@ -38,25 +38,6 @@ fn a_recording_gives_the_findings_of_the_run_and_knows_its_coverage() {
 }
 
 #[test]
-fn every_cut_and_every_flipped_byte_is_an_error() {
-    let entry = Entry::Trimmed { watcher: WatcherId(1), region: RegionId(0) };
-    let dir = record(Coverage::Complete, &[entry.clone(), entry]);
-    let path = dir.path().join(ENTRIES_FILE);
-    let whole = fs::read(&path).unwrap();
-    let problem = |bytes: &[u8]| {
-        fs::write(&path, bytes).unwrap();
-        audit_recording(world(), dir.path()).expect_err("it must not pass").problem
-    };
-    for index in 0..whole.len() {
-        assert!(matches!(problem(&whole[..index]), RecordingProblem::Truncated(_)));
-        let mut flipped = whole.clone();
-        flipped[index] ^= 1;
-        problem(&flipped);
-    }
-    assert!(matches!(problem(&[&whole[..], &[0]].concat()), RecordingProblem::Damaged(2)));
-}
-
-#[test]
 fn a_passive_recording_is_read_up_to_a_cut_and_says_so() {
     let entries = HONEST.passive(|_| Tick(0));
     for kept in (entries.len() / 2..=entries.len()).rev().step_by(entries.len() / 10) {
@@ -72,20 +53,6 @@ fn a_passive_recording_is_read_up_to_a_cut_and_says_so() {
 }
 
 #[test]
-fn damage_to_a_passive_recording_never_passes_for_a_cut() {
-    let entry = Entry::Trimmed { watcher: WatcherId(1), region: RegionId(0) };
-    let dir = record(Coverage::Passive, &[entry.clone(), entry]);
-    let path = dir.path().join(ENTRIES_FILE);
-    let whole = fs::read(&path).unwrap();
-    for index in 0..whole.len() {
-        let mut flipped = whole.clone();
-        flipped[index] ^= 0x40;
-        fs::write(&path, flipped).unwrap();
-        assert!(audit_recording(world(), dir.path()).is_err(), "byte {index}");
-    }
-}
-
-#[test]
 fn a_passive_recording_can_be_cut_at_any_byte() {
     let empty = record(Coverage::Passive, &[]);
     let preamble = fs::metadata(empty.path().join(ENTRIES_FILE)).unwrap().len() - 12;
@@ -97,13 +64,6 @@ fn a_passive_recording_can_be_cut_at_any_byte() {
         let mut recording = Recording::open(&world(), dir.path()).unwrap();
         assert!(recording.all(|entry| entry.is_ok()) && recording.is_cut_short(), "at {length}");
     }
-}
-
-#[test]
-fn a_recording_of_another_world_is_refused() {
-    let dir = record(Coverage::Complete, &[]);
-    let error = audit_recording(Fixture::grid(1, 1, 1).world, dir.path()).unwrap_err();
-    assert!(matches!(error.problem, RecordingProblem::OtherWorld(id) if id == world().id()));
 }
 
 #[test]

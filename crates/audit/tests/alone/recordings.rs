@@ -1,0 +1,84 @@
+//! A recording's file, damaged or cut at each of its bytes.
+
+use std::{fs, sync::Arc};
+
+use baton_audit::*;
+use baton_protocol::{testing::Fixture, *};
+use tempfile::TempDir;
+
+use crate::story::Story;
+
+fn world() -> Arc<World> {
+    Story::new([]).fixture.world.clone()
+}
+
+fn record(coverage: Coverage, entries: &[Entry]) -> TempDir {
+    Story { coverage, ..Story::new([]) }.record(entries)
+}
+
+#[test]
+fn every_cut_and_every_flipped_byte_is_an_error() {
+    let entry = Entry::Trimmed { watcher: WatcherId(1), region: RegionId(0) };
+    let dir = record(Coverage::Complete, &[entry.clone(), entry]);
+    let path = dir.path().join(ENTRIES_FILE);
+    let whole = fs::read(&path).unwrap();
+    let problem = |bytes: &[u8]| {
+        fs::write(&path, bytes).unwrap();
+        audit_recording(world(), dir.path()).expect_err("it must not pass").problem
+    };
+    for index in 0..whole.len() {
+        assert!(matches!(problem(&whole[..index]), RecordingProblem::Truncated(_)));
+        let mut flipped = whole.clone();
+        flipped[index] ^= 1;
+        problem(&flipped);
+    }
+    assert!(matches!(problem(&[&whole[..], &[0]].concat()), RecordingProblem::Damaged(2)));
+}
+
+#[test]
+fn damage_to_a_passive_recording_never_passes_for_a_cut() {
+    let entry = Entry::Trimmed { watcher: WatcherId(1), region: RegionId(0) };
+    let dir = record(Coverage::Passive, &[entry.clone(), entry]);
+    let path = dir.path().join(ENTRIES_FILE);
+    let whole = fs::read(&path).unwrap();
+    for index in 0..whole.len() {
+        let mut flipped = whole.clone();
+        flipped[index] ^= 0x40;
+        fs::write(&path, flipped).unwrap();
+        assert!(audit_recording(world(), dir.path()).is_err(), "byte {index}");
+    }
+}
+
+#[test]
+fn a_recording_of_another_world_is_refused() {
+    let dir = record(Coverage::Complete, &[]);
+    let error = audit_recording(Fixture::grid(1, 1, 1).world, dir.path()).unwrap_err();
+    assert!(matches!(error.problem, RecordingProblem::OtherWorld(id) if id == world().id()));
+}
+
+#[test]
+fn a_passive_recording_that_is_cut_anywhere_gives_its_whole_entries_and_says_so() {
+    let entry = Entry::Trimmed { watcher: WatcherId(1), region: RegionId(0) };
+    let (world, frame) = (world(), 12 + encoded_len(&entry));
+    let dir = record(Coverage::Passive, &[entry.clone(), entry]);
+    let path = dir.path().join(ENTRIES_FILE);
+    let whole = fs::read(&path).unwrap();
+    let preamble = whole.len() - 12 - 2 * frame;
+    for length in preamble..=whole.len() {
+        fs::write(&path, &whole[..length]).unwrap();
+        let entries = Recording::open(&world, dir.path()).unwrap().map(Result::unwrap).count();
+        assert_eq!(entries, (length - preamble) / frame);
+        let findings = audit_recording(world.clone(), dir.path()).unwrap();
+        assert_eq!(findings.cut_short, length < whole.len());
+    }
+}
+
+#[test]
+fn what_has_been_synced_can_be_read_while_the_recorder_is_still_open() {
+    let (world, dir) = (world(), TempDir::new().unwrap());
+    let mut recorder = Recorder::create(&world, dir.path(), Coverage::Passive).unwrap();
+    recorder.append(&Entry::Unrecorded(AgencyId(1))).unwrap();
+    recorder.sync().unwrap();
+    let entries = Recording::open(&world, dir.path()).unwrap().map(Result::unwrap);
+    assert!(entries.eq([Entry::Unrecorded(AgencyId(1))]));
+}
