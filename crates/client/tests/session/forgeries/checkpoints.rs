@@ -210,3 +210,46 @@ fn eight_checkpoints_are_downloaded_at_once_and_no_more() {
     bench.say(3, &Response::Checkpoint { region: RegionId(9), proof: None });
     assert_eq!(bench.count_requests(|it| matches!(it, Request::Chunk(_))), 8);
 }
+
+/// Whether the client turns to the older checkpoint, when nobody has sent the newest and the
+/// replicas, asked again, make these offers.
+fn gives_up_after(offers: &[usize]) -> bool {
+    let mut bench = puppets();
+    bench.ask(|s, now| s.checkpoint(now, WEST, Tick::NEVER, 10 * TIMEOUT)).unwrap();
+    (0..3).for_each(|server| bench.offer(server, &bench.block(WEST, NEWEST)));
+    let questions = |it: &Bench| it.count_requests(|r| matches!(r, Request::FindCheckpoint { .. }));
+    bench.run_until(|bench| questions(bench) > 4);
+    (0..).zip(offers).for_each(|(server, tick)| bench.offer(server, &bench.block(WEST, *tick)));
+    bench.run_ms(500);
+    bench.count_requests(|it| matches!(it, Request::Chunk(it) if it.height == Height(40))) > 0
+}
+
+#[test]
+fn a_starved_download_is_given_up_only_if_f_plus_one_offer_another_and_at_most_f_stand_by_it() {
+    assert!(gives_up_after(&[NEWEST, OLDER, OLDER]));
+    assert!(!gives_up_after(&[NEWEST, OLDER]));
+    assert!(!gives_up_after(&[OLDER]));
+    assert!(!gives_up_after(&[NEWEST, NEWEST, OLDER, OLDER]));
+}
+
+#[test]
+fn a_shunned_server_is_not_asked_for_chunks() {
+    let mut bench = puppets();
+    bench.fetch(Tick::NEVER);
+    bench.offer(0, &flawed(&bench.block(WEST, NEWEST), FLAWS[0]));
+    (1..4).for_each(|server| bench.offer(server, &bench.block(WEST, NEWEST)));
+    bench.run_ms(2_500);
+    let is_asked =
+        |n| bench.requests.iter().any(|(to, it)| to.0 == n && matches!(it, Request::Chunk(_)));
+    assert_eq!([0, 1, 2, 3].map(is_asked), [false, true, true, true]);
+}
+
+#[test]
+fn nobody_waits_for_the_offer_of_a_replica_that_is_down_or_has_refused() {
+    let mut bench = puppets();
+    bench.set(ServerId(3), Conduct::Down);
+    bench.fetch(Tick::NEVER);
+    bench.say(2, &trimmed(Topic::Checkpoint, 0));
+    (0..2).for_each(|server| bench.offer(server, &bench.block(WEST, NEWEST)));
+    assert!(bench.last_chunk_request().is_some());
+}
