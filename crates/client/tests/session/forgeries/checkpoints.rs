@@ -191,7 +191,8 @@ fn a_replica_that_offered_the_checkpoint_is_asked_for_it_first() {
     (0..2).for_each(|server| bench.offer(server, &bench.block(WEST, OLDER)));
     bench.offer(2, &bench.block(WEST, NEWEST));
     assert_eq!(bench.last_chunk_request().unwrap().0, 2);
-    bench.run_ms(100);
+    // While the download is not starved, nobody is asked for another offer.
+    bench.run_ms(900);
     assert_eq!(bench.count_requests(|it| matches!(it, Request::FindCheckpoint { .. })), 4);
 }
 

@@ -66,6 +66,21 @@ fn a_mirror_shows_what_is_closed_and_what_is_released() {
     assert_eq!(mirror.release(MIDDLE, 7).map(|it| it.entity.id), Some(TRUCK));
 }
 
+#[test]
+fn a_mirror_moves_a_free_entity_and_holds_one_that_waits_at_the_border() {
+    let (bench, velocity) = (puppets(), Velocity { x: 20_000, y: 0 });
+    let motion = Motion { velocity, until: Tick::NEVER, ..Motion::still(at(10), Tick(1)) };
+    let status = Status::Held { to: MIDDLE, reached: Tick(1) };
+    for (event, x_m) in [
+        (Event::Moved { id: TRUCK, motion }, 30),
+        (Event::Waiting { id: TRUCK, motion, status }, 10),
+    ] {
+        let block = bench.with_events(&bench.block(WEST, 1), vec![vec![event]]);
+        let mirror = mirror_after(&bench, block).unwrap();
+        assert_eq!(mirror.position_at(mirror.get(TRUCK).unwrap(), Tick(21)), at(x_m));
+    }
+}
+
 /// A snapshot of the west at tick 83, where this happened in tick 81, and these things in the
 /// middle region from tick 82 on. `None` while it waits.
 fn snapshot_after(west: Event, middle: Vec<Vec<Event>>) -> Option<Result<Vec<Listed>, Error>> {
@@ -79,7 +94,11 @@ fn snapshot_after(west: Event, middle: Vec<Vec<Event>>) -> Option<Result<Vec<Lis
     bench.say(1, &Response::Block(bench.with_events(&bench.block(WEST, 81), west)));
     bench.say(1, &Response::Block(bench.with_events(&bench.block(MIDDLE, 82), middle)));
     bench.last_word(ticket).map(|news| match news {
-        News::Snapshot(_, snapshot) => Ok(snapshot.regions[&WEST].clone()),
+        News::Snapshot(_, snapshot) => {
+            let listed = &snapshot.regions[&WEST];
+            assert_eq!(snapshot.find(TRUCK), listed.first().map(|truck| (WEST, truck)));
+            Ok(listed.clone())
+        }
         _ => Err(bench.error(ticket).expect("a failure")),
     })
 }
