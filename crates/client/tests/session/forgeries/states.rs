@@ -128,3 +128,16 @@ fn a_snapshot_fails_on_a_certified_event_that_cannot_be() {
     }
     assert_eq!(snapshot_after(Event::Retired(TRUCK), vec![vec![]]), Some(Ok(Vec::new())));
 }
+
+#[test]
+fn a_release_of_the_snapshots_own_tick_waits_for_no_neighbour() {
+    let mut bench = puppets();
+    let ticket = bench.ask(|s, now| s.snapshot(now, &[WEST], Some(Tick(81)), TIMEOUT)).unwrap();
+    let bytes = bench.groups[0].checkpoints[&Height(80)].clone();
+    bench.offer_as_certified(&bytes);
+    bench.serve(&bytes);
+    let block = bench.with_events(&bench.block(WEST, 81), vec![vec![released(MIDDLE, 0, TRUCK)]]);
+    bench.say(1, &Response::Block(block));
+    let Some(News::Snapshot(_, snapshot)) = bench.last_word(ticket) else { panic!("it waits") };
+    assert_eq!(snapshot.find(TRUCK).unwrap().1.crossing_to, Some(MIDDLE));
+}
