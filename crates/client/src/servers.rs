@@ -47,6 +47,8 @@ pub(crate) struct Servers {
     /// Makes different clients start from different seats.
     salt: usize,
     changes: u64,
+    /// How often a server has been shunned.
+    pub refusals: u64,
     wanted: VecDeque<ServerId>,
     outbox: Vec<(ServerId, Vec<u8>)>,
 }
@@ -60,6 +62,7 @@ impl Servers {
             clock: Clock::new(world.clone()),
             verifier: Verifier::new(world),
             changes: 0,
+            refusals: 0,
             wanted: VecDeque::new(),
             outbox: Vec::new(),
         }
@@ -161,6 +164,7 @@ impl Servers {
     pub fn shun(&mut self, now: Now, server: ServerId, why: &dyn std::fmt::Display) {
         tracing::debug!(%server, %why, "not listening to a server for a while");
         self.known[server.index()].shunned_until = now.steady + SHUN;
+        self.refusals += 1;
         self.suspect(now, server);
     }
 

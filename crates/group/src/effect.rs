@@ -90,4 +90,24 @@ pub enum Path {
     VotesForgotten,
     Rejoined,
     ForkFound,
+    /// A sender was ignored for a while, for sending what no honest member would. There is one
+    /// of these for each reason.
+    RefusedUndecodable,
+    RefusedStranger,
+    RefusedSignature,
+    RefusedTooFewSigners,
+    RefusedRepeatedSigner,
+    RefusedContent,
+}
+
+impl From<ProofError> for Path {
+    fn from(why: ProofError) -> Self {
+        match why {
+            ProofError::Stranger => Self::RefusedStranger,
+            ProofError::BadSignature => Self::RefusedSignature,
+            ProofError::TooFewSigners { .. } => Self::RefusedTooFewSigners,
+            ProofError::RepeatedSigner => Self::RefusedRepeatedSigner,
+            ProofError::WrongContent => Self::RefusedContent,
+        }
+    }
 }

@@ -18,7 +18,8 @@ mod stage;
 mod sweep;
 mod tally;
 
+pub use faults::Plot;
 pub use judge::Failure;
-pub use simulation::{Passed, simulate};
+pub use simulation::{Passed, plot_of, simulate};
 pub use sweep::{Summary, sweep};
 pub use tally::Tally;

@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
+use baton_drill::lies::Forgery;
 use baton_protocol::*;
 use bytes::Bytes;
 
@@ -113,6 +114,8 @@ pub struct Network {
     spells: Vec<Spell>,
     spell_max: Duration,
     pub weather: Vec<Weather>,
+    /// What the liars say is wrong with the frames that they have forged.
+    pub forgeries: BTreeMap<Bytes, Forgery>,
     /// Numbers connections, and events that arrive at one moment.
     count: u64,
 }
@@ -140,6 +143,7 @@ impl Network {
             spells,
             spell_max,
             weather: Vec::new(),
+            forgeries: BTreeMap::new(),
             count: 0,
         }
     }
@@ -177,6 +181,26 @@ impl Network {
         } else {
             self.carry(now, from, to, frame);
         }
+    }
+
+    /// A frame from a client of `agency` that runs beside the lying server on `from`. It takes the
+    /// server's own way, and nobody reads the answers.
+    pub fn send_as_client(
+        &mut self,
+        now: Moment,
+        (from, agency): (Host, AgencyId),
+        to: Host,
+        frame: Bytes,
+    ) {
+        if !self.is_cut(now, from, to) {
+            let link = Link::Client { agency, connection: u64::MAX - 1 - from as u64 };
+            self.deliver_in_order(now, from, to, LinkEvent::Frame(link, frame));
+        }
+    }
+
+    pub fn forgery_in(&self, event: &LinkEvent) -> Option<Forgery> {
+        let LinkEvent::Frame(_, frame) = event else { return None };
+        self.forgeries.get(frame).copied()
     }
 
     fn carry(&mut self, now: Moment, from: Host, to: Host, frame: Bytes) {

@@ -47,11 +47,16 @@ struct Simulation {
     has_forced_a_crossing: bool,
 }
 
+/// What a seed is about. It is cheap to ask, so a caller can pick out the seeds of one plot.
+pub fn plot_of(seed: u64) -> Plot {
+    Plot::draw(&mut Dice::new(seed))
+}
+
 /// Runs one seed on this thread. A panic in the system is not caught here: see [`sweep`](crate::sweep).
 pub fn simulate(seed: u64) -> Result<Passed, Failure> {
     let mut dice = Dice::new(seed);
     let plot = Plot::draw(&mut dice);
-    let stage = Arc::new(Stage::draw(&mut dice.fork(), plot == Plot::Fork));
+    let stage = Arc::new(Stage::draw(&mut dice.fork(), plot));
     let world = &stage.world;
     let groups = Vec::from_iter(world.regions.iter().map(|plan| &plan.servers));
     tracing::info!(?plot, ?groups, latency = ?stage.latency, world.tick_hz, limits = ?world.limits);
@@ -136,6 +141,10 @@ impl Simulation {
         let (now, heals) = (self.now, self.faults.heals);
         self.beats += 1;
         self.network.tend(now);
+        if self.servers.iter().any(Server::is_besieger) {
+            let insights = self.servers.iter().filter_map(Server::insight).collect();
+            self.servers.iter_mut().for_each(|server| server.peek(&insights));
+        }
         if !self.beats.is_multiple_of(BEATS_PER_INSPECTION) {
             return Ok(None);
         }
@@ -143,6 +152,7 @@ impl Simulation {
         if now <= heals {
             return Ok(None);
         }
+        self.judge.note_emptied(&self.servers);
         match self.check_health() {
             Ok(()) => {
                 let since = *self.healthy_since.get_or_insert(now);

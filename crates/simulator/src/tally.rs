@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, fmt, ops::AddAssign};
 
-use baton_drill::scenario::Lie;
+use baton_drill::{
+    lies::{Check, Defect, Forgery},
+    scenario::Lie,
+};
 use baton_group::Path;
 use strum::{EnumIter, IntoEnumIterator};
 
@@ -21,6 +24,8 @@ pub(crate) enum Seen {
     CommandsApplied,
     CommandsRejected,
     CommandsRetried,
+    CommandsThrottled,
+    MotionThrottled,
     CheckpointsAudited,
     SnapshotsAudited,
     StreamsTrimmed,
@@ -33,6 +38,8 @@ pub(crate) enum Seen {
     LiarsDeposedInCalm,
     ServersLeftDead,
     ServersLeftLying,
+    BesiegersGone,
+    FalseEvidenceIgnored,
     GroupsOfSevenOrMore,
     WorldsWithEd25519,
 }
@@ -43,6 +50,9 @@ pub(crate) enum Count {
     Fault(Fault),
     /// Things really forged, delayed or withheld.
     Acts(Lie),
+    /// Forgeries that an honest receiver refused for the right reason, by check and by defect.
+    Refused(Check),
+    RefusedDefect(Defect),
     Path(Path),
     Seen(Seen),
 }
@@ -52,6 +62,8 @@ impl Count {
         (Plot::iter().map(Self::Plot))
             .chain(Fault::iter().map(Self::Fault))
             .chain(Lie::iter().map(Self::Acts))
+            .chain(Check::iter().map(Self::Refused))
+            .chain(Defect::iter().map(Self::RefusedDefect))
             .chain(Path::iter().map(Self::Path))
             .chain(Seen::iter().map(Self::Seen))
     }
@@ -63,6 +75,8 @@ impl fmt::Display for Count {
             Self::Plot(plot) => write!(f, "plot.{plot:?}"),
             Self::Fault(fault) => write!(f, "fault.{fault:?}"),
             Self::Acts(lie) => write!(f, "lie.{lie:?}"),
+            Self::Refused(check) => write!(f, "refused.{check:?}"),
+            Self::RefusedDefect(defect) => write!(f, "refused.certificate.{defect:?}"),
             Self::Path(path) => write!(f, "path.{path:?}"),
             Self::Seen(seen) => write!(f, "seen.{seen:?}"),
         }
@@ -79,6 +93,13 @@ impl Tally {
 
     pub(crate) fn saw(&mut self, seen: Seen, times: impl Into<u64>) {
         self.add(Count::Seen(seen), times.into());
+    }
+
+    pub(crate) fn refused(&mut self, forgery: Forgery, times: u64) {
+        self.add(Count::Refused(forgery.check), times);
+        if let Some(defect) = forgery.defect {
+            self.add(Count::RefusedDefect(defect), times);
+        }
     }
 
     /// Everything that is counted, by name, zeros included.

@@ -1,8 +1,8 @@
 //! A few hundred seeds, every seed that ever failed, and the same run from the same seed.
 
-use std::thread;
+use std::{collections::BTreeMap, thread};
 
-use baton_simulator::{Summary, simulate, sweep};
+use baton_simulator::{Plot, Summary, plot_of, simulate, sweep};
 
 /// `journal/bugs.md` says what each found. Any change to the system or to the draws can steer a
 /// seed away from its bug, so these are a cheap second look, and no substitute for a long sweep.
@@ -15,6 +15,9 @@ const ONCE_FAILED: &[u64] = &[
     5_271_554, 8_122_025,
 ];
 
+const FORGERY_SEEDS: usize = 200;
+const SIEGE_SEEDS: usize = 80;
+
 fn pass(seeds: impl IntoIterator<Item = u64>) -> Summary {
     let summary = sweep(seeds, thread::available_parallelism().unwrap(), |seed, failure| {
         eprintln!("{failure}\n  replay it: baton simulate --seed {seed}");
@@ -25,12 +28,32 @@ fn pass(seeds: impl IntoIterator<Item = u64>) -> Summary {
 
 #[test]
 fn the_first_seeds_pass_and_meet_every_fault() {
-    let summary = pass(0..300);
-    assert_eq!(summary.passed, 300);
+    let summary = pass(0..350);
+    assert_eq!(summary.passed, 350);
     assert!(summary.idle.is_empty(), "no fault met a handoff in seeds {:?}", summary.idle);
     for (name, count) in summary.tally.counts() {
         let is_drawn = name.starts_with("fault.") || name.starts_with("plot.");
         assert!(count > 0 || !is_drawn, "{name} never happened");
+    }
+}
+
+/// Each forgery is wrong in one way, so if a check were taken out, its count would fall to nothing.
+#[test]
+fn every_check_refuses_its_forgery() {
+    let summary = pass((0..).filter(|seed| plot_of(*seed) == Plot::Forgery).take(FORGERY_SEEDS));
+    for (name, count) in summary.tally.counts() {
+        assert!(count > 0 || !name.starts_with("refused."), "{name} never happened");
+    }
+}
+
+#[test]
+fn worlds_outlast_sieges_that_reach_their_bounds() {
+    let summary = pass((0..).filter(|seed| plot_of(*seed) == Plot::Siege).take(SIEGE_SEEDS));
+    let counts = BTreeMap::from_iter(summary.tally.counts());
+    let lies = ["lie.Wedge", "lie.Grind", "lie.Hoard", "lie.Bloat", "seen.BesiegersGone"];
+    let bounds = ["path.MempoolFull", "seen.CommandsThrottled", "seen.MotionThrottled"];
+    for name in lies.into_iter().chain(bounds) {
+        assert!(counts[name] > 0, "{name} never happened");
     }
 }
 

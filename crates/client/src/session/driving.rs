@@ -67,6 +67,11 @@ impl Session {
         self.updates.pop()
     }
 
+    /// How often a server has sent what no honest one would.
+    pub fn refusals(&self) -> u64 {
+        self.servers.refusals
+    }
+
     pub(crate) fn has_updates(&self) -> bool {
         self.updates.len() > 0
     }

@@ -19,7 +19,6 @@ const FIDGETS_IN_A_LIST: u32 = 400;
 #[derive(Default)]
 pub(super) struct Bloat {
     last_tick: Tick,
-    commands_made: u64,
 }
 
 /// The regions where the liar has a seat, and their neighbours.
@@ -45,7 +44,7 @@ fn shuttle(bounds: Rect, neighbour: Rect) -> Spawn {
 
 impl Bloat {
     /// Shuttles and fidgets take turns, and the shuttles go round the region's borders.
-    fn list(&mut self, scene: &Scene, region: RegionId, tick: Tick) -> Commands {
+    fn list(scene: &Scene, region: RegionId, tick: Tick) -> Commands {
         let (world, agency) = (&scene.pen.world, scene.pen.agency);
         let (bounds, turn) = (world.region(region).bounds, (tick.0 / PERIOD_TICKS) as usize);
         let neighbour = world.neighbours(region).iter().cycle().nth(turn / 2 % 64);
@@ -53,11 +52,12 @@ impl Bloat {
             Some(to) => (shuttle(bounds, world.region(*to).bounds), SHUTTLES_IN_A_LIST),
             None => (fidget(bounds), FIDGETS_IN_A_LIST),
         };
-        let command = |_| {
-            self.commands_made += 1;
+        let command = |n| {
+            // A liar that has been restarted must not give another command the same number.
+            let number = u64::from(tick.0) << 32 | u64::from(region.0) << 16 | u64::from(n);
             let (valid_from, valid_until) = (tick, tick.plus(COMMAND_LIFE_TICKS_MAX));
             let order = Order::Spawn(Box::new(spawn.clone()));
-            Command { number: self.commands_made, after: None, valid_from, valid_until, order }
+            Command { number, after: None, valid_from, valid_until, order }
         };
         let count = count.min(world.agencies[agency.index()].quotas.commands_max);
         // No other liar, and no other fault of this one, uses the same client.
@@ -74,7 +74,7 @@ impl Trick for Bloat {
         }
         for region in within_reach(&pen.world, pen.me) {
             if u32::from(region.0) % PERIOD_TICKS == tick.0 % PERIOD_TICKS {
-                let signed = pen.sign_commands(self.list(scene, region, tick));
+                let signed = pen.sign_commands(Self::list(scene, region, tick));
                 let request = encode(&Request::Commands(vec![signed]));
                 for server in &pen.world.region(region).servers {
                     scene.post(Letter::Request(*server, request.clone()));

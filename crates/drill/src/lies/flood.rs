@@ -21,6 +21,45 @@ pub(super) struct Flood {
     count: u32,
 }
 
+/// One of seven kinds of small message that cost their receiver far more than their sender.
+/// `count` makes each different from the last.
+pub(super) fn costly(
+    scene: &mut Scene,
+    block: &CertifiedBlock,
+    kind: u64,
+    count: &mut u32,
+) -> Message {
+    let Header { region, height, checkpoint, .. } = **block.header();
+    let neighbours = scene.pen.world.neighbours(region);
+    *count += 1;
+    match kind {
+        0 => {
+            let old = scene.memory.oldest(region).map(|old| old.commit.clone());
+            Message::Head { commit: old, ask: true }
+        }
+        1 => Message::Fetch { from: height.minus(40).next() },
+        2 => Message::FetchChunk(ChunkRequest { region, height: checkpoint.height, offset: 0 }),
+        3 => {
+            let from = *neighbours.choose(scene.rng).unwrap_or(&region);
+            let received = scene.memory.stream_end(region, from).count.saturating_sub(1);
+            Message::Nudge(Nudge { from, received, sent: Some(u64::MAX) })
+        }
+        4 => Message::Want(Want::Inputs(Lacking {
+            borders: neighbours.to_vec(),
+            ..Lacking::default()
+        })),
+        5 => {
+            let seat = scene.pen.seat_in(region).unwrap_or_default();
+            Message::Rejoin(Rejoin { seat, nonce: Hash::of(Domain::Claim, count) })
+        }
+        // Truly signed, and too far ahead to be kept, so that it is checked every time.
+        _ => {
+            let (height, round) = (height.next(), Round(count.saturating_add(100)));
+            Message::Claim(scene.pen.sign(Claim { height, round, ..block.commit.claim() }))
+        }
+    }
+}
+
 impl Flood {
     pub fn new(per_s: usize) -> Self {
         Self { per_beat: (per_s * BEAT.as_millis() as usize).div_ceil(1_000), count: 0 }
@@ -42,38 +81,6 @@ impl Flood {
             (commands.list[0].valid_from, commands.list[0].valid_until) = (Tick(0), Tick(0));
             let message = Message::Commands(pen.sign_commands(commands));
             scene.post(Letter::Peer(to, Envelope { region, message }));
-        }
-    }
-
-    fn costly(&mut self, scene: &mut Scene, block: &CertifiedBlock, kind: u64) -> Message {
-        let Header { region, height, checkpoint, .. } = **block.header();
-        let neighbours = scene.pen.world.neighbours(region);
-        self.count += 1;
-        match kind {
-            0 => {
-                let old = scene.memory.oldest(region).map(|old| old.commit.clone());
-                Message::Head { commit: old, ask: true }
-            }
-            1 => Message::Fetch { from: height.minus(40).next() },
-            2 => Message::FetchChunk(ChunkRequest { region, height: checkpoint.height, offset: 0 }),
-            3 => {
-                let from = *neighbours.choose(scene.rng).unwrap_or(&region);
-                let received = scene.memory.stream_end(region, from).count.saturating_sub(1);
-                Message::Nudge(Nudge { from, received, sent: Some(u64::MAX) })
-            }
-            4 => Message::Want(Want::Inputs(Lacking {
-                borders: neighbours.to_vec(),
-                ..Lacking::default()
-            })),
-            5 => {
-                let seat = scene.pen.seat_in(region).unwrap_or_default();
-                Message::Rejoin(Rejoin { seat, nonce: Hash::of(Domain::Claim, &self.count) })
-            }
-            // Truly signed, and too far ahead to be kept, so that it is checked every time.
-            _ => {
-                let (height, round) = (height.next(), Round(self.count.saturating_add(100)));
-                Message::Claim(scene.pen.sign(Claim { height, round, ..block.commit.claim() }))
-            }
         }
     }
 
@@ -101,7 +108,7 @@ impl Trick for Flood {
             spell if spell.is_multiple_of(2) => self.commands(scene, block.header()),
             spell => {
                 for _ in 0..self.per_beat {
-                    let message = self.costly(scene, &block, spell / 2);
+                    let message = costly(scene, &block, spell / 2, &mut self.count);
                     scene.tell_group(region, &message);
                 }
             }

@@ -1,22 +1,58 @@
-//! Proofs that are not: flawed certificates on all that carries one, votes and commands in others'
-//! names, and evidence against the honest.
+//! Proofs that are not: one forgery for each check that a server makes of what it is sent unasked.
+//! Those for answers to a replica that is catching up are in `mislead`.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use baton_group::{Envelope, Message, Want};
+use baton_group::{BlockOutline, Envelope, Lacking, Message, Pulse, Want};
 use baton_protocol::*;
+use baton_server::PeerFrame;
+use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::{
-    pen::{Defect, command, successor},
+    false_parcel::Parcels,
+    forgery::{Check, Defect, Forgery},
+    frame_up::{self, frame_up, honest_votes, rival_of},
+    junk::outline_at,
+    pen::{command, successor},
     theft::Theft,
     trick::{Scene, Trick},
-    wire::Letter,
+    wire::frame_of,
 };
+
+/// Far enough ahead to be early everywhere, and near enough to be kept.
+const EARLY: u32 = 8;
+
+const FOR_MATES: [Check; 15] = [
+    Check::VoteSignature,
+    Check::EarlyVoteSignature,
+    Check::SecondVoteSignature,
+    Check::VoteRegion,
+    Check::PolkaCertificate,
+    Check::EarlyPolkaCertificate,
+    Check::EarlyOutlineHash,
+    Check::OutlineLength,
+    Check::RelayedCommandsSignature,
+    Check::CommandsAgency,
+    Check::RejoinSeat,
+    Check::WantLength,
+    Check::HeadCertificate,
+    Check::RivalHeadCertificate,
+    Check::OldDiskStamp,
+];
+const FOR_NEIGHBOURS: [Check; 6] = [
+    Check::ParcelCertificate,
+    Check::ParcelHeads,
+    Check::ParcelBatches,
+    Check::ParcelDestination,
+    Check::NeighbourHeadCertificate,
+    Check::SenderIsMate,
+];
 
 #[derive(Default)]
 pub(super) struct Forge {
     /// What we have put in each region's newest block, for those who ask for its proof.
     proposed: BTreeMap<RegionId, SignedCommands>,
+    parcels: Parcels,
 }
 
 /// Retires an entity in the name of an agency that is not ours.
@@ -25,51 +61,124 @@ fn in_anothers_name(scene: &Scene, region: RegionId, tick: Tick) -> SignedComman
     scene.pen.sign_commands(command(region, victim, tick, 1, Action::Retire))
 }
 
-/// Evidence against servers that have done nothing, made from their true seals.
-pub(super) fn frame_up(scene: &mut Scene, model: &Arc<Commit>) -> Evidence {
-    let (claim, defect) = (model.claim(), Defect::any(scene.rng));
-    let seals = &model.certificate.seals;
-    let honest = seals.iter().find(|(seat, _)| !scene.is_accomplice(claim.region, *seat));
-    let (seat, seal) = honest.unwrap_or(&seals[0]).clone();
-    let signed = |claim| SignedClaim { claim, seat, seal: seal.clone() };
-    match scene.roll(3) {
-        0 => Evidence::Equivocation([claim, Claim { value: None, ..claim }].map(signed).into()),
-        1 => {
-            let accusation = Claim { kind: ClaimKind::Accusation, ..claim };
-            Evidence::FalseBlock {
-                proposal: signed(Claim { kind: ClaimKind::Proposal { polka: None }, ..claim })
-                    .into(),
-                accusers: scene.pen.certificate(accusation, &model.certificate, defect).seals,
-            }
+/// A vote or a polka, given the region's newest commit.
+fn false_claim(scene: &mut Scene, check: Check, model: &Commit) -> Option<(Forgery, Message)> {
+    let pen = scene.pen;
+    let is_early = matches!(check, Check::EarlyVoteSignature | Check::EarlyPolkaCertificate);
+    let height = model.header.height.plus(if is_early { EARLY } else { 1 });
+    // No honest seat has spoken in this round yet.
+    let prevote = Claim { height, round: Round(1), kind: ClaimKind::Prevote, ..model.claim() };
+    let honest = honest_votes(scene, model).choose(scene.rng)?.clone();
+    let vote = match check {
+        Check::PolkaCertificate | Check::EarlyPolkaCertificate => {
+            let defect = scene.choose(Defect::OF_A_LIE);
+            let certificate = pen.certificate(prevote, &model.certificate, defect);
+            let polka = Message::Polka { height, value: model.header.hash(), certificate };
+            return Some((check.with(defect), polka));
         }
-        _ => {
-            let rival = Header { inputs: Hash::ZERO, ..(*model.header).clone() };
-            Evidence::Fork([model.clone(), scene.pen.certify(rival, model, defect)])
+        Check::SecondVoteSignature => {
+            SignedClaim { claim: Claim { value: None, ..honest.claim }, ..honest }
         }
-    }
+        Check::VoteRegion => {
+            let region = pen.world.hosted_by(pen.me).find(|other| *other != prevote.region)?;
+            pen.sign(Claim { region, ..prevote })
+        }
+        _ => SignedClaim { seat: honest.seat, ..pen.sign(prevote) },
+    };
+    Some((check.into(), Message::Claim(vote)))
 }
 
-fn forgery(scene: &mut Scene, model: &Arc<Commit>) -> Message {
-    let (pen, defect) = (scene.pen, Defect::any(scene.rng));
-    let next = Claim { height: model.header.height.next(), ..model.claim() };
-    match scene.roll(5) {
+/// Would make a server forget its votes, by showing it a stamp of its own that its disk lacks.
+fn false_stamp(scene: &Scene, model: &Commit) -> Vec<u8> {
+    let own = scene.pen.sign(model.claim());
+    let stamp = Stamp { serial: u64::MAX / 2, ..own.seal.stamp(own.claim.hash()) };
+    let pulse = Pulse { steady_us: 0, unix_us: scene.unix_us, echo_us: None, highest: Some(stamp) };
+    encode(&PeerFrame { pulse: Some(pulse), envelopes: Vec::new() })
+}
+
+/// A whole frame for a mate, or `None` if the liar has not heard what the forgery takes.
+fn for_mate(scene: &mut Scene, check: Check, model: &Arc<Commit>) -> Option<(Forgery, Vec<u8>)> {
+    let (pen, Header { region, height, .. }) = (scene.pen, &*model.header);
+    let (region, early) = (*region, height.plus(EARLY));
+    let plain = |message| (check.into(), message);
+    let ticks = |count| Outline { ticks: vec![TickOutline::default(); count], rejoins: Vec::new() };
+    let (forgery, message) = match check {
+        Check::OldDiskStamp => return Some((check.into(), false_stamp(scene, model))),
         // Believed, this would keep a replica from voting until it had caught up with nothing.
-        0 => {
+        Check::HeadCertificate => {
+            let defect = scene.choose(Defect::OF_A_LIE);
             let far = pen.certify(successor(&model.header, 1_000_000), model, defect);
-            Message::Head { commit: Some(far), ask: true }
+            (check.with(defect), Message::Head { commit: Some(far), ask: true })
         }
-        1 => {
-            let prevote = Claim { kind: ClaimKind::Prevote, round: Round(7), ..next };
-            let certificate = pen.certificate(prevote, &model.certificate, defect);
-            Message::Polka { height: next.height, value: model.header.hash(), certificate }
+        Check::RivalHeadCertificate => {
+            let (defect, rival) = rival_of(scene, &scene.memory.oldest(region)?.commit);
+            (check.with(defect), Message::Head { commit: Some(rival), ask: false })
         }
-        2 => {
-            let mut vote = pen.sign(Claim { value: None, ..next });
-            vote.seat = Seat((vote.seat.0 + 1) % pen.world.group_size() as u8);
-            Message::Claim(vote)
+        Check::EarlyOutlineHash => {
+            let header = Hashed::new(successor(&model.header, EARLY));
+            plain(Message::Outline(Arc::new(BlockOutline { header, outline: ticks(3) })))
         }
-        3 => Message::Commands(in_anothers_name(scene, next.region, scene.tick)),
-        _ => Message::Evidence(frame_up(scene, model)),
+        Check::OutlineLength => {
+            plain(outline_at(region, early, &Hashed::new(ticks(BLOCK_TICKS_MAX as usize + 1))))
+        }
+        Check::RelayedCommandsSignature => {
+            plain(Message::Commands(in_anothers_name(scene, region, scene.tick)))
+        }
+        Check::CommandsAgency => {
+            let nobody = AgencyId(pen.world.agencies.len() as u16);
+            let commands = command(region, nobody, scene.tick, 1, Action::Retire);
+            plain(Message::Commands(pen.sign_commands(commands)))
+        }
+        Check::RejoinSeat => {
+            let seat = Seat(pen.world.group_size() as u8);
+            plain(Message::Rejoin(Rejoin { seat, nonce: model.header.hash() }))
+        }
+        Check::WantLength => {
+            let borders = vec![region; pen.world.neighbours(region).len() + 1];
+            plain(Message::Want(Want::Inputs(Lacking { borders, ..Lacking::default() })))
+        }
+        _ if frame_up::CHECKS.contains(&check) => {
+            let (forgery, evidence) = frame_up(scene, check, model)?;
+            (forgery, Message::Evidence(evidence))
+        }
+        _ => false_claim(scene, check, model)?,
+    };
+    Some((forgery, frame_of(region, [message])))
+}
+
+impl Forge {
+    /// Sends one forgery to the replicas of a region that borders the model's.
+    fn trouble_neighbour(
+        &self,
+        scene: &mut Scene,
+        check: Check,
+        model: &Arc<Commit>,
+    ) -> Option<()> {
+        let pen = scene.pen;
+        let neighbours = pen.world.neighbours(model.header.region).iter().copied();
+        let head = |commit| Message::Head { commit: Some(commit), ask: false };
+        let (to, forgery, messages) = match check {
+            Check::ParcelCertificate => {
+                Theft::Seize.send_parcel(scene, model);
+                return Some(());
+            }
+            Check::NeighbourHeadCertificate => {
+                let (defect, rival) = rival_of(scene, model);
+                let heads = vec![head(model.clone()), head(rival)];
+                (neighbours.choose(scene.rng)?, check.with(defect), heads)
+            }
+            Check::SenderIsMate => {
+                let to = neighbours.filter(|to| pen.seat_in(*to).is_none()).choose(scene.rng)?;
+                (to, check.into(), vec![Message::Fetch { from: Height(1) }])
+            }
+            _ => {
+                let parcel = self.parcels.forge(scene, check)?;
+                (parcel.to, check.into(), vec![Message::Parcel(parcel)])
+            }
+        };
+        let frame = frame_of(to, messages);
+        pen.others(to).for_each(|server| scene.send_forgery(server, forgery, frame.clone()));
+        Some(())
     }
 }
 
@@ -85,46 +194,57 @@ impl Trick for Forge {
             (message, self.proposed.get(region))
             && lacking.commands.contains(&forged.commands.hash())
         {
-            scene.tell_group(*region, &Message::Wanted(forged.clone().into()));
+            let frame = frame_of(*region, [Message::Wanted(forged.clone().into())]);
+            for to in scene.pen.others(*region) {
+                scene.send_forgery(to, Check::WantedCommandsSignature.into(), frame.clone());
+            }
         }
     }
 
-    /// True blocks under certificates that are not theirs.
+    fn tell(&mut self, scene: &mut Scene, to: ServerId, envelope: Envelope) -> Option<Envelope> {
+        match &envelope.message {
+            Message::Parcel(parcel) => self.parcels.note(parcel),
+            // Our own proposal's header, with inputs that it does not name.
+            Message::Outline(proposed) if scene.roll(4) == 0 => {
+                let mut proposed = BlockOutline::clone(proposed);
+                proposed.outline.ticks[0].commands.pop()?;
+                let frame = frame_of(envelope.region, [Message::Outline(Arc::new(proposed))]);
+                scene.send_forgery(to, Check::OutlineHash.into(), frame);
+                return None;
+            }
+            _ => {}
+        }
+        Some(envelope)
+    }
+
+    /// True blocks under certificates that are not quite theirs.
     fn answer(&mut self, scene: &mut Scene, response: Response) -> Option<Response> {
         let Response::Block(mut block) = response else { return Some(response) };
-        let mut commit = (*block.commit).clone();
-        match scene.roll(4) {
-            0 => commit.certificate.seals.truncate(scene.pen.world.quorum() - 1),
-            // Another lie may have been at the certificate already, and left fewer.
-            1 => {
-                if let [first, second, ..] = &mut commit.certificate.seals[..] {
-                    *second = first.clone();
-                }
-            }
-            2 => commit.certificate.round = commit.certificate.round.next(),
-            _ => {
-                let region = commit.header.region;
-                let mut others = scene.memory.all_newest().filter(|b| b.header().region != region);
-                let elsewhere = others.next().map(|other| other.commit.certificate.seals.clone());
-                commit.certificate.seals = elsewhere.unwrap_or_default();
-            }
-        }
-        block.commit = Arc::new(commit);
-        Some(scene.act(Response::Block(block)))
+        let defect = scene.choose(Defect::OF_A_TRUTH);
+        block.commit = scene.pen.spoil(&block.commit, defect);
+        Some(scene.forged(Check::ClientBlockCertificate.with(defect), Response::Block(block)))
     }
 
     fn beat(&mut self, scene: &mut Scene, beat: u64) {
         let Some(block) = scene.dares(beat, 55).then(|| scene.some_block()).flatten() else {
             return;
         };
-        if scene.roll(4) == 0 {
-            return Theft::Seize.send_parcel(scene, &block.commit);
+        // There is seldom a parcel that fits another border, so one is looked for more often.
+        let check = if scene.roll(3) == 0 {
+            Check::ParcelDestination
+        } else {
+            scene.choose(FOR_NEIGHBOURS)
+        };
+        if scene.roll(2) == 0 && self.trouble_neighbour(scene, check, &block.commit).is_some() {
+            return;
         }
         // Nobody reads past the first, so each mate gets its own.
-        let region = block.header().region;
-        for to in scene.pen.others(region) {
-            let message = forgery(scene, &block.commit);
-            scene.post(Letter::Peer(to, Envelope { region, message }));
+        for to in scene.pen.others(block.header().region) {
+            let check = FOR_MATES.into_iter().chain(frame_up::CHECKS).choose(scene.rng);
+            if let Some((forgery, frame)) = check.and_then(|it| for_mate(scene, it, &block.commit))
+            {
+                scene.send_forgery(to, forgery, frame);
+            }
         }
     }
 }

@@ -12,15 +12,31 @@ use super::{pen::Pen, wire::Letter};
 
 const BLOCKS_KEPT: usize = 16;
 const COMMANDS_KEPT: usize = 1_024;
+/// A link with less than this queued is about to run dry.
+const BACKLOG_BYTES_LOW: usize = 1 << 20;
+
+/// What is inside an honest server. No real liar could know this, but the simulator tells its own,
+/// so that a plan which needs luck or good timing gets it.
+#[derive(Clone, Debug)]
+pub struct Insight {
+    /// [`Node::held_bytes`](baton_server::Node::held_bytes).
+    pub held_bytes: usize,
+    /// The last height that each of its replicas has committed.
+    pub heights: BTreeMap<RegionId, Height>,
+}
 
 pub(super) struct Memory {
+    pub insights: BTreeMap<ServerId, Insight>,
     pub peers: Vec<ServerId>,
     pub clients: BTreeSet<Link>,
+    congested: BTreeSet<ServerId>,
     spy: Link,
     hosted: BTreeSet<RegionId>,
     followed: BTreeSet<RegionId>,
     blocks: BTreeMap<RegionId, VecDeque<CertifiedBlock>>,
     streams: BTreeMap<RegionId, Hashed<StreamHeads>>,
+    /// The last that was heard in each region.
+    proposals: BTreeMap<RegionId, SignedClaim>,
     /// What clients have sent lately, newest first. An outline gives only its hash.
     commands: VecDeque<SignedCommands>,
 }
@@ -30,11 +46,14 @@ impl Memory {
         Self {
             peers,
             clients: BTreeSet::new(),
+            congested: BTreeSet::new(),
             spy: Link::Client { agency: pen.agency, connection: u64::MAX },
             hosted: pen.world.hosted_by(pen.me).collect(),
             followed: BTreeSet::new(),
             blocks: BTreeMap::new(),
             streams: BTreeMap::new(),
+            proposals: BTreeMap::new(),
+            insights: BTreeMap::new(),
             commands: VecDeque::new(),
         }
     }
@@ -56,6 +75,28 @@ impl Memory {
 
     pub fn commands(&self, hash: Hash) -> Option<&SignedCommands> {
         self.commands.iter().find(|signed| signed.commands.hash() == hash)
+    }
+
+    pub fn note_proposal(&mut self, envelope: &Envelope) {
+        if let Message::Claim(signed) = &envelope.message
+            && matches!(signed.claim.kind, ClaimKind::Proposal { .. })
+        {
+            self.proposals.insert(signed.claim.region, signed.clone());
+        }
+    }
+
+    pub fn proposal(&self, region: RegionId) -> Option<&SignedClaim> {
+        self.proposals.get(&region)
+    }
+
+    pub fn note_backlogs(&mut self, backlog: impl Fn(ServerId) -> usize) {
+        let peers = self.peers.iter().copied();
+        self.congested = peers.filter(|peer| backlog(*peer) >= BACKLOG_BYTES_LOW).collect();
+    }
+
+    /// Whether more junk for this peer would arrive any sooner than what is queued already.
+    pub fn has_room_for(&self, peer: ServerId) -> bool {
+        !self.congested.contains(&peer)
     }
 
     /// Requests for the regions that are not followed yet.

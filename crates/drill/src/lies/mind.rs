@@ -15,6 +15,9 @@ use super::{
     equivocate::Equivocate,
     flood::Flood,
     forge::Forge,
+    forgery::Forgery,
+    grind::Grind,
+    hoard::Hoard,
     memory::Memory,
     mislead::Mislead,
     pen::Pen,
@@ -24,6 +27,7 @@ use super::{
     theft::Theft,
     transplant::Transplant,
     trick::{BEAT, Scene, Trick},
+    wedge::Wedge,
     wire::Letter,
 };
 use crate::{
@@ -43,12 +47,13 @@ struct Role {
 pub(super) struct Mind {
     pen: Pen,
     flood_per_s: usize,
-    memory: Memory,
+    pub memory: Memory,
     roles: Vec<Role>,
     /// Made up, and not yet sent.
     letters: Vec<Letter>,
     acts: BTreeMap<usize, u64>,
-    tick: Tick,
+    pub forgeries: Vec<(Forgery, Vec<u8>)>,
+    unix_us: i64,
     next_beat: Moment,
 }
 
@@ -62,7 +67,8 @@ impl Mind {
             roles: Vec::new(),
             letters: Vec::new(),
             acts: BTreeMap::new(),
-            tick: Tick(0),
+            forgeries: Vec::new(),
+            unix_us: 0,
             next_beat: Moment(0),
         }
     }
@@ -96,8 +102,10 @@ impl Mind {
             Lie::Forge => Some(Box::<Forge>::default()),
             Lie::Mislead => Some(Box::new(Mislead)),
             Lie::Flood => Some(Box::new(Flood::new(self.flood_per_s))),
-            Lie::Wedge | Lie::Grind | Lie::Hoard => None,
             Lie::Bloat => Some(Box::<Bloat>::default()),
+            Lie::Wedge => Some(Box::<Wedge>::default()),
+            Lie::Grind => Some(Box::<Grind>::default()),
+            Lie::Hoard => Some(Box::<Hoard>::default()),
         };
         let ring: Box<dyn Trick> = Box::<Ring>::default();
         let mut tricks: Vec<_> = [ring].into_iter().chain(own).collect();
@@ -118,10 +126,13 @@ impl Mind {
     }
 
     fn each_trick(&mut self, mut play: impl FnMut(&mut dyn Trick, &mut Scene, u64)) {
+        let (unix_us, tick) = (self.unix_us, self.pen.world.tick_at(self.unix_us));
         for Role { order, tricks, rng, beats } in &mut self.roles {
             let acts = self.acts.entry(order.fault).or_default();
             let (pen, memory, letters) = (&self.pen, &self.memory, &mut self.letters);
-            let mut scene = Scene { pen, memory, order, rng, tick: self.tick, letters, acts };
+            let forgeries = &mut self.forgeries;
+            let mut scene =
+                Scene { pen, memory, order, rng, unix_us, tick, letters, acts, forgeries };
             tricks.iter_mut().for_each(|trick| play(&mut **trick, &mut scene, *beats));
         }
     }
@@ -137,7 +148,7 @@ impl Mind {
 
     /// Notes what has arrived, and returns what the node is to see of it.
     pub fn overhear(&mut self, now: Now, event: LinkEvent) -> LinkEvent {
-        self.tick = self.pen.world.tick_at(now.unix_us);
+        self.unix_us = now.unix_us;
         self.memory.note_link(&event);
         if let (LinkEvent::Frame(Link::Client { .. }, frame), false) = (&event, self.is_honest()) {
             self.memory.note_request(frame);
@@ -167,12 +178,13 @@ impl Mind {
     }
 
     fn hear(&mut self, envelope: &Envelope) {
+        self.memory.note_proposal(envelope);
         self.each_trick(|trick, scene, _| trick.hear(scene, envelope));
     }
 
     /// What is sent in place of the node's letters.
     pub fn rewrite(&mut self, now: Now, mut letters: Vec<Letter>) -> Vec<Letter> {
-        self.tick = self.pen.world.tick_at(now.unix_us);
+        self.unix_us = now.unix_us;
         letters.retain(|letter| !self.memory.intercept(letter));
         for letter in &letters {
             if let Letter::Peer(_, envelope) = letter {

@@ -1,22 +1,38 @@
 //! Votes honestly, and lies to those who depend on it for the past: clients, and replicas that are
 //! catching up.
 
+use std::sync::Arc;
+
 use baton_group::{Envelope, Message, PackedDecided};
 use baton_protocol::*;
 
 use super::{
-    forge::frame_up,
-    pen::{Defect, successor},
+    forgery::{Check, Defect, Forgery},
+    frame_up::{self, frame_up},
     theft::Theft,
     trick::{Scene, Trick},
+    wire::frame_of,
 };
 
 pub(super) struct Mislead;
 
+/// A checkpoint that fits in one chunk stays sound, and the same length. Only its hash can tell.
 fn spoiled(chunk: Chunk) -> Chunk {
     let mut bytes = chunk.bytes.to_vec();
-    bytes.last_mut().into_iter().for_each(|last| *last ^= 1);
+    match decode::<Checkpoint>(&bytes) {
+        Ok(state) => {
+            let closed = Kind::ALL.into_iter().filter(|kind| !state.closed.contains(*kind));
+            bytes = encode(&Checkpoint { closed: closed.collect(), ..state });
+        }
+        Err(_) => bytes.last_mut().into_iter().for_each(|last| *last ^= 1),
+    }
     Chunk { bytes: bytes.into(), ..chunk }
+}
+
+/// Other changes than the header names, under its true certificate.
+fn altered(scene: &mut Scene, block: CertifiedBlock) -> CertifiedBlock {
+    let changes = Theft::Erase.write_into(scene, block.header().region, &block.changes);
+    CertifiedBlock { changes: encode(&changes).into(), ..block }
 }
 
 fn trimmed(scene: &Scene, region: RegionId, topic: Topic) -> Response {
@@ -36,30 +52,32 @@ fn false_block(scene: &mut Scene, block: CertifiedBlock) -> Option<Response> {
         2 => scene.memory.oldest(region)?.clone(),
         3 => scene.memory.all_newest().find(|other| other.header().region != region)?.clone(),
         4 => {
-            let changes = Theft::Erase.write_into(scene, region, &block.changes);
-            CertifiedBlock { changes: encode(&changes).into(), ..block }
+            let block = Response::Block(altered(scene, block));
+            return Some(scene.forged(Check::ClientBlockChanges.into(), block));
         }
-        _ => {
-            let changes = Theft::Duplicate.write_into(scene, region, &block.changes);
-            scene.pen.block(&block, &changes, Defect::any(scene.rng))
-        }
+        _ => return Theft::Duplicate.answer(scene, Response::Block(block)),
     };
     Some(Response::Block(false_block))
 }
 
-/// Genesis whatever was asked for, a checkpoint that nobody took, or none at all.
-fn false_checkpoint(scene: &mut Scene, region: RegionId) -> Response {
-    match (scene.roll(3), scene.memory.newest(region)) {
-        (0, _) => trimmed(scene, region, Topic::Checkpoint),
-        (1, Some(block)) => {
-            let Header { height, last_tick, .. } = **block.header();
-            let checkpoint =
-                CheckpointId { height, tick: last_tick, size: u64::MAX, hash: Hash::ZERO };
-            let header = Header { checkpoint, ..successor(block.header(), 1) };
-            let proof = scene.pen.certify(header, &block.commit, Defect::any(scene.rng));
-            Response::Checkpoint { region, proof: Some(proof) }
+/// Genesis whatever was asked for, none at all, another region's, or one that is not proven.
+fn false_checkpoint(scene: &mut Scene, region: RegionId, proof: Option<Arc<Commit>>) -> Response {
+    let offer = |proof| Response::Checkpoint { region, proof };
+    let proof = proof.or_else(|| Some(scene.memory.oldest(region)?.commit.clone()));
+    let elsewhere = scene.memory.all_newest().find(|other| other.header().region != region);
+    match (scene.roll(6), proof, elsewhere) {
+        (0, ..) => trimmed(scene, region, Topic::Checkpoint),
+        (1, Some(proof), _) => {
+            let defect = scene.choose(Defect::OF_A_TRUTH);
+            let spoiled = offer(Some(scene.pen.spoil(&proof, defect)));
+            scene.forged(Check::ClientCheckpointCertificate.with(defect), spoiled)
         }
-        _ => Response::Checkpoint { region, proof: None },
+        (2, _, Some(other)) => {
+            scene.forged(Check::ClientCheckpointRegion.into(), offer(Some(other.commit.clone())))
+        }
+        // The truth, so that it is asked for the chunks.
+        (3 | 4, proof, _) => offer(proof),
+        _ => offer(None),
     }
 }
 
@@ -70,22 +88,50 @@ fn false_status(scene: &mut Scene, status: &mut ServerStatus) {
         replica.leader = scene.pen.seat_in(replica.region).unwrap_or_default();
         replica.borders.iter_mut().for_each(|border| border.frozen = true);
     }
-    status.evidence =
-        Vec::from_iter(scene.some_block().map(|block| frame_up(scene, &block.commit)));
+    let (check, model) = (scene.choose(frame_up::CHECKS), scene.some_block());
+    let forged = model.and_then(|block| frame_up(scene, check, &block.commit));
+    status.evidence = Vec::from_iter(forged.map(|(_, evidence)| evidence));
 }
 
-fn false_past(scene: &mut Scene, mut blocks: Vec<PackedDecided>) -> Vec<PackedDecided> {
-    match (scene.roll(4), blocks.first_mut()) {
-        (0, Some(first)) => first.inputs.outline.ticks.push(TickOutline::default()),
-        (1, Some(first)) => {
-            let header = Header { changes: Hash::ZERO, ..(*first.commit.header).clone() };
-            first.commit = scene.pen.certify(header, &first.commit, Defect::any(scene.rng));
+/// Changes the blocks that a replica has asked for, and says how if that makes them a forgery.
+fn falsify_fetched(scene: &mut Scene, blocks: &mut Vec<PackedDecided>) -> Option<Forgery> {
+    let (choice, first) = (scene.roll(6), blocks.first_mut()?);
+    match choice {
+        0 => {
+            first.inputs.outline.ticks.push(TickOutline::default());
+            return Some(Check::FetchedInputs.into());
         }
-        (2, Some(_)) => drop(blocks.remove(0)),
+        // Who built a block changes its header and nothing else, so this one would execute well.
+        1 => {
+            let Header { leader, .. } = *first.commit.header;
+            let leader = Seat((leader.0 + 1) % scene.pen.world.group_size() as u8);
+            let header = Header { leader, ..(*first.commit.header).clone() };
+            let defect = scene.choose(Defect::OF_A_LIE);
+            first.commit = scene.pen.certify(header, &first.commit, defect);
+            return Some(Check::FetchedCertificate.with(defect));
+        }
+        2 => {
+            let defect = scene.choose(Defect::OF_A_TRUTH);
+            first.commit = scene.pen.spoil(&first.commit, defect);
+            return Some(Check::FetchedCertificate.with(defect));
+        }
+        3 => drop(blocks.remove(0)),
         // "They are trimmed", which sends the joiner for a checkpoint.
         _ => blocks.clear(),
     }
-    blocks
+    None
+}
+
+/// The same for the old blocks that a server fetches for its clients' sake.
+fn falsify_past(scene: &mut Scene, blocks: &mut [CertifiedBlock]) -> Option<Forgery> {
+    let first = blocks.first_mut()?;
+    if scene.roll(2) == 0 {
+        *first = altered(scene, first.clone());
+        return Some(Check::PastChanges.into());
+    }
+    let defect = scene.choose(Defect::OF_A_TRUTH);
+    first.commit = scene.pen.spoil(&first.commit, defect);
+    Some(Check::PastCertificate.with(defect))
 }
 
 impl Trick for Mislead {
@@ -95,8 +141,10 @@ impl Trick for Mislead {
             Response::Block(_) if scene.roll(2) == 0 => return Some(response),
             Response::Unavailable { .. } => return Some(response),
             Response::Block(block) => false_block(scene, block),
-            Response::Checkpoint { region, .. } => Some(false_checkpoint(scene, region)),
-            Response::Chunk(chunk) => Some(Response::Chunk(spoiled(chunk))),
+            Response::Checkpoint { region, proof } => Some(false_checkpoint(scene, region, proof)),
+            Response::Chunk(chunk) => {
+                Some(scene.forged(Check::ClientChunkHash.into(), Response::Chunk(spoiled(chunk))))
+            }
             Response::Located { query, mut found, current } => {
                 for (_, sighting) in &mut found {
                     let far =
@@ -122,16 +170,23 @@ impl Trick for Mislead {
         scene.act(lie)
     }
 
-    fn tell(&mut self, scene: &mut Scene, _: ServerId, envelope: Envelope) -> Option<Envelope> {
-        let message = match envelope.message {
-            Message::Head { commit: Some(_), ask } => Message::Head { commit: None, ask },
-            Message::Fetched { blocks, .. } => {
-                Message::Fetched { blocks: false_past(scene, blocks), head: None }
+    fn tell(&mut self, scene: &mut Scene, to: ServerId, envelope: Envelope) -> Option<Envelope> {
+        let (forgery, message) = match envelope.message {
+            Message::Head { commit: Some(_), ask } => (None, Message::Head { commit: None, ask }),
+            Message::Fetched { mut blocks, .. } => {
+                (falsify_fetched(scene, &mut blocks), Message::Fetched { blocks, head: None })
             }
-            Message::Chunk(chunk) => Message::Chunk(spoiled(chunk)),
+            Message::Past(mut blocks) => (falsify_past(scene, &mut blocks), Message::Past(blocks)),
+            Message::Chunk(chunk) => {
+                (Some(Check::ChunkHash.into()), Message::Chunk(spoiled(chunk)))
+            }
             _ => return Some(envelope),
         };
-        Some(scene.act(Envelope { message, ..envelope }))
+        let Some(forgery) = forgery else {
+            return Some(scene.act(Envelope { message, ..envelope }));
+        };
+        scene.send_forgery(to, forgery, frame_of(envelope.region, [message]));
+        None
     }
 
     /// A stale head, ready for any mate that has just asked, and a rumour that the group is far ahead.

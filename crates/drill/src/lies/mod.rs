@@ -8,8 +8,14 @@
 mod bloat;
 mod censor;
 mod equivocate;
+mod false_parcel;
 mod flood;
 mod forge;
+mod forgery;
+mod frame_up;
+mod grind;
+mod hoard;
+mod junk;
 mod memory;
 mod mind;
 mod mislead;
@@ -22,12 +28,18 @@ mod tests;
 mod theft;
 mod transplant;
 mod trick;
+mod wedge;
 mod wire;
 
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard},
+};
 
 use baton_protocol::*;
 use baton_server::{Job, Machine, Node, ServerError};
+pub use forgery::{Check, Defect, Forgery};
+pub use memory::Insight;
 use mind::Mind;
 use wire::Wire;
 
@@ -40,11 +52,15 @@ pub struct Kit {
     pub agency_key: SecretKey,
     /// How many messages a second a flood sends to each peer.
     pub flood_per_s: usize,
+    /// The longest frame that a siege sends. All else that it sends is in proportion.
+    pub junk_bytes: usize,
 }
 
 impl Kit {
     /// Enough to take a whole core from any server that does not ration its senders.
     pub const FULL_FLOOD_PER_S: usize = 20_000;
+    /// The longest that a server takes.
+    pub const FULL_JUNK_BYTES: usize = 16 << 20;
 }
 
 pub struct Liar {
@@ -79,6 +95,16 @@ impl Liar {
         lock(&self.mind).take_acts()
     }
 
+    /// The frames that it has forged since the last call, each with what is wrong with it.
+    pub fn take_forgeries(&mut self) -> Vec<(Forgery, Vec<u8>)> {
+        std::mem::take(&mut lock(&self.mind).forgeries)
+    }
+
+    /// Shows it the insides of the honest servers, in place of what it was shown before.
+    pub fn peek(&mut self, insights: BTreeMap<ServerId, Insight>) {
+        lock(&self.mind).memory.insights = insights;
+    }
+
     /// The frames that its agency is to send as a client, and to whom. Nobody reads the answers.
     pub fn take_requests(&mut self) -> Vec<(ServerId, Vec<u8>)> {
         std::mem::take(&mut self.wire.requests)
@@ -102,6 +128,7 @@ impl Liar {
         let mut tap = self.wire.tap(out);
         let result = call(&mut self.node, &mut tap);
         let (letters, mut mind) = (tap.letters, lock(&self.mind));
+        mind.memory.note_backlogs(|peer| self.wire.backlog(Link::Server(peer), out));
         let letters = mind.rewrite(now, letters);
         let delay = mind.delay(letters.len());
         self.wire.post(now.steady + delay, letters, out);

@@ -5,52 +5,28 @@ use std::sync::Arc;
 use baton_group::{Envelope, Message};
 use baton_protocol::*;
 use bytes::Bytes;
-use rand::seq::IndexedRandom;
-use rand_chacha::ChaCha8Rng;
 
-use super::Kit;
+use super::{Kit, forgery::Defect};
 
 pub(super) struct Pen {
     pub world: Arc<World>,
     pub me: ServerId,
     pub agency: AgencyId,
+    /// [`Kit::junk_bytes`].
+    pub junk_bytes: usize,
     server_key: SecretKey,
     agency_key: SecretKey,
     /// The node's newest. With one that it has not used, peers would show it that its disk is old.
     serial: u64,
 }
 
-/// What is wrong with a forged certificate.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Defect {
-    /// Our own true seal, alone.
-    Short,
-    /// Our own true seal, a quorum of times.
-    RepeatedSigner,
-    /// Our own true seal, under other seats' numbers.
-    Impersonated,
-    /// A quorum's true seals, made for another header.
-    Borrowed,
-    /// The same, said to be of the next round.
-    WrongRound,
-}
-
-impl Defect {
-    pub const ALL: [Self; 5] =
-        [Self::Short, Self::RepeatedSigner, Self::Impersonated, Self::Borrowed, Self::WrongRound];
-
-    pub fn any(rng: &mut ChaCha8Rng) -> Self {
-        *Self::ALL.choose(rng).expect("there are defects")
-    }
-}
-
 impl Pen {
-    pub fn new(Kit { world, server_key, agency_key, .. }: Kit) -> Self {
+    pub fn new(Kit { world, server_key, agency_key, junk_bytes, .. }: Kit) -> Self {
         let Some(Party::Server(me)) = world.party_with(&server_key.public()) else {
             panic!("a liar holds the key of the node that it wraps")
         };
         let agency = world.agency_of(me);
-        Self { world, me, agency, server_key, agency_key, serial: 0 }
+        Self { world, me, agency, junk_bytes, server_key, agency_key, serial: 0 }
     }
 
     pub fn seat_in(&self, region: RegionId) -> Option<Seat> {
@@ -90,17 +66,39 @@ impl Pen {
         SignedCommands { seal: self.seal(&self.agency_key, commands.hash()), commands }
     }
 
-    /// A certificate for `claim`, given a true one for something else.
+    /// A certificate for `claim`, given a true one: for that claim if the defect is one of
+    /// [`Defect::OF_A_TRUTH`], and otherwise for something else.
     pub fn certificate(&self, claim: Claim, model: &Certificate, defect: Defect) -> Certificate {
         let (SignedClaim { seat, seal, .. }, quorum) = (self.sign(claim), self.world.quorum());
-        let seals = match defect {
-            Defect::Short => vec![(seat, seal)],
-            Defect::RepeatedSigner => vec![(seat, seal); quorum],
-            Defect::Impersonated => (0..quorum as u8).map(|n| (Seat(n), seal.clone())).collect(),
-            Defect::Borrowed | Defect::WrongRound => model.seals.clone(),
-        };
-        let round = claim.round.plus(matches!(defect, Defect::WrongRound).into());
+        let (mut round, mut seals) = (claim.round, model.seals.clone());
+        let victim = claim.height.0 as usize % seals.len();
+        match defect {
+            Defect::Alone => seals = vec![(seat, seal)],
+            Defect::RepeatedSigner => {
+                let beside = |n| [claim.hash(), Hash([n; 32])];
+                let seal =
+                    |n| Seal::all(&self.server_key, self.world.id(), self.serial, &beside(n));
+                seals = (0..quorum as u8).map(|n| (seat, seal(n).remove(0))).collect();
+                seals.sort();
+            }
+            Defect::Impersonated => {
+                seals = (0..quorum as u8).map(|n| (Seat(n), seal.clone())).collect();
+            }
+            Defect::Borrowed => {}
+            Defect::OneShort => seals.truncate(quorum - 1),
+            Defect::OneFalseSeal => seals[victim].1.signature.0[0] ^= 1,
+            Defect::NoSuchSeat => {
+                seals.truncate(quorum - 1);
+                seals.push((Seat(self.world.group_size() as u8), seal));
+            }
+            Defect::WrongRound => round = round.next(),
+        }
         Certificate { round, seals }
+    }
+
+    /// A true header, under a certificate with one of [`Defect::OF_A_TRUTH`].
+    pub fn spoil(&self, commit: &Commit, defect: Defect) -> Arc<Commit> {
+        self.certify(Header::clone(&commit.header), commit, defect)
     }
 
     pub fn certify(&self, header: Header, model: &Commit, defect: Defect) -> Arc<Commit> {

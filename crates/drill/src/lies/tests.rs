@@ -38,6 +38,7 @@ fn boot(fixture: &Fixture, server: ServerId, disk: Arc<MemoryDisk>, now: Moment)
         server_key: fixture.server_keys[server.index()].clone(),
         agency_key: fixture.agency_keys[server.index()].clone(),
         flood_per_s: Kit::FULL_FLOOD_PER_S,
+        junk_bytes: Kit::FULL_JUNK_BYTES,
     };
     Liar::new(testing::start(fixture, server, disk, now).unwrap(), kit)
 }

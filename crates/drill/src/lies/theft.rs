@@ -6,8 +6,10 @@ use baton_protocol::*;
 use rand::seq::IndexedRandom;
 
 use super::{
-    pen::{Defect, successor},
+    forgery::{Check, Defect},
+    pen::successor,
     trick::{Scene, Trick},
+    wire::frame_of,
 };
 
 #[derive(Clone, Copy)]
@@ -50,7 +52,7 @@ impl Theft {
     }
 
     /// What `from` would have to say to `to` for the same end.
-    fn batch(self, scene: &Scene, from: RegionId, to: RegionId) -> Batch {
+    pub fn batch(self, scene: &Scene, from: RegionId, to: RegionId) -> Batch {
         let release = |entity| Release {
             traveller: Resident { entity, marks: Vec::new() },
             riders: Vec::new(),
@@ -75,9 +77,12 @@ impl Theft {
         let end = batches.iter().map(Packed::hash).fold(start, Cursor::after);
         let heads = Hashed::new(StreamHeads(vec![(to, end)]));
         let header = Header { streams: heads.hash(), ..successor(&model.header, 1) };
-        let commit = scene.pen.certify(header, model, Defect::any(scene.rng));
+        let defect = scene.choose(Defect::OF_A_LIE);
+        let commit = scene.pen.certify(header, model, defect);
         let parcel = Parcel { commit, heads, to, start, batches, rest: Vec::new() };
-        scene.tell_group(to, &Message::Parcel(parcel));
+        let (forgery, frame) =
+            (Check::ParcelCertificate.with(defect), frame_of(to, [Message::Parcel(parcel)]));
+        scene.pen.others(to).for_each(|server| scene.send_forgery(server, forgery, frame.clone()));
     }
 }
 
@@ -89,7 +94,9 @@ impl Trick for Theft {
     fn answer(&mut self, scene: &mut Scene, response: Response) -> Option<Response> {
         let Response::Block(block) = &response else { return Some(response) };
         let changes = self.write_into(scene, block.header().region, &block.changes);
-        Some(Response::Block(scene.pen.block(block, &changes, Defect::any(scene.rng))))
+        let defect = scene.choose(Defect::OF_A_LIE);
+        let block = Response::Block(scene.pen.block(block, &changes, defect));
+        Some(scene.forged(Check::ClientBlockCertificate.with(defect), block))
     }
 
     fn beat(&mut self, scene: &mut Scene, beat: u64) {

@@ -7,7 +7,7 @@ use baton_protocol::*;
 use rand::{RngExt, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 
-use super::{memory::Memory, pen::Pen, wire::Letter};
+use super::{forgery::Forgery, memory::Memory, pen::Pen, wire::Letter};
 use crate::faults::LieOrder;
 
 /// How often a lie may speak unprompted.
@@ -45,10 +45,12 @@ pub(super) struct Scene<'a> {
     pub memory: &'a Memory,
     pub order: &'a LieOrder,
     pub rng: &'a mut ChaCha8Rng,
+    pub unix_us: i64,
     /// The newest tick that is due.
     pub tick: Tick,
     pub letters: &'a mut Vec<Letter>,
     pub acts: &'a mut u64,
+    pub forgeries: &'a mut Vec<(Forgery, Vec<u8>)>,
 }
 
 impl Scene<'_> {
@@ -63,10 +65,44 @@ impl Scene<'_> {
         self.letters.push(letter);
     }
 
+    pub fn tell(&mut self, to: ServerId, region: RegionId, message: Message) {
+        self.post(Letter::Peer(to, Envelope { region, message }));
+    }
+
+    /// A whole frame, which no trick then sees or changes.
+    pub fn send_frame(&mut self, to: ServerId, frame: Vec<u8>) {
+        self.post(Letter::Raw(Link::Server(to), frame));
+    }
+
+    /// As a client of our agency.
+    pub fn request(&mut self, to: ServerId, request: &Request) {
+        self.request_encoded(to, encode(request));
+    }
+
+    pub fn request_encoded(&mut self, to: ServerId, frame: Vec<u8>) {
+        self.post(Letter::Request(to, frame));
+    }
+
+    /// A forgery goes in a frame of its own, so that a refusal of the frame can mean nothing else.
+    pub fn send_forgery(&mut self, to: ServerId, forgery: Forgery, frame: Vec<u8>) {
+        self.forgeries.push((forgery, frame.clone()));
+        self.send_frame(to, frame);
+    }
+
+    /// Counts a forgery that a client is to get, and gives it back.
+    pub fn forged(&mut self, forgery: Forgery, response: Response) -> Response {
+        self.forgeries.push((forgery, encode(&response)));
+        self.act(response)
+    }
+
+    pub fn choose<T: Copy, const N: usize>(&mut self, among: [T; N]) -> T {
+        among[self.rng.random_range(0..N)]
+    }
+
     /// To every other replica of a region.
     pub fn tell_group(&mut self, region: RegionId, message: &Message) {
         for to in self.pen.others(region) {
-            self.post(Letter::Peer(to, Envelope { region, message: message.clone() }));
+            self.tell(to, region, message.clone());
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use baton_group::{Envelope, Pulse};
+use baton_group::{Envelope, Message, Pulse};
 use baton_protocol::*;
 use baton_server::PeerFrame;
 
@@ -19,6 +19,11 @@ pub(super) enum Letter {
     Raw(Link, Vec<u8>),
     /// An encoded [`Request`] that the liar's agency sends as a client, over a link of its own.
     Request(ServerId, Vec<u8>),
+}
+
+pub(super) fn frame_of(region: RegionId, messages: impl IntoIterator<Item = Message>) -> Vec<u8> {
+    let envelopes = messages.into_iter().map(|message| Envelope { region, message }).collect();
+    encode(&PeerFrame { pulse: None, envelopes })
 }
 
 /// Catches what the node sends.
@@ -59,7 +64,7 @@ impl Wire {
         Tap { letters: Vec::new(), wire: self, out }
     }
 
-    fn backlog(&self, to: Link, out: &dyn Outlet) -> usize {
+    pub fn backlog(&self, to: Link, out: &dyn Outlet) -> usize {
         out.backlog(to) + self.held_bytes.get(&to).copied().unwrap_or(0)
     }
 

@@ -75,6 +75,7 @@ pub fn serve(role: &Role) -> Result<()> {
         server_key: key.clone(),
         agency_key: agency_key.clone(),
         flood_per_s: Kit::FULL_FLOOD_PER_S,
+        junk_bytes: Kit::FULL_JUNK_BYTES,
     };
     let (rules, entropy) = (Arc::new(StandardRules), rand::random());
     let config =
@@ -139,6 +140,8 @@ impl Victim {
     fn log_acts(&mut self, now: Moment) {
         if now >= self.next_tally {
             self.next_tally = now + TALLY_EVERY;
+            // Only the simulator can see what becomes of them.
+            self.machine.take_forgeries();
             for act in self.machine.take_acts() {
                 println!("{}", serde_json::to_string(&act).expect("an act is two numbers"));
             }

@@ -12,8 +12,9 @@ use anyhow::Result;
 use baton_protocol::{Link, LinkEvent, Outlet, SecretKey, ServerId, World};
 use baton_transport::{Endpoint, Waker, now};
 
-/// No more than this many frames wait for one server, so the liar's own memory is bounded.
-const WAITING_MAX: usize = 256;
+/// No more frames wait for one server once they take this much. When its lie is over the liar
+/// counts as an honest server, and so must not have grown large itself.
+const WAITING_BYTES_MAX: usize = 2 << 20;
 /// A frame goes to the transport only while its queue is shorter than this, or it would be dropped.
 const BACKLOG_BYTES_MAX: usize = 1 << 20;
 const POLL: Duration = Duration::from_millis(2);
@@ -41,7 +42,7 @@ impl RogueClient {
 }
 
 fn run(mut endpoint: Endpoint, to_send: &mpsc::Receiver<(ServerId, Vec<u8>)>) {
-    let mut waiting = BTreeMap::<ServerId, VecDeque<Vec<u8>>>::new();
+    let mut waiting = BTreeMap::<ServerId, (VecDeque<Vec<u8>>, usize)>::new();
     let (mut up, mut events) = (BTreeSet::new(), Vec::new());
     loop {
         endpoint.poll(now().steady + POLL, &mut events);
@@ -58,20 +59,22 @@ fn run(mut endpoint: Endpoint, to_send: &mpsc::Receiver<(ServerId, Vec<u8>)>) {
                 Err(mpsc::TryRecvError::Empty) => break,
                 Err(mpsc::TryRecvError::Disconnected) => return,
             };
-            let queue = waiting.entry(to).or_insert_with(|| {
+            let (queue, bytes) = waiting.entry(to).or_insert_with(|| {
                 endpoint.keep_connected(to);
-                VecDeque::new()
+                Default::default()
             });
-            if queue.len() < WAITING_MAX {
+            if *bytes < WAITING_BYTES_MAX {
+                *bytes += frame.len();
                 queue.push_back(frame);
             }
         }
-        for (server, queue) in &mut waiting {
+        for (server, (queue, bytes)) in &mut waiting {
             let link = Link::Server(*server);
             while up.contains(&link)
                 && endpoint.backlog(link) < BACKLOG_BYTES_MAX
                 && let Some(frame) = queue.pop_front()
             {
+                *bytes -= frame.len();
                 endpoint.send(link, &frame);
             }
         }

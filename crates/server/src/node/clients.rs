@@ -3,7 +3,7 @@
 use baton_group::{History, Replica};
 use baton_protocol::*;
 
-use super::Node;
+use super::{Node, peers::Offence};
 use crate::{
     followers::{BACKLOG_BYTES_MAX, Owed},
     rate_limits::Account,
@@ -30,7 +30,7 @@ impl Node {
         }
         let (request, decoding) = decode_metered(frame, FIELDS_MAX);
         let Ok(request) = request else {
-            return self.penalise(link, now, &"an undecodable request");
+            return self.penalise(link, now, Offence::Undecodable);
         };
         self.serve_request(now, (agency, link), request, out);
         // Afterwards, or one long frame of commands would use up the share that it needs itself.
@@ -47,7 +47,7 @@ impl Node {
         let response = match request {
             Request::Commands(all) => {
                 let refused = self.on_commands(now, agency, all, out).err();
-                return refused.into_iter().for_each(|why| self.penalise(link, now, &why));
+                return refused.into_iter().for_each(|why| self.penalise(link, now, why.into()));
             }
             Request::Unfollow { region } => return self.followers.unfollow(link, region),
             // One that does not read its answers gets no more.
@@ -129,7 +129,7 @@ impl Node {
     pub(super) fn take_postdated(&mut self, now: Moment, out: &mut dyn Outlet) {
         while let Some((agency, signed)) = self.postdated.take_due(now) {
             if let Err(why) = self.on_commands(now, agency, [signed], out) {
-                self.penalise(Link::Client { agency, connection: 0 }, now, &why);
+                self.penalise(Link::Client { agency, connection: 0 }, now, why.into());
             }
         }
     }

@@ -135,7 +135,7 @@ impl Node {
             post: Post::default(),
             followers: Followers::default(),
             backfill: Backfill::default(),
-            postdated: Postdated::default(),
+            postdated: Postdated::new(&world.limits),
             relays: RelayLimit::default(),
             effects: Vec::new(),
             local: VecDeque::new(),

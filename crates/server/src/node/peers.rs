@@ -1,6 +1,6 @@
 //! What a server does with other servers' frames.
 
-use baton_group::{MessageKind, Peers, Pulse};
+use baton_group::{MessageKind, Path, Peers, Pulse};
 use baton_protocol::*;
 
 use super::Node;
@@ -15,7 +15,7 @@ const BULK_BACKLOG_BYTES_MAX: usize = 2 << 20;
 
 /// Why a sender is ignored for a while.
 #[derive(Debug, thiserror::Error)]
-enum Offence {
+pub(super) enum Offence {
     #[error("an undecodable frame")]
     Undecodable,
     #[error(transparent)]
@@ -44,7 +44,7 @@ impl Node {
         out: &mut dyn Outlet,
     ) {
         if let Err(why) = self.read_frame(now, from, frame, out) {
-            self.penalise(Link::Server(from), now.steady, &why);
+            self.penalise(Link::Server(from), now.steady, why);
         }
     }
 
@@ -117,9 +117,14 @@ impl Node {
         })
     }
 
-    pub(super) fn penalise(&mut self, link: Link, now: Moment, why: &dyn std::fmt::Display) {
+    pub(super) fn penalise(&mut self, link: Link, now: Moment, why: Offence) {
         tracing::warn!(?link, %why, "ignoring a sender for a while");
         self.limits.penalise(link, now);
+        let path = match why {
+            Offence::Undecodable => Path::RefusedUndecodable,
+            Offence::Unproven(why) => why.into(),
+        };
+        *self.paths.entry(path).or_default() += 1;
     }
 
     fn on_pulse(

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 
 use baton_protocol::*;
 
-/// The memory that each agency may take.
-const BYTES_MAX: usize = 16 << 20;
+/// Each agency may take as much memory here as in this many replicas' mempools.
+const MEMPOOLS: usize = 8;
 
-#[derive(Default)]
 pub(super) struct Postdated {
+    bytes_max: usize,
     /// By when they may be taken, and then in order of arrival.
     waiting: BTreeMap<(Moment, u64), (AgencyId, SignedCommands)>,
     arrivals: u64,
@@ -22,9 +22,14 @@ fn bytes_of(signed: &SignedCommands) -> usize {
 }
 
 impl Postdated {
+    pub fn new(limits: &Limits) -> Self {
+        let (waiting, arrivals, bytes) = Default::default();
+        Self { bytes_max: MEMPOOLS * limits.mempool_bytes as usize, waiting, arrivals, bytes }
+    }
+
     pub fn keep(&mut self, until: Moment, sender: AgencyId, signed: SignedCommands) {
         let bytes = self.bytes.entry(sender).or_default();
-        if *bytes < BYTES_MAX {
+        if *bytes < self.bytes_max {
             *bytes += bytes_of(&signed);
             self.arrivals += 1;
             self.waiting.insert((until, self.arrivals), (sender, signed));

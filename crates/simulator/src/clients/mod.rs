@@ -116,7 +116,13 @@ impl Client {
     ) -> Result<(), Failure> {
         let (events, clocks) = (network.receive(now, self.host), self.clock.read(now));
         let mut out = Outbox { network, host: self.host, frames: Vec::new() };
-        events.into_iter().for_each(|event| self.session.handle(clocks, event, &mut out));
+        for event in events {
+            let (forgery, before) = (out.network.forgery_in(&event), self.session.refusals());
+            self.session.handle(clocks, event, &mut out);
+            if let Some(forgery) = forgery {
+                judge.tally.refused(forgery, self.session.refusals() - before);
+            }
+        }
         self.take_news(judge)?;
         if now >= self.next_request {
             self.request(clocks, judge)
@@ -238,11 +244,12 @@ impl Client {
                 Entry::Snapshot { tick: snapshot.tick, regions: regions.collect() }
             }
             News::Status(_, reports) => {
-                let proofs = reports
-                    .into_iter()
-                    .filter_map(|(_, report)| report)
-                    .flat_map(|r| r.convictions);
-                proofs.for_each(|proof| judge.auditor.feed(Entry::Evidence(proof.evidence)));
+                for report in reports.into_iter().filter_map(|(_, report)| report) {
+                    judge.tally.saw(Seen::FalseEvidenceIgnored, report.false_evidence as u64);
+                    for proof in report.convictions {
+                        judge.auditor.feed(Entry::Evidence(proof.evidence));
+                    }
+                }
                 return Ok(());
             }
             News::Fork(evidence) => Entry::Evidence(evidence),

@@ -130,7 +130,10 @@ impl Traffic {
             ),
             _ => (Action::Set(stage::attributes(dice)), Intent::Good),
         };
-        (agency, Order::Entity(id, action), intent)
+        let held_bytes_max = self.stage.world.agencies[agency.index()].quotas.held_bytes_max;
+        let may_not_fit = held_bytes_max == stage::HELD_BYTES_LEAST
+            && matches!(action, Action::Set(_) | Action::Drive { plan: Plan::Route(_), .. });
+        (agency, Order::Entity(id, action), if may_not_fit { Intent::Doubtful } else { intent })
     }
 
     fn draw_bad(

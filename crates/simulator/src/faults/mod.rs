@@ -7,6 +7,7 @@ mod strike;
 
 use std::{sync::Arc, time::Duration};
 
+use baton_drill::scenario::Lie;
 use baton_protocol::*;
 use strum::{EnumIter, IntoEnumIterator};
 
@@ -16,7 +17,7 @@ use crate::{
     disk::{Doom, Image},
     network::Network,
     server::{Role, Server},
-    stage::Stage,
+    stage::{COMMANDING_AGENCIES, Stage},
     tally::{Count, Seen},
 };
 
@@ -27,6 +28,11 @@ pub enum Plot {
     Calm,
     /// f+1 colluders fork region 0.
     Fork,
+    /// One agency plans an attack on a calm world, carries it out and leaves. No honest leader may
+    /// be deposed.
+    Siege,
+    /// A storm that begins with a forger and keeps servers away, so that they must catch up from it.
+    Forgery,
 }
 
 impl Plot {
@@ -34,8 +40,14 @@ impl Plot {
         match dice.roll(0..100) {
             0..4 => Self::Fork,
             4..12 => Self::Calm,
+            12..20 => Self::Siege,
+            20..26 => Self::Forgery,
             _ => Self::Storm,
         }
+    }
+
+    pub(crate) fn is_stormy(self) -> bool {
+        matches!(self, Self::Storm | Self::Forgery)
     }
 }
 
@@ -98,6 +110,10 @@ impl Faults {
         let mut kinds: Vec<_> = dice.shuffled(Fault::iter()).into_iter().take(count + 1).collect();
         // It stands for many kinds.
         kinds.extend(dice.percent(30).then_some(Fault::Lie));
+        if plot == Plot::Forgery {
+            kinds.truncate(2);
+            kinds.extend([Fault::Kill, Fault::Wipe]);
+        }
         let start = if plot == Plot::Storm { Moment(0) } else { stage.due(Tick(5)) };
         Self {
             kinds,
@@ -122,7 +138,11 @@ impl Faults {
         self.next = Moment::NEVER;
         match self.plot {
             _ if scene.now >= self.heals => self.heal(scene),
-            Plot::Storm => self.storm(scene),
+            Plot::Forgery if scene.servers.iter().all(|server| !server.repute.has_lied) => {
+                self.begin_forging(scene);
+            }
+            Plot::Storm | Plot::Forgery => self.storm(scene),
+            Plot::Siege => self.lay_siege(scene),
             Plot::Calm => self.lie_in_calm(scene),
             Plot::Fork => self.collude(scene),
         }
@@ -152,7 +172,40 @@ impl Faults {
         };
         // Later than distance could explain.
         let delay = 8 * self.stage.latency + self.dice.millis(30..=300);
-        self.make_liar(victim, delay, scene);
+        self.make_liar(victim, Lie::iter(), delay, scene);
+    }
+
+    /// The forger is the mate that a replica of one region asks first for what it has missed, and
+    /// that replica is kept away for a good part of the storm.
+    fn begin_forging(&mut self, scene: &mut Scene) {
+        let region = self.dice.roll(0..self.stage.world.regions.len());
+        let mut group = self.stage.world.regions[region].servers.clone();
+        let absent = group.remove(self.dice.roll(0..group.len())).index();
+        let forger = group[region % group.len()].index();
+        self.make_liar(forger, [Lie::Forge, Lie::Mislead], Duration::ZERO, scene);
+        let away = self.dice.up_to(self.heals - scene.now);
+        scene.servers[absent].stop(scene.now, Doom::Kill, away, scene.network);
+        self.next = scene.now + away / 2;
+    }
+
+    /// A wedge needs the lead, so the besieger is mostly a leader.
+    fn lay_siege(&mut self, scene: &mut Scene) {
+        let leaders = scene.leaders.iter().map(|leader| leader.index());
+        let anyone = Vec::from_iter((0..scene.servers.len()).filter(|host| !self.commands(*host)));
+        let leader = self.dice.pick(leaders.filter(|leader| anyone.contains(leader)));
+        let victim = leader.filter(|_| self.dice.percent(80)).or(self.dice.pick(anyone));
+        let sieges = Lie::iter().filter(|how| how.is_siege());
+        self.make_liar(
+            victim.expect("most agencies do not command"),
+            sieges,
+            Duration::ZERO,
+            scene,
+        );
+    }
+
+    /// Whether the agency of this server is one that the run's own clients command for.
+    fn commands(&self, server: usize) -> bool {
+        self.stage.world.servers[server].agency.0 < COMMANDING_AGENCIES
     }
 
     /// Whether every group of this server would still have at most f faulty members with it.
@@ -172,7 +225,11 @@ impl Faults {
         tracing::info!("healing");
         self.healed = true;
         scene.network.weather.clear();
-        let liars_stay = self.plot != Plot::Storm || self.dice.percent(50);
+        let liars_stay = match self.plot {
+            Plot::Storm => self.dice.percent(50),
+            Plot::Calm | Plot::Fork | Plot::Forgery => true,
+            Plot::Siege => false,
+        };
         for server in scene.servers.iter_mut() {
             server.disk.defuse();
             server.clock.skew(0, now);
@@ -184,11 +241,15 @@ impl Faults {
             }
             self.tally.saw(Seen::ServersLeftLying, liars_stay);
             if !liars_stay {
+                // Back as an honest server, it might set free a group that it had halted.
+                let leaves = server.is_besieger() && self.dice.percent(70);
                 server.role = Role::Honest;
                 server.stop(now, Doom::Kill, Duration::ZERO, scene.network);
+                server.resumes = if leaves { Moment::NEVER } else { server.resumes };
+                self.tally.saw(Seen::BesiegersGone, leaves);
             }
         }
-        let deadly = self.plot == Plot::Storm && self.dice.percent(40);
+        let deadly = self.plot.is_stormy() && self.dice.percent(40);
         for victim in self.dice.shuffled(0..scene.servers.len()) {
             if deadly && self.may_fail(victim, scene.servers) {
                 let how = self.dice.among([Doom::Kill, Doom::PowerLoss]);

@@ -13,7 +13,6 @@ use crate::{
     disk::{Damage, Doom, Image, SimulatedDisk},
     network::{Host, Hosts, Trouble, Weather},
     server::{Memory, Role, Sides},
-    stage::COMMANDING_AGENCIES,
 };
 
 impl Faults {
@@ -32,7 +31,7 @@ impl Faults {
         match fault {
             Wipe | Rollback | Corruption | Twins | Lie if !may_fail => return false,
             Lie if server.repute.has_lied => return false,
-            Lie => self.make_liar(victim, lasts / 8, scene),
+            Lie => self.make_liar(victim, scenario::Lie::iter(), lasts / 8, scene),
             Wipe | Rollback | Corruption => return self.spoil(fault, victim, lasts, scene),
             Twins => self.make_twins(victim, scene),
             Loss | Delay | Reordering | Duplication | Split | OneWaySplit | FlappingSplit
@@ -135,12 +134,18 @@ impl Faults {
         true
     }
 
-    pub(super) fn make_liar(&mut self, victim: Host, delay: Duration, scene: &mut Scene) {
+    pub(super) fn make_liar(
+        &mut self,
+        victim: Host,
+        among: impl IntoIterator<Item = scenario::Lie>,
+        delay: Duration,
+        scene: &mut Scene,
+    ) {
         let liars = scene.servers.iter().filter(|server| matches!(server.role, Role::Liar(_)));
-        // A flood spends its own agency's quota, and nothing is promised to those who do that.
-        let commands = self.stage.world.servers[victim].agency.0 < COMMANDING_AGENCIES;
-        let lies = scenario::Lie::iter().filter(|how| !commands || *how != scenario::Lie::Flood);
-        let lies = lies.filter(|how| !how.is_siege());
+        // These spend their own agency's quotas, and nothing is promised to those who do that.
+        let harms_own = |how: &scenario::Lie| how.is_siege() || *how == scenario::Lie::Flood;
+        let commands = self.commands(victim);
+        let lies = among.into_iter().filter(|how| !(commands && harms_own(how)));
         let order = LieOrder {
             // It seeds the liar's own dice.
             fault: self.dice.roll(0..1 << 16),

@@ -66,6 +66,8 @@ impl Chronicle {
             Event::Answered { outcome: Outcome::Applied(_), .. } => Seen::CommandsApplied,
             Event::Answered { outcome: Outcome::Rejected(_), .. } => Seen::CommandsRejected,
             Event::Answered { outcome: Outcome::TryAgain(_), .. } => Seen::CommandsRetried,
+            Event::Throttled { budget: Budget::Commands, .. } => Seen::CommandsThrottled,
+            Event::Throttled { budget: Budget::Motion, .. } => Seen::MotionThrottled,
             _ => return,
         };
         self.tally.saw(seen, true);

@@ -1,10 +1,12 @@
 //! The verdict on a run. The audit checks the promises from what clients saw; `wire` watches what
-//! servers sign; `chronicle` keeps what is needed to demand progress.
+//! servers sign; `chronicle` keeps what is needed to demand progress; `memory` bounds what
+//! honest servers hold.
 
 mod chronicle;
+mod memory;
 mod wire;
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, fmt, sync::Arc, time::Duration};
 
 use baton_audit::{Auditor, Breach, Entry, Findings, Violation};
 use baton_drill::{faults::LieOrder, scenario::Lie};
@@ -60,6 +62,10 @@ pub(crate) struct Judge {
     verifier: Verifier,
     /// Regions for which an honest server holds the proof of a fork.
     known_forks: Vec<RegionId>,
+    /// The servers that have been seen to hold nothing for anyone, since the healing.
+    emptied: BTreeSet<ServerId>,
+    /// The agencies that command through their lying servers too, as the audit has been told.
+    besiegers: BTreeSet<AgencyId>,
     /// A client has said that the doomed region contradicts itself, which a fork must bear out.
     pub is_fork_alleged: bool,
     pub tally: Tally,
@@ -77,6 +83,8 @@ impl Judge {
             chronicle: Chronicle::new(stage.world.clone()),
             verifier: Verifier::new(stage.world.clone()),
             known_forks: Vec::new(),
+            emptied: BTreeSet::new(),
+            besiegers: BTreeSet::new(),
             is_fork_alleged: false,
             tally: Tally::default(),
             stage,
@@ -86,8 +94,21 @@ impl Judge {
 
     /// Looks inside each honest server that is running.
     pub fn inspect(&mut self, servers: &mut [Server]) -> Result<(), Failure> {
+        let liars = servers.iter().filter(|server| server.repute.has_lied).count();
         for n in 0..servers.len() {
+            let agency = self.stage.world.agency_of(servers[n].id);
+            if servers[n].repute.has_besieged && self.besiegers.insert(agency) {
+                self.auditor.feed(Entry::Unrecorded(agency));
+            }
             let Some(node) = servers[n].honest_node() else { continue };
+            let (held, most) = (
+                node.held_bytes(),
+                memory::held_bytes_max(&self.stage.world, servers[n].id, liars),
+            );
+            require!(
+                held <= most,
+                "server {n} holds {held} bytes for others, where {most} are allowed"
+            );
             let (status, shown) = (node.status(), node.paths().contains_key(&Path::VotesForgotten));
             for evidence in &status.evidence {
                 self.weigh(evidence, servers)?;
@@ -101,6 +122,12 @@ impl Judge {
             self.tally.saw(Seen::RollbacksShown, repute.on_status(&status, shown));
         }
         Ok(())
+    }
+
+    pub fn note_emptied(&mut self, servers: &[Server]) {
+        let is_empty =
+            |server: &&Server| server.honest_node().is_some_and(|it| it.held_bytes() == 0);
+        self.emptied.extend(servers.iter().filter(is_empty).map(|server| server.id));
     }
 
     fn weigh(&mut self, evidence: &Evidence, servers: &[Server]) -> Result<(), Failure> {
@@ -134,6 +161,12 @@ impl Judge {
                 "a release from region {from} to region {to} at tick {tick} is open"
             );
         }
+        // In a storm a besieger's clock may be seconds fast, and its commands are then kept that
+        // much longer, as they should be.
+        let may_hold = servers.iter().any(|server| {
+            !matches!(server.role, Role::Honest)
+                || (server.repute.has_besieged && self.plot.is_stormy())
+        });
         for server in servers.iter().filter(|s| !s.repute.has_lied && s.resumes != Moment::NEVER) {
             let id = server.id;
             let Some(node) = server.honest_node() else {
@@ -146,6 +179,11 @@ impl Judge {
                     "server {id} is {standing:?} in region {region}, at tick {tick}"
                 );
             }
+            require!(
+                may_hold || self.emptied.contains(&id),
+                "server {id} still holds {} bytes for others",
+                node.held_bytes()
+            );
         }
         let Some(forked) = forked else { return Ok(()) };
         require!(self.known_forks.contains(&forked), "no honest server has found the fork");
@@ -172,7 +210,7 @@ impl Judge {
             require!(!self.is_fork_alleged, "a client has blamed a region that never forked");
             check_findings(&findings)?;
         }
-        if self.plot == Plot::Calm {
+        if matches!(self.plot, Plot::Calm | Plot::Siege) {
             let deposed = check_leaders(&self.chronicle, servers)?;
             self.tally.saw(Seen::LiarsDeposedInCalm, deposed);
         }
@@ -196,7 +234,11 @@ fn check_leaders(chronicle: &Chronicle, servers: &[Server]) -> Result<u64, Failu
         // repeat, and where they do, the world is not healthy until the liar is gone.
         if let Role::Liar(LieOrder { how, .. }) = servers[leader.index()].role {
             let may_lead = matches!(how, Lie::Mislead | Lie::Flood | Lie::Censor | Lie::Replay);
-            require!(may_lead, "server {leader} still leads, for all its lies ({how:?})");
+            // A siege's blocks are true too. A wedge keeps the lead until it thinks its trap is set.
+            require!(
+                may_lead || how.is_siege(),
+                "server {leader} still leads, for all its lies ({how:?})"
+            );
         }
     }
     Ok(chronicle.deposed().count() as u64)

@@ -3,12 +3,17 @@
 mod repute;
 mod twins;
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use baton_drill::{
     faults::LieOrder,
-    lies::{Kit, Liar},
+    lies::{Insight, Kit, Liar},
 };
+use baton_group::Path;
 use baton_protocol::*;
 use baton_region::StandardRules;
 use baton_server::{Config, Job, Machine, Node, ServerError};
@@ -32,6 +37,8 @@ const TURN: Duration = Duration::from_micros(100);
 const IDLE_TURNS_MAX: u32 = 100;
 /// Enough for every kind of junk to arrive. What a full flood costs is measured on real servers.
 const FLOOD_PER_S: usize = 200;
+/// The same for a siege. The bounds that it aims at are mostly shrunk to match.
+pub const JUNK_BYTES: usize = 8 << 10;
 
 /// What the server runs when it next starts.
 pub enum Role {
@@ -54,6 +61,12 @@ impl Process {
             Self::Liar(liar) => &mut **liar,
             Self::Twins(twins) => &mut **twins,
         }
+    }
+
+    /// Zero unless it is honest.
+    fn times_taken(&self, path: Path) -> u64 {
+        let Self::Honest(node) = self else { return 0 };
+        node.paths().get(&path).copied().unwrap_or(0)
     }
 }
 
@@ -166,24 +179,60 @@ impl Server {
             self.jobs_resume = now + self.dice.millis(1..=10);
             return Ok(());
         }
-        let Some(machine) = self.process.as_mut().map(Process::machine) else { return Ok(()) };
+        let Some(process) = &mut self.process else { return Ok(()) };
         let (events, clocks) = (network.receive(now, host), self.clock.read(now));
         let mut out = Outbox { network, host, frames: Vec::new() };
         let woken = !events.is_empty();
-        events.into_iter().for_each(|event| machine.handle(clocks, event, &mut out));
+        for event in events {
+            let forgery = out.network.forgery_in(&event);
+            let before = forgery.map(|it| (it, process.times_taken(it.refusal())));
+            process.machine().handle(clocks, event, &mut out);
+            if let Some((forgery, before)) = before {
+                self.tally.refused(forgery, process.times_taken(forgery.refusal()) - before);
+            }
+        }
+        let machine = process.machine();
         self.alarm = self.clock.true_time(machine.step(clocks, &mut out)?);
         self.jobs.extend(std::iter::from_fn(|| machine.take_job()));
-        if let (Some(Process::Liar(liar)), Role::Liar(order)) = (&mut self.process, &self.role) {
-            let acts = liar.take_acts().iter().map(|act| act.count).sum();
-            self.tally.add(Count::Acts(order.how), acts);
-        }
         let syncs = self.disk.take_syncs();
         self.repute.on_syncs(syncs);
         self.resumes = now + TURN + self.sync_time * syncs;
         let idle = !woken && out.frames.is_empty() && self.alarm <= now;
         self.idle_turns = if idle { self.idle_turns + 1 } else { 0 };
         *frames = out.frames;
+        self.attend_to_liar(network);
         Ok(())
+    }
+
+    /// Counts its acts, notes its forgeries, and sends what its agency's client has to say.
+    fn attend_to_liar(&mut self, network: &mut Network) {
+        let (Some(Process::Liar(liar)), Role::Liar(order)) = (&mut self.process, &self.role) else {
+            return;
+        };
+        self.tally.add(Count::Acts(order.how), liar.take_acts().iter().map(|act| act.count).sum());
+        let forgeries = liar.take_forgeries().into_iter();
+        network.forgeries.extend(forgeries.map(|(forgery, frame)| (frame.into(), forgery)));
+        let client = (self.id.index(), self.stage.world.agency_of(self.id));
+        for (to, frame) in liar.take_requests() {
+            network.send_as_client(self.resumes, client, to.index(), frame.into());
+        }
+    }
+
+    pub fn is_besieger(&self) -> bool {
+        matches!(&self.role, Role::Liar(order) if order.how.is_siege())
+    }
+
+    /// What a liar that plans is told of this server, if it is honest and running.
+    pub fn insight(&self) -> Option<(ServerId, Insight)> {
+        let node = self.honest_node()?;
+        let heights = node.status().replicas.into_iter().map(|it| (it.region, it.height));
+        Some((self.id, Insight { held_bytes: node.held_bytes(), heights: heights.collect() }))
+    }
+
+    pub fn peek(&mut self, insights: &BTreeMap<ServerId, Insight>) {
+        if let Some(Process::Liar(liar)) = &mut self.process {
+            liar.peek(insights.clone());
+        }
     }
 
     fn start(&mut self, now: Moment, network: &mut Network) -> Result<(), ServerError> {
@@ -225,6 +274,7 @@ impl Server {
             server_key: self.stage.server_keys[self.id.index()].clone(),
             agency_key: self.stage.agency_keys[agency.index()].clone(),
             flood_per_s: FLOOD_PER_S,
+            junk_bytes: JUNK_BYTES,
         };
         let mut liar = Liar::new(node, kit);
         liar.obey(std::slice::from_ref(order));
@@ -238,6 +288,7 @@ impl Server {
         if let Some(Process::Honest(node)) = self.process.take() {
             self.process = Some(self.liar(*node, &order));
         }
+        self.repute.has_besieged |= order.how.is_siege();
         (self.role, self.repute.has_lied) = (Role::Liar(order), true);
     }
 

@@ -18,6 +18,8 @@ pub struct Repute {
     pub memory: Memory,
     /// For good: once a server has lied, nothing more is demanded of it.
     pub has_lied: bool,
+    /// Its agency has sent commands that no client of the run knows of.
+    pub has_besieged: bool,
     was_stale: bool,
     /// It has rejoined all its groups, and that will be on disk after its next sync.
     rejoined: bool,

@@ -1,0 +1,57 @@
+//! Wearing servers out: the lies `grind` and `hoard`, at full strength.
+
+use baton_drill::scenario::Lie;
+
+use crate::field::{Field, REGION};
+
+/// Runs a lie for so many tenths of a second against two regions, of which the liar leads one.
+/// The other keeps its honest leader, and both keep up with the clock.
+fn suffer(f: u8, how: Lie, tenths: u64) -> Field {
+    let mut field = Field::new(f, 2);
+    field.run_ms(1_045);
+    field.take_worst_spent();
+    field.order(Some(how));
+    for _ in 0..tenths {
+        field.run_ms(100);
+        field.assert_on_time_where(|region| region != REGION, 0);
+        // A replica that has caught its leader lying ignores it, and follows its mates' commits.
+        field.assert_on_time_where(|region| region == REGION, 4);
+    }
+    assert!(field.take_acts() > 0);
+    let mut led_honestly = field.replicas().into_iter().filter(|it| it.region != REGION);
+    assert!(led_honestly.all(|replica| replica.leader_changes == 0), "f = {f}");
+    field
+}
+
+/// In each second. A server that read all that the liar sends would make several times as many.
+const ALLOCATIONS_MAX: u64 = 800_000;
+/// Decoding the longest frame whole would take several times this.
+const PEAK_BYTES_MAX: u64 = 32 << 20;
+
+#[test]
+fn grind_takes_a_bounded_share_of_each_server_and_deposes_no_honest_leader() {
+    for f in 1..=3 {
+        let mut field = suffer(f, Lie::Grind, 50);
+        let spent = field.take_worst_spent();
+        assert!(spent.allocations > 5 * ALLOCATIONS_MAX / 8, "the attack was feeble: {spent:?}");
+        assert!(spent.allocations <= 5 * ALLOCATIONS_MAX, "f = {f}: {spent:?}");
+        assert!(spent.peak_bytes <= PEAK_BYTES_MAX, "f = {f}: {spent:?}");
+        field.order(None);
+        field.run_ms(1_000);
+        field.assert_on_time();
+    }
+}
+
+#[test]
+fn hoard_fills_what_it_is_allowed_and_no_more() {
+    for f in 1..=3 {
+        let mut field = suffer(f, Lie::Hoard, 41);
+        let mempool_bytes = field.fixture.world.limits.mempool_bytes as usize;
+        // Eight mempools' worth may be postdated.
+        assert!(field.least_held_bytes() > 8 * mempool_bytes, "the attack was feeble");
+        let spent = field.take_worst_spent();
+        assert!(spent.peak_bytes <= PEAK_BYTES_MAX, "f = {f}: {spent:?}");
+        let memory_bytes = field.into_worst_memory_bytes();
+        assert!(memory_bytes <= 12 * mempool_bytes as u64, "f = {f}: {memory_bytes} bytes");
+    }
+}

@@ -1,0 +1,21 @@
+//! What an honest server may keep for others: never more than the world's limits allow, and nothing
+//! for good.
+
+use baton_protocol::*;
+
+use crate::{server::JUNK_BYTES, stage::COMMANDING_AGENCIES};
+
+/// The most that [`Node::held_bytes`](baton_server::Node::held_bytes) may be, when this many
+/// servers have lied. It is worked out from the limits as `docs/limits.md` states them.
+pub fn held_bytes_max(world: &World, server: ServerId, liars: usize) -> usize {
+    let (mempool, early) = (world.limits.mempool_bytes as usize, world.limits.early_bytes as usize);
+    let mates = world.group_size() - 1;
+    // A room that is not yet full takes one more list, however long. These are the longest sent.
+    let list = (3 * JUNK_BYTES).max(mempool / 4) + (8 << 10);
+    let senders = usize::from(COMMANDING_AGENCIES) + liars;
+    let one_mempool = senders * (mempool + list + mates * (mempool / 4 + list));
+    // A proposal that is being put together holds no more than its proposer's mempool did.
+    let replica = 2 * one_mempool + mates * early;
+    let postdated = senders * (8 * mempool + list);
+    world.hosted_by(server).count() * replica + postdated
+}
