@@ -177,6 +177,7 @@ fn a_checkpoint_that_makes_no_sense_is_refused() {
     assert!(after(|it| it.accounts[0].ids_left += 2).contains("accounts"));
     assert!(after(|it| it.accounts[0].motion = i64::MAX).contains("accounts"));
     assert!(after(|it| it.accounts[3].commands = i64::MIN).contains("accounts"));
+    assert!(after(|it| it.borders[0].judged = u64::MAX).contains("border with region 1"));
     assert!(after(|it| it.borders[0].settled = 1).contains("border with region 1"));
     assert!(after(|it| it.borders[2].neighbour = A).contains("border with region 0"));
 }

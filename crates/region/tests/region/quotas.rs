@@ -80,6 +80,18 @@ fn wakes_beyond_the_budget_take_turns_and_slow_no_other_agency() {
 }
 
 #[test]
+fn a_balance_of_exactly_zero_pays_for_nothing() {
+    let mut land = with_quotas(&vec![fidget(); 5], |quotas| quotas.motion_bytes_per_s = 180);
+    land.run(7);
+    let mut state: Checkpoint = decode(land.history[0][6].checkpoint.as_ref().unwrap()).unwrap();
+    // It gains 9 at the start of the next tick.
+    state.accounts[GREEDY.index()].motion = 2 * WAKE_COST - 9;
+    land.regions[0] = restore(&land.fixture, A, &encode(&state));
+    land.run(1);
+    assert_eq!(turns(&land, 7), [FIRST, SECOND]);
+}
+
+#[test]
 fn savings_are_spent_no_faster_than_the_quota_for_a_tick() {
     let peak = 7 * WAKE_COST as u32;
     let mut land = with_quotas(&vec![fidget(); 50], |quotas| quotas.motion_bytes_per_tick = peak);
