@@ -71,19 +71,18 @@ impl Town {
         }
     }
 
-    /// Agency 2 commands something in every region at every tick.
+    /// Agency 2 commands something in every region.
+    fn begin_tick(&mut self) {
+        self.tick = self.tick.next();
+        let world = self.fixture.world.clone();
+        for region in world.region_ids() {
+            self.command(AgencyId(2), region, self.tick.0.into(), &world.region(region).servers);
+        }
+    }
+
     fn run(&mut self, ticks: u32) {
         for _ in 0..ticks {
-            self.tick = self.tick.next();
-            let world = self.fixture.world.clone();
-            for region in world.region_ids() {
-                self.command(
-                    AgencyId(2),
-                    region,
-                    self.tick.0.into(),
-                    &world.region(region).servers,
-                );
-            }
+            self.begin_tick();
             self.huddle.run_for(TICK, |_, _, _| {});
         }
     }

@@ -30,19 +30,11 @@ impl Town {
         town
     }
 
-    /// Agency 2 commands something in every region at every tick, and so does the rogue's client.
+    /// Runs, with the rogue's client sending what its server gives it.
     fn watch(&mut self, ticks: u32) -> Seen {
-        let (mut seen, world) = (Seen::default(), self.fixture.world.clone());
+        let mut seen = Seen::default();
         for _ in 0..ticks {
-            self.tick = self.tick.next();
-            for region in world.region_ids() {
-                self.command(
-                    AgencyId(2),
-                    region,
-                    self.tick.0.into(),
-                    &world.region(region).servers,
-                );
-            }
+            self.begin_tick();
             for (to, frame) in self.huddle.machines[ROGUE.index()].take_requests() {
                 let client = Link::Client { agency: ROGUE, connection: 0 };
                 self.huddle.deliver(to, LinkEvent::Frame(client, frame.into()));
