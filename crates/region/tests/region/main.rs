@@ -2,6 +2,7 @@
 
 mod blocks;
 mod commands;
+mod edges;
 mod handoff;
 mod hostile;
 mod land;
