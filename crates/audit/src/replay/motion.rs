@@ -32,7 +32,7 @@ impl Replay {
         let Some(entity) = self.subject(id) else { return };
         let mut place = self.place(&entity);
         let ran_out = entity.motion.until <= self.now && self.bounds.contains(place);
-        if !self.world.bounds().contains(place) {
+        if entity.status == Status::Free && !self.world.bounds().contains(place) {
             place = self.bounds.clamp(place);
         } else if !ran_out || entity.status != Status::Free {
             self.report(Breach::Seizure, id, "it was turned with no command, and no cause to wake");

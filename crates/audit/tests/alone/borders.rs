@@ -158,7 +158,8 @@ fn a_held_entity_resumes_from_where_it_stood_once_there_is_room() {
         let motion = restarted(truck().motion, 5).delayed(delay);
         story.at(WEST, 12, [release(&Entity { motion, ..second() }, 1)])
     };
-    resuming(7).passes();
+    let resumed = Entity { motion: restarted(truck().motion, 5).delayed(7), ..second() };
+    resuming(7).at(EAST, 13, [arrival(&[hopped(&resumed)], 1)]).until(13).passes();
     resuming(0).breaks(&[(Teleport, "not its own")]);
     story.breaks(&[(WrongHold, "tick 12")]);
 }

@@ -115,6 +115,10 @@ fn setting_attributes_changes_nothing_else() {
         )
     };
     set(|_| {}).passes();
+    // A guest who is aboard need not be invited again.
+    let bus = Entity { agency: AgencyId(2), ..before.clone() };
+    let laden = becoming(&rider(), |it| it.attributes = cargo.clone());
+    acting(&[bus, rider()], SECOND, Action::Set(cargo.clone()), laden).passes();
     let others: [Change<Entity>; 4] = [
         |it| it.attributes = Attributes::default(),
         |it| it.speed += 1,

@@ -64,6 +64,11 @@ fn an_entity_that_leaves_the_world_is_turned_back_at_its_edge() {
         Story::new([leaving.clone()]).at(WEST, 5, [Event::Moved { id: FIRST, motion }])
     };
     bouncing(0).passes();
+    // Its rider is outside the world with it, which is no cause to set the rider down.
+    let off = Event::Moved { id: SECOND, motion: standing(Kind::Person, 0, 50_000).motion };
+    let story = Story::new([leaving.clone(), rider()]).at(WEST, 5, [off]);
+    let back = Event::Moved { id: FIRST, motion: Motion { since: Tick(5), ..eastbound(0).motion } };
+    story.at(WEST, 5, [back]).breaks(&[(Seizure, "entity 1"), (Teleport, "entity 1")]);
     bouncing(50).breaks(&[(Teleport, "it jumps")]);
 }
 

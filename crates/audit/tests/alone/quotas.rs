@@ -86,6 +86,9 @@ fn an_agency_saves_no_more_than_its_burst_and_keeps_what_it_had_above_that() {
         story.at(WEST, 11, vec![again; wakes - 1]).at(WEST, 11, [wake(0)])
     };
     spending(35).passes();
+    // A motion that has run out already stops the entity, and needs no budget.
+    let stopped = vec![Event::Moved { id: FIRST, motion: sleeper().motion }; 36];
+    story.at(WEST, 11, stopped).at(WEST, 11, [THROTTLED]).until(11).passes();
     spending(36).breaks(&[OVERSPENT]);
     for (balance, wakes, due) in [(1_600, 40, &[][..]), (1_600, 41, &[OVERSPENT]), (1_375, 35, &[])]
     {
