@@ -226,3 +226,13 @@ fn small_commands_on_a_large_entity_use_up_only_their_agencys_share_of_one_block
     let applied = outcomes.iter().position(|(_, it)| *it == TryAgain(Busy)).unwrap();
     assert_eq!(land.send(A, &commands[applied]), Applied(Some(FIRST)));
 }
+
+#[test]
+fn driving_sets_the_speed_and_alighting_drops_the_plan() {
+    let mut land = standing();
+    land.act(FIRST, Action::Drive { speed: 7, plan: Plan::Coast(NORTH) });
+    assert_eq!(land.entity(FIRST).motion.velocity, Velocity { x: 0, y: 7 });
+    land.act(FIRST, Action::Board { vehicle: SECOND });
+    land.act(FIRST, Action::Alight);
+    assert_eq!(land.entity(FIRST).plan, Plan::Stop);
+}

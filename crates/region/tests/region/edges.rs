@@ -130,3 +130,11 @@ fn the_oldest_open_release_is_known_after_earlier_batches_are_forgotten() {
     land.run(1);
     assert_eq!((land.regions[0].oldest_open(B), land.regions[1].id()), (Some(Tick(6)), B));
 }
+
+#[test]
+fn a_command_may_be_valid_for_exactly_the_longest_time() {
+    let mut land = Land::new(&[eastbound(Person, 50)]);
+    let mut command = land.command(Order::Entity(FIRST, Action::Steer(NORTH)));
+    command.valid_until = command.valid_from.plus(COMMAND_LIFE_TICKS_MAX);
+    assert_eq!(land.send(A, &command), Outcome::Applied(Some(FIRST)));
+}

@@ -312,3 +312,17 @@ fn another_agencys_people_board_only_while_they_are_invited() {
     assert_eq!(guest(&mut land, THIRD, board()), Rejected(Impossible));
     assert_eq!(land.entity(SECOND).status, Status::Aboard(FIRST));
 }
+
+#[test]
+fn a_vehicles_agency_pays_for_its_riders() {
+    let rider = others(entity(Person, metres(90, 50), Plan::Stop));
+    let bus = Entity { invited: Some(AgencyId(1)), ..eastbound(Vehicle, 2) };
+    let mut land = Land::new(&[bus, rider]);
+    let board = land.command(Order::Entity(SECOND, Action::Board { vehicle: FIRST }));
+    land.send_as(A, 1, 2, &board);
+    let before = land.regions[0].accounts().to_vec();
+    land.run(1);
+    let release = &land.regions[0].border(B).unwrap().outbox[0].releases[0];
+    let paid = |agency: usize| before[agency].motion - land.regions[0].accounts()[agency].motion;
+    assert_eq!([paid(0), paid(1)], [release_cost(2, encoded_len(release)), 0]);
+}
