@@ -232,3 +232,16 @@ fn a_nudge_gets_what_its_sender_lacks_and_a_nudge_back_if_we_lack_some() {
     }
     assert_eq!(answers(EAST, 1, None), []);
 }
+
+/// A sender is not charged for a message that makes progress.
+#[test]
+fn only_a_new_batch_or_a_new_block_counts_as_progress() {
+    let mut story = Story::solo(D);
+    let parcel = wire::parcel(story.branch(EAST).grown(A, 2).parcel(HOME, 0));
+    for _ in 0..2 {
+        story.say(A, parcel.clone()).unwrap();
+        assert_eq!(story[D].replica.progress(), 2);
+    }
+    story.decide(&[A, B], &story.first_block(A));
+    assert_eq!(story[D].replica.progress(), 3);
+}

@@ -317,3 +317,22 @@ fn a_replica_whose_checkpoint_no_mate_sends_asks_again_and_takes_a_newer_one() {
     story.say(C, Message::Chunk(wire::chunk(2 * CHECKPOINT_TICKS, &chain.checkpoint))).unwrap();
     assert!(story[D].stands_on(chain.block(2 * CHECKPOINT_TICKS)));
 }
+
+/// Or its many small fields would be more than the mate will decode, and it would blame us.
+#[test]
+fn small_inputs_count_for_more_than_their_bytes_in_an_answer_to_a_fetch() {
+    let mut story = Story::solo(D);
+    let mut chain = story.branch(HOME);
+    for block in 0..20 {
+        let mut inputs = idle_for(40);
+        for (tick, number) in inputs.ticks.iter_mut().zip(40 * block + 1..) {
+            tick.commands = (0..10).map(|n| Hashed::new(commands(n, number))).collect();
+        }
+        let block = chain.push(A, inputs);
+        story.cast(&[A, B, C], precommit(0, &block));
+        story.say(A, wire::wanted_block(&block)).unwrap();
+    }
+    story.say(B, Message::Fetch { from: Height(1) }).unwrap();
+    let given = story[D].told(B).find_map(wire::fetched_in).unwrap();
+    assert!((10..15).contains(&given.len()), "{given:?}");
+}

@@ -137,3 +137,17 @@ fn a_leader_gets_more_time_for_a_while_after_our_own_server_was_held_up() {
     let lags = [(0, 0), (100, 0), (100, 200), (100, 5_000), (100, 20_000), (60_000, 0)];
     assert_eq!(lags.map(|(lag, since)| after(lag, since)), [40, 360, 281, 110, 40, 1_260]);
 }
+
+#[test]
+fn a_heartbeat_echoes_the_mates_last_one_and_says_how_long_that_was_held() {
+    let at = |us| Now { steady: Moment(us), unix_us: 0 };
+    let (mut ours, theirs) = (Peers::new([A, B]), Peers::new([D]));
+    assert!(ours.mates().eq([A, B]) && ours.is_mate(B) && !ours.is_mate(C));
+    let pulse = theirs.pulse(D, at(7_000), None);
+    // Only a mate's first is news.
+    assert_eq!(
+        [A, A, C].map(|from| ours.on_pulse(from, Moment(100), &pulse)),
+        [true, false, false]
+    );
+    assert_eq!(ours.pulse(A, at(130), None).echo_us, Some(7_030));
+}

@@ -300,16 +300,6 @@ fn a_leader_that_catches_up_as_fast_as_blocks_allow_is_not_blamed_for_the_ticks_
 }
 
 #[test]
-fn a_proven_liar_is_passed_over_in_its_round() {
-    let mut story = Story::solo(D);
-    let block = story.first_block(B);
-    story.say(C, Message::Evidence(F1.equivocation(seat(B)))).unwrap();
-    assert_eq!(story[D].signed, []);
-    story.cast(&[A, B, C], nil(precommit(0, &block)));
-    assert!(story[D].has_signed(nil(prevote(1, &block))));
-}
-
-#[test]
 fn a_leader_that_was_once_very_late_soon_works_off_its_debt() {
     let mut story = Story::solo(D);
     let mut chain = story.branch(HOME);

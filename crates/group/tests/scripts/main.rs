@@ -19,4 +19,5 @@ mod restarts;
 mod stall_reasons;
 mod stalls;
 mod streams;
+mod succession;
 mod traffic;

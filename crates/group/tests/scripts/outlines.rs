@@ -97,3 +97,51 @@ fn a_proposer_that_lacks_the_block_of_a_polka_proposes_a_new_one() {
     story.cast(&[A, B], nil(prevote(2, &unseen)));
     assert!(story[C].has_signed(proposal(2, &story.first_block(C))));
 }
+
+#[test]
+fn a_request_may_name_as_many_commands_as_a_block_can_hold_and_no_more() {
+    let mut story = Story::solo(D);
+    for (extra, result) in
+        [(0, Ok(())), (1, Err(ProofError::WrongContent)), (2, Err(ProofError::WrongContent))]
+    {
+        let want = wire::want_commands(vec![Hash::ZERO; BLOCK_INPUTS_MAX + extra]);
+        assert_eq!(story.say(A, want), result);
+    }
+}
+
+#[test]
+fn long_outlines_for_later_heights_fill_no_more_than_their_senders_room() {
+    let mut story = Story::solo(D);
+    let commands = vec![Hashed::new(commands(1, 1)); 1_000];
+    let outline = wire::proposed_block(&holding(
+        one_tick(TickInputs { commands, ..TickInputs::default() }),
+        2,
+    ));
+    story.say(A, outline.clone()).unwrap();
+    let one = story[D].replica.held_bytes();
+    assert!(one >= 2 * encoded_len(&outline));
+    (0..100).for_each(|_| story.say(A, outline.clone()).unwrap());
+    let room = F1.world.limits.early_bytes as usize;
+    assert_eq!(story[D].replica.held_bytes(), (room / one).min(64) * one);
+}
+
+#[test]
+fn a_lying_proposer_cannot_fill_a_replica_with_one_agencys_commands() {
+    let mut story = Story::solo(D);
+    let all = Vec::from_iter((0..20).map(|number| {
+        let mut long = commands(number, 1);
+        long.list[0].order = Order::Entity(EntityId(0), Action::Set(vec![0; 250_000][..].into()));
+        story.seal(AgencyId(0), long)
+    }));
+    let commands = all.iter().map(|signed| signed.commands.clone()).collect();
+    let block = holding(one_tick(TickInputs { commands, ..TickInputs::default() }), 1);
+    story.propose(A, proposal(0, &block), &block);
+    story.run_ms(3);
+    let held = all.into_iter().map(|signed| {
+        story.say(A, wire::wanted_commands(signed)).unwrap();
+        story[D].replica.held_bytes()
+    });
+    // An agency's share of a block is a megabyte here, and one more list may cross that line.
+    let held = Vec::from_iter(held);
+    assert!(held[0] >= 250_000 && held[4] == 5 * held[0] && held[19] == held[4], "{held:?}");
+}

@@ -224,3 +224,33 @@ fn a_restart_recalls_the_stamps_of_the_last_commit() {
     story.boot(D);
     assert!([A, B].iter().all(|mate| story[D].verifier.highest(Party::Server(*mate)).is_some()));
 }
+
+/// A server does this so that a halted region does not keep old parts of its log alive.
+#[test]
+fn pledges_that_are_written_out_afresh_keep_the_lock_its_votes_and_the_last_two_rounds() {
+    let (mut story, first, _) = locked();
+    for round in 1..=6 {
+        story.cast(&[A, B, A], nil(prevote(round, &first)));
+        story.run_until(|story| {
+            story[D]
+                .signed
+                .last()
+                .is_some_and(|it| (it.round.0, it.kind) == (round, ClaimKind::Precommit))
+        });
+    }
+    let mut pledges = Pledges::default();
+    story[D].disk.log.iter().for_each(|record| pledges.note(record));
+    assert_eq!(pledges.height(), Height(1));
+    story[D].disk.log.retain(|record| record.pledged_height().is_none());
+    story[D].disk.log.extend(pledges.records());
+    story[D].disk.sync();
+
+    story.restart(D);
+    assert!(story[D].signed.iter().map(|claim| claim.round.0).eq([0, 0, 5, 5, 6, 6]));
+    let reason = Message::Claim(story.sign(A, nil(prevote(6, &first))));
+    story.run_until(|story| story[D].told(C).any(|message| *message == reason));
+    let other = story.first_block(B);
+    story.cast(&[A], nil(prevote(9, &other)));
+    story.propose(B, proposal(9, &other), &other);
+    assert!(story[D].has_signed(nil(prevote(9, &other))));
+}

@@ -117,3 +117,12 @@ fn a_replica_that_waits_to_be_admitted_asks_again_every_so_often() {
         (5..20).contains(&story[D].told(A).filter(|it| matches!(it, Message::Rejoin(_))).count())
     );
 }
+
+#[test]
+fn an_envelope_is_read_back_whichever_way_it_was_written() {
+    let envelope = Envelope { region: EAST, message: Message::Fetch { from: Height(7) } };
+    let mut frame = vec![9; 3];
+    envelope.encode_into(&mut frame);
+    assert_eq!(frame[3..], encode(&envelope));
+    assert_eq!(decode::<Envelope>(&frame[3..]).unwrap(), envelope);
+}

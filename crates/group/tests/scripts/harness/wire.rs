@@ -82,3 +82,7 @@ pub fn want_proofs(forks: &[RegionId], borders: &[RegionId]) -> Message {
     let (forks, borders) = (forks.to_vec(), borders.to_vec());
     Message::Want(Want::Inputs(Lacking { forks, borders, commands: Vec::new() }))
 }
+
+pub fn want_commands(commands: Vec<Hash>) -> Message {
+    Message::Want(Want::Inputs(Lacking { commands, ..Lacking::default() }))
+}

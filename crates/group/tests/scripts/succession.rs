@@ -1,0 +1,54 @@
+//! When a proposer that is proven to have lied is passed over.
+
+use crate::harness::*;
+
+fn with_liars(liars: &[ServerId]) -> Story {
+    let mut story = Story::solo(D);
+    liars.iter().for_each(|liar| _ = story[D].peers.convict(*liar));
+    story
+}
+
+/// Whether `D` refuses the round's proposer at once, when two mates take it to that round.
+fn passes_over(story: &mut Story, round: u32) -> bool {
+    let height = Height(story[D].height() + 1);
+    let vote = Claim { height, ..prevote(round, &story.first_block(A)) };
+    story.cast(&[B, C], vote);
+    story[D].has_signed(nil(vote))
+}
+
+#[test]
+fn a_liar_is_passed_over_on_the_first_lap_of_the_seats_alone() {
+    for (round, is_passed_over) in [(0, true), (1, true), (2, false), (4, false), (5, false)] {
+        assert_eq!(passes_over(&mut with_liars(&[A, B]), round), is_passed_over);
+    }
+}
+
+#[test]
+fn a_liar_may_lead_if_every_clean_seat_is_down_or_rejoining() {
+    assert!(passes_over(&mut with_liars(&[A, B, C]), 1));
+    assert!(passes_over(&mut with_liars(&[B, C, D]), 1));
+    assert!(!passes_over(&mut with_liars(&[A, B, C, D]), 1));
+
+    let mut story = with_liars(&[B, C, D]);
+    story.kill(A);
+    assert!(!passes_over(&mut story, 1));
+
+    let mut story = with_liars(&[B, C, D]);
+    story.say(A, Message::Rejoin(Rejoin { seat: seat(A), nonce: Hash::ZERO })).unwrap();
+    assert!(!passes_over(&mut story, 1));
+}
+
+#[test]
+fn liars_may_lead_for_a_while_once_one_has_ended_a_height_after_a_whole_lap() {
+    for (builder, round, later_ms, is_passed_over) in
+        [(A, 4, 0, false), (A, 4, 11_000, true), (A, 3, 0, true), (D, 4, 0, true)]
+    {
+        let mut story = with_liars(&[A, B]);
+        let block = story.first_block(builder);
+        story.cast(&[A, B, C, A], precommit(round, &block));
+        story.say(A, wire::wanted_block(&block)).unwrap();
+        assert!(story[D].stands_on(&block));
+        story.now = story.now + std::time::Duration::from_millis(later_ms);
+        assert_eq!(passes_over(&mut story, 1), is_passed_over);
+    }
+}
