@@ -313,3 +313,21 @@ fn a_leader_that_was_once_very_late_soon_works_off_its_debt() {
     }
     assert_eq!(patience_ms(&mut story), 32);
 }
+
+#[test]
+fn a_busy_server_allows_longer_for_the_proofs_that_it_has_asked_for() {
+    let gives_up_at = |commands| {
+        let mut story = Story::solo(D);
+        let now = story.now;
+        story[D].peers.note_lag(now, std::time::Duration::from_millis(20));
+        let block =
+            story.branch(HOME).draft(A, one_tick(TickInputs { commands, ..TickInputs::default() }));
+        story.cast(&[A], proposal(0, &block));
+        if !block.inputs.ticks[0].commands.is_empty() {
+            story.say(A, wire::proposed_block(&block)).unwrap();
+        }
+        story.run_until(|story| !story[D].signed.is_empty());
+        story.now.0 / 1_000
+    };
+    assert_eq!(gives_up_at(vec![Hashed::new(commands(1, 1))]), gives_up_at(Vec::new()) + 32);
+}

@@ -127,3 +127,10 @@ fn replicas_that_have_lost_their_disks_are_rejoining_and_their_mates_lack_their_
     assert_eq!(diagnosis(&mut story, D).0, Rejoining);
     assert_eq!(diagnosis(&mut story, B), (TooFewVotes, 0, vec![C, D]));
 }
+
+#[test]
+fn a_decided_block_that_has_not_come_is_no_sign_of_divergence() {
+    let mut story = Story::solo(D);
+    story.cast(&[A, B, C], precommit(0, &story.first_block(A)));
+    assert_eq!(diagnosis(&mut story, D).0, CatchingUp);
+}

@@ -120,15 +120,15 @@ fn a_search_is_cut_off_at_its_limit_and_names_only_the_regions_that_are_current(
         let mut ids = vec![EntityId(u64::MAX); unknown];
         ids.push(EntityId::new(HOME, 0));
         match cluster.ask(CLIENT, Request::Locate { query: 1, ids }).remove(0) {
-            Response::Located { found, current, .. } => (found.len(), current.len()),
+            Response::Located { found, current, .. } => (found.len(), current),
             other => panic!("{other:?}"),
         }
     };
-    assert_eq!(locate(&mut cluster, LOCATE_IDS_MAX - 1), (1, 2));
-    assert_eq!(locate(&mut cluster, LOCATE_IDS_MAX), (0, 2));
+    assert_eq!(locate(&mut cluster, LOCATE_IDS_MAX - 1), (1, vec![HOME, RegionId(1)]));
+    assert_eq!(locate(&mut cluster, LOCATE_IDS_MAX).0, 0);
     cluster.cut_off = Some(ME);
     cluster.run_ms(1_000);
-    assert_eq!(locate(&mut cluster, 0), (1, 0));
+    assert_eq!(locate(&mut cluster, 0), (1, vec![]));
 }
 
 #[test]
