@@ -138,3 +138,31 @@ fn a_command_may_be_valid_for_exactly_the_longest_time() {
     command.valid_until = command.valid_from.plus(COMMAND_LIFE_TICKS_MAX);
     assert_eq!(land.send(A, &command), Outcome::Applied(Some(FIRST)));
 }
+
+#[test]
+fn a_path_is_unbroken_after_exactly_the_prompt_time_and_delayed_after_more() {
+    let prompt = Limits::default().prompt_ticks;
+    for (passed, delay) in [(prompt, 0), (prompt + 1, prompt + 1)] {
+        let mut land = Land::new(&[eastbound(Person, 1)]);
+        land.cut.insert((A, B));
+        land.run(passed);
+        land.cut.clear();
+        land.run(1);
+        assert_eq!(land.entity(FIRST).motion.since, Tick(delay));
+    }
+}
+
+#[test]
+fn an_entity_is_not_taken_for_the_crossing_one_whose_id_comes_before_it() {
+    let mut land = Land::new(&[eastbound(Person, 1)]);
+    land.run(1);
+    assert_eq!(land.regions[0].locate(FIRST), Some(Presence::Released { hops: 0, to: B }));
+    assert_eq!(land.regions[0].locate(SECOND), None);
+}
+
+#[test]
+fn one_who_boards_while_walking_stops() {
+    let mut land = Land::new(&[eastbound(Person, 50), entity(Vehicle, metres(50, 50), Plan::Stop)]);
+    land.act(FIRST, Action::Board { vehicle: SECOND });
+    assert_eq!(land.entity(FIRST).motion, Motion::still(metres(51, 50), land.now));
+}
