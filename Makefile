@@ -1,7 +1,9 @@
-.PHONY: build web test test-web test-clients test-planted planted mutants demo bench fuzz outsider
+.PHONY: build web test test-web test-clients test-planted test-product planted mutants demo bench fuzz outsider
 
+# Two builds, because in one cargo would give `baton` the feature `testing` that the lab asks for.
 build:
-	cargo build --release --locked
+	cargo build --release --locked --package baton
+	cargo build --release --locked --package baton-lab
 
 # The live map, which the gateway serves.
 web: web/dist/index.html
@@ -16,8 +18,17 @@ web/node_modules/.package-lock.json: web/package-lock.json
 test:
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+	cargo clippy --package baton --locked -- -D warnings
 	cargo test --workspace --locked
-	$(MAKE) test-planted test-web test-clients
+	$(MAKE) test-product test-planted test-web test-clients
+
+# Nothing of the lab is in `baton`. `make build test-product PROFILE=release` looks at that build.
+PROFILE = dev
+
+test-product:
+	cargo build --locked --profile $(PROFILE) --package baton
+	cargo build --locked --profile $(PROFILE) --package baton-lab
+	lab/check-product target/$(PROFILE:dev=debug)
 
 test-web:
 	@if $(MAKE) --no-print-directory web/node_modules/.package-lock.json; then \
@@ -29,6 +40,7 @@ test-web:
 # Third-party clients against a running cluster. Each test that is skipped says what it lacks.
 test-clients:
 	cargo build --locked --package baton
+	cargo build --locked --package baton-lab
 	@if $(MAKE) --no-print-directory .venv/installed; then \
 		.venv/bin/ruff check tests python && .venv/bin/ruff format --check tests python && \
 		(cd python && ../.venv/bin/mypy) && \
@@ -46,34 +58,34 @@ test-clients:
 demo: build
 	@command -v npm >/dev/null && $(MAKE) --no-print-directory --silent web || \
 		echo "The map was not built: it needs Node 20.19 or later, and npm's registry."
-	target/release/baton demo $(if $(STAY),--stay)
+	target/release/baton-lab demo $(if $(STAY),--stay)
 
 # The standard scenarios that fit on one machine. Every one is run, whatever became of those before.
 BENCH = small evacuation wan stampede split rogue-agency blackout siege
 
 bench: build
 	@mkdir -p target/bench; status=0; for name in $(BENCH); do \
-		target/release/baton run scenarios/$$name.toml --report target/bench/$$name.json || status=1; \
+		target/release/baton-lab run scenarios/$$name.toml --report target/bench/$$name.json || status=1; \
 		echo; \
 	done; exit $$status
 
-# Tests the tests: each bug in planted/*.toml must be caught. `make planted BUG="part of its name"`
-# tries one, and `AREA=protocol` those of one file. See planted/plant.py. Needs Python 3.11.
+# Tests the tests: each bug in lab/planted/*.toml must be caught. `make planted BUG="part of its name"`
+# tries one, and `AREA=protocol` those of one file. See lab/planted/plant.py. Needs Python 3.11.
 planted:
-	python3 -m planted.plant $(if $(AREA),--area $(AREA)) $(if $(JOBS),--jobs $(JOBS)) "$(BUG)"
+	python3 -m lab.planted.plant $(if $(AREA),--area $(AREA)) $(if $(JOBS),--jobs $(JOBS)) "$(BUG)"
 
 # Builds nothing: every planted bug must still fit the source, and every test that it names exist.
 test-planted:
 	@if python3 -c 'import tomllib' 2>/dev/null; then \
-		python3 -m planted.plant --check; \
+		python3 -m lab.planted.plant --check; \
 	else \
-		echo "SKIPPED planted/: it needs Python 3.11 or later"; test -z "$$CI"; \
+		echo "SKIPPED lab/planted/: it needs Python 3.11 or later"; test -z "$$CI"; \
 	fi
 
 # Mutation testing: `make mutants [CRATES="group server"] [FILES="catch_up.rs chain/*.rs"] [ITERATE=1]
-# [JOBS=4]`. See mutants/run.py. Needs Python 3.11 and cargo-mutants.
+# [JOBS=4]`. See lab/mutants/run.py. Needs Python 3.11 and cargo-mutants.
 mutants:
-	python3 -m mutants.run $(CRATES) $(if $(ITERATE),--iterate) $(if $(JOBS),--jobs $(JOBS)) \
+	python3 -m lab.mutants.run $(CRATES) $(if $(ITERATE),--iterate) $(if $(JOBS),--jobs $(JOBS)) \
 		$(if $(FILES),--files "$(FILES)")
 
 # Each target for this long, so many at a time. It needs a nightly Rust and cargo-fuzz.
@@ -81,13 +93,14 @@ FUZZ_SECONDS = 600
 FUZZ_JOBS = 4
 
 fuzz:
-	fuzz/run $(FUZZ_SECONDS) $(FUZZ_JOBS)
+	lab/fuzz/run $(FUZZ_SECONDS) $(FUZZ_JOBS)
 
 # The independent check: every promise, against what clients saw while servers failed under load.
 SEED = 1
 DURATION = 60
 
 outsider:
-	cargo build --locked --package baton --package baton-outsider
+	cargo build --locked --package baton
+	cargo build --locked --package baton-lab --package baton-outsider
 	target/debug/outsider run --baton target/debug/baton --seed $(SEED) --duration $(DURATION) \
 		target/outsider/seed-$(SEED)-$$(date +%Y%m%d-%H%M%S)

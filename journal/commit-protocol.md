@@ -47,7 +47,7 @@ that never guesses must block there. H5 bounds how many are caught; the rest wai
 
 ## What was measured: dropping a rule breaks ownership
 
-The model in [`spec/`](../spec) finds one owner at every tick in all 725,636 states of one entity over
+The model in [`lab/spec/`](../lab/spec) finds one owner at every tick in all 725,636 states of one entity over
 six ticks, and all 2,323,513 of two entities over four. With one rule dropped:
 
 | dropped | owners | steps in the trace | states seen by then |

@@ -2,7 +2,7 @@
 
 Tendermint has published proofs. The two things that we put around it have none: the handoff rules, and
 the rules by which a replica that lost its disk votes again. Both fail only in rare orders of events,
-which random tests may never draw, so [`spec/`](../spec) searches every order at small size.
+which random tests may never draw, so [`lab/spec/`](../lab/spec) searches every order at small size.
 
 The suite took 16 s (43 s of CPU) on four cores of a machine that was busy with other builds.
 

@@ -1,7 +1,8 @@
 """Real servers and gateways, run from the built program, for tests that use third-party clients.
 
 `world` and `gateway` are shared by a module's tests. A test that stops servers, or wants another
-map, makes its own with `make_world`. `BATON` names the program; the default is the debug build.
+map, makes its own with `make_world`. `BATON` names the program, which has `baton-lab` beside it;
+the default is the debug build.
 """
 
 from __future__ import annotations
@@ -26,6 +27,7 @@ from playwright.sync_api import Page, expect, sync_playwright
 
 ROOT = Path(__file__).resolve().parent.parent
 BATON = os.environ.get("BATON") or str(ROOT / "target" / "debug" / "baton")
+BATON_LAB = str(Path(shutil.which(BATON) or BATON).with_name("baton-lab"))
 MAP = ROOT / "web" / "dist"
 # Long, because it bounds only how long a failing test takes.
 PATIENCE_S = 60

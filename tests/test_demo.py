@@ -1,4 +1,4 @@
-"""`baton demo`, left alone and with a visitor."""
+"""`baton-lab demo`, left alone and with a visitor."""
 
 import re
 import subprocess
@@ -6,13 +6,13 @@ import subprocess
 import baton
 from playwright.sync_api import expect
 
-from conftest import BATON, MAP, PATIENCE_S, eventually
+from conftest import BATON_LAB, MAP, PATIENCE_S, eventually
 
 VERDICT = "audit: every promise held"
 
 
 def test_with_no_map_and_no_visitor_it_plays_its_faults_and_ends(tmp_path):
-    command = [BATON, "demo", "--web", tmp_path]
+    command = [BATON_LAB, "demo", "--web", tmp_path]
     demo = subprocess.run(command, capture_output=True, text=True, timeout=3 * PATIENCE_S)
     assert demo.returncode == 0, demo.stdout + demo.stderr
     assert "runs without one" in demo.stderr
@@ -24,7 +24,7 @@ def test_with_no_map_and_no_visitor_it_plays_its_faults_and_ends(tmp_path):
 def test_a_visitor_cannot_break_it(page, tmp_path, request):
     log = tmp_path / "demo.log"
     with log.open("w") as output:
-        command = [BATON, "demo", "--web", MAP, "--port", "0"]
+        command = [BATON_LAB, "demo", "--web", MAP, "--port", "0"]
         demo = subprocess.Popen(command, stdout=output, stderr=output)
     request.addfinalizer(demo.kill)
     url = eventually(lambda: re.search(r"The live map: (\S+)\n", log.read_text()), "the address")[1]

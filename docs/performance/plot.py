@@ -7,7 +7,7 @@ To draw them all:
 
 To replace a scenario's CSV with a new run's first:
 
-    baton run scenarios/split.toml --report split.json
+    baton-lab run scenarios/split.toml --report split.json
     docs/performance/plot.py --run scenarios/split.toml split.json \\
         $(git rev-parse --short HEAD) '32 cores, quiet'
 """

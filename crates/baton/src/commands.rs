@@ -4,20 +4,14 @@ mod assemble;
 mod audit;
 mod check;
 mod custody;
-mod demo;
-mod drill_server;
-mod drive;
 mod enrol;
 mod export;
 mod gateway;
 mod init;
 mod init_disks;
 mod record;
-mod run;
 mod send;
 mod serve;
-mod share;
-mod simulate;
 mod snapshot;
 mod status;
 mod trust_disk;
@@ -32,8 +26,6 @@ use tracing::level_filters::LevelFilter;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    Demo(demo::Demo),
-    Run(run::Run),
     Init(init::Init),
     Up(up::Up),
     Serve(serve::Serve),
@@ -45,7 +37,6 @@ pub enum Command {
     Where(whereabouts::Where),
     Record(record::Record),
     Audit(audit::Audit),
-    Simulate(simulate::Simulate),
     Custody(custody::Custody),
     Export(export::Export),
     #[command(alias = "enroll")]
@@ -54,16 +45,12 @@ pub enum Command {
     Check(check::Check),
     InitDisks(init_disks::InitDisks),
     TrustDisk(trust_disk::TrustDisk),
-    Share(share::Share),
-    Drive(drive::Drive),
-    #[command(hide = true)]
-    DrillServer(drill_server::DrillServer),
 }
 
 impl Command {
     /// A server's log is all that it says. The other commands' results speak for them.
     pub fn log_level(&self) -> LevelFilter {
-        if matches!(self, Self::Serve(_) | Self::Gateway(_) | Self::DrillServer(_)) {
+        if matches!(self, Self::Serve(_) | Self::Gateway(_)) {
             LevelFilter::INFO
         } else {
             LevelFilter::WARN
@@ -72,11 +59,6 @@ impl Command {
 
     pub fn run(self) -> Result<ExitCode> {
         match self {
-            Self::Demo(command) => command.run(),
-            Self::Run(command) => command.run(),
-            Self::Share(command) => command.run(),
-            Self::Drive(command) => command.run(),
-            Self::DrillServer(command) => command.run(),
             Self::Init(command) => command.run(),
             Self::Up(command) => command.run(),
             Self::Serve(command) => command.run(),
@@ -88,7 +70,6 @@ impl Command {
             Self::Where(command) => command.run(),
             Self::Record(command) => command.run(),
             Self::Audit(command) => command.run(),
-            Self::Simulate(command) => command.run(),
             Self::Custody(command) => command.run(),
             Self::Export(command) => command.run(),
             Self::Enrol(command) => command.run(),

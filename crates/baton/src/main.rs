@@ -3,19 +3,16 @@
 mod blueprint;
 mod commands;
 mod connection;
-mod drill;
-mod logs;
 mod monitor;
-mod output;
 mod own_server;
 mod parse;
 mod recording_path;
-mod stop;
 mod view;
 mod world_path;
 
 use std::process::ExitCode;
 
+use baton_console::{Logs, output, stop};
 use clap::Parser;
 
 // A fifth less CPU than the system allocator: see `journal/allocator.md`.
@@ -29,7 +26,7 @@ struct Cli {
     #[command(subcommand)]
     command: commands::Command,
     #[command(flatten)]
-    logs: logs::Logs,
+    logs: Logs,
 }
 
 const EXAMPLES: &str = "\
@@ -45,13 +42,5 @@ Exit codes: 0 for yes, 1 for no (rejected, unwell, a promise broken), 2 if it co
 
 fn main() -> ExitCode {
     let Cli { command, logs } = Cli::parse();
-    logs.start(command.log_level());
-    // The usual limit of 1,024 is fewer than a server's clients, or a client's servers.
-    if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
-        tracing::warn!("cannot raise the limit on open files: {error}");
-    }
-    command.run().unwrap_or_else(|error| {
-        logs.last_words(&error);
-        ExitCode::from(2)
-    })
+    baton_console::run(&logs, command.log_level(), || command.run())
 }

@@ -1,7 +1,7 @@
 //! When a replica that has just started may answer clients, and when it may vote.
 //!
 //! It first hears from 2f mates and catches up with them. If it has forgotten its votes, it also
-//! waits for the group to commit a fresh nonce of its own. `spec/` checks these rules.
+//! waits for the group to commit a fresh nonce of its own. `lab/spec/` checks these rules.
 
 use std::collections::BTreeSet;
 

@@ -11,6 +11,8 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+#[cfg(feature = "testing")]
+use crate::testing::stand_in;
 use crate::{hash::hex_text, multiples::TabledKey};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -27,14 +29,21 @@ pub struct Signature(pub [u8; 64]);
 pub struct SecretKey {
     seed: [u8; 32],
     key: ed25519_zebra::SigningKey,
+    #[cfg(feature = "testing")]
     stand_in: bool,
 }
 
 impl SecretKey {
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self { seed, key: seed.into(), stand_in: false }
+        Self {
+            seed,
+            key: seed.into(),
+            #[cfg(feature = "testing")]
+            stand_in: false,
+        }
     }
 
+    #[cfg(feature = "testing")]
     pub(crate) fn use_stand_in(&mut self) {
         self.stand_in = true;
     }
@@ -48,6 +57,7 @@ impl SecretKey {
     }
 
     pub fn sign(&self, message: &[u8]) -> Signature {
+        #[cfg(feature = "testing")]
         if self.stand_in {
             return stand_in(&self.public(), message);
         }
@@ -74,6 +84,7 @@ pub(crate) enum CheckingKey {
         accepted: AtomicU32,
         tabled: OnceLock<Option<TabledKey>>,
     },
+    #[cfg(feature = "testing")]
     StandIn(PublicKey),
 }
 
@@ -93,6 +104,7 @@ impl CheckingKey {
     ) -> bool {
         let (plain, accepted, tabled) = match self {
             Self::Ed25519 { plain, accepted, tabled } => (plain, accepted, tabled),
+            #[cfg(feature = "testing")]
             Self::StandIn(key) => return stand_in(key, message) == *signature,
         };
         if let Some(Some(tabled)) = tabled.get() {
@@ -108,13 +120,6 @@ impl CheckingKey {
         }
         good
     }
-}
-
-/// See [`use_stand_in_signatures`](crate::testing::use_stand_in_signatures).
-fn stand_in(key: &PublicKey, message: &[u8]) -> Signature {
-    let mut bytes = [0; 64];
-    bytes[..32].copy_from_slice(blake3::keyed_hash(&key.0, message).as_bytes());
-    Signature(bytes)
 }
 
 #[cfg(test)]

@@ -27,6 +27,7 @@ mod quotas;
 mod seal;
 mod service;
 mod stall;
+#[cfg(feature = "testing")]
 pub mod testing;
 mod time;
 mod verifier;

@@ -1,4 +1,6 @@
 //! A small world with all its keys, for tests. The keys are not secret.
+//!
+//! This module exists only with the feature `testing`, which `baton` is never built with.
 
 use std::sync::Arc;
 
@@ -14,6 +16,12 @@ pub fn use_stand_in_signatures<'a>(
 ) {
     world.accept_stand_ins();
     keys.into_iter().for_each(SecretKey::use_stand_in);
+}
+
+pub(crate) fn stand_in(key: &PublicKey, message: &[u8]) -> Signature {
+    let mut bytes = [0; 64];
+    bytes[..32].copy_from_slice(blake3::keyed_hash(&key.0, message).as_bytes());
+    Signature(bytes)
 }
 
 /// What an honest server answers when it is asked for part of this checkpoint.

@@ -123,6 +123,7 @@ impl World {
         self.parties.get(key).copied()
     }
 
+    #[cfg(feature = "testing")]
     pub(crate) fn accept_stand_ins(&mut self) {
         let stand_in = |(key, party): (&PublicKey, &Party)| (*party, CheckingKey::StandIn(*key));
         self.checking_keys = self.parties.iter().map(stand_in).collect();

@@ -12,6 +12,7 @@ mod post;
 mod rate_limits;
 mod shell;
 mod store;
+#[cfg(feature = "testing")]
 pub mod testing;
 
 pub use disk::{Disk, Folder};

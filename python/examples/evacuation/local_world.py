@@ -4,6 +4,7 @@ Real agencies would each do their own part, in their own folder. Here all share 
 """
 
 import random
+import shutil
 import socket
 import subprocess
 import time
@@ -79,6 +80,7 @@ class LocalWorld:
                 *("run", FAULTS, "--world", self._world),
                 *(f"--set={key}={value}" for key, value in times.items()),
                 *("--record", self._folder / "recording", "--report", self._folder / "drill.json"),
+                program=self._find_lab(),
             )
         for agency in AGENCIES:
             self._open_gateway(agency)
@@ -87,6 +89,12 @@ class LocalWorld:
         """Stops the servers. A drill then prints its report; false if that is not a pass."""
         self._servers.terminate()
         return self._servers.wait() == 0
+
+    def _find_lab(self) -> Path:
+        lab = Path(shutil.which(self._program) or self._program).absolute().with_name("baton-lab")
+        if not lab.is_file():
+            raise WorldError(f"a drill needs the program {lab}, which `make build` makes")
+        return lab
 
     def _open_gateway(self, agency: str) -> None:
         log = self._folder / f"{agency}-gateway.log"
@@ -111,9 +119,13 @@ class LocalWorld:
             raise WorldError(f"baton {arguments[0]}: {done.stderr.decode().strip()}")
 
     def _launch(
-        self, *arguments: object, output: int | None = None, log: IO[str] | None = None
+        self,
+        *arguments: object,
+        program: Path | None = None,
+        output: int | None = None,
+        log: IO[str] | None = None,
     ) -> subprocess.Popen[str]:
-        command = [self._program, *map(str, arguments)]
+        command = [program or self._program, *map(str, arguments)]
         process = subprocess.Popen(
             command, stdin=subprocess.PIPE, stdout=output, stderr=log, text=True
         )

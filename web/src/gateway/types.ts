@@ -115,7 +115,7 @@ export interface Density {
   loading: number[];
 }
 
-/** Only `baton demo` has this. */
+/** Only `baton-lab demo` has this. */
 export interface Demo {
   /** The stunts that are going on, and so cannot be started. */
   busy: Stunt[];

@@ -1,4 +1,4 @@
-/** The visitor's buttons. Only `baton demo` has the routes behind them; elsewhere they never show. */
+/** The visitor's buttons. Only `baton-lab demo` has the routes behind them; elsewhere they never show. */
 
 import { useEffect, useState } from "preact/hooks";
 import { getJson, poll, post } from "../gateway/http";

@@ -16,7 +16,7 @@ use crate::{
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
-  baton run scenarios/small.toml --record kept && baton audit kept
+  baton-lab run scenarios/small.toml --record kept && baton audit kept
   baton record kept --world town --until 2400 && baton audit kept --world town
 
 Exits with 0 if every promise held, 1 if one broke, and 2 if the recording cannot be read.")]

@@ -12,11 +12,9 @@ use std::{
 use baton_client::{Answer, Client};
 use baton_protocol::*;
 use baton_setup::WorldFolder;
+use serde_json::Value;
 
-use crate::{
-    recordings::await_recorded,
-    shell::{Background, PATIENCE, Shell, eventually, list},
-};
+use crate::shell::{Background, PATIENCE, Shell, eventually, list};
 
 const SENDERS: u32 = 8;
 
@@ -102,4 +100,12 @@ fn send_trucks(sender: u32, client: &Client, shared: &Shared) {
         let answer = reply.wait_for(PATIENCE).unwrap();
         shared.answers.lock().unwrap().insert(name, answer);
     }
+}
+
+/// Waits until a recording that is being made has passed `tick` in every region.
+pub fn await_recorded(shell: &Shell, folder: &str, tick: u64) {
+    eventually(|| {
+        let findings: Value = shell.run(&format!("audit {folder} --json")).out.parse().ok()?;
+        (findings["ticks_checked"].as_u64()? > tick).then_some(())
+    });
 }

@@ -4,12 +4,17 @@ mod agencies;
 mod bad_input;
 mod clocks;
 mod exercise;
-mod guests;
 mod local_world;
 mod operating;
 mod recordings;
 mod servers;
 mod shell;
+mod stall_checks;
 mod stalls;
 mod syncs;
 mod world;
+
+/// The program that [`shell::Shell`] runs. The lab's tests share that module, and have two.
+fn program_for(_line: &str) -> &'static str {
+    env!("CARGO_BIN_EXE_baton")
+}

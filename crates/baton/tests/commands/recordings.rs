@@ -6,21 +6,14 @@ use std::{
 };
 
 use baton_protocol::Event;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::{
+    exercise::await_recorded,
     servers::Servers,
-    shell::{Shell, eventually, list},
+    shell::{eventually, list},
     world::{proven_by, with_world},
 };
-
-/// Waits until a recording that is being made has passed `tick` in every region.
-pub fn await_recorded(shell: &Shell, folder: &str, tick: u64) {
-    eventually(|| {
-        let findings: Value = shell.run(&format!("audit {folder} --json")).out.parse().ok()?;
-        (findings["ticks_checked"].as_u64()? > tick).then_some(())
-    });
-}
 
 #[test]
 fn a_crossing_is_recorded_from_genesis_whether_the_recorder_stops_or_crashes() {

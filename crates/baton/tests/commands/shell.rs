@@ -53,7 +53,7 @@ impl Shell {
     }
 
     fn command_under(&self, wrapper: &[&str], line: &str) -> Command {
-        let words = [wrapper, &[env!("CARGO_BIN_EXE_baton")]].concat();
+        let words = [wrapper, &[crate::program_for(line)]].concat();
         let mut command = Command::new(words[0]);
         command.args(&words[1..]);
         command.args(line.split_whitespace()).current_dir(&self.folder).env_clear();
@@ -106,6 +106,7 @@ impl Shell {
     }
 
     /// Starts it with no log, and a standard input that [`Background::tell`] writes to.
+    #[allow(dead_code, reason = "only the lab's tests use it")]
     pub fn start_with_input(&self, line: &str) -> Background {
         Background::new(self.command(line).stdin(Stdio::piped()).stderr(Stdio::null()))
     }
@@ -154,6 +155,7 @@ impl Background {
         self.lines.next().expect("the command has ended").unwrap()
     }
 
+    #[allow(dead_code, reason = "only the lab's tests use it")]
     pub fn tell(&mut self, line: impl Display) {
         writeln!(self.child.stdin.as_mut().unwrap(), "{line}").unwrap();
     }

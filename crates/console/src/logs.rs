@@ -1,0 +1,36 @@
+//! Logs, on standard error.
+
+use std::io::{self, Write};
+
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::{filter::Targets, fmt, prelude::*};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Logs")]
+pub struct Logs {
+    /// What to log: a level, or a list such as `info,baton_transport=debug`
+    #[arg(long, global = true, env = "BATON_LOG", value_name = "FILTER")]
+    log: Option<Targets>,
+    /// Log one JSON object on each line
+    #[arg(long, global = true, env = "BATON_LOG_JSON")]
+    log_json: bool,
+}
+
+impl Logs {
+    pub(crate) fn start(&self, default: LevelFilter) {
+        let filter = self.log.clone().unwrap_or_else(|| Targets::new().with_default(default));
+        // The log may be on the very disk that is full, and complaining of that would panic.
+        let lines = fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+        let lines = if self.log_json { lines.json().boxed() } else { lines.boxed() };
+        tracing_subscriber::registry().with(lines).with(filter).init();
+    }
+
+    /// Says why the command failed. A program that reads JSON must not lose that line of all.
+    pub(crate) fn last_words(&self, error: &anyhow::Error) {
+        if self.log_json && tracing::enabled!(tracing::Level::ERROR) {
+            tracing::error!("{error:#}");
+        } else {
+            _ = writeln!(io::stderr(), "error: {error:#}");
+        }
+    }
+}

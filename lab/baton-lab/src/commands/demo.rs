@@ -1,0 +1,44 @@
+//! `baton-lab demo`.
+
+use std::{path::PathBuf, process::ExitCode};
+
+use anyhow::Result;
+use baton_drill::run;
+
+use crate::{
+    drill::{BatonPath, conclude},
+    stop,
+};
+
+/// Evacuate a small town on real servers while a leader dies and the network splits, with a live map
+#[derive(clap::Args)]
+#[command(after_help = "\
+With nobody watching it takes 40 seconds. While the map is open it goes on, for up to 20 minutes,
+and the page can start a stampede, make a leader lie and cut the network. It ends with the audit's
+verdict, and exits as `baton-lab run` does.")]
+pub struct Demo {
+    /// The map's files, which `make web` builds. Without them the demo has no map
+    #[arg(long, value_name = "FOLDER", default_value = "web/dist")]
+    web: PathBuf,
+    /// The map's port on 127.0.0.1 [default: 8400, or any free one]
+    #[arg(long)]
+    port: Option<u16>,
+    /// Go on until Ctrl-C, even with nobody watching
+    #[arg(long)]
+    stay: bool,
+    #[command(flatten)]
+    baton: BatonPath,
+}
+
+impl Demo {
+    pub fn run(self) -> Result<ExitCode> {
+        let Self { web, port, stay, baton } = self;
+        let baton = baton.find()?;
+        let has_map = web.join("index.html").is_file();
+        if !has_map {
+            eprintln!("there is no map in {}, so the demo runs without one", web.display());
+        }
+        let demo = run::Demo { baton, web: has_map.then_some(web), port, stay };
+        Ok(conclude(&run::run_demo(&demo, &*stop::flag()?)?))
+    }
+}

@@ -1,0 +1,27 @@
+//! `baton-lab drill-server`: the process that a drill starts for each server. It is not for people.
+
+use std::{net::SocketAddr, path::PathBuf, process::ExitCode};
+
+use anyhow::Result;
+use baton_drill::victim::{self, Role};
+use baton_protocol::ServerId;
+
+#[derive(clap::Args)]
+pub struct DrillServer {
+    root: PathBuf,
+    #[arg(long)]
+    server: ServerId,
+    #[arg(long)]
+    listen: SocketAddr,
+    #[arg(long)]
+    runner: u32,
+    #[arg(long)]
+    plain: Option<PathBuf>,
+}
+
+impl DrillServer {
+    pub fn run(self) -> Result<ExitCode> {
+        let Self { root, server, listen, runner, plain } = self;
+        victim::serve(&Role { root, server, listen, runner, plain }).map(|()| ExitCode::SUCCESS)
+    }
+}

@@ -1,0 +1,91 @@
+//! `baton-lab simulate`.
+
+use std::{collections::BTreeMap, fmt, num::NonZeroUsize, ops::Range, process::ExitCode, thread};
+
+use anyhow::Result;
+use baton_protocol::Hash;
+use baton_simulator::{Failure, sweep};
+use serde::Serialize;
+use tracing::subscriber::{NoSubscriber, with_default};
+
+use crate::output::{Output, exit_code, listed};
+
+/// Run servers and clients on a simulated network, disks and clocks, under faults that a seed draws
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  baton-lab simulate --seeds 0..1000
+  baton-lab simulate --seed 7 --log debug
+
+Exits with 0 if every seed passed, and 1 if one did not.")]
+pub struct Simulate {
+    /// One seed, with its logs
+    #[arg(long, required_unless_present = "seeds", conflicts_with = "seeds")]
+    seed: Option<u64>,
+    /// The seeds from A up to, but not including, B
+    #[arg(long, value_name = "A..B", value_parser = range)]
+    seeds: Option<Range<u64>>,
+    /// How many seeds to run at once [default: one for each core]
+    #[arg(long, short)]
+    jobs: Option<NonZeroUsize>,
+    #[command(flatten)]
+    output: Output,
+}
+
+fn range(text: &str) -> Result<Range<u64>, &'static str> {
+    let range = text.split_once("..").and_then(|(a, b)| Some(a.parse().ok()?..b.parse().ok()?));
+    range.filter(|range| !range.is_empty()).ok_or("expected a range such as 0..1000")
+}
+
+#[derive(Serialize)]
+struct Simulated {
+    passed: u64,
+    failed: BTreeMap<u64, String>,
+    digest: Hash,
+    slowest_recovery_ms: u128,
+    slowest_seed: u64,
+    counts: BTreeMap<String, u64>,
+}
+
+impl Simulate {
+    pub fn run(self) -> Result<ExitCode> {
+        let jobs = self.jobs.map_or_else(thread::available_parallelism, Ok)?;
+        let complain = |seed, failure: &Failure| {
+            eprintln!("FAILED: {failure}\n  replay it: baton-lab simulate --seed {seed}");
+        };
+        let summary = match self.seeds {
+            Some(seeds) => with_default(NoSubscriber::new(), || sweep(seeds, jobs, complain)),
+            None => sweep(self.seed, jobs, complain),
+        };
+        self.output.show(&Simulated {
+            passed: summary.passed,
+            failed: summary.failures.iter().map(|(seed, why)| (*seed, why.to_string())).collect(),
+            digest: summary.digest,
+            slowest_recovery_ms: summary.slowest_recovery.0.as_millis(),
+            slowest_seed: summary.slowest_recovery.1,
+            counts: summary.tally.counts().collect(),
+        })?;
+        Ok(exit_code(summary.failures.is_empty()))
+    }
+}
+
+impl fmt::Display for Simulated {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (reached, missed): (Vec<_>, Vec<_>) = self.counts.iter().partition(|(_, n)| **n > 0);
+        reached.iter().try_for_each(|(name, count)| writeln!(f, "{name}\t{count}"))?;
+        if self.passed > 1 && !missed.is_empty() {
+            writeln!(f, "NEVER REACHED\t{}", listed(missed.iter().map(|(name, _)| name)))?;
+        }
+        writeln!(
+            f,
+            "slowest recovery\t{} ms, in seed {}",
+            self.slowest_recovery_ms, self.slowest_seed
+        )?;
+        writeln!(f, "digest\t{:.16}", self.digest)?;
+        writeln!(f, "passed\t{}", self.passed)?;
+        if self.failed.is_empty() {
+            return Ok(());
+        }
+        writeln!(f, "FAILED\t{}", listed(self.failed.keys()))
+    }
+}

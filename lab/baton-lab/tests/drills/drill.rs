@@ -1,0 +1,140 @@
+//! Runs a scenario, and reads back its report and its recording.
+
+use std::{fs, path::PathBuf, process::Command};
+
+use baton_audit::{Entry, Recording};
+use baton_protocol::{CertifiedBlock, Event, RegionId, Tick};
+use baton_setup::WorldFolder;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::programs;
+
+/// Four regions on one group, with cars that cross often and are commanded all the time.
+const TOWN: &str = r#"
+name = "town"
+seed = 3
+warmup_s = 2
+duration_s = 4
+
+[world]
+regions = [2, 2]
+region_size_m = 100
+tick_hz = 20
+f = 1
+agencies = 12
+servers = 4
+
+[[crowd]]
+name = "cars"
+kind = "vehicle"
+count = 500
+speed_mps = [8, 20]
+attribute_bytes = 16
+motion = "wander"
+turn_s = 5
+
+[[commands]]
+crowd = "cars"
+per_s = 100
+zipf = 0.7
+mix = { steer = 0.8, set = 0.1, spawn = 0.05, retire = 0.05 }
+bad_share = 0.1
+
+[watchers]
+count = 2
+regions_each = 4
+slow_share = 0.5
+"#;
+
+pub struct Drill {
+    pub folder: TempDir,
+    sets: Vec<String>,
+}
+
+impl Drill {
+    /// The town, with more tables and some keys overridden.
+    pub fn new(tables: &str, sets: &[&str]) -> Self {
+        let folder = TempDir::new().unwrap();
+        fs::write(folder.path().join("town.toml"), format!("{TOWN}{tables}")).unwrap();
+        Self { folder, sets: sets.iter().map(ToString::to_string).collect() }
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    /// `baton-lab` with this command, in the drill's folder, which is its temporary folder too.
+    pub fn lab(&self, verb: &str) -> Command {
+        let mut command = Command::new(programs::lab());
+        command.current_dir(&self.folder).env("TMPDIR", self.folder.path());
+        command.args([verb, "town.toml"]).args(self.sets.iter().flat_map(|set| ["--set", set]));
+        command
+    }
+
+    /// Runs it, and insists that every promise held and that nothing was left unfinished.
+    pub fn pass(&self, args: &[&str]) -> Report {
+        let output = self
+            .lab("run")
+            .args(["--report", "report.json", "--record", "kept"])
+            .args(args)
+            .output();
+        let output = output.unwrap();
+        println!(
+            "{}{}",
+            String::from_utf8_lossy(&output.stderr),
+            String::from_utf8_lossy(&output.stdout)
+        );
+        assert_eq!(output.status.code(), Some(0));
+        let report = self.report("report.json");
+        for key in ["handoffs.open_at_end", "commands.unanswered", "commands.lost"] {
+            assert_eq!(report.figure(key), 0.0, "{key}");
+        }
+        for key in [
+            "handoffs.done",
+            "commands.acknowledged",
+            "commands.rejected",
+            "audit.deliveries.checked",
+        ] {
+            assert!(report.figure(key) > 0.0, "{key}");
+        }
+        let timed_ticks = report.figure("tick_lag_ms.count") / report.figure("regions");
+        assert!(report.figure("ticks_checked") > timed_ticks);
+        report
+    }
+
+    pub fn report(&self, name: &str) -> Report {
+        Report(serde_json::from_slice(&fs::read(self.path(name)).unwrap()).unwrap())
+    }
+
+    pub fn blocks(&self) -> impl Iterator<Item = CertifiedBlock> {
+        let world = WorldFolder::new(self.path("kept")).read_world().unwrap();
+        let entries = Recording::open(&world, &self.path("kept")).unwrap();
+        entries.filter_map(|entry| match entry.unwrap() {
+            Entry::Block(block) => Some(block),
+            _ => None,
+        })
+    }
+
+    /// One region's recorded events, in order.
+    pub fn events(&self, region: RegionId) -> Vec<(Tick, Event)> {
+        let blocks = self.blocks().filter(|block| block.header().region == region);
+        let ticks = blocks.flat_map(|block| block.ticks().unwrap());
+        ticks
+            .flat_map(|(tick, events)| events.into_iter().map(move |event| (tick, event)))
+            .collect()
+    }
+}
+
+pub struct Report(pub Value);
+
+impl Report {
+    pub fn figure(&self, key: &str) -> f64 {
+        let value = self.0.pointer(&format!("/{}", key.replace('.', "/")));
+        value.and_then(Value::as_f64).unwrap_or_else(|| panic!("{key} is {value:?}"))
+    }
+}
+
+pub fn fault(at_s: u32, for_s: u32, harm: &str, who: &str) -> String {
+    format!("[[fault]]\nat_s = {at_s}\nfor_s = {for_s}\ndo = '{harm}'\nwho = {who}\n")
+}

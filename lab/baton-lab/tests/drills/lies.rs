@@ -1,0 +1,96 @@
+//! Servers that lie, with real keys over real sockets. That nobody honest is deposed is tested in
+//! made-up time, in `drill/src/lies`: on a busy machine an honest leader can really be late.
+
+use std::collections::BTreeSet;
+
+use baton_protocol::{Event, RegionId};
+
+use crate::drill::{Drill, Report, fault};
+
+const LEADER: &str = "{ leader_of = [0, 0] }";
+
+fn lie(at_s: u32, for_s: u32, how: &str, who: &str) -> String {
+    fault(at_s, for_s, "lie", who) + &format!("how = '{how}'\n")
+}
+
+/// Each offence that is proven, with the servers and the agencies that it names.
+fn convictions(report: &Report) -> BTreeSet<[String; 3]> {
+    let all = report.0["audit"]["evidence"].as_array().unwrap().iter();
+    all.map(|proof| ["offence", "servers", "agencies"].map(|key| proof[key].to_string())).collect()
+}
+
+fn replaces_a_leader(how: &str, offence: Option<&str>) {
+    let report = Drill::new(&lie(0, 5, how, LEADER), &["duration_s=5"]).pass(&[]);
+    assert!(report.figure("faults.0.leader_changes") >= 1.0, "{how}");
+    assert!(report.figure("faults.0.replaced_ms") < 5_000.0, "{how}: only while it lied counts");
+
+    let liar = report.figure("faults.0.servers.0");
+    let named = [format!("[{liar}]"), format!(r#"["agency-{liar}"]"#)];
+    let convictions = convictions(&report);
+    assert!(convictions.iter().all(|[_, who @ ..]| *who == named), "{how}: {convictions:?}");
+    if let Some(offence) = offence {
+        assert!(convictions.iter().any(|[proven, ..]| proven.contains(offence)), "{how}");
+    }
+}
+
+#[test]
+fn a_leader_that_withholds_is_replaced() {
+    replaces_a_leader("silent", None);
+    replaces_a_leader("censor", None);
+    let slow = lie(0, 5, "slow", LEADER) + "delay_ms = 1500\n";
+    let report = Drill::new(&slow, &["duration_s=5"]).pass(&[]);
+    assert!(report.figure("faults.0.leader_changes") >= 1.0);
+    assert_eq!(convictions(&report), [].into());
+}
+
+#[test]
+fn a_leader_that_steals_is_replaced_and_named() {
+    for how in ["duplicate", "erase", "seize"] {
+        replaces_a_leader(how, Some("false block"));
+    }
+}
+
+#[test]
+fn a_leader_that_equivocates_is_replaced_and_named() {
+    replaces_a_leader("equivocate", Some("equivocation"));
+}
+
+#[test]
+fn a_leader_that_proposes_what_it_cannot_prove_is_replaced() {
+    replaces_a_leader("replay", None);
+    replaces_a_leader("forge", None);
+}
+
+#[test]
+fn clients_and_a_joiner_are_not_misled_and_outlast_a_flood() {
+    let faults = lie(0, 5, "mislead", "{ servers = [0] }")
+        + &fault(1, 1, "wipe", "{ servers = [1] }")
+        + &lie(5, 3, "flood", "{ servers = [0] }");
+    let report = Drill::new(&faults, &["duration_s=8"]).pass(&[]);
+    assert_eq!(convictions(&report), [].into());
+}
+
+#[test]
+fn f_liars_that_back_each_other_gain_nothing() {
+    let faults = lie(0, 4, "seize", LEADER) + &lie(0, 4, "equivocate", "{ servers = [6] }");
+    let report = Drill::new(&faults, &["world.f=2", "world.servers=7"]).pass(&[]);
+    assert!(report.figure("faults.0.leader_changes") >= 1.0);
+}
+
+#[test]
+fn more_than_f_colluders_fork_a_region_and_its_borders_freeze() {
+    // Only a proposer can offer two blocks, so the colluders include the region's first leader.
+    let colluders = lie(0, 6, "equivocate", "{ servers = [0, 1] }");
+    let sets = ["duration_s=6", "world.servers=12", "world.regions=[3, 1]"];
+    let drill = Drill::new(&colluders, &sets);
+    let run = drill.lab("run").args(["--report", "report.json", "--record", "kept"]).output();
+    assert_eq!(run.unwrap().status.code(), Some(1), "a fork breaks a promise");
+
+    let report = drill.report("report.json");
+    let liars = report.0["faults"][0]["servers"].to_string();
+    let convictions = convictions(&report);
+    let named = |[offence, servers, _]: &[String; 3]| offence.contains("fork") && *servers == liars;
+    assert!(convictions.iter().any(named), "{convictions:?}");
+    let frozen = Event::BorderFrozen(RegionId(0));
+    assert!(drill.events(RegionId(1)).iter().any(|(_, event)| *event == frozen));
+}

@@ -1,0 +1,12 @@
+//! `baton-lab run` on real processes, in worlds small enough for a laptop. Faults last for seconds,
+//! so that what is asserted is that something happens, and never how fast.
+
+mod borders;
+mod crashes;
+mod drill;
+mod lies;
+mod machines;
+#[path = "../programs/mod.rs"]
+mod programs;
+mod runner;
+mod worlds;

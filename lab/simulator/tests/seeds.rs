@@ -1,0 +1,71 @@
+//! A few hundred seeds, every seed that ever failed, and the same run from the same seed.
+
+use std::{collections::BTreeMap, thread};
+
+use baton_simulator::{Plot, Summary, plot_of, simulate, sweep};
+
+/// `journal/bugs.md` says what each found. Any change to the system or to the draws can steer a
+/// seed away from its bug, so these are a cheap second look, and no substitute for a long sweep.
+const ONCE_FAILED: &[u64] = &[
+    161, 187, 215, 608, 1_245, 1_356, 2_346, 2_572, 3_126, 4_853, 4_861, 4_969, 6_764, 8_015,
+    102_471, 106_582, 107_240, 107_784, 123_322, 126_773, 200_057, 410_358, 1_005_345, 1_022_007,
+    1_024_192, 1_024_534, 1_025_032, 1_034_821, 1_036_208, 1_046_970, 1_050_254, 1_072_407,
+    1_072_711, 1_080_119, 1_082_452, 1_094_975, 1_096_567, 1_101_792, 1_162_762, 2_069_317,
+    2_092_043, 3_024_556, 3_085_631, 3_090_814, 4_014_877, 4_088_756, 5_139_656, 5_270_391,
+    5_271_554, 8_122_025,
+];
+
+const FORGERY_SEEDS: usize = 200;
+const SIEGE_SEEDS: usize = 80;
+
+fn pass(seeds: impl IntoIterator<Item = u64>) -> Summary {
+    let summary = sweep(seeds, thread::available_parallelism().unwrap(), |seed, failure| {
+        eprintln!("{failure}\n  replay it: baton-lab simulate --seed {seed}");
+    });
+    assert!(summary.failures.is_empty(), "these seeds failed: {:?}", summary.failures.keys());
+    summary
+}
+
+#[test]
+fn the_first_seeds_pass_and_meet_every_fault() {
+    let summary = pass(0..350);
+    assert_eq!(summary.passed, 350);
+    assert!(summary.idle.is_empty(), "no fault met a handoff in seeds {:?}", summary.idle);
+    for (name, count) in summary.tally.counts() {
+        let is_drawn = name.starts_with("fault.") || name.starts_with("plot.");
+        assert!(count > 0 || !is_drawn, "{name} never happened");
+    }
+}
+
+/// Each forgery is wrong in one way, so if a check were taken out, its count would fall to nothing.
+#[test]
+fn every_check_refuses_its_forgery() {
+    let summary = pass((0..).filter(|seed| plot_of(*seed) == Plot::Forgery).take(FORGERY_SEEDS));
+    for (name, count) in summary.tally.counts() {
+        assert!(count > 0 || !name.starts_with("refused."), "{name} never happened");
+    }
+}
+
+#[test]
+fn worlds_outlast_sieges_that_reach_their_bounds() {
+    let summary = pass((0..).filter(|seed| plot_of(*seed) == Plot::Siege).take(SIEGE_SEEDS));
+    let counts = BTreeMap::from_iter(summary.tally.counts());
+    let lies = ["lie.Wedge", "lie.Grind", "lie.Hoard", "lie.Bloat", "seen.BesiegersGone"];
+    let bounds = ["path.MempoolFull", "seen.CommandsThrottled", "seen.MotionThrottled"];
+    for name in lies.into_iter().chain(bounds) {
+        assert!(counts[name] > 0, "{name} never happened");
+    }
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    assert_eq!(pass(ONCE_FAILED.iter().copied()).passed, ONCE_FAILED.len() as u64);
+}
+
+#[test]
+fn a_seed_replays_exactly_and_no_other_does() {
+    let runs = || Vec::from_iter((0..6).map(|seed| simulate(seed).unwrap()));
+    let (first, second) = (runs(), thread::spawn(runs).join().unwrap());
+    assert_eq!(first, second);
+    assert!(first.windows(2).all(|pair| pair[0].digest != pair[1].digest));
+}
