@@ -30,6 +30,7 @@ fn the_largest_things_fit_in_what_carries_them() {
         assert!(COMMANDS_BYTES_MAX < CLIENT_FRAME_BYTES_MAX);
         assert!(COMMANDS_BYTES_MAX < BATCH_BYTES_FULL && BATCH_BYTES_FULL < BLOCK_INPUT_BYTES_MAX);
         assert!(COMMANDS_BYTES_MAX < BLOCK_COMMANDED_BYTES_MAX);
+        assert!(3 * (OPEN_TICKS_MAX as usize) < PARCEL_BATCHES_MAX, "all that a border keeps");
         assert!(BLOCK_INPUT_BYTES_MAX + 64 * BLOCK_INPUTS_MAX < PEER_FRAME_BYTES_MAX);
         assert!(
             BLOCK_INPUTS_MAX > 8 * BLOCK_TICKS_MAX as usize,

@@ -1,0 +1,48 @@
+# Testing the tests
+
+**The problem.** With sixteen one-line bugs planted at once, `cargo test --workspace` passed. One of them let a lone liar certify
+any block. Some checks were never challenged. Others were challenged only by a forgery that was wrong in two ways, so a second check hid the gap.
+A first mutation run agreed: in `protocol`'s `border.rs` and `seal.rs`, 11 of the 22 mutants that built survived the crate's own tests,
+among them "every parcel matches its header".
+
+## What we do
+
+- **One flaw for each test.** A test first shows that the genuine value passes, then changes one thing, and asserts the specific refusal.
+  In `protocol` the samples are signed by hand with the quorums written out, because a fixture that asks the crate for its quorum repeats the crate's mistake.
+  Each signed or hashed value also has one bit changed in each of its bytes.
+- **The audit gets short histories, written by hand**, and must report exactly the violations that are due. The older tests doctor a long run,
+  which breaks several rules at once, and ask only that one violation is among those found.
+- **`make mutants`** runs cargo-mutants, and fails on a survivor that has no stated reason.
+- **`planted/`** holds what cargo-mutants cannot make: a deleted statement, a dropped clause, a comparison of half a pair.
+
+## Making it cheap
+
+| choice | why |
+| --- | --- |
+| each job keeps its own tree and build folder | cargo-mutants alone builds every dependency again for each job of each run |
+| only the mutated crate is unoptimised | a mutant of `protocol` builds in about 1 s on a quiet machine, and signatures stay fast |
+| the audit's mutants meet only `tests/alone` | its older tests took 16 s unoptimised, for each of 865 mutants |
+| a mutant is named by its change and its line of source | cargo-mutants' own names have line numbers, so any edit would void the lists and `ITERATE=1` |
+
+## Figures
+
+From `make mutants CRATES="protocol audit" ITERATE=1`, built up over several runs while both crates were still changing.
+A run without `ITERATE` has not been made since.
+
+| crate | mutants | do not build | caught | hang | survive, with a reason | survive, with none |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| `protocol` | 725 | 98 | 615 | 4 | 8 | 0 |
+| `audit` | 926 | 75 | 818 | 2 | 31 | 0 |
+
+A mutant that breaks a constant assertion counts as not building. A hang is any run of over 30 s and six times the usual, and the machine was
+overloaded, so those six are less certain than the rest. The survivors give the same result, or change only speed, memory, a default or a debugging text.
+
+## What it found
+
+- The audit accepted a served checkpoint that had a border with a region which is no neighbour, whatever entities were frozen at it.
+- The audit let a region take a rider off its vehicle with no command, in the tick in which the vehicle turned at the world's edge.
+- The transport's test of an oversize frame sent only the length, after which silence closes a link in any case. The new test sends the whole frame.
+
+No bug was found in `protocol`.
+
+**A wrong guess:** that the audit's existing tests would do for mutation. They were too slow, and that run was given up after about 70 mutants.
