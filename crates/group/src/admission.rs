@@ -6,17 +6,12 @@
 use std::collections::BTreeSet;
 
 use baton_protocol::*;
-use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{turn::Turn, *};
-
-/// Whether the disk holds every vote that could still matter.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Fence {
-    /// It holds every vote that this replica ever cast above this height.
-    Above(Height),
-    Forgotten,
-}
+use crate::{
+    effect::{Effect, Fence, Path, Record},
+    message::Message,
+    turn::Turn,
+};
 
 pub(crate) struct Admission {
     fence: Fence,
@@ -59,8 +54,8 @@ impl Admission {
 
     pub fn forget(&mut self, turn: &mut Turn, nonce: Hash) {
         *self = Self::new(Fence::Forgotten, nonce);
-        turn.emit(Effect::Log(Record::Fence(self.fence)));
-        turn.took(Path::VotesForgotten);
+        turn.outbox.emit(Effect::Log(Record::Fence(self.fence)));
+        turn.outbox.took(Path::VotesForgotten);
     }
 
     /// A mate has said where it is. `proven` is the highest height that any mate has proven.
@@ -75,8 +70,8 @@ impl Admission {
         let ours = Rejoin { seat: turn.me.seat, nonce: self.nonce };
         if self.fence == Fence::Forgotten && inputs.rejoins.contains(&ours) {
             self.fence = Fence::Above(height);
-            turn.emit(Effect::Log(Record::Fence(self.fence)));
-            turn.took(Path::Rejoined);
+            turn.outbox.emit(Effect::Log(Record::Fence(self.fence)));
+            turn.outbox.took(Path::Rejoined);
         }
     }
 
@@ -84,11 +79,12 @@ impl Admission {
     pub fn advance(&mut self, turn: &mut Turn, height: Option<Height>) {
         let heard_enough = self.replied.len() >= 2 * turn.me.world.f();
         self.caught_up |= heard_enough && height.is_some_and(|height| height >= self.target);
-        if !heard_enough && turn.retry_due(&mut self.next_try) {
-            turn.tell_group(Message::Head { commit: None, ask: true });
+        if !heard_enough && turn.timer.wait_to_retry(&mut self.next_try) {
+            turn.outbox.tell_group(Message::Head { commit: None, ask: true });
         }
-        if self.standing() == Standing::Rejoining && turn.retry_due(&mut self.next_try) {
-            turn.tell_group(Message::Rejoin(Rejoin { seat: turn.me.seat, nonce: self.nonce }));
+        if self.standing() == Standing::Rejoining && turn.timer.wait_to_retry(&mut self.next_try) {
+            turn.outbox
+                .tell_group(Message::Rejoin(Rejoin { seat: turn.me.seat, nonce: self.nonce }));
         }
     }
 }

@@ -5,13 +5,12 @@ use std::{sync::Arc, time::Duration};
 
 use baton_protocol::*;
 
-use crate::{turn::Turn, *};
-
-/// One answer's worth. Small enough that neither side neglects its other regions for long.
-const FETCH_BLOCKS: u32 = 32;
-const FETCH_BYTES: usize = 1 << 20;
-/// Each input counts for this much more, so that an answer has no more fields than a peer decodes.
-const FETCH_INPUT_BYTES: usize = 128;
+use crate::{
+    effect::Path,
+    message::{Message, PackedDecided},
+    tuning::{FETCH_BLOCKS, FETCH_BYTES, FETCH_INPUT_BYTES},
+    turn::Turn,
+};
 
 #[derive(Default)]
 pub(crate) struct CatchUp {
@@ -76,7 +75,7 @@ impl CatchUp {
         if let Some(deadline) = &mut self.deadline {
             // It may have been set when the group seemed much slower than it does now.
             *deadline = latest.min(*deadline);
-            if !turn.reached(*deadline) {
+            if !turn.timer.wait_until(*deadline) {
                 return;
             }
             self.pass_over();
@@ -85,7 +84,7 @@ impl CatchUp {
         let behind = match (height, self.rumour) {
             (None, _) => true,
             (Some(height), _) if self.proven_height() > height.next() => true,
-            (Some(_), Some((_, since))) => turn.reached(since + turn.allowance() / 2),
+            (Some(_), Some((_, since))) => turn.timer.wait_until(since + turn.timeouts.step() / 2),
             (Some(height), None) => self.proven_height() > height,
         };
         if !behind {
@@ -93,7 +92,7 @@ impl CatchUp {
         }
         let mates = turn.me.mates.len();
         for _ in 0..mates {
-            self.source += usize::from(!turn.is_reachable(self.source(turn)));
+            self.source += usize::from(!turn.timeouts.is_reachable(self.source(turn)));
         }
         self.rumour = None;
         self.ask(turn, Message::Fetch { from: height.map_or(Height(0), Height::next) });
@@ -105,24 +104,24 @@ impl CatchUp {
         let timeout = self.wait(turn);
         let Some((download, _)) = &mut self.download else { return false };
         while let Some((mate, request)) =
-            download.next_request(turn.now, timeout, |mate| turn.is_reachable(mate))
+            download.next_request(turn.now, timeout, |mate| turn.timeouts.is_reachable(mate))
         {
-            turn.tell(mate, Message::FetchChunk(request));
+            turn.outbox.tell(mate, Message::FetchChunk(request));
         }
-        turn.reached(download.alarm(turn.now, timeout));
+        turn.timer.wake_at(download.alarm(turn.now, timeout));
         !download.is_starved(turn.me.world.f())
     }
 
     /// How long an answer may take.
     fn wait(&self, turn: &Turn) -> Duration {
-        turn.patience() * 2
+        turn.timeouts.retry() * 2
     }
 
     fn ask(&mut self, turn: &mut Turn, request: Message) {
         let deadline = turn.now + self.wait(turn);
         (self.asked, self.deadline) = (turn.now, Some(deadline));
-        turn.reached(deadline);
-        turn.tell(self.source(turn), request);
+        turn.timer.wake_at(deadline);
+        turn.outbox.tell(self.source(turn), request);
     }
 
     fn pass_over(&mut self) {
@@ -145,7 +144,7 @@ impl CatchUp {
         } else if gained == 0 {
             // Not at once, or two replicas could keep each other busy with empty answers. And
             // never later than it was, or a liar could hold us for good by repeating itself.
-            self.deadline = self.deadline.map(|at| at.min(turn.now + turn.allowance()));
+            self.deadline = self.deadline.map(|at| at.min(turn.now + turn.timeouts.step()));
         } else if gained < FETCH_BLOCKS
             && height.is_some_and(|height| height < self.proven_height())
         {
@@ -164,7 +163,7 @@ impl CatchUp {
     ) -> Option<(Option<Arc<Commit>>, Vec<u8>)> {
         let (download, _) = self.download.as_mut()?;
         let taken = download.on_chunk(turn.now, from, chunk);
-        let bytes = taken.inspect_err(|_| turn.took(Path::CheckpointRejected)).ok()??;
+        let bytes = taken.inspect_err(|_| turn.outbox.took(Path::CheckpointRejected)).ok()??;
         self.deadline = None;
         self.download.take().map(|(_, proof)| (proof, bytes))
     }
@@ -181,5 +180,5 @@ pub(crate) fn answer_fetch(turn: &mut Turn, to: ServerId, from: Height, head: Op
         Some(packed)
     });
     let blocks = kept.collect();
-    turn.tell(to, Message::Fetched { blocks, head });
+    turn.outbox.tell(to, Message::Fetched { blocks, head });
 }

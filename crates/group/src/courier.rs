@@ -9,13 +9,12 @@ use baton_protocol::*;
 use baton_region::Region;
 
 use crate::{
+    effect::Path,
+    message::{Message, Nudge},
     supply::{Inbox, Supply, split_for_parcel},
+    tuning::{PARCEL_BYTES_FULL, SETTLEMENT_TICKS},
     turn::Turn,
-    *,
 };
-
-/// With the batch that crosses this line, a parcel still fits in a frame.
-const PARCEL_BYTES_FULL: usize = 8 << 20;
 
 #[derive(Default)]
 pub(crate) struct Courier {
@@ -33,7 +32,7 @@ pub(crate) fn deliver(
     from: u64,
 ) {
     if let Some(parcel) = parcel(region, commit, to, from) {
-        turn.send(turn.me.couriers_to(to), to, Message::Parcel(parcel));
+        turn.outbox.send(turn.me.couriers_to(to), to, Message::Parcel(parcel));
     }
 }
 
@@ -54,22 +53,24 @@ impl Courier {
     }
 
     pub fn advance(&mut self, turn: &mut Turn, region: &Region, supply: &Supply) {
-        if !self.uneasy || !turn.reached(self.next_nudge) {
+        if !self.uneasy || !turn.timer.wait_until(self.next_nudge) {
             return;
         }
-        // A release is settled two commits after its own, and each waits for a tick.
         let tick = Duration::from_secs(1) / turn.me.world.tick_hz;
-        let overdue =
-            turn.tick_at(turn.now - (3 * tick + 6 * turn.pace.round_trip + turn.allowance()));
-        let overdue = overdue.min(region.tip().tick.minus(3));
+        let overdue = turn.timetable.tick_at(
+            turn.now
+                - (SETTLEMENT_TICKS * (tick + 2 * turn.timeouts.round_trip())
+                    + turn.timeouts.step()),
+        );
+        let overdue = overdue.min(region.tip().tick.minus(SETTLEMENT_TICKS));
         self.uneasy = false;
         for inbox in &supply.inboxes {
             if inbox.lacks_more
                 || region.oldest_open(inbox.neighbour).is_some_and(|released| released < overdue)
             {
                 let nudge = nudge(turn, region, inbox.neighbour, inbox.received());
-                turn.send(turn.me.couriers_to(inbox.neighbour), inbox.neighbour, nudge);
-                self.next_nudge = turn.now + turn.patience();
+                turn.outbox.send(turn.me.couriers_to(inbox.neighbour), inbox.neighbour, nudge);
+                self.next_nudge = turn.now + turn.timeouts.retry();
             }
         }
     }
@@ -84,12 +85,13 @@ pub(crate) fn answer(
     from: ServerId,
     theirs: Nudge,
 ) {
-    let reply =
-        |turn: &mut Turn, message| turn.send([from].into_iter().collect(), theirs.from, message);
+    let reply = |turn: &mut Turn, message| {
+        turn.outbox.send([from].into_iter().collect(), theirs.from, message)
+    };
     if let Some(parcel) =
         head.and_then(|commit| parcel(region, commit, theirs.from, theirs.received))
     {
-        turn.took(Path::StreamResent);
+        turn.outbox.took(Path::StreamResent);
         reply(turn, Message::Parcel(parcel));
     }
     if theirs.sent.is_some_and(|sent| sent > inbox.received()) {

@@ -6,11 +6,11 @@ use baton_protocol::*;
 use baton_region::Capture;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use smallvec::SmallVec;
 
-use crate::{Decided, Envelope, Fence};
-
-pub type Recipients = SmallVec<[ServerId; 8]>;
+use crate::{
+    member::Recipients,
+    message::{Decided, Envelope},
+};
 
 pub enum Effect {
     /// Our own server may be among the recipients, when it hosts a neighbour too.
@@ -51,6 +51,14 @@ pub enum Record {
         changes: Bytes,
     },
     Fence(Fence),
+}
+
+/// Whether the disk holds every vote that could still matter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Fence {
+    /// It holds every vote that this replica ever cast above this height.
+    Above(Height),
+    Forgotten,
 }
 
 /// The server's store, for answering peers.

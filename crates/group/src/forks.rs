@@ -11,9 +11,7 @@ use std::{
 
 use baton_protocol::*;
 
-use crate::{turn::Turn, *};
-
-const SHOWN_EVERY: u32 = 64;
+use crate::{effect::Path, message::Message, tuning::SHOWN_EVERY, turn::Turn};
 
 #[derive(Default)]
 pub(crate) struct Forks {
@@ -28,8 +26,8 @@ impl Forks {
         let period = |tick: Tick| tick.plus(turn.me.region.0.into()).0 / SHOWN_EVERY;
         if period(commit.header.first_tick.minus(1)) < period(commit.header.last_tick) {
             let head = Message::Head { commit: Some(commit.clone()), ask: false };
-            turn.tell_neighbours(&head);
-            turn.tell_group(head);
+            turn.outbox.tell_neighbours(&head);
+            turn.outbox.tell_group(head);
         }
     }
 
@@ -87,17 +85,17 @@ impl Forks {
         {
             return;
         }
-        turn.took(Path::ForkFound);
+        turn.outbox.took(Path::ForkFound);
         let message = Message::Evidence(fork.clone());
         if region == ours {
-            turn.tell_neighbours(&message);
+            turn.outbox.tell_neighbours(&message);
         } else {
-            turn.send(
+            turn.outbox.send(
                 turn.me.world.region(region).servers.iter().copied().collect(),
                 region,
                 message.clone(),
             );
         }
-        turn.tell_group(message);
+        turn.outbox.tell_group(message);
     }
 }

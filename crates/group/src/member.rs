@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use baton_protocol::*;
 use baton_region::{InvalidBlock, Region, Rules, Staged};
+use smallvec::SmallVec;
 
-use crate::Recipients;
+pub type Recipients = SmallVec<[ServerId; 8]>;
 
 /// How a proposer makes its block from the inputs that wait: [`Region::stage`], unless it is being
 /// tested how the others take something else.

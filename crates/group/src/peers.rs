@@ -8,7 +8,13 @@ use std::{
 use baton_protocol::*;
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::Member;
+use crate::{
+    member::Member,
+    tuning::{
+        CLOCK_SLACK_US, HEARTBEAT_EVERY, HEARTBEAT_SAMPLES, LAG_FADES_IN, LAG_MAX, QUEUEING_FADE,
+        QUEUEING_MAX, QUEUEING_USUAL, ROUND_TRIP_MAX, WORST_LAG_FADES_IN, WORST_LAG_MAX,
+    },
+};
 
 /// A server's regular word to each of its mates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -67,8 +73,11 @@ pub(crate) struct Pace {
 impl Pace {
     /// Takes over from the pace of a pulse ago.
     pub fn after(self, last: Self) -> Self {
-        let fading =
-            if self.strain.is_zero() { Duration::ZERO } else { last.worst_strain * 31 / 32 };
+        let fading = if self.strain.is_zero() {
+            Duration::ZERO
+        } else {
+            last.worst_strain * (QUEUEING_FADE - 1) / QUEUEING_FADE
+        };
         Self { worst_strain: self.strain.max(fading), ..self }
     }
 
@@ -112,19 +121,6 @@ pub struct Peers {
 }
 
 impl Peers {
-    /// Not a whole number of ticks, or every sample could meet the same busy moment of a tick.
-    pub const PULSE_EVERY: Duration = Duration::from_millis(193);
-    const SAMPLES: usize = 8;
-    const LAG_MAX: Duration = Duration::from_millis(500);
-    const LAG_FADES_IN: Duration = Duration::from_millis(400);
-    const WORST_LAG_MAX: Duration = Duration::from_millis(250);
-    const WORST_LAG_FADES_IN: Duration = Duration::from_secs(10);
-    /// A pulse may meet this much work on servers that keep up with ease.
-    const QUEUEING_USUAL: Duration = Duration::from_millis(25);
-    const STRAIN_MAX: Duration = Duration::from_secs(1);
-    /// Clocks that agree this well are left alone: our estimates are no better.
-    const CLOCK_SLACK_US: i64 = 2_000;
-
     pub fn new(mates: impl IntoIterator<Item = ServerId>) -> Self {
         Self {
             peers: mates.into_iter().map(|mate| (mate, Peer::default())).collect(),
@@ -160,14 +156,14 @@ impl Peers {
     /// Returns whether it is this mate's first pulse, or the first to tell how far away it is.
     pub fn on_pulse(&mut self, from: ServerId, now: Moment, pulse: &Pulse) -> bool {
         fn keep<T>(samples: &mut VecDeque<T>, sample: T) {
-            samples.truncate(Peers::SAMPLES - 1);
+            samples.truncate(HEARTBEAT_SAMPLES - 1);
             samples.push_front(sample);
         }
         let Some(peer) = self.peers.get_mut(&from) else { return false };
         let known = |peer: &Peer| (peer.last_pulse.is_some(), peer.round_trip().is_some());
         let before = known(peer);
         // Pulses that come in a heap have waited in a queue, and must not push out the true samples.
-        if peer.last_pulse.is_some_and(|(_, at)| now - at < Self::PULSE_EVERY / 2)
+        if peer.last_pulse.is_some_and(|(_, at)| now - at < HEARTBEAT_EVERY / 2)
             && peer.round_trips.len() > 1
         {
             peer.epochs_us.pop_front();
@@ -190,8 +186,8 @@ impl Peers {
     /// Notes how long this server was busy, or not running, when it had work to do. A leader does
     /// the same work on the same kind of machine, and we cannot time it while we are held up.
     pub fn note_lag(&mut self, now: Moment, lag: Duration) {
-        self.lag.note(now, lag.min(Self::LAG_MAX), Self::LAG_FADES_IN);
-        self.worst_lag.note(now, lag.min(Self::WORST_LAG_MAX), Self::WORST_LAG_FADES_IN);
+        self.lag.note(now, lag.min(LAG_MAX), LAG_FADES_IN);
+        self.worst_lag.note(now, lag.min(WORST_LAG_MAX), WORST_LAG_FADES_IN);
     }
 
     /// In the last few ticks.
@@ -229,14 +225,12 @@ impl Peers {
             mates().map(|peer| peer.and_then(Peer::epoch_us).unwrap_or(own)).collect();
         epochs.push(own);
         epochs.sort();
-        let earliest = epochs[f].saturating_sub(Self::CLOCK_SLACK_US);
-        let latest = epochs[2 * f].saturating_add(Self::CLOCK_SLACK_US);
+        let earliest = epochs[f].saturating_sub(CLOCK_SLACK_US);
+        let latest = epochs[2 * f].saturating_add(CLOCK_SLACK_US);
         Pace {
             epoch_us: own.clamp(earliest, latest),
-            round_trip: typical(Peer::round_trip).min(Duration::from_secs(2)),
-            strain: typical(Peer::queueing)
-                .saturating_sub(Self::QUEUEING_USUAL)
-                .min(Self::STRAIN_MAX),
+            round_trip: typical(Peer::round_trip).min(ROUND_TRIP_MAX),
+            strain: typical(Peer::queueing).saturating_sub(QUEUEING_USUAL).min(QUEUEING_MAX),
             worst_strain: Duration::ZERO,
         }
     }

@@ -1,16 +1,12 @@
 //! Notices that a replica has stopped committing, and says so in the log and in its status.
-//! `chain/diagnosis.rs` works out why. Nothing here affects how the replica votes.
-
-use std::time::Duration;
+//! `consensus/diagnosis.rs` works out why. Nothing here affects how the replica votes.
 
 use baton_protocol::*;
 
-use crate::turn::Turn;
-
-/// Far more than a change of leader costs, so that ordinary fail-over is never called a stall.
-const STALLED_AFTER: Duration = Duration::from_secs(3);
-const DIAGNOSE_EVERY: Duration = Duration::from_millis(500);
-const WARN_EVERY: Duration = Duration::from_secs(30);
+use crate::{
+    tuning::{DIAGNOSE_EVERY, STALLED_AFTER, WARN_EVERY},
+    turn::Turn,
+};
 
 /// Why a replica is not committing: the reason, its round, and the servers that the reason names.
 pub(crate) type Diagnosis = (StallReason, Round, Vec<ServerId>);
@@ -52,11 +48,11 @@ impl Watchdog {
         let (since, next_diagnosis, mut next_warning) = match &self.stalled {
             Some(stalled) => (stalled.since, stalled.next_diagnosis, stalled.next_warning),
             None => {
-                let since = committed.max(turn.due(tick.next()));
+                let since = committed.max(turn.timetable.due(tick.next()));
                 (since, since + STALLED_AFTER, now)
             }
         };
-        if !turn.reached(next_diagnosis) {
+        if !turn.timer.wait_until(next_diagnosis) {
             return;
         }
         let (reason, round, servers) = diagnose(turn);
@@ -67,7 +63,7 @@ impl Watchdog {
             next_warning = now + WARN_EVERY;
         }
         let next_diagnosis = now + DIAGNOSE_EVERY;
-        turn.reached(next_diagnosis);
+        turn.timer.wake_at(next_diagnosis);
         self.stalled = Some(Stalled { stall, since, next_diagnosis, next_warning });
     }
 }
@@ -78,7 +74,7 @@ pub(crate) fn outside_cause(
     turn: &Turn,
     standing: Standing,
 ) -> Option<(StallReason, Vec<ServerId>)> {
-    let unheard = turn.me.mates.iter().copied().filter(|mate| !turn.is_reachable(*mate));
+    let unheard = turn.me.mates.iter().copied().filter(|mate| !turn.timeouts.is_reachable(*mate));
     let unheard = Vec::from_iter(unheard);
     match standing {
         _ if unheard.len() > turn.me.world.f() => Some((StallReason::NoQuorum, unheard)),

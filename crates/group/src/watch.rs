@@ -3,18 +3,20 @@
 //! Lateness beyond the allowance is a debt, and the leader is out of time when the debt reaches
 //! its credit. That one rule covers silence (one long delay) and foot-dragging (many short ones),
 //! however close to any timeout the leader stays.
+//!
+//! A server that is proven to have lied is not waited for at all, while a seat with a clean record
+//! may be able to lead. That holds only on the first lap of the seats, so a group goes on even when
+//! all its members have once lied.
 
 use std::time::Duration;
 
 use baton_protocol::*;
 
-use crate::turn::Turn;
-
-/// What each punctual block pays back, besides the strain: under that, debts are larger too.
-const REPAYMENT: Duration = Duration::from_millis(2);
-/// When terms are this short, the trouble is not the leader, so each successor gets double.
-const SHORT_TERM: Duration = Duration::from_secs(2);
-const DOUBLINGS_MAX: u32 = 5;
+use crate::{
+    effect::Path,
+    tuning::{AMNESTY, DOUBLINGS_MAX, GROWING_ROUNDS_MAX, REPAYMENT, SHORT_TERM},
+    turn::Turn,
+};
 
 pub(crate) struct Watch {
     term_began: (Moment, Height),
@@ -24,6 +26,10 @@ pub(crate) struct Watch {
     convicted: bool,
     /// Its last block was committed only when someone else proposed it again.
     was_carried: bool,
+    /// Until then a proven liar may lead, since no other seat could.
+    amnesty_until: Moment,
+    /// Since the server started.
+    pub leader_changes: u64,
 }
 
 impl Watch {
@@ -35,13 +41,65 @@ impl Watch {
             calm_since: None,
             convicted: false,
             was_carried: false,
+            amnesty_until: Moment(0),
+            leader_changes: 0,
         }
     }
 
-    pub fn begin_term(&mut self, now: Moment, height: Height) {
+    /// A height has ended, which `leader` began. Returns whether the next has another leader.
+    /// `missed_by` is how late the leader was, if we gave up on it before its block came.
+    pub fn on_commit(
+        &mut self,
+        turn: &mut Turn,
+        commit: &Commit,
+        leader: Seat,
+        missed_by: Option<Duration>,
+    ) -> bool {
+        let (header, round) = (&commit.header, commit.certificate.round);
+        if has_lied(turn, header.leader) && !is_in_first_lap(turn, round) {
+            self.amnesty_until = turn.now + AMNESTY;
+        }
+        if header.leader != leader {
+            self.begin_term(turn.now, header.height);
+            turn.outbox.took(Path::LeaderChanged);
+            return true;
+        }
+        // A leader that lost round 0 is refused at the next height, or a liar could keep the lead
+        // by losing every time.
+        self.was_carried = round > Round(0);
+        missed_by.into_iter().for_each(|delay| self.book(turn, delay));
+        false
+    }
+
+    /// Whether to vote for no block at once in this proposer's round, because it is a proven liar.
+    pub fn passes_over(
+        &self,
+        turn: &Turn,
+        proposer: Seat,
+        round: Round,
+        is_rejoining: impl Fn(Seat) -> bool,
+    ) -> bool {
+        let may_lead = |seat| {
+            let is_up = seat == turn.me.seat || turn.timeouts.is_reachable(turn.me.server_at(seat));
+            is_up && !has_lied(turn, seat) && !is_rejoining(seat)
+        };
+        has_lied(turn, proposer)
+            && is_in_first_lap(turn, round)
+            && turn.now >= self.amnesty_until
+            && (0..turn.me.world.group_size() as u8).map(Seat).any(may_lead)
+    }
+
+    fn begin_term(&mut self, now: Moment, height: Height) {
         let short = self.calm_since.is_some() && now - self.term_began.0 < SHORT_TERM;
         let doublings = (self.doublings + u32::from(short)).min(DOUBLINGS_MAX);
-        *self = Self { doublings, calm_since: Some(now), ..Self::new(now, height) };
+        let (amnesty_until, leader_changes) = (self.amnesty_until, self.leader_changes + 1);
+        *self = Self {
+            doublings,
+            calm_since: Some(now),
+            amnesty_until,
+            leader_changes,
+            ..Self::new(now, height)
+        };
     }
 
     /// What a leader may owe, and so about what a silent one costs. It is small while this server
@@ -55,26 +113,23 @@ impl Watch {
     pub fn deadline(&self, turn: &Turn, round: Round, expected: Moment) -> Moment {
         match round.0 {
             0 if self.convicted || self.was_carried => Moment(0),
-            0 => expected + turn.leader_allowance() + self.credit(turn).saturating_sub(self.debt),
+            0 => expected + turn.timeouts.proposal() + self.credit(turn).saturating_sub(self.debt),
             // Tendermint ends only if its timeouts keep growing.
-            later => expected + (turn.allowance() + self.credit(turn)) * later.min(1_000),
+            later => {
+                expected
+                    + (turn.timeouts.step() + self.credit(turn)) * later.min(GROWING_ROUNDS_MAX)
+            }
         }
-    }
-
-    /// The leader's own block was committed in this round, so it leads the next height too. If it
-    /// had lost round 0 it is refused there, or a liar could keep the lead by losing every time.
-    pub fn on_reelected(&mut self, round: Round) {
-        self.was_carried = round > Round(0);
     }
 
     /// Books the leader's block for one height, which came `delay` after it could have.
     pub fn book(&mut self, turn: &Turn, delay: Duration) {
-        let lateness = delay.saturating_sub(turn.leader_allowance());
+        let lateness = delay.saturating_sub(turn.timeouts.proposal());
         if !lateness.is_zero() {
             self.debt = (self.debt + lateness).min(self.credit(turn) * 3 / 2);
             return;
         }
-        self.debt = self.debt.saturating_sub(REPAYMENT + turn.pace.strain);
+        self.debt = self.debt.saturating_sub(REPAYMENT + turn.timeouts.queueing_delay());
         if self.debt.is_zero() && self.calm_since.is_some_and(|since| turn.now - since > SHORT_TERM)
         {
             self.doublings = self.doublings.saturating_sub(1);
@@ -86,7 +141,7 @@ impl Watch {
     pub fn has_had_enough(&self, turn: &Turn, delay: Duration) -> bool {
         self.convicted
             || self.was_carried
-            || (delay > turn.leader_allowance() && self.debt >= self.credit(turn))
+            || (delay > turn.timeouts.proposal() && self.debt >= self.credit(turn))
     }
 
     /// The leader is proven to have lied at `height`. Returns whether that is news.
@@ -95,4 +150,12 @@ impl Watch {
         self.convicted |= news;
         news
     }
+}
+
+fn has_lied(turn: &Turn, seat: Seat) -> bool {
+    turn.peers.is_convicted(turn.me.server_at(seat))
+}
+
+fn is_in_first_lap(turn: &Turn, round: Round) -> bool {
+    (round.0 as usize) < turn.me.world.group_size()
 }

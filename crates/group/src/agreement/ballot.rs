@@ -4,14 +4,18 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use baton_protocol::*;
 
-use crate::{BlockOutline, turn::Turn};
-
-/// Claims are kept for this many rounds past the highest that an honest member is known to be in.
-const ROUNDS_AHEAD: u32 = 2;
-/// Honest members would take years to get here, and the driver cannot count to the very end.
-const ROUND_MAX: Round = Round(1 << 31);
+use crate::{
+    member::Member,
+    message::BlockOutline,
+    tuning::{ROUND_MAX, ROUNDS_AHEAD},
+    turn::Turn,
+};
 
 pub(crate) struct Ballot {
+    region: RegionId,
+    /// How many of the group may be faulty, and how many make a quorum.
+    f: usize,
+    quorum: usize,
     pub height: Height,
     pub leader: Seat,
     /// Some honest member has reached this round.
@@ -30,10 +34,24 @@ pub(crate) struct Ballot {
 }
 
 impl Ballot {
-    pub fn new(height: Height, leader: Seat) -> Self {
+    pub fn new(me: &Member, height: Height, leader: Seat) -> Self {
         let (polkas, certified, outlines, blocks, far) = Default::default();
         let (round, claims) = (Round(0), Vec::with_capacity(10));
-        Self { height, leader, round, claims, polkas, certified, outlines, blocks, far }
+        let (region, f, quorum) = (me.region, me.world.f(), me.world.quorum());
+        Self {
+            region,
+            f,
+            quorum,
+            height,
+            leader,
+            round,
+            claims,
+            polkas,
+            certified,
+            outlines,
+            blocks,
+            far,
+        }
     }
 
     /// Adds a claim of this height, or returns the evidence that it completes.
@@ -53,17 +71,17 @@ impl Ballot {
             }
         }
         // A vote beyond the quorum changes nothing, and is not worth a signature check.
-        if self.count(&claim) >= turn.me.world.quorum() || claim.round > ROUND_MAX {
+        if self.count(&claim) >= self.quorum || claim.round > ROUND_MAX {
             return Ok(None);
         }
         turn.verifier.claim(&signed)?;
         if claim.round > self.round {
-            self.note_round(turn, signed.seat, claim.round);
+            self.note_round(signed.seat, claim.round);
         }
         if claim.round <= self.round.plus(ROUNDS_AHEAD) {
             self.claims.push(signed);
         }
-        Ok(self.false_block(turn, claim))
+        Ok(self.false_block(claim))
     }
 
     fn in_slot_of(&self, signed: &SignedClaim) -> Option<&SignedClaim> {
@@ -88,17 +106,16 @@ impl Ballot {
         Ok(Some(Evidence::Equivocation(Box::new([held.clone(), signed]))))
     }
 
-    fn note_round(&mut self, turn: &Turn, seat: Seat, round: Round) {
+    fn note_round(&mut self, seat: Seat, round: Round) {
         let highest = self.far.entry(seat).or_default();
         *highest = round.max(*highest);
         let mut rounds: Vec<_> = self.far.values().copied().collect();
         rounds.sort_by(|a, b| b.cmp(a));
-        self.round =
-            rounds.get(turn.me.world.f()).map_or(self.round, |round| self.round.max(*round));
+        self.round = rounds.get(self.f).map_or(self.round, |round| self.round.max(*round));
     }
 
-    fn false_block(&self, turn: &Turn, claim: Claim) -> Option<Evidence> {
-        if claim.kind != ClaimKind::Accusation || self.count(&claim) <= turn.me.world.f() {
+    fn false_block(&self, claim: Claim) -> Option<Evidence> {
+        if claim.kind != ClaimKind::Accusation || self.count(&claim) <= self.f {
             return None;
         }
         let proposal =
@@ -117,8 +134,8 @@ impl Ballot {
     ) -> Result<(), ProofError> {
         let is_new = self.polkas.iter().all(|(_, held)| held.round != certificate.round);
         if is_new && certificate.round <= ROUND_MAX {
-            let claim = self.claim(turn, certificate.round, ClaimKind::Prevote, Some(value));
-            turn.verifier.seals(&claim, &certificate.seals, turn.me.world.quorum())?;
+            let claim = self.claim(certificate.round, ClaimKind::Prevote, Some(value));
+            turn.verifier.seals(&claim, &certificate.seals, self.quorum)?;
             self.round = self.round.max(certificate.round);
             self.polkas.push((value, certificate));
         }
@@ -148,7 +165,7 @@ impl Ballot {
         inputs: &PackedInputs,
     ) -> Result<(), ProofError> {
         let value = header.hash();
-        if self.is_vouched_for(turn, value) && self.block(value).is_none() {
+        if self.is_vouched_for(value) && self.block(value).is_none() {
             let arrived = self.outline(value).map_or(turn.now, |(_, arrived)| *arrived);
             self.keep_block(Arc::new(Block { inputs: inputs.unpack(&header)?, header }), arrived);
         }
@@ -167,9 +184,8 @@ impl Ballot {
     }
 
     /// Whether a quorum has prevoted or precommitted the block.
-    pub fn is_vouched_for(&self, turn: &Turn, value: Hash) -> bool {
-        self.has_polka_for(turn, value)
-            || self.decision(turn).is_some_and(|claim| claim.value == Some(value))
+    pub fn is_vouched_for(&self, value: Hash) -> bool {
+        self.has_polka_for(value) || self.decision().is_some_and(|claim| claim.value == Some(value))
     }
 
     pub fn keep_block(&mut self, block: Arc<Block>, arrived: Moment) {
@@ -184,8 +200,8 @@ impl Ballot {
         self.claims.iter().find(|held| is_proposal(&held.claim) && held.claim.round == round)
     }
 
-    pub fn claim(&self, turn: &Turn, round: Round, kind: ClaimKind, value: Option<Hash>) -> Claim {
-        Claim { region: turn.me.region, height: self.height, round, kind, value }
+    pub fn claim(&self, round: Round, kind: ClaimKind, value: Option<Hash>) -> Claim {
+        Claim { region: self.region, height: self.height, round, kind, value }
     }
 
     pub fn count(&self, claim: &Claim) -> usize {
@@ -199,9 +215,9 @@ impl Ballot {
         seals
     }
 
-    pub fn polka(&self, turn: &Turn, round: Round, value: Hash) -> Option<Certificate> {
-        let seals = self.seals(&self.claim(turn, round, ClaimKind::Prevote, Some(value)));
-        if seals.len() >= turn.me.world.quorum() {
+    pub fn polka(&self, round: Round, value: Hash) -> Option<Certificate> {
+        let seals = self.seals(&self.claim(round, ClaimKind::Prevote, Some(value)));
+        if seals.len() >= self.quorum {
             return Some(Certificate { round, seals });
         }
         let whole = self
@@ -212,27 +228,27 @@ impl Ballot {
     }
 
     /// The last round before this one in which a quorum prevoted a block, and that block's hash.
-    pub fn last_polka(&self, turn: &Turn, before: Round) -> Option<(Round, Hash)> {
+    pub fn last_polka(&self, before: Round) -> Option<(Round, Hash)> {
         let whole = self.polkas.iter().map(|(value, polka)| (polka.round, *value));
-        let heard = self.quorums(turn, ClaimKind::Prevote);
+        let heard = self.quorums(ClaimKind::Prevote);
         let heard = heard.filter_map(|claim| Some((claim.round, claim.value?)));
         whole.chain(heard).filter(|(round, _)| *round < before).max_by_key(|(round, _)| *round)
     }
 
     /// Whether a quorum prevoted the block in any round, so that honest members have checked it.
-    pub fn has_polka_for(&self, turn: &Turn, value: Hash) -> bool {
+    pub fn has_polka_for(&self, value: Hash) -> bool {
         self.polkas.iter().any(|(held, _)| *held == value)
-            || self.quorums(turn, ClaimKind::Prevote).any(|claim| claim.value == Some(value))
+            || self.quorums(ClaimKind::Prevote).any(|claim| claim.value == Some(value))
     }
 
     /// The precommit that a quorum has made, if there is one for a block.
-    pub fn decision(&self, turn: &Turn) -> Option<Claim> {
+    pub fn decision(&self) -> Option<Claim> {
         let certified = self.certified.as_ref().map(|commit| commit.claim());
-        certified.or_else(|| self.quorums(turn, ClaimKind::Precommit).next())
+        certified.or_else(|| self.quorums(ClaimKind::Precommit).next())
     }
 
-    fn quorums(&self, turn: &Turn, kind: ClaimKind) -> impl Iterator<Item = Claim> {
-        let quorum = turn.me.world.quorum();
+    fn quorums(&self, kind: ClaimKind) -> impl Iterator<Item = Claim> {
+        let quorum = self.quorum;
         let for_blocks = self
             .claims
             .iter()

@@ -7,11 +7,12 @@ use std::collections::{BTreeMap, VecDeque};
 
 use baton_protocol::*;
 
-use crate::{Message, turn::Turn};
+use crate::{
+    message::Message,
+    tuning::{EARLY_MESSAGES_MAX, HEIGHTS_AHEAD},
+    turn::Turn,
+};
 
-const HEIGHTS_AHEAD: u32 = 16;
-/// A leader sends four messages at each height.
-const MESSAGES_MAX: usize = 4 * HEIGHTS_AHEAD as usize;
 /// The most that a checked message takes in memory beyond its encoding: an outline's empty lists.
 const OVERHEAD_BYTES: usize = BLOCK_TICKS_MAX as usize * size_of::<TickOutline>() + 512;
 
@@ -40,7 +41,7 @@ impl Early {
         let queue = self.0.entry(from).or_default();
         let bytes = 2 * encoded_len(&message) + OVERHEAD_BYTES;
         let room = turn.me.world.limits.early_bytes as usize;
-        if queue.len() < MESSAGES_MAX && bytes + bytes_of(queue) <= room {
+        if queue.len() < EARLY_MESSAGES_MAX && bytes + bytes_of(queue) <= room {
             check(turn, &message)?;
             queue.push_back(Waiting { height, bytes, arrived: turn.now, message });
         }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use baton_protocol::*;
 
 use super::is_proposal;
-use crate::Record;
+use crate::effect::Record;
 
 #[derive(Clone, Debug, Default)]
 pub struct Pledges {

@@ -1,4 +1,5 @@
-//! Malachite's driver for one height: it alone decides what this replica proposes, votes and locks.
+//! Malachite's driver for one height. It alone decides how this replica votes and locks.
+//! `docs/tendermint.md` lists the ways in which its host departs from Tendermint.
 
 use baton_protocol::*;
 use malachite_driver::{Driver, Input, Output};
@@ -7,7 +8,11 @@ use malachite_types::{
 };
 
 use super::{Ballot, Pledges, malachite::*};
-use crate::{turn::Turn, *};
+use crate::{
+    effect::{Effect, Path, Record},
+    tuning::FIRST_PATIENT_ROUND,
+    turn::Turn,
+};
 
 pub(crate) struct Voter {
     driver: Driver<Tendermint>,
@@ -55,13 +60,13 @@ impl Voter {
             let value = block.header.hash();
             self.skip_to(turn, ballot, polka.round);
             let proposal =
-                ballot.claim(turn, polka.round, ClaimKind::Proposal { polka: None }, Some(value));
+                ballot.claim(polka.round, ClaimKind::Proposal { polka: None }, Some(value));
             self.judge(turn, ballot, &proposal, true);
             self.feed(turn, ballot, polka_input(value, polka));
             let lock =
                 self.driver.round_state().locked.as_ref().map(|lock| (lock.value.0, lock.round));
             assert_eq!(lock, Some((value, theirs(polka.round))), "the lock was not restored");
-            turn.took(Path::LockRestored);
+            turn.outbox.took(Path::LockRestored);
         }
         let round = pledges.claims.iter().map(|claim| claim.round).max().unwrap_or_default();
         self.skip_to(turn, ballot, round);
@@ -74,7 +79,7 @@ impl Voter {
             }
         }
         self.asked.clear();
-        pledges.claims.iter().for_each(|claim| turn.emit(Effect::Sign(*claim)));
+        pledges.claims.iter().for_each(|claim| turn.outbox.emit(Effect::Sign(*claim)));
     }
 
     pub fn awaits_proposal(&self) -> bool {
@@ -93,10 +98,10 @@ impl Voter {
 
     /// Proposes a block that had a polka in an earlier round. The driver does so by itself only if
     /// it saw the polka during that round. Any proposer may, so this bears on progress alone.
-    pub fn propose_again(&mut self, turn: &Turn, ballot: &Ballot, polka: Round, value: Hash) {
+    pub fn propose_again(&mut self, ballot: &Ballot, polka: Round, value: Hash) {
         self.wants_block = false;
         let kind = ClaimKind::Proposal { polka: Some(polka) };
-        self.asked.push(ballot.claim(turn, self.round, kind, Some(value)));
+        self.asked.push(ballot.claim(self.round, kind, Some(value)));
     }
 
     pub fn judge(&mut self, turn: &Turn, ballot: &Ballot, claim: &Claim, valid: bool) {
@@ -139,12 +144,12 @@ impl Voter {
         }
         self.seen = (ballot.claims.len(), ballot.polkas.len());
         if ballot.round > self.round {
-            turn.took(Path::RoundsSkipped);
+            turn.outbox.took(Path::RoundsSkipped);
             self.skip_to(turn, ballot, ballot.round);
         }
         while let Some(index) = self.timeouts.iter().position(|(timeout, began)| {
-            let length = turn.allowance() * self.round.next().0;
-            is_hopeless(turn, ballot, timeout) || turn.reached(*began + length)
+            let length = turn.timeouts.step() * self.round.next().0;
+            is_hopeless(turn, ballot, timeout) || turn.timer.wait_until(*began + length)
         }) {
             let (timeout, _) = self.timeouts.swap_remove(index);
             self.feed(turn, ballot, Input::TimeoutElapsed(timeout));
@@ -156,11 +161,12 @@ impl Voter {
         let any = !self.asked.is_empty();
         for claim in self.asked.drain(..) {
             assert!(!pledges.cover(&claim), "the driver voted twice in one slot");
+            assert!(claim.height >= pledges.height, "a vote below the newest logged height");
             let opens_round = pledges.height != claim.height
                 || pledges.claims.iter().all(|ours| ours.round != claim.round);
             let mut log = |turn: &mut Turn, record: Record| {
                 pledges.note(&record);
-                turn.emit(Effect::Log(record));
+                turn.outbox.emit(Effect::Log(record));
             };
             if claim.round > Round(0) && opens_round {
                 log(turn, Record::Heard(ballot.around(claim.round).cloned().collect()));
@@ -168,14 +174,13 @@ impl Voter {
             if let (ClaimKind::Precommit, Some(value)) = (claim.kind, claim.value) {
                 let (block, _) =
                     ballot.block(value).expect("the driver locks only on a block that we judged");
-                let polka = ballot
-                    .polka(turn, claim.round, value)
-                    .expect("the driver locks only on a polka");
+                let polka =
+                    ballot.polka(claim.round, value).expect("the driver locks only on a polka");
                 log(turn, Record::Lock { block: block.clone(), polka });
             }
             log(turn, Record::Pledge(claim));
             let sign = if pledges.has_reserved(&claim) { Effect::SignAtOnce } else { Effect::Sign };
-            turn.emit(sign(claim));
+            turn.outbox.emit(sign(claim));
         }
         any
     }
@@ -232,7 +237,7 @@ impl Voter {
                 // or from a peer, whether or not this replica votes.
                 Output::ScheduleTimeout(_) | Output::Decide(..) => continue,
             };
-            self.asked.push(ballot.claim(turn, ours(round).unwrap_or_default(), kind, value));
+            self.asked.push(ballot.claim(ours(round).unwrap_or_default(), kind, value));
         }
     }
 }
@@ -254,10 +259,9 @@ fn is_hopeless(turn: &Turn, ballot: &Ballot, timeout: &Timeout) -> bool {
     } else {
         ClaimKind::Precommit
     };
-    let early_round = ours(timeout.round).filter(|round| *round < Round(2));
-    early_round.is_some_and(|round| {
-        ballot.count(&ballot.claim(turn, round, kind, None)) > turn.me.world.f()
-    })
+    let early_round = ours(timeout.round).filter(|round| *round < FIRST_PATIENT_ROUND);
+    early_round
+        .is_some_and(|round| ballot.count(&ballot.claim(round, kind, None)) > turn.me.world.f())
 }
 
 fn polka_input(value: Hash, polka: &Certificate) -> Input<Tendermint> {

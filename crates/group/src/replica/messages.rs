@@ -4,8 +4,14 @@ use std::sync::Arc;
 
 use baton_protocol::*;
 
-use super::State;
-use crate::{catch_up, forks::Forks, turn::Turn, *};
+use super::state::State;
+use crate::{
+    catch_up,
+    effect::{Effect, Path},
+    forks::Forks,
+    message::{Decided, Message, PackedDecided},
+    turn::Turn,
+};
 
 impl State {
     /// Evidence, a neighbour's head and the borders' traffic may come from outside the group.
@@ -15,7 +21,7 @@ impl State {
         from: ServerId,
         message: Message,
     ) -> Result<(), ProofError> {
-        match (message, &mut self.chain) {
+        match (message, &mut self.running) {
             (Message::Evidence(evidence), _) => self.on_evidence(turn, Some(evidence)),
             (Message::Head { commit: Some(head), .. }, _)
                 if head.header.region != turn.me.region =>
@@ -23,9 +29,9 @@ impl State {
                 let fork = self.forks.compare_neighbour(turn, from, head)?;
                 self.on_evidence(turn, fork)
             }
-            (Message::Parcel(parcel), Some(chain)) => chain.on_parcel(turn, from, parcel),
-            (Message::Nudge(nudge), Some(chain)) => {
-                chain.on_nudge(turn, from, nudge);
+            (Message::Parcel(parcel), Some(running)) => running.on_parcel(turn, from, parcel),
+            (Message::Nudge(nudge), Some(running)) => {
+                running.on_nudge(turn, from, nudge);
                 Ok(())
             }
             (Message::Parcel(_) | Message::Nudge(_), None) => Ok(()),
@@ -44,7 +50,7 @@ impl State {
         seat: Seat,
         message: Message,
     ) -> Result<(), ProofError> {
-        match (message, &mut self.chain) {
+        match (message, &mut self.running) {
             (Message::Head { commit, ask }, _) => return self.on_head(turn, from, commit, ask),
             (Message::Fetch { from: height }, _) => {
                 catch_up::answer_fetch(turn, from, height, self.head())
@@ -54,7 +60,7 @@ impl State {
             }
             (Message::FetchChunk(request), _) if request.region == turn.me.region => {
                 if let Some(chunk) = turn.history.chunk(request) {
-                    turn.tell(from, Message::Chunk(chunk));
+                    turn.outbox.tell(from, Message::Chunk(chunk));
                 }
             }
             (Message::Chunk(chunk), _) => self.on_chunk(turn, from, &chunk),
@@ -62,18 +68,27 @@ impl State {
             (Message::Rejoin(rejoin), _) if rejoin.seat.index() >= turn.me.world.group_size() => {
                 return Err(ProofError::Stranger);
             }
-            (Message::Rejoin(rejoin), Some(chain)) => {
-                chain.supply.rejoins.add(turn.now, seat, rejoin)
+            (Message::Rejoin(rejoin), Some(running)) => {
+                running.supply.rejoins.add(turn.now, seat, rejoin)
             }
-            (Message::Want(want), Some(chain)) => return chain.answer_want(turn, from, &want),
-            (Message::Wanted(packed), Some(chain)) => return chain.on_wanted(turn, packed),
-            (message, Some(chain)) => {
+            (Message::Want(want), Some(running)) => {
+                return running.consensus.answer_want(
+                    turn,
+                    (&running.chain, &running.supply),
+                    from,
+                    &want,
+                );
+            }
+            (Message::Wanted(packed), Some(running)) => {
+                return running.consensus.on_wanted(turn, packed);
+            }
+            (message, Some(running)) => {
                 if let Some(height) =
-                    message.height().filter(|height| *height > chain.height().next())
+                    message.height().filter(|height| *height > running.chain.height().next())
                 {
                     self.catch_up.on_rumour(turn.now, height.minus(1));
                 }
-                let evidence = chain.hear(turn, from, message)?;
+                let evidence = running.consensus.hear(turn, from, message)?;
                 return self.on_evidence(turn, evidence);
             }
             (_, None) => {}
@@ -87,8 +102,8 @@ impl State {
         via: Option<ServerId>,
         signed: SignedCommands,
     ) -> Result<(), ProofError> {
-        let Some(chain) = &mut self.chain else { return Ok(()) };
-        chain.supply.pool.add(turn, chain.region.tip().tick, via, signed)
+        let Some(running) = &mut self.running else { return Ok(()) };
+        running.supply.pool.add(turn, running.chain.region().tip().tick, via, signed)
     }
 
     fn on_head(
@@ -104,7 +119,7 @@ impl State {
             self.catch_up.on_head(turn, self.height().unwrap_or_default(), theirs)?;
         }
         if ask {
-            turn.tell(from, Message::Head { commit: self.head(), ask: false });
+            turn.outbox.tell(from, Message::Head { commit: self.head(), ask: false });
         } else {
             self.admission.on_reply(turn, from, self.catch_up.proven_height());
         }
@@ -120,7 +135,10 @@ impl State {
         let mut gained = 0;
         for PackedDecided { commit, inputs } in blocks {
             let header = &commit.header;
-            let Some(tip) = self.chain.as_ref().map(|chain| chain.region.tip()) else { break };
+            let Some(tip) = self.running.as_ref().map(|running| running.chain.region().tip())
+            else {
+                break;
+            };
             if header.height <= tip.height {
                 continue;
             }
@@ -131,7 +149,7 @@ impl State {
             }
             turn.verifier.commit(&commit)?;
             let decided = Decided { inputs: inputs.unpack(header)?, commit };
-            turn.took(Path::BlocksFetched);
+            turn.outbox.took(Path::BlocksFetched);
             gained += u32::from(self.commit(turn, decided));
         }
         if let Some(head) = head {
@@ -142,7 +160,7 @@ impl State {
             && self.head().is_some()
             && self.height() < Some(self.catch_up.proven_height())
         {
-            turn.tell_group(Message::Head { commit: self.head(), ask: true });
+            turn.outbox.tell_group(Message::Head { commit: self.head(), ask: true });
         }
         self.catch_up.on_fetched(turn, self.height(), gained);
         Ok(())
@@ -156,8 +174,8 @@ impl State {
         let Some((proof, bytes)) = self.catch_up.on_chunk(turn, from, chunk) else { return };
         match self.load(turn, &bytes) {
             Ok(_) => {
-                turn.took(Path::CheckpointInstalled);
-                turn.emit(Effect::Install { proof, bytes });
+                turn.outbox.took(Path::CheckpointInstalled);
+                turn.outbox.emit(Effect::Install { proof, bytes });
             }
             Err(why) => {
                 tracing::error!(region = %turn.me.region, %why, "a certified checkpoint is unsound")

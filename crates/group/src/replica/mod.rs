@@ -2,17 +2,25 @@
 //! whatever has become possible.
 
 mod messages;
+mod running;
 mod state;
-
-use std::time::Duration;
 
 use baton_protocol::*;
 use baton_region::{RestoreError, Tip};
 use state::State;
 
 use crate::{
-    admission::Admission, catch_up::CatchUp, forks::Forks, peers::Pace, stall::Watchdog,
-    turn::Turn, *,
+    admission::Admission,
+    agreement::Pledges,
+    catch_up::CatchUp,
+    effect::Fence,
+    forks::Forks,
+    member::{Builder, Member},
+    message::Message,
+    peers::{Pace, Peers},
+    stall::Watchdog,
+    tuning::CURRENT_WITHIN,
+    turn::{Context, Turn},
 };
 
 pub struct Replica {
@@ -27,7 +35,7 @@ impl Replica {
     pub fn new(me: Member, now: Now, fence: Fence, pledges: Pledges, nonce: Hash) -> Self {
         let admission = Admission::new(fence, nonce);
         let state = State {
-            chain: None,
+            running: None,
             pledges: pledges.recovered(),
             admission,
             catch_up: CatchUp::default(),
@@ -39,15 +47,17 @@ impl Replica {
     /// Loads a checkpoint from our own disk, and replays the blocks that the log has after it.
     pub fn restore(&mut self, context: Context, checkpoint: &[u8]) -> Result<(), RestoreError> {
         let turn = &mut Turn::new(&self.me, self.pace, context);
-        let chain = self.state.load(turn, checkpoint)?;
-        while let Some(decided) = turn.history.decided(turn.me.region, chain.height().next()) {
-            if chain.commit(turn, &decided).is_none() {
+        let running = self.state.load(turn, checkpoint)?;
+        while let Some(decided) =
+            turn.history.decided(turn.me.region, running.chain.height().next())
+        {
+            if running.commit(turn, &decided).is_none() {
                 break;
             }
         }
-        chain.leader_changes = 0;
+        running.watch.leader_changes = 0;
         // So that we have a recent stamp to show each mate, even after all restart at once.
-        if let Some(head) = &chain.head {
+        if let Some(head) = running.chain.head() {
             turn.verifier.commit(head).ok();
         }
         Ok(())
@@ -81,8 +91,8 @@ impl Replica {
         signed: &SignedCommands,
     ) -> Result<Option<Moment>, ProofError> {
         let turn = &mut Turn::new(&self.me, self.pace, context);
-        let (tick, present) = (signed.commands.tick, turn.tick_at(turn.now));
-        match turn.pooling_time(tick) {
+        let (tick, present) = (signed.commands.tick, turn.timetable.tick_at(turn.now));
+        match turn.timetable.pooling_time(tick) {
             at if at > turn.now => Ok((tick.since(present) <= COMMANDS_LIFE_TICKS).then_some(at)),
             _ => self.state.on_commands(turn, None, signed.clone()).map(|()| None),
         }
@@ -93,7 +103,11 @@ impl Replica {
         let turn = &mut Turn::new(&self.me, self.pace, context);
         self.state.pledges.on_sealed(&claim);
         let signed = SignedClaim { claim, seat: self.me.seat, seal };
-        let evidence = self.state.chain.as_mut().and_then(|chain| chain.on_sealed(turn, signed));
+        let evidence = self
+            .state
+            .running
+            .as_mut()
+            .and_then(|running| running.consensus.on_sealed(turn, signed));
         self.state.on_evidence(turn, evidence).ok();
     }
 
@@ -108,7 +122,7 @@ impl Replica {
         self.state.advance(turn);
         let tick = self.tip().map_or(Tick(0), |tip| tip.tick);
         self.watchdog.advance(turn, tick, |turn| self.state.diagnose(turn));
-        turn.alarm
+        turn.timer.alarm()
     }
 
     pub fn region(&self) -> RegionId {
@@ -117,15 +131,15 @@ impl Replica {
 
     /// The memory taken by what others have sent it and no quorum has yet accepted.
     pub fn held_bytes(&self) -> usize {
-        self.state.chain.as_ref().map_or(0, |chain| chain.held_bytes())
+        self.state.running.as_ref().map_or(0, |running| running.held_bytes())
     }
 
     /// Rises with each block that it commits and each new batch that it receives. Both are certified
     /// and count once, so a message that raises it was no waste of time.
     pub fn progress(&self) -> u64 {
-        self.state.chain.as_ref().map_or(0, |chain| {
-            let received = chain.supply.inboxes.iter().map(|inbox| inbox.received());
-            received.fold(chain.height().0.into(), u64::saturating_add)
+        self.state.running.as_ref().map_or(0, |running| {
+            let received = running.supply.inboxes.iter().map(|inbox| inbox.received());
+            received.fold(running.chain.height().0.into(), u64::saturating_add)
         })
     }
 
@@ -138,7 +152,7 @@ impl Replica {
     }
 
     pub fn tip(&self) -> Option<Tip> {
-        Some(self.state.chain.as_ref()?.region.tip())
+        Some(self.state.running.as_ref()?.chain.region().tip())
     }
 
     /// The Unix time by which its group's ticks are due. This server's own clock may be wrong.
@@ -148,13 +162,18 @@ impl Replica {
 
     /// Whether it may answer clients, and is no more than half a second behind the clock.
     pub fn is_current(&self, now: Moment) -> bool {
-        let recent = self.pace.tick_at(&self.me.world, now - Duration::from_millis(500));
+        let recent = self.pace.tick_at(&self.me.world, now - CURRENT_WITHIN);
         self.standing() != Standing::CatchingUp && self.tip().is_some_and(|tip| tip.tick >= recent)
     }
 
     pub fn locate(&self, id: EntityId) -> Option<Sighting> {
-        let region =
-            &self.state.chain.as_ref().filter(|_| self.standing() != Standing::CatchingUp)?.region;
+        let region = self
+            .state
+            .running
+            .as_ref()
+            .filter(|_| self.standing() != Standing::CatchingUp)?
+            .chain
+            .region();
         Some(Sighting {
             region: self.me.region,
             tick: region.tip().tick,
@@ -163,17 +182,17 @@ impl Replica {
     }
 
     pub fn status(&self) -> ReplicaStatus {
-        let (chain, tip) = (self.state.chain.as_ref(), self.tip());
+        let (running, tip) = (self.state.running.as_ref(), self.tip());
         ReplicaStatus {
             region: self.me.region,
             standing: self.standing(),
             height: tip.map_or(Height(0), |tip| tip.height),
             tick: tip.map_or(Tick(0), |tip| tip.tick),
             leader: tip.map_or(Seat(0), |tip| tip.leader),
-            leader_changes: chain.map_or(0, |chain| chain.leader_changes),
-            entities: chain.map_or(0, |chain| chain.region.entity_count()),
-            borders: chain.map_or(Vec::new(), |chain| chain.region.border_statuses()),
-            throttled: chain.map_or(Vec::new(), |chain| chain.region.throttled()),
+            leader_changes: running.map_or(0, |running| running.watch.leader_changes),
+            entities: running.map_or(0, |running| running.chain.region().entity_count()),
+            borders: running.map_or(Vec::new(), |running| running.chain.region().border_statuses()),
+            throttled: running.map_or(Vec::new(), |running| running.chain.region().throttled()),
             stall: self.watchdog.stall().cloned(),
         }
     }

@@ -13,7 +13,10 @@ use super::{
     Supply,
     room::{commands_share, share_used_by},
 };
-use crate::{BlockOutline, Lacking, turn::Turn};
+use crate::{
+    message::{BlockOutline, Lacking},
+    turn::Turn,
+};
 
 pub(crate) struct Assembly {
     pub proposed: Arc<BlockOutline>,

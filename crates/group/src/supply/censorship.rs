@@ -9,48 +9,12 @@ use std::{
 use baton_protocol::*;
 
 use super::{
-    Room, Supply,
+    Supply,
     pool::{Entry, relay_room},
+    room::Room,
+    wait::{Review, Wait},
 };
-use crate::{Message, Path, turn::Turn};
-
-/// How long an input has waited for the present leader.
-#[derive(Clone, Copy)]
-pub(crate) struct Wait {
-    since: Moment,
-    relayed: bool,
-}
-
-impl From<Moment> for Wait {
-    fn from(since: Moment) -> Self {
-        Self { since, relayed: false }
-    }
-}
-
-/// What one block's omissions amount to.
-pub(super) struct Review {
-    /// An input that came after this may simply have missed the block.
-    cutoff: Moment,
-    now: Moment,
-    censored: bool,
-}
-
-impl Review {
-    fn is_overdue(&self, wait: &Wait) -> bool {
-        wait.since < self.cutoff
-    }
-
-    /// Notes that an input was left out, and returns whether to pass it to the group. The first
-    /// time, the leader may not have had it. The second time, we gave it to the leader ourselves.
-    pub fn left_out(&mut self, wait: &mut Wait) -> bool {
-        let overdue = self.is_overdue(wait);
-        if overdue {
-            self.censored |= wait.relayed;
-            *wait = Wait { since: if wait.relayed { wait.since } else { self.now }, relayed: true };
-        }
-        overdue
-    }
-}
+use crate::{effect::Path, message::Message, turn::Turn};
 
 impl Supply {
     /// A new leader answers for nothing that happened before its term.
@@ -76,16 +40,16 @@ impl Supply {
             return true;
         }
         let mut review =
-            Review { cutoff: arrived - turn.allowance(), now: turn.now, censored: false };
+            Review { cutoff: arrived - turn.timeouts.step(), now: turn.now, censored: false };
         let overdue = self.rejoins.review(&mut review, &block.inputs);
         let mut relays = Vec::from_iter(overdue.map(Message::Rejoin));
         relays.extend(self.overdue_forks(&mut review, block));
         relays.extend(self.overdue_batches(&mut review, block, &room, turn.me.region));
         relays.extend(self.overdue_commands(turn, &mut review, block, &room));
         if !relays.is_empty() {
-            turn.took(Path::InputRelayed);
+            turn.outbox.took(Path::InputRelayed);
         }
-        relays.into_iter().for_each(|message| turn.tell_group(message));
+        relays.into_iter().for_each(|message| turn.outbox.tell_group(message));
         review.censored
     }
 

@@ -4,8 +4,8 @@ use std::{collections::VecDeque, sync::Arc};
 
 use baton_protocol::*;
 
-use super::{Wait, room::BORDER_BYTES_FULL};
-use crate::turn::Turn;
+use super::wait::Wait;
+use crate::{tuning::BORDER_BYTES_FULL, turn::Turn};
 
 pub(crate) struct Inbox {
     pub neighbour: RegionId,
@@ -82,6 +82,11 @@ impl Inbox {
         let gone = consumed.count.saturating_sub(self.start.count) as usize;
         self.batches.drain(..gone.min(self.batches.len()));
         self.start = consumed;
+        assert_eq!(
+            self.end.count - self.start.count,
+            self.batches.len() as u64,
+            "no gap in a stream"
+        );
     }
 
     /// As much as a block can take of what waits here, with its proof, for a mate.

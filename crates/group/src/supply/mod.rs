@@ -6,22 +6,25 @@ mod censorship;
 mod inbox;
 mod pool;
 mod rejoins;
-mod relays;
 mod room;
+mod wait;
 
 use std::collections::BTreeMap;
 
 pub(crate) use assembly::Assembly;
 use baton_protocol::*;
 use baton_region::Region;
-use censorship::{Review, Wait};
 pub(crate) use inbox::{Inbox, split_for_parcel};
 use pool::Pool;
 use rejoins::Rejoins;
-pub use relays::{RELAYS_TAKEN, RelayLimit};
 use room::Room;
+use wait::Wait;
 
-use crate::{turn::Turn, *};
+use crate::{
+    member::Member,
+    message::{Lacking, Message},
+    turn::Turn,
+};
 
 pub(crate) struct Supply {
     /// One for each border that is not frozen.
@@ -132,7 +135,7 @@ impl Supply {
             .map(|(_, (fork, _))| Message::Evidence(fork.clone()))
             .chain(inboxes.filter_map(|inbox| inbox.parcel(region)).map(Message::Parcel))
             .chain(self.pool.find(&want.commands).map(|it| Message::Wanted(it.clone().into())))
-            .for_each(|message| turn.tell(to, message));
+            .for_each(|message| turn.outbox.tell(to, message));
         Ok(())
     }
 }

@@ -9,15 +9,12 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use baton_protocol::*;
 use foldhash::fast::FixedState;
 
-use super::Wait;
-use crate::{Path, turn::Turn};
-
-/// What has expired is forgotten in one pass, this often. One at a time, each is a cache miss.
-const SWEEP_TICKS: u32 = 32;
-/// A list is dropped once a block holds one from the same client that is this much newer. The leader
-/// never had it, so the client has sent its commands again, and it would only use up their quota. A
-/// leader that leaves it out on purpose is found out long before.
-const OVERTAKEN_TICKS: u32 = 30;
+use super::wait::Wait;
+use crate::{
+    effect::Path,
+    tuning::{OVERTAKEN_TICKS, SWEEP_TICKS},
+    turn::Turn,
+};
 
 pub(crate) struct Entry {
     pub signed: SignedCommands,
@@ -117,14 +114,15 @@ impl Pool {
         let sound = commands.region == turn.me.region
             && (1..=quota as usize).contains(&commands.list.len())
             && commands.size() <= COMMANDS_BYTES_MAX;
-        let timely = commands.last_tick() > tip && turn.now >= turn.pooling_time(commands.tick);
+        let timely =
+            commands.last_tick() > tip && turn.now >= turn.timetable.pooling_time(commands.tick);
         if !sound || !timely || self.known.contains_key(&commands.hash()) {
             return Ok(());
         }
         let bytes = self.bytes.entry((commands.agency, via)).or_default();
         let world = &turn.me.world;
         if *bytes >= via.map_or(world.limits.mempool_bytes as usize, |_| relay_room(world)) {
-            turn.took(Path::MempoolFull);
+            turn.outbox.took(Path::MempoolFull);
             return Ok(());
         }
         let signed = turn.verifier.commands(signed)?.into_inner();
@@ -158,6 +156,7 @@ impl Pool {
             }
             !done
         });
+        assert!(!self.entries.is_empty() || self.held_bytes() == 0, "an empty pool holds no bytes");
         if tip >= self.next_sweep {
             self.next_sweep = tip.plus(SWEEP_TICKS);
             self.known

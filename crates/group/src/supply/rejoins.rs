@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use baton_protocol::*;
 
-use super::{Review, Wait};
+use super::wait::{Review, Wait};
 
 #[derive(Default)]
 pub(crate) struct Rejoins {

@@ -5,11 +5,9 @@ use std::collections::BTreeMap;
 
 use baton_protocol::*;
 
-/// However small, an input uses this much of a block, which bounds how many an outline names.
-const INPUT_BYTES_LEAST: usize = 1 << 10;
-/// Forks are named too, and a few of those must always fit.
-const BYTES_MAX: usize = BLOCK_INPUT_BYTES_MAX - 256 * INPUT_BYTES_LEAST;
-const _: () = assert!(BLOCK_INPUT_BYTES_MAX / INPUT_BYTES_LEAST <= BLOCK_INPUTS_MAX);
+use crate::tuning::{
+    BLOCK_BYTES_FULL, BORDER_BYTES_FULL, INPUT_BYTES_LEAST, LISTS_OF_ONE_AGENCY_MAX,
+};
 
 fn weight<T>(input: &Hashed<T>) -> usize {
     input.size().max(INPUT_BYTES_LEAST)
@@ -21,16 +19,9 @@ pub(super) fn commands_share(world: &World) -> usize {
     BLOCK_INPUT_BYTES_MAX / 3 / world.agencies.len()
 }
 
-/// A replica may have to check a signature for each list, if the agency sent them to the leader alone.
-const LISTS_OF_ONE_AGENCY_MAX: usize = 64;
-
 pub(super) fn share_used_by(world: &World, commands: &Hashed<Commands>) -> usize {
     commands.size().max(commands_share(world).div_ceil(LISTS_OF_ONE_AGENCY_MAX))
 }
-
-/// A block takes no more from a border once it has this much, some 14,000 entities. A backlog then
-/// drains over several blocks, none of which holds up the server's other regions for long.
-pub(super) const BORDER_BYTES_FULL: usize = 3 << 19;
 
 pub(super) struct Room {
     /// What each agency has left of its command budget, by the rule that `Region::check` applies.
@@ -56,7 +47,7 @@ impl Room {
     pub fn fits_batch(&self, tick: Tick, from: RegionId, batch: &Hashed<Batch>) -> bool {
         batch.tick < tick
             && self.border_bytes.get(&from).is_none_or(|bytes| *bytes < BORDER_BYTES_FULL)
-            && self.bytes + weight(batch) <= BYTES_MAX
+            && self.bytes + weight(batch) <= BLOCK_BYTES_FULL
     }
 
     pub fn take_batch(&mut self, from: RegionId, batch: &Hashed<Batch>) {
@@ -72,7 +63,7 @@ impl Room {
             && count + commands.list.len() <= agency.quotas.commands_max as usize
             && self.budgets[commands.agency.index()] > 0
             && self.agency_bytes.get(&commands.agency).is_none_or(|bytes| *bytes < share)
-            && self.bytes + weight(commands) <= BYTES_MAX
+            && self.bytes + weight(commands) <= BLOCK_BYTES_FULL
     }
 
     pub fn take_commands(&mut self, world: &World, tick: Tick, commands: &Hashed<Commands>) {

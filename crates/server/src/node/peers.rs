@@ -1,6 +1,6 @@
 //! What a server does with other servers' frames.
 
-use baton_group::{MessageKind, Path, Peers, Pulse};
+use baton_group::{HEARTBEAT_EVERY, MessageKind, Path, Pulse};
 use baton_protocol::*;
 
 use super::Node;
@@ -169,7 +169,7 @@ impl Node {
     }
 
     pub(super) fn pulse_all(&mut self, now: Now) {
-        self.next_pulse = now.steady + Peers::PULSE_EVERY;
+        self.next_pulse = now.steady + HEARTBEAT_EVERY;
         for mate in Vec::from_iter(self.peers.mates()) {
             self.pulse(now, mate);
         }

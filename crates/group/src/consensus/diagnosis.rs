@@ -2,27 +2,28 @@
 
 use baton_protocol::*;
 
-use super::Chain;
-use crate::turn::Turn;
+use super::Consensus;
+use crate::{chain::Chain, turn::Turn};
 
-impl Chain {
-    pub fn round(&self) -> Round {
-        self.ballot.round
-    }
-
+impl Consensus {
     /// `proven` is the highest height for which a mate has shown a certificate.
-    pub fn diagnose(&self, turn: &Turn, proven: Height) -> (StallReason, Vec<ServerId>) {
+    pub fn diagnose(
+        &self,
+        turn: &Turn,
+        chain: &Chain,
+        proven: Height,
+    ) -> (StallReason, Vec<ServerId>) {
         let (ballot, round) = (&self.ballot, self.round());
-        let is_refuted = |value: Option<Hash>| value.is_some() && value == self.refuted;
-        match ballot.decision(turn) {
+        let is_refuted = |value: Option<Hash>| value.is_some_and(|value| chain.has_refuted(value));
+        match ballot.decision() {
             Some(decided) if is_refuted(decided.value) => return (StallReason::Diverged, vec![]),
             Some(_) => return (StallReason::CatchingUp, vec![]),
-            None if proven > self.height() => return (StallReason::CatchingUp, vec![]),
+            None if proven > chain.height() => return (StallReason::CatchingUp, vec![]),
             None => {}
         }
         let proposer = vec![turn.me.server_at(turn.me.proposer(ballot.leader, round))];
         let proposed = ballot.proposal(round).and_then(|signed| signed.claim.value);
-        if self.next_want.is_some() {
+        if self.asking.is_some() {
             return (StallReason::MissingInputs, proposer);
         }
         if is_refuted(proposed) {
@@ -37,7 +38,7 @@ impl Chain {
             return (StallReason::NoProposal, proposer);
         }
         let lacking = |kind| {
-            let vote = ballot.claim(turn, round, kind, proposed);
+            let vote = ballot.claim(round, kind, proposed);
             self.servers_without(turn, |claim| *claim == vote)
         };
         let prevotes = Some(lacking(ClaimKind::Prevote)).filter(|it| it.len() > turn.me.world.f());

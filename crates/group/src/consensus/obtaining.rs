@@ -4,15 +4,19 @@
 //! whose proofs we have checked. Or a quorum has voted for it, so that honest replicas have checked
 //! them, and we take it whole from anyone.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use baton_protocol::*;
 
-use super::Chain;
-use crate::{supply::Assembly, turn::Turn, *};
-
-/// What the proposer had a moment ago is usually about to reach us too.
-pub(super) const WANT_AFTER: Duration = Duration::from_millis(2);
+use super::Consensus;
+use crate::{
+    chain::Chain,
+    effect::Path,
+    message::{Message, Want},
+    supply::{Assembly, Supply},
+    tuning::WANT_AFTER,
+    turn::Turn,
+};
 
 /// Our requests for one block.
 pub(super) struct Asking {
@@ -22,9 +26,9 @@ pub(super) struct Asking {
     asked_all: bool,
 }
 
-impl Chain {
+impl Consensus {
     /// Tries to put the block together, and returns whether the ballot now has it.
-    pub(super) fn assemble(&mut self, value: Hash) -> bool {
+    pub(super) fn assemble(&mut self, supply: &Supply, value: Hash) -> bool {
         if self.ballot.block(value).is_some() {
             return true;
         }
@@ -32,7 +36,7 @@ impl Chain {
         // One at a time, so that earlier rounds leave nothing behind.
         self.assembly.take_if(|assembly| assembly.value() != value);
         let assembly = self.assembly.get_or_insert_with(|| Assembly::new(proposed));
-        let Some(block) = assembly.complete(&self.supply) else { return false };
+        let Some(block) = assembly.complete(supply) else { return false };
         self.ballot.keep_block(Arc::new(block), arrived);
         self.assembly = None;
         true
@@ -44,43 +48,44 @@ impl Chain {
 
     /// Asks for what the block lacks, again and again. An honest proposer has all of it, so only it
     /// is asked at first. Everyone is, once a quorum has voted for the block and it has not answered.
-    pub(super) fn ask(&mut self, turn: &mut Turn, lacking: Option<Hash>) {
-        self.next_want.take_if(|asking| Some(asking.value) != lacking);
+    pub(super) fn ask(&mut self, turn: &mut Turn, supply: &Supply, lacking: Option<Hash>) {
+        self.asking.take_if(|asking| Some(asking.value) != lacking);
         let Some(value) = lacking else { return };
         let first = turn.now + WANT_AFTER;
-        let asking = self.next_want.get_or_insert(Asking {
+        let asking = self.asking.get_or_insert(Asking {
             value,
             next: first,
             asked_proposer: None,
             asked_all: false,
         });
-        let vouched = self.ballot.is_vouched_for(turn, value);
+        let vouched = self.ballot.is_vouched_for(value);
         let unanswered = asking.asked_proposer.filter(|_| vouched);
         if let Some(asked) = unanswered.filter(|_| !asking.asked_all) {
-            asking.next = asking.next.min(asked + turn.allowance());
+            asking.next = asking.next.min(asked + turn.timeouts.step());
         }
-        if !turn.retry_due(&mut asking.next) {
+        if !turn.timer.wait_to_retry(&mut asking.next) {
             return;
         }
-        turn.took(Path::InputWanted);
+        turn.outbox.took(Path::InputWanted);
         let want = match self.assembly.as_mut().filter(|assembly| assembly.value() == value) {
             _ if vouched => Want::Block(value),
-            Some(assembly) => Want::Inputs(assembly.lacking(&self.supply)),
+            Some(assembly) => Want::Inputs(assembly.lacking(supply)),
             None => Want::Outline(value),
         };
         let proposer = self.ballot.proposer_of(value).map(|seat| turn.me.server_at(seat));
-        match proposer.filter(|server| unanswered.is_none() && turn.is_reachable(*server)) {
+        match proposer.filter(|server| unanswered.is_none() && turn.timeouts.is_reachable(*server))
+        {
             Some(proposer) => {
                 asking.asked_proposer = Some(turn.now);
                 // Nothing else may give us a turn in time to ask the others.
                 if vouched {
-                    turn.reached(turn.now + turn.allowance());
+                    turn.timer.wake_at(turn.now + turn.timeouts.step());
                 }
-                turn.tell(proposer, Message::Want(want));
+                turn.outbox.tell(proposer, Message::Want(want));
             }
             None => {
                 asking.asked_all = true;
-                turn.tell_group(Message::Want(want));
+                turn.outbox.tell_group(Message::Want(want));
             }
         }
     }
@@ -88,25 +93,26 @@ impl Chain {
     pub fn answer_want(
         &self,
         turn: &mut Turn,
+        (chain, supply): (&Chain, &Supply),
         to: ServerId,
         want: &Want,
     ) -> Result<(), ProofError> {
         let answer = match want {
-            Want::Inputs(lacking) => return self.supply.answer(turn, to, lacking),
-            Want::Outline(value) => self.sound_block(*value).map(Message::outline_of),
-            Want::Block(value) => self.sound_block(*value).map(Message::whole),
+            Want::Inputs(lacking) => return supply.answer(turn, to, lacking),
+            Want::Outline(value) => self.sound_block(chain, *value).map(Message::outline_of),
+            Want::Block(value) => self.sound_block(chain, *value).map(Message::whole),
         };
-        answer.into_iter().for_each(|answer| turn.tell(to, answer));
+        answer.into_iter().for_each(|answer| turn.outbox.tell(to, answer));
         Ok(())
     }
 
     /// A block that may be passed on: a valid one of this height, or the one just committed. An
     /// invalid block may name one input thousands of times, and be far too long to send.
-    fn sound_block(&self, value: Hash) -> Option<&Block> {
-        if value == self.region.tip().hash {
+    fn sound_block(&self, chain: &Chain, value: Hash) -> Option<&Block> {
+        if value == chain.region().tip().hash {
             return Some(&self.last_ballot.block(value)?.0);
         }
         let (block, _) = self.ballot.block(value)?;
-        self.region.check(block.header.leader, &block.inputs).is_ok().then_some(block)
+        chain.region().check(block.header.leader, &block.inputs).is_ok().then_some(block)
     }
 }

@@ -2,10 +2,10 @@
 
 use baton_protocol::*;
 
-use super::Chain;
-use crate::{agreement::is_proposal, turn::Turn, *};
+use super::Consensus;
+use crate::{agreement::is_proposal, chain::Chain, effect::Path, message::Message, turn::Turn};
 
-impl Chain {
+impl Consensus {
     /// Takes a claim, an outline, a block or a polka from a mate, and returns any evidence that it completes.
     pub fn hear(
         &mut self,
@@ -64,7 +64,7 @@ impl Chain {
             && let Some(ours) = self.ballot.proposal(claim.round)
             && ours.claim.value != claim.value
         {
-            turn.tell_group(Message::Claim(ours.clone()));
+            turn.outbox.tell_group(Message::Claim(ours.clone()));
         }
         Ok(evidence)
     }
@@ -91,7 +91,8 @@ impl Chain {
     /// No honest replica sends a precommit for a tick that is not due, so none is committed early.
     /// Returns whether any have been sent at this very moment.
     pub fn send_due_precommits(&mut self, turn: &mut Turn) -> bool {
-        while let Some(index) = self.held.iter().position(|(tick, _)| turn.reached(turn.due(*tick)))
+        while let Some(index) =
+            self.held.iter().position(|(tick, _)| turn.timer.wait_until(turn.timetable.due(*tick)))
         {
             let (_, signed) = self.held.remove(index);
             self.send_claim(turn, signed);
@@ -106,17 +107,17 @@ impl Chain {
         if current {
             self.send_grounds(turn, &claim);
         }
-        turn.tell_group(Message::Claim(signed.clone()));
+        turn.outbox.tell_group(Message::Claim(signed.clone()));
         // The round has failed. If its proposer told mates different things, this brings them together.
         if current && claim.kind == ClaimKind::Precommit && claim.value.is_none() {
             let proposer = (turn.me.proposer(self.ballot.leader, claim.round), claim.round);
             let said =
                 self.ballot.claims.iter().filter(|held| (held.seat, held.claim.round) == proposer);
-            said.for_each(|held| turn.tell_group(Message::Claim(held.clone())));
+            said.for_each(|held| turn.outbox.tell_group(Message::Claim(held.clone())));
         }
         let proposed = claim.value.filter(|_| current && is_proposal(&claim));
         if let Some((block, _)) = proposed.and_then(|value| self.ballot.block(value)) {
-            turn.tell_group(Message::outline_of(block));
+            turn.outbox.tell_group(Message::outline_of(block));
         }
         self.enter_in_ballot(turn, turn.now, Message::Claim(signed)).ok().flatten()
     }
@@ -130,30 +131,30 @@ impl Chain {
             (ClaimKind::Precommit, Some(value)) if claim.round > Round(0) => {
                 Some((claim.round, value))
             }
-            (ClaimKind::Prevote, None) => self.ballot.last_polka(turn, claim.round),
+            (ClaimKind::Prevote, None) => self.ballot.last_polka(claim.round),
             _ => None,
         };
         if let Some((round, value)) = grounds
-            && let Some(certificate) = self.ballot.polka(turn, round, value)
+            && let Some(certificate) = self.ballot.polka(round, value)
         {
-            turn.tell_group(Message::Polka { height: claim.height, value, certificate });
+            turn.outbox.tell_group(Message::Polka { height: claim.height, value, certificate });
             if is_proposal(claim) {
-                turn.took(Path::ProposedAgain);
+                turn.outbox.took(Path::ProposedAgain);
             }
         }
     }
 
     /// Tendermint assumes that what one honest replica has heard, all will. While a height is
     /// overdue, this makes it so.
-    pub(super) fn rebroadcast(&mut self, turn: &mut Turn) {
+    pub(super) fn rebroadcast(&mut self, turn: &mut Turn, chain: &Chain) {
         let overdue =
-            self.expected(turn, self.began, self.region.tip().tick.next()) + turn.patience();
-        if turn.reached(overdue) && turn.retry_due(&mut self.next_rebroadcast) {
-            turn.took(Path::Rebroadcast);
-            turn.tell_group(Message::Head { commit: self.head.clone(), ask: true });
+            turn.timetable.expected(self.began, chain.next_tick()) + turn.timeouts.retry();
+        if turn.timer.wait_until(overdue) && turn.timer.wait_to_retry(&mut self.next_rebroadcast) {
+            turn.outbox.took(Path::Rebroadcast);
+            turn.outbox.tell_group(Message::Head { commit: chain.head().cloned(), ask: true });
             for signed in self.ballot.around(self.ballot.round) {
                 self.send_grounds(turn, &signed.claim);
-                turn.tell_group(Message::Claim(signed.clone()));
+                turn.outbox.tell_group(Message::Claim(signed.clone()));
             }
         }
     }

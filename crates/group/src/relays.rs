@@ -8,16 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use baton_protocol::*;
 
-/// What a server spends on the commands that one other member of its groups passes on.
-pub const RELAYS_TAKEN: Share = Share { per_thousand: 30, burst: Work::micros(4_000) };
-const SENT: Share = Share { per_thousand: 15, burst: Work::micros(2_000) };
-/// Half of that again, so that one agency cannot keep us from standing up for the others.
-const SENT_FOR_ONE_AGENCY: Share = Share { per_thousand: 7, burst: Work::micros(1_000) };
-const _: () = assert!(RELAYS_TAKEN.per_thousand >= 2 * SENT.per_thousand);
-const _: () = assert!(SENT.per_thousand >= 2 * SENT_FOR_ONE_AGENCY.per_thousand);
-
-/// A client signs once for all regions, and a receiver checks each signature once.
-const SIGNATURES_REMEMBERED: usize = 8;
+use crate::tuning::{RELAYS_SENT, RELAYS_SENT_FOR_ONE_AGENCY, SIGNATURES_REMEMBERED};
 
 /// Shared by all of a server's replicas.
 pub struct RelayLimit {
@@ -27,14 +18,14 @@ pub struct RelayLimit {
 
 impl Default for RelayLimit {
     fn default() -> Self {
-        Self { all: TokenBucket::new(SENT), agencies: BTreeMap::new() }
+        Self { all: TokenBucket::new(RELAYS_SENT), agencies: BTreeMap::new() }
     }
 }
 
 impl RelayLimit {
     /// Whether these may be passed on now. If so, they are counted at the most that they can cost.
-    pub(super) fn admits(&mut self, now: Moment, signed: &SignedCommands) -> bool {
-        let fresh = || (TokenBucket::new(SENT_FOR_ONE_AGENCY), VecDeque::new());
+    pub(crate) fn admits(&mut self, now: Moment, signed: &SignedCommands) -> bool {
+        let fresh = || (TokenBucket::new(RELAYS_SENT_FOR_ONE_AGENCY), VecDeque::new());
         let (own, signatures) = self.agencies.entry(signed.commands.agency).or_insert_with(fresh);
         if !own.allows(now) || !self.all.allows(now) {
             return false;

@@ -13,25 +13,13 @@ use std::time::Duration;
 
 use baton_protocol::*;
 
-use crate::turn::Turn;
-
-/// Time for two syncs, with some to spare.
-const PREVOTE_LEAD: Duration = Duration::from_millis(8);
-/// A region that is this busy is proposed a step earlier, for each time that it is, up to a limit.
-/// The steps are coarse so that ordinary regions still share their flushes.
-const HEAVY_BYTES: usize = 192 << 10;
-const HEAVY_STEP: Duration = Duration::from_millis(4);
-const HEAVY_STEPS_MAX: usize = 3;
-/// What the neighbours' batches of the previous tick need, besides the network, to reach a leader.
-const DELIVERY: Duration = Duration::from_millis(10);
-
-/// A little more than the most by which a client sends ahead of its tick.
-const COMMANDS_LEAD: Duration = Duration::from_millis(120);
-
-/// A block that catches up holds about this much work, judging by the last. With more, executing it
-/// would hold up the server's other regions, and look like a silent leader.
-const CATCH_UP_BYTES: usize = 2 << 20;
-const CATCH_UP_TICKS_LEAST: u32 = 4;
+use crate::{
+    peers::Pace,
+    tuning::{
+        CATCH_UP_BYTES, CATCH_UP_TICKS_LEAST, COMMANDS_LEAD, DELIVERY, HEAVY_BYTES, HEAVY_STEP,
+        HEAVY_STEPS_MAX, PREVOTE_LEAD,
+    },
+};
 
 /// How much the last block took in and changed. Every replica knows the same.
 #[derive(Clone, Copy, Default)]
@@ -49,7 +37,30 @@ impl Weight {
     }
 }
 
-impl Turn<'_> {
+#[derive(Clone, Copy)]
+pub(crate) struct Timetable<'a> {
+    world: &'a World,
+    pace: Pace,
+}
+
+impl<'a> Timetable<'a> {
+    pub fn new(world: &'a World, pace: Pace) -> Self {
+        Self { world, pace }
+    }
+
+    pub fn due(&self, tick: Tick) -> Moment {
+        self.pace.due(self.world, tick)
+    }
+
+    pub fn tick_at(&self, moment: Moment) -> Tick {
+        self.pace.tick_at(self.world, moment)
+    }
+
+    /// When a proposer who was free from `free` could first have been expected to deliver `tick`.
+    pub fn expected(&self, free: Moment, tick: Tick) -> Moment {
+        free.max(self.prevote_time(tick))
+    }
+
     /// From when commands for this tick may be pooled. They are passed on all together when it
     /// comes, so an agency that could save them up would spend an honest server's budget at once.
     pub fn pooling_time(&self, tick: Tick) -> Moment {
@@ -75,7 +86,7 @@ impl Turn<'_> {
     }
 
     /// The last tick that a block proposed now can hold without making its first tick wait.
-    pub fn last_tick_to_propose(&self) -> Tick {
-        self.tick_at(self.now + PREVOTE_LEAD + self.pace.round_trip)
+    pub fn last_tick_to_propose(&self, now: Moment) -> Tick {
+        self.tick_at(now + PREVOTE_LEAD + self.pace.round_trip)
     }
 }

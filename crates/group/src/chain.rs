@@ -1,0 +1,95 @@
+//! The region's state and the blocks that advance it. This is execution alone: which block comes
+//! next is for `consensus` to decide.
+
+use std::sync::Arc;
+
+use baton_protocol::*;
+use baton_region::{Committed, InvalidBlock, Region, Staged};
+use bytes::Bytes;
+
+use crate::{member::Member, message::Decided, turn::Weight};
+
+pub(crate) struct Chain {
+    region: Region,
+    /// The certificate of the region's tip. There is none straight after a checkpoint is loaded.
+    head: Option<Arc<Commit>>,
+    /// The block that the region has executed and not yet committed.
+    staged: Option<Staged>,
+    /// The last block that was executed and found false.
+    refuted: Option<Hash>,
+    weight: Weight,
+}
+
+impl Chain {
+    pub fn new(region: Region) -> Self {
+        Self { region, head: None, staged: None, refuted: None, weight: Weight::default() }
+    }
+
+    pub fn region(&self) -> &Region {
+        &self.region
+    }
+
+    pub fn head(&self) -> Option<&Arc<Commit>> {
+        self.head.as_ref()
+    }
+
+    pub fn height(&self) -> Height {
+        self.region.tip().height
+    }
+
+    /// The first tick of the next block.
+    pub fn next_tick(&self) -> Tick {
+        self.region.tip().tick.next()
+    }
+
+    /// How much work the last block was.
+    pub fn weight(&self) -> Weight {
+        self.weight
+    }
+
+    pub fn has_refuted(&self, value: Hash) -> bool {
+        self.refuted == Some(value)
+    }
+
+    /// Executes inputs on the tip, and returns the block that they make.
+    pub fn build(&mut self, me: &Member, mut inputs: Inputs) -> Result<Block, InvalidBlock> {
+        self.staged = None;
+        let staged = self.staged.insert((me.builder)(&mut self.region, me.seat, &mut inputs)?);
+        Ok(Block { header: staged.header.clone(), inputs })
+    }
+
+    /// Executes a block on the tip, unless that is done already, and says whether its header is true.
+    pub fn execute(&mut self, header: &Hashed<Header>, inputs: &Inputs) -> bool {
+        let is_staged = |staged: &Option<Staged>| {
+            staged.as_ref().is_some_and(|staged| staged.header == *header)
+        };
+        if !is_staged(&self.staged) && !self.has_refuted(header.hash()) {
+            self.staged = self.region.stage(header.leader, inputs).ok();
+            if !is_staged(&self.staged) {
+                self.refuted = Some(header.hash());
+            }
+        }
+        is_staged(&self.staged)
+    }
+
+    /// Commits the next block, whose certificate and inputs are verified. Returns its encoded changes,
+    /// and what the region has to send and save.
+    pub fn commit(&mut self, Decided { commit, inputs }: &Decided) -> Option<(Bytes, Committed)> {
+        if !self.execute(&commit.header, inputs) {
+            let Header { region, height, .. } = *commit.header;
+            tracing::error!(%region, %height, "a certified block does not follow from our state: the group has forked, or runs other rules");
+            return None;
+        }
+        let (changes, before) = (self.staged.take()?.changes, self.height());
+        let committed = self.region.commit();
+        assert_eq!(self.height(), before.next(), "a commit adds one height");
+        let batches =
+            inputs.ticks.iter().flat_map(|tick| &tick.batches).map(|(_, batch)| batch.size());
+        self.weight = Weight {
+            bytes: changes.len() + batches.sum::<usize>(),
+            ticks: inputs.ticks.len() as u32,
+        };
+        self.head = Some(commit.clone());
+        Some((changes, committed))
+    }
+}

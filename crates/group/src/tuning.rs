@@ -1,0 +1,163 @@
+//! Every number that tunes a replica, and the relations that must hold between them.
+//!
+//! None of them bears on safety. Limits that all members must agree on are in the world file, or
+//! beside the formats in `baton_protocol`.
+
+use std::time::Duration;
+
+use baton_protocol::*;
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+// The timetable of a tick.
+
+/// Replicas prevote this long before a tick is due: time for two syncs, with some to spare.
+pub const PREVOTE_LEAD: Duration = ms(8);
+/// A region is proposed one step earlier for each `HEAVY_BYTES` in its last block, up to a limit.
+/// The steps are coarse so that ordinary regions still share their flushes.
+pub const HEAVY_BYTES: usize = 192 << 10;
+pub const HEAVY_STEP: Duration = ms(4);
+pub const HEAVY_STEPS_MAX: usize = 3;
+/// The time that a neighbour's batches need to reach a leader, besides their time on the network.
+pub const DELIVERY: Duration = ms(10);
+/// Commands enter the mempool from this long before their tick. Clients send at most 100 ms ahead.
+pub const COMMANDS_LEAD: Duration = ms(120);
+/// A block that catches up holds about this much work, judging by the last block. Executing more
+/// would hold up the server's other regions, and make it look like a silent leader.
+pub const CATCH_UP_BYTES: usize = 2 << 20;
+pub const CATCH_UP_TICKS_LEAST: u32 = 4;
+const _: () = assert!(PREVOTE_LEAD.as_millis() < PROPOSAL_LEAD.as_millis());
+const _: () = assert!(PROPOSAL_LEAD.as_millis() < COMMANDS_LEAD.as_millis());
+const _: () = assert!(CATCH_UP_TICKS_LEAST > 1 && CATCH_UP_TICKS_LEAST <= BLOCK_TICKS_MAX);
+
+// Heartbeats, and what is estimated from them.
+
+/// Not a whole number of ticks, or every sample could meet the same busy moment of a tick.
+pub const HEARTBEAT_EVERY: Duration = ms(193);
+/// Round trips and clocks are estimated from this many heartbeats.
+pub const HEARTBEAT_SAMPLES: usize = 8;
+/// A server counts as unreachable once this many of its heartbeats are missing.
+pub const HEARTBEATS_MISSED: u32 = 4;
+pub const ROUND_TRIP_MAX: Duration = ms(2_000);
+/// A heartbeat may wait this long even on servers that keep up with ease.
+pub const QUEUEING_USUAL: Duration = ms(25);
+pub const QUEUEING_MAX: Duration = ms(1_000);
+/// The worst queueing delay loses one part in this many at each heartbeat: half in four seconds.
+pub const QUEUEING_FADE: u32 = 32;
+/// Clocks that agree this well are left alone, since our estimates are no better.
+pub const CLOCK_SLACK_US: i64 = 2_000;
+/// How long this server was itself held up: in the last few ticks, and in the last several seconds.
+pub const LAG_MAX: Duration = ms(500);
+pub const LAG_FADES_IN: Duration = ms(400);
+pub const WORST_LAG_MAX: Duration = ms(250);
+pub const WORST_LAG_FADES_IN: Duration = ms(10_000);
+
+// Timeouts.
+
+/// What one step of another replica may take, with no network and no load.
+pub const STEP_TIMEOUT_LEAST: Duration = ms(10);
+/// A message waits in the same queues as a heartbeat, and then to be executed and synced as well.
+pub const QUEUES_PER_STEP: u32 = 4;
+/// A leader may first have to end the previous height, which the others did without it.
+pub const QUEUES_PER_BLOCK: u32 = 6;
+/// A request is repeated after this long, and two steps.
+pub const RETRY_LEAST: Duration = ms(70);
+/// What the proposer had a moment ago is usually about to reach us too, so we wait before we ask.
+pub const WANT_AFTER: Duration = ms(2);
+const _: () = assert!(QUEUES_PER_BLOCK >= QUEUES_PER_STEP);
+const _: () = assert!(WANT_AFTER.as_millis() < STEP_TIMEOUT_LEAST.as_millis());
+
+// Rounds and heights.
+
+/// Votes are kept for this many rounds past the highest that an honest member is known to be in.
+pub const ROUNDS_AHEAD: u32 = 2;
+/// Before this round, f+1 votes for no block end a step at once. From it on, every timeout runs its
+/// full length, because Tendermint's proof of progress needs late polkas to be seen.
+pub const FIRST_PATIENT_ROUND: Round = Round(2);
+/// The wait for a proposer grows with each round up to this one.
+pub const GROWING_ROUNDS_MAX: u32 = 1_000;
+/// Honest members would take years to get here, and the driver cannot count to the very end.
+pub const ROUND_MAX: Round = Round(1 << 31);
+/// Messages are kept for this many heights that we have yet to reach. A leader sends four at each.
+pub const HEIGHTS_AHEAD: u32 = 16;
+pub const EARLY_MESSAGES_MAX: usize = 4 * HEIGHTS_AHEAD as usize;
+
+// Judging the leader.
+
+/// Each punctual block pays back this much of the leader's debt, and the queueing delay as well.
+pub const REPAYMENT: Duration = ms(2);
+/// When terms are this short, the trouble is not the leader, so each successor gets double credit.
+pub const SHORT_TERM: Duration = ms(2_000);
+pub const DOUBLINGS_MAX: u32 = 5;
+/// After a whole lap of the seats has failed, even a proven liar may lead for this long. Otherwise a
+/// clean seat that only pretends to be up would cost a lap at every height.
+pub const AMNESTY: Duration = ms(10_000);
+
+// Blocks and the mempool.
+
+/// However small, an input uses this much of a block, which bounds how many an outline names.
+pub const INPUT_BYTES_LEAST: usize = 1 << 10;
+/// What a leader fills. The rest of an outline is kept for naming neighbours that have forked.
+pub const BLOCK_BYTES_FULL: usize = BLOCK_INPUT_BYTES_MAX - 256 * INPUT_BYTES_LEAST;
+/// A replica may have to check a signature for each list, if the agency sent them to the leader alone.
+pub const LISTS_OF_ONE_AGENCY_MAX: usize = 64;
+/// A block takes no more from a border once it has this much, some 14,000 entities. A backlog then
+/// drains over several blocks, none of which holds up the server's other regions for long.
+pub const BORDER_BYTES_FULL: usize = 3 << 19;
+/// The hashes of expired commands are forgotten in one pass, this often, which is cheaper than singly.
+pub const SWEEP_TICKS: u32 = 32;
+/// A list is dropped once a block holds one from the same client that is this much newer. The leader
+/// never had it, so the client has sent its commands again, and it would only use up their quota. A
+/// leader that leaves it out on purpose is found out long before.
+pub const OVERTAKEN_TICKS: u32 = 30;
+const _: () = assert!(BLOCK_INPUT_BYTES_MAX / INPUT_BYTES_LEAST <= BLOCK_INPUTS_MAX);
+const _: () = assert!(BORDER_BYTES_FULL + BATCH_BYTES_FULL < BLOCK_BYTES_FULL);
+const _: () = assert!(OVERTAKEN_TICKS < COMMANDS_LIFE_TICKS);
+
+// Passing on commands that a leader has left out.
+
+/// What a server spends on the commands that one other member of its groups passes on.
+pub const RELAYS_TAKEN: Share = Share { per_thousand: 30, burst: Work::micros(4_000) };
+/// An honest server sends half of that, so that a leader never has to drop any.
+pub const RELAYS_SENT: Share = Share { per_thousand: 15, burst: Work::micros(2_000) };
+/// One agency gets half of that again, so that it cannot keep us from standing up for the others.
+pub const RELAYS_SENT_FOR_ONE_AGENCY: Share = Share { per_thousand: 7, burst: Work::micros(1_000) };
+/// A client signs once for all regions, and a receiver checks each signature once.
+pub const SIGNATURES_REMEMBERED: usize = 8;
+const _: () = assert!(RELAYS_TAKEN.per_thousand >= 2 * RELAYS_SENT.per_thousand);
+const _: () = assert!(RELAYS_SENT.per_thousand >= 2 * RELAYS_SENT_FOR_ONE_AGENCY.per_thousand);
+
+// Borders.
+
+/// A parcel takes no more batches once it has this much.
+pub const PARCEL_BYTES_FULL: usize = 8 << 20;
+/// A release is settled two commits after its own. It is overdue after this many ticks, and two round
+/// trips for each.
+pub const SETTLEMENT_TICKS: u32 = 3;
+/// A block that we only fetched is still sent to the neighbours if it is newer than this.
+pub const RECENT_TICKS: u32 = 4;
+/// Replicas show each other one certified header in this many ticks, to find forks.
+pub const SHOWN_EVERY: u32 = 64;
+const _: () = assert!(PARCEL_BYTES_FULL + 2 * BATCH_BYTES_FULL < PEER_FRAME_BYTES_MAX);
+
+// Catching up.
+
+/// One answer's worth of blocks. It is small enough that neither side neglects its other regions.
+pub const FETCH_BLOCKS: u32 = 32;
+pub const FETCH_BYTES: usize = 1 << 20;
+/// Each input counts for this much more, so that an answer has no more fields than a peer decodes.
+pub const FETCH_INPUT_BYTES: usize = 128;
+/// A replica that is no further behind the clock than this is trusted to know who is in its region.
+pub const CURRENT_WITHIN: Duration = ms(500);
+const _: () = assert!(FETCH_BYTES + BLOCK_INPUT_BYTES_MAX < PEER_FRAME_BYTES_MAX);
+
+// Stalls.
+
+/// Far more than a change of leader costs, so that ordinary fail-over is never called a stall.
+pub const STALLED_AFTER: Duration = ms(3_000);
+pub const DIAGNOSE_EVERY: Duration = ms(500);
+pub const WARN_EVERY: Duration = ms(30_000);
+const _: () =
+    assert!(STALLED_AFTER.as_millis() > HEARTBEATS_MISSED as u128 * HEARTBEAT_EVERY.as_millis());

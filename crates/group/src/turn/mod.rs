@@ -1,0 +1,57 @@
+//! What a replica is given for one call. Each part has one job, and the turn only carries them.
+
+mod outbox;
+mod timeouts;
+mod timer;
+mod timetable;
+
+use baton_protocol::*;
+use outbox::Outbox;
+use timeouts::Timeouts;
+use timer::Timer;
+use timetable::Timetable;
+pub(crate) use timetable::Weight;
+
+use crate::{
+    effect::{Effect, History},
+    member::Member,
+    peers::{Pace, Peers},
+    relays::RelayLimit,
+};
+
+/// What the server lends a replica for one call.
+pub struct Context<'a> {
+    pub now: Moment,
+    pub verifier: &'a mut Verifier,
+    pub peers: &'a Peers,
+    pub relays: &'a mut RelayLimit,
+    pub history: &'a dyn History,
+    pub effects: &'a mut Vec<Effect>,
+}
+
+pub(crate) struct Turn<'a> {
+    pub me: &'a Member,
+    pub now: Moment,
+    /// When each step for a tick is due, by the group's clock.
+    pub timetable: Timetable<'a>,
+    /// How long to wait for other replicas.
+    pub timeouts: Timeouts<'a>,
+    /// When the replica needs its next turn.
+    pub timer: Timer,
+    /// What the replica asks of its server.
+    pub outbox: Outbox<'a>,
+    pub verifier: &'a mut Verifier,
+    pub peers: &'a Peers,
+    pub relays: &'a mut RelayLimit,
+    pub history: &'a dyn History,
+}
+
+impl<'a> Turn<'a> {
+    pub fn new(me: &'a Member, pace: Pace, context: Context<'a>) -> Self {
+        let Context { now, verifier, peers, relays, history, effects } = context;
+        let timeouts = Timeouts::new(now, pace, peers);
+        let (timer, outbox) = (Timer::new(now, timeouts.retry()), Outbox::new(me, effects));
+        let timetable = Timetable::new(&me.world, pace);
+        Self { me, now, timetable, timeouts, timer, outbox, verifier, peers, relays, history }
+    }
+}
