@@ -282,3 +282,11 @@ impl Machine for Node {
         self.store.take_job()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn each_start_salts_its_tables_differently() {
+        assert_ne!(super::salt_from(&[1; 32]), super::salt_from(&[2; 32]));
+    }
+}
