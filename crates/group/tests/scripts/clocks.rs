@@ -151,3 +151,10 @@ fn a_heartbeat_echoes_the_mates_last_one_and_says_how_long_that_was_held() {
     );
     assert_eq!(ours.pulse(A, at(130), None).echo_us, Some(7_030));
 }
+
+#[test]
+fn a_replica_tells_its_groups_time_and_not_its_own() {
+    let mut story = Story::solo(D);
+    story.measure(D, |_| (0, 1_002));
+    assert_eq!(story[D].replica.unix_us(story.now), story.clocks().unix_us + 1_000_000);
+}
