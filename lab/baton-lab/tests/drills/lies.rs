@@ -70,6 +70,17 @@ fn clients_and_a_joiner_are_not_misled_and_outlast_a_flood() {
     assert_eq!(convictions(&report), [].into());
 }
 
+/// What each costs the honest servers is bounded in `scenarios/siege.toml`, and in made-up time in
+/// `drill/tests/sieges`.
+#[test]
+fn the_world_outlasts_an_agency_that_attacks_with_its_server_and_its_client() {
+    let sieges = ["wedge", "hoard", "grind"].iter().zip(0..);
+    let faults: String = sieges.map(|(how, n)| lie(2 * n, 2, how, "{ agency = 0 }")).collect();
+    let report = Drill::new(&faults, &["duration_s=6"]).pass(&[]);
+    assert!(report.figure("faults.2.heal_ms") >= 0.0);
+    assert_eq!(convictions(&report), [].into());
+}
+
 #[test]
 fn f_liars_that_back_each_other_gain_nothing() {
     let faults = lie(0, 4, "seize", LEADER) + &lie(0, 4, "equivocate", "{ servers = [6] }");

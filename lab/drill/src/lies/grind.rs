@@ -118,7 +118,10 @@ impl Trick for Grind {
                     continue;
                 }
                 if spell % 10 == 9 {
-                    scene.send_frame(to, arsenal.overlong.clone());
+                    // It would be skipped unread while the liar still owes for the last spell.
+                    if beat % SPELL >= SPELL / 2 {
+                        scene.send_frame(to, arsenal.overlong.clone());
+                    }
                     continue;
                 }
                 let mut frames = [small_talk.clone(), in_turn(&arsenal.slow_to_decode, beat)];
