@@ -37,6 +37,6 @@ No single call into an honest node took more than 7 ms. The budget is a quarter 
 of a core the server really gets. At a load of 100 on 32 cores, where eight servers got 0.54 cores between them, p99
 tick lag was 569 ms with no liar, 519 ms with a silent one and 2,093 ms with a flooding one.
 
-**Not covered.** One message of up to 16 MiB is decoded whole before it is paid for. An agency can keep its pool full of
+**Not covered then.** [`planning-liars.md`](planning-liars.md) takes up the first two. One message of up to 16 MiB is decoded whole before it is paid for. An agency can keep its pool full of
 commands that are not yet due, which every block then scans. A leader can hold each input back until a follower passes it
 on, since nobody can show that it had it sooner.

@@ -6,7 +6,7 @@ use baton_protocol::*;
 use crate::{server::JUNK_BYTES, stage::COMMANDING_AGENCIES};
 
 /// The most that [`Node::held_bytes`](baton_server::Node::held_bytes) may be, when this many
-/// servers have lied. It is worked out from the limits as `docs/limits.md` states them.
+/// servers have lied. It is worked out from the world's limits alone.
 pub fn held_bytes_max(world: &World, server: ServerId, liars: usize) -> usize {
     let (mempool, early) = (world.limits.mempool_bytes as usize, world.limits.early_bytes as usize);
     let mates = world.group_size() - 1;
