@@ -455,3 +455,14 @@
   applied. The followers then passed on the old lists, and the leader had to include them. With a quota of two commands a tick, 40 copies that could
   only be answered `Replayed` took two seconds of it.
 - **Fix.** A list leaves the mempool when a block holds one from the same client that is 30 ticks newer.
+
+## Two replicas that were behind asked only each other for blocks
+
+- **Found** by seed 4374, the only failure in 0..6000. Two of seven replicas installed 39 checkpoints each, fetched no block, and were still
+  behind 15 s after the healing. The fork in that seed was in another region and played no part.
+- **Cause**, proven by logging each answer. A two-faced leader kept its proposals from the two, so they had to fetch every block, and each came to ask
+  the other. An empty answer starts the download of the newest checkpoint, but it did not make the replica turn to another mate. The download took about 550 ms
+  and the group made a checkpoint every 400 ms. So the next empty answer always started another download: each asked the other 40 times in a row.
+  One liar that answers with nothing could have done the same.
+- **Fix.** An empty answer always costs a mate its turn. With only that changed, the same seed is healthy 29 ms after the healing.
+- **Test.** `a_mate_whose_empty_answer_led_to_a_download_is_not_asked_for_the_blocks_after_it`.

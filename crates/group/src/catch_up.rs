@@ -140,7 +140,9 @@ impl CatchUp {
             let first = (self.source + turn.me.region.index()) % mates.len();
             mates.rotate_left(first);
             self.download = Some((Download::new(turn.me.region, id, mates), self.best.clone()));
-            self.deadline = None;
+            // The source may be lying, or as far behind as we are. If we asked it again after the
+            // download, there could be a newer checkpoint by then, and so on for ever.
+            self.pass_over();
         } else if gained == 0 {
             // Not at once, or two replicas could keep each other busy with empty answers. And
             // never later than it was, or a liar could hold us for good by repeating itself.

@@ -336,3 +336,18 @@ fn small_inputs_count_for_more_than_their_bytes_in_an_answer_to_a_fetch() {
     let given = story[D].told(B).find_map(wire::fetched_in).unwrap();
     assert!((10..15).contains(&given.len()), "{given:?}");
 }
+
+/// Otherwise a mate that lies, or is behind too, keeps a replica going from one checkpoint to the
+/// next for ever, if the group makes a new checkpoint in the time that a download takes.
+#[test]
+fn a_mate_whose_empty_answer_led_to_a_download_is_not_asked_for_the_blocks_after_it() {
+    let (mut story, chain, chunk) = downloading();
+    let chain = chain.grown(A, CHECKPOINT_TICKS);
+    story.say(C, head(Some(chain.head()))).unwrap();
+    story.say(B, Message::Chunk(chunk)).unwrap();
+    assert_eq!(fetches(&story), [(A, 1), (B, CHECKPOINT_TICKS + 1)]);
+
+    let next = CHECKPOINT_TICKS + 1;
+    story.say(B, wire::fetched([chain.decided(next)], None)).unwrap();
+    assert!(story[D].stands_on(chain.block(next)));
+}
