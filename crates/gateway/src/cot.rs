@@ -19,7 +19,7 @@ use crate::{
     api::{self, outgoing::time},
     error::Result,
     filter::Filter,
-    http::Params,
+    params::Params,
 };
 
 const ROUND: Duration = Duration::from_secs(2);

@@ -13,14 +13,14 @@ use crate::{
     error::{Code, Error, Result},
     filter::Filter,
     live::{Atlas, Census, Picture, Watch},
-    metrics::Metrics,
+    metrics::{self, Metrics},
     seen::Seen,
     status::Surveyor,
     work::{Turn, Turns, blocking, produced},
 };
 
 /// Each watch mirrors its own regions, so this many between them all bounds their memory.
-pub const WATCHED_REGIONS_MAX: usize = 512;
+const WATCHED_REGIONS_MAX: usize = 512;
 const EVERY_TICKS_MAX: u32 = 200;
 const HANDOFFS_MAX: u32 = 100;
 
@@ -31,7 +31,7 @@ pub struct Gateway {
     pub(crate) timeout: Duration,
     pub(crate) atlas: Arc<Atlas>,
     pub(crate) census: Arc<Census>,
-    pub(crate) surveyor: Surveyor,
+    surveyor: Surveyor,
     pub(crate) metrics: Metrics,
     pub(crate) stopping: CancellationToken,
     pub(crate) watched_regions: Arc<Semaphore>,
@@ -65,6 +65,15 @@ impl Gateway {
 
     pub(crate) fn describe(&self) -> api::World {
         outgoing::world(self.world(), self.client.agency())
+    }
+
+    pub(crate) async fn status(&self) -> Result<Arc<api::Status>> {
+        self.surveyor.status(&self.client).await
+    }
+
+    pub(crate) fn metrics_text(&self, status: &api::Status) -> prometheus::Result<String> {
+        let watched = WATCHED_REGIONS_MAX - self.watched_regions.available_permits();
+        metrics::text(&self.metrics, self.atlas.mirrors(), watched, status)
     }
 
     /// The groups' time. It fails rather than go by this machine's clock alone.

@@ -3,12 +3,12 @@
 mod geojson;
 mod map;
 mod request;
+mod response;
 
 use std::{path::PathBuf, sync::Arc, time::Instant};
 
 use axum::{
     Extension, Json,
-    body::Body,
     extract::{DefaultBodyLimit, MatchedPath, Path, Request, State},
     http::{StatusCode, Uri, header::CONTENT_TYPE},
     middleware::Next,
@@ -16,9 +16,9 @@ use axum::{
     routing::{any, get, post},
 };
 use baton_protocol::{Tick, World};
-use futures_util::{Stream, StreamExt, stream};
-pub use request::Params;
-use request::Payload;
+use futures_util::{StreamExt, stream};
+use request::{Payload, Shared};
+use response::{joined, streamed, to_json};
 use serde_json::{Value, json};
 
 use crate::{
@@ -27,11 +27,9 @@ use crate::{
     commands::REQUEST_BYTES_MAX,
     cot,
     error::{Code, Error, Result},
-    metrics,
+    params::Params,
     seen::Seen,
 };
-
-type Shared = State<Arc<Gateway>>;
 
 pub fn routes(gateway: Arc<Gateway>, web: Option<PathBuf>, backdrop: Option<Value>) -> Routes {
     let no_route = async |uri: Uri| {
@@ -184,23 +182,6 @@ async fn health(State(gateway): Shared) -> Result<Response> {
 }
 
 async fn scrape(State(gateway): Shared) -> Result<Response> {
-    let text = metrics::text(&gateway, &*gateway.status().await?).expect("the names are our own");
+    let text = gateway.metrics_text(&*gateway.status().await?).expect("the names are our own");
     Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response())
-}
-
-/// An error cuts the connection, so that part of an answer is never taken for all of it.
-fn streamed(
-    content_type: &'static str,
-    parts: impl Stream<Item = Result<String>> + Send + 'static,
-) -> Response {
-    ([(CONTENT_TYPE, content_type)], Body::from_stream(parts)).into_response()
-}
-
-fn to_json(value: &impl serde::Serialize) -> String {
-    serde_json::to_string(value).expect("our own messages are JSON")
-}
-
-/// Part of a JSON array.
-fn joined(items: impl Iterator<Item = impl serde::Serialize>) -> String {
-    Vec::from_iter(items.map(|item| to_json(&item))).join(",")
 }

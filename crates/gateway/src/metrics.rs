@@ -6,7 +6,7 @@ use prometheus::{
     GaugeVec, Histogram, HistogramOpts, IntCounterVec, Opts, Registry, Result, TextEncoder,
 };
 
-use crate::{Gateway, api, gateway::WATCHED_REGIONS_MAX};
+use crate::api;
 
 pub struct Metrics {
     requests: IntCounterVec,
@@ -39,19 +39,23 @@ impl Metrics {
 }
 
 /// The gauges are made anew each time, so that what is no longer known is absent and not old.
-pub fn text(gateway: &Gateway, status: &api::Status) -> Result<String> {
+pub fn text(
+    metrics: &Metrics,
+    mirrors: usize,
+    watched: usize,
+    status: &api::Status,
+) -> Result<String> {
     let registry = Registry::new_custom(Some("baton_gateway".into()), None)?;
-    registry.register(Box::new(gateway.metrics.requests.clone()))?;
-    registry.register(Box::new(gateway.metrics.commands.clone()))?;
-    registry.register(Box::new(gateway.metrics.command_seconds.clone()))?;
+    registry.register(Box::new(metrics.requests.clone()))?;
+    registry.register(Box::new(metrics.commands.clone()))?;
+    registry.register(Box::new(metrics.command_seconds.clone()))?;
     let gauge = |name: &str, help: &str, labels: &[&str]| {
         let gauge = GaugeVec::new(Opts::new(name, help), labels)?;
         registry.register(Box::new(gauge.clone())).map(|()| gauge)
     };
 
-    let watched = WATCHED_REGIONS_MAX - gateway.watched_regions.available_permits();
     for (name, help, count) in [
-        ("mirrors", "Regions kept live for the map, GeoJSON and TAK", gateway.atlas.mirrors()),
+        ("mirrors", "Regions kept live for the map, GeoJSON and TAK", mirrors),
         ("watched_regions", "Regions, summed over the open watches", watched),
         ("unreachable_servers", "Servers that do not answer", status.unreachable.len()),
     ] {

@@ -17,8 +17,7 @@ use axum_server::{
 use tokio::{runtime::Runtime, task::JoinHandle};
 
 use crate::{
-    Gateway, Role, Routes, Tls, Tokens, cot, grpc, guard,
-    http::{self, Params},
+    Gateway, Role, Routes, StartError, Tls, Tokens, cot, grpc, guard, http, params::Params,
 };
 
 /// How long the requests that are in hand get to finish.
@@ -54,26 +53,6 @@ pub enum CotClients {
     CertifiedBy(PathBuf),
     /// Whoever can connect. The address must be loopback.
     Anyone,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum StartError {
-    #[error("{0} is not loopback, so tokens would cross the network in the clear: give TLS")]
-    Exposed(SocketAddr),
-    #[error("{0} is not loopback: give TLS, and the authority of TAK's client certificates")]
-    CotExposed(SocketAddr),
-    #[error("client certificates need TLS: give a certificate and its key")]
-    NoTls,
-    #[error("the {role} token {problem}")]
-    BadToken { role: &'static str, problem: String },
-    #[error("the Cursor-on-Target filter: {0}")]
-    CotFilter(String),
-    #[error("{}: {problem}", path.display())]
-    File { path: PathBuf, problem: String },
-    #[error("cannot listen on {0}: {1}")]
-    Listen(SocketAddr, io::Error),
-    #[error("cannot start: {0}")]
-    Io(#[from] io::Error),
 }
 
 impl Settings {

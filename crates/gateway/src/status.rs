@@ -11,7 +11,6 @@ use baton_protocol::*;
 use tokio::sync::Mutex;
 
 use crate::{
-    Gateway,
     api::{self, Health, outgoing},
     error::Result,
 };
@@ -32,19 +31,19 @@ struct Memory {
     evidence: BTreeMap<(RegionId, &'static str, Vec<ServerId>), Tick>,
 }
 
-impl Gateway {
-    pub(crate) async fn status(&self) -> Result<Arc<api::Status>> {
-        let mut memory = self.surveyor.0.lock().await;
+impl Surveyor {
+    pub async fn status(&self, client: &Client) -> Result<Arc<api::Status>> {
+        let mut memory = self.0.lock().await;
         if let Some((_, status)) = memory.last.as_ref().filter(|(at, _)| at.elapsed() < FRESH) {
             return Ok(status.clone());
         }
-        let (world, asked) = (self.world(), Instant::now());
-        let reports = self.client.status(&Vec::from_iter(world.server_ids()), SURVEY_TIME).await?;
+        let (world, asked) = (client.world(), Instant::now());
+        let reports = client.status(&Vec::from_iter(world.server_ids()), SURVEY_TIME).await?;
         // The first survey is also what tells the client the time.
-        let time = self.client.time().earlier(world, asked.elapsed());
+        let time = client.time().earlier(world, asked.elapsed());
         let due = time.tick;
         let offered = reports.iter().flat_map(|(_, report)| report).flat_map(|r| &r.convictions);
-        offered.chain(&own_convictions(&self.client)).for_each(|it| memory.note(it, due));
+        offered.chain(&own_convictions(client)).for_each(|it| memory.note(it, due));
 
         let silent = reports.iter().filter(|(_, report)| report.is_none());
         let evidence = memory.evidence.iter().map(|((region, offence, by), seen)| api::Evidence {

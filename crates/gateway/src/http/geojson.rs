@@ -11,12 +11,16 @@ use baton_setup::Projection;
 use serde::Serialize;
 use serde_json::{Value, json};
 
-use super::{Params, Shared, joined, streamed, to_json};
+use super::{
+    request::Shared,
+    response::{joined, streamed, to_json},
+};
 use crate::{
     api::{self, outgoing},
     error::{Error, Result},
     filter::Filter,
     gateway::Present,
+    params::Params,
 };
 
 const GEOJSON: &str = "application/geo+json";

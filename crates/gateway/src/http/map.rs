@@ -14,7 +14,7 @@ use baton_protocol::{Velocity, World};
 use serde_json::{Value, json};
 use tower_http::services::ServeDir;
 
-use super::{Params, Shared};
+use super::request::Shared;
 use crate::{
     api::{
         self,
@@ -23,6 +23,7 @@ use crate::{
     error::{Error, Result},
     filter::Filter,
     live::{Density, Picture},
+    params::Params,
     seen::Seen,
     work::blocking,
 };

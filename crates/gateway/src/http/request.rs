@@ -1,95 +1,21 @@
-//! Reading a request's query and body. What is misspelt is refused, never ignored.
+//! What a handler is given: the gateway, and the request's body.
 
-use std::{fmt::Display, str::FromStr};
+use std::sync::Arc;
 
 use axum::{
     body::Bytes,
-    extract::{FromRequest, FromRequestParts, Request},
-    http::{StatusCode, header::CONTENT_TYPE, request::Parts},
+    extract::{FromRequest, Request, State},
+    http::{StatusCode, header::CONTENT_TYPE},
 };
 use serde::de::DeserializeOwned;
 
 use crate::{
-    api::{self, incoming::within},
+    Gateway,
     commands::REQUEST_BYTES_MAX,
     error::{Code, Error, Result},
 };
 
-/// A query. Each parameter is taken out as it is read, and none may be left.
-pub struct Params {
-    unread: Vec<(String, String)>,
-    known: Vec<&'static str>,
-}
-
-impl Params {
-    pub fn parse(query: &str) -> Result<Self> {
-        let unread = serde_urlencoded::from_str(query).map_err(Error::invalid)?;
-        Ok(Self { unread, known: Vec::new() })
-    }
-
-    /// Its values, separated by commas or given one by one.
-    fn list<T: FromStr<Err: Display>>(&mut self, name: &'static str) -> Result<Vec<T>> {
-        self.known.push(name);
-        let given = Vec::from_iter(self.unread.extract_if(.., |(key, _)| key == name));
-        let read = |text: &str| {
-            let problem =
-                |error| Error::invalid(format!("{name}: cannot read \"{text}\": {error}"));
-            text.trim().parse().map_err(problem)
-        };
-        given.iter().flat_map(|(_, values)| values.split(',')).map(read).collect()
-    }
-
-    pub fn one<T: FromStr<Err: Display>>(&mut self, name: &'static str) -> Result<Option<T>> {
-        let mut values = self.list(name)?;
-        if values.len() > 1 {
-            return Err(Error::invalid(format!("{name}: give one value")));
-        }
-        Ok(values.pop())
-    }
-
-    pub fn count(&mut self, name: &'static str, most: u32) -> Result<Option<u32>> {
-        let check =
-            |count: u32| within(name, count.into(), 1.0, most.into(), "in all").map(|_| count);
-        self.one(name)?.map(check).transpose()
-    }
-
-    pub fn filter(&mut self) -> Result<Option<api::Filter>> {
-        let degrees = |lon, lat| Some(api::Place { lon, lat, x_m: None, y_m: None });
-        let metres = |x_m, y_m| Some(api::Place { x_m, y_m, lon: None, lat: None });
-        let area = |place: fn(_, _) -> _, [west, south, east, north]: [f64; 4]| api::Area {
-            south_west: place(Some(west), Some(south)),
-            north_east: place(Some(east), Some(north)),
-        };
-        let area = match (&self.list("bbox")?[..], &self.list("bbox_m")?[..]) {
-            ([], []) => None,
-            (&[west, south, east, north], []) => Some(area(degrees, [west, south, east, north])),
-            ([], &[west, south, east, north]) => Some(area(metres, [west, south, east, north])),
-            _ => return Err(Error::invalid("give one bbox or bbox_m, as west,south,east,north")),
-        };
-        // An unknown word becomes the unspecified kind, which the filter refuses by listing them all.
-        let kind =
-            |word: String| api::Kind::from_str_name(&format!("KIND_{}", word.to_uppercase()));
-        let kinds =
-            self.list("kind")?.into_iter().map(|word| kind(word).unwrap_or_default().into());
-        let (kinds, regions, agencies) =
-            (kinds.collect(), self.list("region")?, self.list("agency")?);
-        Ok(Some(api::Filter { area, regions, kinds, agencies }))
-    }
-
-    pub fn finish(self) -> Result<()> {
-        let Some((name, _)) = self.unread.first() else { return Ok(()) };
-        let known = if self.known.is_empty() { "none".into() } else { self.known.join(", ") };
-        Err(Error::invalid(format!("there is no parameter {name} here: there are {known}")))
-    }
-}
-
-impl<S: Sync> FromRequestParts<S> for Params {
-    type Rejection = Error;
-
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
-        Self::parse(parts.uri.query().unwrap_or_default())
-    }
-}
+pub type Shared = State<Arc<Gateway>>;
 
 /// A JSON body.
 pub struct Payload<T>(pub T);

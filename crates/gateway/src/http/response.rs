@@ -1,0 +1,27 @@
+//! Writing an answer that is too long to be held whole.
+
+use axum::{
+    body::Body,
+    http::header::CONTENT_TYPE,
+    response::{IntoResponse, Response},
+};
+use futures_util::Stream;
+
+use crate::error::Result;
+
+/// An error cuts the connection, so that part of an answer is never taken for all of it.
+pub fn streamed(
+    content_type: &'static str,
+    parts: impl Stream<Item = Result<String>> + Send + 'static,
+) -> Response {
+    ([(CONTENT_TYPE, content_type)], Body::from_stream(parts)).into_response()
+}
+
+pub fn to_json(value: &impl serde::Serialize) -> String {
+    serde_json::to_string(value).expect("our own messages are JSON")
+}
+
+/// Part of a JSON array.
+pub fn joined(items: impl Iterator<Item = impl serde::Serialize>) -> String {
+    Vec::from_iter(items.map(|item| to_json(&item))).join(",")
+}

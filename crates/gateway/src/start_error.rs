@@ -1,0 +1,23 @@
+//! Why a gateway could not start.
+
+use std::{io, net::SocketAddr, path::PathBuf};
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("{0} is not loopback, so tokens would cross the network in the clear: give TLS")]
+    Exposed(SocketAddr),
+    #[error("{0} is not loopback: give TLS, and the authority of TAK's client certificates")]
+    CotExposed(SocketAddr),
+    #[error("client certificates need TLS: give a certificate and its key")]
+    NoTls,
+    #[error("the {role} token {problem}")]
+    BadToken { role: &'static str, problem: String },
+    #[error("the Cursor-on-Target filter: {0}")]
+    CotFilter(String),
+    #[error("{}: {problem}", path.display())]
+    File { path: PathBuf, problem: String },
+    #[error("cannot listen on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    #[error("cannot start: {0}")]
+    Io(#[from] io::Error),
+}
