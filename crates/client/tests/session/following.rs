@@ -274,3 +274,67 @@ fn a_fork_is_reported_with_proof_and_the_stream_keeps_to_its_branch() {
     assert_eq!(forks.collect::<Vec<_>>(), [3]);
     assert_whole(&bench, ticket, WEST, 1);
 }
+
+/// A stream that is up to date, fed by server 0, so that history must come from the others.
+fn following_live() -> (Bench, Ticket) {
+    let mut bench = Bench::with(row(1, Vec::new(), |_| {}), |o| o.prefer = vec![ServerId(0)]);
+    let live = bench.follow(WEST, 1);
+    bench.run_ms(100 * TICK_MS + 20);
+    assert_eq!(bench.sources(WEST), [ServerId(0)]);
+    (bench, live)
+}
+
+#[test]
+fn history_comes_though_the_replica_that_was_asked_for_it_is_silent() {
+    let (mut bench, _) = following_live();
+    bench.set(ServerId(1), Conduct::Silent);
+    let old = bench.follow(WEST, 10);
+    bench.run_ticks(1);
+    assert_eq!(bench.sources(WEST), [ServerId(0), ServerId(1)]);
+    bench.run_ticks(20);
+    assert_whole(&bench, old, WEST, 10);
+}
+
+#[test]
+fn a_replica_that_no_longer_has_the_history_is_left_at_once() {
+    let (mut bench, _) = following_live();
+    bench.servers[1].oldest = Tick(50);
+    let old = bench.follow(WEST, 10);
+    bench.run_ticks(3);
+    assert_whole(&bench, old, WEST, 10);
+}
+
+#[test]
+fn a_stream_that_starts_in_the_future_leaves_the_present_its_quick_change_of_replica() {
+    let (mut bench, live) = following_live();
+    bench.follow(WEST, 10_000);
+    bench.run_ticks(5);
+    for server in bench.sources(WEST) {
+        bench.set(server, Conduct::Silent);
+    }
+    bench.run_ticks(20);
+    assert_whole(&bench, live, WEST, 1);
+    assert!(lags(&bench, live, Tick(100)).iter().all(|lag| *lag < TICK_MS));
+}
+
+#[test]
+fn the_present_is_not_followed_while_every_stream_is_in_the_past() {
+    let (mut bench, live) = following_live();
+    let old = bench.follow(WEST, 10);
+    bench.ask(|session, _| session.unfollow(live));
+    bench.run_ms(10);
+    assert_eq!(bench.sources(WEST).len(), 1);
+    bench.run_ticks(5);
+    assert_whole(&bench, old, WEST, 10);
+}
+
+#[test]
+fn a_stream_from_the_newest_block_starts_in_a_stall_that_another_stream_is_waiting_out() {
+    let (mut bench, _) = following_live();
+    bench.group(WEST).is_stalled = true;
+    bench.run_ticks(40);
+    let late = bench.ask(|session, _| session.follow(WEST, None)).unwrap();
+    bench.run_ticks(20);
+    let ticks = Vec::from_iter(bench.blocks(late).map(|(block, _)| block.header().last_tick));
+    assert_eq!(ticks, [Tick(100)]);
+}
