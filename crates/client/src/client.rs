@@ -5,7 +5,7 @@ mod trace;
 mod worker;
 
 use std::{
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex},
     thread::JoinHandle,
     time::Duration,
 };
@@ -14,7 +14,7 @@ use baton_protocol::*;
 use baton_transport::{Endpoint, Waker, now};
 pub use reply::{Blocks, Reply};
 pub use trace::{Found, Handoff};
-use worker::Shared;
+use worker::{Shared, lock};
 
 use crate::*;
 
@@ -207,8 +207,4 @@ impl Drop for Client {
             tracing::error!("the client's thread panicked");
         }
     }
-}
-
-fn lock(shared: &Mutex<Shared>) -> MutexGuard<'_, Shared> {
-    shared.lock().expect("the client's thread has not panicked")
 }

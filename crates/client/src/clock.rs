@@ -13,19 +13,10 @@ use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 use baton_protocol::*;
 use bounds::Bounds;
 
-use crate::servers::Connection;
-
-/// How often each connected server is asked.
-const POLL: Duration = Duration::from_secs(2);
-/// An older answer no longer counts, so that silent servers cannot outvote those that answer.
-const SAMPLE_LIFE: Duration = Duration::from_secs(10);
-/// Answers that leave the time more uncertain than this are not used, or "now" could be as old.
-const UNCERTAINTY_MAX: Duration = Duration::from_secs(2);
-/// A wall clock that moves this far against the steady clock has been stepped.
-const STEP_US: u64 = 200_000;
-/// A clock that is this far off is complained of, again and again until it is put right.
-const TOLERANCE_US: u64 = 500_000;
-const WARN_EVERY: Duration = Duration::from_secs(60);
+use crate::{
+    connection::Connection,
+    tuning::{POLL, SAMPLE_LIFE, STEP_US, TOLERANCE_US, UNCERTAINTY_MAX, WARN_EVERY},
+};
 
 /// The groups' time, as well as the client knows it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -16,23 +16,12 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use baton_protocol::*;
 use cadence::Cadence;
-use dating::Undated;
-use places::{Place, Places};
+use places::{Place, Places, Target};
 use queue::{Copies, Queue};
 use rustc_hash::FxHashMap;
 use watch::Watches;
 
-use crate::{error::check_region, feed::Feeds, update::Updates, *};
-
-/// More than the fields of a [`Commands`] around its list take, and an `after` that is added later.
-const ENVELOPE_BYTES: usize = 64;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Target {
-    Entity(EntityId),
-    /// Of spawns and closures.
-    Region(RegionId),
-}
+use crate::{error::check_region, feed::Feeds, tuning::ENVELOPE_BYTES, update::Updates, *};
 
 /// Commands with one key take effect in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,6 +36,12 @@ struct Signer {
     key: SecretKey,
     /// The number of the agency's last command.
     issued: u64,
+}
+
+/// A command that was issued while the time was not confirmed, and so has not been sent.
+struct Undated {
+    id: CommandId,
+    issued_at: Now,
 }
 
 /// A rejection that an earlier copy may yet overturn.
@@ -157,7 +152,8 @@ impl Commander {
         }
         let place = self.places.of(key.target, &self.world);
         self.queues.entry(key).or_insert_with(|| Queue::new(place)).push(command);
-        self.queued.insert(id, key);
+        let was_queued = self.queued.insert(id, key).is_some();
+        assert!(!was_queued && !self.doubts.contains_key(&id), "a command would be answered twice");
         if let Target::Entity(entity) = key.target {
             self.remember(entity, place);
         }

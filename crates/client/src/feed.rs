@@ -5,54 +5,22 @@
 //! So a block, whoever sent it, goes to every reader for which it is the next (P4), and any other
 //! is dropped unchecked. A replica that sends nothing useful then simply looks late.
 //!
-//! The foremost readers are fed by the [`Front`], which hedges. Readers that are behind it take
+//! The foremost readers are fed by the [`Front`](front::Front), which hedges. Readers that are behind it take
 //! turns on one other replica until they have caught up, so history never holds up the present.
 
 mod front;
 mod lag;
+mod position;
 mod region;
 mod source;
 
 use std::collections::BTreeMap;
 
 use baton_protocol::*;
-use front::Front;
+pub(crate) use position::Owner;
 use region::Feed;
 
-use crate::{Ticket, servers::Servers, snapshot::Part};
-
-/// Who reads a region. Each has at most one place in it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Owner {
-    Stream(Ticket),
-    Commands,
-    Snapshot(Part),
-}
-
-/// A place in a region's chain.
-#[derive(Clone, Copy, Debug)]
-struct Position {
-    /// `None` until the newest block, whichever that is, has come.
-    next: Option<Tick>,
-    /// The header before, once one has been seen.
-    parent: Option<Hash>,
-}
-
-impl Position {
-    fn after(header: &Hashed<Header>) -> Self {
-        Self { next: Some(header.last_tick.next()), parent: Some(header.hash()) }
-    }
-
-    fn is_within(&self, header: &Header) -> bool {
-        self.next.is_some_and(|next| (header.first_tick..=header.last_tick).contains(&next))
-    }
-
-    /// P4: no gap, no rewind and no change of branch.
-    fn leads_to(&self, header: &Header) -> bool {
-        let joins = |parent| parent == header.parent && self.next == Some(header.first_tick);
-        self.is_within(header) && self.parent.is_none_or(joins)
-    }
-}
+use crate::servers::Servers;
 
 #[derive(Default)]
 pub(crate) struct Feeds {

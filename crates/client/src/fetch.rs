@@ -7,25 +7,17 @@ use std::{
     collections::{BTreeMap, VecDeque},
     ops::Deref,
     sync::Arc,
-    time::Duration,
 };
 
 use baton_protocol::*;
 
 use crate::{
     Error, Ticket,
-    servers::{Connection, Servers},
-    snapshot::Part,
+    connection::Connection,
+    servers::Servers,
+    ticket::Part,
+    tuning::{CHECKPOINT_BYTES_MAX, CHUNK_TIME, DOWNLOADS_MAX, OFFER_TIME},
 };
-
-/// More than a sound region could have; a group that colludes can certify any size.
-const CHECKPOINT_BYTES_MAX: u64 = 4 << 30;
-/// Downloads share the network, so each is slower, and looks more like silence, the more there are.
-const DOWNLOADS_MAX: usize = 8;
-/// How long to wait for a quorum's offers before making do with fewer, or asking again.
-const OFFER_TIME: Duration = Duration::from_millis(500);
-/// How long a replica has for a chunk before others are asked as well.
-const CHUNK_TIME: Duration = Duration::from_millis(500);
 
 /// A region's state, checked against a certified header or against the world's genesis.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -7,7 +7,7 @@
 //! - [`Time`] is the groups' time, which the client works by even if its own clock is wrong.
 //!
 //! ```no_run
-//! use std::{sync::Arc, time::Duration};
+//! use std::{sync::Arc};
 //!
 //! use baton_client::{Client, Error};
 //! use baton_protocol::{Action, Order, RegionId, SecretKey, Velocity, World};
@@ -35,24 +35,33 @@
 mod client;
 mod clock;
 mod commands;
+mod connection;
 mod error;
 mod feed;
 mod fetch;
+mod listing;
 mod locate;
 mod mirror;
+mod options;
 mod present;
+mod report;
 mod servers;
 mod session;
 mod snapshot;
 mod status;
+mod ticket;
+mod tuning;
 mod update;
 
 pub use client::{Blocks, Client, Found, Handoff, Reply};
 pub use clock::{ClockError, Time};
 pub use error::Error;
 pub use fetch::VerifiedCheckpoint;
+pub use listing::{Listed, Snapshot};
 pub use mirror::{Frozen, Mirror};
-pub use session::{Options, Session};
-pub use snapshot::{Listed, Snapshot};
-pub use status::{Conviction, GroupReport, GroupStall, Progress, Report};
-pub use update::{Answer, Issued, News, Ticket, Update, VerifiedBlock};
+pub use options::Options;
+pub use report::{Conviction, Report};
+pub use session::Session;
+pub use status::{GroupReport, GroupStall, Progress};
+pub use ticket::Ticket;
+pub use update::{Answer, Issued, News, Update, VerifiedBlock};

@@ -6,21 +6,16 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
-    time::Duration,
 };
 
 use baton_protocol::*;
 
 use crate::{
     Error, Ticket,
-    servers::{Connection, Servers},
+    connection::Connection,
+    servers::Servers,
+    tuning::{LINGER, SEARCH_TIME, SIGHTINGS_PER_ID_MAX},
 };
-
-/// How long to wait for silent servers: while nothing is found, and once something is.
-const SEARCH_TIME: Duration = Duration::from_secs(2);
-const LINGER: Duration = Duration::from_millis(250);
-/// More than one server could have for one entity, without trying to fill the client's memory.
-const SIGHTINGS_PER_ID_MAX: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Seeker {

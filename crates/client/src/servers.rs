@@ -1,25 +1,15 @@
 //! The servers as this client knows them. What one region teaches about a server holds for all.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc};
 
 use baton_protocol::*;
 
-use crate::{Options, clock::Clock};
-
-/// A server that sent what no honest one would is not listened to for this long,
-const SHUN: Duration = Duration::from_secs(5);
-/// and one that lied or lagged is chosen last for this long.
-const SUSPECT: Duration = Duration::from_secs(30);
-/// How long a new link is waited for, before making do without it.
-pub(crate) const CONNECT_PATIENCE: Duration = Duration::from_millis(200);
-
-/// This many regions are followed at one server before the next is used. Their blocks then share
-/// a packet and their signatures, and different clients start from different seats.
-const REGIONS_TOGETHER: u32 = 6;
-
-/// Tells one connection to a server from the next: what was asked on an old one is forgotten.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Connection(u64);
+use crate::{
+    Options,
+    clock::Clock,
+    connection::Connection,
+    tuning::{CONNECT_PATIENCE, REGIONS_TOGETHER, SHUN, SUSPECT},
+};
 
 #[derive(Clone, Copy, Default)]
 enum State {

@@ -20,35 +20,6 @@ use crate::{
     *,
 };
 
-#[derive(Clone, Debug)]
-pub struct Options {
-    /// Draw it at random: two sessions of one agency must never share one.
-    pub client: ClientId,
-    /// How long a command stays valid. At most [`COMMAND_LIFE_TICKS_MAX`].
-    pub validity_ticks: u32,
-    /// With this many commands unanswered, or answers untaken, [`Session::send`] pushes back.
-    pub unresolved_max: usize,
-    /// With this many bytes of blocks untaken, streams pause. They miss nothing by it.
-    pub untaken_bytes_max: usize,
-    /// The most entities whose whereabouts are remembered.
-    pub places_max: usize,
-    /// Servers to follow first wherever they have a seat, such as the agency's own.
-    pub prefer: Vec<ServerId>,
-}
-
-impl Options {
-    pub fn new(client: ClientId) -> Self {
-        Self {
-            client,
-            validity_ticks: 6_000,
-            unresolved_max: 1 << 20,
-            untaken_bytes_max: 256 << 20,
-            places_max: 1 << 22,
-            prefer: Vec::new(),
-        }
-    }
-}
-
 struct Subscription {
     region: RegionId,
     paused: bool,

@@ -13,49 +13,10 @@ use baton_protocol::*;
 use crate::{
     feed::{Feeds, Owner},
     fetch::{Fetches, Orderer},
+    ticket::Part,
     update::Updates,
     *,
 };
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Snapshot {
-    pub tick: Tick,
-    /// What each region owns, in order of id.
-    pub regions: BTreeMap<RegionId, Vec<Listed>>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Listed {
-    pub entity: Entity,
-    pub position: Point,
-    /// It is frozen: released to this neighbour, which has not accepted it.
-    pub crossing_to: Option<RegionId>,
-}
-
-impl Snapshot {
-    pub fn find(&self, id: EntityId) -> Option<(RegionId, &Listed)> {
-        self.regions.iter().find_map(|(region, listed)| {
-            let index = listed.binary_search_by_key(&id, |listed| listed.entity.id).ok()?;
-            Some((*region, &listed[index]))
-        })
-    }
-}
-
-/// One thing that a snapshot reads from `region`: its state, or its verdicts on a neighbour's
-/// releases.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Part {
-    ticket: Ticket,
-    region: RegionId,
-    verdicts_for: Option<RegionId>,
-}
-
-impl Part {
-    /// Whether it takes in the region's verdicts on this neighbour's releases.
-    fn reads(self, neighbour: RegionId) -> bool {
-        self.verdicts_for.is_none_or(|source| source == neighbour)
-    }
-}
 
 /// The verdicts on one border's releases.
 #[derive(Default)]

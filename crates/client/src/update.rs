@@ -4,11 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use baton_protocol::*;
 
-use crate::{Error, Report, Snapshot, Time, VerifiedCheckpoint};
-
-/// Names one request, and so the updates that answer it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Ticket(pub(crate) u64);
+use crate::{Error, Report, Snapshot, Ticket, Time, VerifiedCheckpoint};
 
 #[derive(Debug)]
 pub struct Update {

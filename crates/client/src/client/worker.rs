@@ -2,20 +2,17 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Mutex,
-    time::Duration,
+    sync::{Mutex, MutexGuard},
 };
 
 use baton_protocol::*;
 use baton_transport::{Endpoint, now};
 use flume::{Receiver, Sender};
 
-use super::lock;
-use crate::{News, Session, Ticket};
-
-/// A stream pauses with this many blocks unread, and goes on when half are read.
-const UNREAD_MAX: usize = 256;
-const PAUSE_CHECK: Duration = Duration::from_millis(10);
+use crate::{
+    News, Session, Ticket,
+    tuning::{PAUSE_CHECK, UNREAD_MAX},
+};
 
 impl Session {
     /// One turn of the loop over a real network: does what is due, waits for the network or the
@@ -146,4 +143,8 @@ pub(super) fn run(shared: &Mutex<Shared>, mut endpoint: Endpoint) {
         drop(shared);
         endpoint.poll(wake, &mut events);
     }
+}
+
+pub(super) fn lock(shared: &Mutex<Shared>) -> MutexGuard<'_, Shared> {
+    shared.lock().expect("the client's thread has not panicked")
 }

@@ -4,11 +4,7 @@ use std::time::Duration;
 
 use baton_protocol::{Moment, Now};
 
-/// Honest servers' clocks agree to about this, so an answer is taken to be no more exact.
-const SLACK_US: i64 = 5_000;
-const FAR_US: u64 = 100_000;
-/// Two steady clocks drift apart by at most one part in this many, which is the limit of NTP.
-const DRIFT_PARTS: u64 = 2_000;
+use crate::tuning::{DRIFT_PARTS, FAR_US, SLACK_US};
 
 /// The groups' Unix time, in microseconds, at one moment of our steady clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

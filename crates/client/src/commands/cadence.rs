@@ -4,20 +4,10 @@ use std::{mem, sync::Arc};
 
 use baton_protocol::*;
 
-/// How long before a tick is due its commands leave, in microseconds.
-const LEAD_MIN: i64 = PROPOSAL_LEAD.as_micros() as i64 + 1_000;
-const LEAD_FIRST: i64 = LEAD_MIN + 4_000;
-const LEAD_MAX: i64 = 100_000;
-/// What a tick's worth of misses adds to the lead, and of hits takes off. They balance when one
-/// command in 400 misses, which keeps the misses out of the 99th percentile.
-const LEAD_RISE: i64 = 2_000;
-const LEAD_FALL: i64 = LEAD_RISE / 400;
-/// A lead above this costs every command dear, and is mostly the memory of a fault. So after
-/// this many ticks without a miss, it also loses a fiftieth of the excess in each tick.
-const LEAD_USUAL: i64 = LEAD_MIN + 7_000;
-const CALM_TICKS: u32 = 80;
-/// A command that is later than this met a stall or a quota, which no lead would have helped.
-const NEAR_MISS_TICKS: u32 = 2;
+use crate::tuning::{
+    CALM_TICKS, LEAD_FADE_PARTS, LEAD_FALL, LEAD_FIRST, LEAD_MAX, LEAD_MIN, LEAD_RISE, LEAD_USUAL,
+    NEAR_MISS_TICKS,
+};
 
 pub(super) struct Cadence {
     world: Arc<World>,
@@ -88,7 +78,7 @@ impl Cadence {
             self.last_miss = self.aim;
         }
         let is_calm = self.aim.since(self.last_miss) > CALM_TICKS;
-        let fading = if is_calm { (self.lead_us - LEAD_USUAL).max(0) / 50 } else { 0 };
+        let fading = if is_calm { (self.lead_us - LEAD_USUAL).max(0) / LEAD_FADE_PARTS } else { 0 };
         self.lead_us = (self.lead_us + change - fading).clamp(LEAD_MIN, LEAD_MAX);
         let flushed = self.aim;
         self.resume(now);

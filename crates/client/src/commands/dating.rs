@@ -8,14 +8,8 @@ use std::{mem, time::Duration};
 
 use baton_protocol::*;
 
-use super::{Commander, Target};
+use super::{Commander, Target, Undated};
 use crate::{Issued, News, clock::Clock, update::Updates};
-
-/// A command that was issued while the time was not confirmed, and so has not been sent.
-pub(super) struct Undated {
-    pub id: CommandId,
-    pub issued_at: Now,
-}
 
 impl Commander {
     /// The first and the last tick.

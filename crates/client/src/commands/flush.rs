@@ -7,21 +7,14 @@ use std::{
 
 use baton_protocol::*;
 
-use super::{Commander, ENVELOPE_BYTES, Target, Watches};
+use super::{Commander, Target, Watches};
 use crate::{
     feed::Feeds,
     locate::{Locator, Seeker},
     servers::Servers,
+    tuning::{ENVELOPE_BYTES, LISTS_PER_S_MAX, REVIEWS_MAX, STALL_SEARCHES_MAX},
     update::Updates,
 };
-
-/// In one tick. When servers are overloaded every region looks stalled, and a search for every
-/// entity with a command waiting would keep them so.
-const STALL_SEARCHES_MAX: usize = 16;
-
-/// About how many queues are checked for silence in one flush. With more they take turns, or a
-/// backlog would leave the client no time to read the answers that clear it.
-const REVIEWS_MAX: usize = 1 << 14;
 
 /// What one agency sends to one region.
 struct Load {
@@ -34,10 +27,8 @@ struct Load {
 }
 
 impl Load {
-    /// A list is kept to an eighth of a second of the agency's budget, so that the few which are
-    /// on their way when the budget runs out get into a block before they expire.
     fn new(room: usize, quotas: &Quotas, tick_hz: u32) -> Self {
-        let bytes_full = quotas.command_bytes_per_s.div_ceil(tick_hz.min(8)) as usize;
+        let bytes_full = quotas.command_bytes_per_s.div_ceil(tick_hz.min(LISTS_PER_S_MAX)) as usize;
         Self { list: Vec::new(), bytes: 0, room, bytes_full }
     }
 
@@ -64,6 +55,7 @@ impl Commander {
         locator: &mut Locator,
         updates: &mut Updates,
     ) -> Moment {
+        assert_eq!(self.queues.is_empty(), self.queued.is_empty(), "every command is in a queue");
         if self.queues.is_empty() {
             return Moment::NEVER;
         }

@@ -3,7 +3,12 @@
 use baton_protocol::*;
 use rustc_hash::FxHashMap;
 
-use super::Target;
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Target {
+    Entity(EntityId),
+    /// Of spawns and closures.
+    Region(RegionId),
+}
 
 /// Where to send an entity's commands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -10,27 +10,13 @@ use baton_protocol::*;
 use smallvec::SmallVec;
 
 use super::places::{Basis, Place};
-use crate::locate::Reach;
-
-/// Commands in flight to a place that is not certain: a few ticks of a busy entity's.
-const TRIAL_WINDOW: usize = 128;
-/// A handoff normally takes this few ticks, so these first tries follow each other at once.
-const PROMPT_TRIES: u32 = 3;
-const PROBE_TICKS: u32 = 20;
-/// A command that has been sent this often may be chasing an entity that crosses to and fro.
-const CHASE_COPIES: u32 = 2 * PROMPT_TRIES;
-/// Four regions can meet at a corner.
-const HAUNTS_MAX: usize = 3;
-/// A copy that is answered later than this has stood in a queue.
-const FRESH_TICKS: u32 = 2;
-/// A search is given this long to correct the place before the old one is tried again.
-const SEARCH_TICKS: u32 = 4;
-/// The region's ticks, not the clock's, after which an unanswered command counts as lost. It
-/// doubles each time, but stays below the life of the copy, so the region is still followed.
-const SILENCE_TICKS: u32 = 4;
-const SILENCE_DOUBLINGS_MAX: u32 = 4;
-const SILENCE_TICKS_MAX: u32 = SILENCE_TICKS << SILENCE_DOUBLINGS_MAX;
-const _: () = assert!(SILENCE_TICKS_MAX < COMMANDS_LIFE_TICKS);
+use crate::{
+    locate::Reach,
+    tuning::{
+        CHASE_COPIES, FRESH_TICKS, HAUNTS_MAX, PROBE_TICKS, PROMPT_TRIES, SEARCH_TICKS,
+        SILENCE_DOUBLINGS_MAX, SILENCE_TICKS, SILENCE_TICKS_MAX, TRIAL_WINDOW,
+    },
+};
 
 /// The regions that a command was sent to, each with the tick that its newest copy aimed at.
 #[derive(Default)]
@@ -101,6 +87,7 @@ impl Queue {
     }
 
     pub fn push(&mut self, command: Command) {
+        assert!(self.last_number() < Some(command.number), "a queue is in order of number");
         self.pending.push_back(Pending { command, copies: Copies::default() });
     }
 

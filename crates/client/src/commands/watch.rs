@@ -4,12 +4,10 @@ use std::collections::BTreeMap;
 
 use baton_protocol::*;
 
-use crate::feed::{Feeds, Owner};
-
-/// The most that may be unanswered in a region, in ticks of the agency's quota: enough for a round
-/// trip of half a second. A region that has stalled must later spend its quota on all that it was
-/// sent meanwhile, though the entities have moved on, or the copies before them were lost.
-const WINDOW_TICKS: u32 = 12;
+use crate::{
+    feed::{Feeds, Owner},
+    tuning::WINDOW_TICKS,
+};
 
 #[derive(Default)]
 struct Watch {

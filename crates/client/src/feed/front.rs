@@ -4,19 +4,11 @@ use std::{mem, time::Duration};
 
 use baton_protocol::*;
 
-use super::{Position, lag::Lag, source::Source};
-use crate::servers::{CONNECT_PATIENCE, Servers};
-
-/// A race ends after this many punctual blocks.
-const RACE_BLOCKS: u32 = 4;
-/// Over a race, a replica this close to the fastest is as good, so follows stay spread out.
-const DEAD_HEAT: Duration = Duration::from_millis(12);
-/// A stream that is behind must gain on the clock: this many ticks in the time of one.
-const CATCH_UP_PACE: u32 = 4;
-/// In a stall the requests are sent again this often, in case a full queue dropped one.
-const RENEWAL: Duration = Duration::from_secs(2);
-/// After a stall this long, what the group makes up is too much to be sent by every replica.
-const LONG_STALL: Duration = Duration::from_secs(1);
+use super::{lag::Lag, position::Position, source::Source};
+use crate::{
+    servers::Servers,
+    tuning::{CATCH_UP_PACE, CONNECT_PATIENCE, DEAD_HEAT, LONG_STALL, RACE_BLOCKS, RENEWAL},
+};
 
 struct Runner {
     source: Source,

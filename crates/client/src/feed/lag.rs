@@ -6,14 +6,7 @@
 
 use std::time::Duration;
 
-/// The least by which a block must be later than usual to be late.
-const MARGIN_MIN_US: i64 = 20_000;
-const JITTER_MAX_US: i64 = 200_000;
-/// How much of one late block's excess is believed. It doubles while they keep coming, so a stall
-/// is soon forgotten and a lasting change is soon learned.
-const STRIDE_MIN_US: i64 = 20_000;
-/// The most time that a replica gets to answer, since the lag may be mostly the clock's error.
-const PATIENCE_MAX: Duration = Duration::from_millis(500);
+use crate::tuning::{JITTER_MAX_US, MARGIN_MIN_US, PATIENCE_MAX, STRIDE_MIN_US};
 
 #[derive(Default)]
 pub(super) struct Lag {

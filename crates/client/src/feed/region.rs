@@ -4,21 +4,16 @@ use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use baton_protocol::*;
 
-use super::{Front, Owner, Position, source::Source};
-use crate::{VerifiedBlock, servers::Servers};
-
-/// A fork is noticed if the other header comes within this many heights.
-const RECENT_COMMITS: usize = 64;
-/// How long a replica that said `Unavailable` is left alone. It doubles while the replica keeps
-/// saying so, which gives the other seats their turn however far away they are.
-const REST_MIN: Duration = Duration::from_millis(50);
-const REST_MAX: Duration = Duration::from_millis(400);
-/// How long the readers that are behind wait for a replica, and the time that it earns with each
-/// tick. Their pace matters less than the load that they cause.
-const BACK_PATIENCE: Duration = Duration::from_millis(400);
-const BACK_TICK_TIME: Duration = Duration::from_millis(10);
-/// A block that is this close to the clock is as good as the newest.
-const RECENT_TICKS: u32 = 10;
+use super::{
+    front::Front,
+    position::{Owner, Position},
+    source::Source,
+};
+use crate::{
+    VerifiedBlock,
+    servers::Servers,
+    tuning::{BACK_PATIENCE, BACK_TICK_TIME, RECENT_COMMITS, RECENT_TICKS, REST_MAX, REST_MIN},
+};
 
 struct Reader {
     owner: Owner,
@@ -71,6 +66,8 @@ impl Feed {
     }
 
     pub fn add(&mut self, owner: Owner, next: Option<Tick>) {
+        let is_new = self.readers.iter().all(|reader| reader.owner != owner);
+        assert!(is_new, "a reader with two places would get each block twice");
         self.readers.push(Reader {
             owner,
             position: Position { next, parent: None },

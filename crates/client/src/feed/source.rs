@@ -2,7 +2,7 @@
 
 use baton_protocol::*;
 
-use crate::servers::{Connection, Servers};
+use crate::{connection::Connection, servers::Servers};
 
 pub(super) struct Source {
     pub server: ServerId,

@@ -1,7 +1,5 @@
 //! Driving a session: what it does with each frame, and as time passes.
 
-use std::time::Duration;
-
 use baton_protocol::*;
 
 use crate::{
@@ -9,11 +7,9 @@ use crate::{
     fetch::Orderer,
     locate::{Finding, Seeker},
     present::{Purpose, Waiter},
+    tuning::CONGESTION_CHECK,
     *,
 };
-
-/// How soon to look again whether the caller has made room for more blocks.
-const CONGESTION_CHECK: Duration = Duration::from_millis(10);
 
 impl Session {
     pub fn handle(&mut self, now: Now, event: LinkEvent, out: &mut dyn Outlet) {

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use baton_protocol::*;
 
-use super::Report;
+use crate::Report;
 
 /// What one region's replicas said.
 #[derive(Clone, Debug)]

@@ -1,0 +1,36 @@
+//! What a caller may set. The defaults, and what it may not set, are in `tuning.rs`.
+
+use baton_protocol::*;
+
+use crate::tuning::{
+    DEFAULT_PLACES_MAX, DEFAULT_UNRESOLVED_MAX, DEFAULT_UNTAKEN_BYTES_MAX, DEFAULT_VALIDITY_TICKS,
+};
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Draw it at random: two sessions of one agency must never share one.
+    pub client: ClientId,
+    /// How long a command stays valid. At most [`COMMAND_LIFE_TICKS_MAX`].
+    pub validity_ticks: u32,
+    /// With this many commands unanswered, or answers untaken, [`Session::send`] pushes back.
+    pub unresolved_max: usize,
+    /// With this many bytes of blocks untaken, streams pause. They miss nothing by it.
+    pub untaken_bytes_max: usize,
+    /// The most entities whose whereabouts are remembered.
+    pub places_max: usize,
+    /// Servers to follow first wherever they have a seat, such as the agency's own.
+    pub prefer: Vec<ServerId>,
+}
+
+impl Options {
+    pub fn new(client: ClientId) -> Self {
+        Self {
+            client,
+            validity_ticks: DEFAULT_VALIDITY_TICKS,
+            unresolved_max: DEFAULT_UNRESOLVED_MAX,
+            untaken_bytes_max: DEFAULT_UNTAKEN_BYTES_MAX,
+            places_max: DEFAULT_PLACES_MAX,
+            prefer: Vec::new(),
+        }
+    }
+}

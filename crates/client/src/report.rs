@@ -1,0 +1,64 @@
+//! One server's answer to a question about its status, with its evidence checked.
+
+use baton_protocol::*;
+
+use crate::tuning::EVIDENCE_MAX;
+
+/// One server's account of itself.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// Its word, for regions in which it has a seat.
+    pub replicas: Vec<ReplicaStatus>,
+    /// The evidence that holds.
+    pub convictions: Vec<Conviction>,
+    /// How much of its evidence does not.
+    pub false_evidence: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Conviction {
+    pub evidence: Evidence,
+    pub servers: Vec<ServerId>,
+}
+
+impl Report {
+    pub(crate) fn check(
+        server: ServerId,
+        mut status: ServerStatus,
+        verifier: &mut Verifier,
+    ) -> Self {
+        status.replicas.retain(|r| verifier.world().seat_of(r.region, server).is_some());
+        for replica in &mut status.replicas {
+            // Or a liar could fill the reader's screen, or blame a server that does not exist.
+            let group = &verifier.world().region(replica.region).servers;
+            if let Some(Stall { servers, .. }) = &mut replica.stall {
+                *servers = group.iter().copied().filter(|it| servers.contains(it)).collect();
+            }
+        }
+        status.evidence.truncate(EVIDENCE_MAX);
+        let offered = status.evidence.len();
+        let convict = |evidence: Evidence| {
+            Some(Conviction { servers: evidence.verify(verifier).ok()?, evidence })
+        };
+        let convictions: Vec<_> = status.evidence.into_iter().filter_map(convict).collect();
+        Self { replicas: status.replicas, false_evidence: offered - convictions.len(), convictions }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::testing::{Fixture, replica_status};
+
+    use super::*;
+
+    #[test]
+    fn a_stall_can_name_each_member_of_the_group_once_and_nobody_else() {
+        let servers = [3, 999, 1, 3].map(ServerId).to_vec();
+        let stall = Stall { seconds: 3, reason: StallReason::NoQuorum, round: Round(0), servers };
+        let replicas = vec![ReplicaStatus { stall: Some(stall), ..replica_status(1, 0) }];
+        let status = ServerStatus { server: ServerId(0), replicas, evidence: Vec::new() };
+        let verifier = &mut Verifier::new(Fixture::grid(2, 1, 1).world);
+        let stall = Report::check(ServerId(0), status, verifier).replicas.remove(0).stall;
+        assert_eq!(stall.unwrap().servers, [ServerId(1), ServerId(3)]);
+    }
+}

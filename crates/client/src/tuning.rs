@@ -1,0 +1,229 @@
+//! The client's tuning constants, each with its reason. None of them is part of the protocol, so
+//! clients may differ in them. Where one relies on another, the compiler checks it.
+
+use std::time::Duration;
+
+use baton_protocol::{
+    CLIENT_FRAME_BYTES_MAX, COMMAND_LIFE_TICKS_MAX, COMMANDS_BYTES_MAX, COMMANDS_LIFE_TICKS,
+    PROPOSAL_LEAD,
+};
+
+// ---- The defaults of `Options`.
+
+/// How long a command stays valid: five minutes at 20 ticks a second, which outlasts a short
+/// outage.
+pub const DEFAULT_VALIDITY_TICKS: u32 = 6_000;
+/// The most commands that may be unanswered, so that a stall cannot fill the caller's memory.
+pub const DEFAULT_UNRESOLVED_MAX: usize = 1 << 20;
+/// The most bytes of blocks that wait for a slow caller before its streams pause.
+pub const DEFAULT_UNTAKEN_BYTES_MAX: usize = 256 << 20;
+/// The most entities whose regions are remembered. One that is forgotten costs a search.
+pub const DEFAULT_PLACES_MAX: usize = 1 << 22;
+// A region refuses a command that is valid for longer.
+const _: () = assert!(DEFAULT_VALIDITY_TICKS <= COMMAND_LIFE_TICKS_MAX);
+// There is room to remember every entity that has a command waiting.
+const _: () = assert!(DEFAULT_UNRESOLVED_MAX <= DEFAULT_PLACES_MAX);
+
+// ---- Choosing servers.
+
+/// A server that sent what no honest one would is not listened to for this long.
+pub const SHUN: Duration = Duration::from_secs(5);
+/// A server that lied or lagged is chosen last for this long.
+pub const SUSPECT: Duration = Duration::from_secs(30);
+/// How long a new link is waited for, before making do without it.
+pub const CONNECT_PATIENCE: Duration = Duration::from_millis(200);
+/// This many regions are followed at one server before the next is used, so that their blocks share
+/// a packet and a signature.
+pub const REGIONS_TOGETHER: u32 = 6;
+// A liar is still chosen last when it is listened to again.
+const _: () = assert!(SHUN.as_micros() < SUSPECT.as_micros());
+
+// ---- The time.
+
+/// How often each connected server is asked the time.
+pub const POLL: Duration = Duration::from_secs(2);
+/// An older answer no longer counts, so that silent servers cannot outvote those that answer.
+pub const SAMPLE_LIFE: Duration = Duration::from_secs(10);
+/// Answers that leave the time more uncertain than this are not used, because what the client calls
+/// "now" could then be that old.
+pub const UNCERTAINTY_MAX: Duration = Duration::from_secs(2);
+/// A wall clock that moves this far against the steady clock has been stepped, and the time must be
+/// confirmed again.
+pub const STEP_US: u64 = 200_000;
+/// A clock that is this far off is warned of, so that an operator puts it right.
+pub const TOLERANCE_US: u64 = 500_000;
+/// How often that warning is repeated.
+pub const WARN_EVERY: Duration = Duration::from_secs(60);
+/// Honest servers' clocks agree to about this, so an answer is taken to be no more exact.
+pub const SLACK_US: i64 = 5_000;
+/// A wall clock that is this far outside the servers' bounds says nothing about the time, so the
+/// middle of the bounds is used.
+pub const FAR_US: u64 = 100_000;
+/// Two steady clocks drift apart by at most one part in this many, which is the limit of NTP.
+pub const DRIFT_PARTS: u64 = 2_000;
+// A server's answer still counts when the next one is lost.
+const _: () = assert!(2 * POLL.as_micros() < SAMPLE_LIFE.as_micros());
+// Drift and slack alone never make a clock look far off.
+const _: () = assert!(SAMPLE_LIFE.as_micros() as u64 / DRIFT_PARTS + (SLACK_US as u64) < FAR_US);
+// A step that is large enough to be warned of is always noticed.
+const _: () = assert!(STEP_US < TOLERANCE_US);
+
+// ---- Following the newest blocks.
+
+/// The least by which a block must be later than usual to be late, so that ordinary jitter starts
+/// no race between replicas.
+pub const MARGIN_MIN_US: i64 = 20_000;
+/// The most that one block counts for in the estimate of jitter, so that a stall does not teach the
+/// client to tolerate lateness.
+pub const JITTER_MAX_US: i64 = 200_000;
+/// How much of one late block's excess is believed. It doubles while they keep coming, so a stall
+/// is soon forgotten and a lasting change is soon learned.
+pub const STRIDE_MIN_US: i64 = 20_000;
+/// The most time that a replica gets to answer, since the lag may be mostly the clock's error.
+pub const PATIENCE_MAX: Duration = Duration::from_millis(500);
+/// A race between replicas ends after this many punctual blocks, so that one lucky block does not
+/// decide it.
+pub const RACE_BLOCKS: u32 = 4;
+/// Over a race, a replica this close to the fastest is as good, so that clients stay spread over
+/// the replicas.
+pub const DEAD_HEAT: Duration = Duration::from_millis(12);
+/// A stream that is behind must gain on the clock: this many ticks in the time of one.
+pub const CATCH_UP_PACE: u32 = 4;
+/// In a stall the requests are sent again this often, in case a full queue dropped one.
+pub const RENEWAL: Duration = Duration::from_secs(2);
+/// After a stall this long, what the group makes up is too much to be sent by every replica.
+pub const LONG_STALL: Duration = Duration::from_secs(1);
+/// A block that is this close to the clock is as good as the newest.
+pub const RECENT_TICKS: u32 = 10;
+/// A fork is noticed if the other header comes within this many heights.
+pub const RECENT_COMMITS: usize = 64;
+// Or a replica could keep a stream behind for ever.
+const _: () = assert!(CATCH_UP_PACE > 1);
+
+// ---- Following older blocks.
+
+/// How long a replica that said `Unavailable` is left alone. It doubles while the replica keeps
+/// saying so, which gives the other seats their turn however far away they are.
+pub const REST_MIN: Duration = Duration::from_millis(50);
+/// The longest such rest, so that a replica which has recovered is soon used again.
+pub const REST_MAX: Duration = Duration::from_millis(400);
+/// How long the readers that are behind wait for a replica. Their pace matters less than the load
+/// that they cause.
+pub const BACK_PATIENCE: Duration = Duration::from_millis(400);
+/// The time that such a replica earns with each tick that it sends, so that it cannot keep its
+/// place by sending a trickle.
+pub const BACK_TICK_TIME: Duration = Duration::from_millis(10);
+// The rest is clamped between these.
+const _: () = assert!(REST_MIN.as_micros() <= REST_MAX.as_micros());
+// A replica has time to answer after its link is made.
+const _: () = assert!(CONNECT_PATIENCE.as_micros() < BACK_PATIENCE.as_micros());
+
+// ---- A caller that is slow to take blocks.
+
+/// A stream pauses with this many blocks unread, and goes on when half are read.
+pub const UNREAD_MAX: usize = 256;
+/// How soon the client's thread looks again whether a paused stream has been read.
+pub const PAUSE_CHECK: Duration = Duration::from_millis(10);
+/// How soon a session looks again whether the caller has made room for more blocks.
+pub const CONGESTION_CHECK: Duration = Duration::from_millis(10);
+
+// ---- Checkpoints, searches and status.
+
+/// More than a sound region could have. A group that colludes can certify any size.
+pub const CHECKPOINT_BYTES_MAX: u64 = 4 << 30;
+/// Downloads share the network, so each is slower, and looks more like silence, the more there are.
+pub const DOWNLOADS_MAX: usize = 8;
+/// How long to wait for a quorum's offers before making do with fewer, or asking again.
+pub const OFFER_TIME: Duration = Duration::from_millis(500);
+/// How long a replica has for a chunk before others are asked as well.
+pub const CHUNK_TIME: Duration = Duration::from_millis(500);
+/// How long a search for an entity waits for silent servers while nothing is found.
+pub const SEARCH_TIME: Duration = Duration::from_secs(2);
+/// How long it waits for them once something is found, in case they know of a later owner.
+pub const LINGER: Duration = Duration::from_millis(250);
+/// More than an honest server could have for one entity, so that a liar cannot fill the client's
+/// memory.
+pub const SIGHTINGS_PER_ID_MAX: usize = 8;
+/// The most evidence from one answer that is checked, so that a server cannot tie the client up.
+pub const EVIDENCE_MAX: usize = 1_024;
+// A search that has found something ends sooner.
+const _: () = assert!(LINGER.as_micros() < SEARCH_TIME.as_micros());
+
+// ---- When commands leave. The lead is how long before their tick is due, in microseconds.
+
+/// The leader builds its block `PROPOSAL_LEAD` early, and the commands must be there by then.
+pub const LEAD_MIN: i64 = PROPOSAL_LEAD.as_micros() as i64 + 1_000;
+/// The lead before any answer has shown how far away the servers are.
+pub const LEAD_FIRST: i64 = LEAD_MIN + 4_000;
+/// The longest lead, since it is added to every command's latency.
+pub const LEAD_MAX: i64 = 100_000;
+/// What a tick's worth of commands that miss their tick adds to the lead.
+pub const LEAD_RISE: i64 = 2_000;
+/// What a tick's worth of hits takes off. The two balance when one command in 400 misses, which
+/// keeps the misses out of the 99th percentile.
+pub const LEAD_FALL: i64 = LEAD_RISE / 400;
+/// A lead above this delays every command, and is mostly left over from a fault.
+pub const LEAD_USUAL: i64 = LEAD_MIN + 7_000;
+/// After this many ticks without a miss, the lead above `LEAD_USUAL` starts to fade.
+pub const CALM_TICKS: u32 = 80;
+/// It then loses one part in this many in each tick.
+pub const LEAD_FADE_PARTS: i64 = 50;
+/// A command that is later than this met a stall or a quota, which no lead would have helped.
+pub const NEAR_MISS_TICKS: u32 = 2;
+// The lead starts within its bounds, and does not start to fade at once.
+const _: () = assert!(LEAD_MIN <= LEAD_FIRST && LEAD_FIRST <= LEAD_USUAL && LEAD_USUAL <= LEAD_MAX);
+// The lead does fall, and fewer than one command in 100 misses.
+const _: () = assert!(0 < LEAD_FALL && 100 * LEAD_FALL < LEAD_RISE);
+
+// ---- How many commands are sent.
+
+/// More than the fields of a `Commands` around its list take, with an `after` that is added later.
+pub const ENVELOPE_BYTES: usize = 64;
+/// A list is kept to this share of a second of the agency's budget, so that the few which are on
+/// their way when the budget runs out get into a block before they expire.
+pub const LISTS_PER_S_MAX: u32 = 8;
+/// The most that may be unanswered in a region, in ticks of the agency's quota: enough for a round
+/// trip of half a second. A region that has stalled must later spend its quota on all that it was
+/// sent meanwhile, though the entities have moved on, or the copies before them were lost.
+pub const WINDOW_TICKS: u32 = 12;
+/// The most commands in flight to a place that is not certain: a few ticks of a busy entity's.
+pub const TRIAL_WINDOW: usize = 128;
+/// The most searches that stalls start in one tick. When servers are overloaded every region looks
+/// stalled, and a search for every entity with a command waiting would keep them so.
+pub const STALL_SEARCHES_MAX: usize = 16;
+/// About how many queues are checked for silence in one flush. With more they take turns, or a
+/// backlog would leave the client no time to read the answers that clear it.
+pub const REVIEWS_MAX: usize = 1 << 14;
+// A region can work through a full window before any of it expires.
+const _: () = assert!(WINDOW_TICKS < COMMANDS_LIFE_TICKS);
+// The largest list fits in a frame.
+const _: () = assert!(COMMANDS_BYTES_MAX + ENVELOPE_BYTES < CLIENT_FRAME_BYTES_MAX);
+
+// ---- When commands are sent again.
+
+/// A handoff normally takes this few ticks, so these first tries follow each other at once.
+pub const PROMPT_TRIES: u32 = 3;
+/// Later tries are this far apart, because the entity may stay frozen for a long time.
+pub const PROBE_TICKS: u32 = 20;
+/// A search is given this long to correct the place before the old one is tried again.
+pub const SEARCH_TICKS: u32 = 4;
+/// A command that has been sent this often may be chasing an entity that crosses to and fro, so it
+/// also goes to the regions where the entity was before.
+pub const CHASE_COPIES: u32 = 2 * PROMPT_TRIES;
+/// The most such regions. Four can meet at a corner, and one of them is the present place.
+pub const HAUNTS_MAX: usize = 3;
+/// A copy that is answered later than this has stood in a queue.
+pub const FRESH_TICKS: u32 = 2;
+/// The region's ticks, not the clock's, after which an unanswered command counts as lost.
+pub const SILENCE_TICKS: u32 = 4;
+/// That wait doubles each time, up to this many times, so that resending does not feed an overload.
+pub const SILENCE_DOUBLINGS_MAX: u32 = 4;
+/// The longest wait.
+pub const SILENCE_TICKS_MAX: u32 = SILENCE_TICKS << SILENCE_DOUBLINGS_MAX;
+// The region is followed only while a copy lives, and silence is counted in the ticks that are
+// followed.
+const _: () = assert!(SILENCE_TICKS_MAX < COMMANDS_LIFE_TICKS);
+// A copy is not given up while an answer to it would still be fresh.
+const _: () = assert!(FRESH_TICKS < SILENCE_TICKS);
+// Waiting for a search never spaces the tries more widely than probing does.
+const _: () = assert!(SEARCH_TICKS <= PROBE_TICKS);
