@@ -126,6 +126,11 @@ pub const RELAYS_SENT: Share = Share { per_thousand: 15, burst: Work::micros(2_0
 pub const RELAYS_SENT_FOR_ONE_AGENCY: Share = Share { per_thousand: 7, burst: Work::micros(1_000) };
 /// A client signs once for all regions, and a receiver checks each signature once.
 pub const SIGNATURES_REMEMBERED: usize = 8;
+/// A proposer may have to send each mate every command that it names, before the mate gives up on
+/// it. So over all the regions that it leads, it names only 5 MB a second for any one payer, and
+/// 256 KB and one list at once. That is more than an honest mate passes on.
+pub(crate) const COMMANDS_PROPOSED: Share =
+    Share { per_thousand: 5, burst: Work::bytes(COMMANDS_BYTES_MAX) };
 const _: () = assert!(RELAYS_TAKEN.per_thousand >= 2 * RELAYS_SENT.per_thousand);
 const _: () = assert!(RELAYS_SENT.per_thousand >= 2 * RELAYS_SENT_FOR_ONE_AGENCY.per_thousand);
 

@@ -30,6 +30,11 @@ impl Work {
     pub const fn decoding(fields: usize, bytes: usize) -> Self {
         Self(fields as i64 * 50 + bytes as i64 / 4)
     }
+
+    /// The part of it that exceeds `allowance`.
+    pub fn beyond(self, allowance: Self) -> Self {
+        Self((self.0 - allowance.0).max(0))
+    }
 }
 
 impl Add for Work {

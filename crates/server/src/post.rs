@@ -39,6 +39,10 @@ impl<'a> Unopened<'a> {
         Ok(Self { region, kind: kind.ok_or(io::ErrorKind::InvalidData)?, bytes })
     }
 
+    pub fn size(&self) -> usize {
+        self.bytes.len()
+    }
+
     /// The message, and what decoding it has cost.
     pub fn open(&self) -> (Result<Message, DecodeError>, Work) {
         decode_metered(self.bytes, FIELDS_MAX)

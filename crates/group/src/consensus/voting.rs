@@ -101,7 +101,7 @@ impl Consensus {
             .timetable
             .last_tick_to_propose(turn.now)
             .clamp(first, first.plus(parts.chain.weight().ticks_max() - 1));
-        match parts.chain.build(turn.me, parts.supply.build(&turn.me.world, first, last)) {
+        match parts.chain.build(turn.me, parts.supply.build(turn, first, last)) {
             Ok(block) => {
                 let value = block.header.hash();
                 self.ballot.keep_block(Arc::new(block), turn.now);

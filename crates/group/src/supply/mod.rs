@@ -82,10 +82,9 @@ impl Supply {
     }
 
     /// The inputs for these ticks: all that fits, each at the first tick that may take it.
-    pub fn build(&self, world: &World, first: Tick, last: Tick) -> Inputs {
-        let mut room = Room::new(&self.accounts);
-        let mut waiting: Vec<_> =
-            self.pool.entries.iter().map(|entry| &entry.signed.commands).collect();
+    pub fn build(&self, turn: &mut Turn, first: Tick, last: Tick) -> Inputs {
+        let (world, mut room) = (&turn.me.world, Room::new(&self.accounts));
+        let mut waiting = Vec::from_iter(&self.pool.entries);
         let mut streams: Vec<_> = self
             .inboxes
             .iter()
@@ -93,11 +92,13 @@ impl Supply {
             .collect();
         let fill = |tick: Tick| {
             let mut inputs = TickInputs::default();
-            waiting.retain(|commands| {
-                let fits = room.fits_commands(world, tick, commands);
+            waiting.retain(|entry| {
+                let commands = &entry.signed.commands;
+                let fits = room.fits_commands(world, tick, commands)
+                    && turn.relays.admits_proposal(turn.now, commands, &entry.relayed_by);
                 if fits {
                     room.take_commands(world, tick, commands);
-                    inputs.commands.push((*commands).clone());
+                    inputs.commands.push(commands.clone());
                 }
                 !fits
             });

@@ -21,6 +21,8 @@ pub(crate) struct Entry {
     pub wait: Wait,
     /// We have passed it on to the group, which counts against `relay_room` until it is gone.
     pub passed_on: bool,
+    /// Every mate that has passed it on to us, and so will blame us if we lead and leave it out.
+    pub relayed_by: BTreeSet<ServerId>,
     /// The mate that passed it on, if it did not come from its client.
     via: Option<ServerId>,
     /// Rises in order of arrival, from 1.
@@ -116,6 +118,9 @@ impl Pool {
             && commands.size() <= COMMANDS_BYTES_MAX;
         let timely =
             commands.last_tick() > tip && turn.now >= turn.timetable.pooling_time(commands.tick);
+        if let Some(place) = self.place_of(&commands.hash()) {
+            self.entries[place].relayed_by.extend(via);
+        }
         if !sound || !timely || self.known.contains_key(&commands.hash()) {
             return Ok(());
         }
@@ -130,7 +135,8 @@ impl Pool {
         self.arrivals += 1;
         let (number, wait) = (self.arrivals, Wait::from(turn.now));
         self.known.insert(signed.commands.hash(), Known::Waiting { number });
-        self.entries.push(Entry { signed, wait, passed_on: false, via, number });
+        let relayed_by = BTreeSet::from_iter(via);
+        self.entries.push(Entry { signed, wait, passed_on: false, relayed_by, via, number });
         Ok(())
     }
 

@@ -44,6 +44,7 @@ impl Node {
         request: Request,
         out: &mut dyn Outlet,
     ) {
+        let reads = self.store.reads();
         let response = match request {
             Request::Commands(all) => {
                 let refused = self.on_commands(now, agency, all, out).err();
@@ -76,10 +77,14 @@ impl Node {
                 self.limits.charge(link, now, Work::micros(ids.len() * self.replicas.len() / 4));
                 self.locate(now, query, &ids)
             }
-            Request::Status => Response::Status(Box::new(self.status())),
+            Request::Status => {
+                self.limits.charge(link, now, Work::micros(self.replicas.len()));
+                Response::Status(Box::new(self.status()))
+            }
         };
         let frame = encode(&response);
-        self.limits.charge(link, now, Work::micros(5) + Work::bytes(frame.len()));
+        let bytes = frame.len() + (self.store.reads() - reads);
+        self.limits.charge(link, now, Work::micros(5) + Work::bytes(bytes));
         out.send(link, &frame);
     }
 

@@ -13,6 +13,9 @@ use crate::{
 /// While this much is queued for a peer, what it asks for is probably in the queue already.
 const BULK_BACKLOG_BYTES_MAX: usize = 2 << 20;
 
+/// For each new batch or block. A certificate of the largest group has about half as many.
+const FREE_FIELDS: usize = 1 << 10;
+
 /// Why a sender is ignored for a while.
 #[derive(Debug, thiserror::Error)]
 pub(super) enum Offence {
@@ -107,10 +110,12 @@ impl Node {
             called.transpose()?;
         }
         // A new batch or block is our own business, and is not held against the one who brings it.
-        if progress(self) > Some(before) {
-            return Ok(Bill::default());
+        // Padding is, or whoever came first with each batch could add as much as it liked.
+        if let Some(gained @ 1..) = progress(self).map(|after| after.saturating_sub(before)) {
+            let free = Work::decoding(gained as usize * FREE_FIELDS, envelope.size());
+            return Ok(Bill { handling: decoding.beyond(free), ..Bill::default() });
         }
-        let bytes = (self.post.bytes - posted) + 2 * (self.store.reads() - reads);
+        let bytes = (self.post.bytes - posted) + (self.store.reads() - reads);
         Ok(Bill {
             handling: Work::micros(1) + decoding + Work::bytes(bytes),
             signatures: Work::signatures(self.verifier.checks() - checks),

@@ -49,9 +49,14 @@ pub(super) fn read(disk: &dyn Disk, region: RegionId, id: CheckpointId) -> Optio
 }
 
 /// `None` if there is no such chunk, or it has rotted: its reader would take us for a liar.
-pub(super) fn read_chunk(disk: &dyn Disk, request: ChunkRequest) -> Option<Chunk> {
+/// `count` is told the length of each read, whether or not a chunk comes of it.
+pub(super) fn read_chunk(
+    disk: &dyn Disk,
+    request: ChunkRequest,
+    count: impl Fn(usize),
+) -> Option<Chunk> {
     let name = checkpoint_name(request.region, request.height);
-    let read = |offset, len| disk.read_at(&name, offset, len).ok();
+    let read = |offset, len| disk.read_at(&name, offset, len).ok().inspect(|it| count(it.len()));
     let head = read(0, entry_len(&read(0, ENTRY_HEAD_BYTES)?)?.min(HEAD_BYTES_MAX))?;
     let tree: ChunkTree = decode(parse_entry(&head)?).ok()?;
     let bytes = read(request.offset.checked_add(head.len() as u64)?, CHUNK_BYTES_MAX)?;

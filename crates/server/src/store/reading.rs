@@ -86,14 +86,19 @@ impl Store {
         Some(self.index.shelves.get(&region)?.missing_parent(self.world.limits.keep_ticks)?.1)
     }
 
-    /// The bytes of blocks read back so far, and some more for each read, to charge whoever asked.
+    /// The bytes read back so far, and some more for each read, to charge whoever asked.
     pub fn reads(&self) -> usize {
         self.reads.get()
     }
 
+    fn count_read(&self, bytes: usize) {
+        self.reads.update(|reads| reads + bytes + READ_OVERHEAD_BYTES);
+    }
+
     fn read_entry(&self, region: RegionId, height: Height) -> Option<Entry> {
         let extent = *self.index.shelves.get(&region)?.blocks.get(&height)?;
-        self.reads.update(|reads| reads + extent.len + READ_OVERHEAD_BYTES);
+        // A block is decoded as well, which takes about as long again.
+        self.count_read(2 * extent.len + READ_OVERHEAD_BYTES);
         self.log.read(extent)
     }
 }
@@ -115,6 +120,6 @@ impl History for Store {
             .shelves
             .get(&request.region)
             .filter(|shelf| shelf.written.contains(&request.height))?;
-        checkpoint_file::read_chunk(&*self.disk, request)
+        checkpoint_file::read_chunk(&*self.disk, request, |bytes| self.count_read(bytes))
     }
 }

@@ -1,5 +1,6 @@
 //! Real nodes in made-up time, against an agency that plans ahead (P7).
 
+mod bulk;
 mod convictions;
 mod group;
 mod lanes;

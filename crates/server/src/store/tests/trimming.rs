@@ -162,6 +162,6 @@ fn each_read_is_counted_with_its_bytes() {
     assert!((300..700).contains(&logged));
     for reads in 1..3 {
         assert!(rig.store.block(WEST, Height(1)).is_some());
-        assert_eq!(rig.store.reads(), reads * (logged + 4_096));
+        assert_eq!(rig.store.reads(), reads * 2 * (logged + 4_096));
     }
 }
