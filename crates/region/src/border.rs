@@ -219,6 +219,12 @@ impl Border {
 
     /// Gives where our stream ended before, and what has been added to it.
     fn commit(&mut self) -> (Cursor, Vec<Hashed<Batch>>) {
+        let Progress { settled, released, keep_from, open_batch, head, .. } = self.staged;
+        assert!(self.committed.settled <= settled && settled <= released, "H3: settled in order");
+        assert!(keep_from <= open_batch && open_batch <= head.count, "open releases are kept");
+        assert!(self.verdicts.is_empty() && self.releases.is_empty(), "a tick has ended its batch");
+        let open: usize = self.staged_open.values().sum();
+        assert_eq!(open as u64, released - settled, "each open release is some agency's");
         let before = mem::replace(&mut self.committed, self.staged).head;
         self.committed_open.clone_from(&self.staged_open);
         let (state, staged) = (&mut self.state, &self.staged);

@@ -144,6 +144,8 @@ impl Region {
     /// Makes the staged block final. Panics if there is none.
     pub fn commit(&mut self) -> Committed {
         let (header, heads) = self.staged.take().expect("a block is staged");
+        assert_eq!(header.parent, self.tip.hash, "a staged block follows the tip");
+        assert_eq!(header.first_tick, self.tip.tick.next(), "P4: no gap between ticks");
         let sent = self.state.commit();
         if header.checkpoint != self.tip.checkpoint {
             self.unvouched = None;

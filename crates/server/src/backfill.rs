@@ -2,25 +2,15 @@
 //! unharmed one would. A replica needs none of it to vote. But without it, disks that are lost one
 //! at a time would take with them ticks that clients may still ask for.
 
-use std::{collections::BTreeMap, ops::Bound, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Bound, sync::Arc};
 
 use baton_group::{Envelope, Message};
 use baton_protocol::*;
 
-use crate::store::{Gap, Store};
-
-/// One answer's worth, and the pause after it: about a tenth of a core, and 12 MB/s at most.
-const BLOCKS: usize = 32;
-const BYTES: usize = 256 << 10;
-const PAUSE: Duration = Duration::from_millis(20);
-/// A block's changes can be of any length. A frame has room for this much, and a mate would take a
-/// longer one for a lie, and ignore our votes for a while.
-const BLOCK_BYTES_MAX: usize = BLOCK_INPUT_BYTES_MAX;
-/// A mate is left for the next if it answers later than this, and given up on after this.
-const PROMPT: Duration = Duration::from_millis(100);
-const PATIENCE: Duration = Duration::from_millis(500);
-/// Between looks for a gap, when there was none.
-const REST: Duration = Duration::from_millis(250);
+use crate::{
+    store::{Gap, Store},
+    tuning::backfill::{BLOCK_BYTES_MAX, BLOCKS, BYTES, PATIENCE, PAUSE, PROMPT, REST},
+};
 
 struct Asked {
     region: RegionId,

@@ -11,7 +11,7 @@ use std::{
 
 use baton_transport::now;
 
-use crate::shell::SLOW;
+use crate::tuning::SLOW;
 
 /// Writes of whole pages are the cheapest, and cannot tear what is beside them.
 pub(crate) const PAGE: usize = 4_096;

@@ -1,18 +1,15 @@
 //! Clients that follow regions. Each is only a position: one that reads slowly is later served
 //! from the log, so it costs no memory and misses nothing.
 
-use std::{collections::BTreeMap, ops::Bound, time::Duration};
+use std::{collections::BTreeMap, ops::Bound};
 
 use baton_protocol::*;
 
-use crate::{rate_limits::RateLimits, store::Store};
-
-/// Nothing more is queued for a client that has this much unread.
-pub(crate) const BACKLOG_BYTES_MAX: usize = 512 << 10;
-/// Old blocks are read in spurts this large and this far apart, so that new ones are not delayed.
-const SPURT_BLOCKS: usize = 48;
-const SPURT_EVERY: Duration = Duration::from_millis(2);
-const BLOCKED_RETRY: Duration = Duration::from_millis(20);
+use crate::{
+    rate_limits::RateLimits,
+    store::Store,
+    tuning::{BACKLOG_BYTES_MAX, BLOCKED_RETRY, SPURT_BLOCKS, SPURT_EVERY},
+};
 
 type Follower = (Link, RegionId);
 

@@ -14,10 +14,12 @@ mod shell;
 mod store;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod tuning;
 
 pub use disk::{Disk, Folder};
 pub use error::ServerError;
 pub use node::{Config, Node};
 pub use post::PeerFrame;
 pub use shell::{Machine, serve};
-pub use store::{Job, SEGMENT_BYTES, init, trust_disk};
+pub use store::{Job, init, trust_disk};
+pub use tuning::SEGMENT_BYTES;

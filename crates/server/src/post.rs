@@ -6,6 +6,8 @@ use baton_group::{Envelope, Message, MessageKind, Pulse};
 use baton_protocol::*;
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::tuning::FRAME_BYTES_FULL;
+
 /// All that passes between servers.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PeerFrame {
@@ -13,11 +15,7 @@ pub struct PeerFrame {
     pub envelopes: Vec<Envelope>,
 }
 
-/// A frame is sent once it is this full, which keeps it well inside the limit on frames.
-const FRAME_BYTES_FULL: usize = 1 << 20;
-/// Room for a frame that is nearly full, and then the longest message: a block, or fetched blocks.
-const _: () = assert!(PEER_FRAME_BYTES_MAX >= BLOCK_INPUT_BYTES_MAX + 4 * FRAME_BYTES_FULL);
-/// It is also sent once it has this many envelopes. Even skipping one takes some time.
+/// The most envelopes in a frame. Even skipping one takes some time.
 const FRAME_ENVELOPES_MAX: u32 = 1 << 16;
 /// The most fields that a message may have. A block of the most inputs has about four for each.
 const FIELDS_MAX: usize = 1 << 17;

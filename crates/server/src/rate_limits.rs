@@ -5,13 +5,14 @@
 //! lane that its votes need. The shares are for a whole agency: its servers divide them. The
 //! transport limits the bytes that are read, which are not charged here unless they are decoded.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use baton_group::{MessageKind, RELAYS_TAKEN};
 use baton_protocol::*;
 
-/// A sender of something that no honest member would send is ignored for this long.
-const PENALTY: Duration = Duration::from_millis(500);
+use crate::tuning::{
+    BORDERS, CATCH_UP, COMMANDS, EVIDENCE, LANE_LEAST, PENALTY, PROPOSALS, READS, VOTES, WANTED,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::EnumIter)]
 pub(crate) enum Lane {
@@ -49,27 +50,22 @@ impl Lane {
     /// For one of an agency's servers, when `mates` of them share a group with us, and `contacts`
     /// of them a group or a border.
     fn share(self, f: u32, mates: u32, contacts: u32) -> Share {
-        let (per_thousand, burst_micros) = match self {
-            Self::Votes => (80 / mates, 6_000),
-            Self::Proposals => (40 / mates, 3_000),
-            // These two are not divided, since an honest sender counts on them.
-            Self::Wanted => (f * (COMMANDS.per_thousand + RELAYS_TAKEN.per_thousand + 10), 250_000),
-            Self::Relays => return RELAYS_TAKEN,
-            Self::CatchUp => (100 / mates, 8_000),
-            Self::Borders => (50 / contacts, 3_000),
-            Self::Evidence => return Share { per_thousand: 2, burst: Work::micros(2_000) },
+        let divided = |share: Share, among: u32| Share {
+            per_thousand: (share.per_thousand / among).max(LANE_LEAST),
+            ..share
         };
-        Share { per_thousand: per_thousand.max(LEAST), burst: Work::micros(burst_micros) }
+        match self {
+            Self::Votes => divided(VOTES, mates),
+            Self::Proposals => divided(PROPOSALS, mates),
+            Self::CatchUp => divided(CATCH_UP, mates),
+            Self::Borders => divided(BORDERS, contacts),
+            // An honest sender counts on these two, so they are not divided.
+            Self::Wanted => Share { per_thousand: f * WANTED.per_thousand, ..WANTED },
+            Self::Relays => RELAYS_TAKEN,
+            Self::Evidence => EVIDENCE,
+        }
     }
 }
-
-/// In thousandths of a core. However many servers an agency has, each needs this much in a lane.
-const LEAST: u32 = 10;
-/// For sending an agency's clients their ticks, and answering their questions.
-const READS: Share = Share { per_thousand: 250, burst: Work::micros(20_000) };
-/// For its commands. They are paid for apart, or too many of them would shut out the blocks that
-/// answer them, and none would ever be done.
-const COMMANDS: Share = Share { per_thousand: 40, burst: Work::micros(4_000) };
 
 /// Who pays. Clients do by agency, or one could multiply its share by connecting again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -6,19 +6,15 @@ use std::{
         mpsc,
     },
     thread,
-    time::Duration,
 };
 
 use baton_protocol::{LinkEvent, Moment, Now, Outlet, Party, ServerId};
 use baton_transport::{Endpoint, now};
 
-use crate::{Job, ServerError};
-
-/// How long the disk is left to the log between pieces of bulk.
-const REST: Duration = Duration::from_millis(5);
-
-/// Worth an operator's attention, since mates will soon give up on a leader that is this slow.
-pub(crate) const SLOW: Duration = Duration::from_millis(25);
+use crate::{
+    Job, ServerError,
+    tuning::{PIECE_REST, SLOW},
+};
 
 /// A server's state machine, as its shell sees it.
 pub trait Machine {
@@ -41,7 +37,8 @@ pub fn serve(
     stop: &AtomicBool,
 ) -> Result<(), ServerError> {
     let (jobs, queue) = mpsc::channel::<Job>();
-    let worker = move || queue.into_iter().for_each(|job| job.run(&mut || thread::sleep(REST)));
+    let worker =
+        move || queue.into_iter().for_each(|job| job.run(&mut || thread::sleep(PIECE_REST)));
     thread::Builder::new().name("disk".into()).spawn(worker)?;
     connect(&machine, &mut endpoint);
     let (mut events, mut next_step) = (Vec::new(), now().steady);

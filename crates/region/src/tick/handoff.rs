@@ -112,6 +112,7 @@ impl Execution<'_> {
     }
 
     fn arrive(&mut self, from: RegionId, number: u64, release: &Release, released: Tick) {
+        assert!(released < self.now, "H2: a verdict comes at a later tick than its release");
         let passed = self.now.since(released);
         let delay = if passed > self.world.limits.prompt_ticks { passed } else { 0 };
         let mut admit = |Resident { entity, marks }: &Resident, delay: u32| {

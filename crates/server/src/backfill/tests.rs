@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use baton_protocol::testing::{Fixture, chunk_of};
 
 use super::*;

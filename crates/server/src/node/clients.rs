@@ -4,10 +4,7 @@ use baton_group::{History, Replica};
 use baton_protocol::*;
 
 use super::{Node, peers::Offence};
-use crate::{
-    followers::{BACKLOG_BYTES_MAX, Owed},
-    rate_limits::Account,
-};
+use crate::{followers::Owed, rate_limits::Account, tuning::ANSWER_BACKLOG_BYTES_MAX};
 
 /// No command has more than one field for every three bytes.
 const FIELDS_MAX: usize = CLIENT_FRAME_BYTES_MAX / 3;
@@ -52,7 +49,7 @@ impl Node {
             }
             Request::Unfollow { region } => return self.followers.unfollow(link, region),
             // One that does not read its answers gets no more.
-            _ if out.backlog(link) > 8 * BACKLOG_BYTES_MAX => return,
+            _ if out.backlog(link) > ANSWER_BACKLOG_BYTES_MAX => return,
             Request::Follow { region, from } => match self.tip(region) {
                 Ok(tip) => {
                     let owed = Owed::AllFrom(from.unwrap_or(tip));

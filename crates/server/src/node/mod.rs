@@ -33,10 +33,8 @@ use crate::{
     post::Post,
     rate_limits::RateLimits,
     store::{Store, server_with},
+    tuning::UNFLUSHED_BYTES_MAX,
 };
-
-/// What is logged without a vote to hurry it is flushed when there is this much, or with a pulse.
-const UNFLUSHED_BYTES_MAX: usize = 4 << 20;
 
 pub struct Config {
     pub world: Arc<World>,

@@ -8,13 +8,8 @@ use crate::{
     PeerFrame,
     post::Unopened,
     rate_limits::{Account, Lane},
+    tuning::{BULK_BACKLOG_BYTES_MAX, FREE_FIELDS},
 };
-
-/// While this much is queued for a peer, what it asks for is probably in the queue already.
-const BULK_BACKLOG_BYTES_MAX: usize = 2 << 20;
-
-/// For each new batch or block. A certificate of the largest group has about half as many.
-const FREE_FIELDS: usize = 1 << 10;
 
 /// Why a sender is ignored for a while.
 #[derive(Debug, thiserror::Error)]

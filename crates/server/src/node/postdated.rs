@@ -5,8 +5,7 @@ use std::collections::BTreeMap;
 
 use baton_protocol::*;
 
-/// Each agency may take as much memory here as in this many replicas' mempools.
-const MEMPOOLS: usize = 8;
+use crate::tuning::POSTDATED_MEMPOOLS;
 
 pub(super) struct Postdated {
     bytes_max: usize,
@@ -24,7 +23,12 @@ fn bytes_of(signed: &SignedCommands) -> usize {
 impl Postdated {
     pub fn new(limits: &Limits) -> Self {
         let (waiting, arrivals, bytes) = Default::default();
-        Self { bytes_max: MEMPOOLS * limits.mempool_bytes as usize, waiting, arrivals, bytes }
+        Self {
+            bytes_max: POSTDATED_MEMPOOLS * limits.mempool_bytes as usize,
+            waiting,
+            arrivals,
+            bytes,
+        }
     }
 
     pub fn keep(&mut self, until: Moment, sender: AgencyId, signed: SignedCommands) {

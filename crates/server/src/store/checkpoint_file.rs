@@ -6,10 +6,10 @@ use std::io;
 use baton_protocol::*;
 
 use super::{
-    jobs::{PIECE_BYTES, write_whole},
+    jobs::write_whole,
     log::{ENTRY_HEAD_BYTES, entry_len, parse_entry, push_entry},
 };
-use crate::Disk;
+use crate::{Disk, tuning::PIECE_BYTES};
 
 /// Enough for a checkpoint of 16 GB. A length that has rotted must not make us read a whole file.
 const HEAD_BYTES_MAX: usize = 1 << 20;

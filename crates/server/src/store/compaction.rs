@@ -9,10 +9,8 @@ use std::io;
 
 use baton_protocol::*;
 
-use super::{Store, reading::READ_OVERHEAD_BYTES};
-
-/// How much is copied with one flush, because the votes in that flush wait for it.
-const COPY_BYTES: usize = 256 << 10;
+use super::Store;
+use crate::tuning::{COPY_BYTES, READ_OVERHEAD_BYTES};
 
 impl Store {
     /// Copies a little. Only straight after a flush, since it trims the shelves.

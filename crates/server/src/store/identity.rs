@@ -5,8 +5,8 @@ use std::{io, sync::Arc};
 use baton_group::{Fence, Record};
 use baton_protocol::*;
 
-use super::{SEGMENT_BYTES, Store, checkpoint_file, jobs::write_whole, shelf::Shelf};
-use crate::{Disk, ServerError};
+use super::{Store, checkpoint_file, jobs::write_whole, shelf::Shelf};
+use crate::{Disk, ServerError, tuning::SEGMENT_BYTES};
 
 const IDENTITY: &str = "identity";
 

@@ -9,10 +9,8 @@ use baton_protocol::{Height, RegionId};
 use baton_region::Capture;
 
 use super::{checkpoint_file, log::segment_name};
-use crate::{Disk, disk::PAGE};
+use crate::{Disk, disk::PAGE, tuning::PIECE_BYTES};
 
-/// Bulk is written and synced in pieces this small, so that the log's syncs never queue behind much.
-pub(super) const PIECE_BYTES: usize = 256 << 10;
 const UNFINISHED: &str = "unfinished";
 
 pub(super) enum Task {

@@ -37,9 +37,6 @@ use trimming::{Horizon, NextSegment};
 
 use crate::{Disk, ServerError};
 
-/// The usual size of a log segment: some ten seconds of a busy server.
-pub const SEGMENT_BYTES: u64 = 16 << 20;
-
 pub(crate) struct Store {
     world: Arc<World>,
     disk: Arc<dyn Disk>,

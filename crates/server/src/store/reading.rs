@@ -12,9 +12,7 @@ use super::{
     jobs::Task,
     shelf::{Gap, Shelf, Vouched},
 };
-
-/// A read from the log takes about as long to begin as to go through this much.
-pub(super) const READ_OVERHEAD_BYTES: usize = 4 << 10;
+use crate::tuning::READ_OVERHEAD_BYTES;
 
 impl Store {
     /// The newest checkpoint on disk that is what its header says.

@@ -115,7 +115,7 @@ fn a_chunk_is_not_served_if_it_or_the_tree_has_rotted() {
 
 #[test]
 fn a_checkpoint_has_its_name_only_when_it_is_whole_and_durable() {
-    let (rig, bytes) = (Rig::new(), noise(jobs::PIECE_BYTES + 9));
+    let (rig, bytes) = (Rig::new(), noise(crate::tuning::PIECE_BYTES + 9));
     let id = CheckpointId::of(Height(6), Tick(6), &bytes);
     rig.disk.write_at("unfinished", 0, &noise(LARGE)).unwrap();
     rig.disk.take_crashes();

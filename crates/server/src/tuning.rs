@@ -1,0 +1,105 @@
+//! Every number that tunes a server, and the relations that must hold between them.
+//!
+//! A replica's own are in `baton_group`, and those of the links in `baton_transport`. Numbers that
+//! are part of a format on disk or on the wire stay beside that format.
+
+use std::time::Duration;
+
+use baton_group::RELAYS_TAKEN;
+use baton_protocol::*;
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+const fn share(per_thousand: u32, burst_micros: usize) -> Share {
+    Share { per_thousand, burst: Work::micros(burst_micros) }
+}
+
+// What one agency may take of a core. `rate_limits.rs` says what each lane carries.
+
+pub const VOTES: Share = share(80, 6_000);
+pub const PROPOSALS: Share = share(40, 3_000);
+/// For each of the f agencies that may be hostile.
+pub const WANTED: Share = share(80, 250_000);
+pub const CATCH_UP: Share = share(100, 8_000);
+pub const BORDERS: Share = share(50, 3_000);
+pub const EVIDENCE: Share = share(2, 2_000);
+/// However many servers share an agency's lane, each needs this many thousandths of a core.
+pub const LANE_LEAST: u32 = 10;
+/// For sending an agency's clients their ticks, and answering their questions.
+pub const READS: Share = share(250, 20_000);
+/// For its commands. They are paid for apart, or too many of them would shut out the blocks that
+/// answer them, and none would ever be done.
+pub const COMMANDS: Share = share(40, 4_000);
+/// A sender of something that no honest member would send is ignored for this long.
+pub const PENALTY: Duration = ms(500);
+/// This many fields are not charged for each new batch or block that a message brings. A certificate
+/// of the largest group has about half as many.
+pub const FREE_FIELDS: usize = 1 << 10;
+// An honest leader must be able to prove all the commands that one agency can get into its mempool.
+const _: () = assert!(WANTED.per_thousand > COMMANDS.per_thousand + RELAYS_TAKEN.per_thousand);
+
+// Frames for other servers.
+
+/// A frame is sent once it is this full.
+pub const FRAME_BYTES_FULL: usize = 1 << 20;
+/// While this much is queued for a peer, what it asks for is probably in the queue already.
+pub const BULK_BACKLOG_BYTES_MAX: usize = 2 << 20;
+// A frame that is nearly full must still have room for the longest message, which is fetched blocks.
+const _: () = assert!(PEER_FRAME_BYTES_MAX >= BLOCK_INPUT_BYTES_MAX + 4 * FRAME_BYTES_FULL);
+const _: () = assert!(BULK_BACKLOG_BYTES_MAX >= 2 * CHUNK_BYTES_MAX);
+
+// Clients.
+
+/// No more blocks are queued for a client that has this much unread,
+pub const BACKLOG_BYTES_MAX: usize = 512 << 10;
+/// and no more answers for one that has this much.
+pub const ANSWER_BACKLOG_BYTES_MAX: usize = 4 << 20;
+/// Old blocks are read this many at a time and this far apart, so that new ones are not delayed.
+pub const SPURT_BLOCKS: usize = 48;
+pub const SPURT_EVERY: Duration = ms(2);
+/// How soon to look again when no client that is behind could be served.
+pub const BLOCKED_RETRY: Duration = ms(20);
+/// An agency's commands for later ticks may take as much memory as in this many replicas' mempools.
+pub const POSTDATED_MEMPOOLS: usize = 8;
+const _: () = assert!(ANSWER_BACKLOG_BYTES_MAX > BACKLOG_BYTES_MAX + CHUNK_BYTES_MAX);
+
+// The disk.
+
+/// The usual size of a log segment: some ten seconds of a busy server.
+pub const SEGMENT_BYTES: u64 = 16 << 20;
+/// Records that no vote is waiting for are flushed when there is this much, or with a heartbeat.
+pub const UNFLUSHED_BYTES_MAX: usize = 4 << 20;
+/// How much of a halted region's log is copied with one flush. The votes in that flush wait for it.
+pub const COPY_BYTES: usize = 256 << 10;
+/// Large files are written and synced in pieces this small, with a rest after each, so that the
+/// log's syncs never queue behind much.
+pub const PIECE_BYTES: usize = 256 << 10;
+pub const PIECE_REST: Duration = ms(5);
+/// A read from the log takes about as long to begin as to go through this much.
+pub const READ_OVERHEAD_BYTES: usize = 4 << 10;
+/// A step or a sync that takes this long is logged, since a leader this slow is soon replaced.
+pub const SLOW: Duration = ms(25);
+const _: () = assert!(UNFLUSHED_BYTES_MAX + COPY_BYTES < SEGMENT_BYTES as usize);
+
+/// Fetching the history that a replaced disk lacks.
+pub mod backfill {
+    use super::*;
+
+    /// One answer's worth, and the pause after it: about a tenth of a core, and 12 MB/s at most.
+    pub const BLOCKS: usize = 32;
+    pub const BYTES: usize = 256 << 10;
+    pub const PAUSE: Duration = ms(20);
+    /// A block's changes can be of any length, but a frame has room for only this much. The receiver
+    /// would take a longer one for a lie.
+    pub const BLOCK_BYTES_MAX: usize = BLOCK_INPUT_BYTES_MAX;
+    /// The next question goes to another server if this one answers later than `PROMPT`. After
+    /// `PATIENCE` we stop waiting for the answer.
+    pub const PROMPT: Duration = ms(100);
+    pub const PATIENCE: Duration = ms(500);
+    /// How long to wait before looking for a gap again, when there was none.
+    pub const REST: Duration = ms(250);
+    const _: () = assert!(PROMPT.as_millis() < PATIENCE.as_millis());
+    const _: () = assert!(FRAME_BYTES_FULL + BYTES + BLOCK_BYTES_MAX < PEER_FRAME_BYTES_MAX);
+}
