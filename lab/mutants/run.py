@@ -10,6 +10,7 @@ It prints each crate's figures, and fails if a mutant survives that lab/mutants/
 
     files = ["fetch.rs", "feed/*.rs"]   # What to mutate, under src/. Default: everything.
     skip = ["testing.rs"]               # What not to.
+    skip_functions = ["Clock::warn"]    # Nor these, in any file.
     also_test = ["baton-server"]        # Packages whose tests run beside the crate's own.
     targets = ["--lib", "--test=fast"]  # Which of those. Default: ["--tests"].
     skip_tests = ["a_slow_test"]        # Parts of the names of tests to leave out.
@@ -92,6 +93,8 @@ class Crate:
     def selection(self):
         files = [f"--file={self.src}{file}" for file in self.files]
         skipped = [f"--exclude={self.src}{file}" for file in self.config.get("skip", [])]
+        functions = self.config.get("skip_functions", [])
+        skipped += [rf"--exclude-re=\b{re.escape(function)}\b" for function in functions]
         return [f"--package={self.package}", *files, *skipped]
 
     def cargo_arguments(self):
