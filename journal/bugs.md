@@ -466,3 +466,10 @@
   One liar that answers with nothing could have done the same.
 - **Fix.** An empty answer always costs a mate its turn. With only that changed, the same seed is healthy 29 ms after the healing.
 - **Test.** `a_mate_whose_empty_answer_led_to_a_download_is_not_asked_for_the_blocks_after_it`.
+
+## Lost lists turned a small quota into `OutOfOrder` answers
+
+- **Found** by seed 1754 of the hard case in `quota.md`, which has the cause and the designs that were tried.
+- **Fix.** After `OutOfOrder` a queue has one list in flight for its next 32 commands, and queues with nothing in flight get the quota first.
+- **Tests.** `a_mempool_that_keeps_dropping_lists_does_not_turn_the_quota_into_out_of_order_answers`,
+  `a_scarce_quota_goes_first_to_commands_that_do_not_depend_on_unanswered_ones`.

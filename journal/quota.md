@@ -28,3 +28,27 @@ twelve ticks from a region cannot use its whole quota.
 
 **Two traps,** found by reading the new code: a clock that is set back left the window full of the future, and a region that was no longer
 followed could never make room again (`71e434c`).
+
+## When the mempool drops lists
+
+**The problem.** The hard case was measured again at `74cf604`, where some seeds also draw a mempool with room for a single list. Of the 3,191 seeds that
+were run, 1754 failed with 103 commands unanswered, and 883 passed after 13.9 s. A list of every copy and answer showed the same thing in both. A list that arrived
+before the one ahead of it was committed was dropped, so about every other list was lost. The lists that got through named a lost command as their predecessor, and were
+answered `OutOfOrder`. The queue then started again from its head, and lost it again, because the useless copies held the mempool's one place.
+
+These are the 120 seeds that had been slowest, 1754 among them.
+
+| design | failed | slowest that passed, s | seed 1754, s | seed 883, s |
+| --- | --- | --- | --- | --- |
+| before | 1 | 14.1 | failed | 13.9 |
+| after `OutOfOrder`, one list in flight until the next answer | 2 | 12.4 | failed | 12.3 |
+| that, and queues with nothing in flight get the quota first | 2 | 13.3 | failed | 10.6 |
+| both, for 8 answers | 0 | 15.0 | 8.1 | 9.3 |
+| **both, for 32 answers** | 0 | 12.4 | 9.3 | 6.7 |
+| both, until the queue is empty | 0 | 12.9 | 9.3 | 6.7 |
+
+The last was not kept because the queue of an entity that is commanded in every tick may never be empty. Each half was also tried alone on the 40 slowest seeds:
+the order of queues alone failed three, and one list in flight until the queue is empty failed one.
+
+**What remains is not waste.** Seed 1422 had taken 14.1 s because one agency had 270 commands for one region, which takes 20 a second. Only 6 copies there
+were told to try again. A seed that draws a little more of that will fail whatever the client does.

@@ -188,6 +188,9 @@ pub const LISTS_PER_S_MAX: u32 = 8;
 pub const WINDOW_TICKS: u32 = 12;
 /// The most commands in flight to a place that is not certain: a few ticks of a busy entity's.
 pub const TRIAL_WINDOW: usize = 128;
+/// After one of its lists was lost, a queue has only one list in flight until this many commands
+/// have been answered. With 1 or 8, a mempool that kept dropping lists still wasted much quota.
+pub const STOP_AND_WAIT_COMMANDS: u32 = 32;
 /// The most searches that stalls start in one tick. When servers are overloaded every region looks
 /// stalled, and a search for every entity with a command waiting would keep them so.
 pub const STALL_SEARCHES_MAX: usize = 16;

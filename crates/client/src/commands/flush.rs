@@ -97,7 +97,8 @@ impl Commander {
         }
     }
 
-    /// Takes what fits the agencies' quotas, the queue that has waited longest first.
+    /// Takes what fits the agencies' quotas, the queue that has waited longest first. Queues with
+    /// commands in flight come last, because what they send is wasted if those are turned away.
     fn load(&mut self, now: Now, by_clock: Tick, servers: &mut Servers) -> Loads {
         let unsent = self.queues.iter_mut().filter(|(_, queue)| queue.has_unsent());
         let ready = unsent.filter_map(|(key, queue)| {
@@ -105,7 +106,7 @@ impl Commander {
             Some((queue.next(aim)?.number, aim, key, queue))
         });
         let mut ready: Vec<_> = ready.collect();
-        ready.sort_by_key(|(number, ..)| *number);
+        ready.sort_by_key(|(number, _, _, queue)| (queue.has_in_flight(), *number));
         let mut loads = Loads::new();
         for (_, aim, key, queue) in ready {
             servers.want_group(now, queue.place.region);

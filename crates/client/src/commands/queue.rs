@@ -3,6 +3,10 @@
 //! They are sent in order, each naming the one before. When one is turned away, so are all behind
 //! it, so the queue starts again from its head. The less sure it is of the place the fewer it
 //! risks, down to one probe a second: an entity can be frozen with thousands waiting.
+//!
+//! A queue may send a list in each tick without waiting for answers. But if one list is lost, all
+//! that follow it are answered `OutOfOrder`, and use up the agency's quota for nothing. So after
+//! that answer it stops and waits: it sends one list, and no more until that one is answered.
 
 use std::{collections::VecDeque, mem};
 
@@ -14,7 +18,8 @@ use crate::{
     locate::Reach,
     tuning::{
         CHASE_COPIES, FRESH_TICKS, HAUNTS_MAX, PROBE_TICKS, PROMPT_TRIES, SEARCH_TICKS,
-        SILENCE_DOUBLINGS_MAX, SILENCE_TICKS, SILENCE_TICKS_MAX, TRIAL_WINDOW,
+        SILENCE_DOUBLINGS_MAX, SILENCE_TICKS, SILENCE_TICKS_MAX, STOP_AND_WAIT_COMMANDS,
+        TRIAL_WINDOW,
     },
 };
 
@@ -67,6 +72,8 @@ pub(super) struct Queue {
     /// Times in a row that the queue was turned away, and that it went unanswered.
     misses: u32,
     silences: u32,
+    /// For how many more answers it has only one list in flight.
+    stop_and_wait: u32,
     not_before: Tick,
     is_searching: bool,
     next_search: Option<Reach>,
@@ -80,6 +87,7 @@ impl Queue {
             place,
             misses: 0,
             silences: 0,
+            stop_and_wait: 0,
             not_before: Tick(0),
             is_searching: false,
             next_search: None,
@@ -118,6 +126,7 @@ impl Queue {
         let index = self.index_of(number);
         self.in_flight -= usize::from(index < self.in_flight);
         (self.misses, self.silences) = (0, 0);
+        self.stop_and_wait = self.stop_and_wait.saturating_sub(1);
         self.pending.remove(index).expect("it was found").copies
     }
 
@@ -161,6 +170,9 @@ impl Queue {
         }
         self.in_flight = 0;
         self.misses = self.misses.saturating_add(1);
+        if why == Obstacle::OutOfOrder {
+            self.stop_and_wait = STOP_AND_WAIT_COMMANDS;
+        }
         let mut pause = if self.misses <= PROMPT_TRIES { 0 } else { PROBE_TICKS };
         if why == Obstacle::NotHere {
             // One that is crossing is expected here, unless it has come and gone unseen.
@@ -216,6 +228,10 @@ impl Queue {
         self.pending.front().is_some_and(|head| aim < head.command.valid_from)
     }
 
+    pub fn has_in_flight(&self) -> bool {
+        self.in_flight > 0
+    }
+
     pub fn has_unsent(&self) -> bool {
         self.in_flight < self.pending.len()
     }
@@ -228,7 +244,10 @@ impl Queue {
             _ => 1,
         };
         let command = &self.pending.get(self.in_flight)?.command;
-        (self.in_flight < window && aim >= self.not_before.max(command.valid_from))
+        let has_earlier_list =
+            self.has_in_flight() && self.pending[0].copies.newest_aim() < Some(aim);
+        let must_wait = self.stop_and_wait > 0 && has_earlier_list;
+        (self.in_flight < window && !must_wait && aim >= self.not_before.max(command.valid_from))
             .then_some(command)
     }
 

@@ -413,3 +413,75 @@ fn an_answer_that_was_trimmed_away_is_reported_as_unknown() {
     let id = bench.send(set(TRUCK)).id;
     assert_eq!(bench.answer_to(id), Ok(Some(TRUCK)));
 }
+
+#[test]
+fn only_a_command_that_this_session_has_issued_can_be_replayed() {
+    let mut bench = parked();
+    let Issued { id, command } = bench.send(set(TRUCK));
+    bench.finish();
+    let another_clients = CommandId { client: ClientId(5), ..id };
+    let yet_to_be_issued = CommandId { number: id.number + 1, ..id };
+    for id in [another_clients, yet_to_be_issued] {
+        let issued = Issued { id, command: Command { number: id.number, ..command.clone() } };
+        assert_eq!(bench.ask(|session, now| session.replay(now, issued)), Err(Error::NotAnswered));
+    }
+}
+
+#[test]
+fn an_old_answer_that_a_stream_reads_is_not_taken_for_the_answer_to_a_replay() {
+    let mut bench = parked();
+    let issued = bench.send(set(TRUCK));
+    assert_eq!(bench.answer_to(issued.id), Ok(Some(TRUCK)));
+    bench.group(WEST).drops_commands = true;
+    bench.ask(|session, now| session.replay(now, issued.clone())).unwrap();
+    bench.follow(WEST, 1);
+    bench.run_ticks(5);
+    bench.group(WEST).drops_commands = false;
+    assert_eq!(bench.answer_to(issued.id), Err(Rejection::Replayed));
+}
+
+/// This many parked trucks, a quota of two, and 20 commands for each truck.
+fn backlog(trucks: u64) -> (Bench, Vec<CommandId>) {
+    let parked = vec![vehicle(50, 0, Plan::Stop); trucks as usize];
+    let fixture = row(1, parked, |charter| charter.agencies[0].quotas.commands_max = 2);
+    let mut bench = Bench::new(fixture);
+    let ids = Vec::from_iter((0..20 * trucks).map(|n| bench.send(set(EntityId(n / 20))).id));
+    (bench, ids)
+}
+
+#[test]
+fn a_mempool_that_keeps_dropping_lists_does_not_turn_the_quota_into_out_of_order_answers() {
+    let (mut bench, ids) = backlog(1);
+    bench.uplink_ms = 2 * TICK_MS;
+    bench.group(WEST).drops_every_other_list = true;
+    bench.finish();
+    bench.assert_applied(&ids);
+    let wasted = bench.history().len() - ids.len();
+    assert!(wasted <= 8, "{wasted} copies were turned away");
+}
+
+#[test]
+fn a_queue_sends_a_list_in_every_tick_again_some_time_after_a_loss() {
+    let (mut bench, mut ids) = backlog(1);
+    ids.extend((0..180).map(|_| bench.send(set(TRUCK)).id));
+    bench.uplink_ms = 2 * TICK_MS;
+    bench.run_ticks(10);
+    bench.group(WEST).drops_commands = true;
+    bench.run_ticks(1);
+    bench.group(WEST).drops_commands = false;
+    bench.finish();
+    bench.assert_applied(&ids);
+    let history = bench.history();
+    assert!(history.len() > ids.len(), "no copy was turned away");
+    let last = &history[history.len() - 40..];
+    assert_eq!(last[39].0.since(last[0].0), 19);
+}
+
+#[test]
+fn a_scarce_quota_goes_first_to_commands_that_do_not_depend_on_unanswered_ones() {
+    let (mut bench, _) = backlog(3);
+    bench.uplink_ms = 4 * TICK_MS;
+    bench.finish();
+    let first = bench.history().into_iter().take(6).map(|(_, id, _)| id.number);
+    assert_eq!(Vec::from_iter(first), [1, 2, 21, 22, 41, 42]);
+}

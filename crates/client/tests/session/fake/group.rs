@@ -19,6 +19,8 @@ pub struct Group {
     /// It commits, but no server says so.
     pub is_hidden: bool,
     pub drops_commands: bool,
+    /// It drops the lists that are aimed at odd ticks, as a mempool with room for one list does.
+    pub drops_every_other_list: bool,
     /// The neighbours whose batches do not get through.
     pub deaf_to: BTreeSet<RegionId>,
     /// Each with when it came.
@@ -38,6 +40,7 @@ impl Group {
             is_stalled: false,
             is_hidden: false,
             drops_commands: false,
+            drops_every_other_list: false,
             deaf_to: BTreeSet::new(),
             pool: Vec::new(),
             pooled: BTreeSet::new(),
@@ -45,7 +48,8 @@ impl Group {
     }
 
     pub fn offer(&mut self, commands: Hashed<Commands>, ms: u64) {
-        if !self.drops_commands && self.pooled.insert(commands.hash()) {
+        let is_dropped = self.drops_every_other_list && commands.tick.0 % 2 == 1;
+        if !self.drops_commands && !is_dropped && self.pooled.insert(commands.hash()) {
             self.pool.push((ms, commands));
         }
     }
