@@ -18,6 +18,8 @@ pub fn use_stand_in_signatures<'a>(
     keys.into_iter().for_each(SecretKey::use_stand_in);
 }
 
+// Not inlined, so that `lab/check-product` finds its symbol in any program that has it.
+#[inline(never)]
 pub(crate) fn stand_in(key: &PublicKey, message: &[u8]) -> Signature {
     let mut bytes = [0; 64];
     bytes[..32].copy_from_slice(blake3::keyed_hash(&key.0, message).as_bytes());

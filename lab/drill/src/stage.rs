@@ -2,7 +2,7 @@
 //! machine that has the scenario, the addresses and the start time arrives at the same world.
 //! For the same reason the keys are no secret: this is for drills, never for an exercise.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use baton_audit::Coverage;
@@ -187,6 +187,15 @@ impl Stage {
             }
         }
         peaceful.into_iter().cycle().nth(n).unwrap_or_default()
+    }
+
+    /// The servers that a fault may turn out to mean.
+    pub fn candidates(&self, number: usize) -> BTreeSet<ServerId> {
+        self.cast[number].clone().unwrap_or_else(|| {
+            let cell = self.scenario.faults[number].who.region();
+            let plan = cell.map(|cell| self.world.region(self.map.region(cell)));
+            plan.into_iter().flat_map(|plan| plan.servers.iter().copied()).collect()
+        })
     }
 
     /// The Unix time that is this long after the world's start.

@@ -6,7 +6,10 @@ use baton_protocol::{RegionId, ServerId, World};
 use serde::{Deserialize, Serialize};
 
 use super::Episode;
-use crate::scenario::{Harm, Lie, Scenario};
+use crate::{
+    Stage,
+    scenario::{Fault, Harm, Lie, Scenario},
+};
 
 /// How late a slow liar sends when the scenario does not say.
 const SLOW_MS_DEFAULT: f64 = 120.0;
@@ -47,10 +50,16 @@ pub struct Act {
 }
 
 impl Orders {
-    /// Whether a scenario can be played by servers that take no orders.
-    pub fn unneeded_for(scenario: &Scenario) -> bool {
+    /// Whether this server can play its part with no orders, and so can be `baton serve` itself.
+    pub fn unneeded_for(me: ServerId, stage: &Stage) -> bool {
+        let scenario = &stage.scenario;
         let instant = scenario.network.is_none_or(|net| net.rtt_ms + net.jitter_ms == 0.0);
-        instant && !scenario.faults.iter().any(|fault| fault.harm.works_from_inside())
+        // A server drops what it should not hear, so a split needs the servers on both sides.
+        let needs_me = |(number, fault): (usize, &Fault)| {
+            fault.harm == Harm::Split
+                || fault.harm.works_from_inside() && stage.candidates(number).contains(&me)
+        };
+        instant && !scenario.faults.iter().enumerate().any(needs_me)
     }
 
     pub fn for_server(me: ServerId, scenario: &Scenario, world: &World, on: &[&Episode]) -> Self {

@@ -81,15 +81,6 @@ impl<'a> Schedule<'a> {
         cues
     }
 
-    /// The servers that a fault may turn out to mean.
-    pub fn candidates(&self, number: usize) -> BTreeSet<ServerId> {
-        self.stage.cast[number].clone().unwrap_or_else(|| {
-            let cell = self.stage.scenario.faults[number].who.region();
-            let plan = cell.map(|cell| self.stage.world.region(self.stage.map.region(cell)));
-            plan.into_iter().flat_map(|plan| plan.servers.iter().copied()).collect()
-        })
-    }
-
     /// The fault of a cue that has been taken.
     pub fn episode(&self, (Cue::Start(number) | Cue::Undo(number)): Cue) -> &Episode {
         self.episodes.iter().find(|episode| episode.number == number).expect("it has started")

@@ -25,6 +25,24 @@ fn deaf_to(stage: &Stage, at_s: f64) -> Vec<Vec<u16>> {
 }
 
 #[test]
+fn a_server_is_baton_serve_unless_it_may_be_given_orders() {
+    let plain = |tables: &str| {
+        let stage = stage(tables, &[]);
+        let plain = stage.world.server_ids().filter(|me| Orders::unneeded_for(*me, &stage));
+        Vec::from_iter(plain.map(|server| server.0))
+    };
+    let to_server_1 = |harm: &str| fault(1, &format!("{harm}\nwho = {{ servers = [1] }}"));
+    assert_eq!(plain(&to_server_1("do = 'kill'")), [0, 1, 2, 3]);
+    for harm in ["do = 'lie'\nhow = 'slow'", "do = 'power_loss'", "do = 'skew'\nskew_ms = 50"] {
+        assert_eq!(plain(&to_server_1(harm)), [0, 2, 3], "{harm}");
+    }
+    assert!(plain(&to_server_1("do = 'split'")).is_empty());
+    assert!(plain("[network]\nrtt_ms = 10\njitter_ms = 0\n").is_empty());
+    let whoever_leads = fault(1, "do = 'lie'\nhow = 'slow'\nwho = { leader_of = [1, 0] }");
+    assert!(plain(&whoever_leads).is_empty());
+}
+
+#[test]
 fn splits_overlap_and_a_one_way_split_still_hears() {
     let first = fault(1, "do = 'split'\nwho = { servers = [0, 1] }");
     let second = fault(2, "do = 'split'\none_way = true\nwho = { servers = [0] }");

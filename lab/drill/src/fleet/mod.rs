@@ -92,7 +92,7 @@ impl<'a> Fleet<'a> {
     }
 
     fn launch(&self, server: ServerId) -> Launch<'_> {
-        let plain = Orders::unneeded_for(&self.stage.scenario).then_some(self.baton);
+        let plain = Orders::unneeded_for(server, self.stage).then_some(self.baton);
         Launch { root: &self.root, server, listen: self.listeners[&server], plain }
     }
 
@@ -158,11 +158,11 @@ impl<'a> Fleet<'a> {
     }
 
     /// Starts to copy the disks that a fault may roll back.
-    pub fn keep_old_disks(&mut self, schedule: &Schedule) {
+    pub fn keep_old_disks(&mut self) {
         let mut copies = Vec::new();
         for (n, fault) in self.stage.scenario.faults.iter().enumerate() {
             let ours =
-                schedule.candidates(n).into_iter().filter(|s| self.listeners.contains_key(s));
+                self.stage.candidates(n).into_iter().filter(|s| self.listeners.contains_key(s));
             for server in ours.filter(|_| fault.harm == Harm::Rollback) {
                 copies.push((
                     WorldFolder::new(&self.root).data_folder(server),

@@ -51,7 +51,7 @@ impl<'a> Director<'a> {
             self.phase = Phase::Timed;
             // A share that restarts after the timed part has nothing left to meter.
             if let Some(fleet) = self.fleet.as_mut().filter(|_| due_by_us < timed.end_us) {
-                fleet.keep_old_disks(&self.schedule);
+                fleet.keep_old_disks();
                 fleet.start_meter(due_by_us);
             }
         }
