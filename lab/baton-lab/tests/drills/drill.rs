@@ -49,15 +49,18 @@ slow_share = 0.5
 
 pub struct Drill {
     pub folder: TempDir,
+    program: &'static str,
     sets: Vec<String>,
 }
 
 impl Drill {
     /// The town, with more tables and some keys overridden.
     pub fn new(tables: &str, sets: &[&str]) -> Self {
+        // This may build `baton`, which must be over before a test chooses when its world starts.
+        let program = programs::lab();
         let folder = TempDir::new().unwrap();
         fs::write(folder.path().join("town.toml"), format!("{TOWN}{tables}")).unwrap();
-        Self { folder, sets: sets.iter().map(ToString::to_string).collect() }
+        Self { folder, program, sets: sets.iter().map(ToString::to_string).collect() }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -66,7 +69,7 @@ impl Drill {
 
     /// `baton-lab` with this command, in the drill's folder, which is its temporary folder too.
     pub fn lab(&self, verb: &str) -> Command {
-        let mut command = Command::new(programs::lab());
+        let mut command = Command::new(self.program);
         command.current_dir(&self.folder).env("TMPDIR", self.folder.path());
         command.args([verb, "town.toml"]).args(self.sets.iter().flat_map(|set| ["--set", set]));
         command
