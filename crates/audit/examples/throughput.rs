@@ -134,7 +134,7 @@ fn main() {
         (replaying, events) = (replaying + timed(entries), events + count);
     }
     let world_seconds =
-        f64::from(auditor.ticks_checked().saturating_sub(7)) / f64::from(world.tick_hz);
+        f64::from(auditor.ticks_checked().saturating_sub(7)) / f64::from(world.tick_hz());
     let findings = auditor.finish();
     assert!(findings.ok, "{:#?}", findings.violations);
     println!(
@@ -142,7 +142,7 @@ fn main() {
          times real time",
         findings.entities,
         events as f64 / world_seconds,
-        findings.handoffs.done as f64 * f64::from(world.tick_hz)
+        findings.handoffs.done as f64 * f64::from(world.tick_hz())
             / f64::from(findings.ticks_checked),
         world_seconds / replaying.as_secs_f64(),
     );

@@ -243,10 +243,11 @@ impl Auditor {
         }
         let spans = self.spans().expect("the replay waits for every region to begin");
         let checked = shared(&spans);
-        let Limits { keep_ticks, checkpoint_ticks, checkpoint_delay_ticks, .. } = self.world.limits;
+        let Limits { keep_ticks, checkpoint_ticks, checkpoint_delay_ticks, .. } =
+            *self.world.limits();
         let kept = [keep_ticks, checkpoint_ticks, checkpoint_delay_ticks];
         let oldest = kept.into_iter().fold(checked.end, Tick::minus);
-        let oldest = oldest.minus(self.world.tick_hz.saturating_mul(LATENESS_SECONDS));
+        let oldest = oldest.minus(self.world.tick_hz().saturating_mul(LATENESS_SECONDS));
         each(&mut self.regions, parallel, |region| region.reconcile(&self.world, &spans, oldest));
         self.ledgers.advance(checked.end, self.coverage, parallel);
         checked
@@ -283,7 +284,7 @@ impl Auditor {
     /// Every entity with its owner and its place. All regions must stand at the same tick.
     pub(crate) fn owned(&self) -> impl Iterator<Item = Owned<'_>> {
         self.regions.iter().flat_map(|region| {
-            let owned = region.owned(self.world.tick_hz);
+            let owned = region.owned(self.world.tick_hz());
             // One that was frozen had just stepped outside. Snapshots show it at the border.
             let (owner, bounds) = (region.id, self.world.region(region.id).bounds);
             owned.map(move |(entity, at)| Owned { owner, entity, position: bounds.clamp(at) })

@@ -20,6 +20,8 @@ pub enum Breach {
     MissingCertificate,
     ShortCertificate,
     FalseCertificate,
+    /// A header names an edition that the world does not have.
+    WrongEdition,
 
     Fork,
     LostCommand,
@@ -75,7 +77,7 @@ impl Breach {
             Duplicate | Vanished | WrongId | RiderUnaccounted | FalseCheckpoint | Uncheckable => {
                 "P1"
             }
-            MissingCertificate | ShortCertificate | FalseCertificate => "P2",
+            MissingCertificate | ShortCertificate | FalseCertificate | WrongEdition => "P2",
             Fork | LostCommand => "P3",
             TickGap | Rewind | BrokenParent | MalformedBlock | FalseDelivery => "P4",
             FrozenBorder => "P5",

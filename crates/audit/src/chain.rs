@@ -117,7 +117,7 @@ impl Chain {
             return false;
         };
         let both = if ours.round == theirs.round { ours.signers & theirs.signers } else { 0 };
-        let seats = world.region(header.region).servers.iter().enumerate();
+        let seats = world.edition().group(header.region).iter().enumerate();
         let servers = seats.filter(|(seat, _)| both >> seat & 1 == 1).map(|(_, server)| *server);
         let conviction = Conviction::new(world, FORK, header.region, servers.collect());
         conviction.report_fork(header, log);
@@ -154,6 +154,7 @@ pub fn report_unproven(commit: &Commit, error: ProofError, log: &mut Log) {
     let kind = match error {
         ProofError::TooFewSigners { got: 0, .. } => Breach::MissingCertificate,
         ProofError::TooFewSigners { .. } | ProofError::RepeatedSigner => Breach::ShortCertificate,
+        ProofError::UnknownEdition(_) => Breach::WrongEdition,
         _ => Breach::FalseCertificate,
     };
     let Header { region, first_tick, height, .. } = *commit.header;

@@ -215,7 +215,7 @@ pub fn verdict_due(world: &World, party: &[Entity], closed: Kinds, live: &[Holdi
     let over_quota = |entity: &Entity| {
         let agency = entity.agency.index();
         let coming = party.iter().filter(|other| other.agency == entity.agency).map(Holding::of);
-        let terms = world.agencies.get(agency).zip(live.get(agency));
+        let terms = world.edition().agencies().get(agency).zip(live.get(agency));
         terms.is_none_or(|(agency, live)| !agency.quotas.admits(coming.fold(*live, Holding::plus)))
     };
     if party.first().is_some_and(|traveller| closed.contains(traveller.kind)) {
@@ -245,7 +245,7 @@ fn check_arrival(
     }
     let passed = judgement.tick.since(release.tick);
     for (sent, came) in release.party.iter().zip(arrived) {
-        let late = sent.id == release.id && passed > world.limits.prompt_ticks;
+        let late = sent.id == release.id && passed > world.limits().prompt_ticks;
         let motion = if late { sent.motion.delayed(passed) } else { sent.motion };
         if *came != (Entity { hops: sent.hops.saturating_add(1), motion, ..sent.clone() }) {
             let message = format_args!("it is not as region {} released it", judgement.from);

@@ -16,8 +16,9 @@ impl Conviction {
         region: RegionId,
         servers: Vec<ServerId>,
     ) -> Self {
-        let agencies =
-            servers.iter().map(|s| world.agencies[world.agency_of(*s).index()].name.clone());
+        let agencies = servers
+            .iter()
+            .map(|s| world.edition().agency(world.edition().agency_of(*s)).name.clone());
         Self { offence, region, agencies: agencies.collect(), servers }
     }
 

@@ -48,7 +48,7 @@ pub struct Proofs {
 
 impl Proofs {
     pub fn new(world: &Arc<World>) -> Self {
-        let servers = |region: &RegionId| &world.region(*region).servers;
+        let servers = |region: &RegionId| world.edition().group(*region);
         let mut regions: Vec<_> = world.region_ids().collect();
         regions.sort_by_key(servers);
         let groups = regions.chunk_by(|a, b| servers(a) == servers(b));

@@ -1,8 +1,8 @@
 //! Entries on disk, so that anyone can check a run again.
 //!
-//! One file: a magic line, then frames, each a length, a CRC-32 and bytes. The first holds the
-//! world's id and the coverage, the last is empty, and the others hold an entry each. Without that
-//! last frame, a file cut between two entries would pass for a shorter run.
+//! One file: a line that names the format, then frames, each a length, a CRC-32 and bytes. The
+//! first holds the world's id and the coverage, the last is empty, and the others hold an entry
+//! each. Without that last frame, a file cut between two entries would pass for a shorter run.
 //!
 //! A passive recording can be read up to such a cut, since any part of it from the start is true
 //! by itself. A complete one cannot: the cut would part commands from their answers.
@@ -21,7 +21,8 @@ use crate::{Auditor, Coverage, Entry, Findings};
 
 /// The file's name within a recording's folder.
 pub const ENTRIES_FILE: &str = "entries.bin";
-const MAGIC: &[u8] = b"baton recording 1\n";
+/// The first line is this, the format and a newline, in every format.
+const MAGIC: &[u8] = b"baton recording ";
 const BUFFER_BYTES: usize = 1 << 20;
 
 #[derive(Debug, thiserror::Error)]
@@ -35,8 +36,10 @@ pub struct RecordingError {
 pub enum RecordingProblem {
     #[error(transparent)]
     Io(#[from] io::Error),
-    #[error("this is not a recording, or is of another version")]
+    #[error("this is not a recording")]
     NotARecording,
+    #[error(transparent)]
+    AnotherFormat(#[from] AnotherFormat),
     #[error("this was recorded in another world, {0}")]
     OtherWorld(Hash),
     #[error("the recording is cut short after {0} entries")]
@@ -67,6 +70,7 @@ impl Recorder {
             fs::create_dir_all(dir)?;
             let mut file = BufWriter::with_capacity(BUFFER_BYTES, File::create_new(&path)?);
             file.write_all(MAGIC)?;
+            writeln!(file, "{}", world.edition().format())?;
             write_frame(&mut file, &encode(&(world.id(), coverage)))?;
             Ok(Self { path: path.clone(), file, scratch: Vec::new() })
         })
@@ -104,6 +108,21 @@ struct Frames {
 }
 
 impl Frames {
+    /// Reads the file's first line.
+    fn read_format(&mut self) -> Result<Format, RecordingProblem> {
+        if self.read_bytes(MAGIC.len() as u64)? != MAGIC {
+            return Err(RecordingProblem::NotARecording);
+        }
+        let mut digits = String::new();
+        loop {
+            match self.read_bytes(1)?[0] {
+                b'\n' => return digits.parse().map_err(|_| RecordingProblem::NotARecording),
+                digit @ b'0'..=b'9' if digits.len() < 5 => digits.push(digit.into()),
+                _ => return Err(RecordingProblem::NotARecording),
+            }
+        }
+    }
+
     /// `None` for the last frame.
     fn read<T: BorshDeserialize>(&mut self) -> Result<Option<T>, RecordingProblem> {
         let head = self.read_bytes(12)?;
@@ -156,9 +175,7 @@ impl Recording {
             let size = file.metadata()?.len();
             let file = BufReader::with_capacity(BUFFER_BYTES, file).take(size);
             let mut frames = Frames { file, entries_read: 0 };
-            if frames.read_bytes(MAGIC.len() as u64)? != MAGIC {
-                return Err(RecordingProblem::NotARecording);
-            }
+            world.edition().format().require_same(frames.read_format()?)?;
             let (id, coverage) = frames.read()?.ok_or(RecordingProblem::NotARecording)?;
             if world.id() != id {
                 return Err(RecordingProblem::OtherWorld(id));

@@ -79,7 +79,7 @@ impl Replay {
             region,
             bounds: world.region(region).bounds,
             now: checkpoint.header.map_or(Tick(0), |header| header.last_tick),
-            live: Population::new(world.agencies.len(), checkpoint.residents.len()),
+            live: Population::new(world.edition().agencies().len(), checkpoint.residents.len()),
             frozen: Digest::default(),
             closed: checkpoint.closed,
             next_serial: checkpoint.next_serial,

@@ -143,6 +143,7 @@ impl Draft<'_> {
         }
         let start = blueprint.start.unwrap_or_else(SystemTime::now).duration_since(UNIX_EPOCH)?;
         let charter = Charter {
+            format: FORMAT,
             name: blueprint.name.clone(),
             start_unix_ms: start.as_millis() as u64,
             tick_hz: blueprint.tick_hz,

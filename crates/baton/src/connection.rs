@@ -43,7 +43,7 @@ impl Connection {
             return self.key_in(&folder, &world).map(|key| (world, key));
         };
         let key = read_key(path)?;
-        match world.party_with(&key.public()) {
+        match world.edition().party_with(&key.public()) {
             Some(Party::Agency(_)) => Ok((world, key)),
             _ => Err(Error::NotAnAgency).with_context(|| path.display().to_string()),
         }
@@ -52,10 +52,10 @@ impl Connection {
     fn key_in(&self, folder: &WorldFolder, world: &World) -> Result<SecretKey> {
         let agency = match &self.agency {
             Some(name) => {
-                let names = world.agencies.iter().map(|agency| &agency.name);
+                let names = world.edition().agencies().iter().map(|agency| &agency.name);
 
                 let problem = || format!("there is no agency {name}: there are {}", listed(names));
-                world.agency_named(name).with_context(problem)?
+                world.edition().agency_named(name).with_context(problem)?
             }
             None => *folder.own_agencies(world).first().context(
                 "the world's folder has no key of any of its agencies: give one with --key",

@@ -32,9 +32,9 @@ impl ServerPaths {
     pub fn open(self) -> Result<OwnServer> {
         let (world, folder) = self.world.open()?;
         let key = read_key(&self.key)?;
-        let Some(Party::Server(id)) = world.party_with(&key.public()) else {
+        let Some(Party::Server(id)) = world.edition().party_with(&key.public()) else {
             let path = self.key.display();
-            bail!("{path} is not the key of any server in the world {:?}", world.name);
+            bail!("{path} is not the key of any server in the world {:?}", world.name());
         };
         Ok(OwnServer { world, id, key, data: self.data.unwrap_or_else(|| folder.data_folder(id)) })
     }

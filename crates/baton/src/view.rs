@@ -23,7 +23,7 @@ pub struct ServerView {
 
 impl ServerView {
     pub fn new(world: &World, server: ServerId) -> Self {
-        Self { server, agency: agency_name(world, world.agency_of(server)) }
+        Self { server, agency: agency_name(world, world.edition().agency_of(server)) }
     }
 }
 
@@ -35,5 +35,9 @@ impl fmt::Display for ServerView {
 
 /// More than f colluders can certify an agency that does not exist.
 pub fn agency_name(world: &World, agency: AgencyId) -> String {
-    world.agencies.get(agency.index()).map_or_else(|| format!("#{agency}"), |a| a.name.clone())
+    world
+        .edition()
+        .agencies()
+        .get(agency.index())
+        .map_or_else(|| format!("#{agency}"), |a| a.name.clone())
 }

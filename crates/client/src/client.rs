@@ -55,7 +55,7 @@ impl Client {
         signers: &[SecretKey],
         options: Options,
     ) -> Result<Self, Error> {
-        let Some(Party::Agency(agency)) = world.party_with(&key.public()) else {
+        let Some(Party::Agency(agency)) = world.edition().party_with(&key.public()) else {
             return Err(Error::NotAnAgency);
         };
         let session = Session::new(world.clone(), signers, options)?;

@@ -44,12 +44,14 @@ impl Time {
     /// The time a while ago, by what is known now.
     pub fn earlier(self, world: &World, by: Duration) -> Self {
         let unix_us = self.unix_us.saturating_sub_unsigned(by.as_micros() as u64);
-        Self { tick: world.tick_at(unix_us), unix_us, ..self }
+        Self { tick: world.schedule().tick_at(unix_us), unix_us, ..self }
     }
 
     /// How long it is until a tick is due: zero if it is already.
     pub fn until(&self, world: &World, tick: Tick) -> Duration {
-        Duration::from_micros(world.due_us(tick).saturating_sub(self.unix_us).max(0) as u64)
+        Duration::from_micros(
+            world.schedule().due_us(tick).saturating_sub(self.unix_us).max(0) as u64
+        )
     }
 }
 
@@ -96,8 +98,8 @@ pub(crate) struct Clock {
 impl Clock {
     pub fn new(world: Arc<World>) -> Self {
         Self {
-            groups: world.regions.iter().map(|plan| plan.servers.clone()).collect(),
-            sources: vec![Source::default(); world.servers.len()],
+            groups: world.edition().groups().map(<[_]>::to_vec).collect(),
+            sources: vec![Source::default(); world.edition().servers().len()],
             has_new_samples: false,
             bounds: None,
             is_confirmed: false,
@@ -134,7 +136,7 @@ impl Clock {
         let unix_us = self.correct(machine).unix_us;
         let error = ClockError { ahead_us: machine.unix_us.saturating_sub(unix_us) };
         let clock_error = self.is_confirmed.then_some(error);
-        Time { tick: self.world.tick_at(unix_us), unix_us, clock_error }
+        Time { tick: self.world.schedule().tick_at(unix_us), unix_us, clock_error }
     }
 
     /// The question to send to a connected server, if one is due, and when the next will be.

@@ -67,7 +67,7 @@ pub(crate) struct Commander {
 
 impl Commander {
     pub fn new(world: Arc<World>, keys: &[SecretKey], options: &Options) -> Result<Self, Error> {
-        let signer = |key: &SecretKey| match world.party_with(&key.public()) {
+        let signer = |key: &SecretKey| match world.edition().party_with(&key.public()) {
             Some(Party::Agency(agency)) => Ok((agency, Signer { key: key.clone(), issued: 0 })),
             _ => Err(Error::NotAnAgency),
         };
@@ -198,7 +198,7 @@ impl Commander {
                 && is_own
                 && self.signers.contains_key(&agency)
             {
-                let quota = self.world.agencies[agency.index()].quotas.commands_max;
+                let quota = self.world.edition().agency(agency).quotas.commands_max;
                 self.watches.on_answered(region, tick, agency, quota);
             }
             match *event {

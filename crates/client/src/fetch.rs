@@ -30,7 +30,7 @@ pub struct VerifiedCheckpoint {
 impl VerifiedCheckpoint {
     /// `None` unless the bytes are the genesis that the world names for the region.
     pub fn genesis(world: &World, region: RegionId, bytes: Vec<u8>) -> Option<Self> {
-        let id = world.regions.get(region.index())?.genesis;
+        let id = world.regions().get(region.index())?.genesis;
         let state = decode(&bytes).ok().filter(|_| id.names(&bytes))?;
         Some(Self { offer: Offer { id, proof: None }, bytes, state })
     }
@@ -270,7 +270,7 @@ impl Fetch {
     /// Asks the group, and starts a download once enough have answered and there is room.
     fn gather_offers(&mut self, now: Now, has_room: bool, servers: &mut Servers) -> Moment {
         let (region, at_most, world) = (self.region, self.at_most, servers.world().clone());
-        let group = &world.region(region).servers;
+        let group = world.edition().group(region);
         servers.want_group(now, region);
         self.answers.retain(|server, answer| answer.is_err() || !servers.is_lost(now, *server));
         let is_heard = |s: &ServerId| self.answers.contains_key(s) || servers.is_lost(now, *s);

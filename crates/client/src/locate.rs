@@ -49,7 +49,7 @@ impl Trail {
     fn add(&mut self, server: ServerId, sighting: Sighting, world: &World) -> bool {
         let agrees = |s: &Sighting| (s.region, s.presence) == (sighting.region, sighting.presence);
         let own = self.claims.iter().filter(|(by, _)| *by == server);
-        if world.seat_of(sighting.region, server).is_none()
+        if world.edition().seat_of(sighting.region, server).is_none()
             || own.clone().count() >= SIGHTINGS_PER_ID_MAX
             || own.clone().any(|(_, claim)| agrees(claim))
         {
@@ -96,8 +96,8 @@ impl Query {
             };
             let in_doubt = |region: &RegionId| {
                 world
-                    .region(*region)
-                    .servers
+                    .edition()
+                    .group(*region)
                     .iter()
                     .filter(|server| denies(*region, **server))
                     .count()
@@ -136,8 +136,9 @@ impl Locator {
             return;
         }
         if query.seeker != Seeker::Commands {
-            let seated =
-                current.into_iter().filter(|region| world.seat_of(*region, server).is_some());
+            let seated = current
+                .into_iter()
+                .filter(|region| world.edition().seat_of(*region, server).is_some());
             query.searched.extend(seated.map(|region| (region, server)));
         }
         for (id, sighting) in found {
@@ -197,8 +198,8 @@ impl Locator {
 fn servers_for(asked: &[(EntityId, Reach)], world: &World) -> BTreeSet<ServerId> {
     let mut regions = BTreeSet::new();
     for (_, reach) in asked {
-        let Reach::Around(region) = reach else { return world.server_ids().collect() };
+        let Reach::Around(region) = reach else { return world.edition().server_ids().collect() };
         regions.extend(world.neighbours(*region).iter().chain([region]));
     }
-    regions.into_iter().flat_map(|region| &world.region(region).servers).copied().collect()
+    regions.into_iter().flat_map(|region| world.edition().group(region)).copied().collect()
 }

@@ -40,7 +40,7 @@ impl Mirror {
         let mut mirror = Self {
             region: state.region,
             bounds: world.region(state.region).bounds,
-            tick_hz: world.tick_hz,
+            tick_hz: world.tick_hz(),
             tick,
             closed: state.closed,
             live: BTreeMap::new(),

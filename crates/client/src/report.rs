@@ -27,10 +27,10 @@ impl Report {
         mut status: ServerStatus,
         verifier: &mut Verifier,
     ) -> Self {
-        status.replicas.retain(|r| verifier.world().seat_of(r.region, server).is_some());
+        status.replicas.retain(|r| verifier.world().edition().seat_of(r.region, server).is_some());
         for replica in &mut status.replicas {
             // Or a liar could fill the reader's screen, or blame a server that does not exist.
-            let group = &verifier.world().region(replica.region).servers;
+            let group = verifier.world().edition().group(replica.region);
             if let Some(Stall { servers, .. }) = &mut replica.stall {
                 *servers = group.iter().copied().filter(|it| servers.contains(it)).collect();
             }

@@ -47,7 +47,7 @@ impl Servers {
     pub fn new(world: Arc<World>, options: &Options) -> Self {
         let known = |id| Known { preferred: options.prefer.contains(&id), ..Known::default() };
         Self {
-            known: world.server_ids().map(known).collect(),
+            known: world.edition().server_ids().map(known).collect(),
             salt: (options.client.0 % world.group_size() as u64) as usize,
             clock: Clock::new(world.clone()),
             verifier: Verifier::new(world),
@@ -99,7 +99,7 @@ impl Servers {
     /// Asks the time of each connected server whose turn it is, and says when to call again.
     pub fn poll_time(&mut self, now: Now) -> Moment {
         let mut wake = Moment::NEVER;
-        for server in self.world().clone().server_ids() {
+        for server in self.world().clone().edition().server_ids() {
             let Some(connection) = self.connection(server) else { continue };
             let (question, next) = self.clock.poll(now.steady, server, connection);
             question.and_then(|question| self.send(server, &question));
@@ -118,7 +118,7 @@ impl Servers {
 
     /// All of them, so that turning to another replica never waits for a handshake.
     pub fn want_group(&mut self, now: Now, region: RegionId) {
-        for server in self.world().clone().region(region).servers.iter() {
+        for server in self.world().clone().edition().group(region).iter() {
             self.want(now, *server);
         }
     }
@@ -142,7 +142,7 @@ impl Servers {
 
     /// Whether a frame to each of the group would now reach all that it can be expected to.
     pub fn reaches_group(&self, now: Now, region: RegionId) -> bool {
-        let group = &self.world().region(region).servers;
+        let group = self.world().edition().group(region);
         let is_coming = |server: &ServerId| match self.known[server.index()].state {
             State::Connecting(since) => now.steady - since < CONNECT_PATIENCE,
             _ => false,
@@ -194,7 +194,7 @@ impl Servers {
     }
 
     fn in_turn(&self, region: RegionId) -> impl Iterator<Item = ServerId> {
-        let group = &self.world().region(region).servers;
+        let group = self.world().edition().group(region);
         group.iter().copied().cycle().skip(self.salt).take(group.len())
     }
 

@@ -202,7 +202,9 @@ impl Session {
         servers: &[ServerId],
         timeout: Duration,
     ) -> Result<Ticket, Error> {
-        if let Some(server) = servers.iter().find(|s| s.index() >= self.world.servers.len()) {
+        if let Some(server) =
+            servers.iter().find(|s| s.index() >= self.world.edition().servers().len())
+        {
             return Err(Error::NoSuchServer(*server));
         }
         let ticket = self.ticket();

@@ -31,7 +31,7 @@ impl Running {
         let disk = Arc::new(Folder::open(folder.path()).unwrap());
         let genesis = |region: RegionId| Ok(fixture.genesis[region.index()].clone());
         baton_server::init(&world, &key, disk.clone(), genesis).unwrap();
-        let address = world.servers[server.index()].address.parse().unwrap();
+        let address = world.edition().server(server).address.parse().unwrap();
         let endpoint = Endpoint::new(world.clone(), &key, Some(address)).unwrap();
         let stop = Arc::new(AtomicBool::new(false));
         let stopped = stop.clone();
@@ -64,7 +64,8 @@ fn town() -> (Client, Vec<Running>, Ports) {
         }
     };
     let fixture = Fixture::with(3, 1, 1, |_, _| Vec::new(), adjust);
-    let servers = fixture.world.server_ids().map(|id| Running::start(&fixture, id)).collect();
+    let servers =
+        fixture.world.edition().server_ids().map(|id| Running::start(&fixture, id)).collect();
     let options = Options { prefer: vec![ServerId(0)], ..Options::new(ClientId(1)) };
     let client = Client::connect_with(fixture.world, &fixture.agency_keys[0], options).unwrap();
     (client, servers, ports)

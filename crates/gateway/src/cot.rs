@@ -74,7 +74,8 @@ fn event(world: &World, entity: &api::Entity, now: Tick) -> String {
         api::Kind::Fire | api::Kind::Unspecified => ("fire", "a-h-X-i-f-w"),
     };
     let tick = Tick(entity.tick);
-    let (start, stale) = (time(world, tick), time(world, tick.plus(STALE_SECONDS * world.tick_hz)));
+    let (start, stale) =
+        (time(world, tick), time(world, tick.plus(STALE_SECONDS * world.tick_hz())));
     let callsign = escape(entity.name().map_or_else(|| format!("{kind} {id}"), str::to_owned));
     let (course, speed) =
         (vx_mps.atan2(*vy_mps).to_degrees().rem_euclid(360.0), vx_mps.hypot(*vy_mps));

@@ -89,8 +89,9 @@ fn area(world: &World, given: &api::Area) -> Result<Rect> {
 }
 
 fn agency(world: &World, name: &str) -> Result<AgencyId> {
-    world.agency_named(name).ok_or_else(|| {
-        let names = Vec::from_iter(world.agencies.iter().map(|agency| agency.name.as_str()));
+    world.edition().agency_named(name).ok_or_else(|| {
+        let names =
+            Vec::from_iter(world.edition().agencies().iter().map(|agency| agency.name.as_str()));
         Error::invalid(format!("agencies: there is no {name}: there are {}", names.join(", ")))
     })
 }

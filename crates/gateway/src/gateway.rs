@@ -89,7 +89,7 @@ impl Gateway {
     async fn past(&self, field: &str, tick: u32, regions: &[RegionId]) -> Result<Tick> {
         let due = self.confirmed_time(regions).await?.tick;
         // Another gateway's time may be a little ahead of this one's.
-        if Tick(tick) > due.plus(self.world().tick_hz) {
+        if Tick(tick) > due.plus(self.world().tick_hz()) {
             let problem = format!("{field}: {tick} is yet to come: it is now tick {due}");
             return Err(Code::OutOfRange.because(problem));
         }
@@ -168,7 +168,7 @@ impl Gateway {
             });
             Ok(api::Found {
                 entity: Some(outgoing::entity(world, &seen)),
-                owners: outgoing::servers(world, &world.region(found.region).servers),
+                owners: outgoing::servers(world, world.edition().group(found.region)),
                 handoffs: handoffs.collect(),
             })
         })

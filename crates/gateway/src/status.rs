@@ -38,7 +38,8 @@ impl Surveyor {
             return Ok(status.clone());
         }
         let (world, asked) = (client.world(), Instant::now());
-        let reports = client.status(&Vec::from_iter(world.server_ids()), SURVEY_TIME).await?;
+        let reports =
+            client.status(&Vec::from_iter(world.edition().server_ids()), SURVEY_TIME).await?;
         // The first survey is also what tells the client the time.
         let time = client.time().earlier(world, asked.elapsed());
         let due = time.tick;
@@ -101,7 +102,7 @@ fn region(world: &World, due: Tick, group: &GroupReport) -> api::RegionStatus {
         ..api::RegionStatus::default()
     };
     let Some(progress) = group.progress(world) else { return unreachable };
-    let lag_ms = due.since(progress.tick).saturating_mul(1_000) / world.tick_hz;
+    let lag_ms = due.since(progress.tick).saturating_mul(1_000) / world.tick_hz();
     let health = match (lag_ms > LAGGING_MS, group.voting() >= world.quorum()) {
         (false, _) => Health::Ok,
         (true, true) => Health::Lagging,
@@ -139,7 +140,8 @@ mod tests {
 
     fn west(reports: [Option<Report>; 4]) -> api::RegionStatus {
         let world = Fixture::grid(2, 1, 1).world;
-        regions(&world, Tick(100), &Vec::from_iter(world.server_ids().zip(reports))).remove(0)
+        regions(&world, Tick(100), &Vec::from_iter(world.edition().server_ids().zip(reports)))
+            .remove(0)
     }
 
     #[test]

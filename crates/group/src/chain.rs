@@ -64,7 +64,7 @@ impl Chain {
             staged.as_ref().is_some_and(|staged| staged.header == *header)
         };
         if !is_staged(&self.staged) && !self.has_refuted(header.hash()) {
-            self.staged = self.region.stage(header.leader, inputs).ok();
+            self.staged = self.region.stage_proposed(header, inputs).ok();
             if !is_staged(&self.staged) {
                 self.refuted = Some(header.hash());
             }

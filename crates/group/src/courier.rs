@@ -56,7 +56,7 @@ impl Courier {
         if !self.uneasy || !turn.timer.wait_until(self.next_nudge) {
             return;
         }
-        let tick = Duration::from_secs(1) / turn.me.world.tick_hz;
+        let tick = Duration::from_secs(1) / turn.me.world.tick_hz();
         let overdue = turn.timetable.tick_at(
             turn.now
                 - (SETTLEMENT_TICKS * (tick + 2 * turn.timeouts.round_trip())

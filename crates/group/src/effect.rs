@@ -111,7 +111,7 @@ pub enum Path {
 impl From<ProofError> for Path {
     fn from(why: ProofError) -> Self {
         match why {
-            ProofError::Stranger => Self::RefusedStranger,
+            ProofError::Stranger | ProofError::UnknownEdition(_) => Self::RefusedStranger,
             ProofError::BadSignature => Self::RefusedSignature,
             ProofError::TooFewSigners { .. } => Self::RefusedTooFewSigners,
             ProofError::RepeatedSigner => Self::RefusedRepeatedSigner,

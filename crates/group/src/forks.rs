@@ -43,7 +43,7 @@ impl Forks {
             && seals.iter().all(|(_, seal)| seal.path.len() <= Seal::PATH_MAX);
         if !bounded
             || !turn.me.neighbours().contains(&region)
-            || world.seat_of(region, from).is_none()
+            || world.edition().seat_of(region, from).is_none()
         {
             return Err(ProofError::Stranger);
         }
@@ -91,7 +91,7 @@ impl Forks {
             turn.outbox.tell_neighbours(&message);
         } else {
             turn.outbox.send(
-                turn.me.world.region(region).servers.iter().copied().collect(),
+                turn.me.world.edition().group(region).iter().copied().collect(),
                 region,
                 message.clone(),
             );

@@ -35,14 +35,15 @@ impl Member {
         server: ServerId,
         salt: u64,
     ) -> Option<Self> {
-        let seat = world.seat_of(region, server)?;
-        let mates = world.region(region).servers.iter().copied().filter(|s| *s != server).collect();
+        let seat = world.edition().seat_of(region, server)?;
+        let mates =
+            world.edition().group(region).iter().copied().filter(|s| *s != server).collect();
         let builder: Builder = Arc::new(|region, seat, inputs| region.stage(seat, inputs));
         Some(Self { world, rules, builder, region, server, seat, mates, salt })
     }
 
     pub(crate) fn server_at(&self, seat: Seat) -> ServerId {
-        self.world.region(self.region).servers[seat.index()]
+        self.world.edition().group(self.region)[seat.index()]
     }
 
     pub(crate) fn neighbours(&self) -> &[RegionId] {
@@ -59,10 +60,11 @@ impl Member {
     /// Each of the neighbour's replicas hears from f+1 of ours, so from an honest one, whoever
     /// leads either group. One on a server that hosts this region too hears it from there.
     pub(crate) fn couriers_to(&self, neighbour: RegionId) -> Recipients {
-        let theirs = &self.world.region(neighbour).servers;
+        let theirs = self.world.edition().group(neighbour);
         let paired =
             (0..=self.world.f()).map(|step| theirs[(self.seat.index() + step) % theirs.len()]);
-        let remote = paired.filter(|server| self.world.seat_of(self.region, *server).is_none());
+        let remote =
+            paired.filter(|server| self.world.edition().seat_of(self.region, *server).is_none());
         remote.chain(theirs.contains(&self.server).then_some(self.server)).collect()
     }
 }

@@ -82,11 +82,11 @@ impl Pace {
     }
 
     pub fn due(&self, world: &World, tick: Tick) -> Moment {
-        Moment(world.due_us(tick).saturating_sub(self.epoch_us).max(0) as u64)
+        Moment(world.schedule().due_us(tick).saturating_sub(self.epoch_us).max(0) as u64)
     }
 
     pub fn tick_at(&self, world: &World, moment: Moment) -> Tick {
-        world.tick_at(self.unix_us(moment))
+        world.schedule().tick_at(self.unix_us(moment))
     }
 
     pub fn unix_us(&self, moment: Moment) -> i64 {

@@ -105,7 +105,7 @@ impl Watch {
     /// What a leader may owe, and so about what a silent one costs. It is small while this server
     /// runs smoothly; if we have hiccups, so will the leader. `journal/fail-over.md` has the trade.
     fn credit(&self, turn: &Turn) -> Duration {
-        let least = Duration::from_millis(turn.me.world.limits.leader_credit_ms.into());
+        let least = Duration::from_millis(turn.me.world.limits().leader_credit_ms.into());
         (least * (1 << self.doublings)).max(2 * turn.peers.worst_lag())
     }
 

@@ -43,12 +43,12 @@ impl Victim {
     fn new() -> Self {
         let fixture = Fixture::grid(1, 1, 1);
         let (world, genesis) = (fixture.world.clone(), fixture.genesis[0].clone());
-        let now = Now { steady: Moment(0), unix_us: world.due_us(Tick(0)) };
+        let now = Now { steady: Moment(0), unix_us: world.schedule().due_us(Tick(0)) };
         let me = Member::new(world.clone(), Arc::new(StandardRules), REGION, ME, 0).unwrap();
         let mut victim = Self {
             replica: Replica::new(me, now, Fence::Above(Height(0)), Pledges::default(), Hash::ZERO),
             now: now.steady,
-            peers: Peers::new(world.mates_of(ME)),
+            peers: Peers::new(world.edition().mates_of(ME)),
             relays: RelayLimit::default(),
             verifier: Verifier::new(world),
             effects: Vec::new(),
@@ -93,7 +93,14 @@ impl Victim {
 
     /// What the three other seats say at the first height.
     fn votes(&self, kind: ClaimKind, round: u32, value: Option<Hash>) -> [SignedClaim; 3] {
-        let claim = Claim { region: REGION, height: Height(1), round: Round(round), kind, value };
+        let claim = Claim {
+            edition: EditionId::FIRST,
+            region: REGION,
+            height: Height(1),
+            round: Round(round),
+            kind,
+            value,
+        };
         [0, 1, 3].map(|seat| self.fixture.sign(Seat(seat), claim))
     }
 
@@ -110,7 +117,17 @@ impl Victim {
 
     fn lie(&self, height: u32, kind: ClaimKind, value: Hash) -> SignedClaim {
         let (height, value) = (Height(height), Some(value));
-        self.fixture.sign(Seat(0), Claim { region: REGION, height, round: Round(0), kind, value })
+        self.fixture.sign(
+            Seat(0),
+            Claim {
+                edition: EditionId::FIRST,
+                region: REGION,
+                height,
+                round: Round(0),
+                kind,
+                value,
+            },
+        )
     }
 }
 

@@ -22,6 +22,8 @@ pub const BLOCK_COMMANDED_BYTES_MAX: usize = 16 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Header {
+    /// Whose keys certify the block, and whose quotas it was executed with.
+    pub edition: EditionId,
     pub region: RegionId,
     pub height: Height,
     /// The previous header's hash; zero at height 1.

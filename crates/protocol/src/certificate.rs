@@ -19,6 +19,8 @@ pub enum ClaimKind {
 /// A replica's statement about a block. `value` is the header's hash, or `None` for "no block".
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Claim {
+    /// The edition that says which server has which seat.
+    pub edition: EditionId,
     pub region: RegionId,
     pub height: Height,
     pub round: Round,
@@ -68,13 +70,17 @@ pub struct Commit {
 impl Commit {
     /// The servers in the certificate's seats. Whether they really signed is for a verifier to say.
     pub fn signers(&self, world: &World) -> Vec<ServerId> {
+        let Header { edition, region, .. } = *self.header;
         let seals = self.certificate.seals.iter();
-        seals.filter_map(|(seat, _)| world.server_at(self.header.region, *seat)).collect()
+        seals
+            .filter_map(|(seat, _)| world.edition_named(edition)?.server_at(region, *seat))
+            .collect()
     }
 
     /// What each seal of the certificate signs.
     pub fn claim(&self) -> Claim {
         Claim {
+            edition: self.header.edition,
             region: self.header.region,
             height: self.header.height,
             round: self.certificate.round,

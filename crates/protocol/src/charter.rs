@@ -11,6 +11,7 @@ pub const F_MAX: u8 = 10;
 /// A world as written down, not yet checked.
 #[derive(Clone, Debug, PartialEq, BorshSerialize)]
 pub struct Charter {
+    pub format: Format,
     pub name: String,
     /// Tick t is due `t / tick_hz` seconds after this.
     pub start_unix_ms: u64,
@@ -99,23 +100,4 @@ pub struct RegionPlan {
 pub struct CharterError {
     pub key: String,
     pub problem: String,
-}
-
-impl Charter {
-    /// Panics on an id that is not this world's.
-    pub fn agency_of(&self, server: ServerId) -> AgencyId {
-        self.servers[server.index()].agency
-    }
-
-    pub fn agency_named(&self, name: &str) -> Option<AgencyId> {
-        let place = self.agencies.iter().position(|agency| agency.name == name)?;
-        u16::try_from(place).ok().map(AgencyId)
-    }
-}
-
-impl RegionPlan {
-    /// The server in the seat of the first leader.
-    pub fn first_led_by(&self) -> ServerId {
-        self.servers[self.first_leader.index()]
-    }
 }

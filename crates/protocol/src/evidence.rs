@@ -36,21 +36,21 @@ impl Evidence {
     /// Checks the proof, and names the servers that it convicts.
     pub fn verify(&self, verifier: &mut Verifier) -> Result<Vec<ServerId>, ProofError> {
         let holds = |condition: bool| condition.then_some(()).ok_or(ProofError::WrongContent);
-        let seats = match self {
+        let (claim, seats) = match self {
             Self::Equivocation(pair) => {
                 let [a, b] = &**pair;
                 holds(
                     a.seat == b.seat && a.claim.shares_slot_with(&b.claim) && a.claim != b.claim,
                 )?;
                 verifier.claim(a).and(verifier.claim(b))?;
-                vec![a.seat]
+                (a.claim, vec![a.seat])
             }
             Self::FalseBlock { proposal, accusers } => {
                 holds(matches!(proposal.claim.kind, ClaimKind::Proposal { .. }))?;
                 verifier.claim(proposal)?;
                 let accusation = Claim { kind: ClaimKind::Accusation, ..proposal.claim };
                 verifier.seals(&accusation, accusers, verifier.world().f() + 1)?;
-                vec![proposal.seat]
+                (proposal.claim, vec![proposal.seat])
             }
             Self::Fork([a, b]) => {
                 holds(a.header.rivals(&b.header))?;
@@ -60,17 +60,10 @@ impl Evidence {
                 let same_round = a.claim().shares_slot_with(&b.claim());
                 let signed_b =
                     |seat: &Seat| b.certificate.seals.iter().any(|(other, _)| other == seat);
-                a.certificate
-                    .seals
-                    .iter()
-                    .map(|(seat, _)| *seat)
-                    .filter(|s| same_round && signed_b(s))
-                    .collect()
+                let seats = a.certificate.seals.iter().map(|(seat, _)| *seat);
+                (a.claim(), seats.filter(|s| same_round && signed_b(s)).collect())
             }
         };
-        Ok(seats
-            .into_iter()
-            .filter_map(|seat| verifier.world().server_at(self.region(), seat))
-            .collect())
+        seats.into_iter().map(|seat| verifier.seated(&claim, seat)).collect()
     }
 }

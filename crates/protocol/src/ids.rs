@@ -94,9 +94,22 @@ number!(
     /// An entity's birth region (bits 32 to 47) and its serial number there, so ids never collide.
     EntityId(u64)
 );
+number!(
+    /// Which [`Edition`](crate::Edition) of a world's members is meant.
+    EditionId(u16)
+);
+number!(
+    /// A layout of messages, disks and recordings. See [`FORMAT`](crate::FORMAT).
+    Format(u16)
+);
 
 index!(RegionId, ServerId, AgencyId, Seat);
 counter!(Tick, Height, Round);
+
+impl EditionId {
+    /// The members that the charter lists.
+    pub const FIRST: Self = Self(0);
+}
 
 impl Tick {
     pub const NEVER: Self = Self(u32::MAX);

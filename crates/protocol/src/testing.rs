@@ -93,6 +93,7 @@ impl Fixture {
             address: format!("127.0.0.1:{}", 7_400 + n),
         };
         let mut charter = Charter {
+            format: FORMAT,
             name: "fixture".into(),
             start_unix_ms: 1_000_000,
             tick_hz: 20,
@@ -109,7 +110,8 @@ impl Fixture {
     }
 
     pub fn sign(&self, seat: Seat, claim: Claim) -> SignedClaim {
-        let server = self.world.server_at(claim.region, seat).expect("a seat of the region");
+        let server =
+            self.world.edition().server_at(claim.region, seat).expect("a seat of the region");
         let mut seals =
             Seal::all(&self.server_keys[server.index()], self.world.id(), 1, &[claim.hash()]);
         SignedClaim { claim, seat, seal: seals.remove(0) }
@@ -118,7 +120,14 @@ impl Fixture {
     /// Proof that a seat of region 0 prevoted two things in one round.
     pub fn equivocation(&self, seat: Seat) -> Evidence {
         let (region, height, round) = (RegionId(0), Height(1), Round(0));
-        let vote = |value| Claim { region, height, round, kind: ClaimKind::Prevote, value };
+        let vote = |value| Claim {
+            edition: EditionId::FIRST,
+            region,
+            height,
+            round,
+            kind: ClaimKind::Prevote,
+            value,
+        };
         Evidence::Equivocation([None, Some(Hash::ZERO)].map(|it| self.sign(seat, vote(it))).into())
     }
 

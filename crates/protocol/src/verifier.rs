@@ -13,6 +13,8 @@ use crate::{
 pub enum ProofError {
     #[error("the world has no such region, seat or agency")]
     Stranger,
+    #[error("it names edition {0} of the world, which is not known here")]
+    UnknownEdition(EditionId),
     #[error("a signature is false")]
     BadSignature,
     #[error("{got} signers where {needed} are needed")]
@@ -75,11 +77,21 @@ impl Verifier {
         self.checks
     }
 
+    /// Checks a stamp against the signer's present key.
     pub fn stamp(&mut self, signer: Party, stamp: Stamp) -> Result<(), ProofError> {
+        self.stamp_in(self.world.edition().id(), signer, stamp)
+    }
+
+    fn stamp_in(
+        &mut self,
+        edition: EditionId,
+        signer: Party,
+        stamp: Stamp,
+    ) -> Result<(), ProofError> {
         if self.recent.contains(&(signer, stamp)) || self.older.contains(&(signer, stamp)) {
             return Ok(());
         }
-        let key = self.world.checking_key(signer).ok_or(ProofError::Stranger)?;
+        let key = known(&self.world, edition)?.checking_key(signer).ok_or(ProofError::Stranger)?;
         self.checks += 1;
         let signed = signed_bytes(self.world.id(), stamp.serial, &stamp.root);
         if !key.accepts(&signed.0, &stamp.signature, &self.world.tables) {
@@ -102,22 +114,29 @@ impl Verifier {
         }
     }
 
-    fn seal(&mut self, signer: Party, leaf: Hash, seal: &Seal) -> Result<(), ProofError> {
+    fn seal(
+        &mut self,
+        edition: EditionId,
+        signer: Party,
+        leaf: Hash,
+        seal: &Seal,
+    ) -> Result<(), ProofError> {
         if seal.path.len() > Seal::PATH_MAX {
             return Err(ProofError::BadSignature);
         }
         let (Party::Server(ServerId(number)) | Party::Agency(AgencyId(number))) = signer;
         let stamp = self.last_paths[usize::from(number) % self.last_paths.len()].stamp(seal, leaf);
-        self.stamp(signer, stamp)
+        self.stamp_in(edition, signer, stamp)
     }
 
-    fn seated(&self, region: RegionId, seat: Seat) -> Result<Party, ProofError> {
-        self.world.server_at(region, seat).map(Party::Server).ok_or(ProofError::Stranger)
+    /// The server that has this seat in the region and the edition that the claim names.
+    pub(crate) fn seated(&self, claim: &Claim, seat: Seat) -> Result<ServerId, ProofError> {
+        known(&self.world, claim.edition)?.server_at(claim.region, seat).ok_or(ProofError::Stranger)
     }
 
     pub fn claim(&mut self, signed: &SignedClaim) -> Result<(), ProofError> {
-        let signer = self.seated(signed.claim.region, signed.seat)?;
-        self.seal(signer, signed.claim.hash(), &signed.seal)
+        let signer = Party::Server(self.seated(&signed.claim, signed.seat)?);
+        self.seal(signed.claim.edition, signer, signed.claim.hash(), &signed.seal)
     }
 
     /// Checks that at least `needed` distinct seats sealed `claim`, and that *every* seal is good.
@@ -134,9 +153,10 @@ impl Verifier {
             return Err(ProofError::RepeatedSigner);
         }
         let leaf = claim.hash();
-        seals
-            .iter()
-            .try_for_each(|(seat, seal)| self.seal(self.seated(claim.region, *seat)?, leaf, seal))
+        seals.iter().try_for_each(|(seat, seal)| {
+            let signer = Party::Server(self.seated(claim, *seat)?);
+            self.seal(claim.edition, signer, leaf, seal)
+        })
     }
 
     pub fn commit(&mut self, commit: &Commit) -> Result<(), ProofError> {
@@ -163,9 +183,14 @@ impl Verifier {
         &mut self,
         signed: SignedCommands,
     ) -> Result<Verified<SignedCommands>, ProofError> {
-        self.seal(Party::Agency(signed.commands.agency), signed.commands.hash(), &signed.seal)?;
+        let (edition, signer) = (self.world.edition().id(), Party::Agency(signed.commands.agency));
+        self.seal(edition, signer, signed.commands.hash(), &signed.seal)?;
         Ok(Verified(signed))
     }
+}
+
+fn known(world: &World, edition: EditionId) -> Result<&Edition, ProofError> {
+    world.edition_named(edition).ok_or(ProofError::UnknownEdition(edition))
 }
 
 #[cfg(test)]
@@ -188,8 +213,8 @@ mod tests {
             let leaves: Vec<_> = (0..count).map(|n| Hash([n; 32])).collect();
             let seals = Seal::all(&fixture.server_keys[0], fixture.world.id(), 7, &leaves);
             for (leaf, seal) in leaves.iter().zip(&seals) {
-                assert_eq!(verifier.seal(signer, *leaf, seal), Ok(()));
-                assert!(verifier.seal(signer, Hash([99; 32]), seal).is_err());
+                assert_eq!(verifier.seal(EditionId::FIRST, signer, *leaf, seal), Ok(()));
+                assert!(verifier.seal(EditionId::FIRST, signer, Hash([99; 32]), seal).is_err());
             }
         }
     }
@@ -222,7 +247,7 @@ mod tests {
     #[test]
     fn a_real_world_rejects_stand_in_signatures() {
         let (mut fixture, mut real, commit) = commit();
-        let mut world = World::new(Charter::clone(&fixture.world)).unwrap();
+        let mut world = World::new(fixture.world.to_charter()).unwrap();
         testing::use_stand_in_signatures(&mut world, &mut fixture.server_keys);
         let mut commit = fixture.certify(Header::clone(&commit.header));
         assert_eq!(real.commit(&commit), Err(ProofError::BadSignature));

@@ -1,61 +1,119 @@
-//! A charter that has been checked, with what follows from it. Its hash is the world's id.
+//! A charter that has been checked, in three parts. The [`World`] itself holds what never changes:
+//! the id, the map, f and the tick rate. Its [`Edition`] says who the members are, and its
+//! [`Schedule`] says when ticks are due.
 
 mod check;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Deref,
-    sync::atomic::AtomicUsize,
-};
+use std::sync::atomic::AtomicUsize;
 
-use crate::{keys::CheckingKey, *};
+use crate::*;
 
-/// Someone who has a key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Party {
-    Server(ServerId),
-    Agency(AgencyId),
+/// What never changes about a region. Who runs it is for the [`Edition`] to say.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MapRegion {
+    pub bounds: Rect,
+    pub genesis: CheckpointId,
 }
 
 #[derive(Debug)]
 pub struct World {
-    charter: Charter,
     id: Hash,
+    name: String,
+    tick_hz: u32,
+    f: u8,
+    origin: [f64; 2],
+    limits: Limits,
     bounds: Rect,
+    regions: Vec<MapRegion>,
     neighbours: Vec<Vec<RegionId>>,
-    parties: BTreeMap<PublicKey, Party>,
-    checking_keys: BTreeMap<Party, CheckingKey>,
-    /// How many of those have asked for a table.
+    edition: Edition,
+    schedule: Schedule,
+    /// How many of the members' keys have asked for a table of their multiples.
     pub(crate) tables: AtomicUsize,
-}
-
-impl Deref for World {
-    type Target = Charter;
-    fn deref(&self) -> &Charter {
-        &self.charter
-    }
 }
 
 impl World {
     pub fn new(charter: Charter) -> Result<Self, CharterError> {
         check::settings(&charter)?;
-        let (parties, checking_keys) = check::keys(&charter)?;
+        let keys = check::keys(&charter)?;
         check::groups(&charter)?;
         let (bounds, neighbours) = check::tiling(&charter)?;
-        let id = Hash::of(Domain::World, &charter);
+        let on_map = |plan: &RegionPlan| MapRegion { bounds: plan.bounds, genesis: plan.genesis };
         Ok(Self {
-            charter,
-            id,
+            id: Hash::of(Domain::World, &charter),
+            edition: Edition::first(&charter, keys),
+            schedule: Schedule::of(&charter),
+            name: charter.name,
+            tick_hz: charter.tick_hz,
+            f: charter.f,
+            origin: charter.origin,
+            limits: charter.limits,
             bounds,
+            regions: charter.regions.iter().map(on_map).collect(),
             neighbours,
-            parties,
-            checking_keys,
             tables: AtomicUsize::new(0),
         })
     }
 
+    /// A copy of the charter that the world was made from, for writing it down again.
+    pub fn to_charter(&self) -> Charter {
+        let edition = &self.edition;
+        let plan = |region| RegionPlan {
+            bounds: self.region(region).bounds,
+            servers: edition.group(region).to_vec(),
+            first_leader: edition.first_leader(region),
+            steward: edition.steward(region),
+            genesis: self.region(region).genesis,
+        };
+        Charter {
+            format: edition.format(),
+            name: self.name.clone(),
+            start_unix_ms: self.schedule.start_unix_ms(),
+            tick_hz: self.tick_hz,
+            f: self.f,
+            origin: self.origin,
+            limits: self.limits,
+            agencies: edition.agencies().to_vec(),
+            servers: edition.servers().to_vec(),
+            regions: self.region_ids().map(plan).collect(),
+        }
+    }
+
+    /// The members as they are now. To judge a header or a vote, use [`World::edition_named`].
+    pub fn edition(&self) -> &Edition {
+        &self.edition
+    }
+
+    /// `None` for an edition that this copy of the world does not know.
+    pub fn edition_named(&self, id: EditionId) -> Option<&Edition> {
+        (id == self.edition.id()).then_some(&self.edition)
+    }
+
+    pub fn schedule(&self) -> &Schedule {
+        &self.schedule
+    }
+
+    /// The hash of the charter.
     pub fn id(&self) -> Hash {
         self.id
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// Ticks in a second of the exercise. For a tick's wall time, ask the [`Schedule`].
+    pub fn tick_hz(&self) -> u32 {
+        self.tick_hz
+    }
+
+    /// Longitude and latitude of the south-west corner.
+    pub fn origin(&self) -> [f64; 2] {
+        self.origin
+    }
+
+    pub fn limits(&self) -> &Limits {
+        &self.limits
     }
 
     pub fn bounds(&self) -> Rect {
@@ -63,7 +121,7 @@ impl World {
     }
 
     pub fn f(&self) -> usize {
-        usize::from(self.charter.f)
+        usize::from(self.f)
     }
 
     pub fn quorum(&self) -> usize {
@@ -74,12 +132,13 @@ impl World {
         3 * self.f() + 1
     }
 
-    pub fn region_ids(&self) -> impl Iterator<Item = RegionId> + use<> {
-        (0..self.regions.len() as u16).map(RegionId)
+    /// In order of id.
+    pub fn regions(&self) -> &[MapRegion] {
+        &self.regions
     }
 
-    pub fn server_ids(&self) -> impl Iterator<Item = ServerId> + use<> {
-        (0..self.servers.len() as u16).map(ServerId)
+    pub fn region_ids(&self) -> impl Iterator<Item = RegionId> + use<> {
+        (0..self.regions.len() as u16).map(RegionId)
     }
 
     pub fn has_region(&self, region: RegionId) -> bool {
@@ -87,7 +146,7 @@ impl World {
     }
 
     /// Panics on an id that is not this world's: check [`World::has_region`] for a peer's.
-    pub fn region(&self, region: RegionId) -> &RegionPlan {
+    pub fn region(&self, region: RegionId) -> &MapRegion {
         &self.regions[region.index()]
     }
 
@@ -100,49 +159,8 @@ impl World {
         self.region_ids().find(|region| self.region(*region).bounds.contains(point))
     }
 
-    pub fn server_at(&self, region: RegionId, seat: Seat) -> Option<ServerId> {
-        self.regions.get(region.index())?.servers.get(seat.index()).copied()
-    }
-
-    pub fn seat_of(&self, region: RegionId, server: ServerId) -> Option<Seat> {
-        let seat = self.regions.get(region.index())?.servers.iter().position(|s| *s == server)?;
-        Some(Seat(seat as u8))
-    }
-
-    pub fn hosted_by(&self, server: ServerId) -> impl Iterator<Item = RegionId> {
-        self.region_ids().filter(move |region| self.seat_of(*region, server).is_some())
-    }
-
-    /// The other servers of all the groups that this one has a seat in.
-    pub fn mates_of(&self, server: ServerId) -> BTreeSet<ServerId> {
-        let seated = self.hosted_by(server).flat_map(|region| &self.region(region).servers);
-        seated.copied().filter(|other| *other != server).collect()
-    }
-
-    pub fn party_with(&self, key: &PublicKey) -> Option<Party> {
-        self.parties.get(key).copied()
-    }
-
     #[cfg(feature = "testing")]
     pub(crate) fn accept_stand_ins(&mut self) {
-        let stand_in = |(key, party): (&PublicKey, &Party)| (*party, CheckingKey::StandIn(*key));
-        self.checking_keys = self.parties.iter().map(stand_in).collect();
-    }
-
-    pub(crate) fn checking_key(&self, party: Party) -> Option<&CheckingKey> {
-        self.checking_keys.get(&party)
-    }
-
-    /// When a tick is due, in microseconds of Unix time.
-    pub fn due_us(&self, tick: Tick) -> i64 {
-        let elapsed = (u64::from(tick.0) * 1_000_000).div_ceil(self.tick_hz.into());
-        (self.start_unix_ms * 1_000 + elapsed) as i64
-    }
-
-    /// The newest tick that is due at this Unix time; 0 before the start.
-    pub fn tick_at(&self, unix_us: i64) -> Tick {
-        let elapsed = unix_us.saturating_sub(self.due_us(Tick(0))).max(0);
-        let tick = elapsed.saturating_mul(self.tick_hz.into()) / 1_000_000;
-        Tick(tick.try_into().unwrap_or(u32::MAX))
+        self.edition.accept_stand_ins();
     }
 }

@@ -23,23 +23,23 @@ fn top_up(balance: &mut i64, amount: i64, burst: i64) {
 
 impl Accounts {
     /// At genesis every bucket is full, and the agencies share the ids that are left equally.
-    pub fn opening(world: &World, next_serial: u32, population: &Population) -> Vec<Account> {
-        let ids_left = (u32::MAX - next_serial) / world.agencies.len() as u32;
+    pub fn opening(edition: &Edition, next_serial: u32, population: &Population) -> Vec<Account> {
+        let ids_left = (u32::MAX - next_serial) / edition.agencies().len() as u32;
         let open = |(Agency { quotas, .. }, holding): (&Agency, &Holding)| Account {
             ids_left,
             records: quotas.records_max.into(),
             commands: quotas.command_burst(),
             motion: quotas.motion_burst(*holding),
         };
-        world.agencies.iter().zip(population.holdings()).map(open).collect()
+        edition.agencies().iter().zip(population.holdings()).map(open).collect()
     }
 
     /// `None` unless each agency has one account, and the region has all the ids that they claim.
-    pub fn restore(world: &World, next_serial: u32, accounts: Vec<Account>) -> Option<Self> {
+    pub fn restore(edition: &Edition, next_serial: u32, accounts: Vec<Account>) -> Option<Self> {
         let ids: u64 = accounts.iter().map(|account| u64::from(account.ids_left)).sum();
         let mut balances =
             accounts.iter().flat_map(|account| [account.records, account.commands, account.motion]);
-        let sound = accounts.len() == world.agencies.len()
+        let sound = accounts.len() == edition.agencies().len()
             && ids <= u64::from(u32::MAX - next_serial)
             && balances.all(|balance| (-BALANCE_MAX..=BALANCE_MAX).contains(&balance));
         let left_in_tick = vec![i64::MAX; accounts.len()];
@@ -54,11 +54,11 @@ impl Accounts {
         &self.staged[agency.index()]
     }
 
-    pub fn begin_tick(&mut self, world: &World, population: &Population) {
+    pub fn begin_tick(&mut self, world: &World, edition: &Edition, population: &Population) {
         let accounts = self.staged.iter_mut().zip(&mut self.left_in_tick);
-        let terms = world.agencies.iter().zip(population.holdings());
+        let terms = edition.agencies().iter().zip(population.holdings());
         for ((account, left_in_tick), (Agency { quotas, .. }, holding)) in accounts.zip(terms) {
-            let per_tick = |per_s: u32| i64::from(per_s.div_ceil(world.tick_hz));
+            let per_tick = |per_s: u32| i64::from(per_s.div_ceil(world.tick_hz()));
             let (commands, motion) = (quotas.command_bytes_per_s, quotas.motion_bytes_per_s);
             top_up(&mut account.commands, per_tick(commands), quotas.command_burst());
             top_up(&mut account.motion, per_tick(motion), quotas.motion_burst(*holding));

@@ -11,6 +11,8 @@ use crate::border::Borders;
 /// Why no honest leader can have proposed a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InvalidBlock {
+    #[error("the block names edition {0}, which is not the one that the region has adopted")]
+    WrongEdition(EditionId),
     #[error("a block holds from 1 to {BLOCK_TICKS_MAX} ticks, and ends before time does")]
     Ticks,
     #[error("the block's batches and commands take more than {BLOCK_INPUT_BYTES_MAX} bytes")]
@@ -46,6 +48,8 @@ fn require(holds: bool, otherwise: InvalidBlock) -> Result<(), InvalidBlock> {
 /// A region as committed after `tick`.
 pub(crate) struct Check<'a> {
     pub world: &'a World,
+    /// The one that the region has adopted.
+    pub edition: &'a Edition,
     pub region: RegionId,
     pub borders: &'a Borders,
     pub accounts: &'a [Account],
@@ -108,7 +112,7 @@ impl Check<'_> {
         for commands in all {
             let Commands { region, agency, tick, .. } = **commands;
             require(region == self.region, InvalidBlock::CommandsElsewhere(region))?;
-            let known = self.world.agencies.get(agency.index());
+            let known = self.edition.agencies().get(agency.index());
             let quota = known.ok_or(InvalidBlock::NoSuchAgency(agency))?.quotas.commands_max;
             let in_time = (tick..=commands.last_tick()).contains(&now);
             require(in_time, InvalidBlock::CommandsOutOfTime(agency))?;

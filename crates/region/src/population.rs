@@ -88,15 +88,21 @@ pub(crate) struct Population {
 
 impl Population {
     /// The residents, whose ids must differ, as they are after `tick`.
-    pub fn new(world: &World, region: RegionId, tick: Tick, residents: Vec<Resident>) -> Self {
+    pub fn new(
+        world: &World,
+        edition: &Edition,
+        region: RegionId,
+        tick: Tick,
+        residents: Vec<Resident>,
+    ) -> Self {
         let mut population = Self {
             bounds: world.region(region).bounds,
-            tick_hz: world.tick_hz,
+            tick_hz: world.tick_hz(),
             slab: Slab::default(),
             index: Index::sized_for(residents.iter().map(|resident| resident.entity.id)),
             wheel: Wheel::default(),
             next_wakes: tick.next(),
-            holdings: vec![Holding::default(); world.agencies.len()],
+            holdings: vec![Holding::default(); edition.agencies().len()],
             queues: Queues::default(),
             much_marked: BTreeSet::new(),
             riders: BTreeSet::new(),

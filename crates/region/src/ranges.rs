@@ -12,12 +12,12 @@ pub(crate) fn spawn(world: &World, spawn: &Spawn) -> bool {
     course(world, spawn.speed, &spawn.plan) && attributes(&spawn.attributes)
 }
 
-pub(crate) fn action(world: &World, action: &Action) -> bool {
+pub(crate) fn action(world: &World, edition: &Edition, action: &Action) -> bool {
     match action {
         Action::Steer(direction) => heading(*direction),
         Action::Drive { speed, plan } => course(world, *speed, plan),
         Action::Set(bytes) => attributes(bytes),
-        Action::Invite(agency) => invitation(world, *agency),
+        Action::Invite(agency) => invitation(edition, *agency),
         Action::Retire | Action::Board { .. } | Action::Alight => true,
     }
 }
@@ -46,14 +46,18 @@ fn attributes(attributes: &Attributes) -> bool {
     attributes.len() <= ATTRIBUTE_BYTES_MAX
 }
 
-fn invitation(world: &World, agency: Option<AgencyId>) -> bool {
-    agency.is_none_or(|agency| agency.index() < world.agencies.len())
+fn invitation(edition: &Edition, agency: Option<AgencyId>) -> bool {
+    agency.is_none_or(|agency| agency.index() < edition.agencies().len())
 }
 
 /// Everything but its status, which depends on who else is there.
-pub(crate) fn resident(world: &World, Resident { entity, marks }: &Resident) -> bool {
-    entity.agency.index() < world.agencies.len()
-        && invitation(world, entity.invited)
+pub(crate) fn resident(
+    world: &World,
+    edition: &Edition,
+    Resident { entity, marks }: &Resident,
+) -> bool {
+    entity.agency.index() < edition.agencies().len()
+        && invitation(edition, entity.invited)
         && course(world, entity.speed, &entity.plan)
         && attributes(&entity.attributes)
         && world.bounds().contains(entity.motion.from)
@@ -71,7 +75,7 @@ pub(crate) fn can_ride(rider: &Entity, vehicle: &Entity) -> bool {
 }
 
 /// No id in it can be repeated: riders rise by id, and none has the traveller's.
-pub(crate) fn release(world: &World, release: &Release) -> bool {
+pub(crate) fn release(world: &World, edition: &Edition, release: &Release) -> bool {
     let traveller = &release.traveller.entity;
     let aboard = |Resident { entity, .. }: &Resident| {
         entity.status == Status::Aboard(traveller.id)
@@ -82,5 +86,5 @@ pub(crate) fn release(world: &World, release: &Release) -> bool {
         && release.riders.len() <= RIDERS_MAX
         && release.riders.is_sorted_by(|a, b| a.entity.id < b.entity.id)
         && release.riders.iter().all(aboard)
-        && release.residents().all(|member| resident(world, member))
+        && release.residents().all(|member| resident(world, edition, member))
 }

@@ -18,6 +18,8 @@ use crate::{
 /// The newest committed block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tip {
+    /// The edition that the region has adopted, which its next block must name.
+    pub edition: EditionId,
     pub height: Height,
     pub tick: Tick,
     /// Its header's hash; zero at genesis.
@@ -29,9 +31,14 @@ pub struct Tip {
 }
 
 impl Tip {
+    /// Replicas must execute alike, so a region reads this edition and never the world's newest.
+    pub(crate) fn edition_in<'a>(&self, world: &'a World) -> &'a Edition {
+        world.edition_named(self.edition).expect("a region adopts only an edition that it knows")
+    }
+
     pub(crate) fn after(header: &Hashed<Header>) -> Self {
-        let Header { height, last_tick: tick, leader, checkpoint, .. } = **header;
-        Self { height, tick, hash: header.hash(), leader, checkpoint }
+        let Header { edition, height, last_tick: tick, leader, checkpoint, .. } = **header;
+        Self { edition, height, tick, hash: header.hash(), leader, checkpoint }
     }
 }
 
@@ -100,7 +107,8 @@ impl Region {
     pub fn check(&self, leader: Seat, inputs: &Inputs) -> Result<(), InvalidBlock> {
         let (world, region, tick) = (&*self.world, self.id, self.tip.tick);
         let (borders, accounts) = (&self.state.borders, self.accounts());
-        Check { world, region, borders, accounts, tick }.block(leader, inputs)
+        let edition = self.tip.edition_in(world);
+        Check { world, edition, region, borders, accounts, tick }.block(leader, inputs)
     }
 
     /// Executes the block after the tip, in place of any that is staged. An invalid block changes
@@ -112,20 +120,21 @@ impl Region {
             self.state.undo(tip.tick);
         }
 
-        let mut now = tip.tick;
+        let (edition, mut now) = (tip.edition_in(world), tip.tick);
         self.events.begin_block(inputs.ticks.len());
         for tick in &inputs.ticks {
             now = now.next();
             let (rules, bounds) = (&*self.rules, world.region(region).bounds);
             let (state, events) = (&mut self.state, &mut self.events);
-            Execution { world, rules, region, bounds, now, state, events }.run(tick);
+            Execution { world, edition, rules, region, bounds, now, state, events }.run(tick);
         }
         let changes = self.events.end_block();
 
         let borders = &self.state.borders;
         let heads = if borders.any_sent() { borders.heads() } else { self.heads.clone() };
-        let vouched = self.unvouched.as_ref().and_then(|next| next.due_by(&world.limits, now));
+        let vouched = self.unvouched.as_ref().and_then(|next| next.due_by(world.limits(), now));
         let header = Hashed::new(Header {
+            edition: tip.edition,
             region,
             height: tip.height.next(),
             parent: tip.hash,
@@ -139,6 +148,18 @@ impl Region {
         });
         self.staged = Some((header.clone(), heads));
         Ok(Staged { header, changes })
+    }
+
+    /// Stages a block that another replica built. Its header is true if it equals the one returned.
+    pub fn stage_proposed(
+        &mut self,
+        header: &Header,
+        inputs: &Inputs,
+    ) -> Result<Staged, InvalidBlock> {
+        if header.edition != self.tip.edition {
+            return Err(InvalidBlock::WrongEdition(header.edition));
+        }
+        self.stage(header.leader, inputs)
     }
 
     /// Makes the staged block final. Panics if there is none.
@@ -155,7 +176,7 @@ impl Region {
         let mut checkpoint = None;
         if let Some(unvouched) = &mut self.unvouched {
             unvouched.lighten();
-        } else if capture::is_due(&self.world.limits, &header) {
+        } else if capture::is_due(self.world.limits(), &header) {
             checkpoint = Some(Arc::new(Capture::of(&mut self.state, &header)));
             self.unvouched = checkpoint.clone().map(Unvouched::Captured);
         }
@@ -202,7 +223,7 @@ impl Region {
         let status = |border: &Border| {
             let BorderState { neighbour, frozen, .. } = *border.state();
             let held = self.state.population.queues().held_count(neighbour);
-            let overdue = border.is_overdue(&self.world.limits, self.tip.tick);
+            let overdue = border.is_overdue(self.world.limits(), self.tip.tick);
             BorderStatus { neighbour, open: border.open_count(), held, overdue, frozen }
         };
         self.state.borders.iter().map(status).collect()

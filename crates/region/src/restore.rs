@@ -42,34 +42,36 @@ pub(crate) fn restore(
     }
     let checkpoint: Checkpoint = decode(bytes)?;
     let tip = tip(world, region, &checkpoint)?;
+    let edition = tip.edition_in(world);
     let id = CheckpointId::of(tip.height, tip.tick, bytes);
     if checkpoint.header.is_none() && id != world.region(region).genesis {
         return Err(RestoreError::OtherGenesis);
     }
     let registry = Registry { next_serial: checkpoint.next_serial, closed: checkpoint.closed };
     let issued = |member: &Resident| !registry.is_unissued(world, region, member.entity.id);
-    check_residents(world, region, &checkpoint.residents, issued)?;
+    check_residents(world, edition, region, &checkpoint.residents, issued)?;
     let borders = borders(world, region, checkpoint.borders)?;
     let mut crossings = Vec::new();
     for border in borders.iter().map(Border::state) {
         for (number, tick, release) in border.open() {
-            let frozen_at = release.traveller.entity.motion.position(tick, world.tick_hz);
-            let sound = ranges::release(world, release) && world.bounds().contains(frozen_at);
+            let frozen_at = release.traveller.entity.motion.position(tick, world.tick_hz());
+            let sound =
+                ranges::release(world, edition, release) && world.bounds().contains(frozen_at);
             if !sound || !release.residents().all(issued) {
                 return Err(RestoreError::Entity(release.traveller.entity.id));
             }
             crossings.extend(Crossing::all_in(release, border.neighbour, number));
         }
     }
-    let population = Population::new(world, region, tip.tick, checkpoint.residents);
+    let population = Population::new(world, edition, region, tip.tick, checkpoint.residents);
     let accounts = match checkpoint.header {
         Some(_) => checkpoint.accounts,
-        None => Accounts::opening(world, registry.next_serial, &population),
+        None => Accounts::opening(edition, registry.next_serial, &population),
     };
     let state = State {
         population,
         borders,
-        accounts: Accounts::restore(world, registry.next_serial, accounts)
+        accounts: Accounts::restore(edition, registry.next_serial, accounts)
             .ok_or(RestoreError::Accounts)?,
         crossings: crossings.into_iter().map(|crossing| (crossing, ())).collect(),
         answered: checkpoint.answered.into_iter().collect(),
@@ -86,16 +88,26 @@ fn tip(world: &World, region: RegionId, checkpoint: &Checkpoint) -> Result<Tip, 
         return Err(RestoreError::OtherRegion);
     }
     let Some(header) = header else {
-        let RegionPlan { first_leader: leader, genesis: checkpoint, .. } = *world.region(region);
-        return Ok(Tip { height: Height(0), tick: Tick(0), hash: Hash::ZERO, leader, checkpoint });
+        let (edition, checkpoint) = (EditionId::FIRST, world.region(region).genesis);
+        let leader = world.edition().first_leader(region);
+        return Ok(Tip {
+            edition,
+            height: Height(0),
+            tick: Tick(0),
+            hash: Hash::ZERO,
+            leader,
+            checkpoint,
+        });
     };
     let possible = (1..=header.last_tick.0).contains(&header.height.0)
-        && header.leader.index() < world.group_size();
+        && header.leader.index() < world.group_size()
+        && world.edition_named(header.edition).is_some();
     possible.then(|| Tip::after(header)).ok_or(RestoreError::Header)
 }
 
 fn check_residents(
     world: &World,
+    edition: &Edition,
     region: RegionId,
     residents: &[Resident],
     issued: impl Fn(&Resident) -> bool,
@@ -117,7 +129,7 @@ fn check_residents(
             }
         };
         let in_order = previous.replace(entity.id) < Some(entity.id);
-        if !(placed && in_order && issued(resident) && ranges::resident(world, resident)) {
+        if !(placed && in_order && issued(resident) && ranges::resident(world, edition, resident)) {
             return Err(RestoreError::Entity(entity.id));
         }
     }

@@ -13,6 +13,8 @@ use crate::{Rules, population::Slot, rules::lawful_motion, state::State};
 
 pub(crate) struct Execution<'a> {
     pub world: &'a World,
+    /// The one that the region has adopted.
+    pub edition: &'a Edition,
     pub rules: &'a dyn Rules,
     pub region: RegionId,
     pub bounds: Rect,
@@ -24,7 +26,7 @@ pub(crate) struct Execution<'a> {
 impl Execution<'_> {
     pub fn run(mut self, inputs: &TickInputs) {
         self.events.begin_tick();
-        self.state.accounts.begin_tick(self.world, &self.state.population);
+        self.state.accounts.begin_tick(self.world, self.edition, &self.state.population);
         for neighbour in &inputs.forks {
             self.state.borders.with(*neighbour).freeze();
             self.events.push(&Event::BorderFrozen(*neighbour));
@@ -51,7 +53,7 @@ impl Execution<'_> {
     /// Until this tick's wakes, a free entity may be outside the region.
     fn position(&self, entity: &Entity) -> Point {
         match entity.status {
-            Status::Free => entity.motion.position(self.now, self.world.tick_hz),
+            Status::Free => entity.motion.position(self.now, self.world.tick_hz()),
             Status::Held { .. } | Status::Refused { .. } => self.bounds.clamp(entity.motion.from),
             Status::Aboard(vehicle) => {
                 self.position(self.entity(self.state.population.slot_of(vehicle)))
@@ -60,7 +62,7 @@ impl Execution<'_> {
     }
 
     fn next_motion(&self, entity: &Entity, at: Point) -> Motion {
-        lawful_motion(self.rules, entity, at, self.now, self.world.tick_hz)
+        lawful_motion(self.rules, entity, at, self.now, self.world.tick_hz())
     }
 
     fn is_unissued(&self, id: EntityId) -> bool {
@@ -68,7 +70,7 @@ impl Execution<'_> {
     }
 
     fn quotas(&self, agency: AgencyId) -> &Quotas {
-        &self.world.agencies[agency.index()].quotas
+        &self.edition.agency(agency).quotas
     }
 
     fn holding(&self, agency: AgencyId) -> Holding {

@@ -76,7 +76,7 @@ impl Backfill {
         region: RegionId,
         gap: Gap,
     ) -> Option<(ServerId, Message)> {
-        let mut mates = world.region(region).servers.clone();
+        let mut mates = world.edition().group(region).to_vec();
         mates.retain(|server| *server != me);
         let first = (self.passed.get(&region).copied().unwrap_or(0) + region.index()) % mates.len();
         mates.rotate_left(first);

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use baton_protocol::{DecodeError, Hash, PublicKey, RegionId, ServerId};
+use baton_protocol::{AnotherFormat, DecodeError, Hash, PublicKey, RegionId, ServerId};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ServerError {
@@ -10,6 +10,8 @@ pub enum ServerError {
     WrongKey(PublicKey),
     #[error("the data folder belongs to another world, whose id is {0:.16}")]
     AnotherWorld(Hash),
+    #[error("the data folder was left as it is, because {0}")]
+    AnotherFormat(AnotherFormat),
     #[error("the data folder belongs to server {0}")]
     AnotherServer(ServerId),
     #[error("the log was written by a version of Baton that this one cannot read: {0}")]

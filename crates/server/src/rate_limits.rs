@@ -90,19 +90,22 @@ pub(crate) struct RateLimits(BTreeMap<Account, TokenBucket>);
 impl RateLimits {
     /// Only `contacts` get a share: other servers have nothing to tell us.
     pub fn new(world: &World, me: ServerId, contacts: &[ServerId]) -> Self {
-        let mates = Vec::from_iter(world.mates_of(me));
+        let mates = Vec::from_iter(world.edition().mates_of(me));
         let mut shares = Vec::new();
         for &server in contacts {
-            let agency = world.agency_of(server);
+            let agency = world.edition().agency_of(server);
             let among = |all: &[ServerId]| {
-                all.iter().filter(|other| world.agency_of(**other) == agency).count().max(1) as u32
+                all.iter()
+                    .filter(|other| world.edition().agency_of(**other) == agency)
+                    .count()
+                    .max(1) as u32
             };
             let (mates, contacts) = (among(&mates), among(contacts));
             shares.extend(lanes().map(|it| {
                 (Account::Server(server, it), it.share(world.f() as u32, mates, contacts))
             }));
         }
-        for agency in (0..world.agencies.len() as u16).map(AgencyId) {
+        for agency in world.edition().agency_ids() {
             shares.extend([(Account::Reads(agency), READS), (Account::Commands(agency), COMMANDS)]);
         }
         Self(

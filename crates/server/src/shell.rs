@@ -64,7 +64,7 @@ pub fn serve(
 
 fn connect(machine: &impl Machine, endpoint: &mut Endpoint) {
     let Party::Server(me) = endpoint.me() else { return };
-    let mates = endpoint.world().mates_of(me);
+    let mates = endpoint.world().edition().mates_of(me);
     for peer in machine.peers() {
         endpoint.keep_connected(peer);
         if !mates.contains(&peer) {

@@ -79,7 +79,7 @@ impl Outlet for Sent {
 
 /// The clocks this long after the world's start.
 pub fn at(world: &World, steady: Moment) -> Now {
-    Now { steady, unix_us: world.due_us(Tick(0)) + steady.0 as i64 }
+    Now { steady, unix_us: world.schedule().due_us(Tick(0)) + steady.0 as i64 }
 }
 
 /// Makes a disk on which a server may vote from the start.
@@ -117,8 +117,13 @@ pub struct Huddle<M> {
 
 impl<M: Machine> Huddle<M> {
     pub fn new(world: Arc<World>, machine: impl FnMut(ServerId) -> M) -> Self {
-        let sent = world.server_ids().map(|_| Sent::default()).collect();
-        Self { machines: world.server_ids().map(machine).collect(), now: Moment(0), world, sent }
+        let sent = world.edition().server_ids().map(|_| Sent::default()).collect();
+        Self {
+            machines: world.edition().server_ids().map(machine).collect(),
+            now: Moment(0),
+            world,
+            sent,
+        }
     }
 
     pub fn deliver(&mut self, to: ServerId, event: LinkEvent) {
@@ -147,7 +152,7 @@ impl<M: Machine> Huddle<M> {
                     job.run(&mut || {});
                 }
             }
-            for from in self.world.server_ids() {
+            for from in self.world.edition().server_ids() {
                 for (link, mut frame) in mem::take(&mut self.sent[from.index()].0) {
                     tap(from, link, &mut frame);
                     if let Link::Server(to) = link {

@@ -174,7 +174,10 @@ fn a_server_that_is_neither_mate_nor_neighbour_gets_no_work_done() {
     let now = testing::at(&fixture.world, Moment(0));
 
     let (region, height, round, kind) = (RegionId(0), Height(1), Round(0), ClaimKind::Prevote);
-    let vote = |value| fixture.sign(Seat(0), Claim { region, height, round, kind, value });
+    let vote = |value| {
+        fixture
+            .sign(Seat(0), Claim { edition: EditionId::FIRST, region, height, round, kind, value })
+    };
     let values = [Hash([1; 32]), Hash([2; 32])];
     let evidence = Evidence::Equivocation(values.map(Some).map(vote).into());
     let envelopes = vec![Envelope { region, message: Message::Evidence(evidence) }];

@@ -38,7 +38,7 @@ impl Servers {
 
     fn lose_power(&mut self) {
         self.huddle.now = self.huddle.now + SECOND / 10;
-        for (server, disk) in self.fixture.world.server_ids().zip(&mut self.disks) {
+        for (server, disk) in self.fixture.world.edition().server_ids().zip(&mut self.disks) {
             *disk = disk.after_power_loss();
             let node = testing::start(&self.fixture, server, disk.clone(), self.huddle.now);
             self.huddle.machines[server.index()] = node.unwrap();

@@ -44,7 +44,7 @@ fn a_proposal_that_left_without_a_sync_is_never_followed_by_another_in_its_slot(
 
     // By then a new block would hold other ticks.
     huddle.now = huddle.now + Duration::from_secs(1);
-    for server in fixture.world.server_ids() {
+    for server in fixture.world.edition().server_ids() {
         let node = testing::start(&fixture, server, disk(server), huddle.now).unwrap();
         huddle.machines[server.index()] = node;
     }

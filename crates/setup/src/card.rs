@@ -125,12 +125,14 @@ impl Card {
 
     /// Whether the world has this agency exactly as the card says: no server more, and none less.
     pub fn check_against(&self, world: &World) -> Result<(), &'static str> {
-        let agency =
-            world.agency_named(&self.name).ok_or("the world has no agency of this name")?;
-        if world.agencies[agency.index()].key != self.key {
+        let agency = world
+            .edition()
+            .agency_named(&self.name)
+            .ok_or("the world has no agency of this name")?;
+        if world.edition().agency(agency).key != self.key {
             return Err("the world gives this agency another key");
         }
-        let theirs = world.servers.iter().filter(|server| server.agency == agency);
+        let theirs = world.edition().servers().iter().filter(|server| server.agency == agency);
         if !theirs.clone().map(|s| s.key).eq(self.servers.iter().map(|s| s.key)) {
             return Err("the world gives this agency other servers");
         }

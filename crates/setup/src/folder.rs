@@ -71,13 +71,15 @@ impl WorldFolder {
         self.root.join(format!("keys/{agency}.server-{place}.key"))
     }
 
-    pub fn key_file(&self, world: &Charter, party: Party) -> PathBuf {
+    pub fn key_file(&self, world: &World, party: Party) -> PathBuf {
         match party {
-            Party::Agency(agency) => self.agency_key_file(&world.agencies[agency.index()].name),
+            Party::Agency(agency) => self.agency_key_file(&world.edition().agency(agency).name),
             Party::Server(server) => {
-                let agency = world.agency_of(server);
-                let earlier = world.servers[..server.index()].iter().filter(|s| s.agency == agency);
-                self.server_key_file(&world.agencies[agency.index()].name, earlier.count())
+                let agency = world.edition().agency_of(server);
+                let earlier = world.edition().servers()[..server.index()]
+                    .iter()
+                    .filter(|s| s.agency == agency);
+                self.server_key_file(&world.edition().agency(agency).name, earlier.count())
             }
         }
     }
@@ -105,31 +107,26 @@ impl WorldFolder {
     pub fn read_key(&self, world: &World, party: Party) -> Result<SecretKey, FileError> {
         let path = self.key_file(world, party);
         let key = read_key(&path)?;
-        if world.party_with(&key.public()) != Some(party) {
+        if world.edition().party_with(&key.public()) != Some(party) {
             return Err(FileError::new(&path, "the world file lists another key in its place"));
         }
         Ok(key)
     }
 
-    pub fn write_key(
-        &self,
-        world: &Charter,
-        party: Party,
-        key: &SecretKey,
-    ) -> Result<(), FileError> {
+    pub fn write_key(&self, world: &World, party: Party, key: &SecretKey) -> Result<(), FileError> {
         write_key(&self.key_file(world, party), key)
     }
 
     /// The agencies whose keys are here.
     pub fn own_agencies(&self, world: &World) -> Vec<AgencyId> {
-        let agencies = (0..world.agencies.len() as u16).map(AgencyId);
+        let agencies = world.edition().agency_ids();
         agencies.filter(|agency| self.key_file(world, Party::Agency(*agency)).exists()).collect()
     }
 
     /// The servers whose keys are here.
     pub fn own_servers(&self, world: &World) -> Vec<ServerId> {
         let is_here = |server: &ServerId| self.key_file(world, Party::Server(*server)).exists();
-        world.server_ids().filter(is_here).collect()
+        world.edition().server_ids().filter(is_here).collect()
     }
 
     /// The encoded checkpoint that the world file names.

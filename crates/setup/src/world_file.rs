@@ -12,9 +12,16 @@ use crate::{
     toml_file::quoted,
 };
 
+/// Read before the rest, whose keys may differ in another format. Format 1 did not name itself.
+#[derive(Deserialize)]
+struct WrittenFormat {
+    format: Option<Format>,
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Written {
+    format: Format,
     name: String,
     start_unix_ms: u64,
     tick_hz: u32,
@@ -66,6 +73,8 @@ pub fn read_world(path: &Path) -> Result<World, FileError> {
 }
 
 pub fn parse_world(file: &TomlFile) -> Result<World, FileError> {
+    let format = file.parse::<WrittenFormat>()?.format.unwrap_or(Format(1));
+    FORMAT.require_same(format).map_err(|error| file.error_at("format", error))?;
     let charter = file.parse::<Written>()?.into_charter();
     charter.and_then(World::new).map_err(|error| file.error_at(&error.key, error.problem))
 }
@@ -96,6 +105,7 @@ impl Written {
             region.into_plan(n, steward)
         };
         Ok(Charter {
+            format: self.format,
             name: self.name,
             start_unix_ms: self.start_unix_ms,
             tick_hz: self.tick_hz,
@@ -138,36 +148,41 @@ pub struct WorldText<'a>(pub &'a World);
 
 impl fmt::Display for WorldText<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let world = self.0;
-        let name_of = |agency: AgencyId| quoted(&world.agencies[agency.index()].name);
+        let charter = self.0.to_charter();
+        let name_of = |agency: AgencyId| quoted(&charter.agencies[agency.index()].name);
         writeln!(
             f,
             "# A Baton world. Its id is the hash of all but the servers' addresses, so any"
         )?;
         writeln!(f, "# other change makes another world. `baton check` works the id out.\n")?;
-        writeln!(f, "name = {}", quoted(&world.name))?;
-        writeln!(f, "start_unix_ms = {}", world.start_unix_ms)?;
-        writeln!(f, "tick_hz = {}", world.tick_hz)?;
-        writeln!(f, "f = {}  # faults that each group of 3f+1 servers survives", world.f)?;
-        writeln!(f, "origin = {:?}  # longitude, latitude of the south-west corner", world.origin)?;
-        write!(f, "\n[limits]\n{}", toml::to_string(&world.limits).map_err(|_| fmt::Error)?)?;
-        for agency in &world.agencies {
+        writeln!(f, "format = {}", charter.format)?;
+        writeln!(f, "name = {}", quoted(&charter.name))?;
+        writeln!(f, "start_unix_ms = {}", charter.start_unix_ms)?;
+        writeln!(f, "tick_hz = {}", charter.tick_hz)?;
+        writeln!(f, "f = {}  # faults that each group of 3f+1 servers survives", charter.f)?;
+        writeln!(
+            f,
+            "origin = {:?}  # longitude, latitude of the south-west corner",
+            charter.origin
+        )?;
+        write!(f, "\n[limits]\n{}", toml::to_string(&charter.limits).map_err(|_| fmt::Error)?)?;
+        for agency in &charter.agencies {
             writeln!(f, "\n[[agency]]\nname = {}\nkey = \"{}\"", quoted(&agency.name), agency.key)?;
             let quotas = toml::to_string(&agency.quotas).map_err(|_| fmt::Error)?;
             write!(f, "[agency.quotas]  # in each region\n{quotas}")?;
         }
-        for (n, server) in world.servers.iter().enumerate() {
+        for (n, server) in charter.servers.iter().enumerate() {
             writeln!(f, "\n[[server]]  # {n}\nagency = {}", name_of(server.agency))?;
             writeln!(f, "key = \"{}\"\naddress = {}", server.key, quoted(&server.address))?;
         }
-        for (n, region) in world.regions.iter().enumerate() {
+        for (n, region) in charter.regions.iter().enumerate() {
             let Rect { min, max } = region.bounds;
             let bounds = [min.x, min.y, max.x, max.y].map(metres);
             let CheckpointId { size, hash, .. } = region.genesis;
             writeln!(f, "\n[[region]]  # {n}")?;
             writeln!(f, "bounds = {bounds:?}  # metres: west, south, east, north")?;
             writeln!(f, "servers = {:?}", Vec::from_iter(region.servers.iter().map(|s| s.0)))?;
-            writeln!(f, "first_leader = {}", region.first_led_by())?;
+            writeln!(f, "first_leader = {}", region.servers[region.first_leader.index()])?;
             writeln!(f, "steward = {}", name_of(region.steward))?;
             writeln!(f, "genesis = {{ bytes = {size}, hash = \"{hash}\" }}")?;
         }

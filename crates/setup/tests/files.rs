@@ -18,7 +18,7 @@ fn a_world_file_reads_back_as_the_same_world() {
     };
     let world = Fixture::with(2, 1, 2, |_, _| Vec::new(), odd).world;
     let read = parse_world(&TomlFile::new("w.toml", WorldText(&world).to_string())).unwrap();
-    assert_eq!((&*read, read.id()), (&**world, world.id()));
+    assert_eq!((read.to_charter(), read.id()), (world.to_charter(), world.id()));
 }
 
 #[test]
@@ -26,6 +26,7 @@ fn a_mistake_names_its_file_line_and_key() {
     let text = WorldText(&Fixture::grid(2, 2, 1).world).to_string();
     // What is changed, to what, the text of the line that is blamed, and the message.
     let mistakes = [
+        ("format = ", "new = 1\nformat = 70", "format = 70", "format: it uses format 70"),
         ("tick_hz = 20", "tick_hz = 0", "tick_hz = 0", "tick_hz: must be from 1 to 1000"),
         ("tick_hz = 20", "tick_hz = 'x'", "tick_hz = 'x'", "tick_hz: invalid type"),
         ("tick_hz = 20", "tick_hz = 2 0", "tick_hz = 2 0", "tick_hz: "),
@@ -54,6 +55,17 @@ fn a_mistake_names_its_file_line_and_key() {
 }
 
 #[test]
+fn a_world_file_that_names_no_format_is_refused_as_format_1() {
+    let text = WorldText(&Fixture::grid(1, 1, 1).world).to_string();
+    let old = text.replace(&format!("format = {FORMAT}\n"), "");
+    let error = parse_world(&TomlFile::new("w.toml", old)).unwrap_err();
+    assert_eq!(
+        error.problem,
+        format!("it uses format 1, and this version of Baton uses format {FORMAT}")
+    );
+}
+
+#[test]
 fn a_key_file_is_private_and_is_never_overwritten() {
     let dir = tempdir().unwrap();
     let (path, key) = (dir.path().join("keys/a.key"), new_key());
@@ -75,7 +87,7 @@ fn an_agency_finds_its_own_keys_in_a_world_assembled_from_cards() {
         card.write(&folder(name).card_file(name)).unwrap();
         Card::read(&folder(name).card_file(name)).unwrap()
     });
-    let mut charter = Charter::clone(&Fixture::grid(1, 1, 1).world);
+    let mut charter = Fixture::grid(1, 1, 1).world.to_charter();
     (charter.agencies, charter.servers) = members(&cards, Quotas::default_for(1));
     let world = World::new(charter.clone()).unwrap();
     assert!(cards.iter().all(|card| card.check_against(&world).is_ok()));

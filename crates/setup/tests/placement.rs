@@ -27,7 +27,7 @@ fn in_turn(servers: u16, agencies: u16) -> Vec<AgencyId> {
 /// `World::new` checks the tiling, and that each group has 3f+1 different agencies.
 fn world(sites: &[Site], agencies: &[AgencyId], f: u8, patches_per_server: Option<u16>) -> World {
     let key = |n: usize| SecretKey::from_seed(Hash::of(Domain::World, &(n as u64)).0).public();
-    let mut charter = Charter::clone(&Fixture::grid(1, 1, f).world);
+    let mut charter = Fixture::grid(1, 1, f).world.to_charter();
     let agency = |n| Agency { name: format!("a{n}"), key: key(n), quotas: Quotas::LIFTED };
     charter.agencies = (0..=agencies.iter().max().unwrap().index()).map(agency).collect();
     let server = |(n, agency)| Server { agency, key: key(70_000 + n), address: String::new() };
@@ -42,32 +42,33 @@ fn world(sites: &[Site], agencies: &[AgencyId], f: u8, patches_per_server: Optio
 
 fn by_crew(world: &World) -> BTreeMap<&[ServerId], Vec<RegionId>> {
     let mut crews = BTreeMap::<_, Vec<_>>::new();
-    world.region_ids().for_each(|r| crews.entry(&world.region(r).servers[..]).or_default().push(r));
+    world.region_ids().for_each(|r| crews.entry(world.edition().group(r)).or_default().push(r));
     crews
 }
 
 fn heaviest_over_mean(world: &World, sites: &[Site]) -> f64 {
-    let load =
-        |server| world.hosted_by(server).map(|r| sites[r.index()].load()).sum::<u64>() as f64;
-    let loads = Vec::from_iter(world.server_ids().map(load));
+    let load = |server| {
+        world.edition().hosted_by(server).map(|r| sites[r.index()].load()).sum::<u64>() as f64
+    };
+    let loads = Vec::from_iter(world.edition().server_ids().map(load));
     loads.iter().copied().fold(0.0, f64::max) * loads.len() as f64 / loads.iter().sum::<f64>()
 }
 
 fn most_peers(world: &World) -> usize {
     let peers = |server| {
-        let near = world.hosted_by(server).flat_map(|region| world.neighbours(region));
-        BTreeSet::from_iter(near.flat_map(|region| &world.region(*region).servers)).len() - 1
+        let near = world.edition().hosted_by(server).flat_map(|region| world.neighbours(region));
+        BTreeSet::from_iter(near.flat_map(|region| world.edition().group(*region))).len() - 1
     };
-    world.server_ids().map(peers).max().unwrap()
+    world.edition().server_ids().map(peers).max().unwrap()
 }
 
-fn borders(world: &World) -> impl Iterator<Item = [&RegionPlan; 2]> {
+fn borders(world: &World) -> impl Iterator<Item = [RegionId; 2]> {
     let pairs = world.region_ids().flat_map(|a| world.neighbours(a).iter().map(move |b| [a, *b]));
-    pairs.filter(|[a, b]| a < b).map(|pair| pair.map(|region| world.region(region)))
+    pairs.filter(|[a, b]| a < b)
 }
 
 fn shared_leaders(world: &World) -> usize {
-    let leader = |plan: &RegionPlan| plan.first_led_by();
+    let leader = |region: &RegionId| world.edition().first_led_by(*region);
     borders(world).filter(|[a, b]| leader(a) == leader(b)).count()
 }
 
@@ -93,11 +94,13 @@ fn forty_servers_make_ten_disjoint_compact_even_patches() {
     for regions in crews.values() {
         assert!(is_connected(&world, regions));
         let leads =
-            |seat| regions.iter().filter(|r| world.region(**r).first_leader.0 == seat).count();
+            |seat| regions.iter().filter(|r| world.edition().first_leader(**r).0 == seat).count();
         let counts = [0, 1, 2, 3].map(leads);
         assert!(counts.iter().all(|count| count.abs_diff(regions.len() / 4) <= 2), "{counts:?}");
     }
-    let inner = borders(&world).filter(|[a, b]| a.servers == b.servers).count();
+    let inner = borders(&world)
+        .filter(|[a, b]| world.edition().group(*a) == world.edition().group(*b))
+        .count();
     assert!(3 * inner > 2 * borders(&world).count());
 }
 
@@ -109,7 +112,10 @@ fn any_numbers_of_servers_and_agencies_can_be_placed() {
         for (servers, agencies) in (size..30).flat_map(|s| [size, size + 1, s].map(|a| (s, a))) {
             let world = world(&sites, &in_turn(servers, agencies), f, None);
             let case = format!("f = {f}, {servers} servers, {agencies} agencies");
-            assert!(world.server_ids().all(|s| world.hosted_by(s).next().is_some()), "{case}");
+            assert!(
+                world.edition().server_ids().all(|s| world.edition().hosted_by(s).next().is_some()),
+                "{case}"
+            );
             assert!(shared_leaders(&world) <= 8, "{case}");
             if agencies == servers {
                 assert!(heaviest_over_mean(&world, &sites) < 1.25, "{case}");
@@ -128,7 +134,9 @@ fn one_crew_leads_any_grid_with_no_leader_on_both_sides_of_a_border() {
 #[test]
 fn a_large_agency_gets_one_seat_in_a_group_and_all_its_servers_work() {
     let world = world(&squares(4, 4), &[0, 0, 0, 0, 0, 1, 2, 3].map(AgencyId), 1, None);
-    assert!(world.server_ids().all(|server| world.hosted_by(server).count() >= 3));
+    assert!(
+        world.edition().server_ids().all(|server| world.edition().hosted_by(server).count() >= 3)
+    );
 }
 
 #[test]

@@ -43,7 +43,7 @@ fn linked() -> (Endpoint, Endpoint, Link) {
     let Fixture { world, server_keys, agency_keys, .. } = Fixture::grid(1, 1, 1);
     let anywhere = Some(([127, 0, 0, 1], 0).into());
     let mut sender = Endpoint::new(world.clone(), &server_keys[1], anywhere).unwrap();
-    let mut charter = Charter::clone(&world);
+    let mut charter = world.to_charter();
     charter.servers[1].address = sender.address().unwrap().to_string();
     let world = Arc::new(World::new(charter).unwrap());
     let mut receiver = Endpoint::new(world, &agency_keys[0], None).unwrap();

@@ -5,13 +5,13 @@ use std::{
     net::SocketAddr,
 };
 
-use baton_protocol::{Link, LinkEvent, Party, ServerId};
+use baton_protocol::{AnotherFormat, Format, Link, LinkEvent, Party, ServerId};
 use mio::{event::Event, net::TcpStream};
 use rustls::{AlertDescription, Error::AlertReceived};
 use socket2::SockRef;
 
 use crate::{
-    bounds,
+    bounds, format,
     frames::{Inbox, Outbox, Oversize},
     knock::{Knock, begins_a_knock},
     rate_limit::{Payer, Place},
@@ -29,6 +29,8 @@ pub enum Ending {
     Io(#[from] io::Error),
     #[error("{}", plainly(.0))]
     Tls(#[from] rustls::Error),
+    #[error(transparent)]
+    AnotherFormat(AnotherFormat),
     #[error(transparent)]
     Oversize(#[from] Oversize),
     #[error("the other end closed it")]
@@ -214,12 +216,13 @@ impl Connection {
     }
 
     /// Decrypts the first few kilobytes of `wire`, and says whether there is anything to deliver.
-    pub fn decrypt(&mut self, wire: &mut &[u8]) -> Result<bool, Ending> {
+    pub fn decrypt(&mut self, wire: &mut &[u8], ours: Format) -> Result<bool, Ending> {
         let start = *wire;
         let count = self.session.read_tls(wire)?;
-        let state = self.session.process_new_packets().inspect_err(|_| {
+        let state = self.session.process_new_packets().map_err(|error| {
             // The alert tells the other end's operator what is wrong, if it gets there.
-            _ = self.session.write_tls(&mut self.socket);
+            _ = self.socket.write(&format::last_words(&mut self.session, &error, ours));
+            format::mismatch(&error, start, ours).map_or(error.into(), Ending::AnotherFormat)
         })?;
         if state.peer_has_closed() {
             return Err(Ending::Closed);

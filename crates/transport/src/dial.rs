@@ -84,7 +84,8 @@ impl Dial {
         if matches!(ending, Ending::SlowHandshake) {
             self.patience_sweeps = (2 * self.patience_sweeps).min(bounds::HANDSHAKE_SWEEPS_MAX);
         }
-        let mistaken = matches!(ending, Ending::Tls(_)) || self.addresses.is_empty();
+        let mistaken = matches!(ending, Ending::Tls(_) | Ending::AnotherFormat(_))
+            || self.addresses.is_empty();
         let wait = if mistaken { bounds::REDIAL_MISTAKEN } else { bounds::REDIAL };
         self.attempt = Attempt::At(now + wait);
     }

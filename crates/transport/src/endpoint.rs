@@ -103,9 +103,8 @@ impl Endpoint {
         key: &SecretKey,
         listen: Option<SocketAddr>,
     ) -> Result<Self, EndpointError> {
-        let me = world.party_with(&key.public()).ok_or_else(|| EndpointError::NotAMember {
-            key: key.public(),
-            world: world.name.clone(),
+        let me = world.edition().party_with(&key.public()).ok_or_else(|| {
+            EndpointError::NotAMember { key: key.public(), world: world.name().to_owned() }
         })?;
         let tls = Tls::new(world.clone(), key).map_err(|e| EndpointError::Tls(e.to_string()))?;
         let poll = Poll::new().map_err(EndpointError::Sockets)?;
@@ -127,8 +126,8 @@ impl Endpoint {
             last_token: ALARM,
             links: FxHashMap::default(),
             strangers: BTreeMap::new(),
-            peers: vec![BTreeSet::new(); world.agencies.len()],
-            agency_connections: vec![0; world.agencies.len()],
+            peers: vec![BTreeSet::new(); world.edition().agencies().len()],
+            agency_connections: vec![0; world.edition().agencies().len()],
             dials: BTreeMap::new(),
             limits: RateLimits::default(),
             write_line: Vec::new(),
@@ -171,7 +170,7 @@ impl Endpoint {
         let agency = self.agency_of(server);
         self.peers[agency.index()].insert(server);
         if !matches!(self.me, Party::Server(me) if me >= server) {
-            let address = &self.world.servers[server.index()].address;
+            let address = &self.world.edition().server(server).address;
             self.dials.entry(server).or_insert_with(|| Dial::new(address));
             self.next_dial = Moment(0);
         }
@@ -220,7 +219,7 @@ impl Endpoint {
     }
 
     fn agency_of(&self, server: ServerId) -> AgencyId {
-        self.world.servers[server.index()].agency
+        self.world.edition().server(server).agency
     }
 
     fn sweep(&mut self, now: Moment) {

@@ -70,8 +70,8 @@ impl Knocks {
             return Some(*secret);
         }
         let PublicKey(key) = match other {
-            Party::Server(server) => self.world.servers.get(server.index())?.key,
-            Party::Agency(agency) => self.world.agencies.get(agency.index())?.key,
+            Party::Server(server) => self.world.edition().servers().get(server.index())?.key,
+            Party::Agency(agency) => self.world.edition().agencies().get(agency.index())?.key,
         };
         let shared = CompressedEdwardsY(key).decompress()?.to_montgomery().mul_clamped(self.scalar);
         let secret = blake3::derive_key("baton knock, version 1", shared.as_bytes());
@@ -89,7 +89,7 @@ mod tests {
     fn a_knock_names_only_its_maker_and_only_to_the_server_that_it_was_made_for() {
         let Fixture { world, server_keys, agency_keys, .. } = Fixture::grid(1, 1, 1);
         let knocks = |key: &SecretKey| {
-            Knocks::new(world.clone(), world.party_with(&key.public()).unwrap(), key)
+            Knocks::new(world.clone(), world.edition().party_with(&key.public()).unwrap(), key)
         };
         let mut server = knocks(&server_keys[1]);
         for mut caller in [knocks(&server_keys[0]), knocks(&agency_keys[2])] {

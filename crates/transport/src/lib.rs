@@ -29,6 +29,7 @@ mod clock;
 mod connection;
 mod dial;
 mod endpoint;
+mod format;
 mod frames;
 mod knock;
 mod muffled;

@@ -31,7 +31,7 @@ pub enum Payer {
 impl Payer {
     pub fn for_handshake(world: &World, caller: Option<Party>) -> Self {
         match caller {
-            Some(Party::Server(id)) => Self::ServerHandshakes(world.servers[id.index()].agency),
+            Some(Party::Server(id)) => Self::ServerHandshakes(world.edition().server(id).agency),
             Some(Party::Agency(agency)) => Self::ClientHandshakes(agency),
             None => Self::Anonymous,
         }

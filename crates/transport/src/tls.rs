@@ -1,6 +1,6 @@
 //! Mutual TLS 1.3 with raw Ed25519 keys (RFC 7250). The world's list of keys is the only
-//! authority, and the world's id is the application protocol, so a key that belongs to two worlds
-//! cannot be led from one into the other.
+//! authority, and the format and the world's id are the application protocol, so a key that
+//! belongs to two worlds cannot be led from one into the other.
 
 use std::sync::Arc;
 
@@ -51,7 +51,7 @@ impl Tls {
         let public = CertificateDer::from([PUBLIC_PREFIX, &key.public().0].concat());
         let signer = provider.key_provider.load_private_key(secret.into())?;
         let identity = Arc::new(CertifiedKey::new(vec![public], signer));
-        let protocol = format!("baton/1/{}", world.id()).into_bytes();
+        let protocol = crate::format::protocol(&world);
         let members = Members { world, provider: provider.clone(), only: None };
 
         let mut dialling = ClientConfig::builder_with_provider(provider.clone())
@@ -112,7 +112,7 @@ struct Members {
 impl Members {
     fn holder_of(&self, key: &[u8]) -> Result<Party, Error> {
         key.strip_prefix(PUBLIC_PREFIX)
-            .and_then(|key| self.world.party_with(&PublicKey(key.try_into().ok()?)))
+            .and_then(|key| self.world.edition().party_with(&PublicKey(key.try_into().ok()?)))
             .filter(|party| self.only.is_none_or(|only| only == *party))
             .ok_or(WRONG_KEY)
     }

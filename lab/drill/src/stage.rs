@@ -78,7 +78,7 @@ impl Draft {
         let map = Map::of(&scenario.world);
         let census = Census::of(&scenario, &map);
         let (_, cast) = placement(&scenario, &map, &census)?;
-        Ok(Self { scenario, map, census, cast, regions: world.regions.clone() })
+        Ok(Self { scenario, map, census, cast, regions: world.to_charter().regions })
     }
 
     /// `addresses` has each server's.
@@ -106,6 +106,7 @@ impl Draft {
             address,
         };
         let world = Arc::new(World::new(Charter {
+            format: FORMAT,
             name: scenario.name.clone(),
             start_unix_ms,
             tick_hz: setting.tick_hz,
@@ -149,15 +150,19 @@ fn placement(scenario: &Scenario, map: &Map, census: &Census) -> Result<(Vec<Gro
 impl Stage {
     /// A world that was made elsewhere, for guests to command. The folder must have every key.
     pub fn adopt(scenario: Scenario, world: Arc<World>, folder: &WorldFolder) -> Result<Self> {
-        let in_turn =
-            |server: ServerId| world.agency_of(server).0 == server.0 % scenario.world.agencies;
-        ensure!(world.server_ids().all(in_turn), "a drill needs as many servers from each agency");
-        let map = Map::in_one_row(world.regions.iter().map(|plan| plan.bounds).collect());
-        let group = |plan: &RegionPlan| Group {
-            servers: plan.servers.clone(),
-            first_leader: plan.first_leader,
+        let in_turn = |server: ServerId| {
+            world.edition().agency_of(server).0 == server.0 % scenario.world.agencies
         };
-        let cast = faults::cast(&scenario, &map, &Vec::from_iter(world.regions.iter().map(group)))?;
+        ensure!(
+            world.edition().server_ids().all(in_turn),
+            "a drill needs as many servers from each agency"
+        );
+        let map = Map::in_one_row(world.regions().iter().map(|plan| plan.bounds).collect());
+        let group = |region| Group {
+            servers: world.edition().group(region).to_vec(),
+            first_leader: world.edition().first_leader(region),
+        };
+        let cast = faults::cast(&scenario, &map, &Vec::from_iter(world.region_ids().map(group)))?;
         let keys = |party: fn(u16) -> Party, count: u16| {
             (0..count).map(|n| folder.read_key(&world, party(n))).collect::<Result<_, _>>()
         };
@@ -176,14 +181,14 @@ impl Stage {
     /// as these: they stand for all agencies, and must not share a hostile one's rate limits.
     pub fn peaceful_agency(&self, n: usize) -> AgencyId {
         let world = &self.world;
-        let mut peaceful = Vec::from_iter((0..world.agencies.len() as u16).map(AgencyId));
+        let mut peaceful = Vec::from_iter(world.edition().agency_ids());
         let sieges = self.scenario.faults.iter().zip(&self.cast).filter(|(f, _)| f.is_siege());
         for (fault, cast) in sieges {
             // Who will lead then is not known yet. It is most likely the first leader.
-            let plan = fault.who.region().map(|cell| world.region(self.map.region(cell)));
-            let leader = || plan.map(RegionPlan::first_led_by).into_iter().collect();
+            let region = fault.who.region().map(|cell| self.map.region(cell));
+            let leader = || region.map(|it| world.edition().first_led_by(it)).into_iter().collect();
             for server in cast.clone().unwrap_or_else(leader) {
-                peaceful.retain(|agency| *agency != world.agency_of(server));
+                peaceful.retain(|agency| *agency != world.edition().agency_of(server));
             }
         }
         peaceful.into_iter().cycle().nth(n).unwrap_or_default()
@@ -193,19 +198,21 @@ impl Stage {
     pub fn candidates(&self, number: usize) -> BTreeSet<ServerId> {
         self.cast[number].clone().unwrap_or_else(|| {
             let cell = self.scenario.faults[number].who.region();
-            let plan = cell.map(|cell| self.world.region(self.map.region(cell)));
-            plan.into_iter().flat_map(|plan| plan.servers.iter().copied()).collect()
+            let group = cell.map(|cell| self.world.edition().group(self.map.region(cell)));
+            group.into_iter().flatten().copied().collect()
         })
     }
 
     /// The Unix time that is this long after the world's start.
     pub fn unix_us(&self, elapsed: Duration) -> i64 {
-        self.world.due_us(Tick(0)) + elapsed.as_micros() as i64
+        self.world.schedule().due_us(Tick(0)) + elapsed.as_micros() as i64
     }
 
     /// `None` before the world's start.
     pub fn elapsed(&self, unix_us: i64) -> Option<Duration> {
-        u64::try_from(unix_us - self.world.due_us(Tick(0))).ok().map(Duration::from_micros)
+        u64::try_from(unix_us - self.world.schedule().due_us(Tick(0)))
+            .ok()
+            .map(Duration::from_micros)
     }
 
     pub fn window(&self, span: Range<Duration>) -> Window {

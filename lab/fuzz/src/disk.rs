@@ -94,7 +94,7 @@ pub fn run(data: &[u8]) {
         Err(error) => panic!("{error}"),
     }
     huddle.now = huddle.now + TICK;
-    demand_health(&mut huddle, &Vec::from_iter(TOWN.world.server_ids()));
+    demand_health(&mut huddle, &Vec::from_iter(TOWN.world.edition().server_ids()));
 }
 
 pub fn seeds() -> Seeds {

@@ -110,7 +110,14 @@ impl Keys {
             Message::Polka { height, value, certificate: Certificate { round, seals } } => {
                 let (height, round, value) = (*height, *round, Some(*value));
                 self.seals(
-                    &Claim { region, height, round, kind: ClaimKind::Prevote, value },
+                    &Claim {
+                        edition: EditionId::FIRST,
+                        region,
+                        height,
+                        round,
+                        kind: ClaimKind::Prevote,
+                        value,
+                    },
                     seals,
                 );
             }

@@ -150,8 +150,12 @@ fn signed(keys: &Keys, (round, mut envelope): (u8, Envelope)) -> Parts {
         let (height, round, value) = (header.height, Round(round.into()), Some(header.hash()));
         for kind in [ClaimKind::Proposal { polka: None }, ClaimKind::Prevote, ClaimKind::Precommit]
         {
-            let sign =
-                |seat: &u8| keys.sign(Seat(*seat), Claim { region, height, round, kind, value });
+            let sign = |seat: &u8| {
+                keys.sign(
+                    Seat(*seat),
+                    Claim { edition: EditionId::FIRST, region, height, round, kind, value },
+                )
+            };
             let claims = keys.seats.iter().map(sign).map(Message::Claim);
             envelopes.extend(claims.map(|message| Envelope { region, message }));
         }

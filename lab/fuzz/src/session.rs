@@ -58,7 +58,7 @@ pub(crate) fn certify(block: &mut CertifiedBlock, parents: &mut BTreeMap<RegionI
 pub fn run(data: &[u8]) {
     let mut now = at(&TOWN.world, Moment(0));
     let (mut session, out) = (eager_session(now), &mut Sent::default());
-    let links = || TOWN.world.server_ids().map(Link::Server);
+    let links = || TOWN.world.edition().server_ids().map(Link::Server);
     session.step(now, out);
     links().for_each(|link| session.handle(now, LinkEvent::Up(link), out));
     let (mut parents, mut ends, mut mirror) = (BTreeMap::new(), BTreeMap::new(), None);

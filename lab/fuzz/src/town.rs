@@ -27,7 +27,7 @@ pub static TOWN: LazyLock<Fixture> = LazyLock::new(|| {
         (limits.checkpoint_ticks, limits.checkpoint_delay_ticks, limits.keep_ticks) = (6, 2, 8);
         (limits.open_releases, limits.open_ticks) = (3, 6);
     });
-    let mut world = World::new(Charter::clone(&town.world)).unwrap();
+    let mut world = World::new(town.world.to_charter()).unwrap();
     let keys = town.server_keys.iter_mut().chain(&mut town.agency_keys);
     baton_protocol::testing::use_stand_in_signatures(&mut world, keys);
     Fixture { world: Arc::new(world), ..town }
@@ -99,7 +99,8 @@ pub fn requests() -> Vec<Request> {
 
 /// All four servers, just started, with their disks.
 pub fn start() -> (Huddle<Node>, Vec<Arc<MemoryDisk>>) {
-    let disks: Vec<Arc<MemoryDisk>> = TOWN.world.server_ids().map(|_| Arc::default()).collect();
+    let disks: Vec<Arc<MemoryDisk>> =
+        TOWN.world.edition().server_ids().map(|_| Arc::default()).collect();
     let huddle = Huddle::new(TOWN.world.clone(), |server| {
         let disk = disks[server.index()].clone();
         testing::init_disk(&TOWN, server, disk.clone());

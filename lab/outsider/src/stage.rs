@@ -17,8 +17,8 @@ use std::{
 use anyhow::{Result, ensure};
 use baton_client::{Client, Options};
 use baton_protocol::{
-    Agency, AgencyId, CHUNK_BYTES_MAX, Charter, Checkpoint, ClientId, Entity, EntityId, Kind,
-    Limits, Motion, Party, Plan, Point, Quotas, Rect, RegionId, RegionPlan, Seat, SecretKey,
+    Agency, AgencyId, CHUNK_BYTES_MAX, Charter, Checkpoint, ClientId, Entity, EntityId, FORMAT,
+    Kind, Limits, Motion, Party, Plan, Point, Quotas, Rect, RegionId, RegionPlan, Seat, SecretKey,
     Server, ServerId, Status, Tick, WAYPOINTS_MAX, World,
 };
 use baton_setup::{Ports, WorldFolder, new_key};
@@ -93,6 +93,7 @@ impl Stage {
             address: address.to_string(),
         };
         let world = World::new(Charter {
+            format: FORMAT,
             name: "outsider".to_owned(),
             start_unix_ms: now().unix_us as u64 / 1_000 + 2_000,
             tick_hz: 20,
@@ -109,7 +110,11 @@ impl Stage {
         })?;
         files.write_world(&world)?;
         for key in agency_keys.iter().chain(&server_keys) {
-            files.write_key(&world, world.party_with(&key.public()).expect("a member"), key)?;
+            files.write_key(
+                &world,
+                world.edition().party_with(&key.public()).expect("a member"),
+                key,
+            )?;
         }
         let made = Command::new(&programs.baton).arg("init-disks").arg(folder).output()?;
         ensure!(made.status.success(), "init-disks: {}", String::from_utf8_lossy(&made.stderr));
@@ -145,11 +150,15 @@ impl Stage {
     }
 
     pub fn gateway_address(&self, n: usize) -> SocketAddr {
-        self.ports.addresses()[self.world.servers.len() + n]
+        self.ports.addresses()[self.world.edition().servers().len() + n]
     }
 
     pub fn servers_of(&self, agency: AgencyId) -> Vec<ServerId> {
-        self.world.server_ids().filter(|s| self.world.servers[s.index()].agency == agency).collect()
+        self.world
+            .edition()
+            .server_ids()
+            .filter(|s| self.world.edition().agency_of(*s) == agency)
+            .collect()
     }
 
     pub fn key(&self, party: Party) -> SecretKey {
@@ -172,7 +181,7 @@ impl Stage {
     }
 
     pub fn tick_due(&self) -> Tick {
-        self.world.tick_at(now().unix_us)
+        self.world.schedule().tick_at(now().unix_us)
     }
 
     pub fn note(&self, fact: Fact) {

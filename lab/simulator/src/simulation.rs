@@ -58,10 +58,13 @@ pub fn simulate(seed: u64) -> Result<Passed, Failure> {
     let plot = Plot::draw(&mut dice);
     let stage = Arc::new(Stage::draw(&mut dice.fork(), plot));
     let world = &stage.world;
-    let groups = Vec::from_iter(world.regions.iter().map(|plan| &plan.servers));
-    tracing::info!(?plot, ?groups, latency = ?stage.latency, world.tick_hz, limits = ?world.limits);
-    let servers: Vec<_> =
-        world.server_ids().map(|id| Server::new(stage.clone(), id, dice.fork())).collect();
+    let groups = Vec::from_iter(world.edition().groups());
+    tracing::info!(?plot, ?groups, latency = ?stage.latency, tick_hz = world.tick_hz(), limits = ?world.limits());
+    let servers: Vec<_> = world
+        .edition()
+        .server_ids()
+        .map(|id| Server::new(stage.clone(), id, dice.fork()))
+        .collect();
     let faults = Faults::new(stage.clone(), plot, dice.fork(), &servers);
     let mut clients = Client::all(&stage, &mut dice);
     clients.iter_mut().for_each(|client| client.rests = faults.heals + ms(300));
@@ -69,7 +72,7 @@ pub fn simulate(seed: u64) -> Result<Passed, Failure> {
     judge.tally.add(Count::Plot(plot), 1);
     judge.tally.saw(Seen::GroupsOfSevenOrMore, world.f() > 1);
     judge.tally.saw(Seen::WorldsWithEd25519, stage.uses_ed25519);
-    let kept = stage.due(Tick(world.limits.keep_ticks)) - stage.due(Tick(0));
+    let kept = stage.due(Tick(world.limits().keep_ticks)) - stage.due(Tick(0));
     let mut simulation = Simulation {
         now: Moment(0),
         beats: 0,

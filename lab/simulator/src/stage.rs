@@ -74,6 +74,7 @@ impl Stage {
             address: String::new(),
         };
         let charter = Charter {
+            format: FORMAT,
             name: "simulated".into(),
             start_unix_ms: DAWN_UNIX_US as u64 / 1_000 + PRELUDE_MS,
             tick_hz,
@@ -102,11 +103,11 @@ impl Stage {
     }
 
     pub fn due(&self, tick: Tick) -> Moment {
-        Moment((self.world.due_us(tick) - DAWN_UNIX_US) as u64)
+        Moment((self.world.schedule().due_us(tick) - DAWN_UNIX_US) as u64)
     }
 
     pub fn rects(&self) -> Vec<Rect> {
-        self.world.regions.iter().map(|region| region.bounds).collect()
+        self.world.regions().iter().map(|region| region.bounds).collect()
     }
 }
 

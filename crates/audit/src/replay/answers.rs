@@ -35,7 +35,7 @@ impl Replay {
     fn closure(&mut self, command: CommandId, rest: &mut Events) -> Option<Effect> {
         let &Event::Closed(kinds) = rest.peek()? else { return None };
         rest.next();
-        self.check_agency(command, self.world.region(self.region).steward, None);
+        self.check_agency(command, self.world.edition().steward(self.region), None);
         self.closed = kinds;
         Some(Effect::Closed(kinds))
     }
@@ -123,8 +123,13 @@ impl Replay {
             self.report(Breach::Seizure, after.id, message);
         }
         let growth = Holding::of(&after).bytes.saturating_sub(Holding::of(&before).bytes);
-        let terms =
-            self.world.agencies.iter().zip(self.live.by_agency()).nth(before.agency.index());
+        let terms = self
+            .world
+            .edition()
+            .agencies()
+            .iter()
+            .zip(self.live.by_agency())
+            .nth(before.agency.index());
         let room = |(agency, held): (&Agency, &Holding)| {
             u64::from(agency.quotas.held_bytes_max).saturating_sub(held.bytes)
         };

@@ -104,7 +104,7 @@ impl Replay {
     pub(super) fn end_tick_at_borders(&mut self) {
         for (to, agency) in self.live.holds().collect::<Vec<_>>() {
             let Some(border) = self.borders.iter().find(|it| it.neighbour == to) else { continue };
-            let full = border.is_surely_full(&self.world.limits, self.now, agency)
+            let full = border.is_surely_full(self.world.limits(), self.now, agency)
                 || border.weighed(agency, |usage| usage.batch_bytes_max) >= BATCH_BYTES_FULL;
             if !full && !self.is_throttled(agency) {
                 let message =
@@ -150,7 +150,7 @@ impl Replay {
     }
 
     fn pause(&mut self, entity: Entity, at: Tick, motion: Motion, status: Status) {
-        let due = (entity.motion.position(at, self.world.tick_hz), entity.motion.velocity);
+        let due = (entity.motion.position(at, self.world.tick_hz()), entity.motion.velocity);
         if (motion.from, motion.velocity) != due {
             self.report(Breach::Teleport, entity.id, "it does not wait where, and as, it stopped");
         }
@@ -169,7 +169,7 @@ impl Replay {
         let border = &self.borders[index];
         let (due, frozen) = (border.released, border.frozen);
         let agency = self.live.get(id).map_or(AgencyId(0), |entity| entity.agency);
-        if border.is_surely_full(&self.world.limits, self.now, agency) {
+        if border.is_surely_full(self.world.limits(), self.now, agency) {
             let kind = if frozen { Breach::FrozenBorder } else { Breach::WrongHold };
             self.report(kind, id, format_args!("it was released to region {to} with no room"));
         }
@@ -333,7 +333,7 @@ impl Replay {
 
     fn thaw(&mut self, release: &Frozen, rest: &mut Events) {
         release.party.iter().for_each(|entity| self.admit(entity.clone()));
-        let due = Status::Refused { to: release.to, retry: self.now.plus(self.world.tick_hz) };
+        let due = Status::Refused { to: release.to, retry: self.now.plus(self.world.tick_hz()) };
         match (rest.peek(), release.party.first()) {
             (Some(&Event::Waiting { id, motion, status }), Some(entity))
                 if (id, status) == (entity.id, due) =>

@@ -45,7 +45,8 @@ pub(super) struct MotionBudget {
 impl Replay {
     /// For a region whose residents are in. Genesis has no accounts: its buckets are full.
     pub(super) fn open_budgets(&mut self, accounts: &[Account]) {
-        let agencies = self.world.agencies.iter().zip(self.live.by_agency()).enumerate();
+        let agencies =
+            self.world.edition().agencies().iter().zip(self.live.by_agency()).enumerate();
         let open = |(n, (agency, holding)): (usize, (&Agency, &Holding))| {
             let full = agency.quotas.motion_burst(*holding);
             let balance = accounts.get(n).map_or(full, |account| account.motion);
@@ -56,10 +57,10 @@ impl Replay {
     }
 
     pub(super) fn refill_budgets(&mut self) {
-        let terms = self.world.agencies.iter().zip(self.live.by_agency());
+        let terms = self.world.edition().agencies().iter().zip(self.live.by_agency());
         for (budget, (Agency { quotas, .. }, holding)) in self.budgets.iter_mut().zip(terms) {
             for bucket in [&mut budget.least, &mut budget.most] {
-                let rate = quotas.motion_bytes_per_s.div_ceil(self.world.tick_hz);
+                let rate = quotas.motion_bytes_per_s.div_ceil(self.world.tick_hz());
                 bucket.add(rate.into(), quotas.motion_burst(*holding));
                 bucket.left_in_tick = quotas.motion_bytes_per_tick.into();
             }
@@ -78,7 +79,7 @@ impl Replay {
     pub(super) fn credit_arrival(&mut self, agency: AgencyId) {
         let Some(budget) = self.budgets.get_mut(agency.index()) else { return };
         let holding = self.live.by_agency()[agency.index()];
-        let burst = self.world.agencies[agency.index()].quotas.motion_burst(holding);
+        let burst = self.world.edition().agency(agency).quotas.motion_burst(holding);
         budget.least.add(ARRIVAL_CREDIT, burst);
         budget.most.add(ARRIVAL_CREDIT, burst);
     }

@@ -24,7 +24,7 @@ impl Replay {
     }
 
     pub(super) fn position(&self, motion: &Motion) -> Point {
-        motion.position(self.now, self.world.tick_hz)
+        motion.position(self.now, self.world.tick_hz())
     }
 
     /// A `Moved` with no command.
@@ -73,7 +73,7 @@ impl Replay {
     /// entity needs looking at between its events.
     pub(super) fn lapse(&self, slot: &Slot, last: Tick) -> Option<Lapse> {
         let Entity { id, agency, motion, status, .. } = slot.entity;
-        let outside = |tick| !self.bounds.contains(motion.position(tick, self.world.tick_hz));
+        let outside = |tick| !self.bounds.contains(motion.position(tick, self.world.tick_hz()));
         let (mut inside, mut beyond) = (slot.written, last);
         if status != Status::Free {
             return None;

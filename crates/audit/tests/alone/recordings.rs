@@ -82,3 +82,19 @@ fn what_has_been_synced_can_be_read_while_the_recorder_is_still_open() {
     let entries = Recording::open(&world, dir.path()).unwrap().map(Result::unwrap);
     assert!(entries.eq([Entry::Unrecorded(AgencyId(1))]));
 }
+
+#[test]
+fn a_recording_of_another_format_is_refused_with_both_numbers() {
+    let dir = record(Coverage::Complete, &[]);
+    let path = dir.path().join(ENTRIES_FILE);
+    let whole = fs::read(&path).unwrap();
+    let frames = whole.strip_prefix(format!("baton recording {FORMAT}\n").as_bytes()).unwrap();
+    for theirs in [1, 300] {
+        fs::write(&path, [format!("baton recording {theirs}\n").as_bytes(), frames].concat())
+            .unwrap();
+        let said = audit_recording(world(), dir.path()).unwrap_err().problem.to_string();
+        let due =
+            format!("it uses format {theirs}, and this version of Baton uses format {FORMAT}");
+        assert_eq!(said, due);
+    }
+}

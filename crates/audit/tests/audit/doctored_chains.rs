@@ -113,7 +113,10 @@ fn a_fork_names_those_who_signed_both_sides() {
 fn a_liar_within_the_allowance_is_named_and_a_false_accusation_is_not() {
     let vote = |seat, value| {
         let (height, round, kind) = (Height(4), Round(0), ClaimKind::Prevote);
-        HONEST.fixture.sign(Seat(seat), Claim { region: REGION, height, round, kind, value })
+        HONEST.fixture.sign(
+            Seat(seat),
+            Claim { edition: EditionId::FIRST, region: REGION, height, round, kind, value },
+        )
     };
     let proven = [vote(3, None), vote(3, Some(Hash::ZERO))];
     let framed = [vote(1, None), SignedClaim { seat: Seat(1), ..vote(3, Some(Hash::ZERO)) }];

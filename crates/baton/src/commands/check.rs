@@ -55,11 +55,11 @@ impl Check {
             confirmed.push(check_card(&world, path)?);
         }
         confirmed.extend(check_own_files(&world, &folder)?);
-        let names = world.agencies.iter().map(|agency| agency.name.clone());
+        let names = world.edition().agencies().iter().map(|agency| agency.name.clone());
         let unconfirmed = names.filter(|name| !confirmed.contains(name)).collect();
-        let mut unusual_limits = unusual("", world.limits, Limits::default())?;
-        for Agency { name, quotas, .. } in &world.agencies {
-            let usual = Quotas::default_for(world.regions.len());
+        let mut unusual_limits = unusual("", *world.limits(), Limits::default())?;
+        for Agency { name, quotas, .. } in world.edition().agencies() {
+            let usual = Quotas::default_for(world.regions().len());
             unusual_limits.extend(unusual(&format!("{name}'s "), *quotas, usual)?);
         }
         self.output.show(&Checked {
@@ -96,7 +96,7 @@ fn check_own_files(world: &World, folder: &WorldFolder) -> Result<Vec<String>> {
     }
     let check_key = |agency| {
         folder.read_key(world, Party::Agency(agency))?;
-        Ok(world.agencies[agency.index()].name.clone())
+        Ok(world.edition().agency(agency).name.clone())
     };
     folder.own_agencies(world).into_iter().map(check_key).collect()
 }

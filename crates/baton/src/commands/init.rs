@@ -58,7 +58,7 @@ impl Init {
         };
         let cards = (0..agencies).map(enrol).collect::<Result<Vec<_>, _>>()?;
         let world = Arc::new(draft.write(&folder, &cards)?);
-        for server in world.server_ids() {
+        for server in world.edition().server_ids() {
             init_disk(&OwnServer::in_folder(&world, &folder, server)?, &folder)?;
         }
         self.output.show(&WorldView::new(&world))?;

@@ -137,7 +137,7 @@ impl Send {
 
 impl Verb {
     fn into_order(self, world: &World) -> Result<Order> {
-        let tick_hz = world.tick_hz;
+        let tick_hz = world.tick_hz();
         Ok(match self {
             Self::Spawn { kind, at, attributes, course } => {
                 let (speed, attributes) = (course.speed, attributes.as_bytes().into());
@@ -162,6 +162,7 @@ impl Verb {
             Self::Invite { id, guest } => {
                 let named = |name: String| {
                     world
+                        .edition()
                         .agency_named(&name)
                         .with_context(|| format!("there is no agency named {name:?}"))
                 };

@@ -43,7 +43,7 @@ impl Serve {
     pub fn run(self) -> Result<ExitCode> {
         let server = self.server.open()?;
         let (world, name) = (&server.world, server.name());
-        let public = &world.servers[server.id.index()].address;
+        let public = &world.edition().server(server.id).address;
         let address = self.listen.unwrap_or_else(|| local_side(public));
         let endpoint = Endpoint::new(world.clone(), &server.key, Some(address))?;
 
@@ -67,7 +67,7 @@ impl Serve {
             let (entropy, segment_bytes) = (rand::random(), SEGMENT_BYTES);
             Node::start(Config { world, key, rules, disk, entropy, segment_bytes }, now())
         })?;
-        let regions = world.hosted_by(server.id).count();
+        let regions = world.edition().hosted_by(server.id).count();
         tracing::info!(world = %world.id(), %address, regions, "{name} has started");
         say(format!("{name} is listening on {address}, with {regions} regions"))?;
         if let Some(address) = metrics {

@@ -95,7 +95,7 @@ impl Status {
         let client = self.connection.open()?;
         let world = client.world();
         let asked = Instant::now();
-        let servers = Vec::from_iter(world.server_ids());
+        let servers = Vec::from_iter(world.edition().server_ids());
         let reports = client.status(&servers, self.connection.timeout).wait()?;
         // The servers have told the client the time along with their reports.
         let time = client.time().earlier(world, asked.elapsed());
@@ -155,7 +155,7 @@ impl RegionRow {
                 .stall(world)
                 .map(|GroupStall { seconds, reason }| StallView { seconds, reason }),
             progress: group.progress(world).map(|it| ProgressView::new(world, tick_due, it)),
-            replicas: world.region(group.region).servers.iter().map(replica).collect(),
+            replicas: world.edition().group(group.region).iter().map(replica).collect(),
         }
     }
 

@@ -51,7 +51,7 @@ impl Metrics<'_> {
             self.gauge("region_standing", "1 for its standing", &["region", "standing"]);
         for replica in &reading.status.replicas {
             let region = &[replica.region.to_string()];
-            let leader = self.world.server_at(replica.region, replica.leader);
+            let leader = self.world.edition().server_at(replica.region, replica.leader);
             tick.with_label_values(region).set(replica.tick.0.into());
             lag.with_label_values(region).set(reading.lag(self.world, replica).as_secs_f64());
             entities.with_label_values(region).set(replica.entities as f64);
@@ -123,7 +123,7 @@ impl Metrics<'_> {
     }
 
     fn agency(&self, server: ServerId) -> String {
-        agency_name(self.world, self.world.agency_of(server))
+        agency_name(self.world, self.world.edition().agency_of(server))
     }
 
     fn single(&self, name: &str, help: &str, value: f64) {

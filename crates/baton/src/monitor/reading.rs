@@ -21,7 +21,8 @@ pub struct Reading {
 impl Reading {
     /// For how long the replica's next tick had been due.
     pub fn lag(&self, world: &World, replica: &ReplicaStatus) -> Duration {
-        let late_us = self.taken.unix_us.saturating_sub(world.due_us(replica.tick.next()));
+        let late_us =
+            self.taken.unix_us.saturating_sub(world.schedule().due_us(replica.tick.next()));
         Duration::from_micros(late_us.try_into().unwrap_or(0))
     }
 

@@ -48,7 +48,7 @@ impl EntityView {
             agency: agency_name(world, entity.agency),
             region,
             at_m: [position.x, position.y].map(metres),
-            lon_lat: Projection::new(world.origin).lon_lat(*position),
+            lon_lat: Projection::new(world.origin()).lon_lat(*position),
             speed_mps: f64::from(entity.speed) / 1e3,
             hops: entity.hops,
             status: crossing_to.map_or(entity.status.into(), |to| StatusView::Crossing { to }),

@@ -34,31 +34,37 @@ struct AgencyView {
 
 impl WorldView {
     pub fn new(world: &World) -> Self {
-        let mut agencies = Vec::from_iter(world.agencies.iter().map(|agency| AgencyView {
-            name: agency.name.clone(),
-            key: agency.key,
-            servers: 0,
-            seats: 0,
-            steward_of: 0,
-            quotas: agency.quotas,
-        }));
-        world.servers.iter().for_each(|server| agencies[server.agency.index()].servers += 1);
-        for region in &world.regions {
-            agencies[region.steward.index()].steward_of += 1;
-            for server in &region.servers {
-                agencies[world.agency_of(*server).index()].seats += 1;
+        let mut agencies =
+            Vec::from_iter(world.edition().agencies().iter().map(|agency| AgencyView {
+                name: agency.name.clone(),
+                key: agency.key,
+                servers: 0,
+                seats: 0,
+                steward_of: 0,
+                quotas: agency.quotas,
+            }));
+        world
+            .edition()
+            .servers()
+            .iter()
+            .for_each(|server| agencies[server.agency.index()].servers += 1);
+        for region in world.region_ids() {
+            agencies[world.edition().steward(region).index()].steward_of += 1;
+            for server in world.edition().group(region) {
+                agencies[world.edition().agency_of(*server).index()].seats += 1;
             }
         }
         // RFC 3339 ends with the year 9999, and a world file need not.
         const LAST_MS: u64 = 253_402_300_799_000;
-        let start = UNIX_EPOCH + Duration::from_millis(world.start_unix_ms.min(LAST_MS));
+        let start =
+            UNIX_EPOCH + Duration::from_millis(world.schedule().start_unix_ms().min(LAST_MS));
         Self {
             id: world.id(),
-            name: world.name.clone(),
+            name: world.name().to_owned(),
             start: humantime::format_rfc3339_seconds(start).to_string(),
-            tick_hz: world.tick_hz,
+            tick_hz: world.tick_hz(),
             f: world.f(),
-            regions: world.regions.len(),
+            regions: world.regions().len(),
             size_m: [world.bounds().max.x, world.bounds().max.y].map(metres),
             agencies,
         }

@@ -66,7 +66,7 @@ struct Server(Arc<AtomicBool>, Option<JoinHandle<()>>);
 impl Server {
     fn start(folder: &WorldFolder, world: &Arc<World>, id: ServerId, clock: TrueClock) -> Self {
         let (world, key) = (world.clone(), folder.read_key(world, Party::Server(id)).unwrap());
-        let address = world.servers[id.index()].address.parse().unwrap();
+        let address = world.edition().server(id).address.parse().unwrap();
         let endpoint = Endpoint::new(world.clone(), &key, Some(address)).unwrap();
         let disk = Arc::new(Folder::open(folder.data_folder(id)).unwrap());
         let stop = Arc::new(AtomicBool::new(false));
@@ -104,20 +104,21 @@ impl Town {
         let shell = with_world(&format!("--grid 1x1 --start {}", humantime::format_rfc3339(start)));
         let folder = WorldFolder::new(shell.path("."));
         let world = Arc::new(folder.read_world().unwrap());
-        let servers = world.server_ids().map(|id| Server::start(&folder, &world, id, clock));
+        let servers =
+            world.edition().server_ids().map(|id| Server::start(&folder, &world, id, clock));
         let servers = servers.collect();
         all_voting(&shell);
         Self { servers, shell, world, clock }
     }
 
     fn tick(&self) -> u64 {
-        self.world.tick_at(self.clock.now().unix_us).0.into()
+        self.world.schedule().tick_at(self.clock.now().unix_us).0.into()
     }
 
     /// A client may be unsure of the time by a round trip, which is long on a busy machine.
     #[track_caller]
     fn assert_current(&self, read: impl FnOnce() -> Value) {
-        let (slack, before) = (2 * u64::from(self.world.tick_hz), self.tick());
+        let (slack, before) = (2 * u64::from(self.world.tick_hz()), self.tick());
         let tick = read().as_u64().expect("a tick");
         assert!((before - slack..=self.tick() + slack).contains(&tick), "{tick} for {before}");
     }
@@ -202,7 +203,7 @@ fn a_slow_clock_does_not_make_a_halted_region_look_alive() {
     town.shell.ok("snapshot");
     town.servers.truncate(2);
     let halted = town.tick();
-    eventually(|| (town.tick() > halted + 3 * u64::from(town.world.tick_hz)).then_some(()));
+    eventually(|| (town.tick() > halted + 3 * u64::from(town.world.tick_hz())).then_some(()));
     for read in ["snapshot", "watch 0 --ticks 1"] {
         town.shell.fails(&format!("{read} --timeout 2"), "timed out waiting for region 0");
     }

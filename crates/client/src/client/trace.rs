@@ -78,7 +78,7 @@ impl Client {
         let entity = &found.listed.entity;
         let mut history = History {
             client: self,
-            since: found.tick.minus(self.world.limits.keep_ticks).max(entity.born).max(Tick(1)),
+            since: found.tick.minus(self.world.limits().keep_ticks).max(entity.born).max(Tick(1)),
             deadline: now().steady + timeout,
             read: BTreeMap::new(),
         };

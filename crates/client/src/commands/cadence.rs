@@ -37,7 +37,7 @@ impl Cadence {
     /// The newest tick that is due or known to have happened, as `seen` has. A claim far ahead of
     /// the clock is not believed, or one forged block would hold up every command.
     pub fn present(&self, now: Now, seen: Tick) -> Tick {
-        let clock = self.world.tick_at(now.unix_us);
+        let clock = self.world.schedule().tick_at(now.unix_us);
         let seen = Some(seen).filter(|seen| *seen <= clock.plus(COMMANDS_LIFE_TICKS));
         clock.max(self.newest).max(seen.unwrap_or_default())
     }
@@ -56,16 +56,18 @@ impl Cadence {
 
     /// Aims at the first tick that it is not too late for.
     pub fn resume(&mut self, now: Now) {
-        self.aim = self.world.tick_at(now.unix_us.saturating_add(self.lead_us)).next();
+        self.aim = self.world.schedule().tick_at(now.unix_us.saturating_add(self.lead_us)).next();
     }
 
     pub fn next_flush(&self, now: Now) -> Moment {
-        now.moment_of(self.world.due_us(self.aim) - self.lead_us)
+        now.moment_of(self.world.schedule().due_us(self.aim) - self.lead_us)
     }
 
     /// The tick to aim at, if it is time to flush.
     pub fn take_flush(&mut self, now: Now) -> Option<Tick> {
-        if self.aim > self.world.tick_at(now.unix_us.saturating_add(2 * LEAD_MAX)).plus(2) {
+        if self.aim
+            > self.world.schedule().tick_at(now.unix_us.saturating_add(2 * LEAD_MAX)).plus(2)
+        {
             // The clock has been set back.
             self.resume(now);
         }

@@ -23,7 +23,7 @@ impl Commander {
 
     /// Call it once the time is confirmed. Commands whose dates were right are left as they are.
     pub(super) fn redate(&mut self, now: Now, clock: &Clock, updates: &mut Updates) {
-        let tick_us = (Duration::from_secs(1) / self.world.tick_hz).as_micros() as u64;
+        let tick_us = (Duration::from_secs(1) / self.world.tick_hz()).as_micros() as u64;
         for Undated { id, issued_at } in mem::take(&mut self.undated) {
             let truly = clock.correct(issued_at);
             let was_wrong = truly.unix_us.abs_diff(issued_at.unix_us) >= tick_us;

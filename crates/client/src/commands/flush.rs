@@ -113,10 +113,10 @@ impl Commander {
             if !servers.reaches_group(now, queue.place.region) {
                 continue;
             }
-            let quotas = &self.world.agencies[key.agency.index()].quotas;
+            let quotas = &self.world.edition().agency(key.agency).quotas;
             let empty_load = |watches: &mut Watches, region| {
                 let room = watches.room(region, key.agency, quotas.commands_max as usize, by_clock);
-                Load::new(room, quotas, self.world.tick_hz)
+                Load::new(room, quotas, self.world.tick_hz())
             };
             for region in queue.haunts() {
                 let load = loads.entry((key.agency, region));
@@ -170,7 +170,7 @@ fn send(sealed: Vec<SignedCommands>, servers: &mut Servers) {
     let mut frames = BTreeMap::<ServerId, (Vec<SignedCommands>, usize)>::new();
     for signed in sealed {
         let size = signed.commands.size() + encoded_len(&signed.seal);
-        for server in &world.region(signed.commands.region).servers {
+        for server in world.edition().group(signed.commands.region) {
             let (list, bytes) = frames.entry(*server).or_default();
             if *bytes + size + ENVELOPE_BYTES > CLIENT_FRAME_BYTES_MAX {
                 servers.send(*server, &Request::Commands(mem::take(list)));

@@ -75,7 +75,7 @@ impl Places {
             Target::Region(region) => Place::live(region, Tick(0)),
             Target::Entity(id) => self.get(id).unwrap_or_else(|| {
                 // Any region will say that an id with no birth region is unknown.
-                let anywhere = RegionId((id.0 % world.regions.len() as u64) as u16);
+                let anywhere = RegionId((id.0 % world.regions().len() as u64) as u16);
                 let region = id.birth().filter(|birth| world.has_region(*birth));
                 Place { region: region.unwrap_or(anywhere), tick: Tick(0), basis: Basis::Guess }
             }),

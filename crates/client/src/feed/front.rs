@@ -105,15 +105,18 @@ impl Front {
     ) {
         let (world, header) = (servers.world(), block.header());
         let ticks = header.last_tick.since(header.first_tick).saturating_add(1);
-        let span = Duration::from_secs(ticks.into()) / world.tick_hz;
+        let span = Duration::from_secs(ticks.into()) / world.tick_hz();
         let gap = self.last.as_ref().map_or(Duration::ZERO, |(_, at)| now.steady - *at);
         // Blocks that come in a burst are a backlog, and say nothing about the usual lag.
         let may_rise = self.runners.len() > 1 && gap >= span / 2;
         if servers.clock.is_confirmed() {
-            self.lag.learn(now.unix_us.saturating_sub(world.due_us(header.first_tick)), may_rise);
+            self.lag.learn(
+                now.unix_us.saturating_sub(world.schedule().due_us(header.first_tick)),
+                may_rise,
+            );
         }
         // A long block of a backlog is followed by another, which takes longer than usual to come.
-        let behind = now.steady - now.moment_of(world.due_us(header.last_tick.next()));
+        let behind = now.steady - now.moment_of(world.schedule().due_us(header.last_tick.next()));
         self.grace = (self.grace + span / CATCH_UP_PACE)
             .min(now.steady + self.lag.patience())
             .max(now.steady + span.min(behind) / CATCH_UP_PACE);
@@ -139,7 +142,7 @@ impl Front {
     /// When the next block is late by the clock.
     fn due_by(&self, now: Now, world: &World) -> Moment {
         self.position.next.map_or(Moment(0), |next| {
-            now.moment_of(world.due_us(next).saturating_add(self.lag.allowed_us()))
+            now.moment_of(world.schedule().due_us(next).saturating_add(self.lag.allowed_us()))
         })
     }
 

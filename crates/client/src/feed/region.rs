@@ -203,7 +203,7 @@ impl Feed {
         why: Unavailable,
         servers: &mut Servers,
     ) -> Vec<(Owner, Tick)> {
-        if servers.world().seat_of(self.region, server).is_none() {
+        if servers.world().edition().seat_of(self.region, server).is_none() {
             return Vec::new();
         }
         let oldest = if let Unavailable::Trimmed { oldest } = why { oldest } else { Tick(0) };
@@ -312,7 +312,8 @@ impl Feed {
 
 /// Nothing is recent by a clock that is not confirmed: a slow one makes any old block look new.
 fn is_recent(now: Now, tick: Tick, servers: &Servers) -> bool {
-    servers.clock.is_confirmed() && tick.plus(RECENT_TICKS) >= servers.world().tick_at(now.unix_us)
+    servers.clock.is_confirmed()
+        && tick.plus(RECENT_TICKS) >= servers.world().schedule().tick_at(now.unix_us)
 }
 
 fn is_rested(excuses: &BTreeMap<ServerId, Excuse>, now: Now, server: ServerId) -> bool {

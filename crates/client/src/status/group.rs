@@ -85,7 +85,7 @@ impl<'a> GroupReport<'a> {
 
     fn leader(&self, world: &World) -> Option<ServerId> {
         let named = self.replicas.values().map(|replica| replica.leader);
-        world.server_at(self.region, commonest(world, named.collect())?)
+        world.edition().server_at(self.region, commonest(world, named.collect())?)
     }
 
     fn border(&self, world: &World, neighbour: RegionId) -> Option<BorderStatus> {

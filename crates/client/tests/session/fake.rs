@@ -85,7 +85,7 @@ impl Bench {
         let world = fixture.world.clone();
         Self {
             groups: world.region_ids().map(|region| Group::new(&fixture, region)).collect(),
-            servers: world.server_ids().map(FakeServer::new).collect(),
+            servers: world.edition().server_ids().map(FakeServer::new).collect(),
             session: Session::new(world, &fixture.agency_keys[..2], options).unwrap(),
             fixture,
             requests: Vec::new(),
@@ -103,7 +103,8 @@ impl Bench {
     }
 
     pub fn now(&self) -> Now {
-        let unix_ms = (self.fixture.world.start_unix_ms + self.ms) as i64 + self.clock_error_ms;
+        let unix_ms =
+            (self.fixture.world.schedule().start_unix_ms() + self.ms) as i64 + self.clock_error_ms;
         Now { steady: Moment((self.ms - self.slept_ms) * 1_000), unix_us: unix_ms * 1_000 }
     }
 

@@ -15,7 +15,7 @@ pub fn single(millimetres: i32) -> [u8; 4] {
 }
 
 pub fn columns(world: &World, tick: Tick, rows: &[Seen]) -> api::Columns {
-    let projection = Projection::new(world.origin);
+    let projection = Projection::new(world.origin());
     let mut attributes = Vec::new();
     let attribute_ends = column(rows, |row| {
         attributes.extend_from_slice(&row.entity.attributes);

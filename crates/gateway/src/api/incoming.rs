@@ -39,7 +39,7 @@ pub fn order(world: &World, command: api::Command) -> Result<Order> {
 }
 
 fn invite(world: &World, name: &str) -> Result<Action> {
-    let agency = world.agency_named(name);
+    let agency = world.edition().agency_named(name);
     if agency.is_none() && !name.is_empty() {
         return Err(Error::invalid(format!("there is no agency named {name:?}")).under("agency"));
     }
@@ -86,7 +86,7 @@ fn plan(world: &World, plan: &api::Plan) -> Result<Plan> {
             Plan::Coast(heading(coast.heading_deg).map_err(|error| error.under("coast"))?)
         }
         Some(Way::Wander(wander)) => {
-            let hz = f64::from(world.tick_hz);
+            let hz = f64::from(world.tick_hz());
             let seconds = within("wander.turn_s", wander.turn_s, 1.0 / hz, 1e6, "seconds")?;
             Plan::Wander { turn_ticks: (seconds * hz).round() as u32 }
         }
@@ -133,7 +133,7 @@ pub fn kind(field: &str, number: i32) -> Result<Kind> {
 pub fn region(world: &World, field: &str, number: u32) -> Result<RegionId> {
     let region = u16::try_from(number).ok().map(RegionId).filter(|id| world.has_region(*id));
     region.ok_or_else(|| {
-        let last = world.regions.len() - 1;
+        let last = world.regions().len() - 1;
         Error::invalid(format!("{field}: there is no region {number}: they go from 0 to {last}"))
     })
 }
@@ -144,7 +144,7 @@ fn point(world: &World, field: &str, place: Option<&api::Place>) -> Result<Point
     let point = millimetres(x).zip(millimetres(y)).map(|(x, y)| Point { x, y });
     point.filter(|point| world.bounds().contains(*point)).ok_or_else(|| {
         let Rect { min, max } = world.bounds();
-        let projection = Projection::new(world.origin);
+        let projection = Projection::new(world.origin());
         let ([west, south], [east, north]) = (projection.lon_lat(min), projection.lon_lat(max));
         let (width, height) = (metres(max.x), metres(max.y));
         Error::invalid(format!(
@@ -163,7 +163,7 @@ pub fn position(world: &World, field: &str, place: Option<&api::Place>) -> Resul
         api::Place { lon: Some(lon), lat: Some(lat), x_m: None, y_m: None } => {
             within(&format!("{field}.lon"), lon, -360.0, 360.0, "degrees")?;
             within(&format!("{field}.lat"), lat, -90.0, 90.0, "degrees")?;
-            Ok(Projection::new(world.origin).east_north([lon, lat]))
+            Ok(Projection::new(world.origin()).east_north([lon, lat]))
         }
         _ => Err(Error::invalid(format!("{field}: give numbers for x_m and y_m, or lon and lat"))),
     }

@@ -21,27 +21,27 @@ pub fn world(world: &World, agency: AgencyId) -> api::World {
     let region = |id: RegionId| api::Region {
         region: id.0.into(),
         bounds: Some(area(world, world.region(id).bounds)),
-        group: servers(world, &world.region(id).servers),
-        steward: agency_name(world, world.region(id).steward),
+        group: servers(world, world.edition().group(id)),
+        steward: agency_name(world, world.edition().steward(id)),
         neighbours: world.neighbours(id).iter().map(|neighbour| neighbour.0.into()).collect(),
     };
     api::World {
         id: world.id().to_string(),
-        name: world.name.clone(),
+        name: world.name().to_owned(),
         agency: agency_name(world, agency),
-        start_unix_ms: world.start_unix_ms,
-        tick_hz: world.tick_hz,
-        f: world.f.into(),
+        start_unix_ms: world.schedule().start_unix_ms(),
+        tick_hz: world.tick_hz(),
+        f: world.f() as u32,
         bounds: Some(area(world, world.bounds())),
-        agencies: world.agencies.iter().map(|agency| agency.name.clone()).collect(),
-        servers: world.server_ids().map(|id| server(world, id)).collect(),
+        agencies: world.edition().agencies().iter().map(|agency| agency.name.clone()).collect(),
+        servers: world.edition().server_ids().map(|id| server(world, id)).collect(),
         regions: world.region_ids().map(region).collect(),
     }
 }
 
 fn area(world: &World, rect: Rect) -> api::Area {
     let place = |point: Point| {
-        let [lon, lat] = Projection::new(world.origin).lon_lat(point).map(Some);
+        let [lon, lat] = Projection::new(world.origin()).lon_lat(point).map(Some);
         Some(api::Place { x_m: Some(metres(point.x)), y_m: Some(metres(point.y)), lon, lat })
     };
     api::Area { south_west: place(rect.min), north_east: place(rect.max) }
@@ -49,11 +49,16 @@ fn area(world: &World, rect: Rect) -> api::Area {
 
 /// Empty for an agency that the world lacks, which only a group that colludes could certify.
 fn agency_name(world: &World, agency: AgencyId) -> String {
-    world.agencies.get(agency.index()).map(|agency| agency.name.clone()).unwrap_or_default()
+    world
+        .edition()
+        .agencies()
+        .get(agency.index())
+        .map(|agency| agency.name.clone())
+        .unwrap_or_default()
 }
 
 pub fn server(world: &World, id: ServerId) -> api::Server {
-    let agency = agency_name(world, world.agency_of(id));
+    let agency = agency_name(world, world.edition().agency_of(id));
     api::Server { server: id.0.into(), agency }
 }
 
@@ -63,7 +68,7 @@ pub fn servers(world: &World, ids: &[ServerId]) -> Vec<api::Server> {
 
 pub fn entity(world: &World, seen: &Seen) -> api::Entity {
     let Seen { entity, position, velocity, .. } = *seen;
-    let [lon, lat] = Projection::new(world.origin).lon_lat(position);
+    let [lon, lat] = Projection::new(world.origin()).lon_lat(position);
     let (state, to) = seen.state();
     api::Entity {
         id: entity.id.0,
@@ -124,6 +129,7 @@ impl api::Entity {
 pub fn time(world: &World, tick: Tick) -> String {
     // The last that four digits of year can hold.
     const LATEST_US: u64 = 253_402_300_799_000_000;
-    let due = std::time::Duration::from_micros((world.due_us(tick) as u64).min(LATEST_US));
+    let due =
+        std::time::Duration::from_micros((world.schedule().due_us(tick) as u64).min(LATEST_US));
     humantime::format_rfc3339_millis(std::time::UNIX_EPOCH + due).to_string()
 }

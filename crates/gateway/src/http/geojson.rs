@@ -81,16 +81,16 @@ fn point<'a>(world: &World, entity: &'a api::Entity, now: Tick) -> Feature<Prope
 pub async fn regions(State(gateway): Shared, params: Params) -> Result<Response> {
     params.finish()?;
     let (world, status) = (gateway.world(), gateway.status().await?);
-    let features = world.regions.iter().zip(&status.regions).map(|(plan, status)| {
+    let features = world.region_ids().zip(&status.regions).map(|(region, status)| {
         let name = |server: api::Server| format!("{} ({})", server.server, server.agency);
-        let group = outgoing::servers(world, &plan.servers).into_iter().map(name);
+        let group = outgoing::servers(world, world.edition().group(region)).into_iter().map(name);
         let held = status.held_borders.iter();
         Feature {
             id: status.region.into(),
-            geometry: json!({"type": "Polygon", "coordinates": [ring(world, plan.bounds)]}),
+            geometry: json!({"type": "Polygon", "coordinates": [ring(world, world.region(region).bounds)]}),
             properties: json!({
                 "region": status.region,
-                "steward": world.agencies[plan.steward.index()].name,
+                "steward": world.edition().agency(world.edition().steward(region)).name,
                 "group": Vec::from_iter(group).join(", "),
                 "health": status.health(),
                 "tick": status.tick,
@@ -109,5 +109,5 @@ pub async fn regions(State(gateway): Shared, params: Params) -> Result<Response>
 /// Closed, and anticlockwise.
 fn ring(world: &World, Rect { min, max }: Rect) -> [[f64; 2]; 5] {
     let corners = [min, Point { x: max.x, y: min.y }, max, Point { x: min.x, y: max.y }, min];
-    corners.map(|corner| Projection::new(world.origin).lon_lat(corner))
+    corners.map(|corner| Projection::new(world.origin()).lon_lat(corner))
 }

@@ -75,7 +75,7 @@ impl Census {
 
     async fn keep_counting(self: Arc<Self>, client: Arc<Client>, region: RegionId) {
         let world = client.world();
-        let Limits { checkpoint_ticks, checkpoint_delay_ticks, .. } = world.limits;
+        let Limits { checkpoint_ticks, checkpoint_delay_ticks, .. } = *world.limits();
         let mut next = Tick(0);
         while !self.forget_if_idle(region) {
             if client.time().tick >= next
@@ -120,7 +120,7 @@ impl Density {
     pub fn new(world: &World, filter: &Filter, columns: u32, rows: u32) -> Self {
         let Rect { min, max } = filter.area;
         let [[west, south], [east, north]] =
-            [min, max].map(|corner| Projection::new(world.origin).lon_lat(corner));
+            [min, max].map(|corner| Projection::new(world.origin()).lon_lat(corner));
         let cells = vec![0; (columns * rows) as usize];
         Self {
             area: filter.area,

@@ -87,7 +87,7 @@ impl Pump {
         absent.retain(|region| !sheets.contains_key(region));
         let nothing = |region| Delivery { region, sheet: None, blocks: Ok(Vec::new()) };
         let deadline = Instant::now() + PATIENCE;
-        let nearly = tick.minus(self.client.world().tick_hz.div_ceil(4));
+        let nearly = tick.minus(self.client.world().tick_hz().div_ceil(4));
         let deliver = |(region, feed): (&RegionId, &mut Feed)| Delivery {
             region: *region,
             sheet: sheets.remove(region),

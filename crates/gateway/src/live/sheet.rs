@@ -42,7 +42,7 @@ impl Sheet {
         });
         Self {
             verdicts: verdicts.collect(),
-            open_releases: world.limits.open_releases.into(),
+            open_releases: world.limits().open_releases.into(),
             departed: VecDeque::new(),
             retired: checkpoint.retired.iter().copied().collect(),
             mirror: Mirror::new(world, checkpoint),

@@ -12,6 +12,7 @@ use crate::{
 };
 
 pub(crate) struct Ballot {
+    edition: EditionId,
     region: RegionId,
     /// How many of the group may be faulty, and how many make a quorum.
     f: usize,
@@ -34,11 +35,12 @@ pub(crate) struct Ballot {
 }
 
 impl Ballot {
-    pub fn new(me: &Member, height: Height, leader: Seat) -> Self {
+    pub fn new(me: &Member, edition: EditionId, height: Height, leader: Seat) -> Self {
         let (polkas, certified, outlines, blocks, far) = Default::default();
         let (round, claims) = (Round(0), Vec::with_capacity(10));
         let (region, f, quorum) = (me.region, me.world.f(), me.world.quorum());
         Self {
+            edition,
             region,
             f,
             quorum,
@@ -201,7 +203,14 @@ impl Ballot {
     }
 
     pub fn claim(&self, round: Round, kind: ClaimKind, value: Option<Hash>) -> Claim {
-        Claim { region: self.region, height: self.height, round, kind, value }
+        Claim {
+            edition: self.edition,
+            region: self.region,
+            height: self.height,
+            round,
+            kind,
+            value,
+        }
     }
 
     pub fn count(&self, claim: &Claim) -> usize {

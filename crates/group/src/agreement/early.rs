@@ -40,7 +40,7 @@ impl Early {
         };
         let queue = self.0.entry(from).or_default();
         let bytes = 2 * encoded_len(&message) + OVERHEAD_BYTES;
-        let room = turn.me.world.limits.early_bytes as usize;
+        let room = turn.me.world.limits().early_bytes as usize;
         if queue.len() < EARLY_MESSAGES_MAX && bytes + bytes_of(queue) <= room {
             check(turn, &message)?;
             queue.push_back(Waiting { height, bytes, arrived: turn.now, message });
@@ -72,7 +72,15 @@ fn check(turn: &mut Turn, message: &Message) -> Result<(), ProofError> {
         Message::Claim(signed) => turn.verifier.claim(signed),
         Message::Polka { height, value, certificate: Certificate { round, seals } } => {
             let (region, kind) = (turn.me.region, ClaimKind::Prevote);
-            let claim = Claim { region, height: *height, round: *round, kind, value: Some(*value) };
+            let edition = turn.me.world.edition().id();
+            let claim = Claim {
+                edition,
+                region,
+                height: *height,
+                round: *round,
+                kind,
+                value: Some(*value),
+            };
             turn.verifier.seals(&claim, seals, turn.me.world.quorum())
         }
         Message::Outline(proposed) => proposed.check(&turn.me.world),

@@ -62,8 +62,8 @@ pub(crate) struct Ended {
 impl Consensus {
     pub fn new(turn: &Turn, tip: Tip) -> Self {
         Self {
-            ballot: Ballot::new(turn.me, tip.height.next(), tip.leader),
-            last_ballot: Ballot::new(turn.me, tip.height, tip.leader),
+            ballot: Ballot::new(turn.me, tip.edition, tip.height.next(), tip.leader),
+            last_ballot: Ballot::new(turn.me, tip.edition, tip.height, tip.leader),
             early: Early::default(),
             began: turn.now,
             voting: None,
@@ -148,7 +148,7 @@ impl Consensus {
                 .map(|_| turn.now - turn.timetable.expected(self.began, header.first_tick)),
             held_block: self.ballot.block(header.hash()).is_some(),
         };
-        let next = Ballot::new(turn.me, header.height.next(), header.leader);
+        let next = Ballot::new(turn.me, header.edition, header.height.next(), header.leader);
         self.last_ballot = mem::replace(&mut self.ballot, next);
         (self.began, self.assembly, self.asking) = (turn.now, None, None);
         ended

@@ -36,8 +36,12 @@ impl State {
             }
             (Message::Parcel(_) | Message::Nudge(_), None) => Ok(()),
             (message, _) => {
-                let seat =
-                    turn.me.world.seat_of(turn.me.region, from).ok_or(ProofError::Stranger)?;
+                let seat = turn
+                    .me
+                    .world
+                    .edition()
+                    .seat_of(turn.me.region, from)
+                    .ok_or(ProofError::Stranger)?;
                 self.on_mate(turn, from, seat, message)
             }
         }

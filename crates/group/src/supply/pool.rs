@@ -32,7 +32,7 @@ pub(crate) struct Entry {
 /// The room for one agency's commands that one mate passes on. An honest mate has no more than this
 /// outstanding, so a leader always has room for what it will be blamed for leaving out.
 pub(super) fn relay_room(world: &World) -> usize {
-    (world.limits.mempool_bytes as usize).div_ceil(4)
+    (world.limits().mempool_bytes as usize).div_ceil(4)
 }
 
 enum Known {
@@ -108,7 +108,8 @@ impl Pool {
         let quota = turn
             .me
             .world
-            .agencies
+            .edition()
+            .agencies()
             .get(commands.agency.index())
             .ok_or(ProofError::Stranger)?
             .quotas
@@ -126,7 +127,7 @@ impl Pool {
         }
         let bytes = self.bytes.entry((commands.agency, via)).or_default();
         let world = &turn.me.world;
-        if *bytes >= via.map_or(world.limits.mempool_bytes as usize, |_| relay_room(world)) {
+        if *bytes >= via.map_or(world.limits().mempool_bytes as usize, |_| relay_room(world)) {
             turn.outbox.took(Path::MempoolFull);
             return Ok(());
         }

@@ -16,7 +16,7 @@ fn weight<T>(input: &Hashed<T>) -> usize {
 /// Agencies share a third of a block equally, so none can fill it to excuse censorship. A block
 /// takes no more of an agency's commands once it has this much.
 pub(super) fn commands_share(world: &World) -> usize {
-    BLOCK_INPUT_BYTES_MAX / 3 / world.agencies.len()
+    BLOCK_INPUT_BYTES_MAX / 3 / world.edition().agencies().len()
 }
 
 pub(super) fn share_used_by(world: &World, commands: &Hashed<Commands>) -> usize {
@@ -56,7 +56,9 @@ impl Room {
     }
 
     pub fn fits_commands(&self, world: &World, tick: Tick, commands: &Hashed<Commands>) -> bool {
-        let Some(agency) = world.agencies.get(commands.agency.index()) else { return false };
+        let Some(agency) = world.edition().agencies().get(commands.agency.index()) else {
+            return false;
+        };
         let count = self.agency_commands.get(&(commands.agency, tick)).copied().unwrap_or(0);
         let share = commands_share(world);
         (commands.tick..=commands.last_tick()).contains(&tick)

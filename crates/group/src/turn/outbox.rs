@@ -41,7 +41,7 @@ impl<'a> Outbox<'a> {
 
     pub fn tell_neighbours(&mut self, message: &Message) {
         for neighbour in self.me.neighbours() {
-            let servers = self.me.world.region(*neighbour).servers.iter().copied().collect();
+            let servers = self.me.world.edition().group(*neighbour).iter().copied().collect();
             self.send(servers, *neighbour, message.clone());
         }
     }

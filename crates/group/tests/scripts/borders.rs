@@ -190,7 +190,7 @@ fn each_server_of_the_neighbour_is_sent_a_release_by_f_plus_1_replicas() {
     let mut story = Story::group();
     story.run_until(|story| story[A].height() == DEPARTURE.0);
     assert!(story[A].sent.iter().all(|letter| letter.to != A));
-    for theirs in &F1.world.region(EAST).servers {
+    for theirs in F1.world.edition().group(EAST) {
         let parcels = [A, B, C, D].map(|ours| story[ours].told(*theirs).find_map(wire::parcel_in));
         assert_eq!(parcels.iter().flatten().count(), 2);
         for parcel in parcels.into_iter().flatten() {

@@ -121,7 +121,7 @@ fn long_outlines_for_later_heights_fill_no_more_than_their_senders_room() {
     let one = story[D].replica.held_bytes();
     assert!(one >= 2 * encoded_len(&outline));
     (0..100).for_each(|_| story.say(A, outline.clone()).unwrap());
-    let room = F1.world.limits.early_bytes as usize;
+    let room = F1.world.limits().early_bytes as usize;
     assert_eq!(story[D].replica.held_bytes(), (room / one).min(64) * one);
 }
 

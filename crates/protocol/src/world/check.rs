@@ -1,8 +1,8 @@
 //! What makes a charter a world.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use crate::{keys::CheckingKey, *};
+use crate::{edition::Keys, keys::CheckingKey, *};
 
 fn require(holds: bool, key: impl ToString, problem: impl ToString) -> Result<(), CharterError> {
     holds
@@ -11,6 +11,11 @@ fn require(holds: bool, key: impl ToString, problem: impl ToString) -> Result<()
 }
 
 pub(super) fn settings(charter: &Charter) -> Result<(), CharterError> {
+    require(
+        charter.format == FORMAT,
+        "format",
+        AnotherFormat { theirs: charter.format, ours: FORMAT },
+    )?;
     require((1..=1_000).contains(&charter.tick_hz), "tick_hz", "must be from 1 to 1000")?;
     require((1..=F_MAX).contains(&charter.f), "f", format_args!("must be from 1 to {F_MAX}"))?;
     require(charter.start_unix_ms < 1 << 48, "start_unix_ms", "is too far in the future")?;
@@ -58,8 +63,6 @@ impl Limits {
     }
 }
 
-type Keys = (BTreeMap<PublicKey, Party>, BTreeMap<Party, CheckingKey>);
-
 pub(super) fn keys(charter: &Charter) -> Result<Keys, CharterError> {
     let (mut parties, mut checking) = Keys::default();
     let mut admit = |party, key: PublicKey, path: String| {
@@ -101,7 +104,8 @@ pub(super) fn groups(charter: &Charter) -> Result<(), CharterError> {
             &key,
             "names no server",
         )?;
-        let agencies: BTreeSet<_> = region.servers.iter().map(|s| charter.agency_of(*s)).collect();
+        let agencies: BTreeSet<_> =
+            region.servers.iter().map(|s| charter.servers[s.index()].agency).collect();
         require(agencies.len() == size, &key, "gives one agency two seats")?;
         require(
             region.first_leader.index() < size,
@@ -147,7 +151,7 @@ mod tests {
     use crate::{testing::Fixture, *};
 
     fn error_after(change: impl FnOnce(&mut Charter)) -> String {
-        let mut charter = Charter::clone(&Fixture::grid(2, 2, 1).world);
+        let mut charter = Fixture::grid(2, 2, 1).world.to_charter();
         change(&mut charter);
         World::new(charter).unwrap_err().to_string()
     }

@@ -219,3 +219,20 @@ fn commands_must_be_sealed_by_the_agency_that_they_name() {
         assert!(verifier.commands(forged.clone()).is_err(), "{forged:?}");
     }
 }
+
+#[test]
+fn a_vote_or_a_commit_of_an_unknown_edition_is_refused_though_members_signed_it() {
+    let fixture = fixture(1);
+    let genuine = commit_by(&fixture, header(), 2, &[0, 1, 2]);
+    let edition = EditionId(1);
+    let later = commit_by(&fixture, Header { edition, ..header() }, 2, &[0, 1, 2]);
+    assert_eq!(judge(&fixture, &genuine, &later), Err(UnknownEdition(edition)));
+    assert_eq!(later.signers(&fixture.world), []);
+
+    let claim = claim_on(&header(), 2, ClaimKind::Prevote);
+    assert_eq!(verifier(&fixture).claim(&signed(&fixture, 2, claim)), Ok(()));
+    let vote = signed(&fixture, 2, Claim { edition, ..claim });
+    assert_eq!(verifier(&fixture).claim(&vote), Err(UnknownEdition(edition)));
+    let relabelled = SignedClaim { claim, ..vote };
+    assert_eq!(verifier(&fixture).claim(&relabelled), Err(BadSignature));
+}

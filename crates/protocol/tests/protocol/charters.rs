@@ -7,7 +7,7 @@ use crate::samples::*;
 const SIDE: i32 = Fixture::REGION_SIDE_MM;
 
 fn world_after(change: impl FnOnce(&mut Charter)) -> Result<World, String> {
-    World::new(changed(&**fixture(1).world, change)).map_err(|error| error.to_string())
+    World::new(changed(&fixture(1).world.to_charter(), change)).map_err(|error| error.to_string())
 }
 
 #[track_caller]
@@ -30,6 +30,7 @@ fn each_setting_is_refused_just_outside_its_range() {
     refused("f:", |c| c.f = 0);
     refused("f:", |c| c.f = 11);
     assert_eq!(Fixture::grid(1, 1, 10).world.group_size(), 31);
+    refused("format:", |c| c.format.0 += 1);
     accepted(|c| c.start_unix_ms = (1 << 48) - 1);
     refused("start_unix_ms:", |c| c.start_unix_ms = 1 << 48);
     accepted(|c| c.origin = [-180.0, 85.0]);
@@ -149,17 +150,26 @@ fn a_world_knows_who_sits_where() {
     let Fixture { world, server_keys, agency_keys, .. } = fixture(1);
     assert_eq!((world.f(), world.quorum(), world.group_size()), (1, 3, 4));
     assert!(world.region_ids().eq([0, 1, 2].map(RegionId)));
-    assert!(world.server_ids().eq([0, 1, 2, 3, 4].map(ServerId)));
+    assert!(world.edition().server_ids().eq([0, 1, 2, 3, 4].map(ServerId)));
     assert!(world.has_region(RegionId(2)) && !world.has_region(RegionId(3)));
-    let seat_of = |region, server| world.seat_of(RegionId(region), ServerId(server));
+    let seat_of = |region, server| world.edition().seat_of(RegionId(region), ServerId(server));
     assert_eq!([seat_of(1, 4), seat_of(1, 0), seat_of(3, 0)], [Some(Seat(3)), None, None]);
-    assert!(world.hosted_by(ServerId(0)).eq([0, 2].map(RegionId)));
-    assert_eq!(world.mates_of(ServerId(4)), [1, 2, 3].map(ServerId).into());
-    assert_eq!(world.region(REGION).first_led_by(), ServerId(2));
-    assert_eq!(["last", "las"].map(|name| world.agency_named(name)), [Some(AgencyId(4)), None]);
-    assert_eq!(world.party_with(&server_keys[4].public()), Some(Party::Server(ServerId(4))));
-    assert_eq!(world.party_with(&agency_keys[4].public()), Some(Party::Agency(AgencyId(4))));
-    assert_eq!(world.party_with(&SecretKey::from_seed([250; 32]).public()), None);
+    assert!(world.edition().hosted_by(ServerId(0)).eq([0, 2].map(RegionId)));
+    assert_eq!(world.edition().mates_of(ServerId(4)), [1, 2, 3].map(ServerId).into());
+    assert_eq!(world.edition().first_led_by(REGION), ServerId(2));
+    assert_eq!(
+        ["last", "las"].map(|name| world.edition().agency_named(name)),
+        [Some(AgencyId(4)), None]
+    );
+    assert_eq!(
+        world.edition().party_with(&server_keys[4].public()),
+        Some(Party::Server(ServerId(4)))
+    );
+    assert_eq!(
+        world.edition().party_with(&agency_keys[4].public()),
+        Some(Party::Agency(AgencyId(4)))
+    );
+    assert_eq!(world.edition().party_with(&SecretKey::from_seed([250; 32]).public()), None);
 }
 
 #[test]
@@ -177,10 +187,16 @@ fn each_point_of_a_world_is_in_one_region() {
 #[test]
 fn a_tick_is_due_from_its_own_microsecond_and_no_sooner() {
     let world = world_after(|c| (c.start_unix_ms, c.tick_hz) = (5_000, 3)).unwrap();
-    assert_eq!([0, 1, 3].map(|tick| world.due_us(Tick(tick))), [5_000_000, 5_333_334, 6_000_000]);
+    assert_eq!(
+        [0, 1, 3].map(|tick| world.schedule().due_us(Tick(tick))),
+        [5_000_000, 5_333_334, 6_000_000]
+    );
     for tick in (1..10).map(Tick) {
-        assert_eq!(world.tick_at(world.due_us(tick)), tick);
-        assert_eq!(world.tick_at(world.due_us(tick) - 1), tick.minus(1));
+        assert_eq!(world.schedule().tick_at(world.schedule().due_us(tick)), tick);
+        assert_eq!(world.schedule().tick_at(world.schedule().due_us(tick) - 1), tick.minus(1));
     }
-    assert_eq!([world.tick_at(i64::MIN), world.tick_at(i64::MAX)], [Tick(0), Tick::NEVER]);
+    assert_eq!(
+        [world.schedule().tick_at(i64::MIN), world.schedule().tick_at(i64::MAX)],
+        [Tick(0), Tick::NEVER]
+    );
 }

@@ -17,8 +17,9 @@ fn each_quota_must_be_above_zero_and_is_part_of_the_worlds_id() {
     ];
     let world = fixture(1).world;
     for (name, field) in fields {
-        let with =
-            |value| World::new(changed(&**world, |c| *field(&mut c.agencies[4].quotas) = value));
+        let with = |value| {
+            World::new(changed(&world.to_charter(), |c| *field(&mut c.agencies[4].quotas) = value))
+        };
         assert_eq!(with(0).unwrap_err().key, format!("agency.4.quotas.{name}"));
         assert_ne!(with(1).unwrap().id(), world.id());
     }

@@ -33,9 +33,10 @@ pub fn verifier(fixture: &Fixture) -> Verifier {
     Verifier::new(fixture.world.clone())
 }
 
-/// No field has its default value.
+/// No field but the edition has its default value.
 pub fn header() -> Header {
     Header {
+        edition: EditionId::FIRST,
         region: REGION,
         height: Height(7),
         parent: Hash([1; 32]),
@@ -51,7 +52,7 @@ pub fn header() -> Header {
 
 pub fn claim_on(header: &Header, round: u32, kind: ClaimKind) -> Claim {
     let (region, height, round) = (header.region, header.height, Round(round));
-    Claim { region, height, round, kind, value: Some(header.hash()) }
+    Claim { edition: header.edition, region, height, round, kind, value: Some(header.hash()) }
 }
 
 /// A seal that has a path, as nearly all real ones do.
@@ -64,7 +65,7 @@ pub fn seals(fixture: &Fixture, claim: Claim, seats: &[u8]) -> Vec<(Seat, Seal)>
 }
 
 pub fn signed(fixture: &Fixture, seat: u8, claim: Claim) -> SignedClaim {
-    let server = fixture.world.regions[claim.region.index()].servers[usize::from(seat)];
+    let server = fixture.world.edition().group(claim.region)[usize::from(seat)];
     let seal = seal(fixture, &fixture.server_keys[server.index()], 5, claim.hash());
     SignedClaim { claim, seat: Seat(seat), seal }
 }

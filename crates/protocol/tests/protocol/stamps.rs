@@ -98,7 +98,8 @@ fn a_path_longer_than_the_limit_is_refused_though_its_root_is_signed() {
 #[test]
 fn a_signature_from_another_world_with_the_same_keys_is_refused() {
     let fixture = fixture(1);
-    let other = World::new(changed(&**fixture.world, |charter| charter.name.push('2'))).unwrap();
+    let other =
+        World::new(changed(&fixture.world.to_charter(), |charter| charter.name.push('2'))).unwrap();
     assert_eq!(Verifier::new(other.into()).stamp(SIGNER, stamp(&fixture, 1)), Err(BadSignature));
 }
 

@@ -42,7 +42,7 @@ impl Execution<'_> {
                 let slot = self.find_target(*target, id, command)?;
                 defer_if(self.has_used_its_share(id.agency), Obstacle::Busy)?;
                 self.raise_mark(slot, id, command)?;
-                reject_if(!ranges::action(self.world, action), Rejection::Malformed)?;
+                reject_if(!ranges::action(self.world, self.edition, action), Rejection::Malformed)?;
                 reject_if(!self.is_possible(slot, action), Rejection::Impossible)?;
                 reject_if(self.outgrows_quota(slot, action), Rejection::OverQuota)?;
                 self.acknowledge(id, Some(*target));
@@ -64,7 +64,7 @@ impl Execution<'_> {
             }
             Order::Close { region, kinds } => {
                 reject_if(*region != self.region, Rejection::Malformed)?;
-                let steward = self.world.region(self.region).steward;
+                let steward = self.edition.steward(self.region);
                 reject_if(id.agency != steward, Rejection::WrongAgency)?;
                 self.remember(id, command)?;
                 self.acknowledge(id, None);
@@ -87,7 +87,7 @@ impl Execution<'_> {
     /// A small command can cause a large event, which the check of the block cannot foresee. So
     /// events may overdraw the agency's budget, but by no more than one burst.
     fn has_used_its_share(&self, agency: AgencyId) -> bool {
-        let share = BLOCK_COMMANDED_BYTES_MAX / self.world.agencies.len();
+        let share = BLOCK_COMMANDED_BYTES_MAX / self.edition.agencies().len();
         self.state.accounts.of(agency).commands <= -self.quotas(agency).command_burst()
             || self.events.commanded.get(&agency).is_some_and(|bytes| *bytes >= share)
     }

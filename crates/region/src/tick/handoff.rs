@@ -29,7 +29,7 @@ impl Execution<'_> {
         self.state.accounts.charge_motion(agency, WAKE_COST);
         let entity = self.entity(slot);
         let paused = match entity.status {
-            Status::Free => rest_from(entity.motion, self.now, self.world.tick_hz),
+            Status::Free => rest_from(entity.motion, self.now, self.world.tick_hz()),
             _ => entity.motion,
         };
         self.set_waiting(slot, paused, Status::Held { to, reached: self.now });
@@ -37,7 +37,7 @@ impl Execution<'_> {
 
     /// H5: whether the border has room for this agency, and the agency can pay for a release.
     pub(super) fn may_release(&self, agency: AgencyId, to: RegionId) -> bool {
-        let has_room = |border: &Border| border.has_room(&self.world.limits, self.now, agency);
+        let has_room = |border: &Border| border.has_room(self.world.limits(), self.now, agency);
         self.state.accounts.may_move(agency) && self.state.borders.get(to).is_some_and(has_room)
     }
 
@@ -94,7 +94,7 @@ impl Execution<'_> {
         let members = release.residents().map(|member| &member.entity);
         // An id that this region has yet to issue would collide with a later spawn.
         let possible = |entity: &Entity| entity.hops < u32::MAX && !self.is_unissued(entity.id);
-        if !ranges::release(self.world, release)
+        if !ranges::release(self.world, self.edition, release)
             || !members.clone().all(possible)
             || self.any_live(release)
         {
@@ -114,7 +114,7 @@ impl Execution<'_> {
     fn arrive(&mut self, from: RegionId, number: u64, release: &Release, released: Tick) {
         assert!(released < self.now, "H2: a verdict comes at a later tick than its release");
         let passed = self.now.since(released);
-        let delay = if passed > self.world.limits.prompt_ticks { passed } else { 0 };
+        let delay = if passed > self.world.limits().prompt_ticks { passed } else { 0 };
         let mut admit = |Resident { entity, marks }: &Resident, delay: u32| {
             let motion = entity.motion.delayed(delay);
             let entity = Entity { hops: entity.hops + 1, motion, ..entity.clone() };
@@ -138,8 +138,8 @@ impl Execution<'_> {
         if verdict == Verdict::Accept || self.any_live(release) {
             return;
         }
-        let motion = rest_from(entity.motion, frozen.tick(), self.world.tick_hz);
-        let status = Status::Refused { to, retry: self.now.plus(self.world.tick_hz) };
+        let motion = rest_from(entity.motion, frozen.tick(), self.world.tick_hz());
+        let status = Status::Refused { to, retry: self.now.plus(self.world.tick_hz()) };
         self.state.population.add(Record::new(Entity { motion, status, ..entity.clone() }, marks));
         for Resident { entity, marks } in &release.riders {
             self.state.population.add(Record::new(entity.clone(), marks));

@@ -181,3 +181,32 @@ fn a_checkpoint_that_makes_no_sense_is_refused() {
     assert!(after(|it| it.borders[0].settled = 1).contains("border with region 1"));
     assert!(after(|it| it.borders[2].neighbour = A).contains("border with region 0"));
 }
+
+#[test]
+fn a_block_of_another_edition_is_refused_and_changes_nothing() {
+    let Land { mut regions, .. } = Land::with(&[], |_| {});
+    let region = &mut regions[0];
+    let honest = region.stage(Seat(1), &idle(1)).unwrap();
+    assert_eq!(region.stage_proposed(&honest.header, &idle(1)).as_ref(), Ok(&honest));
+
+    let header = Header { edition: EditionId(1), ..Header::clone(&honest.header) };
+    assert_eq!(region.stage_proposed(&header, &idle(1)), Err(WrongEdition(EditionId(1))));
+    region.commit();
+    assert_eq!(region.tip().hash, honest.header.hash());
+}
+
+#[test]
+fn a_checkpoint_of_an_unknown_edition_is_refused() {
+    let Land { mut regions, fixture, .. } = Land::with(&[], |charter| {
+        (charter.limits.checkpoint_ticks, charter.limits.checkpoint_delay_ticks) = (5, 2);
+    });
+    let mut checkpoint: Checkpoint = decode(&next_capture(&mut regions[0]).encode().1).unwrap();
+    let restore = |checkpoint: &Checkpoint| {
+        Region::restore(fixture.world.clone(), Arc::new(StandardRules), A, &encode(checkpoint))
+            .err()
+    };
+    assert!(restore(&checkpoint).is_none());
+    let header = Header::clone(&checkpoint.header.unwrap());
+    checkpoint.header = Some(Hashed::new(Header { edition: EditionId(1), ..header }));
+    assert!(matches!(restore(&checkpoint), Some(RestoreError::Header)));
+}

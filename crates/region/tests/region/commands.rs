@@ -216,7 +216,7 @@ fn small_commands_on_a_large_entity_use_up_only_their_agencys_share_of_one_block
     let other = land.command(set(SECOND, 1));
     assert_eq!(land.send_as(A, 1, 1, &other), Applied(Some(SECOND)));
 
-    let share = BLOCK_COMMANDED_BYTES_MAX / land.fixture.world.agencies.len();
+    let share = BLOCK_COMMANDED_BYTES_MAX / land.fixture.world.edition().agencies().len();
     let bytes = land.history[A.index()][0].staged.changes.len();
     assert!((share..share + (64 << 10)).contains(&bytes), "{bytes}");
     let outcomes = land.seen(A, |event| match event {

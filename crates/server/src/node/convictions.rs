@@ -32,7 +32,7 @@ impl Node {
         if self.store.convictions().next().is_none() || !self.contacts.contains(&server) {
             return;
         }
-        let mut unproven = self.world.mates_of(server);
+        let mut unproven = self.world.edition().mates_of(server);
         let proofs = self
             .store
             .convictions()
@@ -44,8 +44,9 @@ impl Node {
 
     fn show(&mut self, to: ServerId, evidence: Evidence, out: &mut dyn Outlet) {
         // Any of its replicas will check it, but the one that it is about acts on it at once.
-        let concerned = self.world.seat_of(evidence.region(), to).map(|_| evidence.region());
-        if let Some(region) = concerned.or_else(|| self.world.hosted_by(to).next()) {
+        let concerned =
+            self.world.edition().seat_of(evidence.region(), to).map(|_| evidence.region());
+        if let Some(region) = concerned.or_else(|| self.world.edition().hosted_by(to).next()) {
             let envelope = Envelope { region, message: Message::Evidence(evidence) };
             self.post.add([to].into_iter(), &envelope, out);
         }

@@ -99,7 +99,8 @@ impl Outlet for Nowhere {
 
 fn contacts_of(world: &World, me: ServerId) -> BTreeSet<ServerId> {
     let near = |region| world.neighbours(region).iter().copied().chain([region]);
-    let servers = world.hosted_by(me).flat_map(near).flat_map(|it| &world.region(it).servers);
+    let servers =
+        world.edition().hosted_by(me).flat_map(near).flat_map(|it| world.edition().group(it));
     servers.copied().filter(|server| *server != me).collect()
 }
 
@@ -115,11 +116,11 @@ impl Node {
         let Config { world, key, rules, disk, entropy, segment_bytes } = config;
         let me = server_with(&world, &key)?;
         let (store, mut pledges) = Store::open(world.clone(), &key, disk, segment_bytes)?;
-        let regions: Vec<_> = world.hosted_by(me).collect();
+        let regions: Vec<_> = world.edition().hosted_by(me).collect();
 
         let blank = regions.iter().all(|region| store.fence(*region) == Fence::Forgotten);
         let contacts = contacts_of(&world, me);
-        let mut peers = Peers::new(world.mates_of(me));
+        let mut peers = Peers::new(world.edition().mates_of(me));
         store.convictions().flat_map(|(liars, _)| liars).for_each(|liar| _ = peers.convict(*liar));
         let mut node = Self {
             replicas: BTreeMap::new(),
@@ -133,7 +134,7 @@ impl Node {
             post: Post::default(),
             followers: Followers::default(),
             backfill: Backfill::default(),
-            postdated: Postdated::new(&world.limits),
+            postdated: Postdated::new(world.limits()),
             relays: RelayLimit::default(),
             effects: Vec::new(),
             local: VecDeque::new(),

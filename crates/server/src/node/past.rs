@@ -27,7 +27,7 @@ impl Node {
         match message {
             Message::FetchPast { below } => {
                 if !self.replicas.contains_key(&region)
-                    || self.world.seat_of(region, from).is_none()
+                    || self.world.edition().seat_of(region, from).is_none()
                 {
                     return Err(ProofError::Stranger);
                 }

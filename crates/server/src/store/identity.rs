@@ -4,6 +4,7 @@ use std::{io, sync::Arc};
 
 use baton_group::{Fence, Record};
 use baton_protocol::*;
+use borsh::BorshDeserialize;
 
 use super::{Store, checkpoint_file, jobs::write_whole, shelf::Shelf};
 use crate::{Disk, ServerError, tuning::SEGMENT_BYTES};
@@ -11,36 +12,44 @@ use crate::{Disk, ServerError, tuning::SEGMENT_BYTES};
 const IDENTITY: &str = "identity";
 
 pub(crate) fn server_with(world: &World, key: &SecretKey) -> Result<ServerId, ServerError> {
-    match world.party_with(&key.public()) {
+    match world.edition().party_with(&key.public()) {
         Some(Party::Server(server)) => Ok(server),
         _ => Err(ServerError::WrongKey(key.public())),
     }
 }
 
-/// Refuses another's disk, and marks as ours one that is blank or whose mark is damaged.
+/// Refuses a disk of another format, world or server, and marks as ours one that is blank or whose
+/// mark is damaged.
 pub(super) fn claim(disk: &dyn Disk, world: &World, me: ServerId) -> Result<(), ServerError> {
-    let check = |identity: &(Hash, ServerId)| crc32fast::hash(&encode(identity));
     let bytes = match disk.read_at(IDENTITY, 0, 1 << 10) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
         other => other?,
     };
-    match decode::<((Hash, ServerId), u32)>(&bytes)
-        .ok()
-        .filter(|(identity, crc)| check(identity) == *crc)
-    {
-        Some(((id, _), _)) if id != world.id() => Err(ServerError::AnotherWorld(id)),
-        Some(((_, server), _)) if server != me => Err(ServerError::AnotherServer(server)),
-        Some(_) => Ok(()),
-        None => {
-            let identity = (world.id(), me);
-            Ok(write_whole(
-                disk,
-                IDENTITY,
-                [&encode(&(identity, check(&identity)))[..]].into_iter(),
-                &mut || {},
-            )?)
-        }
+    let ours = world.edition().format();
+    let Some((id, server, format)) = read_mark(&bytes) else {
+        let mark = encode(&(world.id(), me, ours));
+        let parts = [&mark[..], &crc32fast::hash(&mark).to_le_bytes()];
+        return Ok(write_whole(disk, IDENTITY, parts.into_iter(), &mut || {})?);
+    };
+    ours.require_same(format).map_err(ServerError::AnotherFormat)?;
+    if id != world.id() {
+        return Err(ServerError::AnotherWorld(id));
     }
+    if server != me {
+        return Err(ServerError::AnotherServer(server));
+    }
+    Ok(())
+}
+
+/// The mark begins with the world, the server and the format, and ends with a CRC of all before it.
+/// Every format must keep to that, or an older server would take its disks for damaged ones.
+/// Format 1 did not name itself.
+fn read_mark(bytes: &[u8]) -> Option<(Hash, ServerId, Format)> {
+    let (mark, crc) = bytes.split_last_chunk()?;
+    let mut rest = (crc32fast::hash(mark) == u32::from_le_bytes(*crc)).then_some(mark)?;
+    let (id, server) = BorshDeserialize::deserialize(&mut rest).ok()?;
+    let format = if rest.is_empty() { Format(1) } else { Format::deserialize(&mut rest).ok()? };
+    Some((id, server, format))
 }
 
 /// Makes a disk that may vote from the start. Do it once, before the server has ever run.
@@ -54,7 +63,7 @@ pub fn init(
     if store.serial() > 0 {
         return Err(ServerError::Initialised);
     }
-    for region in world.hosted_by(server_with(world, key)?) {
+    for region in world.edition().hosted_by(server_with(world, key)?) {
         let bytes = genesis(region)?;
         if !world.region(region).genesis.names(&bytes) {
             return Err(ServerError::WrongGenesis(region));

@@ -50,7 +50,7 @@ impl Index {
     pub fn new(world: &World, me: ServerId) -> Self {
         let shelf = |region| (region, Shelf::new(world.region(region).genesis));
         Self {
-            shelves: world.hosted_by(me).map(shelf).collect(),
+            shelves: world.edition().hosted_by(me).map(shelf).collect(),
             evidence: BTreeMap::new(),
             segments: BTreeMap::new(),
             damage_seen: BTreeSet::new(),

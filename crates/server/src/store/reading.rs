@@ -51,7 +51,7 @@ impl Store {
     /// A client gives up on a quorum's word that a tick is gone. So while a mate should still have
     /// it, we say only that we lack it.
     fn excuse(&self, shelf: &Shelf, tick: Tick, oldest: Option<Tick>) -> Unavailable {
-        let oldest = oldest.filter(|_| !shelf.owes(tick, self.world.limits.keep_ticks));
+        let oldest = oldest.filter(|_| !shelf.owes(tick, self.world.limits().keep_ticks));
         oldest.map_or(Unavailable::CatchingUp, |oldest| Unavailable::Trimmed { oldest })
     }
 
@@ -71,7 +71,7 @@ impl Store {
     }
 
     pub fn gap(&self, region: RegionId) -> Option<Gap> {
-        self.index.shelves.get(&region)?.gap(self.world.limits.keep_ticks)
+        self.index.shelves.get(&region)?.gap(self.world.limits().keep_ticks)
     }
 
     pub fn gaps_after(&self, region: Bound<RegionId>) -> impl Iterator<Item = (RegionId, Gap)> {
@@ -81,7 +81,7 @@ impl Store {
 
     /// The hash of the next block to fetch.
     pub fn missing_parent(&self, region: RegionId) -> Option<Hash> {
-        Some(self.index.shelves.get(&region)?.missing_parent(self.world.limits.keep_ticks)?.1)
+        Some(self.index.shelves.get(&region)?.missing_parent(self.world.limits().keep_ticks)?.1)
     }
 
     /// The bytes read back so far, and some more for each read, to charge whoever asked.

@@ -61,8 +61,8 @@ impl Store {
     /// Blocks are kept for `keep_ticks` by the clock too: after an outage a region commits that
     /// many in a moment, and its clients must have time to read them.
     pub fn age(&mut self, now: Moment) {
-        let Limits { keep_ticks, checkpoint_ticks, .. } = self.world.limits;
-        let time = |ticks: u32| Duration::from_secs(ticks.into()) / self.world.tick_hz;
+        let Limits { keep_ticks, checkpoint_ticks, .. } = *self.world.limits();
+        let time = |ticks: u32| Duration::from_secs(ticks.into()) / self.world.tick_hz();
         self.kept.advance(now, self.log.end, time(keep_ticks));
         // A running region needs a block until the next checkpoint is `keep_ticks` old. One more
         // interval leaves room for a region that lags.
@@ -72,7 +72,7 @@ impl Store {
     /// Only straight after a flush, so that nothing is let go on the strength of what is not durable.
     pub(super) fn trim_shelves(&mut self) {
         for (region, shelf) in &mut self.index.shelves {
-            let gone = shelf.trim(self.world.limits.keep_ticks, self.kept.place);
+            let gone = shelf.trim(self.world.limits().keep_ticks, self.kept.place);
             self.tasks.extend(
                 gone.into_iter().map(|height| Task::Remove(checkpoint_name(*region, height))),
             );

@@ -103,7 +103,7 @@ fn many_regions() -> (Group, Vec<RegionId>) {
     let group = Group::new(Fixture::grid(6, 6, 1));
     let replicas = group.node(LEADER.0).status().replicas.into_iter();
     let world = &group.fixture.world;
-    let led = replicas.filter(|it| world.server_at(it.region, it.leader) == Some(LEADER));
+    let led = replicas.filter(|it| world.edition().server_at(it.region, it.leader) == Some(LEADER));
     let led = Vec::from_iter(led.map(|it| it.region));
     assert!(led.len() >= 8);
     (group, led)

@@ -69,8 +69,14 @@ fn a_message_may_have_only_so_many_fields_and_what_is_packed_is_not_decoded() {
 #[test]
 fn a_message_may_be_only_as_long_as_an_honest_one_of_its_kind() {
     let (fixture, height) = (Fixture::grid(1, 1, 1), Height(0));
-    let claim =
-        Claim { region: REGION, height, round: Round(0), kind: ClaimKind::Prevote, value: None };
+    let claim = Claim {
+        edition: EditionId::FIRST,
+        region: REGION,
+        height,
+        round: Round(0),
+        kind: ClaimKind::Prevote,
+        value: None,
+    };
     // It is for a height long past, so its seal is never looked at.
     let frame = |path| {
         let mut vote = fixture.sign(Seat(2), claim);

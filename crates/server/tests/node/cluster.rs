@@ -82,7 +82,7 @@ impl Cluster {
             limits.keep_ticks = 100;
         });
         fixture.server_keys = keys;
-        let mut world = World::new(Charter::clone(&fixture.world)).unwrap();
+        let mut world = World::new(fixture.world.to_charter()).unwrap();
         let keys = fixture.server_keys.iter_mut().chain(&mut fixture.agency_keys);
         baton_protocol::testing::use_stand_in_signatures(&mut world, keys);
         fixture.world = Arc::new(world);

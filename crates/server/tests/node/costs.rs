@@ -93,7 +93,14 @@ fn a_peers_empty_frames_and_its_signatures_are_paid_for() {
 
     let (height, kind) = (Height(9), ClaimKind::Prevote);
     times(300, |n| {
-        let vote = Claim { region: HOME, height, round: Round(n as u32), kind, value: None };
+        let vote = Claim {
+            edition: EditionId::FIRST,
+            region: HOME,
+            height,
+            round: Round(n as u32),
+            kind,
+            value: None,
+        };
         cluster.tell(ServerId(1), HOME, Message::Claim(cluster.fixture.sign(Seat(1), vote)));
         cluster.listens_to(ServerId(1))
     });

@@ -8,7 +8,10 @@ const EDGE: RegionId = RegionId(1);
 
 fn vote(cluster: &Cluster) -> SignedClaim {
     let (height, round, kind) = (Height(9), Round(0), ClaimKind::Prevote);
-    cluster.fixture.sign(Seat(2), Claim { region: HOME, height, round, kind, value: None })
+    cluster.fixture.sign(
+        Seat(2),
+        Claim { edition: EditionId::FIRST, region: HOME, height, round, kind, value: None },
+    )
 }
 
 fn answers_nudge(cluster: &mut Cluster, from: ServerId) -> bool {

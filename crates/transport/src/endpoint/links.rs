@@ -48,7 +48,7 @@ impl Endpoint {
         dial.failed(steady(), ending);
         self.next_dial = Moment(0);
         if !mem::replace(&mut dial.reported, true) {
-            let address = &self.world.servers[server.index()].address;
+            let address = &self.world.edition().server(server).address;
             tracing::info!("cannot reach server {server} at {address}: {ending}");
             self.events.push(LinkEvent::Down(Link::Server(server)));
         }
@@ -139,6 +139,7 @@ impl Endpoint {
         if matches!(
             ending,
             Ending::Tls(_)
+                | Ending::AnotherFormat(_)
                 | Ending::Oversize(_)
                 | Ending::Crowded
                 | Ending::Hoarding

@@ -28,7 +28,7 @@ impl Endpoint {
         });
         let mut emptiest_first = Vec::from_iter(clients.filter(|(held, ..)| *held > 0));
         emptiest_first.sort_unstable();
-        let mut totals = vec![0; self.world.agencies.len()];
+        let mut totals = vec![0; self.world.edition().agencies().len()];
         for (held, token, agency) in emptiest_first {
             totals[agency] += held;
             if totals[agency] > bounds::AGENCY_CLIENTS_BYTES_MAX.max(held) {
@@ -48,7 +48,7 @@ impl Endpoint {
         });
         let mut newest_first = Vec::from_iter(servers);
         newest_first.sort_unstable();
-        let mut totals = vec![0; self.world.agencies.len()];
+        let mut totals = vec![0; self.world.edition().agencies().len()];
         for (_, held, token, agency) in newest_first {
             if totals[agency] + held > bounds::AGENCY_SERVERS_INBOX_BYTES_MAX {
                 self.close(token, Ending::Hoarding);

@@ -156,7 +156,7 @@ impl Endpoint {
     fn take_in(&mut self, token: Token, mut wire: &[u8]) -> Result<(), Ending> {
         let mut connection = self.connections.get_mut(&token).expect("it was just read");
         while !wire.is_empty() {
-            let spoke = connection.decrypt(&mut wire)?;
+            let spoke = connection.decrypt(&mut wire, self.world.edition().format())?;
             let proven = match connection.phase {
                 Phase::Stranger { .. } => !connection.session.is_handshaking(),
                 Phase::Dialled { .. } => spoke,

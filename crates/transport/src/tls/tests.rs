@@ -1,6 +1,6 @@
 //! Handshakes in memory, each sound except for one thing.
 
-use baton_protocol::{AgencyId, Charter, testing::Fixture};
+use baton_protocol::{AgencyId, Charter, FORMAT, Format, testing::Fixture};
 
 use super::*;
 
@@ -106,7 +106,7 @@ fn a_members_key_counts_only_when_it_is_shown_alone_as_an_ed25519_key() {
 #[test]
 fn each_side_must_name_this_world() {
     let fixture = Fixture::grid(1, 1, 1);
-    let charter = Charter { name: "another".into(), ..Charter::clone(&fixture.world) };
+    let charter = Charter { name: "another".into(), ..fixture.world.to_charter() };
     let traveller = Tls::new(World::new(charter).unwrap().into(), &fixture.agency_keys[2]).unwrap();
     let (mut agency, mut server) = honest(&fixture);
     assert_eq!(shake(&traveller, &server), Err(Refused::ByListener(Error::NoApplicationProtocol)));
@@ -116,4 +116,50 @@ fn each_side_must_name_this_world() {
     assert_eq!(shake(&agency, &server), nameless());
     Arc::make_mut(&mut server.accepting).alpn_protocols.clear();
     assert_eq!(shake(&honest(&fixture).0, &server), nameless());
+}
+
+/// Why the listener and the dialler each end a connection on which the dialler names `protocol`,
+/// when the dialler's own format is `theirs`.
+fn endings(fixture: &Fixture, protocol: String, theirs: Format) -> [String; 2] {
+    use std::{io::Read, net};
+
+    use crate::{
+        connection::{self, Phase},
+        rate_limit::Payer,
+    };
+
+    let (mut agency, server) = honest(fixture);
+    agency.dialling.alpn_protocols = vec![protocol.into()];
+    let listener = net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let mut near = net::TcpStream::connect(address).unwrap();
+    let open = |socket, session| {
+        let (socket, phase) =
+            (mio::net::TcpStream::from_std(socket), Phase::Stranger { caller: None });
+        connection::Connection::new(socket, address, session, phase, Payer::Unlimited)
+    };
+    let mut dialling = open(near.try_clone().unwrap(), agency.dial(DIALLED).unwrap());
+    let mut listening = open(listener.accept().unwrap().0, server.accept().unwrap());
+
+    let (mut hello, mut answer) = (Vec::new(), Vec::new());
+    dialling.session.write_tls(&mut hello).unwrap();
+    let refused = listening.decrypt(&mut &hello[..], FORMAT).unwrap_err();
+    drop(listening);
+    near.read_to_end(&mut answer).unwrap();
+    [refused, dialling.decrypt(&mut &answer[..], theirs).unwrap_err()].map(|it| it.to_string())
+}
+
+#[test]
+fn a_link_of_another_format_is_refused_and_both_ends_name_both_formats() {
+    let fixture = Fixture::grid(1, 1, 1);
+    let said = |theirs, ours| {
+        format!("it uses format {theirs}, and this version of Baton uses format {ours}")
+    };
+    for other in [Format(1), Format(300)] {
+        let protocol = format!("baton/{other}/{}", fixture.world.id());
+        assert_eq!(endings(&fixture, protocol, other), [said(other, FORMAT), said(FORMAT, other)]);
+    }
+    for ending in endings(&fixture, format!("baton/{FORMAT}/elsewhere"), FORMAT) {
+        assert!(ending.starts_with("it belongs to another world"), "{ending}");
+    }
 }

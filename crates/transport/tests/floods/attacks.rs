@@ -56,7 +56,7 @@ pub fn liar(n: usize) -> ServerId {
 
 impl Arena {
     pub fn at(address: SocketAddr) -> Self {
-        let mut charter = Charter::clone(&Fixture::grid(1, 1, 1).world);
+        let mut charter = Fixture::grid(1, 1, 1).world.to_charter();
         for server in (0..LIARS).map(liar).chain([VICTIM]) {
             let agency = AgencyId(if server == VICTIM { 3 } else { 0 });
             let key = key_of(Party::Server(server)).public();

@@ -85,7 +85,7 @@ impl Stage {
     }
 
     pub fn changed(&self, change: impl FnOnce(&mut Charter)) -> Self {
-        let mut charter = Charter::clone(&self.fixture.world);
+        let mut charter = self.fixture.world.to_charter();
         change(&mut charter);
         let world = Arc::new(World::new(charter).unwrap());
         Self { fixture: Fixture { world, ..Fixture::grid(1, 1, 1) }, address: self.address }
@@ -154,7 +154,7 @@ pub fn tls_client(
         .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
             identity.into(),
         )));
-    config.alpn_protocols = vec![format!("baton/1/{}", world.id()).into()];
+    config.alpn_protocols = vec![format!("baton/{FORMAT}/{}", world.id()).into()];
     let session = ClientConnection::new(config.into(), "any".try_into().unwrap()).unwrap();
     Ok(StreamOwned::new(session, TcpStream::connect(address)?))
 }

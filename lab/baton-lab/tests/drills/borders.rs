@@ -59,7 +59,7 @@ fn going_from_a_to_b_to_c_to_a_while_a_cannot_hear_b_ends_with_one_owner() {
     let (draft, _) = Draft::new(scenario, |_| false).unwrap();
     let world = draft.open(0, vec![String::new(); 16]).unwrap().world;
     let unheard = |at_s, regions: &[RegionId]| {
-        let servers = regions.iter().flat_map(|region| &world.region(*region).servers);
+        let servers = regions.iter().flat_map(|region| world.edition().group(*region));
         let who = format!("{{ servers = {:?} }}", Vec::from_iter(servers.map(|server| server.0)));
         fault(at_s, 5, "split", &who) + "one_way = true\n"
     };

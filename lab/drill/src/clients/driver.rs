@@ -42,7 +42,7 @@ impl Part {
     /// signatures are checked once. So a driver talks to few servers, and a server to few drivers.
     fn regions(self, world: &World) -> Vec<RegionId> {
         let mut regions: Vec<_> = world.region_ids().collect();
-        regions.sort_by_key(|region| &world.region(*region).servers);
+        regions.sort_by_key(|region| world.edition().group(*region));
         let edge = |number: usize| number * regions.len() / usize::from(self.count);
         let number = usize::from(self.number);
         regions[edge(number)..edge(number + 1)].to_vec()
@@ -105,10 +105,11 @@ fn remits(stage: &Stage, regions: &[RegionId]) -> Vec<Remit> {
         return Vec::new();
     }
     let places = shards(regions, REGIONS_PER_COMMANDER);
-    let share = regions.len() as f64 / stage.world.regions.len() as f64;
+    let share = regions.len() as f64 / stage.world.regions().len() as f64;
     let per_s: f64 = stage.scenario.commands.iter().map(|flow| share * flow.per_s).sum();
     let wanted = (per_s / places.len() as f64 / COMMANDS_PER_S_EACH).ceil() as usize;
-    let lanes = wanted.min(threads_max() / places.len()).clamp(1, stage.world.agencies.len());
+    let lanes =
+        wanted.min(threads_max() / places.len()).clamp(1, stage.world.edition().agencies().len());
     let divide =
         |homes: Vec<_>| (0..lanes).map(move |lane| Remit { homes: homes.clone(), lane, lanes });
     places.into_iter().flat_map(divide).collect()

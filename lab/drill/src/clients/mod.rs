@@ -122,7 +122,7 @@ impl Clients {
     /// From now on the liars' agencies command through clients of their own too.
     pub fn note_siege(&self, episode: &Episode) {
         for liar in &episode.who {
-            let agency = self.desk.stage().world.agency_of(*liar);
+            let agency = self.desk.stage().world.edition().agency_of(*liar);
             self.ledger().sieges.start(agency, episode.window.start_us);
             self.desk.record(Entry::Unrecorded(agency));
         }

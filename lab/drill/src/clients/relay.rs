@@ -58,7 +58,7 @@ pub struct Drivers {
 impl Drivers {
     /// Gives each its part of the map as it calls. A caller from another world is dropped.
     pub(crate) fn gather(self, stage: &Stage, stop: &AtomicBool) -> Result<Vec<TcpStream>> {
-        let (Self { count, listen }, regions) = (self, stage.world.regions.len());
+        let (Self { count, listen }, regions) = (self, stage.world.regions().len());
         ensure!(usize::from(count) <= regions, "{count} drivers cannot share {regions} regions");
         let listener =
             TcpListener::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
@@ -162,7 +162,7 @@ fn call(stage: &Stage, judge: &str, stop: &AtomicBool) -> Result<(TcpStream, Par
         .context("the judge has enough drivers, or another scenario, list or start")?;
     let Part { number, count } = part;
     ensure!(
-        number < count && usize::from(count) <= stage.world.regions.len(),
+        number < count && usize::from(count) <= stage.world.regions().len(),
         "there is no {part:?}"
     );
     Ok((line, part))

@@ -97,7 +97,7 @@ impl Sampler<'_> {
     }
 
     fn evidence(&mut self) -> Result<()> {
-        let servers: Vec<_> = self.desk.stage().world.server_ids().collect();
+        let servers: Vec<_> = self.desk.stage().world.edition().server_ids().collect();
         let ticket = self.station.session.status(now(), &servers, EVIDENCE_GAP)?;
         self.collect(ticket);
         Ok(())

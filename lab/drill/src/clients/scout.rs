@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use baton_client::News;
-use baton_protocol::{RegionId, RegionPlan, ServerId};
+use baton_protocol::{RegionId, ServerId};
 
 use super::station::Station;
 use crate::Stage;
@@ -20,7 +20,8 @@ impl Scout {
         for region in regions {
             station.session.follow(region, None)?;
         }
-        let leaders = stage.world.regions.iter().map(RegionPlan::first_led_by);
+        let leaders =
+            stage.world.region_ids().map(|region| stage.world.edition().first_led_by(region));
         Ok(Self { station, leaders: leaders.collect() })
     }
 
@@ -29,8 +30,12 @@ impl Scout {
         self.station.turn(wait);
         while let Some(update) = self.station.session.next_update() {
             if let News::Block(_, block) = update.news
-                && let Some(leader) =
-                    self.station.session.world().server_at(block.region(), block.header().leader)
+                && let Some(leader) = self
+                    .station
+                    .session
+                    .world()
+                    .edition()
+                    .server_at(block.region(), block.header().leader)
             {
                 self.leaders[block.region().index()] = leader;
             }

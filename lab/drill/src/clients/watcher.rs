@@ -35,17 +35,17 @@ impl From<Watch> for Duty {
 impl Duty {
     /// For as long as the lie lasts: the region that it aims at, and the liar's smallest others.
     pub fn at_liar(stage: &Stage, liar: ServerId, episode: &Episode) -> Self {
-        let mut regions: Vec<_> = stage.world.hosted_by(liar).collect();
+        let mut regions: Vec<_> = stage.world.edition().hosted_by(liar).collect();
         regions.sort_by_key(|r| (episode.target != Some(*r), stage.census.head_count(*r)));
         regions.truncate(LIAR_REGIONS);
         let agency = if episode.fault.is_siege() {
             stage.peaceful_agency(liar.index())
         } else {
-            stage.world.agency_of(liar)
+            stage.world.edition().agency_of(liar)
         };
         Self {
             watch: Watch { agency, regions, naps: None },
-            from: stage.world.tick_at(episode.window.start_us).max(Tick(1)),
+            from: stage.world.schedule().tick_at(episode.window.start_us).max(Tick(1)),
             until_us: stage
                 .unix_us(stage.scenario.span(episode.fault.at_s, episode.fault.for_s).end),
             prefer: Some(liar),

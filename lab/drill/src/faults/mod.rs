@@ -40,7 +40,7 @@ impl Episode {
 
     /// Whether any of the region's servers is among `who`.
     pub fn touches(&self, world: &World, region: RegionId) -> bool {
-        world.region(region).servers.iter().any(|server| self.who.contains(server))
+        world.edition().group(region).iter().any(|server| self.who.contains(server))
     }
 
     fn takes_seat_of(&self, server: ServerId) -> bool {
@@ -55,7 +55,7 @@ pub fn quorum_side<'a>(
     on: impl Iterator<Item = &'a Episode> + Clone,
 ) -> Option<Vec<ServerId>> {
     let mut sides = BTreeMap::<Vec<bool>, Vec<ServerId>>::new();
-    for &server in &world.region(region).servers {
+    for &server in world.edition().group(region) {
         if !on.clone().any(|episode| episode.takes_seat_of(server)) {
             let splits = on.clone().filter(|episode| episode.fault.harm == Harm::Split);
             let side = splits.map(|split| split.who.contains(&server)).collect();

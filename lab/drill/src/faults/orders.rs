@@ -85,7 +85,7 @@ impl Orders {
         Self {
             delay: millis(network.rtt_ms / 2.0),
             jitter: millis(network.jitter_ms / 2.0),
-            deaf_to: world.server_ids().filter(cut_off).collect(),
+            deaf_to: world.edition().server_ids().filter(cut_off).collect(),
             skew_us: (skew_ms * 1e3) as i64,
             may_lose_power: scenario.faults.iter().any(|fault| fault.harm == Harm::PowerLoss),
             lies: to_me(Harm::Lie).filter_map(lie).collect(),

@@ -1,4 +1,4 @@
-use baton_protocol::RegionPlan;
+use baton_protocol::ServerId;
 
 use super::*;
 use crate::{
@@ -21,14 +21,20 @@ fn played(stage: &Stage, at_s: f64) -> Schedule<'_> {
 fn deaf_to(stage: &Stage, at_s: f64) -> Vec<Vec<u16>> {
     let schedule = played(stage, at_s);
     let orders = |me| Orders::for_server(me, &stage.scenario, &stage.world, &schedule.on());
-    stage.world.server_ids().map(|me| orders(me).deaf_to.iter().map(|s| s.0).collect()).collect()
+    stage
+        .world
+        .edition()
+        .server_ids()
+        .map(|me| orders(me).deaf_to.iter().map(|s| s.0).collect())
+        .collect()
 }
 
 #[test]
 fn a_server_is_baton_serve_unless_it_may_be_given_orders() {
     let plain = |tables: &str| {
         let stage = stage(tables, &[]);
-        let plain = stage.world.server_ids().filter(|me| Orders::unneeded_for(*me, &stage));
+        let plain =
+            stage.world.edition().server_ids().filter(|me| Orders::unneeded_for(*me, &stage));
         Vec::from_iter(plain.map(|server| server.0))
     };
     let to_server_1 = |harm: &str| fault(1, &format!("{harm}\nwho = {{ servers = [1] }}"));
@@ -77,9 +83,10 @@ fn a_share_of_regions_is_met_within_five_points_or_refused() {
             let stage = stage(&split(share), &[&sets[0], &sets[1], "world.agencies=12"]);
             let who = stage.cast[0].as_ref().unwrap();
             let has_quorum =
-                |plan: &&RegionPlan| plan.servers.iter().filter(|s| who.contains(s)).count() >= 3;
-            let regions = &stage.world.regions;
-            let got = regions.iter().filter(has_quorum).count() as f64 / regions.len() as f64;
+                |group: &&[ServerId]| group.iter().filter(|s| who.contains(s)).count() >= 3;
+            let regions = stage.world.regions();
+            let got = stage.world.edition().groups().filter(has_quorum).count() as f64
+                / regions.len() as f64;
             assert!((got - share).abs() < 0.0501, "{got} for {share} on {servers} servers");
         }
     }

@@ -24,7 +24,7 @@ pub(super) struct Bloat {
 /// The regions where the liar has a seat, and their neighbours.
 fn within_reach(world: &World, me: ServerId) -> BTreeSet<RegionId> {
     let with_neighbours = |region| world.neighbours(region).iter().copied().chain([region]);
-    world.hosted_by(me).flat_map(with_neighbours).collect()
+    world.edition().hosted_by(me).flat_map(with_neighbours).collect()
 }
 
 /// It goes to and fro between two points that are a millimetre apart.
@@ -59,7 +59,7 @@ impl Bloat {
             let order = Order::Spawn(Box::new(spawn.clone()));
             Command { number, after: None, valid_from, valid_until, order }
         };
-        let count = count.min(world.agencies[agency.index()].quotas.commands_max);
+        let count = count.min(world.edition().agency(agency).quotas.commands_max);
         // No other liar, and no other fault of this one, uses the same client.
         let client = ClientId(!(u64::from(scene.pen.me.0) << 32 | scene.order.fault as u64));
         Commands { region, agency, client, tick, list: (0..count).map(command).collect() }
@@ -76,7 +76,7 @@ impl Trick for Bloat {
             if u32::from(region.0) % PERIOD_TICKS == tick.0 % PERIOD_TICKS {
                 let signed = pen.sign_commands(Self::list(scene, region, tick));
                 let request = encode(&Request::Commands(vec![signed]));
-                for server in &pen.world.region(region).servers {
+                for server in pen.world.edition().group(region) {
                     scene.post(Letter::Request(*server, request.clone()));
                 }
             }

@@ -69,7 +69,7 @@ impl Flood {
     /// the honest must then carry them to each other, as a leader's proofs or a follower's relays.
     fn commands(&mut self, scene: &mut Scene, header: &Header) {
         let (region, pen) = (header.region, scene.pen);
-        let leader = pen.world.server_at(region, header.leader);
+        let leader = pen.world.edition().server_at(region, header.leader);
         let to_leader = scene.order.fault.is_multiple_of(2) == region.0.is_multiple_of(2);
         let targets: Vec<_> =
             pen.others(region).filter(|s| (Some(*s) == leader) == to_leader).collect();

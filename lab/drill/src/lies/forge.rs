@@ -57,7 +57,8 @@ pub(super) struct Forge {
 
 /// Retires an entity in the name of an agency that is not ours.
 fn in_anothers_name(scene: &Scene, region: RegionId, tick: Tick) -> SignedCommands {
-    let victim = AgencyId((scene.pen.agency.0 + 1) % scene.pen.world.agencies.len() as u16);
+    let victim =
+        AgencyId((scene.pen.agency.0 + 1) % scene.pen.world.edition().agencies().len() as u16);
     scene.pen.sign_commands(command(region, victim, tick, 1, Action::Retire))
 }
 
@@ -80,7 +81,8 @@ fn false_claim(scene: &mut Scene, check: Check, model: &Commit) -> Option<(Forge
             SignedClaim { claim: Claim { value: None, ..honest.claim }, ..honest }
         }
         Check::VoteRegion => {
-            let region = pen.world.hosted_by(pen.me).find(|other| *other != prevote.region)?;
+            let region =
+                pen.world.edition().hosted_by(pen.me).find(|other| *other != prevote.region)?;
             pen.sign(Claim { region, ..prevote })
         }
         _ => SignedClaim { seat: honest.seat, ..pen.sign(prevote) },
@@ -125,7 +127,7 @@ fn for_mate(scene: &mut Scene, check: Check, model: &Arc<Commit>) -> Option<(For
             plain(Message::Commands(in_anothers_name(scene, region, scene.tick)))
         }
         Check::CommandsAgency => {
-            let nobody = AgencyId(pen.world.agencies.len() as u16);
+            let nobody = AgencyId(pen.world.edition().agencies().len() as u16);
             let commands = command(region, nobody, scene.tick, 1, Action::Retire);
             plain(Message::Commands(pen.sign_commands(commands)))
         }

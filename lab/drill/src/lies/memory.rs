@@ -48,7 +48,7 @@ impl Memory {
             clients: BTreeSet::new(),
             congested: BTreeSet::new(),
             spy: Link::Client { agency: pen.agency, connection: u64::MAX },
-            hosted: pen.world.hosted_by(pen.me).collect(),
+            hosted: pen.world.edition().hosted_by(pen.me).collect(),
             followed: BTreeSet::new(),
             blocks: BTreeMap::new(),
             streams: BTreeMap::new(),

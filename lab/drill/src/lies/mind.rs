@@ -126,7 +126,7 @@ impl Mind {
     }
 
     fn each_trick(&mut self, mut play: impl FnMut(&mut dyn Trick, &mut Scene, u64)) {
-        let (unix_us, tick) = (self.unix_us, self.pen.world.tick_at(self.unix_us));
+        let (unix_us, tick) = (self.unix_us, self.pen.world.schedule().tick_at(self.unix_us));
         for Role { order, tricks, rng, beats } in &mut self.roles {
             let acts = self.acts.entry(order.fault).or_default();
             let (pen, memory, letters) = (&self.pen, &self.memory, &mut self.letters);

@@ -148,7 +148,7 @@ impl Trick for Mislead {
             Response::Located { query, mut found, current } => {
                 for (_, sighting) in &mut found {
                     let far =
-                        RegionId((sighting.region.0 + 1) % scene.pen.world.regions.len() as u16);
+                        RegionId((sighting.region.0 + 1) % scene.pen.world.regions().len() as u16);
                     let released = Presence::Released { hops: u32::MAX, to: far };
                     sighting.tick = sighting.tick.plus(1_000);
                     sighting.presence =

@@ -22,20 +22,20 @@ pub(super) struct Pen {
 
 impl Pen {
     pub fn new(Kit { world, server_key, agency_key, junk_bytes, .. }: Kit) -> Self {
-        let Some(Party::Server(me)) = world.party_with(&server_key.public()) else {
+        let Some(Party::Server(me)) = world.edition().party_with(&server_key.public()) else {
             panic!("a liar holds the key of the node that it wraps")
         };
-        let agency = world.agency_of(me);
+        let agency = world.edition().agency_of(me);
         Self { world, me, agency, junk_bytes, server_key, agency_key, serial: 0 }
     }
 
     pub fn seat_in(&self, region: RegionId) -> Option<Seat> {
-        self.world.seat_of(region, self.me)
+        self.world.edition().seat_of(region, self.me)
     }
 
     /// A region's servers, without this one.
     pub fn others(&self, region: RegionId) -> impl Iterator<Item = ServerId> {
-        self.world.region(region).servers.iter().copied().filter(|server| *server != self.me)
+        self.world.edition().group(region).iter().copied().filter(|server| *server != self.me)
     }
 
     pub fn is_ours(&self, signed: &SignedClaim) -> bool {

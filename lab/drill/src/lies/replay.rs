@@ -22,8 +22,8 @@ pub(super) struct Replay {
 
 /// Spends the agency's whole quota on copies, as an excuse for leaving out its new commands.
 fn crowd_out(world: &World, old: &Hashed<Commands>, tick: &mut TickInputs) {
-    let quota = world.agencies[old.agency.index()].quotas.commands_max as usize;
-    let share = BLOCK_INPUT_BYTES_MAX / 3 / world.agencies.len();
+    let quota = world.edition().agency(old.agency).quotas.commands_max as usize;
+    let share = BLOCK_INPUT_BYTES_MAX / 3 / world.edition().agencies().len();
     tick.commands.retain(|commands| commands.agency != old.agency);
     let copies = (quota / old.list.len()).min(share.div_ceil(old.size()));
     tick.commands.extend(std::iter::repeat_n(old.clone(), copies));
@@ -60,7 +60,7 @@ impl Trick for Replay {
         let world = &scene.pen.world;
         let usable = |old: &&Hashed<Commands>| {
             old.region == region
-                && old.agency.index() < world.agencies.len()
+                && old.agency.index() < world.edition().agencies().len()
                 && !old.list.is_empty()
                 && (old.tick..=old.last_tick()).contains(&first)
         };

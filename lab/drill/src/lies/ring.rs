@@ -18,7 +18,7 @@ pub(super) struct Ring {
 impl Ring {
     /// Whether the node's own claim would go against an accomplice.
     fn is_disloyal(&self, scene: &Scene, claim: &Claim) -> bool {
-        let Claim { region, height, round, kind, value } = *claim;
+        let Claim { region, height, round, kind, value, .. } = *claim;
         let backed = self.proposals.get(&region).filter(|(proposal, voted)| {
             *voted && (proposal.height, proposal.round) == (height, round)
         });

@@ -76,7 +76,7 @@ impl Town {
         self.tick = self.tick.next();
         let world = self.fixture.world.clone();
         for region in world.region_ids() {
-            self.command(AgencyId(2), region, self.tick.0.into(), &world.region(region).servers);
+            self.command(AgencyId(2), region, self.tick.0.into(), world.edition().group(region));
         }
     }
 

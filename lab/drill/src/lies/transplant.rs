@@ -21,7 +21,7 @@ impl Trick for Transplant {
         let Message::Claim(vote @ SignedClaim { claim, seat, .. }) = &envelope.message else {
             return;
         };
-        let signer = scene.pen.world.server_at(claim.region, *seat);
+        let signer = scene.pen.world.edition().server_at(claim.region, *seat);
         let Some(signer) = signer.filter(|_| !scene.is_accomplice(claim.region, *seat)) else {
             return;
         };

@@ -118,7 +118,7 @@ impl Scene<'_> {
     }
 
     pub fn is_accomplice(&self, region: RegionId, seat: Seat) -> bool {
-        let server = self.pen.world.server_at(region, seat);
+        let server = self.pen.world.edition().server_at(region, seat);
         server.is_some_and(|s| s == self.pen.me || self.order.accomplices.contains(&s))
     }
 

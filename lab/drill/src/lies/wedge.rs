@@ -44,7 +44,7 @@ pub(super) struct Wedge {
 
 /// The room that a replica keeps for one agency's commands from one mate.
 fn relay_room(world: &World) -> usize {
-    (world.limits.mempool_bytes as usize).div_ceil(4)
+    (world.limits().mempool_bytes as usize).div_ceil(4)
 }
 
 impl Wedge {
@@ -55,7 +55,12 @@ impl Wedge {
         let led = open().find(|header| scene.pen.seat_in(header.region) == Some(header.leader));
         Some(Trap {
             region: led.or_else(|| open().choose(scene.rng))?.region,
-            tick: scene.pen.world.tick_at(scene.unix_us + rest_us + POOLING_LEAD_US).plus(2),
+            tick: scene
+                .pen
+                .world
+                .schedule()
+                .tick_at(scene.unix_us + rest_us + POOLING_LEAD_US)
+                .plus(2),
             has_sent_fillers: false,
             has_sent_private_lists: false,
         })
@@ -74,7 +79,7 @@ impl Wedge {
     fn bait(&mut self, scene: &mut Scene, trap: &mut Trap) {
         let (region, tick, pen) = (trap.region, trap.tick, scene.pen);
         let now_us = scene.unix_us;
-        let is_open = |tick| now_us >= pen.world.due_us(tick) - POOLING_LEAD_US;
+        let is_open = |tick| now_us >= pen.world.schedule().due_us(tick) - POOLING_LEAD_US;
         if is_open(tick.minus(1)) && !std::mem::replace(&mut trap.has_sent_fillers, true) {
             for to in pen.others(region) {
                 for filler in self.fillers(scene, region, tick.minus(1)) {
@@ -129,7 +134,7 @@ impl Trick for Wedge {
         let world = &scene.pen.world;
         self.silent.retain(|region, tick| {
             let reached = scene.memory.newest(*region).map_or(*tick, |it| it.header().last_tick);
-            world.due_us(reached) < world.due_us(*tick) + SILENCE_US
+            world.schedule().due_us(reached) < world.schedule().due_us(*tick) + SILENCE_US
         });
         self.trap.take_if(|trap| scene.tick > trap.tick.next());
         let rest_us = if beat < 10 { 0 } else { REST_US };

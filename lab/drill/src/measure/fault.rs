@@ -118,7 +118,7 @@ impl Measure<'_> {
     fn caught_up_us(&self, region: RegionId, from_us: i64) -> Option<i64> {
         self.ledger.receipts(region).iter().find_map(|receipt| {
             let at_us = receipt.at_us.max(from_us);
-            let behind = self.ledger.world.tick_at(at_us).since(receipt.last_tick);
+            let behind = self.ledger.world.schedule().tick_at(at_us).since(receipt.last_tick);
             (behind <= HEALED_TICKS).then_some(at_us)
         })
     }
@@ -137,6 +137,6 @@ impl Measure<'_> {
     }
 
     fn tick_us(&self) -> i64 {
-        1_000_000 / i64::from(self.ledger.world.tick_hz)
+        1_000_000 / i64::from(self.ledger.world.tick_hz())
     }
 }

@@ -103,7 +103,7 @@ impl Ledger {
         at_us: i64,
     ) {
         let &Header { region, first_tick, last_tick, .. } = header;
-        let Some(leader) = self.world.server_at(region, header.leader) else { return };
+        let Some(leader) = self.world.edition().server_at(region, header.leader) else { return };
         self.regions[region.index()].receipts.push(Receipt {
             first_tick,
             last_tick,
@@ -156,10 +156,9 @@ impl Ledger {
 
     /// Who led the region, as far as clients knew at that time.
     pub fn leader_at(&self, region: RegionId, at_us: i64) -> ServerId {
-        let plan = self.world.region(region);
         let receipts = self.receipts(region);
         let known = &receipts[..receipts.partition_point(|receipt| receipt.at_us <= at_us)];
-        known.last().map_or(plan.first_led_by(), |receipt| receipt.leader)
+        known.last().map_or(self.world.edition().first_led_by(region), |receipt| receipt.leader)
     }
 
     /// How many crossings that were due by this tick have yet to end.

@@ -56,7 +56,7 @@ impl Measure<'_> {
     }
 
     fn due_us(&self, crossing: &Crossing) -> i64 {
-        self.ledger.world.due_us(crossing.reached)
+        self.ledger.world.schedule().due_us(crossing.reached)
     }
 
     fn handoffs(&self, timed: Window) -> Handoffs {
@@ -111,7 +111,7 @@ impl Measure<'_> {
         let lags = |region| {
             let ticks = self.ledger.ticks(region);
             ticks
-                .map(|(tick, at_us)| (self.ledger.world.due_us(tick), at_us))
+                .map(|(tick, at_us)| (self.ledger.world.schedule().due_us(tick), at_us))
                 .take_while(|(due_us, _)| *due_us <= due.end_us)
                 .filter(|(due_us, _)| due.holds(*due_us))
                 .map(|(due_us, at_us)| at_us.unwrap_or(self.closed_us) - due_us)

@@ -22,7 +22,7 @@ fn crossings_in_stampede(sets: &[&str]) -> usize {
     };
     let mut regions = ids.map(|id| restore(id).unwrap());
     let (mut inboxes, mut crossings) = (<[TickInputs; 2]>::default(), 0);
-    for _ in 0..30 * world.tick_hz {
+    for _ in 0..30 * world.tick_hz() {
         for (n, tick) in mem::take(&mut inboxes).into_iter().enumerate() {
             regions[n].stage(Seat(0), &Inputs { ticks: vec![tick], rejoins: Vec::new() }).unwrap();
             let sent = regions[n].commit().sent.into_iter().filter(|(to, ..)| *to == ids[1 - n]);

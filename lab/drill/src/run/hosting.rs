@@ -40,11 +40,11 @@ pub fn host(
     let genesis = world.region_ids().map(|region| folder.read_genesis(&world, region));
     let genesis = genesis.map(|bytes| Ok(bytes?.into())).collect::<Result<_>>()?;
     let listener = |server: ServerId| {
-        let address = &world.servers[server.index()].address;
+        let address = &world.edition().server(server).address;
         let found = address.to_socket_addrs().ok().and_then(|mut all| all.next());
         Ok((server, found.with_context(|| format!("cannot resolve {address}"))?))
     };
-    let listeners = world.server_ids().map(listener).collect::<Result<_>>()?;
+    let listeners = world.edition().server_ids().map(listener).collect::<Result<_>>()?;
     let recorder = recorder(&stage, record)?;
     let fleet = Fleet::new(&stage, baton, root, listeners);
     let director = Director::new(&stage, Some(fleet), i64::MIN)?;

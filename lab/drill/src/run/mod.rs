@@ -120,7 +120,7 @@ fn set_up_here(
     let start_us = now_us() + head_start(count, began.elapsed()).as_micros() as i64;
     let addresses = ports.addresses().iter().map(ToString::to_string).collect();
     let stage = Arc::new(draft.open(start_us as u64 / 1_000, addresses)?);
-    fleet::provision(&stage, root, &Vec::from_iter(stage.world.server_ids()), &genesis)?;
+    fleet::provision(&stage, root, &Vec::from_iter(stage.world.edition().server_ids()), &genesis)?;
     Ok(Here { stage, genesis, ports })
 }
 
@@ -129,7 +129,7 @@ fn fleet_on<'a>(ports: &Ports, stage: &'a Stage, baton: &'a Baton, root: &Path) 
         stage,
         baton,
         root,
-        stage.world.server_ids().zip(ports.addresses().iter().copied()).collect(),
+        stage.world.edition().server_ids().zip(ports.addresses().iter().copied()).collect(),
     )
 }
 

@@ -47,8 +47,8 @@ pub(super) fn report(
         violations,
         problems,
         entities: if stage.has_guests { findings.entities } else { stage.census.total() },
-        regions: stage.world.regions.len(),
-        servers: stage.world.servers.len(),
+        regions: stage.world.regions().len(),
+        servers: stage.world.edition().servers().len(),
         ticks_checked: findings.ticks_checked.into(),
         flow: measure.flow(stage.timed(), |id| stage.census.in_stampede(id)),
         commands: CommandCounts {

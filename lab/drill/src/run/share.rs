@@ -77,7 +77,8 @@ pub fn run_share(
         Who::LeaderOf(cell) => Some(stage.map.region(cell)),
         _ => None,
     });
-    let ours = |region: &_| servers.iter().any(|s| stage.world.seat_of(*region, *s).is_some());
+    let ours =
+        |region: &_| servers.iter().any(|s| stage.world.edition().seat_of(*region, *s).is_some());
     let mut scout = Scout::new(&stage, led.filter(ours))?;
     let report = |director: &Director| ShareReport {
         servers: servers.clone(),

@@ -85,11 +85,11 @@ impl Scenario {
             "{}\n[world]\nregions = [{}, 1]\nregion_size_m = 1\ntick_hz = {}\nf = {}\n\
              agencies = {}\nservers = {}\n",
             file.text(),
-            world.regions.len(),
-            world.tick_hz,
-            world.f,
-            world.agencies.len(),
-            world.servers.len(),
+            world.regions().len(),
+            world.tick_hz(),
+            world.f(),
+            world.edition().agencies().len(),
+            world.edition().servers().len(),
         );
         Self::parse(path, &text, overrides)
     }

@@ -83,7 +83,7 @@ fn closures(stage: &Stage) -> VecDeque<Offer> {
         let on = scenario.closures.iter().filter(|c| c.region == cell && span(c).contains(&at));
         let kinds = on.flat_map(|closure| closure.kinds.iter().copied()).collect();
         let region = stage.map.region(cell);
-        let agency = stage.world.region(region).steward;
+        let agency = stage.world.edition().steward(region);
         Offer {
             at,
             home: region,

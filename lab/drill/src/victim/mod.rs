@@ -54,7 +54,11 @@ pub fn serve(role: &Role) -> Result<()> {
     ensure!(parent_id() == role.runner, "the runner has gone");
     let folder = WorldFolder::new(&role.root);
     let world = Arc::new(folder.read_world()?);
-    ensure!(role.server.index() < world.servers.len(), "the world has no server {}", role.server);
+    ensure!(
+        role.server.index() < world.edition().servers().len(),
+        "the world has no server {}",
+        role.server
+    );
     let me = Party::Server(role.server);
     if let Some(baton) = &role.plain {
         let mut serve = Command::new(baton);
@@ -71,7 +75,8 @@ pub fn serve(role: &Role) -> Result<()> {
     let disk: Arc<dyn Disk> =
         if orders.may_lose_power { Arc::new(Volatile::new(durable)) } else { Arc::new(durable) };
     let network = Network::new(world.clone(), role.server);
-    let agency_key = folder.read_key(&world, Party::Agency(world.agency_of(role.server)))?;
+    let agency_key =
+        folder.read_key(&world, Party::Agency(world.edition().agency_of(role.server)))?;
     let kit = Kit {
         world: world.clone(),
         server_key: key.clone(),

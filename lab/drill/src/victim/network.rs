@@ -25,8 +25,8 @@ pub(super) struct Network {
 impl Network {
     pub fn new(world: Arc<World>, me: ServerId) -> Self {
         Self {
-            agency: world.agency_of(me),
-            rng: Purpose::Jitter.rng(world.start_unix_ms, me.index()),
+            agency: world.edition().agency_of(me),
+            rng: Purpose::Jitter.rng(world.schedule().start_unix_ms(), me.index()),
             in_flight: BTreeMap::new(),
             count: 0,
             last_arrival: BTreeMap::new(),
@@ -41,7 +41,7 @@ impl Network {
         if orders.deaf_to.contains(&peer) && matches!(event, LinkEvent::Frame(..)) {
             return None;
         }
-        let near = self.world.agency_of(peer) == self.agency;
+        let near = self.world.edition().agency_of(peer) == self.agency;
         if near || (orders.delay + orders.jitter).is_zero() {
             return Some(event);
         }

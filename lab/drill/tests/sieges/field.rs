@@ -121,7 +121,7 @@ impl Field {
     }
 
     pub fn honest(&self) -> Vec<ServerId> {
-        self.fixture.world.server_ids().filter(|server| *server != LIAR).collect()
+        self.fixture.world.edition().server_ids().filter(|server| *server != LIAR).collect()
     }
 
     fn liar(&mut self) -> &mut Liar {
@@ -191,7 +191,7 @@ impl Field {
     #[track_caller]
     pub fn assert_on_time_where(&self, regions: impl Fn(RegionId) -> bool, behind: u32) {
         let world = &self.fixture.world;
-        let due = world.tick_at(testing::at(world, self.huddle.now).unix_us - 1_000);
+        let due = world.schedule().tick_at(testing::at(world, self.huddle.now).unix_us - 1_000);
         let replicas = self.replicas().into_iter().filter(|replica| regions(replica.region));
         let ticks = Vec::from_iter(replicas.map(|replica| replica.tick));
         let is_on_time = |tick: &Tick| tick.plus(behind) >= due;

@@ -46,7 +46,7 @@ fn grind_takes_a_bounded_share_of_each_server_and_deposes_no_honest_leader() {
 fn hoard_fills_what_it_is_allowed_and_no_more() {
     for f in 1..=3 {
         let mut field = suffer(f, Lie::Hoard, 41);
-        let mempool_bytes = field.fixture.world.limits.mempool_bytes as usize;
+        let mempool_bytes = field.fixture.world.limits().mempool_bytes as usize;
         // Eight mempools' worth may be postdated.
         assert!(field.least_held_bytes() > 8 * mempool_bytes, "the attack was feeble");
         let spent = field.take_worst_spent();

@@ -47,7 +47,7 @@ impl Author {
 
 /// The mempools really were full, and the group is on time all the same, long after the liar left.
 fn goes_on(mut field: Field) {
-    let room = field.fixture.world.limits.mempool_bytes as usize;
+    let room = field.fixture.world.limits().mempool_bytes as usize;
     assert!(field.least_held_bytes() >= room * 3 / 4, "the attack filled nothing");
     field.liar_leaves();
     field.run_ms(1_000);
@@ -79,7 +79,14 @@ fn a_proposal_that_names_more_than_any_mempool_holds_halts_nothing() {
         let (outline, height) = (Outline { ticks, rejoins: Vec::new() }, Height(TICK.0));
         let header = Hashed::new(Header { height, inputs: outline.hash(), ..Header::default() });
         let (kind, value) = (ClaimKind::Proposal { polka: None }, Some(header.hash()));
-        let claim = Claim { region: REGION, height, round: Round(0), kind, value };
+        let claim = Claim {
+            edition: EditionId::FIRST,
+            region: REGION,
+            height,
+            round: Round(0),
+            kind,
+            value,
+        };
         let proposal = Message::Claim(field.fixture.sign(Seat(0), claim));
         let outline = Message::Outline(Arc::new(BlockOutline { header, outline }));
         field.liar_leaves();
@@ -101,7 +108,7 @@ fn mates_that_have_filled_each_others_mempools_still_accept_each_others_proposal
     for f in 1..=3 {
         let mut field = Field::new(f, 1);
         let mut author = Author::of(&field);
-        let quota = field.fixture.world.agencies[HOSTILE.index()].quotas.commands_max as usize;
+        let quota = field.fixture.world.edition().agency(HOSTILE).quotas.commands_max as usize;
         field.run_ms(931);
         // It uses up so much of the quota that the private lists do not fit, and are not relayed.
         let blocker = author.sign(1, 2, 0);

@@ -97,7 +97,7 @@ impl<'a> Orders<'a> {
         let (person, vehicle) = (any(&self.people), any(&self.vehicles));
         let (rider, carrier) = self.aboard.choose(dice).copied().unwrap_or((person, ours));
         let newest = self.ours[self.ours.len() - 1];
-        let region = RegionId(dice.random_range(0..self.stage.world.regions.len() as u16));
+        let region = RegionId(dice.random_range(0..self.stage.world.regions().len() as u16));
         let set = Action::Set(dice.random::<[u8; 12]>()[..].into());
         let steer =
             Action::Steer(Velocity { x: dice.random_range(1..99), y: dice.random_range(-99..99) });

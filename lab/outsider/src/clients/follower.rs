@@ -73,11 +73,11 @@ pub fn archive(stage: &Stage, board: &Board, client: &Client, region: RegionId) 
 pub fn dip(stage: &Stage, board: &Board, n: usize) {
     let mut dice = stage.dice(&format!("watcher {n}"));
     // Between them the watchers prefer every server, and so every liar.
-    let prefer = stage.world.server_ids().skip(n).step_by(3).collect();
+    let prefer = stage.world.edition().server_ids().skip(n).step_by(3).collect();
     let client = stage.client(COMMANDERS[n], |options| options.prefer = prefer);
     while board.is_loading() {
-        let region = RegionId(dice.random_range(0..stage.world.regions.len() as u16));
-        let back = dice.random_range(0..2 * stage.world.limits.keep_ticks);
+        let region = RegionId(dice.random_range(0..stage.world.regions().len() as u16));
+        let back = dice.random_range(0..2 * stage.world.limits().keep_ticks);
         let from = dice.random_bool(0.7).then(|| stage.tick_due().minus(back).next());
         let mut stream = Stream::open(stage, board, &client, region, from);
         let until = stage.tick_due().plus(dice.random_range(10..60));

@@ -30,7 +30,7 @@ pub const WATCHES: [&str; 2] =
 pub fn start(stage: &Stage, n: usize) -> Result<Process> {
     let (address, log) = (stage.gateway_address(n), stage.log(&format!("gateway-{n}")));
     let mut command = stage.baton("gateway");
-    command.args(["--agency", &stage.world.agencies[GATEWAY.index()].name]);
+    command.args(["--agency", &stage.world.edition().agency(GATEWAY).name]);
     // A timeout shorter than an outage, so that some requests have to give up.
     command.args(["--listen", &address.to_string(), "--timeout", "1"]);
     // Or each gateway that is killed would leave a link to its tokens in the user's home.
@@ -68,7 +68,7 @@ fn url(stage: &Stage, n: usize, path: &str) -> String {
 
 /// Reads go with the view token and commands with the command token, which the gateway generated.
 fn bearer(stage: &Stage, role: &str) -> String {
-    let folder = stage.files.tokens_folder(&stage.world.agencies[GATEWAY.index()].name);
+    let folder = stage.files.tokens_folder(&stage.world.edition().agency(GATEWAY).name);
     let token = fs::read_to_string(folder.join(role).with_extension("token"));
     format!("Bearer {}", token.expect("a gateway has its tokens before it listens").trim())
 }

@@ -44,8 +44,8 @@ pub struct Board {
 impl Board {
     pub fn new(stage: &Stage) -> Self {
         Self {
-            progress: Mutex::new(vec![Default::default(); stage.world.regions.len()]),
-            replicas: Mutex::new(vec![None; stage.world.servers.len()]),
+            progress: Mutex::new(vec![Default::default(); stage.world.regions().len()]),
+            replicas: Mutex::new(vec![None; stage.world.edition().servers().len()]),
             streams: AtomicU32::new(0),
             serials: AtomicU64::new(0),
             cursors: Default::default(),

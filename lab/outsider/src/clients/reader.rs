@@ -60,7 +60,7 @@ pub fn snapshot(
 pub fn searches(stage: &Stage, board: &Board) {
     let (client, mut dice) = (stage.client(COMMANDERS[2], |_| {}), stage.dice("searches"));
     let hot = stage.hot(COMMANDERS[0]);
-    let servers: Vec<_> = stage.world.server_ids().collect();
+    let servers: Vec<_> = stage.world.edition().server_ids().collect();
     let mut convicted = BTreeSet::new();
     while board.is_loading() {
         let anyone = stage.entities.choose(&mut dice).expect("a crowd").id;

@@ -28,7 +28,7 @@ use crate::{process::sleep_ms, record::Fact, stage::Stage};
 /// since silence proves nothing unless the same knock can get an answer.
 pub fn knock(stage: &Stage, board: &Board) {
     let (stranger, member) = (new_key(), stage.key(Party::Agency(stage.intruder)));
-    let servers = stage.world.server_ids().collect::<Vec<_>>().into_iter().cycle();
+    let servers = stage.world.edition().server_ids().collect::<Vec<_>>().into_iter().cycle();
     let shown = [&stranger, &member, &stranger].into_iter().cycle();
     for (server, shown) in servers.zip(shown).take_while(|_| board.is_loading()) {
         let heard = |shown, key| ask_status(&stage.world, server, shown, key).unwrap_or(0) as u64;
@@ -58,9 +58,10 @@ fn ask_status(
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(Anyone))
         .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity)));
-    config.alpn_protocols = vec![format!("baton/1/{}", world.id()).into_bytes()];
+    config.alpn_protocols =
+        vec![format!("baton/{}/{}", world.edition().format(), world.id()).into_bytes()];
 
-    let socket = TcpStream::connect(&world.servers[server.index()].address)?;
+    let socket = TcpStream::connect(&world.edition().server(server).address)?;
     socket.set_read_timeout(Some(Duration::from_millis(500)))?;
     let session = ClientConnection::new(Arc::new(config), ServerName::try_from("baton")?)?;
     let mut stream = StreamOwned::new(session, socket);

@@ -22,7 +22,7 @@ impl<'a> Wire<'a> {
     fn new(stage: &'a Stage, agency: AgencyId) -> Self {
         let key = stage.key(Party::Agency(agency));
         let mut endpoint = Endpoint::new(stage.world.clone(), &key, None).expect("a member");
-        stage.world.server_ids().for_each(|server| endpoint.keep_connected(server));
+        stage.world.edition().server_ids().for_each(|server| endpoint.keep_connected(server));
         Self { world: &stage.world, endpoint }
     }
 
@@ -31,7 +31,7 @@ impl<'a> Wire<'a> {
     }
 
     fn ask_for_newest(&mut self, server: ServerId) {
-        for region in self.world.hosted_by(server) {
+        for region in self.world.edition().hosted_by(server) {
             self.ask(server, &Request::Follow { region, from: None });
         }
     }
@@ -43,7 +43,11 @@ impl<'a> Wire<'a> {
             let commands = Hashed::new(Commands { region, agency, client, tick, list });
             let seal = Seal::all(key, self.world.id(), 0, &[commands.hash()]).remove(0);
             let request = Request::Commands(vec![SignedCommands { commands, seal }]);
-            self.world.region(region).servers.iter().for_each(|server| self.ask(*server, &request));
+            self.world
+                .edition()
+                .group(region)
+                .iter()
+                .for_each(|server| self.ask(*server, &request));
         }
     }
 
@@ -63,7 +67,7 @@ pub fn tap(stage: &Stage, board: &Board) {
         board.replicas.lock().expect("not poisoned")[server.index()] = replicas;
     };
     while board.is_loading() {
-        for server in stage.world.server_ids() {
+        for server in stage.world.edition().server_ids() {
             wire.ask(server, &Request::Status);
             wire.ask_for_newest(server);
         }
@@ -130,7 +134,7 @@ pub fn forge(stage: &Stage, board: &Board) {
         let command = note_order(stage, id, order, Sender::Forger);
         wire.broadcast(id, &command, stage.tick_due(), keys.choose(&mut dice).expect("a key"));
 
-        let server = ServerId(dice.random_range(0..stage.world.servers.len() as u16));
+        let server = ServerId(dice.random_range(0..stage.world.edition().servers().len() as u16));
         let mut noise = dice.random::<[u8; 32]>();
         noise[0] %= 8;
         wire.endpoint.send(Link::Server(server), &noise[..dice.random_range(0..32)]);

@@ -39,7 +39,8 @@ pub fn play(stage: &Stage, duration: Duration) -> Result<()> {
     let [begun_us, until_us] = [SIEGE_S / 3.0, SIEGE_S].map(|s| script.unix_us(s));
     script.note(Fact::Siege { rogues: rogues.clone(), begun_us, until_us });
 
-    let honest: Vec<ServerId> = stage.world.server_ids().filter(|s| !servers.contains(s)).collect();
+    let honest: Vec<ServerId> =
+        stage.world.edition().server_ids().filter(|s| !servers.contains(s)).collect();
     let absence = storm.end - RETURN_S - ABSENCE_S..storm.end - RETURN_S;
     script.harm(pick(&["kill", "pause"], &mut dice), &absence, &[pick(&honest, &mut dice)]);
     for rogue in rogues {

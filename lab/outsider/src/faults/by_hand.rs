@@ -91,8 +91,8 @@ struct Hand<'a> {
 
 impl Hand<'_> {
     fn any_group(&mut self) -> Vec<ServerId> {
-        let plan = self.stage.world.regions.choose(&mut self.dice).expect("a region");
-        let mut group = plan.servers.clone();
+        let groups = Vec::from_iter(self.stage.world.edition().groups());
+        let mut group = groups.choose(&mut self.dice).expect("a region").to_vec();
         group.shuffle(&mut self.dice);
         group
     }
@@ -107,7 +107,7 @@ impl Hand<'_> {
             Outage::Nobody | Outage::AlsoRobbed => ("nobody else", Vec::new()),
             Outage::Everybody | Outage::Relapse => {
                 let name = if outage == Outage::Relapse { "kill all, often" } else { "kill all" };
-                (name, world.server_ids().filter(|s| !robbed.contains(s)).collect())
+                (name, world.edition().server_ids().filter(|s| !robbed.contains(s)).collect())
             }
         };
         sleep_ms(self.dice.random_range(300..900));
@@ -145,7 +145,7 @@ impl Hand<'_> {
     fn relapse(&mut self) -> Result<()> {
         for _ in 0..5 {
             sleep_ms(self.dice.random_range(0..600));
-            let all = self.stage.world.server_ids();
+            let all = self.stage.world.edition().server_ids();
             let some: Vec<_> = all.filter(|_| self.dice.random_bool(0.7)).collect();
             self.fleet.stop(&some, if self.dice.random() { Signal::KILL } else { Signal::TERM });
             self.fleet.restart(&some, Disk::Intact)?;
@@ -157,7 +157,7 @@ impl Hand<'_> {
     fn rob_too_many(&mut self) -> Result<()> {
         let world = &self.stage.world;
         let robbed = &self.any_group()[..=world.f()];
-        let has_all = |r: &RegionId| robbed.iter().all(|s| world.region(*r).servers.contains(s));
+        let has_all = |r: &RegionId| robbed.iter().all(|s| world.edition().group(*r).contains(s));
         let halted: Vec<_> = world.region_ids().filter(has_all).collect();
         self.fleet.stop(robbed, Signal::KILL);
         let since_us = now().unix_us;
@@ -177,7 +177,7 @@ impl Hand<'_> {
     fn end_spells(&self, down: &[ServerId], robbed: &[ServerId], disk: Disk, since_us: i64) {
         let world = &self.stage.world;
         let condition = |region: RegionId| {
-            let group = &world.region(region).servers;
+            let group = world.edition().group(region);
             let [down, forgetful] =
                 [down, robbed].map(|all| all.iter().filter(|s| group.contains(s)).count());
             match () {
@@ -188,7 +188,7 @@ impl Hand<'_> {
                 _ => (disk != Disk::Flipped).then_some(Condition::NeedsForgetful),
             }
         };
-        let fresh = world.tick_at(since_us).plus(world.tick_hz);
+        let fresh = world.schedule().tick_at(since_us).plus(world.tick_hz());
         let shown = |r| condition(r) != Some(Condition::Quorum) || self.board.head(r) > fresh;
         eventually(|| world.region_ids().all(shown));
         let until_us = now().unix_us;

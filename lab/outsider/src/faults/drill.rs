@@ -51,7 +51,8 @@ impl<'a> Script<'a> {
     }
 
     pub fn unix_us(&self, at_s: f64) -> i64 {
-        self.stage.world.start_unix_ms as i64 * 1_000 + ((WARMUP_S + at_s) * 1e6) as i64
+        self.stage.world.schedule().start_unix_ms() as i64 * 1_000
+            + ((WARMUP_S + at_s) * 1e6) as i64
     }
 
     pub fn note(&mut self, fact: Fact) {
@@ -103,7 +104,7 @@ impl<'a> Script<'a> {
         let (since_us, until_us) =
             (self.unix_us(span.start + LANDING_S), self.unix_us(span.end - ROUNDING_S));
         for region in world.region_ids() {
-            let here = world.region(region).servers.iter().filter(|s| side.contains(s)).count();
+            let here = world.edition().group(region).iter().filter(|s| side.contains(s)).count();
             if here.max(world.group_size() - here) < world.quorum() {
                 self.note(Fact::Spell { region, since_us, until_us, condition: Condition::Split });
             }
@@ -177,7 +178,7 @@ fn who(servers: &[ServerId]) -> String {
 
 /// From one server to as many as make a group.
 pub fn some_servers(stage: &Stage, dice: &mut Dice) -> Vec<ServerId> {
-    let mut some: Vec<_> = stage.world.server_ids().collect();
+    let mut some: Vec<_> = stage.world.edition().server_ids().collect();
     some.shuffle(dice);
     some.truncate(dice.random_range(1..=stage.world.group_size()));
     some
@@ -185,7 +186,7 @@ pub fn some_servers(stage: &Stage, dice: &mut Dice) -> Vec<ServerId> {
 
 /// As many agencies as may be faulty at once.
 pub fn f_agencies(stage: &Stage, dice: &mut Dice) -> Vec<AgencyId> {
-    let mut agencies: Vec<_> = (0..stage.world.agencies.len() as u16).map(AgencyId).collect();
+    let mut agencies: Vec<_> = stage.world.edition().agency_ids().collect();
     agencies.shuffle(dice);
     agencies.truncate(stage.world.f());
     agencies

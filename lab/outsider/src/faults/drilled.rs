@@ -30,7 +30,7 @@ fn lies(stage: &Stage, script: &mut Script, seconds: f64) {
         let span = n as f64 * slot_s..(n + 1) as f64 * slot_s - GAP_S;
         let mut agencies = f_agencies(stage, &mut dice);
         if LEADERS_LIES.contains(&how) {
-            let region = RegionId(dice.random_range(0..stage.world.regions.len() as u16));
+            let region = RegionId(dice.random_range(0..stage.world.regions().len() as u16));
             script.leader_lies(how, &span, region);
             agencies.pop();
         }
@@ -42,7 +42,8 @@ fn lies(stage: &Stage, script: &mut Script, seconds: f64) {
 fn mishaps(stage: &Stage, script: &mut Script, seconds: f64) {
     const SLOT_S: f64 = 5.5;
     let mut dice = stage.dice("mishaps");
-    let west: Vec<_> = stage.world.server_ids().take(stage.world.agencies.len()).collect();
+    let west: Vec<_> =
+        stage.world.edition().server_ids().take(stage.world.edition().agencies().len()).collect();
     let mut deck =
         ["power loss", "power loss of some", "split", "one-way split", "any split", "skew"];
     for n in 0..(seconds / SLOT_S) as usize {

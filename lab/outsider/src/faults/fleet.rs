@@ -33,7 +33,7 @@ fn serve(stage: &Stage, server: ServerId) -> Result<Process> {
 
 impl<'a> Fleet<'a> {
     pub fn start(stage: &'a Stage, board: &'a Board) -> Result<Self> {
-        let servers = stage.world.server_ids().map(|server| serve(stage, server));
+        let servers = stage.world.edition().server_ids().map(|server| serve(stage, server));
         Ok(Self {
             stage,
             board,
@@ -63,7 +63,7 @@ impl<'a> Fleet<'a> {
         sleep_ms(100);
         disks::replace(&self.stage.folder.join("old-disk"), &self.stage.files.data_folder(server))?;
         self.signal(&[server], Signal::CONT);
-        let fresh = self.stage.tick_due().plus(self.stage.world.tick_hz);
+        let fresh = self.stage.tick_due().plus(self.stage.world.tick_hz());
         eventually(|| self.board.votes_past(server, fresh));
         Ok(())
     }
@@ -99,7 +99,7 @@ impl<'a> Fleet<'a> {
         let due = self.stage.tick_due();
         let mut result = Ok(());
         eventually(|| {
-            let mut running = self.stage.world.server_ids().zip(&mut self.servers);
+            let mut running = self.stage.world.edition().server_ids().zip(&mut self.servers);
             let ended = running.find_map(|(id, process)| Some((id, process.ended()?)));
             result = match ended {
                 Some((id, status)) => Err(format!("server {id} ended by itself: {status}")),

@@ -53,7 +53,9 @@ pub fn judge(record: &Record, replay: &Replay, chains: &Chains, verdict: &mut Ve
                 });
             }
             Fact::Sent { by: Sender::Forger, .. } => verdict.cases(Promise::Unforgeable, 1),
-            Fact::Healed => replay.judge_settled_by(record.world.tick_at(entry.unix_us), verdict),
+            Fact::Healed => {
+                replay.judge_settled_by(record.world.schedule().tick_at(entry.unix_us), verdict)
+            }
             _ => {}
         }
     }

@@ -21,13 +21,13 @@ pub fn judge(record: &Record, chains: &Chains, verdict: &mut Verdict) {
     };
     let fast: Vec<_> = record.entries.iter().filter_map(|entry| fast(&entry.fact)).collect();
     for entry in &record.entries {
-        let due = world.tick_at(entry.unix_us);
+        let due = world.schedule().tick_at(entry.unix_us);
         let on_time = || !fast.iter().any(|span| span.contains(&entry.unix_us));
         match &entry.fact {
             Fact::Block { block, .. } if on_time() => {
                 let Header { region, last_tick, .. } = **block.header();
                 verdict.case(Promise::NotEarly, last_tick <= due, || {
-                    let early_us = world.due_us(last_tick) - entry.unix_us;
+                    let early_us = world.schedule().due_us(last_tick) - entry.unix_us;
                     format!("tick {last_tick} of region {region} came {early_us} us early")
                 });
             }
@@ -42,7 +42,7 @@ pub fn judge(record: &Record, chains: &Chains, verdict: &mut Verdict) {
             }
             Fact::Spell { region, since_us, until_us, condition } => {
                 let (since, reached) =
-                    (world.tick_at(*since_us), reached(record, *region, *until_us));
+                    (world.schedule().tick_at(*since_us), reached(record, *region, *until_us));
                 let ticked = reached > since.plus(SIGNAL_TICKS);
                 let (promise, held) = match condition {
                     Condition::Quorum => (Promise::TicksOn, ticked),
@@ -52,12 +52,12 @@ pub fn judge(record: &Record, chains: &Chains, verdict: &mut Verdict) {
                     Condition::TooManyLost => (Promise::HaltsAfterLoss, !ticked),
                 };
                 verdict.case(promise, held, || {
-                    let until = world.tick_at(*until_us);
+                    let until = world.schedule().tick_at(*until_us);
                     format!("region {region}, {condition:?} from tick {since} to {until}, reached {reached}")
                 });
             }
             Fact::Siege { rogues, begun_us, until_us } => {
-                let begun = world.tick_at(*begun_us);
+                let begun = world.schedule().tick_at(*begun_us);
                 let siege = Siege { record, chains, rogues, begun, until_us: *until_us };
                 siege.judge_commands(verdict);
                 world.region_ids().for_each(|region| siege.judge_region(region, verdict));
@@ -96,7 +96,9 @@ impl Siege<'_> {
             _ => None,
         });
         let answered: FxHashSet<_> = answered.collect();
-        for entry in entries().take_while(|e| self.record.world.tick_at(e.unix_us) <= self.begun) {
+        for entry in
+            entries().take_while(|e| self.record.world.schedule().tick_at(e.unix_us) <= self.begun)
+        {
             // A rogue may spend its own agency's quota on a flood.
             if let Fact::Sent { id, by: Sender::Client, .. } = &entry.fact
                 && !self.rogues.contains(&id.agency)
@@ -129,9 +131,12 @@ impl Siege<'_> {
         });
 
         let rogue_leads = |tick| {
-            let leader =
-                self.chains.at_tick(region, tick).and_then(|h| world.server_at(region, h.leader));
-            leader.is_some_and(|server| self.rogues.contains(&world.servers[server.index()].agency))
+            let leader = self
+                .chains
+                .at_tick(region, tick)
+                .and_then(|h| world.edition().server_at(region, h.leader));
+            leader
+                .is_some_and(|server| self.rogues.contains(&world.edition().server(server).agency))
         };
         // The lead may come round to a rogue again, but it may not keep it.
         let later = self.begun.0..=reached.0;

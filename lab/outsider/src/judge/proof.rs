@@ -36,21 +36,32 @@ pub struct Proofs<'a> {
 
 impl<'a> Proofs<'a> {
     pub fn new(world: &'a World) -> Self {
-        Self { world, world_id: hash(Domain::World, &**world), good: FxHashSet::default() }
+        Self {
+            world,
+            world_id: hash(Domain::World, &world.to_charter()),
+            good: FxHashSet::default(),
+        }
     }
 
     /// Whether members of the region's group from 2f+1 agencies precommitted it, in one round.
     pub fn certifies(&mut self, commit: &Commit) -> bool {
         const PRECOMMIT: u8 = 2;
         let (header, certificate) = (&*commit.header, &commit.certificate);
-        let Some(plan) = self.world.regions.get(header.region.index()) else { return false };
+        let Some(edition) = self.world.edition_named(header.edition) else { return false };
         let value = Some(hash(Domain::Header, header));
-        let claim = (header.region.0, header.height.0, certificate.round.0, PRECOMMIT, value);
+        let claim = (
+            header.edition.0,
+            header.region.0,
+            header.height.0,
+            certificate.round.0,
+            PRECOMMIT,
+            value,
+        );
         let leaf = hash(Domain::Claim, &claim);
         let mut agencies = FxHashSet::default();
         for (seat, seal) in &certificate.seals {
-            let Some(server) = plan.servers.get(seat.index()) else { return false };
-            let server = &self.world.servers[server.index()];
+            let Some(server) = edition.server_at(header.region, *seat) else { return false };
+            let server = edition.server(server);
             let root = seal.path.iter().fold(leaf, |node, sibling| {
                 hash(Domain::TreeNode, &(node.min(sibling.0), node.max(sibling.0)))
             });
@@ -59,7 +70,7 @@ impl<'a> Proofs<'a> {
                 agencies.insert(server.agency);
             }
         }
-        agencies.len() > 2 * usize::from(self.world.f)
+        agencies.len() > 2 * self.world.f()
     }
 
     fn signed(&mut self, key: Digest, message: Digest, signature: [u8; 64]) -> bool {

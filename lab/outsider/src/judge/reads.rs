@@ -132,11 +132,11 @@ pub fn judge_failures(record: &Record, replay: &Replay, verdict: &mut Verdict) {
     verdict.case(Promise::Heals, whole, || "there was no snapshot after the faults".to_owned());
     for entry in &record.entries {
         let Fact::ReadFailed(failure) = &entry.fact else { continue };
-        let due = record.world.tick_at(entry.unix_us);
+        let due = record.world.schedule().tick_at(entry.unix_us);
         let honest = match failure {
             Failure::TimedOut(_) => true,
             Failure::Trimmed { oldest, .. } => {
-                due.next().since(*oldest) >= record.world.limits.keep_ticks
+                due.next().since(*oldest) >= record.world.limits().keep_ticks
             }
             Failure::Retired(id) => replay.retired.contains_key(id),
             // Only entities of genesis are asked for.

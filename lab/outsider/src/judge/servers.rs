@@ -31,7 +31,7 @@ pub fn judge(record: &Record, chains: &Chains, verdict: &mut Verdict) {
     let mut behind = BTreeMap::<(ServerId, RegionId), (Disk, Height)>::new();
     let mut named = BTreeSet::new();
     for entry in &record.entries {
-        let due = world.tick_at(entry.unix_us);
+        let due = world.schedule().tick_at(entry.unix_us);
         match &entry.fact {
             Fact::Fault(name) => verdict.fault(name),
             Fact::Starved { percent } => verdict.starved(*percent),
@@ -42,7 +42,7 @@ pub fn judge(record: &Record, chains: &Chains, verdict: &mut Verdict) {
             }
             Fact::Restarted { server, disk } => {
                 let hosted =
-                    newest.iter().filter(|(r, _)| world.region(**r).servers.contains(server));
+                    newest.iter().filter(|(r, _)| world.edition().group(**r).contains(server));
                 behind.extend(hosted.map(|(r, header)| ((*server, *r), (*disk, header.height))));
             }
             Fact::Served { server, block } => {
@@ -89,7 +89,7 @@ fn convict(
 ) {
     let guilty = at_fault(record, chains, when.unix_us).contains(&server);
     verdict.case(Promise::Evidence, guilty, || {
-        let due = record.world.tick_at(when.unix_us);
+        let due = record.world.schedule().tick_at(when.unix_us);
         format!("at tick {due} server {server} was convicted, and had done nothing")
     });
 }
@@ -110,12 +110,15 @@ fn at_fault(record: &Record, chains: &Chains, by_us: i64) -> BTreeSet<ServerId> 
                 let Some(region) = *leader_of else { continue };
                 // The drill does not say whom it took for the leader. In a stall, that is the
                 // builder of the last block before it.
-                let first = chains.at_tick(region, world.tick_at(*since_us).minus(world.tick_hz));
-                let last = chains.at_tick(region, world.tick_at(*until_us));
+                let first = chains
+                    .at_tick(region, world.schedule().tick_at(*since_us).minus(world.tick_hz()));
+                let last = chains.at_tick(region, world.schedule().tick_at(*until_us));
                 let height = |header: Option<&Header>| header.map_or(0, |header| header.height.0);
                 let heights = height(first).saturating_sub(1)..=height(last);
                 let headers = heights.filter_map(|height| chains.at_height(region, height));
-                faulty.extend(headers.filter_map(|header| world.server_at(region, header.leader)));
+                faulty.extend(
+                    headers.filter_map(|header| world.edition().server_at(region, header.leader)),
+                );
             }
             _ => {}
         }

@@ -60,14 +60,14 @@ impl Client {
         let mut options = Options::new(ClientId(dice.roll(0..u64::MAX)));
         // A fork would take a draw, and so change the traffic of every seed.
         let clock_dice = Dice::new(options.client.0);
-        options.prefer.extend(dice.pick(stage.world.server_ids()));
+        options.prefer.extend(dice.pick(stage.world.edition().server_ids()));
         if part == ROAMER {
             options.validity_ticks = dice.scale(2..=200) as u32;
         }
         let keys = if part == OBSERVER { &[] } else { &stage.agency_keys[..] };
         let mut client = Self {
             part,
-            host: stage.world.servers.len() + part,
+            host: stage.world.edition().servers().len() + part,
             clock: Clock::new(dice.roll(-20_000..20_000)),
             session: Session::new(stage.world.clone(), keys, options)
                 .expect("the keys are agencies'"),
@@ -149,9 +149,9 @@ impl Client {
 
     fn request(&mut self, now: Now, judge: &mut Judge) -> Result<(), Error> {
         let world = self.stage.world.clone();
-        let region = RegionId(self.dice.roll(0..world.regions.len() as u16));
+        let region = RegionId(self.dice.roll(0..world.regions().len() as u16));
         // A client's steady clock shows the true time.
-        let present = world.tick_at(DAWN_UNIX_US + now.steady.0 as i64);
+        let present = world.schedule().tick_at(DAWN_UNIX_US + now.steady.0 as i64);
         let past = present.minus(self.dice.scale(1..=200) as u32 - 1).max(Tick(1));
         match if self.part == ROAMER { self.dice.roll(0..12) } else { u8::MAX } {
             0 => {
@@ -169,7 +169,7 @@ impl Client {
                     PATIENCE,
                 )?
             }
-            2 => _ = self.session.status(now, &world.region(region).servers, PATIENCE)?,
+            2 => _ = self.session.status(now, world.edition().group(region), PATIENCE)?,
             3 => {
                 self.stream.into_iter().for_each(|ticket| self.session.unfollow(ticket));
                 let from = self.dice.among([None, Some(past)]);
@@ -235,7 +235,7 @@ impl Client {
                 self.finale.take_if(|finale| *finale == ticket);
                 let asked = self.reads_of_now.remove(&ticket).unwrap_or_default();
                 require!(
-                    asked.since(snapshot.tick) <= STALE_SECONDS * self.stage.world.tick_hz,
+                    asked.since(snapshot.tick) <= STALE_SECONDS * self.stage.world.tick_hz(),
                     "tick {} was given as the present at tick {asked}",
                     snapshot.tick
                 );

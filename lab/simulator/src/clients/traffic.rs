@@ -105,7 +105,7 @@ impl Traffic {
             }
             2 => {
                 let kinds = Kind::ALL.into_iter().filter(|_| dice.percent(20)).collect();
-                let steward = self.stage.world.region(region).steward;
+                let steward = self.stage.world.edition().steward(region);
                 return (steward, Order::Close { region, kinds }, Intent::Good);
             }
             3..5 => return self.draw_bad(self.entities[target], region),
@@ -130,7 +130,7 @@ impl Traffic {
             ),
             _ => (Action::Set(stage::attributes(dice)), Intent::Good),
         };
-        let held_bytes_max = self.stage.world.agencies[agency.index()].quotas.held_bytes_max;
+        let held_bytes_max = self.stage.world.edition().agency(agency).quotas.held_bytes_max;
         let may_not_fit = held_bytes_max == stage::HELD_BYTES_LEAST
             && matches!(action, Action::Set(_) | Action::Drive { plan: Plan::Route(_), .. });
         (agency, Order::Entity(id, action), if may_not_fit { Intent::Doubtful } else { intent })
@@ -146,7 +146,7 @@ impl Traffic {
             0 => (other(agency), Order::Entity(id, Action::Retire), Flaw::WrongAgency),
             1 => {
                 let close = Order::Close { region, kinds: Kind::ALL.into_iter().collect() };
-                (other(self.stage.world.region(region).steward), close, Flaw::WrongAgency)
+                (other(self.stage.world.edition().steward(region)), close, Flaw::WrongAgency)
             }
             2 => {
                 let nobody = EntityId::new(region, u32::MAX);

@@ -178,8 +178,8 @@ impl Faults {
     /// The forger is the mate that a replica of one region asks first for what it has missed, and
     /// that replica is kept away for a good part of the storm.
     fn begin_forging(&mut self, scene: &mut Scene) {
-        let region = self.dice.roll(0..self.stage.world.regions.len());
-        let mut group = self.stage.world.regions[region].servers.clone();
+        let region = self.dice.roll(0..self.stage.world.regions().len());
+        let mut group = self.stage.world.edition().group(RegionId(region as u16)).to_vec();
         let absent = group.remove(self.dice.roll(0..group.len())).index();
         let forger = group[region % group.len()].index();
         self.make_liar(forger, [Lie::Forge, Lie::Mislead], Duration::ZERO, scene);
@@ -205,7 +205,7 @@ impl Faults {
 
     /// Whether the agency of this server is one that the run's own clients command for.
     fn commands(&self, server: usize) -> bool {
-        self.stage.world.servers[server].agency.0 < COMMANDING_AGENCIES
+        self.stage.world.edition().servers()[server].agency.0 < COMMANDING_AGENCIES
     }
 
     /// Whether every group of this server would still have at most f faulty members with it.
@@ -215,8 +215,9 @@ impl Faults {
             let other = &servers[id.index()];
             id.index() == server || other.repute.is_faulty() || other.resumes == Moment::NEVER
         };
-        let mut groups = world.hosted_by(ServerId(server as u16)).map(|id| world.region(id));
-        groups.all(|group| group.servers.iter().filter(is_faulty).count() <= world.f())
+        let mut groups =
+            world.edition().hosted_by(ServerId(server as u16)).map(|id| world.edition().group(id));
+        groups.all(|group| group.iter().filter(is_faulty).count() <= world.f())
     }
 
     /// Ends every fault, except that up to f of each group may stay dead or go on lying.

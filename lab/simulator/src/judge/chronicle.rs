@@ -21,15 +21,15 @@ pub struct Chronicle {
 
 impl Chronicle {
     pub fn new(world: Arc<World>) -> Self {
-        let first = |plan: &RegionPlan| (Tick(0), plan.first_led_by());
-        let tips = world.regions.iter().map(first).collect();
+        let first = |region| (Tick(0), world.edition().first_led_by(region));
+        let tips = world.region_ids().map(first).collect();
         let (deposed, open, frozen, tally) = Default::default();
         Self { world, tips, deposed, open, frozen, has_release: false, tally }
     }
 
     pub fn on_block(&mut self, block: &VerifiedBlock) {
         let Header { region, leader, last_tick, .. } = **block.header();
-        let leader = self.world.region(region).servers[leader.index()];
+        let leader = self.world.edition().group(region)[leader.index()];
         let (_, before) = std::mem::replace(&mut self.tips[region.index()], (last_tick, leader));
         self.deposed.extend((before != leader).then_some((region, before)));
         block.events().for_each(|(tick, event)| self.on_event(region, tick, event));

@@ -8,7 +8,8 @@ use crate::{server::JUNK_BYTES, stage::COMMANDING_AGENCIES};
 /// The most that [`Node::held_bytes`](baton_server::Node::held_bytes) may be, when this many
 /// servers have lied. It is worked out from the world's limits alone.
 pub fn held_bytes_max(world: &World, server: ServerId, liars: usize) -> usize {
-    let (mempool, early) = (world.limits.mempool_bytes as usize, world.limits.early_bytes as usize);
+    let (mempool, early) =
+        (world.limits().mempool_bytes as usize, world.limits().early_bytes as usize);
     let mates = world.group_size() - 1;
     // A room that is not yet full takes one more list, however long. These are the longest sent.
     let list = (3 * JUNK_BYTES).max(mempool / 4) + (8 << 10);
@@ -17,5 +18,5 @@ pub fn held_bytes_max(world: &World, server: ServerId, liars: usize) -> usize {
     // A proposal that is being put together holds no more than its proposer's mempool did.
     let replica = 2 * one_mempool + mates * early;
     let postdated = senders * (8 * mempool + list);
-    world.hosted_by(server).count() * replica + postdated
+    world.edition().hosted_by(server).count() * replica + postdated
 }

@@ -96,7 +96,7 @@ impl Judge {
     pub fn inspect(&mut self, servers: &mut [Server]) -> Result<(), Failure> {
         let liars = servers.iter().filter(|server| server.repute.has_lied).count();
         for n in 0..servers.len() {
-            let agency = self.stage.world.agency_of(servers[n].id);
+            let agency = self.stage.world.edition().agency_of(servers[n].id);
             if servers[n].repute.has_besieged && self.besiegers.insert(agency) {
                 self.auditor.feed(Entry::Unrecorded(agency));
             }

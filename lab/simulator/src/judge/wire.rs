@@ -110,7 +110,7 @@ impl Wire {
         repute: &Repute,
     ) -> Result<(), Failure> {
         let claim = signed.claim;
-        let signer = self.world.region(claim.region).servers[signed.seat.index()];
+        let signer = self.world.edition().group(claim.region)[signed.seat.index()];
         // A liar's two proposals may each deserve an accusation.
         if signer != from || claim.kind == ClaimKind::Accusation {
             return Ok(());
@@ -137,7 +137,7 @@ impl Wire {
             );
             doomed.into_iter().for_each(|(_, forked)| *forked = true);
         }
-        let (claim, group) = (commit.claim(), &self.world.region(*region).servers);
+        let (claim, group) = (commit.claim(), self.world.edition().group(*region));
         let has_voted = |(signer, seat): &(&ServerId, u8)| {
             let said = self.said.get(&slot(**signer, &claim)) == Some(&claim);
             commit.certificate.seals.iter().any(|(sealed, _)| sealed.0 == *seat)
@@ -164,9 +164,10 @@ mod tests {
         let mut wire = Wire::new(fixture.world.clone(), Some(region));
         let mut after = |seat: u8, height, kind, value| {
             let (height, value) = (Height(height), Some(Hash([value; 32])));
-            let claim = Claim { region, height, round: Round(0), kind, value };
+            let claim =
+                Claim { edition: EditionId::FIRST, region, height, round: Round(0), kind, value };
             let seal = Seal { serial: 1, signature: Signature([0; 64]), path: Vec::new() };
-            let from = fixture.world.server_at(region, Seat(seat)).unwrap();
+            let from = fixture.world.edition().server_at(region, Seat(seat)).unwrap();
             let signed = SignedClaim { claim, seat: Seat(seat), seal };
             wire.on_claim(from, &signed, &Repute::default()).unwrap();
             assert!(!wire.may_have_forked(RegionId(1)));

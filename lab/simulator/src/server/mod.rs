@@ -212,7 +212,7 @@ impl Server {
         self.tally.add(Count::Acts(order.how), liar.take_acts().iter().map(|act| act.count).sum());
         let forgeries = liar.take_forgeries().into_iter();
         network.forgeries.extend(forgeries.map(|(forgery, frame)| (frame.into(), forgery)));
-        let client = (self.id.index(), self.stage.world.agency_of(self.id));
+        let client = (self.id.index(), self.stage.world.edition().agency_of(self.id));
         for (to, frame) in liar.take_requests() {
             network.send_as_client(self.resumes, client, to.index(), frame.into());
         }
@@ -268,7 +268,7 @@ impl Server {
     }
 
     fn liar(&self, node: Node, order: &LieOrder) -> Process {
-        let agency = self.stage.world.agency_of(self.id);
+        let agency = self.stage.world.edition().agency_of(self.id);
         let kit = Kit {
             world: self.stage.world.clone(),
             server_key: self.stage.server_keys[self.id.index()].clone(),

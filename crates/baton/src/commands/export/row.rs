@@ -46,7 +46,7 @@ pub struct Rows<'a> {
 
 impl<'a> Rows<'a> {
     pub fn new(world: &'a World) -> Self {
-        Self { world, projection: Projection::new(world.origin), kinds: Kind::ALL.map(word) }
+        Self { world, projection: Projection::new(world.origin()), kinds: Kind::ALL.map(word) }
     }
 
     pub fn row(&self, tick: Tick, &Owned { owner, entity, position }: &Owned) -> Row {
@@ -58,7 +58,7 @@ impl<'a> Rows<'a> {
         };
         Row {
             tick,
-            unix_us: self.world.due_us(tick),
+            unix_us: self.world.schedule().due_us(tick),
             entity: entity.id,
             kind: self.kinds[entity.kind as usize].clone(),
             agency: agency_name(self.world, entity.agency),

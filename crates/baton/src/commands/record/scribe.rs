@@ -180,7 +180,7 @@ impl Scribe {
             (Error::TimedOut(_), None) => {}
             (Error::Trimmed { oldest, .. }, None) => {
                 // `oldest` may be a liar's word, which must not make us creep up a tick at a time.
-                let stride = self.session.world().limits.checkpoint_ticks;
+                let stride = self.session.world().limits().checkpoint_ticks;
                 track.at_most = oldest.max(track.at_most.plus(stride));
             }
             (error, _) => {
@@ -192,7 +192,7 @@ impl Scribe {
     }
 
     fn survey(&mut self) -> Result<()> {
-        let servers = Vec::from_iter(self.session.world().server_ids());
+        let servers = Vec::from_iter(self.session.world().edition().server_ids());
         self.session.status(now(), &servers, SURVEY_TIME)?;
         self.surveys_open += 1;
         self.next_survey = now().steady + SURVEY_EVERY;

@@ -19,7 +19,7 @@ fn one_boaster_does_not_hide_a_lag_and_a_liar_is_named_once() {
         Some(report(Standing::Voting, 100, 99)),
         None,
     ];
-    let reports = Vec::from_iter(fixture.world.server_ids().zip(reports));
+    let reports = Vec::from_iter(fixture.world.edition().server_ids().zip(reports));
     let survey = Survey::new(&fixture.world, Tick(100), &reports);
     assert!(!survey.ok);
     assert_eq!(survey.regions[0].progress.as_ref().unwrap().lag_ticks, 40);
@@ -37,7 +37,7 @@ fn one_boaster_does_not_hide_a_lag_and_a_liar_is_named_once() {
 /// The row of region 0, when its four servers say this.
 fn row(reports: [Option<Report>; 4]) -> String {
     let world = Fixture::grid(2, 1, 1).world;
-    let reports = Vec::from_iter(world.server_ids().zip(reports));
+    let reports = Vec::from_iter(world.edition().server_ids().zip(reports));
     Survey::new(&world, Tick(100), &reports).regions[0].to_string()
 }
 
@@ -88,7 +88,7 @@ fn survey(f: u8, honest: &[Option<Report>], lie: &Option<Report>, turn: usize) -
     let world = Fixture::grid(1, 1, f).world;
     let mut reports = [honest, &vec![lie.clone(); f.into()]].concat();
     reports.rotate_right(turn);
-    Survey::new(&world, Tick(100), &Vec::from_iter(world.server_ids().zip(reports)))
+    Survey::new(&world, Tick(100), &Vec::from_iter(world.edition().server_ids().zip(reports)))
 }
 
 fn lies() -> [Option<Report>; 4] {

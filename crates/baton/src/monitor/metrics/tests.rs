@@ -11,7 +11,10 @@ fn reading(fixture: &Fixture, standing: Standing, tick: u32) -> Reading {
     replica.throttled.push((AgencyId(3), Budget::Motion));
     let evidence = vec![fixture.equivocation(Seat(2))];
     Reading {
-        taken: Now { steady: Moment(0), unix_us: fixture.world.due_us(Tick(11)) + 3_500_000 },
+        taken: Now {
+            steady: Moment(0),
+            unix_us: fixture.world.schedule().due_us(Tick(11)) + 3_500_000,
+        },
         status: ServerStatus { server: ServerId(0), replicas: vec![replica], evidence },
         paths: [(Path::LeaderLate, 3)].into(),
     }

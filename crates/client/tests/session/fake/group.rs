@@ -99,7 +99,7 @@ impl Group {
             }
         }
         let mut room: Vec<_> =
-            world.agencies.iter().map(|a| a.quotas.commands_max as usize).collect();
+            world.edition().agencies().iter().map(|a| a.quotas.commands_max as usize).collect();
         self.pool.retain(|(came_ms, commands)| {
             let room = &mut room[commands.agency.index()];
             if commands.last_tick() < tick {

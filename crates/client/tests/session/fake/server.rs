@@ -98,7 +98,7 @@ impl FakeServer {
                 let mut verifier = Verifier::new(all.world.clone());
                 for signed in list {
                     let commands = verifier.commands(signed).unwrap().into_inner().commands;
-                    let quota = all.world.agencies[commands.agency.index()].quotas.commands_max;
+                    let quota = all.world.edition().agency(commands.agency).quotas.commands_max;
                     assert!(commands.list.len() <= quota as usize);
                     groups[commands.region.index()].offer(commands, ms);
                 }
@@ -126,7 +126,8 @@ impl FakeServer {
                 }
             }
             Request::Time { asked_us } => {
-                let unix_ms = (all.world.start_unix_ms + ms) as i64 + self.clock_error_ms;
+                let unix_ms =
+                    (all.world.schedule().start_unix_ms() + ms) as i64 + self.clock_error_ms;
                 Response::Time { asked_us, unix_us: unix_ms.saturating_mul(1_000) }
             }
             Request::Status => {

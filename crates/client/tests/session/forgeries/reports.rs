@@ -49,7 +49,7 @@ fn progress(said: &[&[ReplicaStatus]]) -> (usize, Option<Progress>) {
     let report = |replicas: &&[ReplicaStatus]| {
         Some(Report { replicas: replicas.to_vec(), convictions: Vec::new(), false_evidence: 0 })
     };
-    let reports = Vec::from_iter(world.server_ids().zip(said.iter().map(report)));
+    let reports = Vec::from_iter(world.edition().server_ids().zip(said.iter().map(report)));
     let group = GroupReport::all(&world, &reports).remove(0);
     (group.voting(), group.progress(&world))
 }

@@ -6,7 +6,14 @@ use super::*;
 
 pub fn claim(kind: ClaimKind, round: u32, block: &Block) -> Claim {
     let Header { region, height, .. } = *block.header;
-    Claim { region, height, round: Round(round), kind, value: Some(block.header.hash()) }
+    Claim {
+        edition: EditionId::FIRST,
+        region,
+        height,
+        round: Round(round),
+        kind,
+        value: Some(block.header.hash()),
+    }
 }
 
 pub fn proposal(round: u32, block: &Block) -> Claim {

@@ -105,7 +105,7 @@ impl Server {
         let mut server = Self {
             id,
             replica: Replica::new(member, now, disk.fence(), pledges, nonce),
-            peers: Peers::new(world.mates_of(id)),
+            peers: Peers::new(world.edition().mates_of(id)),
             disk,
             signed: Vec::new(),
             signed_without_sync: Vec::new(),
@@ -191,7 +191,14 @@ impl Server {
             Message::Claim(signed) => auditor.claim(signed),
             Message::Polka { height, value, certificate: Certificate { round, seals } } => {
                 let (kind, value) = (ClaimKind::Prevote, Some(*value));
-                let claim = Claim { region: HOME, height: *height, round: *round, kind, value };
+                let claim = Claim {
+                    edition: EditionId::FIRST,
+                    region: HOME,
+                    height: *height,
+                    round: *round,
+                    kind,
+                    value,
+                };
                 auditor.seals(&claim, seals, self.fixture.world.quorum())
             }
             Message::Head { commit: Some(commit), .. } => auditor.commit(commit),

@@ -93,7 +93,7 @@ impl Story {
     /// this far ahead, both in milliseconds.
     pub fn measure(&mut self, server: ServerId, of: impl Fn(ServerId) -> (u64, i64)) {
         let now = self.clocks();
-        for mate in self.fixture.world.mates_of(server) {
+        for mate in self.fixture.world.edition().mates_of(server) {
             let (round_trip_ms, ahead_ms) = of(mate);
             let echo_us = Some(now.steady.0.checked_sub(round_trip_ms * 1_000).unwrap());
             let unix_us = now.unix_us + ahead_ms * 1_000 - round_trip_ms as i64 * 500;
@@ -107,7 +107,7 @@ impl Story {
 
     /// Every mate greets the server and says where it is. Those that are played have no blocks.
     pub fn admit(&mut self, server: ServerId) {
-        let mates = Vec::from_iter(self.fixture.world.mates_of(server));
+        let mates = Vec::from_iter(self.fixture.world.edition().mates_of(server));
         mates.iter().for_each(|mate| self.greet(server, *mate));
         self.settle();
         for mate in mates {
@@ -203,7 +203,10 @@ impl Story {
     }
 
     pub fn clocks(&self) -> Now {
-        Now { steady: self.now, unix_us: self.fixture.world.due_us(Tick(0)) + self.now.0 as i64 }
+        Now {
+            steady: self.now,
+            unix_us: self.fixture.world.schedule().due_us(Tick(0)) + self.now.0 as i64,
+        }
     }
 
     fn next_alarm(&self) -> Moment {
@@ -228,7 +231,13 @@ impl Story {
         if server.alarm > self.now {
             return;
         }
-        for mate in self.fixture.world.mates_of(id).into_iter().filter(|it| !self.down.contains(it))
+        for mate in self
+            .fixture
+            .world
+            .edition()
+            .mates_of(id)
+            .into_iter()
+            .filter(|it| !self.down.contains(it))
         {
             server.peers.on_frame(mate, self.now);
         }
@@ -323,7 +332,7 @@ impl Story {
     }
 
     pub fn server_of(&self, region: RegionId, seat: usize) -> ServerId {
-        self.fixture.world.region(region).servers[seat]
+        self.fixture.world.edition().group(region)[seat]
     }
 
     pub fn seal(&self, signer: AgencyId, commands: Commands) -> SignedCommands {

@@ -21,8 +21,8 @@ fn a_disk_of_another_server_or_world_is_refused_and_left_as_it_is() {
 fn a_damaged_identity_is_written_again_and_not_taken_for_anothers() {
     let rig = Rig::new();
     let sound = rig.disk.read_at("identity", 0, usize::MAX).unwrap();
-    // The world, the server and the CRC.
-    for offset in [0, 32, 34] {
+    // The world, the server, the format and the CRC.
+    for offset in [0, 32, 34, 36] {
         let mended = rig.with_file("identity", |file| file[offset] ^= 1);
         assert_eq!(mended.disk.durable.files()["identity"], sound);
         assert_eq!(mended.store.fence(WEST), Fence::Above(Height(0)));
@@ -79,4 +79,21 @@ fn a_disk_is_trusted_only_where_it_has_forgotten_and_only_above_its_blocks() {
     // It votes in West by now, so an old stamp must still be able to show that it has lost some.
     assert_eq!(trust(&[EAST], Now { unix_us: 2 * now.unix_us, ..now }).unwrap(), [Height(0)]);
     assert_eq!(rig.after_power_loss().store.serial(), store.serial() + 1);
+}
+
+#[test]
+fn a_disk_of_another_format_is_refused_with_both_numbers_and_left_as_it_is() {
+    let rig = Rig::new();
+    let Fixture { world, server_keys, .. } = &*rig.fixture;
+    let owner = (world.id(), ServerId(0));
+    let marks = [(1, encode(&owner)), (300, encode(&(owner, Format(300), "more to come")))];
+    for (theirs, mark) in marks {
+        let parts = [&mark[..], &crc32fast::hash(&mark).to_le_bytes()];
+        jobs::write_whole(&*rig.disk, "identity", parts.into_iter(), &mut || {}).unwrap();
+        let before = rig.disk.cache.files().clone();
+        let error = Store::open(world.clone(), &server_keys[0], rig.disk.clone(), SEGMENT).err();
+        let due = format!("uses format {theirs}, and this version of Baton uses format {FORMAT}");
+        assert!(error.unwrap().to_string().ends_with(&due));
+        assert!(*rig.disk.cache.files() == before);
+    }
 }

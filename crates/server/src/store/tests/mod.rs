@@ -33,7 +33,14 @@ fn checkpoint_bytes(height: u32) -> Vec<u8> {
 }
 
 fn claim(region: RegionId, height: u32, round: u32, kind: ClaimKind) -> Claim {
-    Claim { region, height: Height(height), round: Round(round), kind, value: None }
+    Claim {
+        edition: EditionId::FIRST,
+        region,
+        height: Height(height),
+        round: Round(round),
+        kind,
+        value: None,
+    }
 }
 
 fn certificate(round: u32) -> Certificate {

@@ -116,7 +116,7 @@ fn open_gateway(
     let port = port.unwrap_or_else(|| TcpListener::bind(on(USUAL_PORT)).map_or(0, |_| USUAL_PORT));
     let client = Client::connect_to_read(stage.world.clone(), &stage.agency_keys[0])?;
     let gateway = Gateway::new(client, GATEWAY_TIMEOUT);
-    let backdrop = Some(town.backdrop(&Projection::new(stage.world.origin)));
+    let backdrop = Some(town.backdrop(&Projection::new(stage.world.origin())));
     let usual = Settings::new(on(port), Tokens::load_or_create(tokens)?);
     let settings = Settings { routes, backdrop, web: Some(web.into()), ..usual };
     Ok((gateway.clone(), Server::start(gateway, settings)?))

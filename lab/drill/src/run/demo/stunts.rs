@@ -115,7 +115,7 @@ impl<'a> Stunts<'a> {
     fn describe(&self, episode: &Episode) -> String {
         let world = &self.stage.world;
         let name = |server: &baton_protocol::ServerId| {
-            let agency = &world.agencies[world.agency_of(*server).index()];
+            let agency = &world.edition().agency(world.edition().agency_of(*server));
             format!("Server {server} ({})", agency.name)
         };
         let who = Vec::from_iter(episode.who.iter().map(name)).join(", ");

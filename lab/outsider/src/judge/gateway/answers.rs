@@ -19,7 +19,7 @@ pub fn judge(record: &Record, replay: &Replay, chains: &Chains, verdict: &mut Ve
     let mut unexplained = replay.gateway_effects.clone();
     for entry in &record.entries {
         let Fact::Http { path, sent, status, body } = &entry.fact else { continue };
-        let due = world.tick_at(entry.unix_us);
+        let due = world.schedule().tick_at(entry.unix_us);
         let what = || format!("at tick {due}, {path} got {status} {body:.200}");
         if let Some(rest) = path.strip_prefix("/v1/entities/") {
             // Only entities of genesis are asked for.

@@ -33,7 +33,7 @@ impl Certificate {
     /// Whether it names the final history's block for its tick, and a quorum of that group.
     fn is_true(&self, world: &World, chains: &Chains) -> bool {
         let Some(header) = chains.at_tick(self.region, self.tick) else { return false };
-        let group = &world.region(self.region).servers;
+        let group = world.edition().group(self.region);
         let signers: FxHashSet<_> = self.signers.iter().map(|signer| signer.server).collect();
         self.header == hex::encode(hash(Domain::Header, header))
             && self.height == header.height.0

@@ -35,13 +35,17 @@ impl Shown {
             Status::Held { to, .. } => ("held", Some(to), None),
             Status::Refused { to, .. } => ("refused", Some(to), None),
         };
-        let seconds = f64::from(tick.since(self.tick)) / f64::from(world.tick_hz);
+        let seconds = f64::from(tick.since(self.tick)) / f64::from(world.tick_hz());
         // Places are whole millimetres, so each of two may be short by nearly one.
         let slack_mm = if self.tick == tick { 0.5 } else { 2.0 };
         let near = |metres: f64, mm: f64| (metres * 1e3 - mm).abs() < slack_mm;
         (self.region, self.hops, self.kind) == (owned.region, entity.hops, entity.kind)
             && (&*self.state, self.to, self.vehicle) == (state, to, vehicle)
-            && world.agencies.get(entity.agency.index()).is_some_and(|a| a.name == self.agency)
+            && world
+                .edition()
+                .agencies()
+                .get(entity.agency.index())
+                .is_some_and(|a| a.name == self.agency)
             && self.attributes == hex::encode(&*entity.attributes)
             && self.tick <= tick
             && near(self.speed_mps, entity.speed.into())
@@ -73,7 +77,8 @@ impl<'a> Query<'a> {
         });
         let area = self.area();
         move |Owned { region, entity, position: at, .. }| {
-            let agency = world.agencies.get(entity.agency.index()).map_or("", |a| &a.name);
+            let agency =
+                world.edition().agencies().get(entity.agency.index()).map_or("", |a| &a.name);
             regions.as_ref().is_none_or(|all| all.contains(&&*region.to_string()))
                 && kinds.as_ref().is_none_or(|all| all.contains(&entity.kind))
                 && agencies.as_ref().is_none_or(|all| all.contains(&agency))

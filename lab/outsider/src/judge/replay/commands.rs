@@ -72,11 +72,11 @@ impl Step<'_, '_> {
             // Whether a client may report this of a command is judged with its answers.
             (Rejection::Replayed, _) => return,
             (Rejection::WrongAgency, Order::Close { region, .. }) => {
-                world.region(*region).steward != id.agency
+                world.edition().steward(*region) != id.agency
             }
             (Rejection::OverQuota, Order::Spawn(_)) => {
                 self.head_count(id.agency)
-                    >= world.agencies[id.agency.index()].quotas.entities_max as usize
+                    >= world.edition().agency(id.agency).quotas.entities_max as usize
             }
             (_, Order::Entity(target, action)) => match why {
                 Rejection::WrongAgency => {
@@ -138,7 +138,7 @@ impl Step<'_, '_> {
                 _ => false,
             },
             Order::Close { region, kinds } => {
-                let steward = self.replay.world.region(self.here).steward == id.agency;
+                let steward = self.replay.world.edition().steward(self.here) == id.agency;
                 self.require(Promise::OwnAgency, steward, "it is not the steward's");
                 self.region_mut().closed = *kinds;
                 *region == self.here && rest.pop_front() == Some(&Event::Closed(*kinds))
@@ -192,7 +192,7 @@ impl Step<'_, '_> {
     fn give_birth(&mut self, entity: &Entity, agency: AgencyId) {
         let new = self.replay.born.insert(entity.id, agency).is_none();
         let native = entity.id.birth() == Some(self.here) && entity.born == self.replay.tick;
-        let quota = self.replay.world.agencies[agency.index()].quotas.entities_max as usize;
+        let quota = self.replay.world.edition().agency(agency).quotas.entities_max as usize;
         let lawful = new && native && entity.agency == agency && self.head_count(agency) < quota;
         self.case(Promise::Caused, lawful, "its id, its agency or its quota is wrong");
         self.region_mut().live.insert(entity.id, entity.clone());

@@ -56,7 +56,7 @@ impl Replay<'_> {
     }
 
     pub(super) fn has_room(&self, from: RegionId, to: RegionId, agency: AgencyId) -> bool {
-        let limits = self.world.limits;
+        let limits = self.world.limits();
         self.borders.get(&(from, to)).is_none_or(|Border { open, .. }| {
             let own = open.iter().filter(|it| it.traveller.agency == agency).count();
             own + open.len() < limits.open_releases as usize
@@ -175,7 +175,8 @@ impl Step<'_, '_> {
             let quota = self
                 .replay
                 .world
-                .agencies
+                .edition()
+                .agencies()
                 .get(entity.agency.index())
                 .map_or(0, |a| a.quotas.entities_max);
             self.head_count(entity.agency) + coming > quota as usize
@@ -207,7 +208,7 @@ impl Step<'_, '_> {
                 let welcome = self.grounds_to_refuse(&frozen).is_none();
                 self.require(Promise::Refusal, welcome, "it should have been refused");
                 let waited = now.since(frozen.tick);
-                if waited > self.replay.world.limits.prompt_ticks {
+                if waited > self.replay.world.limits().prompt_ticks {
                     frozen.traveller.motion = frozen.traveller.motion.delayed(waited);
                 }
                 let hopped = frozen.everyone().map(|e| Entity { hops: e.hops + 1, ..e.clone() });
@@ -232,7 +233,7 @@ impl Step<'_, '_> {
         word: Word,
         rest: &mut Events,
     ) {
-        let (now, limits) = (self.replay.tick, self.replay.world.limits);
+        let (now, limits) = (self.replay.tick, self.replay.world.limits());
         let border = self.border(self.here, to);
         let in_turn = number == border.settled;
         let Some(frozen) = border.open.pop_front_if(|open| in_turn && open.traveller.id == id)

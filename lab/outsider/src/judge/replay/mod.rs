@@ -78,7 +78,7 @@ impl Owned<'_> {
 impl<'a> Replay<'a> {
     pub fn new(record: &'a Record, verdict: &mut Verdict) -> Self {
         let mut regions = Vec::new();
-        for (plan, bytes) in record.world.regions.iter().zip(&record.genesis) {
+        for (plan, bytes) in record.world.regions().iter().zip(&record.genesis) {
             let named = hash_bytes(Domain::Checkpoint, bytes) == plan.genesis.hash.0;
             verdict.require(Promise::Checkpoint, named, || "a genesis is false".to_owned());
             let residents =
@@ -173,7 +173,7 @@ impl<'a> Replay<'a> {
     fn along(&self, motion: &Motion, tick: Tick) -> Point {
         let ticks = i64::from(tick.0.min(motion.until.0).saturating_sub(motion.since.0));
         let axis = |from: i32, speed: i32| {
-            (i64::from(from) + i64::from(speed) * ticks / i64::from(self.world.tick_hz)) as i32
+            (i64::from(from) + i64::from(speed) * ticks / i64::from(self.world.tick_hz())) as i32
         };
         Point {
             x: axis(motion.from.x, motion.velocity.x),
@@ -189,9 +189,9 @@ fn rogues(record: &Record) -> Vec<(AgencyId, RangeInclusive<Tick>)> {
             continue;
         };
         // A region that is behind puts what it is sent now into the ticks that it missed.
-        let first = world.tick_at(*since_us).minus(COMMANDS_LIFE_TICKS);
-        let ticks = first..=world.tick_at(*until_us).plus(COMMANDS_LIFE_TICKS);
-        rogues.extend(servers.iter().map(|s| (world.servers[s.index()].agency, ticks.clone())));
+        let first = world.schedule().tick_at(*since_us).minus(COMMANDS_LIFE_TICKS);
+        let ticks = first..=world.schedule().tick_at(*until_us).plus(COMMANDS_LIFE_TICKS);
+        rogues.extend(servers.iter().map(|s| (world.edition().agency_of(*s), ticks.clone())));
     }
     rogues
 }

@@ -20,7 +20,7 @@ impl Replay<'_> {
                         (Promise::Hold, !self.has_room(here, to, entity.agency))
                     }
                     Status::Refused { retry, .. } => {
-                        (Promise::Wakes, tick < retry && retry <= tick.plus(self.world.tick_hz))
+                        (Promise::Wakes, tick < retry && retry <= tick.plus(self.world.tick_hz()))
                     }
                     Status::Aboard(vehicle) => (Promise::Wakes, region.live.contains_key(&vehicle)),
                 };

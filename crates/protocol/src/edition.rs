@@ -1,0 +1,160 @@
+//! Who belongs to a world: its agencies and servers, with their keys, seats and quotas.
+//!
+//! Every lookup of a member goes through an [`Edition`]. Headers and votes name theirs by number.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{keys::CheckingKey, *};
+
+/// Someone who has a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Party {
+    Server(ServerId),
+    Agency(AgencyId),
+}
+
+/// Who runs one region.
+#[derive(Debug)]
+struct Roster {
+    servers: Vec<ServerId>,
+    first_leader: Seat,
+    steward: AgencyId,
+}
+
+/// The members' keys, by key and by member.
+pub(crate) type Keys = (BTreeMap<PublicKey, Party>, BTreeMap<Party, CheckingKey>);
+
+/// A method that returns no `Option` panics on an id that is not this edition's, so check a peer's
+/// ids first.
+#[derive(Debug)]
+pub struct Edition {
+    id: EditionId,
+    format: Format,
+    agencies: Vec<Agency>,
+    servers: Vec<Server>,
+    /// By region.
+    rosters: Vec<Roster>,
+    parties: BTreeMap<PublicKey, Party>,
+    checking_keys: BTreeMap<Party, CheckingKey>,
+}
+
+impl Edition {
+    /// The edition that a world begins with. The charter must have been checked.
+    pub(crate) fn first(charter: &Charter, (parties, checking_keys): Keys) -> Self {
+        let roster = |plan: &RegionPlan| Roster {
+            servers: plan.servers.clone(),
+            first_leader: plan.first_leader,
+            steward: plan.steward,
+        };
+        Self {
+            id: EditionId::FIRST,
+            format: charter.format,
+            agencies: charter.agencies.clone(),
+            servers: charter.servers.clone(),
+            rosters: charter.regions.iter().map(roster).collect(),
+            parties,
+            checking_keys,
+        }
+    }
+
+    pub fn id(&self) -> EditionId {
+        self.id
+    }
+
+    pub fn format(&self) -> Format {
+        self.format
+    }
+
+    /// In order of id.
+    pub fn agencies(&self) -> &[Agency] {
+        &self.agencies
+    }
+
+    pub fn agency_ids(&self) -> impl Iterator<Item = AgencyId> + use<> {
+        (0..self.agencies.len() as u16).map(AgencyId)
+    }
+
+    pub fn agency(&self, agency: AgencyId) -> &Agency {
+        &self.agencies[agency.index()]
+    }
+
+    pub fn agency_named(&self, name: &str) -> Option<AgencyId> {
+        self.agency_ids().find(|agency| self.agency(*agency).name == name)
+    }
+
+    /// In order of id.
+    pub fn servers(&self) -> &[Server] {
+        &self.servers
+    }
+
+    pub fn server_ids(&self) -> impl Iterator<Item = ServerId> + use<> {
+        (0..self.servers.len() as u16).map(ServerId)
+    }
+
+    pub fn server(&self, server: ServerId) -> &Server {
+        &self.servers[server.index()]
+    }
+
+    pub fn agency_of(&self, server: ServerId) -> AgencyId {
+        self.server(server).agency
+    }
+
+    /// A region's 3f+1 servers, by seat.
+    pub fn group(&self, region: RegionId) -> &[ServerId] {
+        &self.rosters[region.index()].servers
+    }
+
+    /// Every region's group, in order of region.
+    pub fn groups(&self) -> impl Iterator<Item = &[ServerId]> {
+        self.rosters.iter().map(|roster| &roster.servers[..])
+    }
+
+    /// The seat that leads a region's first block.
+    pub fn first_leader(&self, region: RegionId) -> Seat {
+        self.rosters[region.index()].first_leader
+    }
+
+    /// The server in the seat of the first leader.
+    pub fn first_led_by(&self, region: RegionId) -> ServerId {
+        self.group(region)[self.first_leader(region).index()]
+    }
+
+    /// The one agency that may close the region.
+    pub fn steward(&self, region: RegionId) -> AgencyId {
+        self.rosters[region.index()].steward
+    }
+
+    pub fn server_at(&self, region: RegionId, seat: Seat) -> Option<ServerId> {
+        self.rosters.get(region.index())?.servers.get(seat.index()).copied()
+    }
+
+    pub fn seat_of(&self, region: RegionId, server: ServerId) -> Option<Seat> {
+        let seat = self.rosters.get(region.index())?.servers.iter().position(|s| *s == server)?;
+        Some(Seat(seat as u8))
+    }
+
+    pub fn hosted_by(&self, server: ServerId) -> impl Iterator<Item = RegionId> {
+        let regions = (0..self.rosters.len() as u16).map(RegionId);
+        regions.filter(move |region| self.seat_of(*region, server).is_some())
+    }
+
+    /// The other servers of all the groups that this one has a seat in.
+    pub fn mates_of(&self, server: ServerId) -> BTreeSet<ServerId> {
+        let seated = self.hosted_by(server).flat_map(|region| self.group(region));
+        seated.copied().filter(|other| *other != server).collect()
+    }
+
+    pub fn party_with(&self, key: &PublicKey) -> Option<Party> {
+        self.parties.get(key).copied()
+    }
+
+    pub(crate) fn checking_key(&self, party: Party) -> Option<&CheckingKey> {
+        self.checking_keys.get(&party)
+    }
+
+    #[cfg(feature = "testing")]
+    pub(crate) fn accept_stand_ins(&mut self) {
+        let stand_in = |(key, party): (&PublicKey, &Party)| (*party, CheckingKey::StandIn(*key));
+        self.checking_keys = self.parties.iter().map(stand_in).collect();
+    }
+}
