@@ -14,7 +14,7 @@ tests:
       - { series: 'baton_server_region_standing{instance="a", region="0", standing="rejoining"}', values: 0x33 }
       - { series: 'baton_server_region_leader_changes_total{instance="a", region="0"}', values: 50 _ _ 0 1x29 }
       - { series: 'baton_server_border_held{instance="a", region="0", neighbour="1"}', values: 0 _ _ 9 9 0x28 }
-      - { series: 'baton_server_border_frozen{instance="a", region="0", neighbour="1"}', values: 0x33 }
+      - { series: 'baton_server_border_severed{instance="a", region="0", neighbour="1"}', values: 0x33 }
       - { series: 'baton_server_paths_total{instance="a", path="votes_forgotten"}', values: 0x33 }
       - { series: 'baton_server_paths_total{instance="a", path="leader_late"}', values: 0+1x33 }
       - { series: 'baton_gateway_region_ok{instance="g", region="0"}', values: 1 0 1x31 }
@@ -126,7 +126,7 @@ tests:
       - { series: 'baton_server_evidence{instance="a", server="2", agency="fire", offence="fork"}', values: 1x30 }
       - { series: 'baton_server_evidence{instance="b", server="2", agency="fire", offence="equivocation"}', values: 1x30 }
       - { series: 'baton_gateway_evidence{instance="g", server="2", agency="fire"}', values: 2x30 }
-      - { series: 'baton_server_border_frozen{instance="a", region="0", neighbour="1"}', values: 0 1x29 }
+      - { series: 'baton_server_border_severed{instance="a", region="0", neighbour="1"}', values: 0 1x29 }
       - { series: 'baton_server_region_leader_changes_total{instance="a", region="1"}', values: 0+1x30 }
     alert_rule_test:
       - alertname: BatonMisbehaviourProven
@@ -134,11 +134,11 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical, server: "2", agency: fire }
             exp_annotations: { summary: Server 2 of fire is proven to have lied, runbook: read-evidence }
-      - alertname: BatonBorderFrozen
+      - alertname: BatonBorderSevered
         eval_time: 10s
         exp_alerts:
           - exp_labels: { severity: critical, region: "0", neighbour: "1" }
-            exp_annotations: { summary: "Region 1 has forked, and 0 has frozen their border", runbook: a-frozen-border }
+            exp_annotations: { summary: "Region 1 has forked, and 0 has severed their border", runbook: a-severed-border }
       - alertname: BatonLeadersChurn
         eval_time: 4m
         exp_alerts:

@@ -72,12 +72,12 @@ groups:
           summary: "{{ $labels.instance }} has an old disk, or another server has its key"
           runbook: replace-a-disk
 
-      - alert: BatonBorderFrozen
-        expr: max by (region, neighbour) (baton_server_border_frozen) == 1
+      - alert: BatonBorderSevered
+        expr: max by (region, neighbour) (baton_server_border_severed) == 1
         labels: { severity: critical }
         annotations:
-          summary: "Region {{ $labels.neighbour }} has forked, and {{ $labels.region }} has frozen their border"
-          runbook: a-frozen-border
+          summary: "Region {{ $labels.neighbour }} has forked, and {{ $labels.region }} has severed their border"
+          runbook: a-severed-border
 
       - alert: BatonMisbehaviourProven
         expr: max by (server, agency) ({__name__=~"baton_(server|gateway)_evidence"}) > 0

@@ -59,7 +59,7 @@ fn certify(fixture: &Fixture, patch: &[(Staged, Commands)]) -> Vec<CertifiedBloc
         certificate: Certificate { round: Round(0), seals: Vec::new() },
     };
     let mut commits: Vec<_> = patch.iter().map(unsigned).collect();
-    let leaves: Vec<_> = commits.iter().map(|commit| commit.claim().hash()).collect();
+    let leaves: Vec<_> = commits.iter().map(|commit| commit.vote().hash()).collect();
     for (key, seat) in fixture.server_keys.iter().zip(0..3) {
         for (commit, seal) in commits.iter_mut().zip(Seal::all(key, fixture.world.id(), 1, &leaves))
         {

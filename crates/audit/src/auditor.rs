@@ -7,7 +7,7 @@ use rayon::prelude::*;
 
 use crate::{
     Breach, Conviction, Coverage, Entry, Findings, HandoffCounts, Owned,
-    commands::{Ledgers, Record},
+    commands::{CommandRecord, Ledgers},
     crossings::Span,
     each,
     evidence::FORK,
@@ -89,9 +89,9 @@ impl Auditor {
                 }
             }
             Entry::Offered { id, command, intent } => {
-                self.ledgers.queue(id, Record::Offered(command, intent))
+                self.ledgers.queue(id, CommandRecord::Offered(command, intent))
             }
-            Entry::Told { id, fate } => self.ledgers.queue(id, Record::Told(fate)),
+            Entry::Told { id, fate } => self.ledgers.queue(id, CommandRecord::Told(fate)),
             Entry::Delivered { watcher, region, first_tick, last_tick, header } => {
                 if let Some(Region { watchers, log, .. }) = self.region(region) {
                     let delivery = Delivery { watcher, first_tick, last_tick, header };
@@ -235,7 +235,7 @@ impl Auditor {
             let Some(begun) = &mut self.regions[index].begun else { continue };
             let facts = &mut begun.replay.facts;
             for answer in facts.answers.drain(..) {
-                self.ledgers.queue(answer.id, Record::Answered(answer));
+                self.ledgers.queue(answer.id, CommandRecord::Answered(answer));
             }
             for judgement in std::mem::take(&mut facts.judgements) {
                 self.regions[judgement.from.index()].verdicts.push(judgement);
@@ -306,10 +306,10 @@ impl Auditor {
             total.open_at_end += crossings.finish(*id, &spans, log);
             // One who only watches may have missed the evidence.
             let complete = self.coverage == Coverage::Complete;
-            for near in begun.replay.frozen_borders().filter(|near| complete && !has_forked(*near))
+            for near in begun.replay.severed_borders().filter(|near| complete && !has_forked(*near))
             {
                 let message = format_args!("nothing shows that region {near} forked");
-                log.report(Breach::FrozenBorder, Site::at(*id, begun.replay.now()), message);
+                log.report(Breach::SeveredBorder, Site::at(*id, begun.replay.now()), message);
             }
         }
         total

@@ -34,8 +34,8 @@ pub enum Breach {
     /// A watcher was given a header that is not in the chain.
     FalseDelivery,
 
-    /// A crossing of a frozen border, or a border frozen with no fork.
-    FrozenBorder,
+    /// A crossing of a severed border, or a border severed with no fork.
+    SeveredBorder,
 
     /// An arrival with no release, or a change with no cause.
     Seizure,
@@ -80,7 +80,7 @@ impl Breach {
             MissingCertificate | ShortCertificate | FalseCertificate | WrongEdition => "P2",
             Fork | LostCommand => "P3",
             TickGap | Rewind | BrokenParent | MalformedBlock | FalseDelivery => "P4",
-            FrozenBorder => "P5",
+            SeveredBorder => "P5",
             Seizure | AlteredInTransit | Teleport | MissedWake | AppliedTwice
             | AppliedOutOfOrder | AppliedUnoffered | WrongAgency | WrongEffect
             | BadCommandApplied | GoodCommandRejected | RejectedButApplied => "P6",

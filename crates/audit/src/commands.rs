@@ -46,7 +46,7 @@ impl CommandSet {
     }
 }
 
-pub enum Record {
+pub enum CommandRecord {
     Offered(Command, Intent),
     Told(Fate),
     Answered(Answer),
@@ -57,7 +57,7 @@ pub enum Record {
 pub struct Ledgers([Ledger; 16]);
 
 impl Ledgers {
-    pub fn queue(&mut self, id: CommandId, record: Record) {
+    pub fn queue(&mut self, id: CommandId, record: CommandRecord) {
         self.0[(id.client.0 % self.0.len() as u64) as usize].inbox.push((id, record));
     }
 
@@ -90,7 +90,7 @@ impl Ledgers {
 
 #[derive(Default)]
 struct Ledger {
-    inbox: Vec<(CommandId, Record)>,
+    inbox: Vec<(CommandId, CommandRecord)>,
     incomplete: FxHashMap<CommandId, Records>,
     /// Answers that are ahead of the slowest region.
     ahead: BTreeMap<Tick, Vec<Answer>>,
@@ -115,9 +115,11 @@ impl Ledger {
         let mut inbox = std::mem::take(&mut self.inbox);
         for (id, record) in inbox.drain(..) {
             match record {
-                Record::Offered(command, intent) => self.offered(id, command, intent),
-                Record::Told(fate) => self.told(id, fate),
-                Record::Answered(answer) => self.ahead.entry(answer.tick).or_default().push(answer),
+                CommandRecord::Offered(command, intent) => self.offered(id, command, intent),
+                CommandRecord::Told(fate) => self.told(id, fate),
+                CommandRecord::Answered(answer) => {
+                    self.ahead.entry(answer.tick).or_default().push(answer)
+                }
             }
         }
         self.inbox = inbox;

@@ -153,7 +153,7 @@ impl Replay {
                 self.settled(to, number, id, verdict, rest);
             }
             Event::Answered { command, outcome } => self.answered(command, outcome, rest),
-            Event::BorderFrozen(neighbour) => self.freeze_border(neighbour),
+            Event::BorderSevered(neighbour) => self.sever_border(neighbour),
             Event::Throttled { agency, budget: Budget::Motion } => self.throttled(agency),
             // That hangs on the size of the commands, which a block does not show to clients.
             Event::Throttled { budget: Budget::Commands, .. } => {}

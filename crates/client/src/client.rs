@@ -79,10 +79,11 @@ impl Client {
         self.agency
     }
 
-    /// See [`Session::follow`]. A reader that falls behind holds up no other, and misses nothing.
-    pub fn follow(&self, region: RegionId, from: Option<Tick>) -> Result<Blocks, Error> {
+    /// See [`Session::subscribe`]. A reader that falls behind holds up no other, and misses
+    /// nothing.
+    pub fn subscribe(&self, region: RegionId, from: Option<Tick>) -> Result<Blocks, Error> {
         self.request(|shared| {
-            let ticket = shared.session.follow(region, from)?;
+            let ticket = shared.session.subscribe(region, from)?;
             Ok(Blocks::new(region, shared.listen(ticket)))
         })
     }
@@ -120,7 +121,7 @@ impl Client {
     pub fn mirror(&self, region: RegionId, timeout: Duration) -> Result<(Mirror, Blocks), Error> {
         let checkpoint = self.checkpoint(region, Tick::NEVER, timeout).wait()?;
         let mirror = Mirror::new(&self.world, checkpoint);
-        let blocks = self.follow(region, Some(mirror.tick().next()))?;
+        let blocks = self.subscribe(region, Some(mirror.tick().next()))?;
         Ok((mirror, blocks))
     }
 

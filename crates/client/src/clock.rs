@@ -15,7 +15,7 @@ use bounds::Bounds;
 
 use crate::{
     connection::Connection,
-    tuning::{POLL, SAMPLE_LIFE, STEP_US, TOLERANCE_US, UNCERTAINTY_MAX, WARN_EVERY},
+    tuning::{POLL, SAMPLE_LIFETIME, STEP_US, TOLERANCE_US, UNCERTAINTY_MAX, WARN_EVERY},
 };
 
 /// The groups' time, as well as the client knows it.
@@ -175,7 +175,7 @@ impl Clock {
         let now = machine.steady;
         let of_group = |group: &Vec<ServerId>| {
             let samples = group.iter().filter_map(|server| self.sources[server.index()].sample);
-            let fresh = samples.filter(|sample| sample.age(now) < SAMPLE_LIFE);
+            let fresh = samples.filter(|sample| sample.age(now) < SAMPLE_LIFETIME);
             Bounds::of_group(fresh.map(|sample| sample.at(now)).collect(), self.world.f())
                 .filter(|bounds| bounds.width() <= UNCERTAINTY_MAX)
         };

@@ -1,9 +1,10 @@
 //! Getting each command applied once, in order, wherever its entity has gone.
 //!
-//! The regions' marks make a second copy harmless, so the client may resend freely. What it must
-//! get right is the last word. `Applied` is final at once. `Replayed`, `Retired` and `Expired` may
-//! each answer a second copy of a command that another region applied, in a block that has yet to
-//! come; so they are in doubt until every region that had a copy has been read that far.
+//! The regions' dedup counters make a second copy harmless, so the client may resend freely. What
+//! it must get right is the last word. `Applied` is final at once. `Replayed`, `Retired` and
+//! `Expired` may each answer a second copy of a command that another region applied, in a block
+//! that has yet to come; so they are in doubt until every region that had a copy has been read that
+//! far.
 
 mod cadence;
 mod dating;
@@ -19,7 +20,7 @@ use cadence::Cadence;
 use places::{Place, Places, Target};
 use queue::{Copies, Queue};
 use rustc_hash::FxHashMap;
-use watch::Watches;
+use watch::RegionWatches;
 
 use crate::{error::check_region, feed::Feeds, tuning::ENVELOPE_BYTES, update::Updates, *};
 
@@ -59,7 +60,7 @@ pub(crate) struct Commander {
     queued: FxHashMap<CommandId, Key>,
     doubts: BTreeMap<CommandId, Doubt>,
     places: Places,
-    watches: Watches,
+    watches: RegionWatches,
     cadence: Cadence,
     undated: Vec<Undated>,
     flushes: usize,
@@ -74,12 +75,12 @@ impl Commander {
         Ok(Self {
             signers: keys.iter().map(signer).collect::<Result<_, _>>()?,
             client: options.client,
-            validity_ticks: options.validity_ticks.clamp(1, COMMAND_LIFE_TICKS_MAX),
+            validity_ticks: options.validity_ticks.clamp(1, COMMAND_LIFETIME_TICKS_MAX),
             queues: BTreeMap::new(),
             queued: FxHashMap::default(),
             doubts: BTreeMap::new(),
             places: Places::new(options.places_max),
-            watches: Watches::default(),
+            watches: RegionWatches::default(),
             cadence: Cadence::new(world.clone()),
             undated: Vec::new(),
             flushes: 0,

@@ -1,14 +1,15 @@
-//! Following regions: any number of readers, each at its own place, fed by as few replicas as
+//! Subscribing to regions: any number of readers, each at its own place, fed by as few replicas as
 //! will keep them punctual.
 //!
 //! A connection carries one stream for a region, and blocks do not say which request they answer.
 //! So a block, whoever sent it, goes to every reader for which it is the next (P4), and any other
 //! is dropped unchecked. A replica that sends nothing useful then simply looks late.
 //!
-//! The foremost readers are fed by the [`Front`](front::Front), which hedges. Readers that are behind it take
-//! turns on one other replica until they have caught up, so history never holds up the present.
+//! The foremost readers are fed by the [`HeadSubscription`](head::HeadSubscription), which hedges.
+//! Readers that are behind it take turns on one other replica until they have caught up, so history
+//! never holds up the present.
 
-mod front;
+mod head;
 mod lag;
 mod position;
 mod region;

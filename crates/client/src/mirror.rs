@@ -164,7 +164,7 @@ impl Mirror {
             Event::Closed(kinds) => self.closed = *kinds,
             Event::Refused { .. }
             | Event::Answered { .. }
-            | Event::BorderFrozen(_)
+            | Event::BorderSevered(_)
             | Event::Throttled { .. } => {}
         }
         Some(())

@@ -10,7 +10,7 @@ use crate::tuning::{
 pub struct Options {
     /// Draw it at random: two sessions of one agency must never share one.
     pub client: ClientId,
-    /// How long a command stays valid. At most [`COMMAND_LIFE_TICKS_MAX`].
+    /// How long a command stays valid. At most [`COMMAND_LIFETIME_TICKS_MAX`].
     pub validity_ticks: u32,
     /// With this many commands unanswered, or answers untaken, [`Session::send`] pushes back.
     pub unresolved_max: usize,
@@ -18,7 +18,7 @@ pub struct Options {
     pub untaken_bytes_max: usize,
     /// The most entities whose whereabouts are remembered.
     pub places_max: usize,
-    /// Servers to follow first wherever they have a seat, such as the agency's own.
+    /// Servers to subscribe to first wherever they have a seat, such as the agency's own.
     pub prefer: Vec<ServerId>,
 }
 

@@ -26,7 +26,7 @@ struct Known {
     preferred: bool,
     shunned_until: Moment,
     suspected_at: Option<Moment>,
-    /// Regions that are followed there.
+    /// Regions that are subscribed to there.
     load: u32,
 }
 
@@ -207,7 +207,7 @@ impl Servers {
 
     pub fn add_load(&mut self, server: ServerId, regions: i32) {
         let load = &mut self.known[server.index()].load;
-        *load = load.checked_add_signed(regions).expect("only what was followed is dropped");
+        *load = load.checked_add_signed(regions).expect("only what was subscribed to is dropped");
     }
 
     /// Queues a request, and says on which connection; `None` if the link is not up.

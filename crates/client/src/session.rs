@@ -76,7 +76,7 @@ impl Session {
 
     /// P4: a [`News::Block`] for every block from the one that holds tick `from` (or from the
     /// newest), in order. It ends only if cancelled, or with [`Error::Trimmed`].
-    pub fn follow(&mut self, region: RegionId, from: Option<Tick>) -> Result<Ticket, Error> {
+    pub fn subscribe(&mut self, region: RegionId, from: Option<Tick>) -> Result<Ticket, Error> {
         check_region(&self.world, region)?;
         let ticket = self.ticket();
         self.feeds.add(region, Owner::Stream(ticket), from);
@@ -94,7 +94,7 @@ impl Session {
     }
 
     /// Ends a stream. Blocks that are already among the updates stay there.
-    pub fn unfollow(&mut self, ticket: Ticket) {
+    pub fn unsubscribe(&mut self, ticket: Ticket) {
         if let Some(stream) = self.streams.remove(&ticket) {
             self.feeds.remove(stream.region, Owner::Stream(ticket));
         }

@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use baton_protocol::{
-    CLIENT_FRAME_BYTES_MAX, COMMAND_LIFE_TICKS_MAX, COMMANDS_BYTES_MAX, COMMANDS_LIFE_TICKS,
-    PROPOSAL_LEAD,
+    CLIENT_FRAME_BYTES_MAX, COMMAND_LIFETIME_TICKS_MAX, COMMANDS_BYTES_MAX,
+    COMMANDS_LIFETIME_TICKS, PROPOSAL_LEAD,
 };
 
 // ---- The defaults of `Options`.
@@ -20,7 +20,7 @@ pub const DEFAULT_UNTAKEN_BYTES_MAX: usize = 256 << 20;
 /// The most entities whose regions are remembered. One that is forgotten costs a search.
 pub const DEFAULT_PLACES_MAX: usize = 1 << 22;
 // A region refuses a command that is valid for longer.
-const _: () = assert!(DEFAULT_VALIDITY_TICKS <= COMMAND_LIFE_TICKS_MAX);
+const _: () = assert!(DEFAULT_VALIDITY_TICKS <= COMMAND_LIFETIME_TICKS_MAX);
 // There is room to remember every entity that has a command waiting.
 const _: () = assert!(DEFAULT_UNRESOLVED_MAX <= DEFAULT_PLACES_MAX);
 
@@ -32,8 +32,8 @@ pub const SHUN: Duration = Duration::from_secs(5);
 pub const SUSPECT: Duration = Duration::from_secs(30);
 /// How long a new link is waited for, before making do without it.
 pub const CONNECT_PATIENCE: Duration = Duration::from_millis(200);
-/// This many regions are followed at one server before the next is used, so that their blocks share
-/// a packet and a signature.
+/// This many regions are subscribed to at one server before the next is used, so that their blocks
+/// share a packet and a signature.
 pub const REGIONS_TOGETHER: u32 = 6;
 // A liar is still chosen last when it is listened to again.
 const _: () = assert!(SHUN.as_micros() < SUSPECT.as_micros());
@@ -43,7 +43,7 @@ const _: () = assert!(SHUN.as_micros() < SUSPECT.as_micros());
 /// How often each connected server is asked the time.
 pub const POLL: Duration = Duration::from_secs(2);
 /// An older answer no longer counts, so that silent servers cannot outvote those that answer.
-pub const SAMPLE_LIFE: Duration = Duration::from_secs(10);
+pub const SAMPLE_LIFETIME: Duration = Duration::from_secs(10);
 /// Answers that leave the time more uncertain than this are not used, because what the client calls
 /// "now" could then be that old.
 pub const UNCERTAINTY_MAX: Duration = Duration::from_secs(2);
@@ -62,13 +62,14 @@ pub const FAR_US: u64 = 100_000;
 /// Two steady clocks drift apart by at most one part in this many, which is the limit of NTP.
 pub const DRIFT_PARTS: u64 = 2_000;
 // A server's answer still counts when the next one is lost.
-const _: () = assert!(2 * POLL.as_micros() < SAMPLE_LIFE.as_micros());
+const _: () = assert!(2 * POLL.as_micros() < SAMPLE_LIFETIME.as_micros());
 // Drift and slack alone never make a clock look far off.
-const _: () = assert!(SAMPLE_LIFE.as_micros() as u64 / DRIFT_PARTS + (SLACK_US as u64) < FAR_US);
+const _: () =
+    assert!(SAMPLE_LIFETIME.as_micros() as u64 / DRIFT_PARTS + (SLACK_US as u64) < FAR_US);
 // A step that is large enough to be warned of is always noticed.
 const _: () = assert!(STEP_US < TOLERANCE_US);
 
-// ---- Following the newest blocks.
+// ---- Subscribing to the newest blocks.
 
 /// The least by which a block must be later than usual to be late, so that ordinary jitter starts
 /// no race between replicas.
@@ -100,7 +101,7 @@ pub const RECENT_COMMITS: usize = 64;
 // Or a replica could keep a stream behind for ever.
 const _: () = assert!(CATCH_UP_PACE > 1);
 
-// ---- Following older blocks.
+// ---- Subscribing to older blocks.
 
 /// How long a replica that said `Unavailable` is left alone. It doubles while the replica keeps
 /// saying so, which gives the other seats their turn however far away they are.
@@ -198,7 +199,7 @@ pub const STALL_SEARCHES_MAX: usize = 16;
 /// backlog would leave the client no time to read the answers that clear it.
 pub const REVIEWS_MAX: usize = 1 << 14;
 // A region can work through a full window before any of it expires.
-const _: () = assert!(WINDOW_TICKS < COMMANDS_LIFE_TICKS);
+const _: () = assert!(WINDOW_TICKS < COMMANDS_LIFETIME_TICKS);
 // The largest list fits in a frame.
 const _: () = assert!(COMMANDS_BYTES_MAX + ENVELOPE_BYTES < CLIENT_FRAME_BYTES_MAX);
 
@@ -214,7 +215,7 @@ pub const SEARCH_TICKS: u32 = 4;
 /// also goes to the regions where the entity was before.
 pub const CHASE_COPIES: u32 = 2 * PROMPT_TRIES;
 /// The most such regions. Four can meet at a corner, and one of them is the present place.
-pub const HAUNTS_MAX: usize = 3;
+pub const EARLIER_OWNERS_MAX: usize = 3;
 /// A copy that is answered later than this has stood in a queue.
 pub const FRESH_TICKS: u32 = 2;
 /// The region's ticks, not the clock's, after which an unanswered command counts as lost.
@@ -223,9 +224,9 @@ pub const SILENCE_TICKS: u32 = 4;
 pub const SILENCE_DOUBLINGS_MAX: u32 = 4;
 /// The longest wait.
 pub const SILENCE_TICKS_MAX: u32 = SILENCE_TICKS << SILENCE_DOUBLINGS_MAX;
-// The region is followed only while a copy lives, and silence is counted in the ticks that are
-// followed.
-const _: () = assert!(SILENCE_TICKS_MAX < COMMANDS_LIFE_TICKS);
+// The region is subscribed to only while a copy lives, and silence is counted in the ticks that
+// arrive.
+const _: () = assert!(SILENCE_TICKS_MAX < COMMANDS_LIFETIME_TICKS);
 // A copy is not given up while an answer to it would still be fresh.
 const _: () = assert!(FRESH_TICKS < SILENCE_TICKS);
 // Waiting for a search never spaces the tries more widely than probing does.

@@ -53,7 +53,7 @@ impl Drop for Running {
     }
 }
 
-/// Three empty regions in a row, and a client that starts by following server 0.
+/// Three empty regions in a row, and a client that starts by subscribing to server 0.
 fn town() -> (Client, Vec<Running>, Ports) {
     let ports = Ports::reserve(4).unwrap();
     let adjust = |charter: &mut Charter| {
@@ -124,7 +124,7 @@ fn a_rider_is_found_with_both_certificates_of_each_handoff() {
 #[test]
 fn streams_and_commands_go_on_when_their_server_stops() {
     let (client, mut servers, _ports) = town();
-    let blocks = client.follow(RegionId(0), Some(Tick(1))).unwrap();
+    let blocks = client.subscribe(RegionId(0), Some(Tick(1))).unwrap();
     let truck = spawn(&client, Kind::Vehicle, 50_000, Plan::Patrol(at(90), at(110)));
     let mut replies = Vec::new();
     for n in 0..100u8 {

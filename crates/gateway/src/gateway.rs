@@ -12,7 +12,7 @@ use crate::{
     api::{self, incoming::within, outgoing},
     error::{Code, Error, Result},
     filter::Filter,
-    live::{Atlas, Census, Picture, Watch},
+    live::{Atlas, Census, Picture, WatchStream},
     metrics::{self, Metrics},
     seen::Seen,
     status::Surveyor,
@@ -141,7 +141,7 @@ impl Gateway {
         let (client, timeout) = (self.client.clone(), self.timeout);
         let updates = produced(move |reader| {
             let _room = room;
-            Watch { client, filter, every_ticks, timeout, reader }.run(resume);
+            WatchStream { client, filter, every_ticks, timeout, reader }.run(resume);
         });
         let updates = updates.map(Ok).take_until(self.stopping.clone().cancelled_owned());
         Ok(updates.chain(stream::iter([Err(Error::stopping())])))

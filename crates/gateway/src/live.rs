@@ -19,4 +19,4 @@ mod watch;
 pub use atlas::Atlas;
 pub use density::{Census, Density};
 pub use picture::Picture;
-pub use watch::Watch;
+pub use watch::WatchStream;

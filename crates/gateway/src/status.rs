@@ -108,11 +108,11 @@ fn region(world: &World, due: Tick, group: &GroupReport) -> api::RegionStatus {
         (true, true) => Health::Lagging,
         (true, false) => Health::NoQuorum,
     };
-    let held_border = |BorderStatus { neighbour, held, open, frozen, .. }| api::HeldBorder {
+    let held_border = |BorderStatus { neighbour, held, open, severed, .. }| api::HeldBorder {
         to: neighbour.0.into(),
         held,
         open,
-        frozen,
+        severed,
     };
     api::RegionStatus {
         health: health.into(),

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use baton_protocol::*;
 
 use crate::{
-    effect::{Effect, Fence, Path, Record},
+    effect::{Effect, Fence, LogRecord, Path},
     message::Message,
     turn::Turn,
 };
@@ -54,7 +54,7 @@ impl Admission {
 
     pub fn forget(&mut self, turn: &mut Turn, nonce: Hash) {
         *self = Self::new(Fence::Forgotten, nonce);
-        turn.outbox.emit(Effect::Log(Record::Fence(self.fence)));
+        turn.outbox.emit(Effect::Log(LogRecord::Fence(self.fence)));
         turn.outbox.took(Path::VotesForgotten);
     }
 
@@ -70,7 +70,7 @@ impl Admission {
         let ours = Rejoin { seat: turn.me.seat, nonce: self.nonce };
         if self.fence == Fence::Forgotten && inputs.rejoins.contains(&ours) {
             self.fence = Fence::Above(height);
-            turn.outbox.emit(Effect::Log(Record::Fence(self.fence)));
+            turn.outbox.emit(Effect::Log(LogRecord::Fence(self.fence)));
             turn.outbox.took(Path::Rejoined);
         }
     }

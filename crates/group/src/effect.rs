@@ -16,12 +16,12 @@ pub enum Effect {
     /// Our own server may be among the recipients, when it hosts a neighbour too.
     Send(Recipients, Envelope),
     /// Append to the log. It must be on disk before any later `Sign` is answered.
-    Log(Record),
+    Log(LogRecord),
     /// Once all that was logged so far is on disk, seal this and give it to `Replica::on_sealed`.
     /// A replica never holds a key, so it cannot send a vote that it might forget.
-    Sign(Claim),
+    Sign(Vote),
     /// The same for a proposal whose slot is on disk already, so that it needs no sync. Never a vote.
-    SignAtOnce(Claim),
+    SignAtOnce(Vote),
     /// Write this checkpoint to disk, off the tick's path.
     Capture(Arc<Capture>),
     /// The replica now stands on this checkpoint from a peer. Keep it.
@@ -36,16 +36,16 @@ pub enum Effect {
 
 /// What a replica writes down about its region.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Record {
+pub enum LogRecord {
     /// A proposal or a vote that we are about to sign.
-    Pledge(Claim),
+    Vote(Vote),
     /// The block that we are about to precommit, and why. This is what makes a commit durable (P3).
     Lock {
         block: Arc<Block>,
         polka: Certificate,
     },
     /// The votes that took us to a later round, in case we are the only one to have them.
-    Heard(Vec<SignedClaim>),
+    Heard(Vec<SignedVote>),
     Commit {
         decided: Decided,
         changes: Bytes,
@@ -86,7 +86,7 @@ pub enum Path {
     RoundsSkipped,
     Rebroadcast,
     InputWanted,
-    InputRelayed,
+    InputForwarded,
     /// Commands were dropped, since their agency had used up its room in the mempool.
     MempoolFull,
     StreamResent,

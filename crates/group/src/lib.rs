@@ -4,8 +4,8 @@
 //!
 //! - `consensus` decides which block comes next, on the Tendermint in `agreement`.
 //! - `chain` executes and commits blocks.
-//! - `supply` holds the inputs that wait for a block.
-//! - `courier` carries the region's streams to its neighbours.
+//! - `mempool` holds the inputs that wait for a block.
+//! - `relayer` carries the region's streams to its neighbours.
 //! - `watch` judges the leader, and `stall` and `forks` raise the alarm.
 //! - `admission` and `catch_up` bring a replica back after it was away.
 //!
@@ -16,28 +16,29 @@ mod agreement;
 mod catch_up;
 mod chain;
 mod consensus;
-mod courier;
 mod effect;
 mod forks;
+mod forward_limit;
 mod member;
+mod mempool;
 mod message;
 mod peers;
-mod relays;
+mod relayer;
 mod replica;
 mod stall;
-mod supply;
 mod tuning;
 mod turn;
 mod watch;
 
-pub use agreement::Pledges;
-pub use effect::{Effect, Fence, History, Path, Record};
+pub use agreement::LoggedVotes;
+pub use effect::{Effect, Fence, History, LogRecord, Path};
+pub use forward_limit::ForwardLimit;
 pub use member::{Builder, Member, Recipients};
 pub use message::{
-    BlockOutline, Decided, Envelope, Lacking, Message, MessageKind, Nudge, PackedDecided, Want,
+    BlockOutline, Decided, Envelope, Lacking, Message, MessageKind, PackedDecided,
+    RetransmitRequest, Want,
 };
-pub use peers::{Peers, Pulse};
-pub use relays::RelayLimit;
+pub use peers::{Heartbeat, Peers};
 pub use replica::Replica;
-pub use tuning::{HEARTBEAT_EVERY, RELAYS_TAKEN};
+pub use tuning::{FORWARDS_TAKEN, HEARTBEAT_EVERY};
 pub use turn::Context;

@@ -59,7 +59,7 @@ impl Member {
     ///
     /// Each of the neighbour's replicas hears from f+1 of ours, so from an honest one, whoever
     /// leads either group. One on a server that hosts this region too hears it from there.
-    pub(crate) fn couriers_to(&self, neighbour: RegionId) -> Recipients {
+    pub(crate) fn relayers_to(&self, neighbour: RegionId) -> Recipients {
         let theirs = self.world.edition().group(neighbour);
         let paired =
             (0..=self.world.f()).map(|step| theirs[(self.seat.index() + step) % theirs.len()]);

@@ -43,7 +43,7 @@ impl BorshDeserialize for Envelope {
 #[strum_discriminants(name(MessageKind), derive(strum::FromRepr))]
 pub enum Message {
     /// A proposal, a vote or an accusation: the sender's own, or one that it passes on.
-    Claim(SignedClaim),
+    Vote(SignedVote),
     /// What a proposal's block holds. It follows the proposal, or answers a [`Want`].
     Outline(Arc<BlockOutline>),
     /// A whole block, for one who has seen a quorum vote for it. It answers a [`Want`].
@@ -62,8 +62,8 @@ pub enum Message {
     Wanted(PackedCommands),
 
     /// From a neighbour, or passed on within the group.
-    Parcel(Parcel),
-    Nudge(Nudge),
+    StreamSlice(StreamSlice),
+    RetransmitRequest(RetransmitRequest),
     /// Passed on within the group, since the leader has left them out.
     Commands(SignedCommands),
     /// A replica has forgotten its votes, and asks the group to commit this nonce. Also passed on.
@@ -108,7 +108,7 @@ impl Message {
     /// The height, for a message that means something at one height only.
     pub(crate) fn height(&self) -> Option<Height> {
         match self {
-            Self::Claim(signed) => Some(signed.claim.height),
+            Self::Vote(signed) => Some(signed.vote.height),
             Self::Outline(proposed) => Some(proposed.header.height),
             Self::Polka { height, .. } => Some(*height),
             _ => None,
@@ -155,7 +155,7 @@ pub struct Lacking {
 
 /// "This border has gone quiet. Here is where I stand on both its streams."
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Nudge {
+pub struct RetransmitRequest {
     pub from: RegionId,
     /// How many batches the sender has of the receiver's stream.
     pub received: u64,

@@ -18,11 +18,11 @@ use crate::{
 
 /// A server's regular word to each of its mates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Pulse {
+pub struct Heartbeat {
     /// The sender's two clocks.
     pub steady_us: u64,
     pub unix_us: i64,
-    /// The `steady_us` of the receiver's last pulse, plus the time that the sender has held it.
+    /// The `steady_us` of the receiver's last heartbeat, plus the time that the sender has held it.
     pub echo_us: Option<u64>,
     /// The receiver's highest stamp that the sender knows. It exposes an old disk.
     pub highest: Option<Stamp>,
@@ -31,9 +31,10 @@ pub struct Pulse {
 #[derive(Default)]
 struct Peer {
     heard: Option<Moment>,
-    last_pulse: Option<(u64, Moment)>,
+    last_heartbeat: Option<(u64, Moment)>,
     round_trips: VecDeque<Duration>,
-    /// Its wall clock when our steady clock was at zero, less the time that each pulse travelled.
+    /// Its wall clock when our steady clock was at zero, less the time that each heartbeat
+    /// travelled.
     epochs_us: VecDeque<i64>,
 }
 
@@ -43,8 +44,8 @@ impl Peer {
         self.round_trips.iter().min().copied()
     }
 
-    /// How long pulses have lately waited in queues, at its end and at ours. The slowest is left
-    /// out: one hiccup, or a split that heals, is not an overload.
+    /// How long heartbeats have lately waited in queues, at its end and at ours. The slowest is
+    /// left out: one hiccup, or a split that heals, is not an overload.
     fn queueing(&self) -> Option<Duration> {
         let mut trips = Vec::from_iter(self.round_trips.iter().copied());
         trips.sort();
@@ -56,29 +57,29 @@ impl Peer {
     }
 }
 
-/// A group's time, distance and strain, as one replica sees them.
+/// One replica's estimate of its group's clock, round trip and queueing delay.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Pace {
+pub(crate) struct TimingEstimate {
     /// The group's wall clock when our steady clock was at zero.
     epoch_us: i64,
     pub round_trip: Duration,
     /// What overload adds to an exchange with our mates, and so to a leader's block. It is zero
     /// unless f+1 of them are slow to answer: a leader is judged against its mates.
-    pub strain: Duration,
+    pub queueing_delay: Duration,
     /// The most that it has lately been. It fades by half in four seconds, and ends with the
-    /// strain, or one hiccup would shelter a bad leader long after.
-    pub worst_strain: Duration,
+    /// queueing delay, or one hiccup would shelter a bad leader long after.
+    pub worst_queueing_delay: Duration,
 }
 
-impl Pace {
-    /// Takes over from the pace of a pulse ago.
+impl TimingEstimate {
+    /// Takes over from the estimate of a heartbeat ago.
     pub fn after(self, last: Self) -> Self {
-        let fading = if self.strain.is_zero() {
+        let fading = if self.queueing_delay.is_zero() {
             Duration::ZERO
         } else {
-            last.worst_strain * (QUEUEING_FADE - 1) / QUEUEING_FADE
+            last.worst_queueing_delay * (QUEUEING_FADE - 1) / QUEUEING_FADE
         };
-        Self { worst_strain: self.strain.max(fading), ..self }
+        Self { worst_queueing_delay: self.queueing_delay.max(fading), ..self }
     }
 
     pub fn due(&self, world: &World, tick: Tick) -> Moment {
@@ -153,34 +154,35 @@ impl Peers {
         self.peers.entry(server).and_modify(|peer| peer.heard = None);
     }
 
-    /// Returns whether it is this mate's first pulse, or the first to tell how far away it is.
-    pub fn on_pulse(&mut self, from: ServerId, now: Moment, pulse: &Pulse) -> bool {
+    /// Returns whether it is this mate's first heartbeat, or the first to tell how far away it is.
+    pub fn on_heartbeat(&mut self, from: ServerId, now: Moment, heartbeat: &Heartbeat) -> bool {
         fn keep<T>(samples: &mut VecDeque<T>, sample: T) {
             samples.truncate(HEARTBEAT_SAMPLES - 1);
             samples.push_front(sample);
         }
         let Some(peer) = self.peers.get_mut(&from) else { return false };
-        let known = |peer: &Peer| (peer.last_pulse.is_some(), peer.round_trip().is_some());
+        let known = |peer: &Peer| (peer.last_heartbeat.is_some(), peer.round_trip().is_some());
         let before = known(peer);
-        // Pulses that come in a heap have waited in a queue, and must not push out the true samples.
-        if peer.last_pulse.is_some_and(|(_, at)| now - at < HEARTBEAT_EVERY / 2)
+        // Heartbeats that come in a heap have waited in a queue, and must not push out the true
+        // samples.
+        if peer.last_heartbeat.is_some_and(|(_, at)| now - at < HEARTBEAT_EVERY / 2)
             && peer.round_trips.len() > 1
         {
             peer.epochs_us.pop_front();
             peer.round_trips.pop_front();
         }
-        peer.last_pulse = Some((pulse.steady_us, now));
-        keep(&mut peer.epochs_us, pulse.unix_us.saturating_sub_unsigned(now.0));
-        if let Some(echo) = pulse.echo_us.filter(|echo| *echo <= now.0) {
+        peer.last_heartbeat = Some((heartbeat.steady_us, now));
+        keep(&mut peer.epochs_us, heartbeat.unix_us.saturating_sub_unsigned(now.0));
+        if let Some(echo) = heartbeat.echo_us.filter(|echo| *echo <= now.0) {
             keep(&mut peer.round_trips, now - Moment(echo));
         }
         known(peer) != before
     }
 
-    pub fn pulse(&self, to: ServerId, now: Now, highest: Option<Stamp>) -> Pulse {
-        let last = self.peers.get(&to).and_then(|peer| peer.last_pulse);
+    pub fn heartbeat(&self, to: ServerId, now: Now, highest: Option<Stamp>) -> Heartbeat {
+        let last = self.peers.get(&to).and_then(|peer| peer.last_heartbeat);
         let echo_us = last.map(|(theirs, at)| (Moment(theirs) + (now.steady - at)).0);
-        Pulse { steady_us: now.steady.0, unix_us: now.unix_us, echo_us, highest }
+        Heartbeat { steady_us: now.steady.0, unix_us: now.unix_us, echo_us, highest }
     }
 
     /// Notes how long this server was busy, or not running, when it had work to do. A leader does
@@ -202,7 +204,7 @@ impl Peers {
 
     /// Whether it has had the chance to show us that our disk is old.
     pub(crate) fn has_greeted(&self, server: ServerId) -> bool {
-        self.peers.get(&server).is_some_and(|peer| peer.last_pulse.is_some())
+        self.peers.get(&server).is_some_and(|peer| peer.last_heartbeat.is_some())
     }
 
     /// When its last frame came, unless its link has gone down since.
@@ -212,7 +214,7 @@ impl Peers {
 
     /// All three figures leave out the f most extreme, so no liar or broken clock can move them
     /// outside what honest members report.
-    pub(crate) fn pace(&self, me: &Member, now: Now) -> Pace {
+    pub(crate) fn timing(&self, me: &Member, now: Now) -> TimingEstimate {
         let f = me.world.f();
         let mates = || me.mates.iter().map(|mate| self.peers.get(mate));
         let typical = |measure: fn(&Peer) -> Option<Duration>| {
@@ -227,11 +229,13 @@ impl Peers {
         epochs.sort();
         let earliest = epochs[f].saturating_sub(CLOCK_SLACK_US);
         let latest = epochs[2 * f].saturating_add(CLOCK_SLACK_US);
-        Pace {
+        TimingEstimate {
             epoch_us: own.clamp(earliest, latest),
             round_trip: typical(Peer::round_trip).min(ROUND_TRIP_MAX),
-            strain: typical(Peer::queueing).saturating_sub(QUEUEING_USUAL).min(QUEUEING_MAX),
-            worst_strain: Duration::ZERO,
+            queueing_delay: typical(Peer::queueing)
+                .saturating_sub(QUEUEING_USUAL)
+                .min(QUEUEING_MAX),
+            worst_queueing_delay: Duration::ZERO,
         }
     }
 }

@@ -114,16 +114,17 @@ pub const SWEEP_TICKS: u32 = 32;
 pub const OVERTAKEN_TICKS: u32 = 30;
 const _: () = assert!(BLOCK_INPUT_BYTES_MAX / INPUT_BYTES_LEAST <= BLOCK_INPUTS_MAX);
 const _: () = assert!(BORDER_BYTES_FULL + BATCH_BYTES_FULL < BLOCK_BYTES_FULL);
-const _: () = assert!(OVERTAKEN_TICKS < COMMANDS_LIFE_TICKS);
+const _: () = assert!(OVERTAKEN_TICKS < COMMANDS_LIFETIME_TICKS);
 
 // Passing on commands that a leader has left out.
 
 /// What a server spends on the commands that one other member of its groups passes on.
-pub const RELAYS_TAKEN: Share = Share { per_thousand: 30, burst: Work::micros(4_000) };
+pub const FORWARDS_TAKEN: Share = Share { per_thousand: 30, burst: Work::micros(4_000) };
 /// An honest server sends half of that, so that a leader never has to drop any.
-pub const RELAYS_SENT: Share = Share { per_thousand: 15, burst: Work::micros(2_000) };
+pub const FORWARDS_SENT: Share = Share { per_thousand: 15, burst: Work::micros(2_000) };
 /// One agency gets half of that again, so that it cannot keep us from standing up for the others.
-pub const RELAYS_SENT_FOR_ONE_AGENCY: Share = Share { per_thousand: 7, burst: Work::micros(1_000) };
+pub const FORWARDS_SENT_FOR_ONE_AGENCY: Share =
+    Share { per_thousand: 7, burst: Work::micros(1_000) };
 /// A client signs once for all regions, and a receiver checks each signature once.
 pub const SIGNATURES_REMEMBERED: usize = 8;
 /// A proposer may have to send each mate every command that it names, before the mate gives up on
@@ -131,13 +132,13 @@ pub const SIGNATURES_REMEMBERED: usize = 8;
 /// 256 KB and one list at once. That is more than an honest mate passes on.
 pub(crate) const COMMANDS_PROPOSED: Share =
     Share { per_thousand: 5, burst: Work::bytes(COMMANDS_BYTES_MAX) };
-const _: () = assert!(RELAYS_TAKEN.per_thousand >= 2 * RELAYS_SENT.per_thousand);
-const _: () = assert!(RELAYS_SENT.per_thousand >= 2 * RELAYS_SENT_FOR_ONE_AGENCY.per_thousand);
+const _: () = assert!(FORWARDS_TAKEN.per_thousand >= 2 * FORWARDS_SENT.per_thousand);
+const _: () = assert!(FORWARDS_SENT.per_thousand >= 2 * FORWARDS_SENT_FOR_ONE_AGENCY.per_thousand);
 
 // Borders.
 
-/// A parcel takes no more batches once it has this much.
-pub const PARCEL_BYTES_FULL: usize = 8 << 20;
+/// A stream slice takes no more batches once it has this much.
+pub const SLICE_BYTES_FULL: usize = 8 << 20;
 /// A release is settled two commits after its own. It is overdue after this many ticks, and two round
 /// trips for each.
 pub const SETTLEMENT_TICKS: u32 = 3;
@@ -145,7 +146,7 @@ pub const SETTLEMENT_TICKS: u32 = 3;
 pub const RECENT_TICKS: u32 = 4;
 /// Replicas show each other one certified header in this many ticks, to find forks.
 pub const SHOWN_EVERY: u32 = 64;
-const _: () = assert!(PARCEL_BYTES_FULL + 2 * BATCH_BYTES_FULL < PEER_FRAME_BYTES_MAX);
+const _: () = assert!(SLICE_BYTES_FULL + 2 * BATCH_BYTES_FULL < PEER_FRAME_BYTES_MAX);
 
 // Catching up.
 

@@ -1,6 +1,6 @@
 //! One replica's opinion of its leader. Deposing takes f+1 such opinions, so one liar cannot.
 //!
-//! Lateness beyond the allowance is a debt, and the leader is out of time when the debt reaches
+//! Lateness beyond the timeout is a debt, and the leader is out of time when the debt reaches
 //! its credit. That one rule covers silence (one long delay) and foot-dragging (many short ones),
 //! however close to any timeout the leader stays.
 //!
@@ -18,7 +18,7 @@ use crate::{
     turn::Turn,
 };
 
-pub(crate) struct Watch {
+pub(crate) struct LeaderWatch {
     term_began: (Moment, Height),
     debt: Duration,
     doublings: u32,
@@ -32,7 +32,7 @@ pub(crate) struct Watch {
     pub leader_changes: u64,
 }
 
-impl Watch {
+impl LeaderWatch {
     pub fn new(now: Moment, height: Height) -> Self {
         Self {
             term_began: (now, height),

@@ -34,7 +34,7 @@ struct Victim {
     now: Moment,
     verifier: Verifier,
     peers: Peers,
-    relays: RelayLimit,
+    forward_limit: ForwardLimit,
     effects: Vec<Effect>,
 }
 
@@ -46,18 +46,24 @@ impl Victim {
         let now = Now { steady: Moment(0), unix_us: world.schedule().due_us(Tick(0)) };
         let me = Member::new(world.clone(), Arc::new(StandardRules), REGION, ME, 0).unwrap();
         let mut victim = Self {
-            replica: Replica::new(me, now, Fence::Above(Height(0)), Pledges::default(), Hash::ZERO),
+            replica: Replica::new(
+                me,
+                now,
+                Fence::Above(Height(0)),
+                LoggedVotes::default(),
+                Hash::ZERO,
+            ),
             now: now.steady,
             peers: Peers::new(world.edition().mates_of(ME)),
-            relays: RelayLimit::default(),
+            forward_limit: ForwardLimit::default(),
             verifier: Verifier::new(world),
             effects: Vec::new(),
             fixture,
         };
         victim.call(|replica, context| replica.restore(context, &genesis)).unwrap();
         for mate in [LIAR, MATE] {
-            let pulse = victim.peers.pulse(mate, now, None);
-            victim.peers.on_pulse(mate, now.steady, &pulse);
+            let heartbeat = victim.peers.heartbeat(mate, now, None);
+            victim.peers.on_heartbeat(mate, now.steady, &heartbeat);
             victim.hear(mate, Message::Head { commit: None, ask: false }).unwrap();
         }
         assert_eq!(victim.replica.standing(), Standing::Voting);
@@ -65,8 +71,11 @@ impl Victim {
     }
 
     fn call<T>(&mut self, call: impl FnOnce(&mut Replica, Context) -> T) -> T {
-        let Self { replica, now, verifier, peers, relays, effects, .. } = self;
-        call(replica, Context { now: *now, verifier, peers, relays, history: &NoHistory, effects })
+        let Self { replica, now, verifier, peers, forward_limit, effects, .. } = self;
+        call(
+            replica,
+            Context { now: *now, verifier, peers, forward_limit, history: &NoHistory, effects },
+        )
     }
 
     fn hear(&mut self, from: ServerId, message: Message) -> Result<(), ProofError> {
@@ -92,8 +101,8 @@ impl Victim {
     }
 
     /// What the three other seats say at the first height.
-    fn votes(&self, kind: ClaimKind, round: u32, value: Option<Hash>) -> [SignedClaim; 3] {
-        let claim = Claim {
+    fn votes(&self, kind: VoteKind, round: u32, value: Option<Hash>) -> [SignedVote; 3] {
+        let vote = Vote {
             edition: EditionId::FIRST,
             region: REGION,
             height: Height(1),
@@ -101,25 +110,25 @@ impl Victim {
             kind,
             value,
         };
-        [0, 1, 3].map(|seat| self.fixture.sign(Seat(seat), claim))
+        [0, 1, 3].map(|seat| self.fixture.sign(Seat(seat), vote))
     }
 
-    fn hear_all(&mut self, claims: [SignedClaim; 3]) {
-        claims.into_iter().for_each(|signed| self.hear(LIAR, Message::Claim(signed)).unwrap());
+    fn hear_all(&mut self, votes: [SignedVote; 3]) {
+        votes.into_iter().for_each(|signed| self.hear(LIAR, Message::Vote(signed)).unwrap());
     }
 
-    fn signed(&self) -> impl Iterator<Item = &Claim> {
+    fn signed(&self) -> impl Iterator<Item = &Vote> {
         self.effects.iter().filter_map(|effect| match effect {
-            Effect::Sign(claim) => Some(claim),
+            Effect::Sign(vote) => Some(vote),
             _ => None,
         })
     }
 
-    fn lie(&self, height: u32, kind: ClaimKind, value: Hash) -> SignedClaim {
+    fn lie(&self, height: u32, kind: VoteKind, value: Hash) -> SignedVote {
         let (height, value) = (Height(height), Some(value));
         self.fixture.sign(
             Seat(0),
-            Claim {
+            Vote {
                 edition: EditionId::FIRST,
                 region: REGION,
                 height,
@@ -149,15 +158,15 @@ fn empty_answers_cannot_keep_a_replica_from_asking_another_mate() {
 #[test]
 fn signatures_for_a_later_height_are_checked_while_their_sender_can_be_charged() {
     let mut victim = Victim::new();
-    let signed = victim.lie(2, ClaimKind::Prevote, Hash::ZERO);
-    victim.hear(LIAR, Message::Claim(signed.clone())).unwrap();
+    let signed = victim.lie(2, VoteKind::Prevote, Hash::ZERO);
+    victim.hear(LIAR, Message::Vote(signed.clone())).unwrap();
     assert_eq!(victim.verifier.checks(), 1);
 
     let seals = (0..3).map(|seat| (Seat(seat), signed.seal.clone())).collect();
     let certificate = Certificate { round: Round(0), seals };
     let polka = Message::Polka { height: Height(2), value: Hash::ZERO, certificate };
     assert_eq!(victim.hear(LIAR, polka), Err(ProofError::BadSignature));
-    let forged = Message::Claim(SignedClaim { seat: Seat(1), ..signed });
+    let forged = Message::Vote(SignedVote { seat: Seat(1), ..signed });
     assert_eq!(victim.hear(LIAR, forged), Err(ProofError::BadSignature));
 }
 
@@ -170,8 +179,8 @@ fn an_invalid_block_is_accused_at_once_and_neither_asked_about_nor_passed_on() {
     let inputs = Inputs { ticks: vec![tick], rejoins: Vec::new() };
     let header = Header { height: Height(1), inputs: inputs.hash(), ..Header::default() };
     let (value, header) = (header.hash(), Hashed::new(header));
-    let proposal = victim.lie(1, ClaimKind::Proposal { polka: None }, value);
-    victim.hear(LIAR, Message::Claim(proposal)).unwrap();
+    let proposal = victim.lie(1, VoteKind::Proposal { polka: None }, value);
+    victim.hear(LIAR, Message::Vote(proposal)).unwrap();
     victim.hear(LIAR, Message::outline_of(&Block { header, inputs })).unwrap();
 
     victim.now = victim.now + Duration::from_millis(5);
@@ -182,7 +191,7 @@ fn an_invalid_block_is_accused_at_once_and_neither_asked_about_nor_passed_on() {
         |told| matches!(told, &(Message::Want(_) | Message::Outline(_) | Message::Block { .. }));
     assert!(!victim.told(MATE).chain(victim.told(LIAR)).any(spreads));
     let accuses =
-        |effect: &Effect| matches!(effect, Effect::Sign(Claim { kind: ClaimKind::Accusation, .. }));
+        |effect: &Effect| matches!(effect, Effect::Sign(Vote { kind: VoteKind::Accusation, .. }));
     assert!(victim.effects.iter().any(accuses));
 }
 
@@ -220,7 +229,7 @@ fn a_new_leader_is_shown_the_commit_whose_last_precommit_a_liar_kept_from_it() {
     let mut victim = Victim::new();
     let block = victim.block(Seat(1));
     let header = block.header.clone();
-    victim.hear_all(victim.votes(ClaimKind::Precommit, 1, Some(header.hash())));
+    victim.hear_all(victim.votes(VoteKind::Precommit, 1, Some(header.hash())));
     victim.hear(MATE, Message::whole(&block)).unwrap();
     assert!(victim.told(MATE).any(
         |told| matches!(told, Message::Head { commit: Some(head), .. } if head.header == header)
@@ -232,12 +241,12 @@ fn a_block_that_a_mate_may_be_locked_on_is_proposed_again_though_its_polka_came_
     let mut victim = Victim::new();
     let block = victim.block(Seat(0));
     let value = Some(block.header.hash());
-    victim.hear_all(victim.votes(ClaimKind::Precommit, 0, None));
-    victim.hear_all(victim.votes(ClaimKind::Prevote, 0, value));
+    victim.hear_all(victim.votes(VoteKind::Precommit, 0, None));
+    victim.hear_all(victim.votes(VoteKind::Prevote, 0, value));
     victim.hear(MATE, Message::whole(&block)).unwrap();
-    victim.hear_all(victim.votes(ClaimKind::Precommit, 1, None));
-    let proposal = victim.signed().find(|claim| matches!(claim.kind, ClaimKind::Proposal { .. }));
-    let again = ClaimKind::Proposal { polka: Some(Round(0)) };
+    victim.hear_all(victim.votes(VoteKind::Precommit, 1, None));
+    let proposal = victim.signed().find(|vote| matches!(vote.kind, VoteKind::Proposal { .. }));
+    let again = VoteKind::Proposal { polka: Some(Round(0)) };
     assert_eq!(proposal.map(|it| (it.round, it.kind, it.value)), Some((Round(2), again, value)));
 }
 
@@ -245,22 +254,22 @@ fn a_block_that_a_mate_may_be_locked_on_is_proposed_again_though_its_polka_came_
 fn a_proposer_that_has_asked_to_rejoin_is_not_waited_for() {
     let mut victim = Victim::new();
     victim.hear(MATE, Message::Rejoin(Rejoin { seat: Seat(1), nonce: Hash::ZERO })).unwrap();
-    victim.hear_all(victim.votes(ClaimKind::Precommit, 0, None));
-    assert!(victim.signed().any(|it| (it.round, it.kind) == (Round(1), ClaimKind::Prevote)));
+    victim.hear_all(victim.votes(VoteKind::Precommit, 0, None));
+    assert!(victim.signed().any(|it| (it.round, it.kind) == (Round(1), VoteKind::Prevote)));
 }
 
 #[test]
 fn more_than_f_liars_cannot_make_a_replica_count_through_billions_of_rounds() {
     let mut victim = Victim::new();
     for round in [2_000_000_000, u32::MAX] {
-        victim.hear_all(victim.votes(ClaimKind::Prevote, round, None));
-        victim.hear_all(victim.votes(ClaimKind::Precommit, round, None));
+        victim.hear_all(victim.votes(VoteKind::Prevote, round, None));
+        victim.hear_all(victim.votes(VoteKind::Precommit, round, None));
     }
     // One wait ends the round, and the next its successor's proposer.
     for _ in 0..2 {
         victim.now = victim.now + Duration::from_secs(400 * 24 * 3_600);
         victim.call(Replica::advance);
     }
-    let last = victim.signed().map(|claim| claim.round).max().unwrap();
+    let last = victim.signed().map(|vote| vote.round).max().unwrap();
     assert!((2_000_000_000..2_000_000_003).contains(&last.0), "it voted in round {}", last.0);
 }

@@ -17,17 +17,18 @@ pub const BATCH_BYTES_FULL: usize = 2 << 20;
 // At 20 ticks a second a border must drain faster than a stampede fills it.
 const _: () = assert!(BATCH_RELEASES_MAX * 20 > 2 * 60_000);
 
-/// The most batches that a parcel may hold or name. Checking one hashes them all.
-pub const PARCEL_BATCHES_MAX: usize = 16 << 10;
+/// The most batches that a stream slice may hold or name. Checking one hashes them all.
+pub const SLICE_BATCHES_MAX: usize = 16 << 10;
 /// The most that a world may set `open_ticks` to. A region keeps at most one unacknowledged batch of
-/// releases for each open tick, and two of verdicts, so that one parcel can always name them all.
-pub const OPEN_TICKS_MAX: u32 = PARCEL_BATCHES_MAX as u32 / 4;
+/// releases for each open tick, and two of verdicts, so that one stream slice can always name them
+/// all.
+pub const OPEN_TICKS_MAX: u32 = SLICE_BATCHES_MAX as u32 / 4;
 
 /// An entity with all that travels with it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Resident {
     pub entity: Entity,
-    pub marks: Vec<Mark>,
+    pub dedup_counters: Vec<DedupCounter>,
 }
 
 /// H1: a frozen entity, with its riders in order of id.
@@ -102,7 +103,7 @@ impl Hashable for StreamHeads {
 
 /// A stretch of one stream, with its proof.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Parcel {
+pub struct StreamSlice {
     pub commit: Arc<Commit>,
     pub heads: Hashed<StreamHeads>,
     pub to: RegionId,
@@ -112,7 +113,7 @@ pub struct Parcel {
     pub rest: Vec<Hash>,
 }
 
-impl Parcel {
+impl StreamSlice {
     pub fn source(&self) -> RegionId {
         self.commit.header.region
     }
@@ -123,7 +124,7 @@ impl Parcel {
     }
 
     pub(crate) fn matches_header(&self) -> bool {
-        if self.batches.len() + self.rest.len() > PARCEL_BATCHES_MAX {
+        if self.batches.len() + self.rest.len() > SLICE_BATCHES_MAX {
             return false;
         }
         let hashes = self.batches.iter().map(Packed::hash).chain(self.rest.iter().copied());

@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::*;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub enum ClaimKind {
+pub enum VoteKind {
     /// `polka` is the earlier round in which a quorum prevoted this block, if it is not new.
     Proposal {
         polka: Option<Round>,
@@ -16,26 +16,28 @@ pub enum ClaimKind {
     Accusation,
 }
 
-/// A replica's statement about a block. `value` is the header's hash, or `None` for "no block".
+/// A replica's statement about a block. Proposals and accusations share the format of prevotes and
+/// precommits, so the code calls all four votes. `value` is the header's hash, or `None` for "no
+/// block".
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct Claim {
+pub struct Vote {
     /// The edition that says which server has which seat.
     pub edition: EditionId,
     pub region: RegionId,
     pub height: Height,
     pub round: Round,
-    pub kind: ClaimKind,
+    pub kind: VoteKind,
     pub value: Option<Hash>,
 }
 
-impl Hashable for Claim {
-    const DOMAIN: Domain = Domain::Claim;
+impl Hashable for Vote {
+    const DOMAIN: Domain = Domain::Vote;
 }
 
-impl Claim {
+impl Vote {
     /// Whether an honest replica makes at most one of the two.
-    pub fn shares_slot_with(&self, other: &Claim) -> bool {
-        use ClaimKind::{Precommit, Prevote, Proposal};
+    pub fn shares_slot_with(&self, other: &Vote) -> bool {
+        use VoteKind::{Precommit, Prevote, Proposal};
         let same_step = matches!(
             (self.kind, other.kind),
             (Proposal { .. }, Proposal { .. }) | (Prevote, Prevote) | (Precommit, Precommit)
@@ -46,13 +48,13 @@ impl Claim {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SignedClaim {
-    pub claim: Claim,
+pub struct SignedVote {
+    pub vote: Vote,
     pub seat: Seat,
     pub seal: Seal,
 }
 
-/// The seals of distinct seats, in rising order, on one claim of one round.
+/// The seals of distinct seats, in rising order, on one vote of one round.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Certificate {
     pub round: Round,
@@ -78,13 +80,13 @@ impl Commit {
     }
 
     /// What each seal of the certificate signs.
-    pub fn claim(&self) -> Claim {
-        Claim {
+    pub fn vote(&self) -> Vote {
+        Vote {
             edition: self.header.edition,
             region: self.header.region,
             height: self.header.height,
             round: self.certificate.round,
-            kind: ClaimKind::Precommit,
+            kind: VoteKind::Precommit,
             value: Some(self.header.hash()),
         }
     }

@@ -53,7 +53,7 @@ impl Checkpoint {
     pub fn genesis(region: RegionId, entities: impl IntoIterator<Item = Entity>) -> Self {
         let born_here = |(entity, serial)| Resident {
             entity: Entity { id: EntityId::new(region, serial), ..entity },
-            marks: Vec::new(),
+            dedup_counters: Vec::new(),
         };
         let residents: Vec<_> = entities.into_iter().zip(0..).map(born_here).collect();
         Self {
@@ -74,7 +74,7 @@ impl Checkpoint {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BorderState {
     pub neighbour: RegionId,
-    pub frozen: bool,
+    pub severed: bool,
     /// How far the neighbour's stream has been consumed.
     pub consumed: Cursor,
     /// How many of the neighbour's releases have had their verdict.

@@ -6,9 +6,9 @@ use serde::Serialize;
 use crate::*;
 
 /// The longest that a command may stay valid, and so the longest that anything remembers it.
-pub const COMMAND_LIFE_TICKS_MAX: u32 = 12_000;
+pub const COMMAND_LIFETIME_TICKS_MAX: u32 = 12_000;
 /// How long signed [`Commands`] may wait for a block. Short, so that replaying them soon fails.
-pub const COMMANDS_LIFE_TICKS: u32 = 100;
+pub const COMMANDS_LIFETIME_TICKS: u32 = 100;
 /// The most that one [`Commands`] may take, encoded.
 pub const COMMANDS_BYTES_MAX: usize = 256 << 10;
 
@@ -91,7 +91,7 @@ pub struct Commands {
     pub region: RegionId,
     pub agency: AgencyId,
     pub client: ClientId,
-    /// The first tick that may hold them; the last is [`COMMANDS_LIFE_TICKS`] later.
+    /// The first tick that may hold them; the last is [`COMMANDS_LIFETIME_TICKS`] later.
     pub tick: Tick,
     pub list: Vec<Command>,
 }
@@ -102,7 +102,7 @@ impl Hashable for Commands {
 
 impl Commands {
     pub fn last_tick(&self) -> Tick {
-        self.tick.plus(COMMANDS_LIFE_TICKS)
+        self.tick.plus(COMMANDS_LIFETIME_TICKS)
     }
 
     pub fn id_of(&self, command: &Command) -> CommandId {
@@ -146,7 +146,7 @@ pub enum Obstacle {
     /// `valid_from` is still to come.
     Early,
     /// Too many other clients have commanded the entity lately, or the agency's commands have
-    /// caused more events, marks or tombstones than its quotas allow for now.
+    /// caused more events, dedup counters or tombstones than its quotas allow for now.
     Busy,
 }
 
@@ -180,10 +180,10 @@ pub enum Rejection {
 /// What an entity remembers of one client. It travels with the entity, which is what makes a
 /// command take effect once and in order even across a border.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Mark {
+pub struct DedupCounter {
     pub client: ClientId,
     /// The highest number answered for good.
     pub number: u64,
-    /// The latest `valid_until` among those commands. After it, the mark can be forgotten.
+    /// The latest `valid_until` among those commands. After it, the dedup counter can be forgotten.
     pub expires: Tick,
 }

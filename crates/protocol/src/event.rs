@@ -60,7 +60,7 @@ pub enum Event {
     /// The kinds that the region refuses from now on.
     Closed(Kinds),
     /// This neighbour has forked. Nothing crosses that border again.
-    BorderFrozen(RegionId),
+    BorderSevered(RegionId),
     /// The agency ends this tick with one of its budgets used up, so its commands or its entities
     /// may be waiting. These come last in a tick.
     Throttled {

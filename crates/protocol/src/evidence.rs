@@ -9,9 +9,9 @@ use crate::*;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Evidence {
     /// One seat said two things where it may say one.
-    Equivocation(Box<[SignedClaim; 2]>),
+    Equivocation(Box<[SignedVote; 2]>),
     /// f+1 seats, so at least one honest, executed a proposal and found its header false.
-    FalseBlock { proposal: Box<SignedClaim>, accusers: Vec<(Seat, Seal)> },
+    FalseBlock { proposal: Box<SignedVote>, accusers: Vec<(Seat, Seal)> },
     /// Two certified headers for one height or one tick: more than f of the group collude.
     Fork([Arc<Commit>; 2]),
 }
@@ -19,8 +19,8 @@ pub enum Evidence {
 impl Evidence {
     pub fn region(&self) -> RegionId {
         match self {
-            Self::Equivocation(pair) => pair[0].claim.region,
-            Self::FalseBlock { proposal, .. } => proposal.claim.region,
+            Self::Equivocation(pair) => pair[0].vote.region,
+            Self::FalseBlock { proposal, .. } => proposal.vote.region,
             Self::Fork(pair) => pair[0].header.region,
         }
     }
@@ -36,34 +36,32 @@ impl Evidence {
     /// Checks the proof, and names the servers that it convicts.
     pub fn verify(&self, verifier: &mut Verifier) -> Result<Vec<ServerId>, ProofError> {
         let holds = |condition: bool| condition.then_some(()).ok_or(ProofError::WrongContent);
-        let (claim, seats) = match self {
+        let (vote, seats) = match self {
             Self::Equivocation(pair) => {
                 let [a, b] = &**pair;
-                holds(
-                    a.seat == b.seat && a.claim.shares_slot_with(&b.claim) && a.claim != b.claim,
-                )?;
-                verifier.claim(a).and(verifier.claim(b))?;
-                (a.claim, vec![a.seat])
+                holds(a.seat == b.seat && a.vote.shares_slot_with(&b.vote) && a.vote != b.vote)?;
+                verifier.vote(a).and(verifier.vote(b))?;
+                (a.vote, vec![a.seat])
             }
             Self::FalseBlock { proposal, accusers } => {
-                holds(matches!(proposal.claim.kind, ClaimKind::Proposal { .. }))?;
-                verifier.claim(proposal)?;
-                let accusation = Claim { kind: ClaimKind::Accusation, ..proposal.claim };
+                holds(matches!(proposal.vote.kind, VoteKind::Proposal { .. }))?;
+                verifier.vote(proposal)?;
+                let accusation = Vote { kind: VoteKind::Accusation, ..proposal.vote };
                 verifier.seals(&accusation, accusers, verifier.world().f() + 1)?;
-                (proposal.claim, vec![proposal.seat])
+                (proposal.vote, vec![proposal.seat])
             }
             Self::Fork([a, b]) => {
                 holds(a.header.rivals(&b.header))?;
                 verifier.commit(a).and(verifier.commit(b))?;
                 // An honest seat may precommit different blocks in different rounds. Such a fork
                 // is proven all the same, but these two certificates do not say by whom.
-                let same_round = a.claim().shares_slot_with(&b.claim());
+                let same_round = a.vote().shares_slot_with(&b.vote());
                 let signed_b =
                     |seat: &Seat| b.certificate.seals.iter().any(|(other, _)| other == seat);
                 let seats = a.certificate.seals.iter().map(|(seat, _)| *seat);
-                (a.claim(), seats.filter(|s| same_round && signed_b(s)).collect())
+                (a.vote(), seats.filter(|s| same_round && signed_b(s)).collect())
             }
         };
-        seats.into_iter().map(|seat| verifier.seated(&claim, seat)).collect()
+        seats.into_iter().map(|seat| verifier.seated(&vote, seat)).collect()
     }
 }

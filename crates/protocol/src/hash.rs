@@ -22,7 +22,7 @@ pub enum Domain {
     Stream,
     StreamHeads,
     Commands,
-    Claim,
+    Vote,
     TreeNode,
     Root,
 }

@@ -33,8 +33,8 @@ pub struct Quotas {
     pub entities_max: u32,
     /// and the bytes that they hold.
     pub held_bytes_max: u32,
-    /// The marks and tombstones that its commands may leave at once. It may leave as many again in
-    /// each [`COMMAND_LIFE_TICKS_MAX`], which is the longest that one lasts.
+    /// The dedup counters and tombstones that its commands may leave at once. It may leave as many
+    /// again in each [`COMMAND_LIFETIME_TICKS_MAX`], which is the longest that one lasts.
     pub records_max: u32,
     /// Commands in one tick.
     pub commands_max: u32,
@@ -119,7 +119,7 @@ pub enum Budget {
 pub struct Account {
     /// How many more entities it may spawn here, out of its equal share of the region's ids.
     pub ids_left: u32,
-    /// How many more marks and tombstones its commands may leave.
+    /// How many more dedup counters and tombstones its commands may leave.
     pub records: i64,
     pub commands: i64,
     pub motion: i64,
@@ -161,8 +161,8 @@ pub fn commands_cost(commands: &Hashed<Commands>) -> i64 {
     LIST_COST + 2 * commands.size() as i64 + COMMAND_COST * commands.list.len() as i64
 }
 
-/// What it costs to release this many entities, which take this many bytes with their marks. The
-/// destination logs them twice as input, and once as an event.
+/// What it costs to release this many entities, which take this many bytes with their dedup
+/// counters. The destination logs them twice as input, and once as an event.
 pub fn release_cost(entities: usize, bytes: usize) -> i64 {
     RELEASE_COST + 3 * bytes as i64 + ARRIVAL_CREDIT * entities as i64
 }

@@ -8,7 +8,7 @@ use crate::{Domain, Hash, SecretKey, Signature};
 /// A signed root. Servers number theirs, so that a peer can show one that its disk is old.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Stamp {
-    pub serial: u64,
+    pub sequence: u64,
     pub root: Hash,
     pub signature: Signature,
 }
@@ -16,7 +16,7 @@ pub struct Stamp {
 /// Proof that one statement is under a [`Stamp`].
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Seal {
-    pub serial: u64,
+    pub sequence: u64,
     pub signature: Signature,
     /// Siblings from the leaf upward.
     pub path: Vec<Hash>,
@@ -27,7 +27,7 @@ impl Seal {
     pub const PATH_MAX: usize = 20;
 
     /// Seals every leaf with one signature. The seals come back in the leaves' order.
-    pub fn all(key: &SecretKey, world: Hash, serial: u64, leaves: &[Hash]) -> Vec<Seal> {
+    pub fn all(key: &SecretKey, world: Hash, sequence: u64, leaves: &[Hash]) -> Vec<Seal> {
         let mut levels = vec![leaves.to_vec()];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
             let above =
@@ -35,18 +35,18 @@ impl Seal {
             levels.push(above.collect());
         }
         let Some(root) = levels.last().and_then(|top| top.first()) else { return Vec::new() };
-        let signature = key.sign(&signed_bytes(world, serial, root).0);
+        let signature = key.sign(&signed_bytes(world, sequence, root).0);
         let path = |leaf: usize| {
             let siblings = levels.iter().enumerate();
             siblings.filter_map(|(depth, level)| level.get((leaf >> depth) ^ 1).copied()).collect()
         };
-        (0..leaves.len()).map(|leaf| Seal { serial, signature, path: path(leaf) }).collect()
+        (0..leaves.len()).map(|leaf| Seal { sequence, signature, path: path(leaf) }).collect()
     }
 
     /// The stamp that this seal claims for `leaf`. Its signature is still to be checked.
     pub fn stamp(&self, leaf: Hash) -> Stamp {
         let root = self.path.iter().fold(leaf, |node, sibling| parent(&node, sibling));
-        Stamp { serial: self.serial, root, signature: self.signature }
+        Stamp { sequence: self.sequence, root, signature: self.signature }
     }
 }
 
@@ -73,7 +73,7 @@ impl LastPath {
                 }
             };
         }
-        Stamp { serial: seal.serial, root: node, signature: seal.signature }
+        Stamp { sequence: seal.sequence, root: node, signature: seal.signature }
     }
 }
 
@@ -84,6 +84,6 @@ fn parent(a: &Hash, b: &Hash) -> Hash {
 }
 
 /// The world's id covers its whole configuration, so every signature is bound to both.
-pub(crate) fn signed_bytes(world: Hash, serial: u64, root: &Hash) -> Hash {
-    Hash::of(Domain::Root, &(world, serial, root))
+pub(crate) fn signed_bytes(world: Hash, sequence: u64, root: &Hash) -> Hash {
+    Hash::of(Domain::Root, &(world, sequence, root))
 }

@@ -15,11 +15,11 @@ pub const LOCATE_IDS_MAX: usize = 4_096;
 pub enum Request {
     /// Send every block from the one that holds tick `from` (or from the newest), in place of
     /// any earlier request for the region. A slow reader falls behind and misses nothing.
-    Follow {
+    Subscribe {
         region: RegionId,
         from: Option<Tick>,
     },
-    Unfollow {
+    Unsubscribe {
         region: RegionId,
     },
     /// Send these to every replica of their regions. The answers are events in the blocks.
@@ -36,7 +36,7 @@ pub enum Request {
         ids: Vec<EntityId>,
     },
     Status,
-    /// Like `Follow`, but it ends with its first block. For learning that a stalled region has
+    /// Like `Subscribe`, but it ends with its first block. For learning that a stalled region has
     /// resumed, without being sent all that it then makes up.
     Await {
         region: RegionId,
@@ -72,7 +72,7 @@ pub enum Response {
         current: Vec<RegionId>,
     },
     Status(Box<ServerStatus>),
-    /// Ends a `Follow` or an `Await`, or answers a `FindCheckpoint` or a `Chunk`.
+    /// Ends a `Subscribe` or an `Await`, or answers a `FindCheckpoint` or a `Chunk`.
     /// Another replica may do better.
     Unavailable {
         region: RegionId,
@@ -157,7 +157,7 @@ pub struct BorderStatus {
     pub held: u64,
     /// H5: a release has waited so long for its verdict that whoever comes next is held.
     pub overdue: bool,
-    pub frozen: bool,
+    pub severed: bool,
 }
 
 #[cfg(test)]

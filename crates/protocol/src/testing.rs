@@ -109,23 +109,23 @@ impl Fixture {
         Self { world, server_keys, agency_keys, genesis }
     }
 
-    pub fn sign(&self, seat: Seat, claim: Claim) -> SignedClaim {
+    pub fn sign(&self, seat: Seat, vote: Vote) -> SignedVote {
         let server =
-            self.world.edition().server_at(claim.region, seat).expect("a seat of the region");
+            self.world.edition().server_at(vote.region, seat).expect("a seat of the region");
         let mut seals =
-            Seal::all(&self.server_keys[server.index()], self.world.id(), 1, &[claim.hash()]);
-        SignedClaim { claim, seat, seal: seals.remove(0) }
+            Seal::all(&self.server_keys[server.index()], self.world.id(), 1, &[vote.hash()]);
+        SignedVote { vote, seat, seal: seals.remove(0) }
     }
 
     /// Proof that a seat of region 0 prevoted two things in one round.
     pub fn equivocation(&self, seat: Seat) -> Evidence {
         let (region, height, round) = (RegionId(0), Height(1), Round(0));
-        let vote = |value| Claim {
+        let vote = |value| Vote {
             edition: EditionId::FIRST,
             region,
             height,
             round,
-            kind: ClaimKind::Prevote,
+            kind: VoteKind::Prevote,
             value,
         };
         Evidence::Equivocation([None, Some(Hash::ZERO)].map(|it| self.sign(seat, vote(it))).into())
@@ -137,7 +137,7 @@ impl Fixture {
         let mut commit = Commit { header: Hashed::new(header), certificate };
         let seats = (0..self.world.quorum() as u8).map(Seat);
         commit.certificate.seals =
-            seats.map(|seat| (seat, self.sign(seat, commit.claim()).seal)).collect();
+            seats.map(|seat| (seat, self.sign(seat, commit.vote()).seal)).collect();
         commit
     }
 }
@@ -154,7 +154,7 @@ pub fn replica_status(tick: u32, held: u64) -> ReplicaStatus {
         leader: Seat(1),
         leader_changes: 0,
         entities: 5,
-        borders: vec![BorderStatus { neighbour, open: 0, held, overdue: false, frozen: false }],
+        borders: vec![BorderStatus { neighbour, open: 0, held, overdue: false, severed: false }],
         throttled: Vec::new(),
         stall: None,
     }

@@ -67,7 +67,7 @@ impl Verifier {
         &self.world
     }
 
-    /// The good stamp with the highest serial that `signer` has been seen to make.
+    /// The good stamp with the highest sequence number that `signer` has been seen to make.
     pub fn highest(&self, signer: Party) -> Option<Stamp> {
         self.highest.get(&signer).copied()
     }
@@ -93,7 +93,7 @@ impl Verifier {
         }
         let key = known(&self.world, edition)?.checking_key(signer).ok_or(ProofError::Stranger)?;
         self.checks += 1;
-        let signed = signed_bytes(self.world.id(), stamp.serial, &stamp.root);
+        let signed = signed_bytes(self.world.id(), stamp.sequence, &stamp.root);
         if !key.accepts(&signed.0, &stamp.signature, &self.world.tables) {
             return Err(ProofError::BadSignature);
         }
@@ -109,7 +109,7 @@ impl Verifier {
         }
         self.recent.insert((signer, stamp));
         let highest = self.highest.entry(signer).or_insert(stamp);
-        if stamp.serial > highest.serial {
+        if stamp.sequence > highest.sequence {
             *highest = stamp;
         }
     }
@@ -129,20 +129,20 @@ impl Verifier {
         self.stamp_in(edition, signer, stamp)
     }
 
-    /// The server that has this seat in the region and the edition that the claim names.
-    pub(crate) fn seated(&self, claim: &Claim, seat: Seat) -> Result<ServerId, ProofError> {
-        known(&self.world, claim.edition)?.server_at(claim.region, seat).ok_or(ProofError::Stranger)
+    /// The server that has this seat in the region and the edition that the vote names.
+    pub(crate) fn seated(&self, vote: &Vote, seat: Seat) -> Result<ServerId, ProofError> {
+        known(&self.world, vote.edition)?.server_at(vote.region, seat).ok_or(ProofError::Stranger)
     }
 
-    pub fn claim(&mut self, signed: &SignedClaim) -> Result<(), ProofError> {
-        let signer = Party::Server(self.seated(&signed.claim, signed.seat)?);
-        self.seal(signed.claim.edition, signer, signed.claim.hash(), &signed.seal)
+    pub fn vote(&mut self, signed: &SignedVote) -> Result<(), ProofError> {
+        let signer = Party::Server(self.seated(&signed.vote, signed.seat)?);
+        self.seal(signed.vote.edition, signer, signed.vote.hash(), &signed.seal)
     }
 
-    /// Checks that at least `needed` distinct seats sealed `claim`, and that *every* seal is good.
+    /// Checks that at least `needed` distinct seats sealed `vote`, and that *every* seal is good.
     pub fn seals(
         &mut self,
-        claim: &Claim,
+        vote: &Vote,
         seals: &[(Seat, Seal)],
         needed: usize,
     ) -> Result<(), ProofError> {
@@ -152,15 +152,15 @@ impl Verifier {
         if !seals.is_sorted_by(|a, b| a.0 < b.0) {
             return Err(ProofError::RepeatedSigner);
         }
-        let leaf = claim.hash();
+        let leaf = vote.hash();
         seals.iter().try_for_each(|(seat, seal)| {
-            let signer = Party::Server(self.seated(claim, *seat)?);
-            self.seal(claim.edition, signer, leaf, seal)
+            let signer = Party::Server(self.seated(vote, *seat)?);
+            self.seal(vote.edition, signer, leaf, seal)
         })
     }
 
     pub fn commit(&mut self, commit: &Commit) -> Result<(), ProofError> {
-        self.seals(&commit.claim(), &commit.certificate.seals, self.world.quorum())
+        self.seals(&commit.vote(), &commit.certificate.seals, self.world.quorum())
     }
 
     pub fn block(&mut self, block: CertifiedBlock) -> Result<Verified<CertifiedBlock>, ProofError> {
@@ -171,12 +171,12 @@ impl Verifier {
         Ok(Verified(block))
     }
 
-    pub fn parcel(&mut self, parcel: Parcel) -> Result<Verified<Parcel>, ProofError> {
-        if !parcel.matches_header() {
+    pub fn slice(&mut self, slice: StreamSlice) -> Result<Verified<StreamSlice>, ProofError> {
+        if !slice.matches_header() {
             return Err(ProofError::WrongContent);
         }
-        self.commit(&parcel.commit)?;
-        Ok(Verified(parcel))
+        self.commit(&slice.commit)?;
+        Ok(Verified(slice))
     }
 
     pub fn commands(
@@ -258,15 +258,15 @@ mod tests {
     }
 
     #[test]
-    fn a_seal_is_bound_to_every_part_of_its_claim() {
+    fn a_seal_is_bound_to_every_part_of_its_vote() {
         let (_, mut verifier, commit) = commit();
-        let claim = commit.claim();
+        let vote = commit.vote();
         for other in [
-            Claim { region: RegionId(1), ..claim },
-            Claim { height: Height(2), ..claim },
-            Claim { round: Round(1), ..claim },
-            Claim { kind: ClaimKind::Prevote, ..claim },
-            Claim { value: None, ..claim },
+            Vote { region: RegionId(1), ..vote },
+            Vote { height: Height(2), ..vote },
+            Vote { round: Round(1), ..vote },
+            Vote { kind: VoteKind::Prevote, ..vote },
+            Vote { value: None, ..vote },
         ] {
             assert_eq!(
                 verifier.seals(&other, &commit.certificate.seals, 3),

@@ -31,9 +31,9 @@ impl Work {
         Self(fields as i64 * 50 + bytes as i64 / 4)
     }
 
-    /// The part of it that exceeds `allowance`.
-    pub fn beyond(self, allowance: Self) -> Self {
-        Self((self.0 - allowance.0).max(0))
+    /// The part of it that exceeds `limit`.
+    pub fn beyond(self, limit: Self) -> Self {
+        Self((self.0 - limit.0).max(0))
     }
 }
 

@@ -62,7 +62,7 @@ impl Accounts {
             let (commands, motion) = (quotas.command_bytes_per_s, quotas.motion_bytes_per_s);
             top_up(&mut account.commands, per_tick(commands), quotas.command_burst());
             top_up(&mut account.motion, per_tick(motion), quotas.motion_burst(*holding));
-            let records = quotas.records_max.div_ceil(COMMAND_LIFE_TICKS_MAX);
+            let records = quotas.records_max.div_ceil(COMMAND_LIFETIME_TICKS_MAX);
             top_up(&mut account.records, records.into(), quotas.records_max.into());
             *left_in_tick = quotas.motion_bytes_per_tick.into();
         }
@@ -85,7 +85,7 @@ impl Accounts {
         self.staged[agency.index()].commands -= cost;
     }
 
-    /// For a mark or a tombstone, which outlives its command.
+    /// For a dedup counter or a tombstone, which outlives its command.
     pub fn charge_record(&mut self, agency: AgencyId) {
         self.staged[agency.index()].records -= 1;
     }

@@ -10,7 +10,7 @@ use baton_protocol::*;
 /// How far both streams have come.
 #[derive(Clone, Copy)]
 struct Progress {
-    frozen: bool,
+    severed: bool,
     consumed: Cursor,
     judged: u64,
     /// The end of our stream, and the number of our next release.
@@ -78,7 +78,7 @@ impl Border {
             return None;
         }
         let progress = Progress {
-            frozen: state.frozen,
+            severed: state.severed,
             consumed: state.consumed,
             judged: state.judged,
             head: state.outbox.iter().map(Hashed::hash).fold(state.outbox_start, Cursor::after),
@@ -124,15 +124,15 @@ impl Border {
         self.staged.released - self.staged.settled
     }
 
-    pub fn freeze(&mut self) {
-        self.staged.frozen = true;
+    pub fn sever(&mut self) {
+        self.staged.severed = true;
     }
 
     /// H5.
     pub fn has_room(&self, limits: &Limits, now: Tick, agency: AgencyId) -> bool {
         let open = self.staged_open.get(&agency).copied().unwrap_or(0);
         let (releases, bytes) = self.batch_shares.get(&agency).copied().unwrap_or_default();
-        !self.staged.frozen
+        !self.staged.severed
             && !self.is_overdue(limits, now)
             && has_share(open, self.open_count() as usize, limits.open_releases as usize)
             && has_share(releases, self.releases.len(), BATCH_RELEASES_MAX)
@@ -228,7 +228,7 @@ impl Border {
         let before = mem::replace(&mut self.committed, self.staged).head;
         self.committed_open.clone_from(&self.staged_open);
         let (state, staged) = (&mut self.state, &self.staged);
-        (state.frozen, state.consumed) = (staged.frozen, staged.consumed);
+        (state.severed, state.consumed) = (staged.severed, staged.consumed);
         (state.judged, state.settled) = (staged.judged, staged.settled);
         state.outbox.extend_from_slice(&self.sent);
         for batch in state.outbox.drain(..(staged.keep_from - state.outbox_start.count) as usize) {

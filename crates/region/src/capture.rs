@@ -45,7 +45,7 @@ impl Capture {
             retired: state.retired.sweep(tick),
             residents: Vec::new(),
         };
-        state.population.drop_expired_marks(tick);
+        state.population.drop_expired_dedup_counters(tick);
         let pages = state.population.share();
         Self { height: header.height, tick, outline, pages, id: OnceLock::new() }
     }
@@ -86,8 +86,9 @@ impl Capture {
         bytes.truncate(bytes.len() - size_of::<u32>());
         encode_into(&(records.len() as u32), &mut bytes);
         for (_, record) in records {
-            let marks: SmallVec<[Mark; 4]> = record.marks(self.tick).collect();
-            encode_into(&(&record.entity, &marks[..]), &mut bytes);
+            let dedup_counters: SmallVec<[DedupCounter; 4]> =
+                record.dedup_counters(self.tick).collect();
+            encode_into(&(&record.entity, &dedup_counters[..]), &mut bytes);
         }
         bytes
     }

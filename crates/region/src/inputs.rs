@@ -23,8 +23,8 @@ pub enum InvalidBlock {
     TooManyRejoins,
     #[error("region {0} is not a neighbour")]
     NotANeighbour(RegionId),
-    #[error("the border with region {0} is frozen")]
-    Frozen(RegionId),
+    #[error("the border with region {0} is severed")]
+    Severed(RegionId),
     #[error("a batch from region {0} is not from an earlier tick")]
     BatchTooEarly(RegionId),
     #[error("the block holds commands for region {0}")]
@@ -104,7 +104,7 @@ impl Check<'_> {
 
     fn open_border(&self, with: RegionId, forked: &BTreeSet<RegionId>) -> Result<(), InvalidBlock> {
         let border = self.borders.get(with).ok_or(InvalidBlock::NotANeighbour(with))?;
-        require(!border.state().frozen && !forked.contains(&with), InvalidBlock::Frozen(with))
+        require(!border.state().severed && !forked.contains(&with), InvalidBlock::Severed(with))
     }
 
     fn commands(&self, all: &[Hashed<Commands>], now: Tick) -> Result<(), InvalidBlock> {

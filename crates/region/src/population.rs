@@ -20,41 +20,41 @@ use self::{index::Index, slab::Slab, wheel::Wheel};
 use crate::{motion::next_turn, scratch::recycle};
 
 /// In order of client. Boxed, because most entities have none.
-type Marks = Option<Box<SmallVec<[Mark; 1]>>>;
+type DedupCounters = Option<Box<SmallVec<[DedupCounter; 1]>>>;
 
 /// A [`Resident`] as it is kept in memory: two cache lines.
 #[derive(Clone)]
 #[repr(align(64))]
-pub(crate) struct Record {
+pub(crate) struct EntityRecord {
     pub entity: Entity,
-    marks: Marks,
+    dedup_counters: DedupCounters,
 }
 
 // Records are nearly all of a server's memory.
-const _: () = assert!(size_of::<Option<Record>>() <= 128);
+const _: () = assert!(size_of::<Option<EntityRecord>>() <= 128);
 
-fn pack(marks: &[Mark]) -> Marks {
-    (!marks.is_empty()).then(|| Box::new(SmallVec::from_slice(marks)))
+fn pack(dedup_counters: &[DedupCounter]) -> DedupCounters {
+    (!dedup_counters.is_empty()).then(|| Box::new(SmallVec::from_slice(dedup_counters)))
 }
 
-/// A few expired marks may linger for ever. More would be memory that no quota bounds.
-fn has_many(marks: &Marks) -> bool {
-    marks.as_ref().is_some_and(|marks| marks.len() > 2)
+/// A few expired dedup counters may linger for ever. More would be memory that no quota bounds.
+fn has_many(dedup_counters: &DedupCounters) -> bool {
+    dedup_counters.as_ref().is_some_and(|dedup_counters| dedup_counters.len() > 2)
 }
 
-impl Record {
-    pub fn new(entity: Entity, marks: &[Mark]) -> Self {
-        Self { entity, marks: pack(marks) }
+impl EntityRecord {
+    pub fn new(entity: Entity, dedup_counters: &[DedupCounter]) -> Self {
+        Self { entity, dedup_counters: pack(dedup_counters) }
     }
 
-    /// The marks that have not expired. The others may linger, but nothing can see them.
-    pub fn marks(&self, now: Tick) -> impl Iterator<Item = Mark> {
-        let all = self.marks.as_ref().map_or(&[][..], |marks| marks);
-        all.iter().copied().filter(move |mark| now <= mark.expires)
+    /// The dedup counters that have not expired. The others may linger, but nothing can see them.
+    pub fn dedup_counters(&self, now: Tick) -> impl Iterator<Item = DedupCounter> {
+        let all = self.dedup_counters.as_ref().map_or(&[][..], |dedup_counters| dedup_counters);
+        all.iter().copied().filter(move |dedup_counter| now <= dedup_counter.expires)
     }
 
     pub fn to_resident(&self, now: Tick) -> Resident {
-        Resident { entity: self.entity.clone(), marks: self.marks(now).collect() }
+        Resident { entity: self.entity.clone(), dedup_counters: self.dedup_counters(now).collect() }
     }
 }
 
@@ -64,7 +64,7 @@ enum Undo {
     /// Its record is the last in `removed`.
     Removed,
     Moved(EntityId, Motion, Status),
-    Marked(EntityId, Marks),
+    Marked(EntityId, DedupCounters),
 }
 
 pub(crate) struct Population {
@@ -78,12 +78,12 @@ pub(crate) struct Population {
     /// By agency.
     holdings: Vec<Holding>,
     queues: Queues,
-    /// The entities whose marks are worth sweeping.
+    /// The entities whose dedup counters are worth sweeping.
     much_marked: BTreeSet<EntityId>,
     /// Vehicle, then rider.
     riders: BTreeSet<(EntityId, EntityId)>,
     undo: Vec<Undo>,
-    removed: Vec<Record>,
+    removed: Vec<EntityRecord>,
 }
 
 impl Population {
@@ -109,8 +109,8 @@ impl Population {
             undo: Vec::new(),
             removed: Vec::new(),
         };
-        for Resident { entity, marks } in residents {
-            population.put(Record::new(entity, &marks));
+        for Resident { entity, dedup_counters } in residents {
+            population.put(EntityRecord::new(entity, &dedup_counters));
         }
         population
     }
@@ -132,7 +132,7 @@ impl Population {
         self.find(id).expect("the entity is live")
     }
 
-    pub fn record(&self, slot: Slot) -> &Record {
+    pub fn record(&self, slot: Slot) -> &EntityRecord {
         self.slab.at(slot)
     }
 
@@ -157,7 +157,7 @@ impl Population {
         let mut waking = Vec::with_capacity(hints.len());
         for (n, &slot) in hints.iter().enumerate() {
             self.warm(&hints, n);
-            let Some(Record { entity, .. }) = self.slab.get(slot) else { continue };
+            let Some(EntityRecord { entity, .. }) = self.slab.get(slot) else { continue };
             match self.due(entity) {
                 due if due == now => waking.push((entity.id, slot)),
                 due => self.wheel.put_back(now, due, slot),
@@ -178,7 +178,7 @@ impl Population {
     }
 
     /// Its id must not be live.
-    pub fn add(&mut self, record: Record) {
+    pub fn add(&mut self, record: EntityRecord) {
         self.undo.push(Undo::Added(record.entity.id));
         self.put(record);
     }
@@ -189,11 +189,11 @@ impl Population {
         self.undo.push(Undo::Removed);
     }
 
-    /// Keeps its marks, but not its slot.
+    /// Keeps its dedup counters, but not its slot.
     pub fn replace(&mut self, slot: Slot, entity: Entity) {
-        let marks = self.record(slot).marks.clone();
+        let dedup_counters = self.record(slot).dedup_counters.clone();
         self.remove(slot);
-        self.add(Record { entity, marks });
+        self.add(EntityRecord { entity, dedup_counters });
     }
 
     pub fn set_motion(&mut self, slot: Slot, motion: Motion, status: Status) {
@@ -206,8 +206,8 @@ impl Population {
         self.set_motion(slot, self.entity(slot).motion, Status::Free);
     }
 
-    pub fn set_marks(&mut self, slot: Slot, marks: &[Mark]) {
-        let before = self.swap_marks(slot, pack(marks));
+    pub fn set_dedup_counters(&mut self, slot: Slot, dedup_counters: &[DedupCounter]) {
+        let before = self.swap_dedup_counters(slot, pack(dedup_counters));
         self.undo.push(Undo::Marked(self.entity(slot).id, before));
     }
 
@@ -229,7 +229,9 @@ impl Population {
                 Undo::Moved(id, motion, status) => {
                     self.swap_motion(self.slot_of(id), motion, status);
                 }
-                Undo::Marked(id, marks) => _ = self.swap_marks(self.slot_of(id), marks),
+                Undo::Marked(id, dedup_counters) => {
+                    _ = self.swap_dedup_counters(self.slot_of(id), dedup_counters)
+                }
             }
         }
     }
@@ -238,13 +240,13 @@ impl Population {
         self.slab.share()
     }
 
-    /// Frees the marks that have expired on entities that have many. It changes nothing that can
-    /// be seen, and is for a state that has just been committed.
-    pub fn drop_expired_marks(&mut self, now: Tick) {
+    /// Frees the dedup counters that have expired on entities that have many. It changes nothing
+    /// that can be seen, and is for a state that has just been committed.
+    pub fn drop_expired_dedup_counters(&mut self, now: Tick) {
         for id in mem::take(&mut self.much_marked) {
             let slot = self.slot_of(id);
-            let marks: Vec<_> = self.record(slot).marks(now).collect();
-            self.swap_marks(slot, pack(&marks));
+            let dedup_counters: Vec<_> = self.record(slot).dedup_counters(now).collect();
+            self.swap_dedup_counters(slot, pack(&dedup_counters));
         }
     }
 
@@ -263,11 +265,11 @@ impl Population {
         }
     }
 
-    fn put(&mut self, record: Record) {
+    fn put(&mut self, record: EntityRecord) {
         let Entity { id, agency, .. } = record.entity;
         let holding = &mut self.holdings[agency.index()];
         *holding = holding.plus(Holding::of(&record.entity));
-        if has_many(&record.marks) {
+        if has_many(&record.dedup_counters) {
             self.much_marked.insert(id);
         }
         let slot = self.slab.insert(record);
@@ -275,27 +277,27 @@ impl Population {
         self.list(slot);
     }
 
-    fn take(&mut self, slot: Slot) -> Record {
+    fn take(&mut self, slot: Slot) -> EntityRecord {
         self.unlist(slot);
         let record = self.slab.remove(slot);
         let Entity { id, agency, .. } = record.entity;
         self.index.remove(id, slot);
         let holding = &mut self.holdings[agency.index()];
         *holding = holding.minus(Holding::of(&record.entity));
-        if has_many(&record.marks) {
+        if has_many(&record.dedup_counters) {
             self.much_marked.remove(&id);
         }
         record
     }
 
-    fn swap_marks(&mut self, slot: Slot, marks: Marks) -> Marks {
+    fn swap_dedup_counters(&mut self, slot: Slot, dedup_counters: DedupCounters) -> DedupCounters {
         let record = self.slab.at_mut(slot);
-        if has_many(&marks) {
+        if has_many(&dedup_counters) {
             self.much_marked.insert(record.entity.id);
-        } else if has_many(&record.marks) {
+        } else if has_many(&record.dedup_counters) {
             self.much_marked.remove(&record.entity.id);
         }
-        mem::replace(&mut record.marks, marks)
+        mem::replace(&mut record.dedup_counters, dedup_counters)
     }
 
     fn swap_motion(&mut self, slot: Slot, motion: Motion, status: Status) -> Undo {

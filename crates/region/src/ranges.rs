@@ -6,7 +6,7 @@ use baton_protocol::*;
 use crate::motion::{Offset, SPEED_SLACK};
 
 /// The most clients that one entity remembers.
-pub(crate) const MARKS_MAX: usize = 64;
+pub(crate) const DEDUP_COUNTERS_MAX: usize = 64;
 
 pub(crate) fn spawn(world: &World, spawn: &Spawn) -> bool {
     course(world, spawn.speed, &spawn.plan) && attributes(&spawn.attributes)
@@ -54,7 +54,7 @@ fn invitation(edition: &Edition, agency: Option<AgencyId>) -> bool {
 pub(crate) fn resident(
     world: &World,
     edition: &Edition,
-    Resident { entity, marks }: &Resident,
+    Resident { entity, dedup_counters }: &Resident,
 ) -> bool {
     entity.agency.index() < edition.agencies().len()
         && invitation(edition, entity.invited)
@@ -62,8 +62,8 @@ pub(crate) fn resident(
         && attributes(&entity.attributes)
         && world.bounds().contains(entity.motion.from)
         && Offset::from(entity.motion.velocity).is_within(SPEED_MAX + SPEED_SLACK)
-        && marks.len() <= MARKS_MAX
-        && marks.is_sorted_by(|a, b| a.client < b.client)
+        && dedup_counters.len() <= DEDUP_COUNTERS_MAX
+        && dedup_counters.is_sorted_by(|a, b| a.client < b.client)
 }
 
 pub(crate) fn takes_riders(entity: &Entity) -> bool {

@@ -221,10 +221,10 @@ impl Region {
     /// In order of neighbour. A hint: it may reflect a staged block.
     pub fn border_statuses(&self) -> Vec<BorderStatus> {
         let status = |border: &Border| {
-            let BorderState { neighbour, frozen, .. } = *border.state();
+            let BorderState { neighbour, severed, .. } = *border.state();
             let held = self.state.population.queues().held_count(neighbour);
             let overdue = border.is_overdue(self.world.limits(), self.tip.tick);
-            BorderStatus { neighbour, open: border.open_count(), held, overdue, frozen }
+            BorderStatus { neighbour, open: border.open_count(), held, overdue, severed }
         };
         self.state.borders.iter().map(status).collect()
     }

@@ -28,8 +28,8 @@ impl Execution<'_> {
         self.events.begin_tick();
         self.state.accounts.begin_tick(self.world, self.edition, &self.state.population);
         for neighbour in &inputs.forks {
-            self.state.borders.with(*neighbour).freeze();
-            self.events.push(&Event::BorderFrozen(*neighbour));
+            self.state.borders.with(*neighbour).sever();
+            self.events.push(&Event::BorderSevered(*neighbour));
         }
         for (from, batch) in &inputs.batches {
             self.consume(*from, batch);

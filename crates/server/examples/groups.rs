@@ -13,27 +13,27 @@ use std::{
 use baton_protocol::{Moment, testing::Fixture};
 use baton_server::{
     Folder,
-    testing::{self, Huddle},
+    testing::{self, TestNet},
 };
 
 const SECONDS: u64 = 10;
 
 fn main() {
     let (fixture, folder) = (Fixture::grid(20, 20, 1), tempfile::tempdir().unwrap());
-    let mut huddle = Huddle::new(fixture.world.clone(), |server| {
+    let mut testnet = TestNet::new(fixture.world.clone(), |server| {
         let disk = Arc::new(Folder::open(folder.path().join(server.to_string())).unwrap());
         testing::init_disk(&fixture, server, disk.clone());
         testing::start(&fixture, server, disk, Moment(0)).unwrap()
     });
 
     let began = Instant::now();
-    huddle.run_for(Duration::from_secs(SECONDS), |_, _, _| {});
+    testnet.run_for(Duration::from_secs(SECONDS), |_, _, _| {});
 
     let blocks: u32 =
-        huddle.machines[0].status().replicas.iter().map(|replica| replica.height.0).sum();
+        testnet.machines[0].status().replicas.iter().map(|replica| replica.height.0).sum();
     let each = began.elapsed() / blocks.max(1);
     println!(
         "{blocks} blocks in {SECONDS} s of world time; {each:.1?} each, for all four replicas"
     );
-    println!("rarer paths: {:?}", huddle.machines[0].paths());
+    println!("rarer paths: {:?}", testnet.machines[0].paths());
 }

@@ -6,12 +6,12 @@
 mod backfill;
 mod disk;
 mod error;
-mod followers;
 mod node;
-mod post;
+mod peer_outbox;
 mod rate_limits;
 mod shell;
 mod store;
+mod subscribers;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod tuning;
@@ -19,7 +19,7 @@ mod tuning;
 pub use disk::{Disk, Folder};
 pub use error::ServerError;
 pub use node::{Config, Node};
-pub use post::PeerFrame;
+pub use peer_outbox::PeerFrame;
 pub use shell::{Machine, serve};
 pub use store::{Job, init, trust_disk};
 pub use tuning::SEGMENT_BYTES;

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_group::{MessageKind, RELAYS_TAKEN};
+use baton_group::{FORWARDS_TAKEN, MessageKind};
 use baton_protocol::*;
 
 use crate::tuning::{
@@ -25,7 +25,7 @@ pub(crate) enum Lane {
     /// all the ways into that leader's mempool together.
     Wanted,
     /// Commands that a leader has left out.
-    Relays,
+    Forwards,
     /// Old blocks and checkpoints.
     CatchUp,
     /// Batches from neighbouring regions, and all else from a server that shares no group with us.
@@ -39,10 +39,10 @@ impl Lane {
         match kind {
             Evidence => Self::Evidence,
             _ if !from_mate => Self::Borders,
-            Claim | Polka | Head | Rejoin => Self::Votes,
+            Vote | Polka | Head | Rejoin => Self::Votes,
             Outline | Block | Want | Wanted => Self::Proposals,
-            Commands => Self::Relays,
-            Parcel | Nudge => Self::Borders,
+            Commands => Self::Forwards,
+            StreamSlice | RetransmitRequest => Self::Borders,
             Fetch | Fetched | FetchChunk | Chunk | FetchPast | Past => Self::CatchUp,
         }
     }
@@ -61,7 +61,7 @@ impl Lane {
             Self::Borders => divided(BORDERS, contacts),
             // An honest sender counts on these two, so they are not divided.
             Self::Wanted => Share { per_thousand: f * WANTED.per_thousand, ..WANTED },
-            Self::Relays => RELAYS_TAKEN,
+            Self::Forwards => FORWARDS_TAKEN,
             Self::Evidence => EVIDENCE,
         }
     }

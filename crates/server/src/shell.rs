@@ -68,7 +68,7 @@ fn connect(machine: &impl Machine, endpoint: &mut Endpoint) {
     for peer in machine.peers() {
         endpoint.keep_connected(peer);
         if !mates.contains(&peer) {
-            endpoint.muffle(peer);
+            endpoint.make_passive(peer);
         }
     }
 }

@@ -108,14 +108,14 @@ pub fn start(
 }
 
 /// Every server of a world, in order.
-pub struct Huddle<M> {
+pub struct TestNet<M> {
     pub machines: Vec<M>,
     pub now: Moment,
     world: Arc<World>,
     sent: Vec<Sent>,
 }
 
-impl<M: Machine> Huddle<M> {
+impl<M: Machine> TestNet<M> {
     pub fn new(world: Arc<World>, machine: impl FnMut(ServerId) -> M) -> Self {
         let sent = world.edition().server_ids().map(|_| Sent::default()).collect();
         Self {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use baton_group::RELAYS_TAKEN;
+use baton_group::FORWARDS_TAKEN;
 use baton_protocol::*;
 
 const fn ms(millis: u64) -> Duration {
@@ -38,7 +38,7 @@ pub const PENALTY: Duration = ms(500);
 /// of the largest group has about half as many.
 pub const FREE_FIELDS: usize = 1 << 10;
 // An honest leader must be able to prove all the commands that one agency can get into its mempool.
-const _: () = assert!(WANTED.per_thousand > COMMANDS.per_thousand + RELAYS_TAKEN.per_thousand);
+const _: () = assert!(WANTED.per_thousand > COMMANDS.per_thousand + FORWARDS_TAKEN.per_thousand);
 
 // Frames for other servers.
 

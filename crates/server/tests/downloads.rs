@@ -6,7 +6,7 @@ use baton_group::{Envelope, Message, Path};
 use baton_protocol::{testing::Fixture, *};
 use baton_server::{
     Node, PeerFrame,
-    testing::{self, Huddle, MemoryDisk},
+    testing::{self, MemoryDisk, TestNet},
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -19,7 +19,7 @@ const CLIENT: Link = Link::Client { agency: AgencyId(0), connection: 0 };
 /// A group that has run for six seconds, with checkpoints every two, and has then lost a disk.
 struct Group {
     fixture: Fixture,
-    huddle: Huddle<Node>,
+    testnet: TestNet<Node>,
     /// How many chunks the joiner has asked each mate for.
     asked: BTreeMap<ServerId, usize>,
 }
@@ -33,21 +33,21 @@ impl Group {
             limits.keep_ticks = 1_000;
         };
         let fixture = Fixture::with(1, 1, 1, |_, _| vec![entity.clone(); entities], limits);
-        let mut huddle = Huddle::new(fixture.world.clone(), |server| {
+        let mut testnet = TestNet::new(fixture.world.clone(), |server| {
             let disk = Arc::new(MemoryDisk::default());
             testing::init_disk(&fixture, server, disk.clone());
             testing::start(&fixture, server, disk, Moment(0)).unwrap()
         });
-        huddle.run_for(6 * SECOND, |_, _, _| {});
+        testnet.run_for(6 * SECOND, |_, _, _| {});
         let blank = Arc::new(MemoryDisk::default());
-        huddle.machines[JOINER.index()] =
-            testing::start(&fixture, JOINER, blank, huddle.now).unwrap();
-        Self { fixture, huddle, asked: BTreeMap::new() }
+        testnet.machines[JOINER.index()] =
+            testing::start(&fixture, JOINER, blank, testnet.now).unwrap();
+        Self { fixture, testnet, asked: BTreeMap::new() }
     }
 
     /// `lie` may change, or drop, each message that a mate sends the joiner.
     fn run(&mut self, time: Duration, mut lie: impl FnMut(ServerId, &mut Message) -> bool) {
-        self.huddle.run_altering(time, |from, to, bytes| {
+        self.testnet.run_altering(time, |from, to, bytes| {
             let mut frame: PeerFrame = decode(bytes).unwrap();
             frame.envelopes.retain_mut(|Envelope { message, .. }| {
                 if let (Message::FetchChunk(_), Link::Server(mate)) = (&*message, to) {
@@ -60,15 +60,15 @@ impl Group {
     }
 
     fn run_until_voting(&mut self, mut lie: impl FnMut(ServerId, &mut Message) -> bool) {
-        let deadline = self.huddle.now + 10 * SECOND;
+        let deadline = self.testnet.now + 10 * SECOND;
         while self.joiner().status().replicas[0].standing != Standing::Voting {
-            assert!(self.huddle.now < deadline, "it never caught up");
+            assert!(self.testnet.now < deadline, "it never caught up");
             self.run(SECOND / 1_000, &mut lie);
         }
     }
 
     fn joiner(&self) -> &Node {
-        &self.huddle.machines[JOINER.index()]
+        &self.testnet.machines[JOINER.index()]
     }
 
     fn chunks(&self) -> usize {
@@ -76,9 +76,9 @@ impl Group {
     }
 
     fn ask(&mut self, request: Request) -> Response {
-        self.huddle.deliver(JOINER, LinkEvent::Frame(CLIENT, encode(&request).into()));
+        self.testnet.deliver(JOINER, LinkEvent::Frame(CLIENT, encode(&request).into()));
         let mut answers = Vec::new();
-        self.huddle.run_for(SECOND / 100, |_, to, frame| {
+        self.testnet.run_for(SECOND / 100, |_, to, frame| {
             answers.extend((to == CLIENT).then(|| decode::<Response>(frame).unwrap()));
         });
         answers.remove(0)
@@ -128,9 +128,9 @@ fn a_false_chunk_is_not_installed_by_a_replica_that_catches_up() {
 #[test]
 fn a_mate_that_sits_on_chunks_holds_up_a_download_for_one_timeout() {
     let mut group = Group::new(600);
-    let began = group.huddle.now;
+    let began = group.testnet.now;
     group.run_until_voting(|from, message| from != LIAR || !matches!(message, Message::Chunk(_)));
-    assert!(group.chunks() == 5 && group.huddle.now - began < SECOND / 2);
+    assert!(group.chunks() == 5 && group.testnet.now - began < SECOND / 2);
     assert_eq!(group.asked[&LIAR], 1);
 }
 

@@ -6,7 +6,7 @@ use baton_group::Message;
 use baton_protocol::{testing::Fixture, *};
 use baton_server::{
     Machine, Node, PeerFrame,
-    testing::{self, Huddle, MemoryDisk, Sent},
+    testing::{self, MemoryDisk, Sent, TestNet},
 };
 
 const REGION: RegionId = RegionId(0);
@@ -16,7 +16,7 @@ const CLIENT: Link = Link::Client { agency: AgencyId(0), connection: 0 };
 
 struct Group {
     fixture: Fixture,
-    huddle: Huddle<Node>,
+    testnet: TestNet<Node>,
 }
 
 impl Group {
@@ -32,37 +32,38 @@ impl Group {
                 limits.keep_ticks = KEEP_TICKS;
             },
         );
-        let mut huddle = Huddle::new(fixture.world.clone(), |server| {
+        let mut testnet = TestNet::new(fixture.world.clone(), |server| {
             let disk = Arc::new(MemoryDisk::default());
             testing::init_disk(&fixture, server, disk.clone());
             testing::start(&fixture, server, disk, Moment(0)).unwrap()
         });
-        huddle.run_for(30 * SECOND, |_, _, _| {});
-        Self { fixture, huddle }
+        testnet.run_for(30 * SECOND, |_, _, _| {});
+        Self { fixture, testnet }
     }
 
     fn restart(&mut self, server: ServerId, disk: Arc<MemoryDisk>) {
-        let node = testing::start(&self.fixture, server, disk, self.huddle.now).unwrap();
-        self.huddle.machines[server.index()] = node;
+        let node = testing::start(&self.fixture, server, disk, self.testnet.now).unwrap();
+        self.testnet.machines[server.index()] = node;
     }
 
     fn run_until_voting(&mut self, server: ServerId) {
-        while self.huddle.machines[server.index()].status().replicas[0].standing != Standing::Voting
+        while self.testnet.machines[server.index()].status().replicas[0].standing
+            != Standing::Voting
         {
-            self.huddle.run_for(SECOND / 1_000, |_, _, _| {});
+            self.testnet.run_for(SECOND / 1_000, |_, _, _| {});
         }
     }
 
     /// Nearly the oldest tick that a client may ask for.
     fn old_tick(&self) -> Tick {
-        let now = testing::at(&self.fixture.world, self.huddle.now);
+        let now = testing::at(&self.fixture.world, self.testnet.now);
         self.fixture.world.schedule().tick_at(now.unix_us).minus(KEEP_TICKS - 5)
     }
 
     fn ask(&mut self, server: ServerId, request: Request) -> Response {
         let mut out = Sent::default();
-        let now = testing::at(&self.fixture.world, self.huddle.now);
-        let node = &mut self.huddle.machines[server.index()];
+        let now = testing::at(&self.fixture.world, self.testnet.now);
+        let node = &mut self.testnet.machines[server.index()];
         node.handle(now, LinkEvent::Frame(CLIENT, encode(&request).into()), &mut out);
         node.step(now, &mut out).unwrap();
         decode(&out.0.iter().find(|(to, _)| *to == CLIENT).unwrap().1).unwrap()
@@ -96,12 +97,12 @@ fn history_outlives_every_disk_and_what_was_fetched_outlives_a_restart() {
     let disks = [(); 4].map(|()| Arc::new(MemoryDisk::default()));
     for (server, disk) in (0..).map(ServerId).zip(&disks) {
         group.restart(server, disk.clone());
-        group.huddle.run_for(3 * SECOND, |_, _, _| {});
+        group.testnet.run_for(3 * SECOND, |_, _, _| {});
     }
     (0..4).for_each(|server| group.assert_has_history(ServerId(server)));
 
     group.restart(ServerId(3), disks[3].clone());
-    group.huddle.run_for(SECOND, |_, _, frame| {
+    group.testnet.run_for(SECOND, |_, _, frame| {
         let envelopes = decode::<PeerFrame>(frame).unwrap().envelopes;
         assert!(!envelopes.iter().any(|it| matches!(it.message, Message::FetchPast { .. })));
     });
@@ -128,7 +129,7 @@ fn false_history_is_not_kept() {
     group.run_until_voting(ServerId(0));
     // The first three answers with blocks are each false in their own way, and so is a checkpoint.
     let (mut pasts, mut chunks) = (0, 0);
-    group.huddle.run_altering(6 * SECOND, |_, _, frame| {
+    group.testnet.run_altering(6 * SECOND, |_, _, frame| {
         let mut altered: PeerFrame = decode(frame).unwrap();
         for envelope in &mut altered.envelopes {
             match &mut envelope.message {

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use baton_protocol::{testing::Fixture, *};
 use baton_server::{
     Job, Machine, Node, ServerError,
-    testing::{self, Huddle, MemoryDisk},
+    testing::{self, MemoryDisk, TestNet},
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -47,12 +47,12 @@ impl Machine for Starved {
     }
 }
 
-struct Patch(Huddle<Starved>);
+struct Patch(TestNet<Starved>);
 
 impl Patch {
     fn calm() -> Self {
         let fixture = Fixture::grid(REGIONS, 1, 1);
-        let mut patch = Self(Huddle::new(fixture.world.clone(), |server| {
+        let mut patch = Self(TestNet::new(fixture.world.clone(), |server| {
             let disk = Arc::new(MemoryDisk::default());
             testing::init_disk(&fixture, server, disk.clone());
             Starved {
@@ -98,7 +98,7 @@ fn starved_groups_keep_their_leaders_and_are_punctual_again_afterwards() {
     let mut patch = Patch::calm();
     let mut waits = [300, 300, 40, 40];
     patch.run(waits, 5 * SECOND);
-    // Until the strain has been measured, a late leader may as well be a silent one.
+    // Until the queueing delay has been measured, a late leader may as well be a silent one.
     let at_onset = patch.leader_changes();
     // Every quorum has a slow member, so no change of leader can help.
     for _ in 0..8 {
@@ -112,7 +112,7 @@ fn starved_groups_keep_their_leaders_and_are_punctual_again_afterwards() {
 }
 
 #[test]
-fn a_leader_cannot_excuse_itself_by_being_slow_with_its_pulses_too() {
+fn a_leader_cannot_excuse_itself_by_being_slow_with_its_heartbeats_too() {
     let mut patch = Patch::calm();
     patch.run([100, 0, 0, 0], 10 * SECOND);
     assert_eq!(patch.regions_led_by(Seat(0)), 0);

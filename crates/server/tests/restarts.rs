@@ -6,21 +6,21 @@ use baton_group::{Message, Path};
 use baton_protocol::{testing::Fixture, *};
 use baton_server::{
     Disk, Node, PeerFrame,
-    testing::{self, Huddle, MemoryDisk},
+    testing::{self, MemoryDisk, TestNet},
 };
 
 const LEADER: ServerId = ServerId(0);
 
 /// The leader's proposals in that time.
-fn run_for(huddle: &mut Huddle<Node>, time: Duration) -> Vec<Claim> {
+fn run_for(testnet: &mut TestNet<Node>, time: Duration) -> Vec<Vote> {
     let mut proposals = Vec::new();
-    huddle.run_for(time, |from, to, frame| {
+    testnet.run_for(time, |from, to, frame| {
         for envelope in decode::<PeerFrame>(frame).unwrap().envelopes {
-            if let Message::Claim(SignedClaim { claim, seat: Seat(0), .. }) = envelope.message
-                && matches!(claim.kind, ClaimKind::Proposal { .. })
+            if let Message::Vote(SignedVote { vote, seat: Seat(0), .. }) = envelope.message
+                && matches!(vote.kind, VoteKind::Proposal { .. })
                 && (from, to) == (LEADER, Link::Server(ServerId(1)))
             {
-                proposals.push(claim);
+                proposals.push(vote);
             }
         }
     });
@@ -32,26 +32,26 @@ fn a_proposal_that_left_without_a_sync_is_never_followed_by_another_in_its_slot(
     let fixture = Fixture::grid(1, 1, 1);
     let disks = [(); 4].map(|()| Arc::new(MemoryDisk::default()));
     let disk = |server: ServerId| disks[server.index()].clone() as Arc<dyn Disk>;
-    let mut huddle = Huddle::new(fixture.world.clone(), |server| {
+    let mut testnet = TestNet::new(fixture.world.clone(), |server| {
         testing::init_disk(&fixture, server, disk(server));
         testing::start(&fixture, server, disk(server), Moment(0)).unwrap()
     });
-    run_for(&mut huddle, Duration::from_millis(260));
+    run_for(&mut testnet, Duration::from_millis(260));
     let before = disks[0].files().clone();
-    let proposed = run_for(&mut huddle, Duration::from_millis(41) - PROPOSAL_LEAD);
-    assert!(matches!(proposed[..], [Claim { height: Height(6), .. }]), "{proposed:?}");
+    let proposed = run_for(&mut testnet, Duration::from_millis(41) - PROPOSAL_LEAD);
+    assert!(matches!(proposed[..], [Vote { height: Height(6), .. }]), "{proposed:?}");
     assert!(*disks[0].files() == before, "the proposal waited for the disk");
 
     // By then a new block would hold other ticks.
-    huddle.now = huddle.now + Duration::from_secs(1);
+    testnet.now = testnet.now + Duration::from_secs(1);
     for server in fixture.world.edition().server_ids() {
-        let node = testing::start(&fixture, server, disk(server), huddle.now).unwrap();
-        huddle.machines[server.index()] = node;
+        let node = testing::start(&fixture, server, disk(server), testnet.now).unwrap();
+        testnet.machines[server.index()] = node;
     }
-    let again = run_for(&mut huddle, Duration::from_secs(2));
-    assert!(!again.iter().any(|claim| claim.shares_slot_with(&proposed[0])), "{again:?}");
-    assert_eq!(huddle.machines[0].paths().get(&Path::ProposalForgone), Some(&1));
-    for node in &huddle.machines {
+    let again = run_for(&mut testnet, Duration::from_secs(2));
+    assert!(!again.iter().any(|vote| vote.shares_slot_with(&proposed[0])), "{again:?}");
+    assert_eq!(testnet.machines[0].paths().get(&Path::ProposalForgone), Some(&1));
+    for node in &testnet.machines {
         let replica = &node.status().replicas[0];
         assert!(replica.standing == Standing::Voting && replica.tick > Tick(60));
         assert!(!node.paths().contains_key(&Path::VotesForgotten));

@@ -7,7 +7,7 @@ use baton_protocol::{PEER_FRAME_BYTES_MAX, Party, SERVER_FRAME_BYTES_MAX};
 /// Links are looked over this often. Their timeouts count sweeps and not time, so that a pause
 /// of our own, however long, is one sweep and is never blamed on a peer.
 pub const SWEEP: Duration = Duration::from_millis(250);
-/// A link on which we have sent nothing for this many sweeps gets a heartbeat,
+/// A link on which we have sent nothing for this many sweeps gets a keepalive,
 pub const IDLE_SWEEPS: u32 = 2;
 /// and one on which we have heard nothing for this many is closed. After a split TCP would back
 /// off for far longer than a new connection takes.
@@ -29,7 +29,7 @@ pub const ACCEPT_QUEUE: i32 = 512;
 /// next, as it does among the handshakes that one member has knocked for.
 pub const STRANGERS_MAX: usize = 512;
 /// The most links of one agency's clients, and also the most handshakes. Even an idle link costs
-/// four heartbeats a second.
+/// four keepalives a second.
 pub const AGENCY_CONNECTIONS_MAX: usize = 256;
 
 /// What all of one agency's clients may hold, in queues and in frames that are not whole. The

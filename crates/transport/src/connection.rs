@@ -87,8 +87,8 @@ pub struct Connection {
     pub place: Place,
     /// Whether what it sends has been stopped from waking us, because its payer is in debt.
     pub muted: bool,
-    /// Whether it never wakes us: see `muffled.rs`.
-    pub muffled: bool,
+    /// Whether it never wakes us: see `passive_links.rs`.
+    pub passive: bool,
     /// What we must write before anything else, if we dialled.
     pub knock: Option<Knock>,
     /// Whether the endpoint has it in line to be read, and to be written.
@@ -130,7 +130,7 @@ impl Connection {
             payer,
             place: Place::default(),
             muted: false,
-            muffled: false,
+            passive: false,
             knock: None,
             in_read_line: false,
             in_write_line: false,
@@ -270,17 +270,17 @@ impl Connection {
         self.idle_sweeps = 0;
     }
 
-    /// The first heartbeat tells whoever dialled that its key was accepted.
+    /// The first keepalive tells whoever dialled that its key was accepted.
     pub fn come_up(&mut self, link: Link, payer: Payer) {
         (self.phase, self.payer, self.place) = (Phase::Up(link), payer, Place::default());
         self.records.end_handshake();
         self.silent_sweeps = 0;
-        self.queue_heartbeat();
+        self.queue_keepalive();
     }
 
-    fn queue_heartbeat(&mut self) {
+    fn queue_keepalive(&mut self) {
         if self.backlog() == 0 {
-            self.outbox.push_heartbeat();
+            self.outbox.push_keepalive();
         }
         self.idle_sweeps = 0;
     }
@@ -331,7 +331,7 @@ impl Connection {
         }
         self.idle_sweeps += 1;
         if self.idle_sweeps >= bounds::IDLE_SWEEPS {
-            self.queue_heartbeat();
+            self.queue_keepalive();
         }
         self.outbox.trim();
     }

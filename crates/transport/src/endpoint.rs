@@ -23,7 +23,7 @@ use socket2::SockRef;
 
 use crate::{
     alarm::Alarm, bounds, clock::steady, connection::Connection, dial::Dial, knock::Knocks,
-    muffled::Muffled, rate_limit::RateLimits, syn_filter::SynFilter, tls::Tls,
+    passive_links::PassiveLinks, rate_limit::RateLimits, syn_filter::SynFilter, tls::Tls,
 };
 
 const LISTENER: Token = Token(0);
@@ -61,7 +61,7 @@ pub struct Endpoint {
     knocks: Knocks,
     poll: Poll,
     readiness: Events,
-    muffled: Muffled,
+    passive: PassiveLinks,
     alarm: Alarm,
     waker: Waker,
     listener: Option<TcpListener>,
@@ -115,7 +115,7 @@ impl Endpoint {
             knocks: Knocks::new(world.clone(), me, key),
             readiness: Events::with_capacity(1_024),
             alarm: Alarm::new(poll.registry(), ALARM).map_err(EndpointError::Sockets)?,
-            muffled: Muffled::new().map_err(EndpointError::Sockets)?,
+            passive: PassiveLinks::new().map_err(EndpointError::Sockets)?,
             waker: Waker(Arc::new(waker)),
             listener: listen.map(|address| bind(&poll, address)).transpose()?,
             may_accept: false,
@@ -177,14 +177,14 @@ impl Endpoint {
     }
 
     /// From its next connection on, what this server sends may wait a few milliseconds to be read.
-    pub fn muffle(&mut self, server: ServerId) {
-        self.muffled.servers.insert(server);
+    pub fn make_passive(&mut self, server: ServerId) {
+        self.passive.servers.insert(server);
     }
 
     /// Flushes, and then waits until there are events to append, the deadline has passed, or a
     /// [`Waker`] or a signal interrupts. It looks at the sockets at least once.
     ///
-    /// Heartbeats are sent from here, so peers drop an endpoint that goes unpolled for two seconds.
+    /// Keepalives are sent from here, so peers drop an endpoint that goes unpolled for two seconds.
     pub fn poll(&mut self, deadline: Moment, events: &mut Vec<LinkEvent>) {
         self.flush();
         loop {

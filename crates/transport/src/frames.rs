@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 const PREFIX_BYTES: usize = 4;
 /// A length with no frame behind it, which only shows that the link is alive.
-const HEARTBEAT: u32 = u32::MAX;
+const KEEPALIVE: u32 = u32::MAX;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("it sent a frame of {length} bytes, and the limit is {limit}")]
@@ -43,7 +43,7 @@ impl Inbox {
                 return Ok(());
             }
             let length = u32::from_le_bytes(self.prefix);
-            if length != HEARTBEAT {
+            if length != KEEPALIVE {
                 let length = length as usize;
                 if length > limit {
                     return Err(Oversize { length, limit });
@@ -93,8 +93,8 @@ impl Outbox {
         self.peak = self.peak.max(self.len());
     }
 
-    pub fn push_heartbeat(&mut self) {
-        self.bytes.extend(&HEARTBEAT.to_le_bytes());
+    pub fn push_keepalive(&mut self) {
+        self.bytes.extend(&KEEPALIVE.to_le_bytes());
     }
 
     pub fn front(&self, at_most: usize) -> [IoSlice<'_>; 2] {
@@ -128,7 +128,7 @@ mod tests {
             let mut arrived = Vec::new();
             for frame in &frames {
                 outbox.push(frame);
-                outbox.push_heartbeat();
+                outbox.push_keepalive();
             }
             while outbox.len() > 0 {
                 for part in outbox.front(piece) {

@@ -32,7 +32,7 @@ mod endpoint;
 mod format;
 mod frames;
 mod knock;
-mod muffled;
+mod passive_links;
 mod rate_limit;
 mod records;
 mod syn_filter;

@@ -100,7 +100,7 @@ impl RateLimits {
     }
 
     /// What the payer's next turn may cost.
-    pub fn turn_allowance(&self, payer: Payer, now: Moment) -> u64 {
+    pub fn turn_limit(&self, payer: Payer, now: Moment) -> u64 {
         self.balance(payer, now).max(bounds::TURN_ON_CREDIT).min(payer.share().turn)
     }
 

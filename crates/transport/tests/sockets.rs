@@ -90,7 +90,7 @@ fn a_new_connection_replaces_the_old() {
 }
 
 #[test]
-fn heartbeats_keep_an_idle_link_and_silence_ends_it() {
+fn keepalives_keep_an_idle_link_and_silence_ends_it() {
     let (_, mut low, mut high) = Stage::linked_servers();
     let long = now().steady + Duration::from_secs(3);
     until(&mut [&mut low, &mut high], |_| now().steady > long);

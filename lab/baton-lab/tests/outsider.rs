@@ -4,7 +4,7 @@ mod programs;
 
 use std::time::Duration;
 
-use baton_outsider::{BY_HAND, Programs, Record, check, doctor, play};
+use baton_outsider::{BY_HAND, Programs, RunRecord, check, doctor, play};
 
 #[test]
 fn every_promise_holds_and_a_doctored_record_is_caught() {
@@ -13,7 +13,7 @@ fn every_promise_holds_and_a_doctored_record_is_caught() {
     let folder = tempfile::tempdir().unwrap().keep();
     play(&programs, &folder, 1, Duration::ZERO).unwrap();
 
-    for (forgery, caught) in doctor(&Record::read(&folder.join(BY_HAND)).unwrap()) {
+    for (forgery, caught) in doctor(&RunRecord::read(&folder.join(BY_HAND)).unwrap()) {
         assert!(caught.is_some(), "the judge missed {forgery} in {}", folder.display());
     }
     let verdict = check(&folder).unwrap();

@@ -9,11 +9,12 @@
 //! These do it for real:
 //! - [`run`] directs a run, on one machine or several;
 //! - `fleet` starts, signals and meters the servers' processes, and damages their disks;
-//! - [`victim`] is such a process when the harm must be done from inside it;
+//! - [`faulty_server`] is such a process when the harm must be done from inside it;
 //! - `clients` observe, command, watch and sample, and feed the audit.
 
 mod clients;
 pub mod faults;
+pub mod faulty_server;
 mod fleet;
 pub mod lies;
 pub mod measure;
@@ -24,6 +25,5 @@ pub mod scenario;
 mod seed;
 mod stage;
 pub mod traffic;
-pub mod victim;
 
 pub use stage::{Draft, Stage};

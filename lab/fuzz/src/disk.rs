@@ -8,7 +8,7 @@ use std::{
 use baton_protocol::*;
 use baton_server::{
     Disk, Node, ServerError,
-    testing::{self, Huddle, MemoryDisk},
+    testing::{self, MemoryDisk, TestNet},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -46,12 +46,12 @@ type Files = BTreeMap<String, Vec<u8>>;
 const TICKS_MAX: u8 = 32;
 
 /// The group after so many ticks, and the disk that is to be damaged.
-fn group_after(ticks: u8) -> (Huddle<Node>, Arc<MemoryDisk>) {
-    let (mut huddle, mut disks) = town::start();
+fn group_after(ticks: u8) -> (TestNet<Node>, Arc<MemoryDisk>) {
+    let (mut testnet, mut disks) = town::start();
     let commands = encode(&Request::Commands(vec![town::commands()]));
-    huddle.deliver(ServerId(0), LinkEvent::Frame(CLIENT, commands.into()));
-    huddle.run_for(u32::from(ticks) * TICK, |_, _, _| {});
-    (huddle, disks.swap_remove(ROGUE.index()))
+    testnet.deliver(ServerId(0), LinkEvent::Frame(CLIENT, commands.into()));
+    testnet.run_for(u32::from(ticks) * TICK, |_, _, _| {});
+    (testnet, disks.swap_remove(ROGUE.index()))
 }
 
 /// That disk after each number of ticks. The run is the same every time.
@@ -87,14 +87,14 @@ pub fn run(data: &[u8]) {
     if !played::is_new(&(ticks, &*disk.files())) {
         return;
     }
-    let (mut huddle, _) = group_after(ticks);
-    match testing::start(&TOWN, ROGUE, disk, huddle.now + TICK) {
-        Ok(node) => huddle.machines[ROGUE.index()] = node,
+    let (mut testnet, _) = group_after(ticks);
+    match testing::start(&TOWN, ROGUE, disk, testnet.now + TICK) {
+        Ok(node) => testnet.machines[ROGUE.index()] = node,
         Err(ServerError::AnotherWorld(_) | ServerError::AnotherServer(_)) => return,
         Err(error) => panic!("{error}"),
     }
-    huddle.now = huddle.now + TICK;
-    demand_health(&mut huddle, &Vec::from_iter(TOWN.world.edition().server_ids()));
+    testnet.now = testnet.now + TICK;
+    demand_health(&mut testnet, &Vec::from_iter(TOWN.world.edition().server_ids()));
 }
 
 pub fn seeds() -> Seeds {

@@ -8,7 +8,7 @@ use baton_server::PeerFrame;
 
 use crate::town::TOWN;
 
-/// Serial 0 is in no life of any server, so it shows none of them an old disk.
+/// Sequence number 0 is in no incarnation of any server, so it shows none of them an old disk.
 fn seal(key: &SecretKey, leaf: Hash) -> Seal {
     Seal::all(key, TOWN.world.id(), 0, &[leaf]).remove(0)
 }
@@ -21,7 +21,7 @@ pub fn commands(commands: Hashed<Commands>) -> SignedCommands {
 /// What the attacker can sign. In the town, a seat's number is its server's.
 pub struct Keys {
     pub seats: &'static [u8],
-    overheard: BTreeMap<(Claim, Seat), Seal>,
+    overheard: BTreeMap<(Vote, Seat), Seal>,
 }
 
 impl Keys {
@@ -30,38 +30,38 @@ impl Keys {
 
     pub fn overhear(&mut self, frame: &[u8]) {
         for envelope in decode::<PeerFrame>(frame).unwrap().envelopes {
-            if let Message::Claim(SignedClaim { claim, seat, seal }) = envelope.message {
-                self.overheard.insert((claim, seat), seal);
+            if let Message::Vote(SignedVote { vote, seat, seal }) = envelope.message {
+                self.overheard.insert((vote, seat), seal);
             }
         }
     }
 
     /// Another's seal is good only if it was made in this run: a seed's come from another.
-    fn reseal(&self, claim: &Claim, seat: Seat, old: &mut Seal) {
-        match self.overheard.get(&(*claim, seat)) {
-            _ if self.seats.contains(&seat.0) => *old = self.sign(seat, *claim).seal,
+    fn reseal(&self, vote: &Vote, seat: Seat, old: &mut Seal) {
+        match self.overheard.get(&(*vote, seat)) {
+            _ if self.seats.contains(&seat.0) => *old = self.sign(seat, *vote).seal,
             Some(true_seal) => old.clone_from(true_seal),
             None => old.signature = Signature([0; 64]),
         }
     }
 
-    fn seals(&self, claim: &Claim, seals: &mut Vec<(Seat, Seal)>) {
+    fn seals(&self, vote: &Vote, seals: &mut Vec<(Seat, Seal)>) {
         if self.seats.len() >= TOWN.world.quorum() {
             *seals = self
                 .seats
                 .iter()
-                .map(|seat| (Seat(*seat), self.sign(Seat(*seat), *claim).seal))
+                .map(|seat| (Seat(*seat), self.sign(Seat(*seat), *vote).seal))
                 .collect();
         }
-        seals.iter_mut().for_each(|(seat, seal)| self.reseal(claim, *seat, seal));
+        seals.iter_mut().for_each(|(seat, seal)| self.reseal(vote, *seat, seal));
     }
 
-    pub fn sign(&self, seat: Seat, claim: Claim) -> SignedClaim {
-        SignedClaim { claim, seat, seal: seal(&TOWN.server_keys[seat.index()], claim.hash()) }
+    pub fn sign(&self, seat: Seat, vote: Vote) -> SignedVote {
+        SignedVote { vote, seat, seal: seal(&TOWN.server_keys[seat.index()], vote.hash()) }
     }
 
-    fn claim(&self, signed: &mut SignedClaim) {
-        self.reseal(&signed.claim, signed.seat, &mut signed.seal);
+    fn vote(&self, signed: &mut SignedVote) {
+        self.reseal(&signed.vote, signed.seat, &mut signed.seal);
     }
 
     pub fn commit(&self, commit: &mut Arc<Commit>, change: impl FnOnce(&mut Header)) {
@@ -69,7 +69,7 @@ impl Keys {
         let mut header = Header::clone(&commit.header);
         change(&mut header);
         commit.header = Hashed::new(header);
-        self.seals(&commit.claim(), &mut commit.certificate.seals);
+        self.seals(&commit.vote(), &mut commit.certificate.seals);
     }
 
     pub fn block(&self, block: &mut CertifiedBlock, parent: Option<Hash>) {
@@ -81,25 +81,25 @@ impl Keys {
 
     pub fn evidence(&self, evidence: &mut Evidence) {
         match evidence {
-            Evidence::Equivocation(pair) => pair.iter_mut().for_each(|signed| self.claim(signed)),
+            Evidence::Equivocation(pair) => pair.iter_mut().for_each(|signed| self.vote(signed)),
             Evidence::FalseBlock { proposal, accusers } => {
-                self.claim(proposal);
-                self.seals(&Claim { kind: ClaimKind::Accusation, ..proposal.claim }, accusers);
+                self.vote(proposal);
+                self.seals(&Vote { kind: VoteKind::Accusation, ..proposal.vote }, accusers);
             }
             Evidence::Fork(pair) => pair.iter_mut().for_each(|commit| self.commit(commit, |_| {})),
         }
     }
 
-    fn parcel(&self, parcel: &mut Parcel) {
-        let hashes = parcel.batches.iter().map(Packed::hash).chain(parcel.rest.iter().copied());
-        let head = hashes.fold(parcel.start, Cursor::after);
-        parcel.heads = Hashed::new(StreamHeads(vec![(parcel.to, head)]));
-        self.commit(&mut parcel.commit, |header| header.streams = parcel.heads.hash());
+    fn slice(&self, slice: &mut StreamSlice) {
+        let hashes = slice.batches.iter().map(Packed::hash).chain(slice.rest.iter().copied());
+        let head = hashes.fold(slice.start, Cursor::after);
+        slice.heads = Hashed::new(StreamHeads(vec![(slice.to, head)]));
+        self.commit(&mut slice.commit, |header| header.streams = slice.heads.hash());
     }
 
     pub fn message(&self, region: RegionId, message: &mut Message) {
         match message {
-            Message::Claim(signed) => self.claim(signed),
+            Message::Vote(signed) => self.vote(signed),
             Message::Outline(block) => {
                 let BlockOutline { header, outline } = Arc::make_mut(block);
                 *header = Hashed::new(Header { inputs: outline.hash(), ..Header::clone(header) });
@@ -110,18 +110,18 @@ impl Keys {
             Message::Polka { height, value, certificate: Certificate { round, seals } } => {
                 let (height, round, value) = (*height, *round, Some(*value));
                 self.seals(
-                    &Claim {
+                    &Vote {
                         edition: EditionId::FIRST,
                         region,
                         height,
                         round,
-                        kind: ClaimKind::Prevote,
+                        kind: VoteKind::Prevote,
                         value,
                     },
                     seals,
                 );
             }
-            Message::Parcel(parcel) => self.parcel(parcel),
+            Message::StreamSlice(slice) => self.slice(slice),
             Message::Commands(signed) => *signed = commands(signed.commands.clone()),
             Message::Wanted(packed) => {
                 if let Ok(list) = packed.commands.unpack() {

@@ -3,9 +3,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use baton_group::{Envelope, Lacking, Message, Nudge, Pulse, Want};
+use baton_group::{Envelope, Heartbeat, Lacking, Message, RetransmitRequest, Want};
 use baton_protocol::*;
-use baton_server::{Node, PeerFrame, testing::Huddle};
+use baton_server::{Node, PeerFrame, testing::TestNet};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
@@ -48,7 +48,7 @@ fn play<T: BorshDeserialize + Clone>(
     from: Link,
     mut keys: Keys,
     frame: fn(&Keys, T) -> Parts,
-) -> Option<Huddle<Node>> {
+) -> Option<TestNet<Node>> {
     let (sends, end) = plan::<T>(data);
     // Once the decoder has refused some bytes, all that matters is roughly how many they were.
     let gist = |(at, to, what): &(Moment, u8, T)| {
@@ -58,50 +58,50 @@ fn play<T: BorshDeserialize + Clone>(
     if !played::is_new(&(Vec::from_iter(sends.iter().map(gist)), end.0)) {
         return None;
     }
-    let (mut huddle, _) = town::start();
+    let (mut testnet, _) = town::start();
     for (at, to, what) in sends {
-        huddle.run_for(at - huddle.now, |_, to, frame| {
+        testnet.run_for(at - testnet.now, |_, to, frame| {
             if to == Link::Server(ROGUE) {
                 keys.overhear(frame);
             }
         });
         let event = LinkEvent::Frame(from, frame(&keys, what).concat().into());
         let receivers = (0..ROGUE.0).filter(|server| to >> server & 1 == 1);
-        receivers.for_each(|server| huddle.deliver(ServerId(server), event.clone()));
+        receivers.for_each(|server| testnet.deliver(ServerId(server), event.clone()));
     }
-    huddle.run_for(end - huddle.now, |_, _, _| {});
-    Some(huddle)
+    testnet.run_for(end - testnet.now, |_, _, _| {});
+    Some(testnet)
 }
 
 /// Every honest server must come to vote, commit a tick that is not due yet, and agree on it.
-pub(crate) fn demand_health(huddle: &mut Huddle<Node>, honest: &[ServerId]) {
-    let goal = Tick((huddle.now.0 / TICK.as_micros() as u64) as u32 + 2);
-    let statuses = |huddle: &Huddle<Node>| {
-        Vec::from_iter(honest.iter().map(|server| huddle.machines[server.index()].status()))
+pub(crate) fn demand_health(testnet: &mut TestNet<Node>, honest: &[ServerId]) {
+    let goal = Tick((testnet.now.0 / TICK.as_micros() as u64) as u32 + 2);
+    let statuses = |testnet: &TestNet<Node>| {
+        Vec::from_iter(honest.iter().map(|server| testnet.machines[server.index()].status()))
     };
     let well =
         |replica: &ReplicaStatus| replica.tick >= goal && replica.standing == Standing::Voting;
     for waited in 0.. {
-        if statuses(huddle).iter().all(|status| status.replicas.iter().all(well)) {
+        if statuses(testnet).iter().all(|status| status.replicas.iter().all(well)) {
             break;
         }
-        assert!(waited < 400, "no progress: {:#?}", statuses(huddle));
-        huddle.run_for(TICK, |_, _, _| {});
+        assert!(waited < 400, "no progress: {:#?}", statuses(testnet));
+        testnet.run_for(TICK, |_, _, _| {});
     }
     let mut verifier = Verifier::new(TOWN.world.clone());
-    for evidence in statuses(huddle).iter().flat_map(|status| &status.evidence) {
+    for evidence in statuses(testnet).iter().flat_map(|status| &status.evidence) {
         assert_eq!(evidence.verify(&mut verifier), Ok(vec![ROGUE]), "{evidence:?}");
     }
 
     let spy = Link::Client { agency: AgencyId(0), connection: 1 };
     for region in TOWN.world.region_ids() {
-        let follow = encode(&Request::Follow { region, from: Some(goal) });
+        let subscribe = encode(&Request::Subscribe { region, from: Some(goal) });
         honest
             .iter()
-            .for_each(|to| huddle.deliver(*to, LinkEvent::Frame(spy, follow.clone().into())));
+            .for_each(|to| testnet.deliver(*to, LinkEvent::Frame(spy, subscribe.clone().into())));
     }
     let mut headers = BTreeMap::new();
-    huddle.run_for(Duration::from_micros(1), |_, to, frame| {
+    testnet.run_for(Duration::from_micros(1), |_, to, frame| {
         if let (true, Ok(Response::Block(block))) = (to == spy, decode(frame)) {
             let header = block.header();
             assert_eq!(
@@ -118,13 +118,13 @@ pub fn peer_frames(data: &[u8]) {
     let frame = |keys: &Keys, bytes: Vec<u8>| {
         // A server acts on all that comes before the first thing that does not decode.
         let mut rest = &bytes[..];
-        let Ok((mut pulse, count)) = <(Option<Pulse>, u32)>::deserialize(&mut rest) else {
+        let Ok((mut heartbeat, count)) = <(Option<Heartbeat>, u32)>::deserialize(&mut rest) else {
             return [Vec::new(), bytes];
         };
-        if let Some(stamp) = pulse.as_mut().and_then(|pulse| pulse.highest.as_mut()) {
+        if let Some(stamp) = heartbeat.as_mut().and_then(|heartbeat| heartbeat.highest.as_mut()) {
             stamp.signature = Signature([0; 64]);
         }
-        let (mut frame, mut ahead) = (encode(&(pulse, count)), rest);
+        let (mut frame, mut ahead) = (encode(&(heartbeat, count)), rest);
         while let Ok(mut envelope) = Envelope::deserialize(&mut ahead) {
             keys.message(envelope.region, &mut envelope.message);
             encode_into(&envelope, &mut frame);
@@ -132,8 +132,8 @@ pub fn peer_frames(data: &[u8]) {
         }
         [frame, rest.to_vec()]
     };
-    let Some(mut huddle) = play(data, Link::Server(ROGUE), Keys::ONE, frame) else { return };
-    demand_health(&mut huddle, &HONEST);
+    let Some(mut testnet) = play(data, Link::Server(ROGUE), Keys::ONE, frame) else { return };
+    demand_health(&mut testnet, &HONEST);
 }
 
 /// A block comes with the attacker's proposal and votes for it, since no mutation would match hashes.
@@ -148,30 +148,29 @@ fn signed(keys: &Keys, (round, mut envelope): (u8, Envelope)) -> Parts {
     };
     if let Some(header) = header {
         let (height, round, value) = (header.height, Round(round.into()), Some(header.hash()));
-        for kind in [ClaimKind::Proposal { polka: None }, ClaimKind::Prevote, ClaimKind::Precommit]
-        {
+        for kind in [VoteKind::Proposal { polka: None }, VoteKind::Prevote, VoteKind::Precommit] {
             let sign = |seat: &u8| {
                 keys.sign(
                     Seat(*seat),
-                    Claim { edition: EditionId::FIRST, region, height, round, kind, value },
+                    Vote { edition: EditionId::FIRST, region, height, round, kind, value },
                 )
             };
-            let claims = keys.seats.iter().map(sign).map(Message::Claim);
-            envelopes.extend(claims.map(|message| Envelope { region, message }));
+            let votes = keys.seats.iter().map(sign).map(Message::Vote);
+            envelopes.extend(votes.map(|message| Envelope { region, message }));
         }
     }
     envelopes.push(envelope);
-    [encode(&PeerFrame { pulse: None, envelopes }), Vec::new()]
+    [encode(&PeerFrame { heartbeat: None, envelopes }), Vec::new()]
 }
 
 pub fn signed_frames(data: &[u8]) {
-    let Some(mut huddle) = play(data, Link::Server(ROGUE), Keys::ONE, signed) else { return };
-    demand_health(&mut huddle, &HONEST);
+    let Some(mut testnet) = play(data, Link::Server(ROGUE), Keys::ONE, signed) else { return };
+    demand_health(&mut testnet, &HONEST);
 }
 
 pub fn certified_frames(data: &[u8]) {
-    let Some(mut huddle) = play(data, Link::Server(ROGUE), Keys::QUORUM, signed) else { return };
-    huddle.run_for(4 * TICK, |_, _, _| {});
+    let Some(mut testnet) = play(data, Link::Server(ROGUE), Keys::QUORUM, signed) else { return };
+    testnet.run_for(4 * TICK, |_, _, _| {});
 }
 
 pub fn requests(data: &[u8]) {
@@ -183,8 +182,8 @@ pub fn requests(data: &[u8]) {
         Ok(_) => [bytes, Vec::new()],
         Err(_) => [Vec::new(), bytes],
     };
-    let Some(mut huddle) = play(data, CLIENT, Keys::ONE, frame) else { return };
-    demand_health(&mut huddle, &HONEST);
+    let Some(mut testnet) = play(data, CLIENT, Keys::ONE, frame) else { return };
+    demand_health(&mut testnet, &HONEST);
 }
 
 /// Scripts that say one thing each, just before the tick in which it was truly said.
@@ -226,14 +225,14 @@ fn rare_messages() -> Vec<Message> {
     let commit = blocks.last().unwrap();
     let mut rival = commit.clone();
     Keys::ONE.commit(&mut rival, |header| header.leader = Seat(0));
-    let (claim, certificate) = (commit.claim(), commit.certificate.clone());
-    let sign = |claim| Keys::ONE.sign(Seat(3), claim);
+    let (vote, certificate) = (commit.vote(), commit.certificate.clone());
+    let sign = |vote| Keys::ONE.sign(Seat(3), vote);
     let (height, value) = (Height(1), Some(Hash::ZERO));
-    let proposal = Claim {
+    let proposal = Vote {
         height,
-        kind: ClaimKind::Proposal { polka: Some(Round(0)) },
+        kind: VoteKind::Proposal { polka: Some(Round(0)) },
         round: Round(4),
-        ..claim
+        ..vote
     };
     let tick = TickInputs {
         forks: Vec::new(),
@@ -242,7 +241,7 @@ fn rare_messages() -> Vec<Message> {
     };
     let inputs = Inputs { ticks: vec![tick], rejoins: Vec::new() };
     vec![
-        Message::Parcel(Parcel {
+        Message::StreamSlice(StreamSlice {
             commit: commit.clone(),
             heads: Hashed::new(StreamHeads::default()),
             to: RegionId(0),
@@ -251,18 +250,20 @@ fn rare_messages() -> Vec<Message> {
             rest: vec![Hash::ZERO],
         }),
         Message::Polka { height, value: Hash::ZERO, certificate: certificate.clone() },
-        Message::Claim(sign(proposal)),
-        Message::Claim(sign(Claim { height, kind: ClaimKind::Accusation, ..claim })),
+        Message::Vote(sign(proposal)),
+        Message::Vote(sign(Vote { height, kind: VoteKind::Accusation, ..vote })),
         Message::Want(Want::Outline(Hash::ZERO)),
         Message::Want(Want::Block(Hash::ZERO)),
         Message::Want(Want::Inputs(Lacking { borders: vec![RegionId(1)], ..Lacking::default() })),
         Message::Wanted(town::commands().into()),
         Message::whole(&Block { header: commit.header.clone(), inputs }),
-        Message::Nudge(Nudge { from: RegionId(1), received: 0, sent: Some(9) }),
+        Message::RetransmitRequest(RetransmitRequest {
+            from: RegionId(1),
+            received: 0,
+            sent: Some(9),
+        }),
         Message::Commands(town::commands()),
-        Message::Evidence(Evidence::Equivocation(
-            [claim, Claim { value, ..claim }].map(sign).into(),
-        )),
+        Message::Evidence(Evidence::Equivocation([vote, Vote { value, ..vote }].map(sign).into())),
         Message::Evidence(Evidence::FalseBlock {
             proposal: sign(proposal).into(),
             accusers: certificate.seals,
@@ -285,6 +286,6 @@ pub fn envelope_seeds() -> Seeds {
 }
 
 pub fn request_seeds() -> Seeds {
-    let all = town::requests().into_iter().chain([Request::Unfollow { region: RegionId(0) }]);
+    let all = town::requests().into_iter().chain([Request::Unsubscribe { region: RegionId(0) }]);
     timed(all.flat_map(|request| [0, 14].map(|tick| (tick, encode(&request)))), Vec::new)
 }

@@ -54,7 +54,11 @@ pub(crate) fn batch() -> Hashed<Batch> {
     let (mut rider, mut traveller) = (residents.remove(3), residents.remove(0));
     rider.entity.status = Status::Aboard(traveller.entity.id);
     traveller.entity.motion.from.x = 99_000;
-    traveller.marks.push(Mark { client: ClientId(1), number: 2, expires: Tick(50) });
+    traveller.dedup_counters.push(DedupCounter {
+        client: ClientId(1),
+        number: 2,
+        expires: Tick(50),
+    });
     let verdicts = vec![Verdict::Refuse(Refusal::Closed), Verdict::Accept];
     let releases = vec![Release { traveller, riders: vec![rider] }];
     Hashed::new(Batch { tick: Tick(1), consumed: 1, verdicts, releases })

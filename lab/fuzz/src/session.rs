@@ -36,7 +36,7 @@ fn eager_session(now: Now) -> Session {
         Session::new(TOWN.world.clone(), &TOWN.agency_keys[3..], Options::new(ClientId(1)))
             .unwrap();
     for region in TOWN.world.region_ids() {
-        session.follow(region, Some(Tick(1))).unwrap();
+        session.subscribe(region, Some(Tick(1))).unwrap();
     }
     for command in &town::commands().commands.list {
         session.send(now, agency, command.order.clone()).ok();

@@ -8,7 +8,7 @@ use std::{
 use baton_protocol::{testing::Fixture, *};
 use baton_server::{
     Node,
-    testing::{self, Huddle, MemoryDisk},
+    testing::{self, MemoryDisk, TestNet},
 };
 use bytes::Bytes;
 
@@ -86,8 +86,8 @@ pub fn requests() -> Vec<Request> {
     let region = RegionId(0);
     vec![
         Request::Commands(vec![commands()]),
-        Request::Follow { region, from: Some(Tick(1)) },
-        Request::Follow { region: RegionId(1), from: Some(Tick(1)) },
+        Request::Subscribe { region, from: Some(Tick(1)) },
+        Request::Subscribe { region: RegionId(1), from: Some(Tick(1)) },
         Request::FindCheckpoint { region, at_most: Tick::NEVER },
         Request::Chunk(ChunkRequest { region, height: Height(0), offset: 0 }),
         Request::Locate { query: 1, ids: vec![EntityId::new(region, 1)] },
@@ -98,34 +98,35 @@ pub fn requests() -> Vec<Request> {
 }
 
 /// All four servers, just started, with their disks.
-pub fn start() -> (Huddle<Node>, Vec<Arc<MemoryDisk>>) {
+pub fn start() -> (TestNet<Node>, Vec<Arc<MemoryDisk>>) {
     let disks: Vec<Arc<MemoryDisk>> =
         TOWN.world.edition().server_ids().map(|_| Arc::default()).collect();
-    let huddle = Huddle::new(TOWN.world.clone(), |server| {
+    let testnet = TestNet::new(TOWN.world.clone(), |server| {
         let disk = disks[server.index()].clone();
         testing::init_disk(&TOWN, server, disk.clone());
         testing::start(&TOWN, server, disk, Moment(0)).unwrap()
     });
-    (huddle, disks)
+    (testnet, disks)
 }
 
 /// Every frame that is sent in each of the first ticks, by whom and to whom, while a client asks
 /// server 0 for everything and server 2 loses its disk.
 pub fn history() -> Vec<Vec<(ServerId, Link, Bytes)>> {
-    let (mut huddle, _) = start();
+    let (mut testnet, _) = start();
     let play = |tick| {
         match tick {
             1 => requests().iter().for_each(|request| {
-                huddle.deliver(ServerId(0), LinkEvent::Frame(CLIENT, encode(request).into()));
+                testnet.deliver(ServerId(0), LinkEvent::Frame(CLIENT, encode(request).into()));
             }),
             12 => {
                 let blank = Arc::new(MemoryDisk::default());
-                huddle.machines[2] = testing::start(&TOWN, ServerId(2), blank, huddle.now).unwrap();
+                testnet.machines[2] =
+                    testing::start(&TOWN, ServerId(2), blank, testnet.now).unwrap();
             }
             _ => {}
         }
         let mut frames = Vec::new();
-        huddle.run_for(TICK, |from, to, frame| frames.push((from, to, frame.clone())));
+        testnet.run_for(TICK, |from, to, frame| frames.push((from, to, frame.clone())));
         frames
     };
     (0..24).map(play).collect()

@@ -12,7 +12,7 @@ use serde_json::Value;
 use crate::{
     judge::judge,
     promise::Promise,
-    record::{Condition, Disk, Entry, Fact, Failure, Record, Sender},
+    record::{Condition, Disk, Entry, Fact, Failure, RunRecord, Sender},
     stage::GATEWAY,
 };
 
@@ -183,7 +183,7 @@ const FORGERIES: &[(&str, Promise, Forgery)] = &[
 ];
 
 /// Each forgery, with how the judge described it if that added a breach of the right promise.
-pub fn doctor(record: &Record) -> Vec<(&'static str, Option<String>)> {
+pub fn doctor(record: &RunRecord) -> Vec<(&'static str, Option<String>)> {
     let honest = judge(record);
     let trial = |(name, promise, forge): &(&'static str, Promise, Forgery)| {
         let mut doctored = record.clone();

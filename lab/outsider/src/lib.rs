@@ -1,8 +1,8 @@
 //! An independent check of Baton's promises. `README.md` lists them.
 //!
-//! [`play`] runs three worlds of real servers under load and faults, and keeps a [`Record`] of what
-//! their clients sent and got back. [`judge`] holds a record against each [`Promise`], with the
-//! world file and nothing else. [`doctor`] shows that the judge can fail.
+//! [`play`] runs three worlds of real servers under load and faults, and keeps a [`RunRecord`] of
+//! what their clients sent and got back. [`judge`] holds a record against each [`Promise`], with
+//! the world file and nothing else. [`doctor`] shows that the judge can fail.
 
 mod clients;
 mod doctor;
@@ -22,7 +22,7 @@ pub use crate::{
     doctor::doctor,
     judge::judge,
     promise::{Promise, Verdict},
-    record::Record,
+    record::RunRecord,
     stage::Programs,
 };
 use crate::{
@@ -57,7 +57,7 @@ pub fn play(programs: &Programs, folder: &Path, seed: u64, duration: Duration) -
 
 /// Judges the records that [`play`] left in `folder`.
 pub fn check(folder: &Path) -> Result<Verdict> {
-    let judged = |name| Record::read(&folder.join(name)).map(|record| (name, judge(&record)));
+    let judged = |name| RunRecord::read(&folder.join(name)).map(|record| (name, judge(&record)));
     let worlds: Result<Vec<_>> = [BY_HAND, DRILLED, BESIEGED].into_par_iter().map(judged).collect();
     let mut verdict = Verdict::default();
     for (name, theirs) in worlds? {

@@ -11,14 +11,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub(crate) const FILE: &str = "record.bin";
 
 #[derive(Clone)]
-pub struct Record {
+pub struct RunRecord {
     pub(crate) world: Arc<World>,
     /// Each region's first state, encoded. The world file has its hash.
     pub(crate) genesis: Vec<Vec<u8>>,
     pub(crate) entries: Vec<Entry>,
 }
 
-impl Record {
+impl RunRecord {
     pub fn read(folder: &Path) -> Result<Self> {
         let files = WorldFolder::new(folder);
         let world = Arc::new(files.read_world()?);

@@ -75,7 +75,7 @@ impl Weather {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub enum Life {
+pub enum HostState {
     Running,
     /// It keeps its connections, and answers nothing.
     Paused,
@@ -109,7 +109,7 @@ pub struct Network {
     dice: Dice,
     servers: usize,
     lanes: Vec<Vec<Lane>>,
-    lives: Vec<Life>,
+    host_states: Vec<HostState>,
     inboxes: Vec<BTreeMap<(Moment, u64), LinkEvent>>,
     spells: Vec<Spell>,
     spell_max: Duration,
@@ -132,13 +132,14 @@ impl Network {
         let hosts = servers + clients;
         let mut lane = |_| Lane { latency: latency + dice.up_to(latency / 2), ..Lane::default() };
         let lanes = (0..hosts).map(|_| (0..hosts).map(&mut lane).collect()).collect();
-        let (lives, inboxes) = (vec![Life::Running; hosts], vec![BTreeMap::new(); hosts]);
+        let (host_states, inboxes) =
+            (vec![HostState::Running; hosts], vec![BTreeMap::new(); hosts]);
         let (spells, spell_max) = (vec![Spell::default(); clients], kept - RESPITE);
         Self {
             dice,
             servers,
             lanes,
-            lives,
+            host_states,
             inboxes,
             spells,
             spell_max,
@@ -253,7 +254,7 @@ impl Network {
     }
 
     fn deliver(&mut self, at: Moment, to: Host, event: LinkEvent) {
-        if matches!(self.lives[to], Life::Running | Life::Paused) {
+        if matches!(self.host_states[to], HostState::Running | HostState::Paused) {
             self.count += 1;
             self.inboxes[to].insert((at, self.count), event);
         }
@@ -269,16 +270,16 @@ impl Network {
         std::iter::from_fn(arrived).collect()
     }
 
-    pub fn set_life(&mut self, now: Moment, host: Host, life: Life) {
-        let was_dark = self.lives[host] == Life::Dark;
+    pub fn set_host_state(&mut self, now: Moment, host: Host, host_state: HostState) {
+        let was_dark = self.host_states[host] == HostState::Dark;
         // The peers of a machine that lost power learn of it when it is back, or by a timeout.
-        if life == Life::Stopped || (was_dark && life == Life::Running) {
-            (0..self.lives.len()).for_each(|peer| self.close(now, host, peer));
+        if host_state == HostState::Stopped || (was_dark && host_state == HostState::Running) {
+            (0..self.host_states.len()).for_each(|peer| self.close(now, host, peer));
         }
-        if matches!(life, Life::Stopped | Life::Dark) {
+        if matches!(host_state, HostState::Stopped | HostState::Dark) {
             self.inboxes[host].clear();
         }
-        self.lives[host] = life;
+        self.host_states[host] = host_state;
     }
 
     pub fn close(&mut self, now: Moment, a: Host, b: Host) {
@@ -299,11 +300,12 @@ impl Network {
     /// Does what the transport and TCP do by the clock: dial, time out, and send again.
     pub fn tend(&mut self, now: Moment) {
         self.weather.retain(|weather| now < weather.until);
-        for (a, b) in (0..self.lives.len()).flat_map(|a| (0..a).map(move |b| (a, b))) {
+        for (a, b) in (0..self.host_states.len()).flat_map(|a| (0..a).map(move |b| (a, b))) {
             if !self.lanes[a][b].wanted && !self.lanes[b][a].wanted {
                 continue;
             }
-            let running = self.lives[a] == Life::Running && self.lives[b] == Life::Running;
+            let running = self.host_states[a] == HostState::Running
+                && self.host_states[b] == HostState::Running;
             let works = running && !self.is_cut(now, a, b) && !self.is_cut(now, b, a);
             let Lane { connection, heard, down_reported, .. } = self.lanes[a][b];
             let silent = now - heard > SILENCE_MAX;
@@ -311,7 +313,7 @@ impl Network {
                 Some(_) if works => self.lanes[a][b].heard = now,
                 Some(_) if silent => self.close(now, a, b),
                 None if works && (!down_reported || now - heard >= REDIAL) => self.open(now, a, b),
-                None if !down_reported && (silent || self.lives[b] == Life::Stopped) => {
+                None if !down_reported && (silent || self.host_states[b] == HostState::Stopped) => {
                     self.lanes[a][b].down_reported = true;
                     self.deliver_in_order(now, b, a, LinkEvent::Down(self.link(b, 0)));
                 }

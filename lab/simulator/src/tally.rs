@@ -34,7 +34,7 @@ pub(crate) enum Seen {
     CrashesWhileStarting,
     RollbacksShown,
     Convictions,
-    BordersFrozen,
+    BordersSevered,
     LiarsDeposedInCalm,
     ServersLeftDead,
     ServersLeftLying,

@@ -43,8 +43,8 @@ pub enum Flaw {
     HeightLost,
     /// That the replica has forgotten is known only in memory, while its disk is put back to use.
     ForgettingNotSynced,
-    /// After forgetting, it goes on from the highest serial that its peers showed.
-    ReusedSerial,
+    /// After forgetting, it goes on from the highest sequence number that its peers showed.
+    ReusedSequence,
     /// The documented limit: no peer that replies holds anything signed since the old disk.
     UnshownRollback,
 }
@@ -72,7 +72,7 @@ pub enum Step {
     Sign(Vote),
     Sync,
     Restart,
-    /// Starts on an empty disk. `shown` is the highest of its serials in the 2f replies.
+    /// Starts on an empty disk. `shown` is the highest of its sequence numbers in the 2f replies.
     Wipe {
         shown: u8,
     },
@@ -159,7 +159,7 @@ impl Rejoin {
             offer(Step::Sync);
         }
         if state.wipes_left > 0 {
-            (0..=replica.highest_serial).for_each(|shown| offer(Step::Wipe { shown }));
+            (0..=replica.highest_sequence).for_each(|shown| offer(Step::Wipe { shown }));
         }
         match replica.copy {
             None if state.copies_left > 0 => offer(Step::CopyDisk),
@@ -167,8 +167,9 @@ impl Rejoin {
             Some(copy) => {
                 // Within the fault bound, a peer that replies holds some vote that the copy lacks.
                 let unshown = self.flaw == Some(Flaw::UnshownRollback);
-                let least = copy.lowest_serial_since.filter(|_| !unshown).unwrap_or(0);
-                (least..=replica.highest_serial).for_each(|shown| offer(Step::RollBack { shown }));
+                let least = copy.lowest_sequence_since.filter(|_| !unshown).unwrap_or(0);
+                (least..=replica.highest_sequence)
+                    .for_each(|shown| offer(Step::RollBack { shown }));
             }
         }
     }

@@ -83,8 +83,8 @@ fn forgetting_that_it_forgot_forks() {
 }
 
 #[test]
-fn serials_reused_after_a_wipe_hide_a_rollback() {
-    assert_breaks(Flaw::ReusedSerial, group(&[1, 1], 1, 1), &[ONE_VOTE, AGREEMENT]);
+fn sequence_numbers_reused_after_a_wipe_hide_a_rollback() {
+    assert_breaks(Flaw::ReusedSequence, group(&[1, 1], 1, 1), &[ONE_VOTE, AGREEMENT]);
 }
 
 /// Two faults in a group that tolerates one.

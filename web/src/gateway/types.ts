@@ -43,7 +43,7 @@ export interface HeldBorder {
   to: number;
   held: number;
   open: number;
-  frozen: boolean;
+  severed: boolean;
 }
 
 export interface RegionStatus {
@@ -117,12 +117,12 @@ export interface Density {
 
 /** Only `baton-lab demo` has this. */
 export interface Demo {
-  /** The stunts that are going on, and so cannot be started. */
-  busy: Stunt[];
+  /** The actions that are going on, and so cannot be started. */
+  busy: DemoAction[];
   /** What is being done to the world now. */
   doing: string[];
   finishing: boolean;
   verdict: { ok: boolean; summary: string } | null;
 }
 
-export type Stunt = "stampede" | "lie" | "cut";
+export type DemoAction = "stampede" | "lie" | "cut";

@@ -45,7 +45,7 @@ export function Labels({ picture, map, backdrop }: Props & { backdrop: FeatureCo
         return (
           width + height >= HOLD_LABEL_PX && (
             <span class="hold" key={`${hold.between}`} style={pixels(middle)}>
-              {hold.frozen ? "frozen" : `${figure(hold.waiting)} held`}
+              {hold.severed ? "severed" : `${figure(hold.waiting)} held`}
             </span>
           )
         );

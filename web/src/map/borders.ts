@@ -30,7 +30,7 @@ export function holdLayers(world: World, holds: Hold[]): Layer[] {
       data: holds,
       getSourcePosition: (hold) => borderOf(world, hold).slice(0, 2) as [number, number],
       getTargetPosition: (hold) => borderOf(world, hold).slice(2) as [number, number],
-      getColor: ({ frozen }) => (frozen ? LIE : HELD),
+      getColor: ({ severed }) => (severed ? LIE : HELD),
       getWidth: width,
       opacity,
     });

@@ -26,17 +26,17 @@ export function conditions(status: Status, inContact: boolean, unheard: number[]
 export interface Hold {
   between: [number, number];
   waiting: number;
-  frozen: boolean;
+  severed: boolean;
 }
 
 export function holds(status: Status): Hold[] {
   const found = new Map<string, Hold>();
   for (const { region, held_borders } of status.regions) {
-    for (const { to, held, open, frozen } of held_borders) {
+    for (const { to, held, open, severed } of held_borders) {
       const between: Hold["between"] = [Math.min(region, to), Math.max(region, to)];
-      const hold = found.get(`${between}`) ?? { between, waiting: 0, frozen: false };
+      const hold = found.get(`${between}`) ?? { between, waiting: 0, severed: false };
       hold.waiting += held + open;
-      hold.frozen ||= frozen;
+      hold.severed ||= severed;
       found.set(`${between}`, hold);
     }
   }

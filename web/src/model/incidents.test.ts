@@ -13,7 +13,7 @@ function status(changes: Partial<RegionStatus>[], more: Partial<Status> = {}): S
 }
 
 const told = (before: Status | null, now: Status) => incidents(before, now).map(({ text }) => text);
-const heldTo = (to: number) => ({ held_borders: [{ to, held: 3, open: 1, frozen: false }] });
+const heldTo = (to: number) => ({ held_borders: [{ to, held: 3, open: 1, severed: false }] });
 
 test("a region is live only if the status, the view and the gateway all are", () => {
   expect(conditions(status([]), true, [1])).toEqual(["ok", "behind"]);
@@ -23,7 +23,7 @@ test("a region is live only if the status, the view and the gateway all are", ()
 
 test("a border's two directions are one hold", () => {
   expect(holds(status([heldTo(1), heldTo(0)]))).toEqual([
-    { between: [0, 1], waiting: 8, frozen: false },
+    { between: [0, 1], waiting: 8, severed: false },
   ]);
 });
 

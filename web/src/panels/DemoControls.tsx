@@ -2,9 +2,9 @@
 
 import { useEffect, useState } from "preact/hooks";
 import { getJson, poll, post } from "../gateway/http";
-import type { Demo, Stunt } from "../gateway/types";
+import type { Demo, DemoAction } from "../gateway/types";
 
-const STUNTS: [Stunt, string][] = [
+const ACTIONS: [DemoAction, string][] = [
   ["stampede", "Start a stampede"],
   ["lie", "Make a leader lie"],
   ["cut", "Cut the network"],
@@ -40,7 +40,7 @@ export function DemoControls({ first }: { first: Demo }) {
     <section class="demo">
       <h2>Try to break it</h2>
       <div class="buttons">
-        {STUNTS.map(([stunt, label]) => button(stunt, label, demo.busy.includes(stunt)))}
+        {ACTIONS.map(([action, label]) => button(action, label, demo.busy.includes(action)))}
         {button("finish", "Finish and audit", false)}
       </div>
       {demo.verdict ? (

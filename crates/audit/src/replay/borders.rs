@@ -8,7 +8,7 @@ use std::{
 
 use baton_protocol::*;
 
-use super::{Events, Replay, budgets::MARKS_BYTES_MAX};
+use super::{Events, Replay, budgets::DEDUP_COUNTERS_BYTES_MAX};
 use crate::{
     Breach,
     crossings::{Frozen, Grounds, Judgement, Settlement, Step, verdict_due},
@@ -27,7 +27,7 @@ struct Usage {
 #[derive(Default)]
 pub struct Border {
     neighbour: RegionId,
-    frozen: bool,
+    severed: bool,
     /// How many of our releases there have been, and those that are not settled.
     released: u64,
     open: VecDeque<Arc<Frozen>>,
@@ -46,7 +46,7 @@ impl Border {
     pub fn standing(&self) -> impl std::hash::Hash {
         let ends = [self.open.front(), self.open.back()];
         let ends = ends.map(|end| end.map(|release| (release.number, release.tick, release.id)));
-        (self.frozen, self.judged, self.released, ends)
+        (self.severed, self.judged, self.released, ends)
     }
 
     /// An agency has room while it uses less than is free. So its own use counts twice.
@@ -55,7 +55,7 @@ impl Border {
     }
 
     fn is_surely_full(&self, limits: &Limits, now: Tick, agency: AgencyId) -> bool {
-        self.frozen
+        self.severed
             || self.weighed(agency, |usage| usage.open) >= limits.open_releases as usize
             || self.open.front().is_some_and(|oldest| now.since(oldest.tick) >= limits.open_ticks)
             || self.weighed(agency, |usage| usage.batch_releases) >= BATCH_RELEASES_MAX
@@ -63,9 +63,9 @@ impl Border {
 }
 
 impl Replay {
-    /// The neighbours whose borders are frozen.
-    pub fn frozen_borders(&self) -> impl Iterator<Item = RegionId> {
-        self.borders.iter().filter(|border| border.frozen).map(|border| border.neighbour)
+    /// The neighbours whose borders are severed.
+    pub fn severed_borders(&self) -> impl Iterator<Item = RegionId> {
+        self.borders.iter().filter(|border| border.severed).map(|border| border.neighbour)
     }
 
     /// Finds the border that an event names. If there is none, the event is a breach of this kind.
@@ -81,7 +81,7 @@ impl Replay {
         let (from, to) = (state.neighbour, self.region);
         let Some(index) = self.border(from, Breach::FalseCheckpoint, None) else { return };
         let border = &mut self.borders[index];
-        (border.frozen, border.judged) = (state.frozen, state.judged);
+        (border.severed, border.judged) = (state.severed, state.judged);
         border.released = state.settled;
         for (number, tick, release) in state.open() {
             let party = release.residents().map(|one| one.entity.clone());
@@ -95,9 +95,9 @@ impl Replay {
         }
     }
 
-    pub(super) fn freeze_border(&mut self, neighbour: RegionId) {
-        if let Some(index) = self.border(neighbour, Breach::FrozenBorder, None) {
-            self.borders[index].frozen = true;
+    pub(super) fn sever_border(&mut self, neighbour: RegionId) {
+        if let Some(index) = self.border(neighbour, Breach::SeveredBorder, None) {
+            self.borders[index].severed = true;
         }
     }
 
@@ -167,10 +167,10 @@ impl Replay {
     ) {
         let Some(index) = self.border(to, Breach::WrongRelease, Some(id)) else { return };
         let border = &self.borders[index];
-        let (due, frozen) = (border.released, border.frozen);
+        let (due, severed) = (border.released, border.severed);
         let agency = self.live.get(id).map_or(AgencyId(0), |entity| entity.agency);
         if border.is_surely_full(self.world.limits(), self.now, agency) {
-            let kind = if frozen { Breach::FrozenBorder } else { Breach::WrongHold };
+            let kind = if severed { Breach::SeveredBorder } else { Breach::WrongHold };
             self.report(kind, id, format_args!("it was released to region {to} with no room"));
         }
         if number != due {
@@ -178,9 +178,9 @@ impl Replay {
             self.report(Breach::WrongRelease, id, message);
         }
         let party = self.take_party(id, to, reached, motion);
-        // In a release, each entity is followed by the count of its marks.
+        // In a release, each entity is followed by the count of its dedup counters.
         let bytes = encoded_len(&party) + party.len() * size_of::<u32>();
-        let bytes_max = bytes + party.len() * MARKS_BYTES_MAX;
+        let bytes_max = bytes + party.len() * DEDUP_COUNTERS_BYTES_MAX;
         self.charge(agency, release_cost(party.len(), bytes), release_cost(party.len(), bytes_max));
         let usage = self.borders[index].usage.entry(agency).or_default();
         usage.batch_releases += 1;
@@ -270,7 +270,7 @@ impl Replay {
         let Some(index) = self.border(from, Breach::Seizure, Some(id)) else { return };
         let release = format_args!("release {number} of region {from}");
         let border = &mut self.borders[index];
-        let (due, frozen) = (border.judged, border.frozen);
+        let (due, severed) = (border.judged, border.severed);
         if number < due || (number > due && !border.judged_early.insert(number)) {
             self.report(Breach::ConsumedTwice, id, format_args!("{release} has had its verdict"));
             if verdict == Verdict::Accept {
@@ -290,11 +290,11 @@ impl Replay {
                 format_args!("{release} came before {due}"),
             );
         }
-        if frozen {
+        if severed {
             self.report(
-                Breach::FrozenBorder,
+                Breach::SeveredBorder,
                 id,
-                format_args!("{release} crossed a frozen border"),
+                format_args!("{release} crossed a severed border"),
             );
         }
         let (to, tick) = (self.region, self.now);
@@ -312,13 +312,14 @@ impl Replay {
         let Some(index) = self.border(to, Breach::WrongSettlement, Some(id)) else { return };
         let border = &mut self.borders[index];
         let place = border.open.iter().position(|open| (open.number, open.id) == (number, id));
-        let (release, frozen) = (place.and_then(|place| border.open.remove(place)), border.frozen);
+        let (release, severed) =
+            (place.and_then(|place| border.open.remove(place)), border.severed);
         if place != Some(0) {
             let message = format_args!("it is not number {number}, the oldest open to region {to}");
             self.report(Breach::WrongSettlement, id, message);
         }
-        if frozen {
-            self.report(Breach::FrozenBorder, id, "it was settled over a frozen border");
+        if severed {
+            self.report(Breach::SeveredBorder, id, "it was settled over a severed border");
         }
         let Some(release) = release else { return };
         if let Some(traveller) = release.party.first() {

@@ -1,14 +1,14 @@
-//! Each agency's motion budget. A release is priced with its marks, which events do not show, so
-//! the audit keeps the least and the most that a balance can be. A region may throttle an agency
-//! only if the least is used up, and must if the most is.
+//! Each agency's motion budget. A release is priced with its dedup counters, which events do not
+//! show, so the audit keeps the least and the most that a balance can be. A region may throttle an
+//! agency only if the least is used up, and must if the most is.
 
 use baton_protocol::*;
 
 use super::Replay;
 use crate::Breach;
 
-/// The most that an entity's marks add to a release.
-pub(super) const MARKS_BYTES_MAX: usize = 64 * 20;
+/// The most that an entity's dedup counters add to a release.
+pub(super) const DEDUP_COUNTERS_BYTES_MAX: usize = 64 * 20;
 
 #[derive(Clone, Copy)]
 struct Bucket {

@@ -5,7 +5,7 @@ use baton_protocol::*;
 
 use crate::story::*;
 
-/// Only a complete recording must show why a border is frozen.
+/// Only a complete recording must show why a border is severed.
 fn watched(story: Story) -> Story {
     Story { coverage: Coverage::Passive, ..story }
 }
@@ -75,7 +75,7 @@ fn an_entity_that_waits_at_one_border_is_not_released_over_another() {
         let releasing = |to, due: &[Due]| {
             let event = Event::Released { to, number: 0, id: FIRST, reached: Tick(11), motion };
             let story = Story::new([]).at(EAST, 11, [event]);
-            let residents = vec![Resident { entity: entity.clone(), marks: vec![] }];
+            let residents = vec![Resident { entity: entity.clone(), dedup_counters: vec![] }];
             let mut entries = story.entries_from(
                 EAST,
                 10,
@@ -116,9 +116,9 @@ fn a_border_releases_while_it_has_room_and_holds_when_it_has_none() {
     }
 }
 
-/// The truck is held from tick 5, at a border that is frozen.
+/// The truck is held from tick 5, at a border that is severed.
 fn held(event: Event) -> Story {
-    watched(Story::new([truck()])).at(WEST, 1, [Event::BorderFrozen(EAST)]).at(WEST, 5, [event])
+    watched(Story::new([truck()])).at(WEST, 1, [Event::BorderSevered(EAST)]).at(WEST, 5, [event])
 }
 
 #[test]
@@ -165,16 +165,16 @@ fn a_held_entity_resumes_from_where_it_stood_once_there_is_room() {
 }
 
 #[test]
-fn nothing_crosses_a_frozen_border() {
+fn nothing_crosses_a_severed_border() {
     for (region, tick, with, part) in [
-        (WEST, 12, EAST, "settled over a frozen border"),
-        (EAST, 7, WEST, "crossed a frozen border"),
+        (WEST, 12, EAST, "settled over a severed border"),
+        (EAST, 7, WEST, "crossed a severed border"),
     ] {
-        let frozen = |tick| watched(handoff()).at(region, tick, [Event::BorderFrozen(with)]);
-        frozen(tick - 1).breaks(&[(FrozenBorder, part)]);
-        frozen(tick).passes();
+        let severed = |tick| watched(handoff()).at(region, tick, [Event::BorderSevered(with)]);
+        severed(tick - 1).breaks(&[(SeveredBorder, part)]);
+        severed(tick).passes();
     }
-    held(release(&truck(), 0)).breaks(&[(FrozenBorder, "with no room")]);
+    held(release(&truck(), 0)).breaks(&[(SeveredBorder, "with no room")]);
 }
 
 fn convoy() -> Story {

@@ -71,7 +71,7 @@ fn rival(
     let header = Hashed::new(Header { leader: Seat(3), ..(**block.header()).clone() });
     let mut commit =
         Commit { header, certificate: Certificate { round: Round(round), seals: vec![] } };
-    let seal = |seat| (Seat(seat), story.fixture.sign(Seat(seat), commit.claim()).seal);
+    let seal = |seat| (Seat(seat), story.fixture.sign(Seat(seat), commit.vote()).seal);
     commit.certificate.seals = seats.map(seal).into();
     CertifiedBlock { commit: commit.into(), ..block }
 }
@@ -108,9 +108,9 @@ fn a_fork_is_reported_once_and_only_if_it_is_proven() {
 }
 
 #[test]
-fn a_border_is_frozen_only_for_a_fork_of_that_neighbour() {
-    let story = Story::new([]).at(EAST, 20, [Event::BorderFrozen(WEST)]);
-    let groundless = (FrozenBorder, "nothing shows that region 0 forked");
+fn a_border_is_severed_only_for_a_fork_of_that_neighbour() {
+    let story = Story::new([]).at(EAST, 20, [Event::BorderSevered(WEST)]);
+    let groundless = (SeveredBorder, "nothing shows that region 0 forked");
     story.breaks(&[groundless]);
     story.and([fork(&story, WEST)]).breaks(&[(Fork, "")]);
     story.and([Entry::Block(rival(&story, (WEST, 10), 0, [0, 2, 3]))]).breaks(&[(Fork, "")]);
@@ -119,8 +119,8 @@ fn a_border_is_frozen_only_for_a_fork_of_that_neighbour() {
     // One who only watches may have missed the evidence.
     Story { coverage: Coverage::Passive, ..story }.passes();
     Story::new([])
-        .at(WEST, 20, [Event::BorderFrozen(FAR)])
-        .breaks(&[(FrozenBorder, "not a neighbour")]);
+        .at(WEST, 20, [Event::BorderSevered(FAR)])
+        .breaks(&[(SeveredBorder, "not a neighbour")]);
 }
 
 #[test]

@@ -11,7 +11,8 @@ fn campfire() -> Story {
 
 /// The west's true state at tick 10 of [`handoff`]: its truck is frozen, and accepted next door.
 pub fn frozen_state(story: &Story) -> Checkpoint {
-    let [traveller, rider] = [truck(), rider()].map(|entity| Resident { entity, marks: vec![] });
+    let [traveller, rider] =
+        [truck(), rider()].map(|entity| Resident { entity, dedup_counters: vec![] });
     let releases = vec![Release { traveller, riders: vec![rider] }];
     let outbox =
         vec![Hashed::new(Batch { tick: Tick(5), consumed: 0, verdicts: vec![], releases })];
@@ -44,7 +45,7 @@ fn a_checkpoint_needs_a_good_certificate() {
     let changes: [(Change<Certificate>, _); 3] = [
         (|it| it.seals.clear(), MissingCertificate),
         (|it| it.seals.truncate(2), ShortCertificate),
-        (|it| it.seals[2].1.serial += 1, FalseCertificate),
+        (|it| it.seals[2].1.sequence += 1, FalseCertificate),
     ];
     for (change, kind) in changes {
         let proof = changed(&*proof, |it| change(&mut it.certificate)).into();
@@ -133,7 +134,7 @@ fn each_part_of_a_checkpoint_is_held_against_the_replay() {
     let changes: [(Change<Checkpoint>, &str); 9] = [
         (|it| it.next_serial += 1, "the wrong next id"),
         (|it| it.closed = Kinds::from_iter([Kind::Fire]), "the wrong closure"),
-        (|it| it.borders[0].frozen = true, stream),
+        (|it| it.borders[0].severed = true, stream),
         (|it| it.borders[0].judged = 1, stream),
         (|it| it.borders[0].outbox_first_release = 1, stream),
         (|it| in_batch(it, |batch| batch.tick = Tick(4)), stream),
@@ -142,7 +143,7 @@ fn each_part_of_a_checkpoint_is_held_against_the_replay() {
             "lacks an entity, among its frozen",
         ),
         (
-            |it| it.residents.push(Resident { entity: rider(), marks: vec![] }),
+            |it| it.residents.push(Resident { entity: rider(), dedup_counters: vec![] }),
             "does not belong there",
         ),
         (
@@ -174,7 +175,10 @@ fn the_first_tick_has_each_entity_once_and_only_ids_that_were_issued() {
     };
     let east_with = |id| {
         let entity = Entity { id, ..standing(Kind::Fire, 100_010, 10) };
-        Checkpoint { residents: vec![Resident { entity, marks: vec![] }], ..story.state(EAST, 10) }
+        Checkpoint {
+            residents: vec![Resident { entity, dedup_counters: vec![] }],
+            ..story.state(EAST, 10)
+        }
     };
     start(
         EAST,
@@ -209,8 +213,10 @@ fn a_handoff_that_is_half_done_when_a_recording_begins_is_still_checked() {
         let outbox = vec![Hashed::new(batch)];
         let borders =
             vec![BorderState { neighbour: WEST, judged: 1, outbox, ..Default::default() }];
-        let residents =
-            party.iter().map(|it| Resident { entity: hopped(it), marks: vec![] }).collect();
+        let residents = party
+            .iter()
+            .map(|it| Resident { entity: hopped(it), dedup_counters: vec![] })
+            .collect();
         from(&story, &Checkpoint { borders, residents, ..story.state(EAST, 10) })
     };
     assert_eq!(

@@ -95,7 +95,7 @@ fn a_fork_names_those_who_signed_both_sides() {
     let ours = Doctor::new().block(REGION, TICK).1.clone();
     let mut theirs = ours.clone();
     reissue(&mut theirs, |header| header.leader = Seat(3));
-    let seal = HONEST.fixture.sign(Seat(3), theirs.commit.claim()).seal;
+    let seal = HONEST.fixture.sign(Seat(3), theirs.commit.vote()).seal;
     seals(&mut theirs).splice(..1, []);
     seals(&mut theirs).push((Seat(3), seal));
     let evidence = Evidence::Fork([ours.commit.clone(), theirs.commit.clone()]);
@@ -110,16 +110,16 @@ fn a_fork_names_those_who_signed_both_sides() {
 }
 
 #[test]
-fn a_liar_within_the_allowance_is_named_and_a_false_accusation_is_not() {
+fn a_tolerated_liar_is_named_and_a_false_accusation_is_not() {
     let vote = |seat, value| {
-        let (height, round, kind) = (Height(4), Round(0), ClaimKind::Prevote);
+        let (height, round, kind) = (Height(4), Round(0), VoteKind::Prevote);
         HONEST.fixture.sign(
             Seat(seat),
-            Claim { edition: EditionId::FIRST, region: REGION, height, round, kind, value },
+            Vote { edition: EditionId::FIRST, region: REGION, height, round, kind, value },
         )
     };
     let proven = [vote(3, None), vote(3, Some(Hash::ZERO))];
-    let framed = [vote(1, None), SignedClaim { seat: Seat(1), ..vote(3, Some(Hash::ZERO)) }];
+    let framed = [vote(1, None), SignedVote { seat: Seat(1), ..vote(3, Some(Hash::ZERO)) }];
     let mut doctor = Doctor::new();
     for pair in [proven.clone(), framed, proven] {
         doctor.entries.push(Entry::Evidence(Evidence::Equivocation(Box::new(pair))));

@@ -240,16 +240,16 @@ fn an_entity_let_into_a_closed_region() {
 }
 
 #[test]
-fn a_crossing_of_a_border_that_was_frozen_for_no_reason() {
+fn a_crossing_of_a_border_that_was_severed_for_no_reason() {
     let mut doctor = Doctor::new();
     let [release, accept, _] = first_handoff(&doctor);
-    doctor.replace(&release, [Event::BorderFrozen(accept.region), release.event.clone()]);
-    doctor.assert_at(Breach::FrozenBorder, &release);
+    doctor.replace(&release, [Event::BorderSevered(accept.region), release.event.clone()]);
+    doctor.assert_at(Breach::SeveredBorder, &release);
 
     // Apart, because the audit lists only the first breaches of each kind.
     let mut doctor = Doctor::new();
-    doctor.add(release.region, Tick(TICKS), [Event::BorderFrozen(accept.region)]);
-    doctor.assert_named(Breach::FrozenBorder, None, (release.region, Tick(TICKS)));
+    doctor.add(release.region, Tick(TICKS), [Event::BorderSevered(accept.region)]);
+    doctor.assert_named(Breach::SeveredBorder, None, (release.region, Tick(TICKS)));
 }
 
 #[test]

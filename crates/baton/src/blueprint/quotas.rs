@@ -12,7 +12,7 @@ pub struct QuotaOptions {
     /// Most bytes that they hold [default: 32 MiB]
     #[arg(long, value_name = "N")]
     held_bytes_max: Option<u32>,
-    /// Most marks and tombstones that commands may leave at once [default: 200000]
+    /// Most dedup counters and tombstones that commands may leave at once [default: 200000]
     #[arg(long, value_name = "N")]
     records_max: Option<u32>,
     /// Most commands in a tick [default: 10000]

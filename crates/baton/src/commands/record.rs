@@ -1,6 +1,6 @@
 //! `baton record`.
 
-mod scribe;
+mod recording_client;
 
 use std::{fmt, path::PathBuf, process::ExitCode, sync::atomic::Ordering};
 
@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use baton_audit::{Coverage, Recorder};
 use baton_protocol::Tick;
 use baton_setup::WorldFolder;
-use scribe::Scribe;
+use recording_client::RecordingClient;
 use serde::Serialize;
 
 use crate::{
@@ -28,7 +28,7 @@ runs until SIGTERM or Ctrl-C. It waits for regions that are down, and warns of t
 silent for --timeout. A recording can be read while it grows, and after a crash.
 
 Exits with 1 if no tick was recorded in every region.")]
-pub struct Record {
+pub struct RecordCommand {
     /// A new folder for the recording
     folder: PathBuf,
     /// Begin at the last checkpoint up to this tick, or else at the oldest that is kept
@@ -50,7 +50,7 @@ struct Recorded {
     evidence: usize,
 }
 
-impl Record {
+impl RecordCommand {
     pub fn run(self) -> Result<ExitCode> {
         let until = self.until.unwrap_or(Tick::NEVER);
         ensure!(self.from < until, "--until must be later than --from");
@@ -63,13 +63,17 @@ impl Record {
         let recorder = Recorder::create(&world, &self.folder, Coverage::Passive)?;
         folder.write_world(&world)?;
 
-        let mut scribe = Scribe::new(world, &key, recorder, self.from, self.connection.timeout)?;
-        while !stopping.load(Ordering::Relaxed) && scribe.ticks().is_none_or(|[_, to]| to < until) {
-            scribe.turn()?;
+        let mut recording_client =
+            RecordingClient::new(world, &key, recorder, self.from, self.connection.timeout)?;
+        while !stopping.load(Ordering::Relaxed)
+            && recording_client.ticks().is_none_or(|[_, to]| to < until)
+        {
+            recording_client.turn()?;
         }
-        scribe.catch_up_on_evidence()?;
-        let recorded = Recorded { ticks: scribe.ticks(), evidence: scribe.evidence() };
-        scribe.finish()?;
+        recording_client.catch_up_on_evidence()?;
+        let recorded =
+            Recorded { ticks: recording_client.ticks(), evidence: recording_client.evidence() };
+        recording_client.finish()?;
         self.output.show(&recorded)?;
         Ok(exit_code(recorded.ticks.is_some()))
     }

@@ -220,8 +220,8 @@ impl fmt::Display for RegionRow {
             Some(reason) => format!("STALLED ({})", word(reason).replace('_', " ")),
             None => "STALLED".to_owned(),
         }));
-        for BorderStatus { neighbour, held, frozen, .. } in &progress.held_borders {
-            let border = if *frozen { "frozen border" } else { "border" };
+        for BorderStatus { neighbour, held, severed, .. } in &progress.held_borders {
+            let border = if *severed { "severed border" } else { "border" };
             notes.push(format!("{held} held at the {border} with {neighbour}"));
         }
         for ReplicaRow { server, standing, stall, .. } in replicas {

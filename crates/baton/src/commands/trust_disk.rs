@@ -17,7 +17,7 @@ contradict itself, exactly as a liar would. It cannot be undone.
     With f or fewer, start them on empty folders, and they rejoin by themselves.
   - Of k lost disks in a group, trust k - f AND NO MORE. The others then rejoin safely.
   - With more than f trusted or lying servers in one group, acknowledged commands can be lost and
-    entities duplicated, and the region's borders can freeze for good.
+    entities duplicated, and the region's borders can be severed for good.
 
 Agree with the group's other operators on which servers to trust, following docs/operating.md.";
 

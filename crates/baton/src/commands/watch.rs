@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use crate::{connection::Connection, output::Output, view::EventView};
 
-/// Follow a region's certified ticks, in order and with no gaps
+/// Subscribe to a region's certified ticks, in order and with no gaps
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -17,7 +17,7 @@ Examples:
 
 JSON has a line for every tick; text, for every event. It fails if the region commits nothing for
 as long as --timeout.")]
-pub struct Watch {
+pub struct WatchCommand {
     /// The region's number
     region: RegionId,
     /// The first tick [default: the one that is due]
@@ -41,13 +41,13 @@ struct TickView {
     events: Vec<EventView>,
 }
 
-impl Watch {
+impl WatchCommand {
     pub fn run(self) -> Result<ExitCode> {
         let client = self.connection.open()?;
         let present = || client.confirm_time(&[self.region], self.connection.timeout).wait();
         // The newest block of a region that has stalled is not the present, so it is not shown.
         let from = self.from.map_or_else(|| present().map(|time| time.tick), Ok)?;
-        let blocks = client.follow(self.region, Some(from))?;
+        let blocks = client.subscribe(self.region, Some(from))?;
         let mut left = self.ticks.unwrap_or(u64::MAX);
         while left > 0 {
             let block = blocks.next(self.connection.timeout)?;

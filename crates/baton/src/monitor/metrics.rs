@@ -94,13 +94,13 @@ impl Metrics<'_> {
         let gauge = |name, help| self.gauge(name, help, &["region", "neighbour"]);
         let open = gauge("border_open", "Crossings that are not yet settled");
         let held = gauge("border_held", "Entities that are held at the border");
-        let frozen = gauge("border_frozen", "Whether the neighbour has forked");
+        let severed = gauge("border_severed", "Whether the neighbour has forked");
         for replica in &status.replicas {
             for border in &replica.borders {
                 let sides = &[replica.region.to_string(), border.neighbour.to_string()];
                 open.with_label_values(sides).set(border.open as f64);
                 held.with_label_values(sides).set(border.held as f64);
-                frozen.with_label_values(sides).set(border.frozen.into());
+                severed.with_label_values(sides).set(border.severed.into());
             }
         }
     }

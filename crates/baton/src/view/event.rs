@@ -65,7 +65,7 @@ pub enum EventView {
     Closed {
         kinds: Vec<Kind>,
     },
-    BorderFrozen {
+    BorderSevered {
         neighbour: RegionId,
     },
     Throttled {
@@ -108,7 +108,7 @@ impl EventView {
             Event::Closed(kinds) => Self::Closed {
                 kinds: Kind::ALL.into_iter().filter(|k| kinds.contains(*k)).collect(),
             },
-            Event::BorderFrozen(neighbour) => Self::BorderFrozen { neighbour },
+            Event::BorderSevered(neighbour) => Self::BorderSevered { neighbour },
             Event::Throttled { agency, budget } => {
                 Self::Throttled { agency: agency_name(world, agency), budget }
             }
@@ -155,8 +155,8 @@ impl fmt::Display for EventView {
             Self::Closed { kinds } => {
                 write!(f, "the region is closed to: {}", listed(kinds.iter().map(word)))
             }
-            Self::BorderFrozen { neighbour } => {
-                write!(f, "region {neighbour} has forked, and its border is frozen")
+            Self::BorderSevered { neighbour } => {
+                write!(f, "region {neighbour} has forked, and its border is severed")
             }
             Self::Throttled { agency, budget } => {
                 write!(f, "{agency} has used up its budget for {}, and is throttled", word(budget))

@@ -153,7 +153,7 @@ impl History<'_> {
         if !self.read.contains_key(&(region, id)) {
             let mut kept = Vec::new();
             let mut next = self.since;
-            let mut blocks = self.client.follow(region, Some(next))?;
+            let mut blocks = self.client.subscribe(region, Some(next))?;
             while next <= until && !kept.last().is_some_and(|block: &Arc<_>| is_last(block)) {
                 match blocks.next(self.deadline - now().steady) {
                     Ok(block) => {
@@ -165,7 +165,7 @@ impl History<'_> {
                     Err(Error::Trimmed { oldest, .. }) => {
                         kept.clear();
                         next = oldest;
-                        blocks = self.client.follow(region, Some(next))?;
+                        blocks = self.client.subscribe(region, Some(next))?;
                     }
                     Err(error) => return Err(error),
                 }

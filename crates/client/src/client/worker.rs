@@ -108,7 +108,7 @@ impl Shared {
         let Some(sender) = self.listeners.get(&ticket) else { return };
         if sender.send(block).is_err() {
             self.listeners.remove(&ticket);
-            self.session.unfollow(ticket);
+            self.session.unsubscribe(ticket);
         } else if sender.len() >= UNREAD_MAX && self.paused.insert(ticket) {
             self.session.pause(ticket, true);
         }

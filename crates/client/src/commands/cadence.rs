@@ -38,7 +38,7 @@ impl Cadence {
     /// the clock is not believed, or one forged block would hold up every command.
     pub fn present(&self, now: Now, seen: Tick) -> Tick {
         let clock = self.world.schedule().tick_at(now.unix_us);
-        let seen = Some(seen).filter(|seen| *seen <= clock.plus(COMMANDS_LIFE_TICKS));
+        let seen = Some(seen).filter(|seen| *seen <= clock.plus(COMMANDS_LIFETIME_TICKS));
         clock.max(self.newest).max(seen.unwrap_or_default())
     }
 

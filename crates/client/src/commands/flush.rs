@@ -7,7 +7,7 @@ use std::{
 
 use baton_protocol::*;
 
-use super::{Commander, Target, Watches};
+use super::{Commander, RegionWatches, Target};
 use crate::{
     feed::Feeds,
     locate::{Locator, Seeker},
@@ -114,17 +114,17 @@ impl Commander {
                 continue;
             }
             let quotas = &self.world.edition().agency(key.agency).quotas;
-            let empty_load = |watches: &mut Watches, region| {
+            let empty_load = |watches: &mut RegionWatches, region| {
                 let room = watches.room(region, key.agency, quotas.commands_max as usize, by_clock);
                 Load::new(room, quotas, self.world.tick_hz())
             };
-            for region in queue.haunts() {
+            for region in queue.earlier_owners() {
                 let load = loads.entry((key.agency, region));
                 let load = load.or_insert_with(|| empty_load(&mut self.watches, region));
                 if let Some(command) = queue.next(aim).filter(|command| load.fits(command)) {
                     let after = key.replay.and(command.after);
                     load.push(Command { after, ..command.clone() });
-                    queue.haunt(region, self.watches.aim(region, by_clock));
+                    queue.sent_to_earlier_owner(region, self.watches.aim(region, by_clock));
                 }
             }
             let region = queue.place.region;

@@ -17,7 +17,7 @@ use super::places::{Basis, Place};
 use crate::{
     locate::Reach,
     tuning::{
-        CHASE_COPIES, FRESH_TICKS, HAUNTS_MAX, PROBE_TICKS, PROMPT_TRIES, SEARCH_TICKS,
+        CHASE_COPIES, EARLIER_OWNERS_MAX, FRESH_TICKS, PROBE_TICKS, PROMPT_TRIES, SEARCH_TICKS,
         SILENCE_DOUBLINGS_MAX, SILENCE_TICKS, SILENCE_TICKS_MAX, STOP_AND_WAIT_COMMANDS,
         TRIAL_WINDOW,
     },
@@ -33,7 +33,7 @@ pub(super) struct Copies {
 impl Copies {
     /// The last tick at which each region could include a copy.
     pub fn last_ticks(&self) -> impl Iterator<Item = (RegionId, Tick)> {
-        self.aims.iter().map(|(region, aim)| (*region, aim.plus(COMMANDS_LIFE_TICKS)))
+        self.aims.iter().map(|(region, aim)| (*region, aim.plus(COMMANDS_LIFETIME_TICKS)))
     }
 
     /// If it was sent only once, so that an answer shows whether it made its tick.
@@ -254,7 +254,7 @@ impl Queue {
     /// The other regions to send the first command to, along with its place. A client that only
     /// follows an entity can stay one border behind it for ever. And no event names the riders of
     /// a vehicle that is refused, so one that does not arrive may be back where it came from.
-    pub fn haunts(&self) -> Vec<RegionId> {
+    pub fn earlier_owners(&self) -> Vec<RegionId> {
         let Some(head) = self.pending.front().filter(|_| self.in_flight == 0) else {
             return Vec::new();
         };
@@ -265,11 +265,11 @@ impl Queue {
                 && *region != self.place.region
                 && Some(*region) != source
         });
-        source.into_iter().chain(chased).take(HAUNTS_MAX).collect()
+        source.into_iter().chain(chased).take(EARLIER_OWNERS_MAX).collect()
     }
 
-    /// Marks the first command as sent to one of its [`Queue::haunts`].
-    pub fn haunt(&mut self, region: RegionId, aim: Tick) {
+    /// Notes that the first command was sent to one of its [`Queue::earlier_owners`].
+    pub fn sent_to_earlier_owner(&mut self, region: RegionId, aim: Tick) {
         self.pending[0].copies.add(region, aim);
     }
 

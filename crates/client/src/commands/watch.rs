@@ -1,4 +1,4 @@
-//! Following each region for as long as a copy of a command could turn up in it.
+//! Subscribing to each region for as long as a copy of a command could turn up in it.
 
 use std::collections::BTreeMap;
 
@@ -10,10 +10,10 @@ use crate::{
 };
 
 #[derive(Default)]
-struct Watch {
+struct RegionWatch {
     /// No answer at or before this tick is still to come.
     seen: Tick,
-    /// While the region is followed, the tick at which to stop.
+    /// While the region is subscribed to, the tick at which to stop.
     until: Option<Tick>,
     reminders: Vec<(Tick, CommandId)>,
     usage: BTreeMap<AgencyId, Usage>,
@@ -33,9 +33,9 @@ struct Usage {
 }
 
 #[derive(Default)]
-pub(super) struct Watches(BTreeMap<RegionId, Watch>);
+pub(super) struct RegionWatches(BTreeMap<RegionId, RegionWatch>);
 
-impl Watches {
+impl RegionWatches {
     pub fn seen(&self, region: RegionId) -> Tick {
         self.0.get(&region).map_or(Tick(0), |watch| watch.seen)
     }
@@ -83,7 +83,7 @@ impl Watches {
         quota: usize,
         by_clock: Tick,
     ) -> usize {
-        // Only sending has a region followed, and only its ticks would make room again.
+        // Only sending subscribes to a region, and only its ticks would make room again.
         if self.0.get(&region).is_none_or(|watch| watch.until.is_none()) {
             return quota;
         }
@@ -106,17 +106,17 @@ impl Watches {
         by_clock.max(self.seen(region).next())
     }
 
-    /// Follows the region through the life of commands that are aimed at `aim`.
+    /// Subscribes to the region through the lifetime of commands that are aimed at `aim`.
     pub fn cover(&mut self, region: RegionId, aim: Tick, feeds: &mut Feeds) {
         let watch = self.0.entry(region).or_default();
         if watch.until.is_none() {
             watch.seen = watch.seen.max(aim.minus(1));
             feeds.add(region, Owner::Commands, Some(watch.seen.next()));
         }
-        watch.until = watch.until.max(Some(aim.plus(COMMANDS_LIFE_TICKS)));
+        watch.until = watch.until.max(Some(aim.plus(COMMANDS_LIFETIME_TICKS)));
     }
 
-    /// Has [`Watches::on_block`] name a command once the region has been read to `tick`.
+    /// Has [`RegionWatches::on_block`] name a command once the region has been read to `tick`.
     pub fn remind(&mut self, region: RegionId, tick: Tick, id: CommandId) {
         self.0.entry(region).or_default().reminders.push((tick, id));
     }

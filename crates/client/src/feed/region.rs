@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 use baton_protocol::*;
 
 use super::{
-    front::Front,
+    head::HeadSubscription,
     position::{Owner, Position},
     source::Source,
 };
@@ -21,7 +21,7 @@ struct Reader {
     paused: bool,
 }
 
-/// The one replica that feeds the readers behind the front, from where `owner` is.
+/// The one replica that feeds the readers behind the head subscription, from where `owner` is.
 struct Back {
     owner: Owner,
     source: Source,
@@ -40,7 +40,7 @@ pub(crate) struct Feed {
     region: RegionId,
     /// In order of arrival.
     readers: Vec<Reader>,
-    front: Front,
+    head: HeadSubscription,
     back: Option<Back>,
     excuses: BTreeMap<ServerId, Excuse>,
     /// The old blocks that replicas have sent as their newest, by first tick.
@@ -55,7 +55,7 @@ impl Feed {
         Self {
             region,
             readers: Vec::new(),
-            front: Front::new(region),
+            head: HeadSubscription::new(region),
             back: None,
             excuses: BTreeMap::new(),
             stale_newest: BTreeMap::new(),
@@ -119,7 +119,7 @@ impl Feed {
         } else if let Some(parent) = disowned {
             // The fork is further back. This replica's own block for that height will prove it.
             let from = Some(parent.header.first_tick);
-            servers.send(server, &Request::Follow { region: self.region, from });
+            servers.send(server, &Request::Subscribe { region: self.region, from });
         }
         None
     }
@@ -133,8 +133,8 @@ impl Feed {
         servers: &mut Servers,
     ) -> Option<(Arc<VerifiedBlock>, Vec<Owner>)> {
         let header = block.header().clone();
-        let is_front = self.front.wants(server, &header);
-        let is_newest = is_front && self.front.position.next.is_none();
+        let is_head = self.head.wants(server, &header);
+        let is_newest = is_head && self.head.position.next.is_none();
         if is_newest && !is_recent(now, header.last_tick, servers) {
             self.on_stale_newest(now, server, block, servers);
             return None;
@@ -143,8 +143,8 @@ impl Feed {
             let position = reader.position;
             !reader.paused && (position.leads_to(&header) || (is_newest && position.next.is_none()))
         };
-        if !is_front && !self.readers.iter().any(wants) {
-            self.front.on_copy(now, server, &block);
+        if !is_head && !self.readers.iter().any(wants) {
+            self.head.on_copy(now, server, &block);
             return None;
         }
         let block = verify(now, server, block, servers)?;
@@ -153,8 +153,8 @@ impl Feed {
         if self.recent.len() > RECENT_COMMITS {
             self.recent.pop_first();
         }
-        if is_front {
-            self.front.advance(now, server, (*block.certified).clone(), servers);
+        if is_head {
+            self.head.advance(now, server, (*block.certified).clone(), servers);
         }
         let mut owners = Vec::new();
         for reader in self.readers.iter_mut().filter(|reader| wants(reader)) {
@@ -210,7 +210,7 @@ impl Feed {
         let excuse = self.excuses.entry(server).or_default();
         let rest = (2 * excuse.rest).clamp(REST_MIN, REST_MAX);
         *excuse = Excuse { rest, rest_until: now.steady + rest, oldest };
-        self.front.drop_server(server, servers);
+        self.head.drop_server(server, servers);
         if let Some(back) = self.back.take_if(|back| back.source.server == server) {
             back.source.close(servers);
         }
@@ -233,49 +233,50 @@ impl Feed {
         if now.steady < self.wake && !peers_changed {
             return self.wake;
         }
-        self.place_front(now, servers);
+        self.place_head(now, servers);
         self.wake = self.step_back(now, servers);
         if self.active().next().is_some() {
             servers.want_group(now, self.region);
             // The newest block is asked for only once the client can tell whether it is new.
-            if self.front.position.next.is_none() && !servers.clock.is_confirmed() {
+            if self.head.position.next.is_none() && !servers.clock.is_confirmed() {
                 return self.wake;
             }
             let taken = self.back.as_ref().map(|back| back.source.server);
             let allowed = |s| Some(s) != taken && is_rested(&self.excuses, now, s);
-            self.wake = self.wake.min(self.front.step(now, servers, allowed));
+            self.wake = self.wake.min(self.head.step(now, servers, allowed));
         }
         self.wake
     }
 
-    /// Moves the front if it feeds nobody, or if it has yet to start and could feed more.
-    fn place_front(&mut self, now: Now, servers: &mut Servers) {
-        let front = self.front.position;
+    /// Moves the head subscription if it feeds nobody, or if it has yet to start and could feed
+    /// more.
+    fn place_head(&mut self, now: Now, servers: &mut Servers) {
+        let head = self.head.position;
         if self.readers.iter().all(|reader| reader.position.next.is_some()) {
             // What was a replica's newest block for one reader may be ancient for the next.
             self.stale_newest.clear();
         }
-        if self.front.has_advanced() && front.next.is_some_and(|t| is_recent(now, t, servers)) {
+        if self.head.has_advanced() && head.next.is_some_and(|t| is_recent(now, t, servers)) {
             self.stale_newest.clear();
-            self.place_newest(front);
+            self.place_newest(head);
         }
         let positions = self.active().map(|reader| reader.position);
         let earliest = positions.clone().min_by_key(|position| position.next);
         let latest = positions.max_by_key(|position| position.next);
         let target = match (earliest, latest) {
             (Some(newest), _) if newest.next.is_none() => newest,
-            (Some(earliest), _) if !self.front.has_advanced() => earliest,
-            (_, Some(latest)) if latest.next < front.next => latest,
-            (_, Some(_)) => front,
-            (_, None) => return self.front.move_to(Position { next: None, parent: None }, servers),
+            (Some(earliest), _) if !self.head.has_advanced() => earliest,
+            (_, Some(latest)) if latest.next < head.next => latest,
+            (_, Some(_)) => head,
+            (_, None) => return self.head.move_to(Position { next: None, parent: None }, servers),
         };
-        if target.next != front.next {
-            self.front.move_to(target, servers);
+        if target.next != head.next {
+            self.head.move_to(target, servers);
         }
     }
 
     fn step_back(&mut self, now: Now, servers: &mut Servers) -> Moment {
-        let is_behind = |reader: &&Reader| reader.position.next < self.front.position.next;
+        let is_behind = |reader: &&Reader| reader.position.next < self.head.position.next;
         let first = self.active().find(is_behind).map(|r| (r.owner, r.position.next));
         let is_spent = |back: &mut Back| {
             first.is_none_or(|(owner, _)| owner != back.owner)
@@ -293,18 +294,18 @@ impl Feed {
         let Some((owner, next)) = first else { return Moment::NEVER };
         if self.back.is_none() {
             let allowed = |server| is_rested(&self.excuses, now, server);
-            let spare =
-                servers.choose(now, self.region, true, |s| allowed(s) && !self.front.follows(s));
+            let spare = servers
+                .choose(now, self.region, true, |s| allowed(s) && !self.head.is_subscribed_at(s));
             let Some(server) = spare.or_else(|| servers.choose(now, self.region, true, allowed))
             else {
                 return now.steady + BACK_PATIENCE;
             };
-            self.front.drop_server(server, servers);
+            self.head.drop_server(server, servers);
             let source = Source::open(server, self.region, servers);
             self.back = Some(Back { owner, source, deadline: now.steady + BACK_PATIENCE });
         }
         self.back.as_mut().map_or(Moment::NEVER, |back| {
-            back.source.follow(next, servers);
+            back.source.subscribe(next, servers);
             back.deadline
         })
     }

@@ -1,4 +1,4 @@
-//! One replica that is being followed.
+//! One replica that is being subscribed to.
 
 use baton_protocol::*;
 
@@ -16,10 +16,10 @@ impl Source {
         Self { server, region, asked: None }
     }
 
-    /// Sends the `Follow`, once on each connection.
-    pub fn follow(&mut self, from: Option<Tick>, servers: &mut Servers) {
+    /// Sends the `Subscribe`, once on each connection.
+    pub fn subscribe(&mut self, from: Option<Tick>, servers: &mut Servers) {
         let region = self.region;
-        servers.ask_once(self.server, &mut self.asked, || Request::Follow { region, from });
+        servers.ask_once(self.server, &mut self.asked, || Request::Subscribe { region, from });
     }
 
     /// The same, for only the block that holds this tick.
@@ -35,6 +35,6 @@ impl Source {
 
     pub fn close(&self, servers: &mut Servers) {
         servers.add_load(self.server, -1);
-        servers.send(self.server, &Request::Unfollow { region: self.region });
+        servers.send(self.server, &Request::Unsubscribe { region: self.region });
     }
 }

@@ -22,7 +22,7 @@ pub struct Progress {
     pub leader: Option<ServerId>,
     pub leader_changes: u64,
     pub entities: u64,
-    /// Those that hold an entity, are overdue or are frozen.
+    /// Those that hold an entity, are overdue or are severed.
     pub held_borders: Vec<BorderStatus>,
 }
 
@@ -60,7 +60,7 @@ impl<'a> GroupReport<'a> {
             leader: self.leader(world),
             leader_changes: self.vouched(world, |replica| replica.leader_changes)?,
             entities: self.vouched(world, |replica| replica.entities)?,
-            held_borders: borders.filter(|it| it.held > 0 || it.overdue || it.frozen).collect(),
+            held_borders: borders.filter(|it| it.held > 0 || it.overdue || it.severed).collect(),
         })
     }
 
@@ -99,7 +99,7 @@ impl<'a> GroupReport<'a> {
             open: vouched(|it| it.open)?,
             held: vouched(|it| it.held)?,
             overdue: vouched(|it| it.overdue.into())? > 0,
-            frozen: vouched(|it| it.frozen.into())? > 0,
+            severed: vouched(|it| it.severed.into())? > 0,
         })
     }
 }

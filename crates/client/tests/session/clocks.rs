@@ -107,7 +107,7 @@ fn the_first_request_of_each_kind_works_by_any_clock() {
 
         let mut bench = bench(error_ms);
         bench.set(ServerId(0), Conduct::Rewind);
-        let (asked, ticket) = (bench.tick(), bench.ask(|s, _| s.follow(WEST, None)).unwrap());
+        let (asked, ticket) = (bench.tick(), bench.ask(|s, _| s.subscribe(WEST, None)).unwrap());
         bench.run_ticks(5);
         assert!(bench.blocks(ticket).next().expect("a block").0.header().first_tick >= asked);
     }
@@ -174,7 +174,7 @@ fn one_agency_with_f_seats_cannot_move_the_time_by_lying_or_delaying() {
 #[test]
 fn a_step_of_the_wall_clock_moves_nothing() {
     let mut bench = bench(0);
-    let ticket = bench.follow(WEST, 600);
+    let ticket = bench.subscribe(WEST, 600);
     bench.run_ticks(10);
     for error_ms in ERRORS_MS.into_iter().chain([0]) {
         bench.clock_error_ms = error_ms;
@@ -230,7 +230,7 @@ fn one_server_alone_cannot_say_what_time_it_is() {
     bench.set(ServerId(0), Conduct::Rewind);
     bench.servers[0].clock_error_ms = -20_000;
     (1..4).for_each(|server| bench.set(ServerId(server), Conduct::Down));
-    let (id, newest) = (bench.command().id, bench.ask(|s, _| s.follow(WEST, None)).unwrap());
+    let (id, newest) = (bench.command().id, bench.ask(|s, _| s.subscribe(WEST, None)).unwrap());
     assert_eq!(bench.read_now(), Err(Error::TimeUnknown(vec![WEST])));
     assert_eq!(bench.time().clock_error, None);
     assert_eq!((bench.signed_commands().len(), bench.blocks(newest).count()), (0, 0));
@@ -246,7 +246,7 @@ fn one_server_alone_cannot_say_what_time_it_is() {
 fn a_read_that_names_its_tick_needs_no_clock() {
     let mut bench = bench(-HOUR_MS);
     (1..4).for_each(|server| bench.set(ServerId(server), Conduct::Down));
-    let past = bench.follow(WEST, 500);
+    let past = bench.subscribe(WEST, 500);
     bench.run_ticks(5);
     assert!(bench.blocks(past).count() > 100 && !bench.time().is_confirmed());
 }

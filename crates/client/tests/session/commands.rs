@@ -106,8 +106,8 @@ fn a_tick_takes_one_frame_for_each_server_and_one_signature_for_each_agency() {
             assert_eq!(frame.chunk_by(|a, b| a.seal.signature == b.seal.signature).count(), 2);
         }
     }
-    bench.run_ticks(u64::from(COMMANDS_LIFE_TICKS) + 5);
-    assert!(bench.servers.iter().all(|server| server.follows.is_empty()));
+    bench.run_ticks(u64::from(COMMANDS_LIFETIME_TICKS) + 5);
+    assert!(bench.servers.iter().all(|server| server.subscriptions.is_empty()));
 }
 
 #[test]
@@ -434,7 +434,7 @@ fn an_old_answer_that_a_stream_reads_is_not_taken_for_the_answer_to_a_replay() {
     assert_eq!(bench.answer_to(issued.id), Ok(Some(TRUCK)));
     bench.group(WEST).drops_commands = true;
     bench.ask(|session, now| session.replay(now, issued.clone())).unwrap();
-    bench.follow(WEST, 1);
+    bench.subscribe(WEST, 1);
     bench.run_ticks(5);
     bench.group(WEST).drops_commands = false;
     assert_eq!(bench.answer_to(issued.id), Err(Rejection::Replayed));

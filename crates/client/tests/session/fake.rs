@@ -119,8 +119,8 @@ impl Bench {
         request(&mut self.session, now)
     }
 
-    pub fn follow(&mut self, region: RegionId, from: u32) -> Ticket {
-        self.ask(|session, _| session.follow(region, Some(Tick(from)))).unwrap()
+    pub fn subscribe(&mut self, region: RegionId, from: u32) -> Ticket {
+        self.ask(|session, _| session.subscribe(region, Some(Tick(from)))).unwrap()
     }
 
     pub fn group(&mut self, region: RegionId) -> &mut Group {
@@ -133,7 +133,11 @@ impl Bench {
 
     /// The servers that are sending this region's blocks.
     pub fn sources(&self, region: RegionId) -> Vec<ServerId> {
-        self.servers.iter().filter(|s| s.follows.contains_key(&region)).map(|s| s.id).collect()
+        self.servers
+            .iter()
+            .filter(|s| s.subscriptions.contains_key(&region))
+            .map(|s| s.id)
+            .collect()
     }
 
     /// Has a server send a response that nobody asked for.

@@ -3,6 +3,6 @@
 mod clocks;
 mod commands;
 mod fake;
-mod following;
 mod forgeries;
 mod reading;
+mod subscribing;

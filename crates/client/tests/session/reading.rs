@@ -98,7 +98,7 @@ fn a_checkpoint_that_nobody_sends_is_given_up_for_one_that_the_others_offer() {
 fn a_mirror_kept_by_events_equals_every_later_checkpoint() {
     let mut bench = town(CROWD);
     let close = Order::Close { region: EAST, kinds: [Kind::Vehicle].into_iter().collect() };
-    let tickets = [WEST, MIDDLE, EAST].map(|region| (region, bench.follow(region, 1)));
+    let tickets = [WEST, MIDDLE, EAST].map(|region| (region, bench.subscribe(region, 1)));
     bench.run_ticks(60);
     bench.ask(|session, now| session.send(now, US, close)).unwrap();
     bench.group(MIDDLE).deaf_to.insert(WEST);
@@ -190,9 +190,9 @@ fn a_search_believes_neither_a_liar_nor_a_frozen_copy() {
 #[test]
 fn status_asks_only_the_named_servers_and_checks_their_evidence() {
     let mut bench = Bench::new(row(1, Vec::new(), |_| {}));
-    let claim = bench.fixture.certify(Header::default()).claim();
-    let signed = [claim, Claim { value: None, ..claim }].map(|c| bench.fixture.sign(Seat(3), c));
-    let framed = signed.clone().map(|signed| SignedClaim { seat: Seat(1), ..signed });
+    let vote = bench.fixture.certify(Header::default()).vote();
+    let signed = [vote, Vote { value: None, ..vote }].map(|c| bench.fixture.sign(Seat(3), c));
+    let framed = signed.clone().map(|signed| SignedVote { seat: Seat(1), ..signed });
     bench.servers[0].evidence = [framed, signed].map(|p| Evidence::Equivocation(p.into())).into();
     bench.set(ServerId(1), Conduct::Down);
     bench.set(ServerId(2), Conduct::Silent);

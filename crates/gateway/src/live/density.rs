@@ -1,7 +1,7 @@
-//! How many entities are where, over an area too large to follow.
+//! How many entities are where, over an area too large to subscribe to.
 //!
-//! Following a region costs every event in it. Counting it from its certified checkpoints costs one
-//! download a minute, and six bytes for each entity.
+//! Subscribing to a region costs every event in it. Counting it from its certified checkpoints
+//! costs one download a minute, and six bytes for each entity.
 
 use std::{
     collections::BTreeMap,

@@ -157,7 +157,7 @@ fn load(
             checkpoint => break Sheet::new(client.world(), checkpoint?),
         }
     };
-    let blocks = client.follow(region, Some(sheet.tick().next()))?;
+    let blocks = client.subscribe(region, Some(sheet.tick().next()))?;
     let mut feed = Feed { blocks, newest: None, read_to: sheet.tick(), is_late: false };
     while sheet.tick() < tick
         && is_wanted()

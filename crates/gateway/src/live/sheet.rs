@@ -66,7 +66,7 @@ impl Sheet {
             events.iter().for_each(|event| self.note(event));
             self.mirror.apply_until(block, *tick)?;
             events.iter().for_each(|event| self.name_changed(event, touch));
-            if tick.0.is_multiple_of(COMMAND_LIFE_TICKS_MAX) {
+            if tick.0.is_multiple_of(COMMAND_LIFETIME_TICKS_MAX) {
                 self.retired.retain(|_, until| *until >= *tick);
             }
         }
@@ -90,7 +90,7 @@ impl Sheet {
                 self.departed.drain(..self.departed.len().saturating_sub(DEPARTED_MAX));
             }
             Event::Retired(id) => {
-                self.retired.insert(id, self.tick().plus(COMMAND_LIFE_TICKS_MAX));
+                self.retired.insert(id, self.tick().plus(COMMAND_LIFETIME_TICKS_MAX));
             }
             _ => {}
         }

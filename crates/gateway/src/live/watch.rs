@@ -23,7 +23,7 @@ use crate::{
     filter::Filter,
 };
 
-pub struct Watch {
+pub struct WatchStream {
     pub client: Arc<Client>,
     pub filter: Filter,
     pub every_ticks: u32,
@@ -41,7 +41,7 @@ struct Run {
     table: Table,
 }
 
-impl Watch {
+impl WatchStream {
     /// Blocks until the reader has gone.
     pub fn run(&self, mut resume: Option<Tick>) {
         while self.follow(resume.take()).is_ok() {}

@@ -66,22 +66,17 @@ fn bytes_of(queue: &VecDeque<Waiting>) -> usize {
     queue.iter().map(|held| held.bytes).sum()
 }
 
-/// Checks it now, while the sender can be charged. The verifier remembers signatures for the ballot.
+/// Checks it now, while the sender can be charged. The verifier remembers signatures for the vote
+/// set.
 fn check(turn: &mut Turn, message: &Message) -> Result<(), ProofError> {
     match message {
-        Message::Claim(signed) => turn.verifier.claim(signed),
+        Message::Vote(signed) => turn.verifier.vote(signed),
         Message::Polka { height, value, certificate: Certificate { round, seals } } => {
-            let (region, kind) = (turn.me.region, ClaimKind::Prevote);
+            let (region, kind) = (turn.me.region, VoteKind::Prevote);
             let edition = turn.me.world.edition().id();
-            let claim = Claim {
-                edition,
-                region,
-                height: *height,
-                round: *round,
-                kind,
-                value: Some(*value),
-            };
-            turn.verifier.seals(&claim, seals, turn.me.world.quorum())
+            let vote =
+                Vote { edition, region, height: *height, round: *round, kind, value: Some(*value) };
+            turn.verifier.seals(&vote, seals, turn.me.world.quorum())
         }
         Message::Outline(proposed) => proposed.check(&turn.me.world),
         _ => Ok(()),

@@ -1,6 +1,6 @@
 //! Our types, as Malachite's driver wants them.
 //!
-//! The driver sees only header hashes, and no signatures: the ballot checks and keeps those.
+//! The driver sees only header hashes, and no signatures: the vote set checks and keeps those.
 
 use std::{convert::Infallible, fmt, sync::LazyLock};
 
@@ -33,7 +33,7 @@ pub struct Proposal {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Vote {
+pub struct DriverVote {
     pub kind: VoteType,
     pub round: m::Round,
     pub value: NilOrVal<Hash>,
@@ -49,7 +49,7 @@ impl m::Context for Tendermint {
     type ValidatorSet = Seats;
     type Timeouts = LinearTimeouts;
     type Value = Value;
-    type Vote = Vote;
+    type Vote = DriverVote;
     type Extension = ();
     type SigningScheme = Tendermint;
 
@@ -74,8 +74,8 @@ impl m::Context for Tendermint {
         round: m::Round,
         value: NilOrVal<Hash>,
         address: Address,
-    ) -> Vote {
-        Vote { kind: VoteType::Prevote, round, value, address }
+    ) -> DriverVote {
+        DriverVote { kind: VoteType::Prevote, round, value, address }
     }
 
     fn new_precommit(
@@ -84,8 +84,8 @@ impl m::Context for Tendermint {
         round: m::Round,
         value: NilOrVal<Hash>,
         address: Address,
-    ) -> Vote {
-        Vote { kind: VoteType::Precommit, round, value, address }
+    ) -> DriverVote {
+        DriverVote { kind: VoteType::Precommit, round, value, address }
     }
 }
 
@@ -204,7 +204,7 @@ impl m::ProposalPart<Tendermint> for Proposal {
     }
 }
 
-impl m::Vote<Tendermint> for Vote {
+impl m::Vote<Tendermint> for DriverVote {
     fn height(&self) -> ThisHeight {
         ThisHeight
     }

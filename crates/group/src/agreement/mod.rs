@@ -1,12 +1,12 @@
 //! Agreeing on the block at one height.
 
-mod ballot;
 mod early;
+mod logged_votes;
 mod malachite;
-mod pledges;
+mod vote_set;
 mod voter;
 
-pub(crate) use ballot::{Ballot, is_proposal};
 pub(crate) use early::Early;
-pub use pledges::Pledges;
+pub use logged_votes::LoggedVotes;
+pub(crate) use vote_set::{VoteSet, is_proposal};
 pub(crate) use voter::Voter;

@@ -1,4 +1,4 @@
-//! Reads from the ballot what a stalled height is waiting for.
+//! Reads from the vote set what a stalled height is waiting for.
 
 use baton_protocol::*;
 
@@ -13,16 +13,16 @@ impl Consensus {
         chain: &Chain,
         proven: Height,
     ) -> (StallReason, Vec<ServerId>) {
-        let (ballot, round) = (&self.ballot, self.round());
+        let (vote_set, round) = (&self.vote_set, self.round());
         let is_refuted = |value: Option<Hash>| value.is_some_and(|value| chain.has_refuted(value));
-        match ballot.decision() {
+        match vote_set.decision() {
             Some(decided) if is_refuted(decided.value) => return (StallReason::Diverged, vec![]),
             Some(_) => return (StallReason::CatchingUp, vec![]),
             None if proven > chain.height() => return (StallReason::CatchingUp, vec![]),
             None => {}
         }
-        let proposer = vec![turn.me.server_at(turn.me.proposer(ballot.leader, round))];
-        let proposed = ballot.proposal(round).and_then(|signed| signed.claim.value);
+        let proposer = vec![turn.me.server_at(turn.me.proposer(vote_set.leader, round))];
+        let proposed = vote_set.proposal(round).and_then(|signed| signed.vote.value);
         if self.asking.is_some() {
             return (StallReason::MissingInputs, proposer);
         }
@@ -38,18 +38,18 @@ impl Consensus {
             return (StallReason::NoProposal, proposer);
         }
         let lacking = |kind| {
-            let vote = ballot.claim(round, kind, proposed);
-            self.servers_without(turn, |claim| *claim == vote)
+            let wanted = vote_set.vote(round, kind, proposed);
+            self.servers_without(turn, |vote| *vote == wanted)
         };
-        let prevotes = Some(lacking(ClaimKind::Prevote)).filter(|it| it.len() > turn.me.world.f());
-        (StallReason::TooFewVotes, prevotes.unwrap_or_else(|| lacking(ClaimKind::Precommit)))
+        let prevotes = Some(lacking(VoteKind::Prevote)).filter(|it| it.len() > turn.me.world.f());
+        (StallReason::TooFewVotes, prevotes.unwrap_or_else(|| lacking(VoteKind::Precommit)))
     }
 
-    /// The members that have made no such claim at this height.
-    fn servers_without(&self, turn: &Turn, is_it: impl Fn(&Claim) -> bool) -> Vec<ServerId> {
-        let has_claimed =
-            |seat| self.ballot.claims.iter().any(|held| held.seat == seat && is_it(&held.claim));
+    /// The members that have cast no such vote at this height.
+    fn servers_without(&self, turn: &Turn, is_it: impl Fn(&Vote) -> bool) -> Vec<ServerId> {
+        let has_voted =
+            |seat| self.vote_set.votes.iter().any(|held| held.seat == seat && is_it(&held.vote));
         let seats = (0..turn.me.world.group_size() as u8).map(Seat);
-        seats.filter(|seat| !has_claimed(*seat)).map(|seat| turn.me.server_at(seat)).collect()
+        seats.filter(|seat| !has_voted(*seat)).map(|seat| turn.me.server_at(seat)).collect()
     }
 }

@@ -1,11 +1,11 @@
 //! Deciding which block comes next, one height after another.
 //!
-//! `claims` takes votes in and sends ours out, `obtaining` gets the blocks that they name, and
+//! `votes` takes votes in and sends ours out, `obtaining` gets the blocks that they name, and
 //! `voting` proposes and votes. `diagnosis` says what a stalled height is waiting for.
 
-mod claims;
 mod diagnosis;
 mod obtaining;
+mod votes;
 mod voting;
 
 use std::{mem, sync::Arc, time::Duration};
@@ -16,25 +16,25 @@ use obtaining::Asking;
 use voting::Voting;
 
 use crate::{
-    agreement::{Ballot, Early, Pledges},
+    agreement::{Early, LoggedVotes, VoteSet},
     chain::Chain,
+    mempool::{Assembly, Mempool},
     message::Decided,
-    supply::{Assembly, Supply},
     turn::Turn,
-    watch::Watch,
+    watch::LeaderWatch,
 };
 
 pub(crate) struct Consensus {
-    ballot: Ballot,
+    vote_set: VoteSet,
     /// The previous height's, kept since a liar's second vote often comes just too late.
-    last_ballot: Ballot,
+    last_vote_set: VoteSet,
     early: Early,
     /// When this height began here.
     began: Moment,
     /// Our own part in this height, while we may vote.
     voting: Option<Voting>,
     /// Our precommits, sealed, that wait for their block's last tick to be due.
-    held: Vec<(Tick, SignedClaim)>,
+    held: Vec<(Tick, SignedVote)>,
     /// When we last sent one.
     precommitted: Moment,
     /// The block that we are putting together, and our requests for it.
@@ -46,8 +46,8 @@ pub(crate) struct Consensus {
 /// The other parts of the replica that a vote depends on.
 pub(crate) struct Parts<'a> {
     pub chain: &'a mut Chain,
-    pub supply: &'a mut Supply,
-    pub watch: &'a mut Watch,
+    pub mempool: &'a mut Mempool,
+    pub watch: &'a mut LeaderWatch,
 }
 
 /// How a height went for us.
@@ -62,8 +62,8 @@ pub(crate) struct Ended {
 impl Consensus {
     pub fn new(turn: &Turn, tip: Tip) -> Self {
         Self {
-            ballot: Ballot::new(turn.me, tip.edition, tip.height.next(), tip.leader),
-            last_ballot: Ballot::new(turn.me, tip.edition, tip.height, tip.leader),
+            vote_set: VoteSet::new(turn.me, tip.edition, tip.height.next(), tip.leader),
+            last_vote_set: VoteSet::new(turn.me, tip.edition, tip.height, tip.leader),
             early: Early::default(),
             began: turn.now,
             voting: None,
@@ -76,61 +76,66 @@ impl Consensus {
     }
 
     pub fn height(&self) -> Height {
-        self.ballot.height
+        self.vote_set.height
     }
 
     pub fn round(&self) -> Round {
-        self.ballot.round
+        self.vote_set.round
     }
 
     pub fn leader(&self) -> Seat {
-        self.ballot.leader
+        self.vote_set.leader
     }
 
     pub fn held_bytes(&self) -> usize {
         self.early.held_bytes() + self.assembly.as_ref().map_or(0, Assembly::held_bytes)
     }
 
-    /// Does all that is due at this height. `pledges` is there if the replica may vote.
-    pub fn advance(&mut self, turn: &mut Turn, parts: &mut Parts, pledges: Option<&mut Pledges>) {
-        let lacking = match pledges {
-            Some(pledges) => self.vote(turn, parts, pledges),
+    /// Does all that is due at this height. `logged_votes` is there if the replica may vote.
+    pub fn advance(
+        &mut self,
+        turn: &mut Turn,
+        parts: &mut Parts,
+        logged_votes: Option<&mut LoggedVotes>,
+    ) {
+        let lacking = match logged_votes {
+            Some(logged_votes) => self.vote(turn, parts, logged_votes),
             None => {
                 self.voting = None;
                 None
             }
         };
-        let decided = self.ballot.decision().and_then(|claim| claim.value);
-        let undelivered = decided.filter(|value| self.ballot.block(*value).is_none());
-        self.ask(turn, parts.supply, undelivered.or(lacking));
+        let decided = self.vote_set.decision().and_then(|vote| vote.value);
+        let undelivered = decided.filter(|value| self.vote_set.block(*value).is_none());
+        self.ask(turn, parts.mempool, undelivered.or(lacking));
         self.rebroadcast(turn, parts.chain);
     }
 
     /// Takes the highest verified commit that a mate has shown. If it is this height's, the mate
     /// may be the only one to have committed it, and may lie or be gone. But f+1 honest members
     /// have its block on disk, as their lock, and so perhaps do we.
-    pub fn hear_certified(&mut self, commit: Option<&Arc<Commit>>, pledges: &Pledges) {
-        let Some(commit) = commit.filter(|commit| commit.header.height == self.ballot.height)
+    pub fn hear_certified(&mut self, commit: Option<&Arc<Commit>>, logged_votes: &LoggedVotes) {
+        let Some(commit) = commit.filter(|commit| commit.header.height == self.vote_set.height)
         else {
             return;
         };
-        self.ballot.certified = Some(commit.clone());
-        if let Some((block, _)) = &pledges.lock
+        self.vote_set.certified = Some(commit.clone());
+        if let Some((block, _)) = &logged_votes.lock
             && block.header == commit.header
-            && self.ballot.block(commit.header.hash()).is_none()
+            && self.vote_set.block(commit.header.hash()).is_none()
         {
-            self.ballot.keep_block(block.clone(), self.began);
+            self.vote_set.keep_block(block.clone(), self.began);
         }
     }
 
     /// The block that a quorum has precommitted at this height, if we have both.
-    pub fn decided(&mut self, chain: &Chain, supply: &Supply) -> Option<Decided> {
-        let claim = self.ballot.decision()?;
-        let value = claim.value.filter(|value| !chain.has_refuted(*value))?;
-        self.assemble(supply, value);
-        let (block, _) = self.ballot.block(value)?;
-        let commit = self.ballot.certified.clone().unwrap_or_else(|| {
-            let certificate = Certificate { round: claim.round, seals: self.ballot.seals(&claim) };
+    pub fn decided(&mut self, chain: &Chain, mempool: &Mempool) -> Option<Decided> {
+        let vote = self.vote_set.decision()?;
+        let value = vote.value.filter(|value| !chain.has_refuted(*value))?;
+        self.assemble(mempool, value);
+        let (block, _) = self.vote_set.block(value)?;
+        let commit = self.vote_set.certified.clone().unwrap_or_else(|| {
+            let certificate = Certificate { round: vote.round, seals: self.vote_set.seals(&vote) };
             Arc::new(Commit { header: block.header.clone(), certificate })
         });
         assert_eq!(commit.header, block.header, "a certificate goes with its own block");
@@ -140,16 +145,16 @@ impl Consensus {
     /// This height's block has been committed, so the next height begins.
     pub fn end_height(&mut self, turn: &Turn, commit: &Commit) -> Ended {
         let header = &commit.header;
-        assert_eq!(header.height, self.ballot.height, "heights end in order");
+        assert_eq!(header.height, self.vote_set.height, "heights end in order");
         let missed = self.voting.take().filter(|voting| voting.missed_leader);
         let ended = Ended {
-            leader: self.ballot.leader,
+            leader: self.vote_set.leader,
             missed_by: missed
                 .map(|_| turn.now - turn.timetable.expected(self.began, header.first_tick)),
-            held_block: self.ballot.block(header.hash()).is_some(),
+            held_block: self.vote_set.block(header.hash()).is_some(),
         };
-        let next = Ballot::new(turn.me, header.edition, header.height.next(), header.leader);
-        self.last_ballot = mem::replace(&mut self.ballot, next);
+        let next = VoteSet::new(turn.me, header.edition, header.height.next(), header.leader);
+        self.last_vote_set = mem::replace(&mut self.vote_set, next);
         (self.began, self.assembly, self.asking) = (turn.now, None, None);
         ended
     }

@@ -1,8 +1,8 @@
 //! Getting hold of a block that is proposed or decided, and helping other replicas to.
 //!
-//! A block enters the ballot in one of two ways. We put it together from its outline and from inputs
-//! whose proofs we have checked. Or a quorum has voted for it, so that honest replicas have checked
-//! them, and we take it whole from anyone.
+//! A block enters the vote set in one of two ways. We put it together from its outline and from
+//! inputs whose proofs we have checked. Or a quorum has voted for it, so that honest replicas have
+//! checked them, and we take it whole from anyone.
 
 use std::sync::Arc;
 
@@ -12,8 +12,8 @@ use super::Consensus;
 use crate::{
     chain::Chain,
     effect::Path,
+    mempool::{Assembly, Mempool},
     message::{Message, Want},
-    supply::{Assembly, Supply},
     tuning::WANT_AFTER,
     turn::Turn,
 };
@@ -27,17 +27,17 @@ pub(super) struct Asking {
 }
 
 impl Consensus {
-    /// Tries to put the block together, and returns whether the ballot now has it.
-    pub(super) fn assemble(&mut self, supply: &Supply, value: Hash) -> bool {
-        if self.ballot.block(value).is_some() {
+    /// Tries to put the block together, and returns whether the vote set now has it.
+    pub(super) fn assemble(&mut self, mempool: &Mempool, value: Hash) -> bool {
+        if self.vote_set.block(value).is_some() {
             return true;
         }
-        let Some((proposed, arrived)) = self.ballot.outline(value).cloned() else { return false };
+        let Some((proposed, arrived)) = self.vote_set.outline(value).cloned() else { return false };
         // One at a time, so that earlier rounds leave nothing behind.
         self.assembly.take_if(|assembly| assembly.value() != value);
         let assembly = self.assembly.get_or_insert_with(|| Assembly::new(proposed));
-        let Some(block) = assembly.complete(supply) else { return false };
-        self.ballot.keep_block(Arc::new(block), arrived);
+        let Some(block) = assembly.complete(mempool) else { return false };
+        self.vote_set.keep_block(Arc::new(block), arrived);
         self.assembly = None;
         true
     }
@@ -48,7 +48,7 @@ impl Consensus {
 
     /// Asks for what the block lacks, again and again. An honest proposer has all of it, so only it
     /// is asked at first. Everyone is, once a quorum has voted for the block and it has not answered.
-    pub(super) fn ask(&mut self, turn: &mut Turn, supply: &Supply, lacking: Option<Hash>) {
+    pub(super) fn ask(&mut self, turn: &mut Turn, mempool: &Mempool, lacking: Option<Hash>) {
         self.asking.take_if(|asking| Some(asking.value) != lacking);
         let Some(value) = lacking else { return };
         let first = turn.now + WANT_AFTER;
@@ -58,7 +58,7 @@ impl Consensus {
             asked_proposer: None,
             asked_all: false,
         });
-        let vouched = self.ballot.is_vouched_for(value);
+        let vouched = self.vote_set.is_vouched_for(value);
         let unanswered = asking.asked_proposer.filter(|_| vouched);
         if let Some(asked) = unanswered.filter(|_| !asking.asked_all) {
             asking.next = asking.next.min(asked + turn.timeouts.step());
@@ -69,10 +69,10 @@ impl Consensus {
         turn.outbox.took(Path::InputWanted);
         let want = match self.assembly.as_mut().filter(|assembly| assembly.value() == value) {
             _ if vouched => Want::Block(value),
-            Some(assembly) => Want::Inputs(assembly.lacking(supply)),
+            Some(assembly) => Want::Inputs(assembly.lacking(mempool)),
             None => Want::Outline(value),
         };
-        let proposer = self.ballot.proposer_of(value).map(|seat| turn.me.server_at(seat));
+        let proposer = self.vote_set.proposer_of(value).map(|seat| turn.me.server_at(seat));
         match proposer.filter(|server| unanswered.is_none() && turn.timeouts.is_reachable(*server))
         {
             Some(proposer) => {
@@ -93,12 +93,12 @@ impl Consensus {
     pub fn answer_want(
         &self,
         turn: &mut Turn,
-        (chain, supply): (&Chain, &Supply),
+        (chain, mempool): (&Chain, &Mempool),
         to: ServerId,
         want: &Want,
     ) -> Result<(), ProofError> {
         let answer = match want {
-            Want::Inputs(lacking) => return supply.answer(turn, to, lacking),
+            Want::Inputs(lacking) => return mempool.answer(turn, to, lacking),
             Want::Outline(value) => self.sound_block(chain, *value).map(Message::outline_of),
             Want::Block(value) => self.sound_block(chain, *value).map(Message::whole),
         };
@@ -110,9 +110,9 @@ impl Consensus {
     /// invalid block may name one input thousands of times, and be far too long to send.
     fn sound_block(&self, chain: &Chain, value: Hash) -> Option<&Block> {
         if value == chain.region().tip().hash {
-            return Some(&self.last_ballot.block(value)?.0);
+            return Some(&self.last_vote_set.block(value)?.0);
         }
-        let (block, _) = self.ballot.block(value)?;
+        let (block, _) = self.vote_set.block(value)?;
         chain.region().check(block.header.leader, &block.inputs).is_ok().then_some(block)
     }
 }

@@ -6,7 +6,7 @@ use baton_protocol::*;
 
 use super::{Consensus, Parts};
 use crate::{
-    agreement::{Pledges, Voter},
+    agreement::{LoggedVotes, Voter},
     chain::Chain,
     effect::{Effect, Path},
     tuning::{FIRST_PATIENT_ROUND, WANT_AFTER},
@@ -30,21 +30,24 @@ impl Consensus {
         &mut self,
         turn: &mut Turn,
         parts: &mut Parts,
-        pledges: &mut Pledges,
+        logged_votes: &mut LoggedVotes,
     ) -> Option<Hash> {
-        let mut voting = self.voting.take().unwrap_or_else(|| self.start_voting(turn, pledges));
+        let mut voting =
+            self.voting.take().unwrap_or_else(|| self.start_voting(turn, logged_votes));
         let lacking = loop {
-            voting.voter.advance(turn, &self.ballot);
-            self.ballot.round = self.ballot.round.max(voting.voter.round);
+            voting.voter.advance(turn, &self.vote_set);
+            self.vote_set.round = self.vote_set.round.max(voting.voter.round);
             let round = voting.voter.round;
             if voting.voter.awaits_proposal() && self.passes_over(turn, parts, round) {
                 turn.outbox.took(Path::LiarPassedOver);
-                voting.voter.give_up_on_proposal(turn, &self.ballot);
+                voting.voter.give_up_on_proposal(turn, &self.vote_set);
             }
-            self.propose(turn, parts, &mut voting.voter, pledges);
+            self.propose(turn, parts, &mut voting.voter, logged_votes);
             let lacking = self.examine(turn, parts, &mut voting);
             self.time_proposer(turn, parts, &mut voting);
-            if !voting.voter.pledge(turn, &self.ballot, pledges) && voting.voter.round == round {
+            if !voting.voter.log_votes(turn, &self.vote_set, logged_votes)
+                && voting.voter.round == round
+            {
                 break lacking;
             }
         };
@@ -52,20 +55,23 @@ impl Consensus {
         lacking
     }
 
-    fn start_voting(&mut self, turn: &mut Turn, pledges: &Pledges) -> Voting {
-        if pledges.height == self.ballot.height {
-            if let Some((block, polka)) = &pledges.lock {
-                self.ballot.polkas.push((block.header.hash(), polka.clone()));
-                self.ballot.keep_block(block.clone(), turn.now);
+    fn start_voting(&mut self, turn: &mut Turn, logged_votes: &LoggedVotes) -> Voting {
+        if logged_votes.height == self.vote_set.height {
+            if let Some((block, polka)) = &logged_votes.lock {
+                self.vote_set.polkas.push((block.header.hash(), polka.clone()));
+                self.vote_set.keep_block(block.clone(), turn.now);
             }
-            self.ballot.round =
-                pledges.claims.iter().map(|claim| claim.round).fold(self.ballot.round, Round::max);
-            for signed in &pledges.heard {
-                self.ballot.add(turn, signed.clone()).ok();
+            self.vote_set.round = logged_votes
+                .votes
+                .iter()
+                .map(|vote| vote.round)
+                .fold(self.vote_set.round, Round::max);
+            for signed in &logged_votes.heard {
+                self.vote_set.add(turn, signed.clone()).ok();
             }
         }
         Voting {
-            voter: Voter::start(turn, &self.ballot, pledges),
+            voter: Voter::start(turn, &self.vote_set, logged_votes),
             checked: None,
             asking: Duration::ZERO,
             missed_leader: false,
@@ -77,19 +83,19 @@ impl Consensus {
         turn: &mut Turn,
         parts: &mut Parts,
         voter: &mut Voter,
-        pledges: &Pledges,
+        logged_votes: &LoggedVotes,
     ) {
-        if voter.wants_block && pledges.may_have_proposed(self.ballot.height, voter.round) {
+        if voter.wants_block && logged_votes.may_have_proposed(self.vote_set.height, voter.round) {
             turn.outbox.took(Path::ProposalForgone);
-            return voter.give_up_on_proposal(turn, &self.ballot);
+            return voter.give_up_on_proposal(turn, &self.vote_set);
         }
         // A mate that is locked on it refuses any other, and the quorum may need every vote.
         if voter.wants_block
             && voter.round >= FIRST_PATIENT_ROUND
-            && let Some((polka, value)) = self.ballot.last_polka(voter.round)
-            && self.ballot.block(value).is_some()
+            && let Some((polka, value)) = self.vote_set.last_polka(voter.round)
+            && self.vote_set.block(value).is_some()
         {
-            return voter.propose_again(&self.ballot, polka, value);
+            return voter.propose_again(&self.vote_set, polka, value);
         }
         let first = parts.chain.next_tick();
         if !voter.wants_block
@@ -101,24 +107,24 @@ impl Consensus {
             .timetable
             .last_tick_to_propose(turn.now)
             .clamp(first, first.plus(parts.chain.weight().ticks_max() - 1));
-        match parts.chain.build(turn.me, parts.supply.build(turn, first, last)) {
+        match parts.chain.build(turn.me, parts.mempool.build(turn, first, last)) {
             Ok(block) => {
                 let value = block.header.hash();
-                self.ballot.keep_block(Arc::new(block), turn.now);
-                voter.propose(turn, &self.ballot, value);
+                self.vote_set.keep_block(Arc::new(block), turn.now);
+                voter.propose(turn, &self.vote_set, value);
             }
             Err(why) => {
                 tracing::error!(%why, "our own block is invalid");
-                voter.give_up_on_proposal(turn, &self.ballot);
+                voter.give_up_on_proposal(turn, &self.vote_set);
             }
         }
     }
 
     fn passes_over(&self, turn: &Turn, parts: &Parts, round: Round) -> bool {
-        let is_rejoining = |seat| parts.supply.rejoins.is_asking(seat);
+        let is_rejoining = |seat| parts.mempool.rejoins.is_asking(seat);
         parts.watch.passes_over(
             turn,
-            turn.me.proposer(self.ballot.leader, round),
+            turn.me.proposer(self.vote_set.leader, round),
             round,
             is_rejoining,
         )
@@ -127,24 +133,24 @@ impl Consensus {
     /// Takes this round's proposal as far as it can go. Returns its block's hash if we lack that.
     fn examine(&mut self, turn: &mut Turn, parts: &mut Parts, voting: &mut Voting) -> Option<Hash> {
         let round = voting.voter.round;
-        let signed = self.ballot.proposal(round).filter(|_| !voting.voter.judged)?;
-        let (claim, proposer, value) = (signed.claim, signed.seat, signed.claim.value?);
+        let signed = self.vote_set.proposal(round).filter(|_| !voting.voter.judged)?;
+        let (vote, proposer, value) = (signed.vote, signed.seat, signed.vote.value?);
         // The height is over, and the block that ends it is the one to put together.
-        if self.ballot.decision().is_some_and(|decided| decided.value != claim.value) {
+        if self.vote_set.decision().is_some_and(|decided| decided.value != vote.value) {
             return None;
         }
-        if !self.assemble(parts.supply, value) {
-            return self.wait_for_inputs(turn, parts.chain, voting, claim);
+        if !self.assemble(parts.mempool, value) {
+            return self.wait_for_inputs(turn, parts.chain, voting, vote);
         }
-        let (block, arrived) = self.ballot.block(value).cloned()?;
+        let (block, arrived) = self.vote_set.block(value).cloned()?;
         // With a polka, honest members have seen the time come.
-        let vouched = self.ballot.has_polka_for(value);
+        let vouched = self.vote_set.has_polka_for(value);
         if voting.checked != Some(round) {
-            let fresh = claim.kind == ClaimKind::Proposal { polka: None };
+            let fresh = vote.kind == VoteKind::Proposal { polka: None };
             if (fresh && block.header.leader != proposer)
                 || !parts.chain.execute(&block.header, &block.inputs)
             {
-                self.refuse(turn, parts.chain, voting, claim, &block.header);
+                self.refuse(turn, parts.chain, voting, vote, &block.header);
                 return None;
             }
             voting.checked = Some(round);
@@ -153,7 +159,7 @@ impl Consensus {
             }
         }
         if vouched || turn.timer.wait_until(turn.timetable.prevote_time(block.header.last_tick)) {
-            voting.voter.judge(turn, &self.ballot, &claim, true);
+            voting.voter.judge(turn, &self.vote_set, &vote, true);
         }
         None
     }
@@ -164,17 +170,17 @@ impl Consensus {
         turn: &mut Turn,
         chain: &Chain,
         voting: &mut Voting,
-        claim: Claim,
+        vote: Vote,
     ) -> Option<Hash> {
-        let Some((proposed, _)) = self.ballot.outline(claim.value?) else { return claim.value };
+        let Some((proposed, _)) = self.vote_set.outline(vote.value?) else { return vote.value };
         let outline = &proposed.outline;
         let mut sources = outline.forks().chain(outline.batches().map(|(from, _)| from));
         if sources.any(|source| !turn.me.neighbours().contains(&source)) {
-            self.refuse(turn, chain, voting, claim, &proposed.header);
+            self.refuse(turn, chain, voting, vote, &proposed.header);
             return None;
         }
         voting.asking = WANT_AFTER + turn.timeouts.round_trip() + turn.timeouts.for_load();
-        claim.value
+        vote.value
     }
 
     /// Votes against a false block, and accuses its proposer.
@@ -183,15 +189,15 @@ impl Consensus {
         turn: &mut Turn,
         chain: &Chain,
         voting: &mut Voting,
-        proposal: Claim,
+        proposal: Vote,
         header: &Header,
     ) {
         turn.outbox.took(Path::FalseBlock);
         // On another parent it may be an honest block on the other side of a fork.
         if header.parent == chain.region().tip().hash {
-            turn.outbox.emit(Effect::Sign(Claim { kind: ClaimKind::Accusation, ..proposal }));
+            turn.outbox.emit(Effect::Sign(Vote { kind: VoteKind::Accusation, ..proposal }));
         }
-        voting.voter.judge(turn, &self.ballot, &proposal, false);
+        voting.voter.judge(turn, &self.vote_set, &proposal, false);
     }
 
     /// Holds the leader's true block against what it should have been. An unfair block is still
@@ -212,10 +218,10 @@ impl Consensus {
         }
         parts.watch.book(turn, delay);
         voting.missed_leader = false;
-        let censored = parts.supply.is_censored(turn, block, arrived);
+        let censored = parts.mempool.is_censored(turn, block, arrived);
         if voting.voter.awaits_proposal() && (censored || parts.watch.has_had_enough(turn, delay)) {
             turn.outbox.took(if censored { Path::LeaderCensored } else { Path::LeaderLate });
-            voting.voter.give_up_on_proposal(turn, &self.ballot);
+            voting.voter.give_up_on_proposal(turn, &self.vote_set);
         }
     }
 
@@ -224,26 +230,26 @@ impl Consensus {
         if !voter.awaits_proposal() {
             return;
         }
-        let proposer = turn.me.proposer(self.ballot.leader, voter.round);
+        let proposer = turn.me.proposer(self.vote_set.leader, voter.round);
         let gone =
             proposer != turn.me.seat && !turn.timeouts.is_reachable(turn.me.server_at(proposer));
-        let rejoins = voter.round > Round(0) && parts.supply.rejoins.is_asking(proposer);
+        let rejoins = voter.round > Round(0) && parts.mempool.rejoins.is_asking(proposer);
         let expected =
             turn.timetable.expected(voter.round_began, parts.chain.next_tick()) + voting.asking;
         // Before the world starts, a server that is missing may only be slow to boot.
         let hopeless = (rejoins || (gone && parts.chain.height() > Height(0)))
-            && self.ballot.proposal(voter.round).is_none();
+            && self.vote_set.proposal(voter.round).is_none();
         // Once f+1 have given up, the round is lost, and the next cannot start without our vote.
-        let nil = self.ballot.claim(voter.round, ClaimKind::Prevote, None);
+        let nil = self.vote_set.vote(voter.round, VoteKind::Prevote, None);
         let outvoted =
-            self.ballot.count(&nil) > turn.me.world.f() && voter.round < FIRST_PATIENT_ROUND;
+            self.vote_set.count(&nil) > turn.me.world.f() && voter.round < FIRST_PATIENT_ROUND;
         if hopeless
             || outvoted
             || turn.timer.wait_until(parts.watch.deadline(turn, voter.round, expected))
         {
             voting.missed_leader |= voter.round == Round(0) && voting.checked.is_none();
             turn.outbox.took(Path::LeaderLate);
-            voter.give_up_on_proposal(turn, &self.ballot);
+            voter.give_up_on_proposal(turn, &self.vote_set);
         }
     }
 }

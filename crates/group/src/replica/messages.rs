@@ -29,12 +29,12 @@ impl State {
                 let fork = self.forks.compare_neighbour(turn, from, head)?;
                 self.on_evidence(turn, fork)
             }
-            (Message::Parcel(parcel), Some(running)) => running.on_parcel(turn, from, parcel),
-            (Message::Nudge(nudge), Some(running)) => {
-                running.on_nudge(turn, from, nudge);
+            (Message::StreamSlice(slice), Some(running)) => running.on_slice(turn, from, slice),
+            (Message::RetransmitRequest(retransmit_request), Some(running)) => {
+                running.on_retransmit_request(turn, from, retransmit_request);
                 Ok(())
             }
-            (Message::Parcel(_) | Message::Nudge(_), None) => Ok(()),
+            (Message::StreamSlice(_) | Message::RetransmitRequest(_), None) => Ok(()),
             (message, _) => {
                 let seat = turn
                     .me
@@ -73,12 +73,12 @@ impl State {
                 return Err(ProofError::Stranger);
             }
             (Message::Rejoin(rejoin), Some(running)) => {
-                running.supply.rejoins.add(turn.now, seat, rejoin)
+                running.mempool.rejoins.add(turn.now, seat, rejoin)
             }
             (Message::Want(want), Some(running)) => {
                 return running.consensus.answer_want(
                     turn,
-                    (&running.chain, &running.supply),
+                    (&running.chain, &running.mempool),
                     from,
                     &want,
                 );
@@ -107,7 +107,7 @@ impl State {
         signed: SignedCommands,
     ) -> Result<(), ProofError> {
         let Some(running) = &mut self.running else { return Ok(()) };
-        running.supply.pool.add(turn, running.chain.region().tip().tick, via, signed)
+        running.mempool.command_pool.add(turn, running.chain.region().tip().tick, via, signed)
     }
 
     fn on_head(

@@ -11,13 +11,13 @@ use state::State;
 
 use crate::{
     admission::Admission,
-    agreement::Pledges,
+    agreement::LoggedVotes,
     catch_up::CatchUp,
     effect::Fence,
     forks::Forks,
     member::{Builder, Member},
     message::Message,
-    peers::{Pace, Peers},
+    peers::{Peers, TimingEstimate},
     stall::Watchdog,
     tuning::CURRENT_WITHIN,
     turn::{Context, Turn},
@@ -25,28 +25,28 @@ use crate::{
 
 pub struct Replica {
     me: Member,
-    pace: Pace,
+    timing: TimingEstimate,
     state: State,
     watchdog: Watchdog,
 }
 
 impl Replica {
     /// A replica with what its log says of its votes, and no state yet. `nonce` must be fresh.
-    pub fn new(me: Member, now: Now, fence: Fence, pledges: Pledges, nonce: Hash) -> Self {
+    pub fn new(me: Member, now: Now, fence: Fence, logged_votes: LoggedVotes, nonce: Hash) -> Self {
         let admission = Admission::new(fence, nonce);
         let state = State {
             running: None,
-            pledges: pledges.recovered(),
+            logged_votes: logged_votes.recovered(),
             admission,
             catch_up: CatchUp::default(),
             forks: Forks::default(),
         };
-        Self { pace: Peers::default().pace(&me, now), me, state, watchdog: Watchdog::default() }
+        Self { timing: Peers::default().timing(&me, now), me, state, watchdog: Watchdog::default() }
     }
 
     /// Loads a checkpoint from our own disk, and replays the blocks that the log has after it.
     pub fn restore(&mut self, context: Context, checkpoint: &[u8]) -> Result<(), RestoreError> {
-        let turn = &mut Turn::new(&self.me, self.pace, context);
+        let turn = &mut Turn::new(&self.me, self.timing, context);
         let running = self.state.load(turn, checkpoint)?;
         while let Some(decided) =
             turn.history.decided(turn.me.region, running.chain.height().next())
@@ -69,7 +69,7 @@ impl Replica {
 
     /// Takes the newest measurements of the group's clocks and distances.
     pub fn observe(&mut self, peers: &Peers, now: Now) {
-        self.pace = peers.pace(&self.me, now).after(self.pace);
+        self.timing = peers.timing(&self.me, now).after(self.timing);
     }
 
     /// An error means that the sender has misbehaved. Call [`Replica::advance`] afterwards.
@@ -79,7 +79,7 @@ impl Replica {
         from: ServerId,
         message: Message,
     ) -> Result<(), ProofError> {
-        let turn = &mut Turn::new(&self.me, self.pace, context);
+        let turn = &mut Turn::new(&self.me, self.timing, context);
         self.state.on_message(turn, from, message)
     }
 
@@ -90,19 +90,21 @@ impl Replica {
         context: Context,
         signed: &SignedCommands,
     ) -> Result<Option<Moment>, ProofError> {
-        let turn = &mut Turn::new(&self.me, self.pace, context);
+        let turn = &mut Turn::new(&self.me, self.timing, context);
         let (tick, present) = (signed.commands.tick, turn.timetable.tick_at(turn.now));
         match turn.timetable.pooling_time(tick) {
-            at if at > turn.now => Ok((tick.since(present) <= COMMANDS_LIFE_TICKS).then_some(at)),
+            at if at > turn.now => {
+                Ok((tick.since(present) <= COMMANDS_LIFETIME_TICKS).then_some(at))
+            }
             _ => self.state.on_commands(turn, None, signed.clone()).map(|()| None),
         }
     }
 
     /// Answers an [`Effect::Sign`] or an [`Effect::SignAtOnce`].
-    pub fn on_sealed(&mut self, context: Context, claim: Claim, seal: Seal) {
-        let turn = &mut Turn::new(&self.me, self.pace, context);
-        self.state.pledges.on_sealed(&claim);
-        let signed = SignedClaim { claim, seat: self.me.seat, seal };
+    pub fn on_sealed(&mut self, context: Context, vote: Vote, seal: Seal) {
+        let turn = &mut Turn::new(&self.me, self.timing, context);
+        self.state.logged_votes.on_sealed(&vote);
+        let signed = SignedVote { vote, seat: self.me.seat, seal };
         let evidence = self
             .state
             .running
@@ -113,12 +115,12 @@ impl Replica {
 
     /// The server's disk has been shown to be old. `nonce` must be fresh.
     pub fn forget_votes(&mut self, context: Context, nonce: Hash) {
-        self.state.admission.forget(&mut Turn::new(&self.me, self.pace, context), nonce);
+        self.state.admission.forget(&mut Turn::new(&self.me, self.timing, context), nonce);
     }
 
     /// Does all that can be done now, and returns when to call again if nothing arrives.
     pub fn advance(&mut self, context: Context) -> Moment {
-        let turn = &mut Turn::new(&self.me, self.pace, context);
+        let turn = &mut Turn::new(&self.me, self.timing, context);
         self.state.advance(turn);
         let tick = self.tip().map_or(Tick(0), |tip| tip.tick);
         self.watchdog.advance(turn, tick, |turn| self.state.diagnose(turn));
@@ -138,7 +140,7 @@ impl Replica {
     /// and count once, so a message that raises it was no waste of time.
     pub fn progress(&self) -> u64 {
         self.state.running.as_ref().map_or(0, |running| {
-            let received = running.supply.inboxes.iter().map(|inbox| inbox.received());
+            let received = running.mempool.inboxes.iter().map(|inbox| inbox.received());
             received.fold(running.chain.height().0.into(), u64::saturating_add)
         })
     }
@@ -157,12 +159,12 @@ impl Replica {
 
     /// The Unix time by which its group's ticks are due. This server's own clock may be wrong.
     pub fn unix_us(&self, now: Moment) -> i64 {
-        self.pace.unix_us(now)
+        self.timing.unix_us(now)
     }
 
     /// Whether it may answer clients, and is no more than half a second behind the clock.
     pub fn is_current(&self, now: Moment) -> bool {
-        let recent = self.pace.tick_at(&self.me.world, now - CURRENT_WITHIN);
+        let recent = self.timing.tick_at(&self.me.world, now - CURRENT_WITHIN);
         self.standing() != Standing::CatchingUp && self.tip().is_some_and(|tip| tip.tick >= recent)
     }
 

@@ -5,56 +5,56 @@ use baton_region::Region;
 use bytes::Bytes;
 
 use crate::{
-    agreement::Pledges,
+    agreement::LoggedVotes,
     chain::Chain,
     consensus::{Consensus, Parts},
-    courier::{self, Courier},
     effect::Effect,
     forks::Forks,
-    message::{Decided, Message, Nudge},
-    supply::Supply,
+    mempool::Mempool,
+    message::{Decided, Message, RetransmitRequest},
+    relayer::{self, Relayer},
     tuning::RECENT_TICKS,
     turn::Turn,
-    watch::Watch,
+    watch::LeaderWatch,
 };
 
 pub(super) struct Running {
     pub chain: Chain,
     pub consensus: Consensus,
-    pub supply: Supply,
-    pub watch: Watch,
-    courier: Courier,
+    pub mempool: Mempool,
+    pub watch: LeaderWatch,
+    relayer: Relayer,
 }
 
 impl Running {
     pub fn new(turn: &Turn, region: Region) -> Self {
         let tip = region.tip();
         Self {
-            supply: Supply::new(turn.me, &region),
+            mempool: Mempool::new(turn.me, &region),
             consensus: Consensus::new(turn, tip),
-            watch: Watch::new(turn.now, tip.height),
-            courier: Courier::default(),
+            watch: LeaderWatch::new(turn.now, tip.height),
+            relayer: Relayer::default(),
             chain: Chain::new(region),
         }
     }
 
-    /// Does all that is due at this height. `pledges` is there if the replica may vote.
-    pub fn advance(&mut self, turn: &mut Turn, pledges: Option<&mut Pledges>) {
-        let Self { chain, consensus, supply, watch, courier } = self;
+    /// Does all that is due at this height. `logged_votes` is there if the replica may vote.
+    pub fn advance(&mut self, turn: &mut Turn, logged_votes: Option<&mut LoggedVotes>) {
+        let Self { chain, consensus, mempool, watch, relayer } = self;
         assert_eq!(consensus.height(), chain.height().next(), "we vote on the next block");
-        consensus.advance(turn, &mut Parts { chain, supply, watch }, pledges);
-        courier.advance(turn, chain.region(), supply);
+        consensus.advance(turn, &mut Parts { chain, mempool, watch }, logged_votes);
+        relayer.advance(turn, chain.region(), mempool);
     }
 
     /// Commits the next block, whose certificate and inputs are verified, and returns its changes.
     pub fn commit(&mut self, turn: &mut Turn, decided: &Decided) -> Option<Bytes> {
-        let Self { chain, consensus, supply, watch, courier } = self;
+        let Self { chain, consensus, mempool, watch, relayer } = self;
         let Decided { commit, inputs } = decided;
         let (changes, committed) = chain.commit(decided)?;
-        supply.on_commit(chain.region(), inputs);
+        mempool.on_commit(chain.region(), inputs);
         let ended = consensus.end_height(turn, commit);
         if watch.on_commit(turn, commit, ended.leader, ended.missed_by) {
-            supply.begin_term(turn.now);
+            mempool.begin_term(turn.now);
         }
         if let Some(capture) = committed.checkpoint {
             turn.outbox.emit(Effect::Capture(capture));
@@ -64,10 +64,10 @@ impl Running {
         let age = turn.timetable.tick_at(turn.now).since(commit.header.last_tick);
         if ended.held_block || age < RECENT_TICKS {
             for (to, start, _) in committed.sent {
-                courier::deliver(turn, chain.region(), commit, to, start.count);
+                relayer::deliver(turn, chain.region(), commit, to, start.count);
             }
             Forks::show(turn, commit);
-            courier.check_borders();
+            relayer.check_borders();
         }
         // After a failed round the quorum may rest on a liar's precommit, which it can keep from the
         // new leader. That one would then be deposed for not beginning the next height.
@@ -77,27 +77,38 @@ impl Running {
         Some(changes)
     }
 
-    pub fn on_parcel(
+    pub fn on_slice(
         &mut self,
         turn: &mut Turn,
         from: ServerId,
-        parcel: Parcel,
+        slice: StreamSlice,
     ) -> Result<(), ProofError> {
-        let Some(inbox) =
-            self.supply.inbox(parcel.source()).filter(|_| parcel.to == turn.me.region)
+        let Some(inbox) = self.mempool.inbox(slice.source()).filter(|_| slice.to == turn.me.region)
         else {
             return Ok(());
         };
-        inbox.add(turn, from, parcel)?;
+        inbox.add(turn, from, slice)?;
         if inbox.lacks_more {
-            self.courier.check_borders();
+            self.relayer.check_borders();
         }
         Ok(())
     }
 
-    pub fn on_nudge(&mut self, turn: &mut Turn, from: ServerId, nudge: Nudge) {
-        if let Some(inbox) = self.supply.inbox(nudge.from) {
-            courier::answer(turn, self.chain.region(), self.chain.head(), inbox, from, nudge);
+    pub fn on_retransmit_request(
+        &mut self,
+        turn: &mut Turn,
+        from: ServerId,
+        retransmit_request: RetransmitRequest,
+    ) {
+        if let Some(inbox) = self.mempool.inbox(retransmit_request.from) {
+            relayer::answer(
+                turn,
+                self.chain.region(),
+                self.chain.head(),
+                inbox,
+                from,
+                retransmit_request,
+            );
         }
     }
 
@@ -108,6 +119,6 @@ impl Running {
 
     /// The memory taken by what others have sent us and no quorum has yet accepted.
     pub fn held_bytes(&self) -> usize {
-        self.supply.pool.held_bytes() + self.consensus.held_bytes()
+        self.mempool.command_pool.held_bytes() + self.consensus.held_bytes()
     }
 }

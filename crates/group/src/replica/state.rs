@@ -8,9 +8,9 @@ use baton_region::{Region, RestoreError};
 use super::running::Running;
 use crate::{
     admission::Admission,
-    agreement::Pledges,
+    agreement::LoggedVotes,
     catch_up::CatchUp,
-    effect::{Effect, Record},
+    effect::{Effect, LogRecord},
     forks::Forks,
     message::{Decided, Message},
     stall::{self, Diagnosis},
@@ -21,7 +21,7 @@ use crate::{
 pub(super) struct State {
     /// `None` until a checkpoint has come, from the disk or from a mate.
     pub running: Option<Running>,
-    pub pledges: Pledges,
+    pub logged_votes: LoggedVotes,
     pub admission: Admission,
     pub catch_up: CatchUp,
     pub forks: Forks,
@@ -53,10 +53,10 @@ impl State {
             return turn.timer.wake_soon();
         }
         while let Some(running) = &mut self.running {
-            running.consensus.hear_certified(self.catch_up.best(), &self.pledges);
+            running.consensus.hear_certified(self.catch_up.best(), &self.logged_votes);
             let (evidence, decided) = (
                 running.consensus.hear_early(turn),
-                running.consensus.decided(&running.chain, &running.supply),
+                running.consensus.decided(&running.chain, &running.mempool),
             );
             for evidence in evidence {
                 self.on_evidence(turn, Some(evidence)).ok();
@@ -69,11 +69,11 @@ impl State {
         self.catch_up.advance(turn, self.height());
         if let Some(running) = &mut self.running {
             let next = running.chain.height().next();
-            // We keep only our newest height's pledges, so we must never vote below it again.
+            // We keep only our newest height's logged votes, so we must never vote below it again.
             let may_vote = self.admission.may_vote_at(next)
-                && next >= self.pledges.height
+                && next >= self.logged_votes.height
                 && next > self.catch_up.proven_height();
-            running.advance(turn, may_vote.then_some(&mut self.pledges));
+            running.advance(turn, may_vote.then_some(&mut self.logged_votes));
         }
     }
 
@@ -92,7 +92,7 @@ impl State {
             return false;
         };
         self.admission.on_commit(turn, decided.commit.header.height, &decided.inputs);
-        turn.outbox.emit(Effect::Log(Record::Commit { decided, changes }));
+        turn.outbox.emit(Effect::Log(LogRecord::Commit { decided, changes }));
         true
     }
 
@@ -104,14 +104,16 @@ impl State {
         let Some(evidence) = evidence else { return Ok(()) };
         let servers = evidence.verify(turn.verifier)?;
         let lied_at = match &evidence {
-            Evidence::Equivocation(pair) => Some(pair[0].claim.height),
-            Evidence::FalseBlock { proposal, .. } => Some(proposal.claim.height),
+            Evidence::Equivocation(pair) => Some(pair[0].vote.height),
+            Evidence::FalseBlock { proposal, .. } => Some(proposal.vote.height),
             Evidence::Fork(_) => None,
         };
         match (lied_at, &mut self.running) {
             (None, running) => {
                 self.forks.spread(turn, &evidence);
-                running.iter_mut().for_each(|running| running.supply.add_fork(turn.now, &evidence));
+                running
+                    .iter_mut()
+                    .for_each(|running| running.mempool.add_fork(turn.now, &evidence));
             }
             (Some(height), Some(running)) if evidence.region() == turn.me.region => {
                 if running.convict(turn, &servers, height) {

@@ -14,9 +14,9 @@ pub(crate) use timetable::Weight;
 
 use crate::{
     effect::{Effect, History},
+    forward_limit::ForwardLimit,
     member::Member,
-    peers::{Pace, Peers},
-    relays::RelayLimit,
+    peers::{Peers, TimingEstimate},
 };
 
 /// What the server lends a replica for one call.
@@ -24,7 +24,7 @@ pub struct Context<'a> {
     pub now: Moment,
     pub verifier: &'a mut Verifier,
     pub peers: &'a Peers,
-    pub relays: &'a mut RelayLimit,
+    pub forward_limit: &'a mut ForwardLimit,
     pub history: &'a dyn History,
     pub effects: &'a mut Vec<Effect>,
 }
@@ -42,16 +42,27 @@ pub(crate) struct Turn<'a> {
     pub outbox: Outbox<'a>,
     pub verifier: &'a mut Verifier,
     pub peers: &'a Peers,
-    pub relays: &'a mut RelayLimit,
+    pub forward_limit: &'a mut ForwardLimit,
     pub history: &'a dyn History,
 }
 
 impl<'a> Turn<'a> {
-    pub fn new(me: &'a Member, pace: Pace, context: Context<'a>) -> Self {
-        let Context { now, verifier, peers, relays, history, effects } = context;
-        let timeouts = Timeouts::new(now, pace, peers);
+    pub fn new(me: &'a Member, timing: TimingEstimate, context: Context<'a>) -> Self {
+        let Context { now, verifier, peers, forward_limit, history, effects } = context;
+        let timeouts = Timeouts::new(now, timing, peers);
         let (timer, outbox) = (Timer::new(now, timeouts.retry()), Outbox::new(me, effects));
-        let timetable = Timetable::new(&me.world, pace);
-        Self { me, now, timetable, timeouts, timer, outbox, verifier, peers, relays, history }
+        let timetable = Timetable::new(&me.world, timing);
+        Self {
+            me,
+            now,
+            timetable,
+            timeouts,
+            timer,
+            outbox,
+            verifier,
+            peers,
+            forward_limit,
+            history,
+        }
     }
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 use baton_protocol::*;
 
 use crate::{
-    peers::Pace,
+    peers::TimingEstimate,
     tuning::{
         CATCH_UP_BYTES, CATCH_UP_TICKS_LEAST, COMMANDS_LEAD, DELIVERY, HEAVY_BYTES, HEAVY_STEP,
         HEAVY_STEPS_MAX, PREVOTE_LEAD,
@@ -40,20 +40,20 @@ impl Weight {
 #[derive(Clone, Copy)]
 pub(crate) struct Timetable<'a> {
     world: &'a World,
-    pace: Pace,
+    timing: TimingEstimate,
 }
 
 impl<'a> Timetable<'a> {
-    pub fn new(world: &'a World, pace: Pace) -> Self {
-        Self { world, pace }
+    pub fn new(world: &'a World, timing: TimingEstimate) -> Self {
+        Self { world, timing }
     }
 
     pub fn due(&self, tick: Tick) -> Moment {
-        self.pace.due(self.world, tick)
+        self.timing.due(self.world, tick)
     }
 
     pub fn tick_at(&self, moment: Moment) -> Tick {
-        self.pace.tick_at(self.world, moment)
+        self.timing.tick_at(self.world, moment)
     }
 
     /// When a proposer who was free from `free` could first have been expected to deliver `tick`.
@@ -62,13 +62,14 @@ impl<'a> Timetable<'a> {
     }
 
     /// From when commands for this tick may be pooled. They are passed on all together when it
-    /// comes, so an agency that could save them up would spend an honest server's budget at once.
+    /// comes, so an agency that could save them up would use up an honest server's rate limit at
+    /// once.
     pub fn pooling_time(&self, tick: Tick) -> Moment {
-        self.due(tick) - (COMMANDS_LEAD + self.pace.round_trip)
+        self.due(tick) - (COMMANDS_LEAD + self.timing.round_trip)
     }
 
     fn one_way(&self) -> Duration {
-        self.pace.round_trip / 2
+        self.timing.round_trip / 2
     }
 
     /// From when a block that ends with this tick may be prevoted, and so by when it is expected.
@@ -79,14 +80,14 @@ impl<'a> Timetable<'a> {
 
     pub fn proposal_time(&self, tick: Tick, last: Weight) -> Moment {
         let heavy = HEAVY_STEP * (last.bytes / HEAVY_BYTES).min(HEAVY_STEPS_MAX) as u32;
-        let ahead = self.due(tick) - (PROPOSAL_LEAD + self.pace.round_trip + heavy);
+        let ahead = self.due(tick) - (PROPOSAL_LEAD + self.timing.round_trip + heavy);
         // A batch that just misses its block costs its crossings a whole tick.
-        let delivered = self.due(tick.minus(1)) + self.pace.round_trip + DELIVERY;
+        let delivered = self.due(tick.minus(1)) + self.timing.round_trip + DELIVERY;
         ahead.max(delivered.min(self.prevote_time(tick)))
     }
 
     /// The last tick that a block proposed now can hold without making its first tick wait.
     pub fn last_tick_to_propose(&self, now: Moment) -> Tick {
-        self.tick_at(now + PREVOTE_LEAD + self.pace.round_trip)
+        self.tick_at(now + PREVOTE_LEAD + self.timing.round_trip)
     }
 }

@@ -105,7 +105,7 @@ fn a_replica_that_has_forgotten_its_votes_follows_its_group_and_signs_nothing() 
 }
 
 #[test]
-fn only_this_lifes_nonce_for_this_seat_lets_a_replica_rejoin() {
+fn only_this_incarnations_nonce_for_this_seat_lets_a_replica_rejoin() {
     let (mut story, ours) = rejoining();
     let mut chain = story.branch(HOME);
     for other in [Rejoin { nonce: Hash::ZERO, ..ours }, Rejoin { seat: seat(C), ..ours }] {
@@ -140,14 +140,14 @@ fn a_nonce_is_good_once_so_forgetting_again_takes_a_new_one() {
 #[test]
 fn a_replica_does_not_vote_at_or_below_the_height_at_which_it_rejoined() {
     let mut story = Story::solo(D);
-    story[D].disk.log.push(Record::Fence(Fence::Above(Height(2))));
+    story[D].disk.log.push(LogRecord::Fence(Fence::Above(Height(2))));
     story[D].disk.sync();
     story.restart(D);
     let chain = story.branch(HOME).grown(A, 3);
     story.run_ticks(2);
     (1..=3).for_each(|height| story.decide(&[A, B, C], chain.block(height)));
     assert!(!story[D].signed.is_empty());
-    assert!(story[D].signed.iter().all(|claim| claim.height == Height(3)));
+    assert!(story[D].signed.iter().all(|vote| vote.height == Height(3)));
 }
 
 #[test]

@@ -151,7 +151,7 @@ fn an_older_head_does_not_make_a_replica_forget_a_newer_one() {
 fn a_liars_vote_for_a_far_height_costs_one_question_and_no_vote() {
     let mut story = Story::solo(D);
     let block = story.first_block(A);
-    story.cast(&[B], Claim { height: Height(1_000), ..prevote(0, &block) });
+    story.cast(&[B], Vote { height: Height(1_000), ..prevote(0, &block) });
     story.run_ms(10);
     story.say(A, wire::fetched([], None)).unwrap();
     story.propose(A, proposal(0, &block), &block);

@@ -9,7 +9,7 @@ fn proposes_at(ahead_ms: [i64; 3]) -> u64 {
 
     let block = story.first_block(A);
     story.cast(&[B, C, D], precommit(0, &block));
-    story.run_until(|story| story[A].signed.iter().any(|claim| claim.height == Height(2)));
+    story.run_until(|story| story[A].signed.iter().any(|vote| vote.height == Height(2)));
     story.now.0 / 1_000
 }
 
@@ -72,8 +72,12 @@ fn absurd_numbers_in_a_heartbeat_do_no_harm() {
         for echo_us in [Some(0), Some(u64::MAX), None] {
             let now = story.clocks();
             let Server { peers, replica, .. } = &mut story[B];
-            peers.on_pulse(D, now.steady, &Pulse { steady_us, unix_us, echo_us, highest: None });
-            peers.pulse(D, now, None);
+            peers.on_heartbeat(
+                D,
+                now.steady,
+                &Heartbeat { steady_us, unix_us, echo_us, highest: None },
+            );
+            peers.heartbeat(D, now, None);
             replica.observe(peers, now);
             story.run_ticks(4);
         }
@@ -116,7 +120,7 @@ fn a_leader_gets_more_time_while_all_mates_are_strained_but_not_for_one_hiccup()
     // Ten milliseconds of queueing more than is usual, in each of six steps.
     assert_eq!(after(&[2, 37, 37]), calm + 60);
     assert_eq!(after(&[2, 9_000, 9_000]), calm + 6_000);
-    // The worst strain fades slowly while some is left, and ends with it.
+    // The worst queueing delay fades slowly while some is left, and ends with it.
     let fading = after(&[2, 127, 127, 2, 2, 2, 2, 2, 37, 37]);
     assert!((calm + 500..calm + 600).contains(&fading), "{fading}");
     assert_eq!(after(&[2, 127, 127, 2, 2, 2, 2, 2, 2, 2]), calm);
@@ -143,13 +147,13 @@ fn a_heartbeat_echoes_the_mates_last_one_and_says_how_long_that_was_held() {
     let at = |us| Now { steady: Moment(us), unix_us: 0 };
     let (mut ours, theirs) = (Peers::new([A, B]), Peers::new([D]));
     assert!(ours.mates().eq([A, B]) && ours.is_mate(B) && !ours.is_mate(C));
-    let pulse = theirs.pulse(D, at(7_000), None);
+    let heartbeat = theirs.heartbeat(D, at(7_000), None);
     // Only a mate's first is news.
     assert_eq!(
-        [A, A, C].map(|from| ours.on_pulse(from, Moment(100), &pulse)),
+        [A, A, C].map(|from| ours.on_heartbeat(from, Moment(100), &heartbeat)),
         [true, false, false]
     );
-    assert_eq!(ours.pulse(A, at(130), None).echo_us, Some(7_030));
+    assert_eq!(ours.heartbeat(A, at(130), None).echo_us, Some(7_030));
 }
 
 #[test]

@@ -45,7 +45,7 @@ fn signed_commands_that_no_block_may_hold_are_dropped_and_depose_nobody() {
         Commands { list: Vec::new(), ..sound.clone() },
         Commands { list: vec![sound.list[0].clone(); COMMANDS_MAX as usize + 1], ..sound.clone() },
         Commands { agency: AgencyId(99), ..sound.clone() },
-        Commands { tick: Tick(111 - COMMANDS_LIFE_TICKS), ..sound.clone() },
+        Commands { tick: Tick(111 - COMMANDS_LIFETIME_TICKS), ..sound.clone() },
         long,
     ] {
         let signed = story.seal(AgencyId(0), unsound);
@@ -130,8 +130,8 @@ fn commands_that_come_too_early_are_not_pooled_and_their_server_is_told_when_to_
         (later.unwrap().map(|at| at.0 / 1_000), story[D].replica.held_bytes() > 0)
     };
     assert_eq!(offer(4), (Some(80), false));
-    assert_eq!(offer(1 + COMMANDS_LIFE_TICKS), (Some(4_930), false));
-    assert_eq!(offer(2 + COMMANDS_LIFE_TICKS), (None, false));
+    assert_eq!(offer(1 + COMMANDS_LIFETIME_TICKS), (Some(4_930), false));
+    assert_eq!(offer(2 + COMMANDS_LIFETIME_TICKS), (None, false));
     assert_eq!(offer(3), (None, true));
 }
 

@@ -14,13 +14,13 @@ fn with_commands(all: &[&SignedCommands]) -> Inputs {
 /// One input of each kind as `C` would send it, and the inputs of a block that holds it.
 fn each_input() -> [(Message, Inputs); 4] {
     let signed = Story::new(&F1).seal(AgencyId(0), commands(1, 1));
-    let parcel = Branch::new(&F1, EAST).grown(A, 1).parcel(HOME, 0);
-    let batches = vec![(EAST, wire::batches_of(&parcel).remove(0))];
+    let slice = Branch::new(&F1, EAST).grown(A, 1).slice(HOME, 0);
+    let batches = vec![(EAST, wire::batches_of(&slice).remove(0))];
     let fork = [A, B].map(|leader| Branch::new(&F1, EAST).grown(leader, 1).head());
     let forks = vec![EAST];
     [
         (Message::Commands(signed.clone()), with_commands(&[&signed])),
-        (wire::parcel(parcel), one_tick(TickInputs { batches, ..TickInputs::default() })),
+        (wire::slice(slice), one_tick(TickInputs { batches, ..TickInputs::default() })),
         (
             Message::Evidence(Evidence::Fork(fork)),
             one_tick(TickInputs { forks, ..TickInputs::default() }),
@@ -53,8 +53,8 @@ impl Follower {
         self.story[D].has_signed(prevote(0, &block))
     }
 
-    fn relays(&self) -> usize {
-        self.story[D].took(Path::InputRelayed)
+    fn forward_limit(&self) -> usize {
+        self.story[D].took(Path::InputForwarded)
     }
 }
 
@@ -81,7 +81,7 @@ fn a_leader_that_takes_an_input_once_it_has_been_passed_on_is_not_blamed() {
         for inputs in [idle(), inputs, idle(), idle(), idle()] {
             assert!(follower.prevotes(A, inputs));
         }
-        assert_eq!(follower.relays(), 1);
+        assert_eq!(follower.forward_limit(), 1);
     }
 }
 
@@ -92,7 +92,7 @@ fn an_input_that_came_just_before_the_block_may_have_missed_it() {
         follower.story.run_ms(45);
         follower.story.say(C, input).unwrap();
         assert!(follower.prevotes(A, idle()));
-        assert_eq!(follower.relays(), 0);
+        assert_eq!(follower.forward_limit(), 0);
     }
 }
 
@@ -111,13 +111,13 @@ fn a_new_leader_is_not_blamed_for_what_the_old_one_left_out() {
 fn a_leader_is_not_blamed_for_a_batch_whose_tick_has_not_passed() {
     let mut follower = Follower::new();
     let east = Branch::new(&F1, EAST).grown(A, 3);
-    let parcel = east.parcel(HOME, 0);
-    follower.story.say(C, wire::parcel(parcel.clone())).unwrap();
-    for batch in wire::batches_of(&parcel) {
+    let slice = east.slice(HOME, 0);
+    follower.story.say(C, wire::slice(slice.clone())).unwrap();
+    for batch in wire::batches_of(&slice) {
         let batches = vec![(EAST, batch)];
         assert!(follower.prevotes(A, one_tick(TickInputs { batches, ..TickInputs::default() })));
     }
-    assert_eq!(follower.relays(), 0);
+    assert_eq!(follower.forward_limit(), 0);
 }
 
 #[test]
@@ -152,7 +152,7 @@ fn commands_beyond_an_agencys_quota_wait_for_later_ticks_and_depose_nobody() {
     story.run_ticks(6);
     let counts = story[B].inputs().into_iter().map(|tick| tick.commands.len());
     assert!(counts.eq([0, 1, 2, 1, 1, 0, 0]));
-    assert_eq!((story[B].leader(), story[B].took(Path::InputRelayed)), (A, 0));
+    assert_eq!((story[B].leader(), story[B].took(Path::InputForwarded)), (A, 0));
 }
 
 #[test]
@@ -160,9 +160,9 @@ fn a_block_of_many_ticks_holds_each_input_once_at_the_first_tick_that_may_take_i
     let mut story = Story::group();
     story.now = story.now + std::time::Duration::from_millis(250);
     let (signed, now) = (story.seal(AgencyId(0), commands(1, 4)), story.now);
-    let parcel = wire::parcel(story.branch(EAST).grown(A, 3).parcel(HOME, 0));
+    let slice = wire::slice(story.branch(EAST).grown(A, 3).slice(HOME, 0));
     for server in [A, B, C, D] {
-        for input in [Message::Commands(signed.clone()), parcel.clone()] {
+        for input in [Message::Commands(signed.clone()), slice.clone()] {
             let mate = ServerId((server.0 + 1) % 4);
             story[server].call(now, |it, context| it.on_message(context, mate, input)).unwrap();
         }
@@ -178,7 +178,7 @@ fn a_liar_cannot_get_a_leader_blamed_with_requests_to_rejoin() {
     // One in another's name is not ours to back.
     follower.story.say(C, Message::Rejoin(rejoin(B, 0))).unwrap();
     (0..3).for_each(|_| assert!(follower.prevotes(A, idle())));
-    assert_eq!(follower.relays(), 0);
+    assert_eq!(follower.forward_limit(), 0);
 
     // Of its own, the leader is held to the one that we passed on, whatever it has said since.
     follower.story.say(C, Message::Rejoin(rejoin(C, 1))).unwrap();
@@ -225,7 +225,7 @@ fn a_leader_is_not_blamed_until_what_was_passed_on_has_had_time_to_reach_it() {
         // The first block is so late that the next follows at once.
         follower.story.now = Moment(145_000);
         follower.prevotes(A, idle());
-        assert_eq!(follower.relays(), 1);
+        assert_eq!(follower.forward_limit(), 1);
         assert!(follower.prevotes(A, idle()));
     }
 }

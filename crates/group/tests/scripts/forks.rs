@@ -12,8 +12,8 @@ fn rivals(region: RegionId) -> [Arc<Commit>; 2] {
     [A, B].map(|leader| Branch::new(&F1, region).grown(leader, 1).head())
 }
 
-fn is_frozen(story: &Story, server: ServerId) -> bool {
-    story[server].replica.status().borders[0].frozen
+fn is_severed(story: &Story, server: ServerId) -> bool {
+    story[server].replica.status().borders[0].severed
 }
 
 fn was_told(story: &Story, server: ServerId) -> bool {
@@ -90,11 +90,11 @@ fn a_mates_head_proves_a_fork_of_our_own_chain_only_if_it_is_certified() {
 }
 
 #[test]
-fn false_evidence_convicts_nobody_and_freezes_nothing() {
+fn false_evidence_convicts_nobody_and_severs_nothing() {
     let mut story = Story::group();
     let ([first, second], block) = (rivals(EAST), story.first_block(A));
     let vote = prevote(0, &block);
-    let framed = SignedClaim { seat: seat(A), ..story.sign(D, nil(vote)) };
+    let framed = SignedVote { seat: seat(A), ..story.sign(D, nil(vote)) };
     let lone_accuser = story.certificate(&[D], accusation(0, &block)).seals;
     for evidence in [
         Evidence::Fork([first.clone(), false_commits(&second).remove(0)]),
@@ -111,7 +111,7 @@ fn false_evidence_convicts_nobody_and_freezes_nothing() {
     }
     story.run_ticks(5);
     assert_eq!((story[B].leader(), &story[B].convicted[..]), (A, &[][..]));
-    assert!(!is_frozen(&story, B));
+    assert!(!is_severed(&story, B));
 }
 
 #[test]
@@ -124,7 +124,7 @@ fn a_fork_is_passed_on_once_and_only_if_it_is_ours_or_a_neighbours() {
 }
 
 #[test]
-fn a_block_may_freeze_a_border_only_with_the_proof_of_a_fork() {
+fn a_block_may_sever_a_border_only_with_the_proof_of_a_fork() {
     let mut story = Story::solo(D);
     let inputs = one_tick(TickInputs { forks: vec![EAST], ..TickInputs::default() });
     let block = story.branch(HOME).draft(A, inputs);
@@ -137,21 +137,21 @@ fn a_block_may_freeze_a_border_only_with_the_proof_of_a_fork() {
 }
 
 #[test]
-fn a_fork_that_one_replica_hears_of_freezes_the_border_and_the_region_ticks_on() {
+fn a_fork_that_one_replica_hears_of_severs_the_border_and_the_region_ticks_on() {
     let mut story = Story::group();
-    let parcel = story.branch(EAST).grown(A, 3).parcel(HOME, 0);
-    story.say(story.server_of(EAST, 0), wire::parcel(parcel.clone())).unwrap();
+    let slice = story.branch(EAST).grown(A, 3).slice(HOME, 0);
+    story.say(story.server_of(EAST, 0), wire::slice(slice.clone())).unwrap();
     story
         .send(story.server_of(EAST, 0), C, Message::Evidence(Evidence::Fork(rivals(EAST))))
         .unwrap();
-    offer(&mut story, parcel).unwrap();
-    assert!(is_frozen(&story, B));
+    offer(&mut story, slice).unwrap();
+    assert!(is_severed(&story, B));
     assert_eq!((consumed(&story), story[B].height(), story[B].leader()), (vec![], 6, A));
 }
 
-/// A leader that read the frozen border again would build invalid blocks for ever.
+/// A leader that read the severed border again would build invalid blocks for ever.
 #[test]
-fn a_group_that_is_restored_after_a_fork_keeps_the_border_frozen_and_ticks_on() {
+fn a_group_that_is_restored_after_a_fork_keeps_the_border_severed_and_ticks_on() {
     for from_checkpoint in [false, true] {
         let mut story = Story::group();
         let fork = Message::Evidence(Evidence::Fork(rivals(EAST)));
@@ -164,13 +164,13 @@ fn a_group_that_is_restored_after_a_fork_keeps_the_border_frozen_and_ticks_on() 
             }
             story.boot(server);
         }
-        let parcel = story.branch(EAST).grown(A, 3).parcel(HOME, 0);
-        story.say(story.server_of(EAST, 0), wire::parcel(parcel)).unwrap();
+        let slice = story.branch(EAST).grown(A, 3).slice(HOME, 0);
+        story.say(story.server_of(EAST, 0), wire::slice(slice)).unwrap();
         [A, B, C, D].into_iter().for_each(|server| story.admit(server));
         story.run_until(|story| story[B].height() > CHECKPOINT_TICKS);
         story.say(story.server_of(EAST, 0), fork).unwrap();
         story.run_until(|story| story[B].height() > CHECKPOINT_TICKS + 5);
-        assert!(is_frozen(&story, B) && consumed(&story).is_empty());
+        assert!(is_severed(&story, B) && consumed(&story).is_empty());
     }
 }
 
@@ -192,7 +192,7 @@ fn branches_whose_heights_have_drifted_apart_are_compared_by_tick() {
     let mut story = Story::solo(D);
     let (slow, fast) = drifted(HOME);
     (1..=6).for_each(|height| story.decide(&[A, B, C], slow.block(height)));
-    let is_first = |it: &Record| matches!(it, Record::Commit { decided, .. } if decided.commit.header.height == Height(1));
+    let is_first = |it: &LogRecord| matches!(it, LogRecord::Commit { decided, .. } if decided.commit.header.height == Height(1));
     story[D].disk.log.retain(|record| !is_first(record));
     story.say(B, head(Some(fast.head()))).unwrap();
     assert_eq!(story[D].took(Path::ForkFound), 1);

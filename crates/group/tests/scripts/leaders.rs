@@ -13,9 +13,9 @@ fn lead(story: &mut Story, chain: &mut Branch, blocks: u32, late_ms: u64) {
 fn a_sound_leader_commits_every_tick_on_time_and_keeps_the_lead_though_a_mate_gives_up_on_it() {
     let mut story = Story::of(&F1, &[A, B, C]);
     for height in 2..20 {
-        let vote = Claim { height: Height(height), ..nil(prevote(0, &story.first_block(A))) };
+        let vote = Vote { height: Height(height), ..nil(prevote(0, &story.first_block(A))) };
         story.cast(&[D], vote);
-        story.cast(&[D], Claim { kind: ClaimKind::Precommit, ..vote });
+        story.cast(&[D], Vote { kind: VoteKind::Precommit, ..vote });
         story.run_ms(u64::from(height) * 50 - 1 - story.now.0 / 1_000);
         assert_eq!(story[B].height(), height - 1);
         story.run_ms(1);
@@ -68,7 +68,7 @@ fn a_leader_that_proposes_two_blocks_is_convicted_by_all_and_replaced() {
     let rejoins = vec![Rejoin { seat: seat(A), nonce: Hash::ZERO }];
     let blocks = [idle(), Inputs { rejoins, ..idle() }].map(|it| story.branch(HOME).draft(A, it));
     for (to, block) in [(B, &blocks[0]), (C, &blocks[1])] {
-        story.send(A, to, Message::Claim(story.sign(A, proposal(0, block)))).unwrap();
+        story.send(A, to, Message::Vote(story.sign(A, proposal(0, block)))).unwrap();
         story.send(A, to, wire::proposed_block(block)).unwrap();
     }
     assert!([B, C, D].iter().all(|server| story[*server].convicted.contains(&A)));
@@ -80,8 +80,8 @@ fn proof_against_the_leader_deposes_it_and_proof_against_another_seat_does_not()
     let mut story = Story::group();
     story.send(C, B, Message::Evidence(F1.equivocation(seat(D)))).unwrap();
     // The same seat as the leader's, but of another region's group.
-    let vote = Claim { region: EAST, ..prevote(0, &story.first_block(A)) };
-    let pair = [vote, nil(vote)].map(|claim| story.sign(A, claim));
+    let vote = Vote { region: EAST, ..prevote(0, &story.first_block(A)) };
+    let pair = [vote, nil(vote)].map(|vote| story.sign(A, vote));
     story
         .say(story.server_of(EAST, 1), Message::Evidence(Evidence::Equivocation(pair.into())))
         .unwrap();
@@ -127,7 +127,7 @@ fn the_round_trip_of_asking_for_a_proof_is_not_held_against_a_distant_leader() {
         let mut inputs = idle_for(2);
         inputs.ticks[0].commands.push(signed.commands.clone());
         let block = chain.push(A, inputs);
-        // The block itself comes just within the allowance, and the proof a round trip later.
+        // The block itself comes just within the timeout, and the proof a round trip later.
         story.lead(&block, 30);
         story.run_ms(30);
         story.say(A, wire::wanted_commands(signed)).unwrap();
@@ -143,7 +143,7 @@ fn a_leader_whose_two_blocks_nobody_could_prevote_is_convicted_all_the_same() {
         let commands = vec![Hashed::new(commands(number, 1))];
         let block =
             story.branch(HOME).draft(A, one_tick(TickInputs { commands, ..TickInputs::default() }));
-        story.send(A, to, Message::Claim(story.sign(A, proposal(0, &block)))).unwrap();
+        story.send(A, to, Message::Vote(story.sign(A, proposal(0, &block)))).unwrap();
         story.send(A, to, wire::proposed_block(&block)).unwrap();
     }
     story.run_until(|story| story[D].height() > 0);
@@ -154,7 +154,7 @@ fn a_leader_whose_two_blocks_nobody_could_prevote_is_convicted_all_the_same() {
 fn waits_ms(round: u32) -> [u64; 3] {
     let mut story = Story::solo(D);
     let block = story.first_block(A);
-    let mut wait_for = |votes: &[(ServerId, Claim)], done: Claim| {
+    let mut wait_for = |votes: &[(ServerId, Vote)], done: Vote| {
         let began = story.now;
         votes.iter().for_each(|(voter, vote)| story.cast(&[*voter], *vote));
         story.run_until(|story| story[D].has_signed(done));

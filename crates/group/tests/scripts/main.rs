@@ -4,7 +4,6 @@
 //! `harness` explains how to write one.
 
 mod admission;
-mod ballot;
 mod borders;
 mod catch_up;
 mod clocks;
@@ -21,3 +20,4 @@ mod stalls;
 mod streams;
 mod succession;
 mod traffic;
+mod vote_set;

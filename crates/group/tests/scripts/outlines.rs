@@ -58,8 +58,8 @@ fn a_whole_block_is_not_kept_for_a_decision_on_another() {
 
 #[test]
 fn a_replica_asks_the_proposer_for_just_the_proofs_that_it_lacks() {
-    let parcel = |blocks| Branch::new(&F1, EAST).grown(A, blocks).parcel(HOME, 0);
-    let batches = wire::batches_of(&parcel(3)).into_iter().map(|batch| (EAST, batch));
+    let slice = |blocks| Branch::new(&F1, EAST).grown(A, blocks).slice(HOME, 0);
+    let batches = wire::batches_of(&slice(3)).into_iter().map(|batch| (EAST, batch));
     let known = Story::new(&F1).seal(AgencyId(0), commands(1, 1));
     let (batches, commands) = (batches.collect(), vec![known.commands.clone()]);
     let forks = vec![EAST, EAST];
@@ -67,7 +67,7 @@ fn a_replica_asks_the_proposer_for_just_the_proofs_that_it_lacks() {
     for (blocks, borders) in [(1, &[EAST][..]), (2, &[EAST]), (3, &[])] {
         let mut story = Story::solo(D);
         story.command(D, &known).unwrap();
-        story.say(A, wire::parcel(parcel(blocks))).unwrap();
+        story.say(A, wire::slice(slice(blocks))).unwrap();
         story.propose(A, proposal(0, &block), &block);
         story.run_ms(5);
         let wants = story[D].sent.iter().filter(|letter| wire::is_want(&letter.message));

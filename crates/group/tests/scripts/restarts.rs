@@ -108,9 +108,8 @@ fn a_record_of_an_older_height_does_not_disturb_the_newest_heights_lock() {
     let mut chain = story.branch(HOME).grown(A, 1);
     let (block, rival) = (chain.draft(A, idle()), chain.draft(B, idle()));
     story.decide(&[A, B], chain.block(1));
-    let old = Vec::from_iter(
-        story[D].disk.log.iter().filter(|it| it.pledged_height().is_some()).cloned(),
-    );
+    let old =
+        Vec::from_iter(story[D].disk.log.iter().filter(|it| it.logged_height().is_some()).cloned());
     story.run_ticks(1);
     story.propose(A, proposal(0, &block), &block);
     story.cast(&[A, B], prevote(0, &block));
@@ -131,7 +130,7 @@ fn a_replica_that_has_lost_blocks_does_not_vote_below_its_newest_votes() {
     story.decide(&[A, B], chain.block(1));
     story.run_ticks(1);
     story.propose(A, proposal(0, chain.block(2)), chain.block(2));
-    story[D].disk.log.retain(|record| !matches!(record, Record::Commit { .. }));
+    story[D].disk.log.retain(|record| !matches!(record, LogRecord::Commit { .. }));
     story[D].disk.sync();
 
     story.restart(D);
@@ -156,10 +155,10 @@ fn a_block_that_was_committed_outlives_a_crash_of_the_whole_group() {
 }
 
 #[test]
-fn only_a_leaders_first_proposal_after_a_vote_of_this_life_is_signed_without_a_sync() {
+fn only_a_leaders_first_proposal_after_a_vote_of_this_incarnation_is_signed_without_a_sync() {
     let mut story = Story::group();
     story.run_until(|story| story[A].height() == 3);
-    assert!(story[A].signed_without_sync.iter().map(|claim| claim.height.0).eq([2, 3]));
+    assert!(story[A].signed_without_sync.iter().map(|vote| vote.height.0).eq([2, 3]));
     story.kill(A);
     story.run_until(|story| story[B].height() == 4);
     assert_eq!((story[B].leader(), &story[B].signed_without_sync[..]), (B, &[][..]));
@@ -227,7 +226,7 @@ fn a_restart_recalls_the_stamps_of_the_last_commit() {
 
 /// A server does this so that a halted region does not keep old parts of its log alive.
 #[test]
-fn pledges_that_are_written_out_afresh_keep_the_lock_its_votes_and_the_last_two_rounds() {
+fn logged_votes_that_are_written_out_afresh_keep_the_lock_its_votes_and_the_last_two_rounds() {
     let (mut story, first, _) = locked();
     for round in 1..=6 {
         story.cast(&[A, B, A], nil(prevote(round, &first)));
@@ -235,19 +234,19 @@ fn pledges_that_are_written_out_afresh_keep_the_lock_its_votes_and_the_last_two_
             story[D]
                 .signed
                 .last()
-                .is_some_and(|it| (it.round.0, it.kind) == (round, ClaimKind::Precommit))
+                .is_some_and(|it| (it.round.0, it.kind) == (round, VoteKind::Precommit))
         });
     }
-    let mut pledges = Pledges::default();
-    story[D].disk.log.iter().for_each(|record| pledges.note(record));
-    assert_eq!(pledges.height(), Height(1));
-    story[D].disk.log.retain(|record| record.pledged_height().is_none());
-    story[D].disk.log.extend(pledges.records());
+    let mut logged_votes = LoggedVotes::default();
+    story[D].disk.log.iter().for_each(|record| logged_votes.note(record));
+    assert_eq!(logged_votes.height(), Height(1));
+    story[D].disk.log.retain(|record| record.logged_height().is_none());
+    story[D].disk.log.extend(logged_votes.records());
     story[D].disk.sync();
 
     story.restart(D);
-    assert!(story[D].signed.iter().map(|claim| claim.round.0).eq([0, 0, 5, 5, 6, 6]));
-    let reason = Message::Claim(story.sign(A, nil(prevote(6, &first))));
+    assert!(story[D].signed.iter().map(|vote| vote.round.0).eq([0, 0, 5, 5, 6, 6]));
+    let reason = Message::Vote(story.sign(A, nil(prevote(6, &first))));
     story.run_until(|story| story[D].told(C).any(|message| *message == reason));
     let other = story.first_block(B);
     story.cast(&[A], nil(prevote(9, &other)));

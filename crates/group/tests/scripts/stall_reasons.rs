@@ -120,7 +120,7 @@ fn a_replica_that_is_behind_or_has_just_started_is_catching_up() {
 fn replicas_that_have_lost_their_disks_are_rejoining_and_their_mates_lack_their_votes() {
     let mut story = Story::group();
     story.run_ticks(10);
-    story.hold(|letter| letter.claim().is_some());
+    story.hold(|letter| letter.vote().is_some());
     [C, D].into_iter().for_each(|server| story.wipe(server));
     story.run_ticks(10);
     story.drop_held();

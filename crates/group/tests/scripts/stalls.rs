@@ -5,8 +5,8 @@ use crate::harness::*;
 #[test]
 fn a_group_goes_on_after_losing_every_message_of_one_kind_for_a_while() {
     let kinds: [fn(&Letter) -> bool; 4] = [
-        |letter| letter.is(ClaimKind::Prevote),
-        |letter| letter.is(ClaimKind::Precommit),
+        |letter| letter.is(VoteKind::Prevote),
+        |letter| letter.is(VoteKind::Precommit),
         |letter| wire::block_in(&letter.message).is_some(),
         |_| true,
     ];
@@ -48,7 +48,7 @@ fn a_certificate_from_a_mate_that_then_vanishes_is_enough_to_commit_a_locked_blo
     for has_restarted in [false, true] {
         let mut story = Story::of(&F1, &[B, C, D]);
         let chain = story.branch(HOME).grown(A, 1);
-        story.hold(|letter| letter.is(ClaimKind::Precommit));
+        story.hold(|letter| letter.is(VoteKind::Precommit));
         story.propose(A, proposal(0, chain.block(1)), chain.block(1));
         [B, C, D].into_iter().filter(|_| has_restarted).for_each(|server| story.boot(server));
         story.say(A, head(Some(chain.head()))).unwrap();
@@ -66,7 +66,7 @@ fn a_proposer_that_crashes_as_it_enters_a_round_can_still_show_why_it_entered() 
         // The first of these is too far ahead to be kept until the second has come.
         story.cast(&[C, A, C], vote);
         story.restart_after(B, proposal(round, &block));
-        let liars_vote = Message::Claim(story.sign(A, vote));
+        let liars_vote = Message::Vote(story.sign(A, vote));
         story.run_until(|story| story[B].told(C).any(|message| *message == liars_vote));
     }
 }

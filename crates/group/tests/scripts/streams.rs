@@ -8,20 +8,20 @@ fn batch(number: u32, bytes: usize) -> Hashed<Batch> {
         let mut entity = Entity::still(Kind::Person, AgencyId(0), Point { x: 0, y: 0 });
         entity.id = EntityId::new(FAR, number * 10_000 + serial);
         entity.attributes = vec![0; 4_000][..].into();
-        Release { traveller: Resident { entity, marks: Vec::new() }, riders: Vec::new() }
+        Release { traveller: Resident { entity, dedup_counters: Vec::new() }, riders: Vec::new() }
     };
     let releases = (0..=bytes as u32 / 4_000).map(release).collect();
     Hashed::new(Batch { tick: Tick(0), consumed: 0, verdicts: Vec::new(), releases })
 }
 
 /// The whole of a stream that the neighbour's group has certified.
-fn stream(from: RegionId, batches: &[Hashed<Batch>]) -> Parcel {
+fn stream(from: RegionId, batches: &[Hashed<Batch>]) -> StreamSlice {
     let start = Cursor::default();
     let end = batches.iter().map(Hashed::hash).fold(start, Cursor::after);
     let heads = Hashed::new(StreamHeads(vec![(HOME, end)]));
     let commit = F1.certify(Header { region: from, streams: heads.hash(), ..Header::default() });
     let (batches, rest) = (batches.iter().cloned().map(Packed::from).collect(), Vec::new());
-    Parcel { commit: commit.into(), heads, to: HOME, start, batches, rest }
+    StreamSlice { commit: commit.into(), heads, to: HOME, start, batches, rest }
 }
 
 /// Where each tick's batches came from, for the ticks that had any.
@@ -35,28 +35,28 @@ fn a_backlog_drains_over_several_blocks_and_neither_shuts_out_another_border_nor
     let mut story = Story::group();
     let backlog = Vec::from_iter((0..5).map(|number| batch(number, 800_000)));
     let theirs = story.server_of(EAST, 0);
-    story.say(theirs, wire::parcel(stream(EAST, &backlog))).unwrap();
+    story.say(theirs, wire::slice(stream(EAST, &backlog))).unwrap();
     story
-        .say(theirs, wire::parcel(stream(NORTH, &[batch(7, 0), batch(8, 0), batch(9, 0)])))
+        .say(theirs, wire::slice(stream(NORTH, &[batch(7, 0), batch(8, 0), batch(9, 0)])))
         .unwrap();
     story.run_ticks(1);
     // Part of it is consumed and part still waits, and none of it is new.
-    story.say(theirs, wire::parcel(stream(EAST, &backlog))).unwrap();
+    story.say(theirs, wire::slice(stream(EAST, &backlog))).unwrap();
     story.run_ticks(5);
     assert_eq!(sources(&story), [&[EAST, NORTH, EAST, NORTH, NORTH][..], &[EAST, EAST], &[EAST]]);
-    assert_eq!((story[B].leader(), story[B].took(Path::InputRelayed)), (A, 0));
+    assert_eq!((story[B].leader(), story[B].took(Path::InputForwarded)), (A, 0));
 }
 
 #[test]
 fn a_mate_is_given_a_blocks_worth_of_the_border_that_it_names_with_proof_of_the_rest() {
     let mut story = Story::solo(D);
     let backlog = Vec::from_iter((0..5).map(|number| batch(number, 800_000)));
-    let mut parcel = stream(EAST, &backlog);
-    parcel.rest = parcel.batches.drain(4..).map(|batch| batch.hash()).collect();
-    story.say(A, wire::parcel(parcel)).unwrap();
-    story.say(A, wire::parcel(stream(NORTH, &[batch(7, 0)]))).unwrap();
+    let mut slice = stream(EAST, &backlog);
+    slice.rest = slice.batches.drain(4..).map(|batch| batch.hash()).collect();
+    story.say(A, wire::slice(slice)).unwrap();
+    story.say(A, wire::slice(stream(NORTH, &[batch(7, 0)]))).unwrap();
     story.say(B, wire::want_proofs(&[], &[EAST])).unwrap();
-    let given = story[D].told(B).filter_map(wire::parcel_in);
+    let given = story[D].told(B).filter_map(wire::slice_in);
     assert!(given.map(|it| (it.source(), it.batches.len(), it.rest.len())).eq([(EAST, 2, 3)]));
 }
 
@@ -65,7 +65,7 @@ fn one_neighbours_batch_cannot_be_passed_off_as_anothers() {
     let only = batch(0, 0);
     for (from, is_prevoted) in [(EAST, true), (NORTH, false)] {
         let mut story = Story::solo(D);
-        story.say(A, wire::parcel(stream(EAST, std::slice::from_ref(&only)))).unwrap();
+        story.say(A, wire::slice(stream(EAST, std::slice::from_ref(&only)))).unwrap();
         let batches = vec![(from, only.clone())];
         let block =
             story.branch(HOME).draft(A, one_tick(TickInputs { batches, ..TickInputs::default() }));
@@ -78,14 +78,14 @@ fn one_neighbours_batch_cannot_be_passed_off_as_anothers() {
 fn taking_one_borders_batch_does_not_excuse_leaving_out_anothers() {
     let mut story = Story::solo(D);
     let taken = batch(0, 0);
-    story.say(A, wire::parcel(stream(EAST, std::slice::from_ref(&taken)))).unwrap();
-    story.say(A, wire::parcel(stream(NORTH, &[batch(1, 0)]))).unwrap();
+    story.say(A, wire::slice(stream(EAST, std::slice::from_ref(&taken)))).unwrap();
+    story.say(A, wire::slice(stream(NORTH, &[batch(1, 0)]))).unwrap();
     let batches = vec![(EAST, taken)];
     story.lead(
         &story.branch(HOME).draft(A, one_tick(TickInputs { batches, ..TickInputs::default() })),
         15,
     );
-    assert!(story[D].told(A).filter_map(wire::parcel_in).map(|it| it.source()).eq([NORTH]));
+    assert!(story[D].told(A).filter_map(wire::slice_in).map(|it| it.source()).eq([NORTH]));
 }
 
 #[test]
@@ -94,7 +94,7 @@ fn a_fork_of_one_neighbour_leaves_the_other_border_open() {
     let fork = [A, B].map(|leader| Branch::new(&F1, EAST).grown(leader, 1).head());
     story.say(story.server_of(EAST, 0), Message::Evidence(Evidence::Fork(fork))).unwrap();
     story.run_ticks(1);
-    story.say(story.server_of(EAST, 0), wire::parcel(stream(NORTH, &[batch(0, 0)]))).unwrap();
+    story.say(story.server_of(EAST, 0), wire::slice(stream(NORTH, &[batch(0, 0)]))).unwrap();
     story.run_ticks(1);
     assert_eq!(sources(&story), [[NORTH]]);
 }
@@ -102,13 +102,13 @@ fn a_fork_of_one_neighbour_leaves_the_other_border_open() {
 #[test]
 fn a_neighbour_on_our_own_servers_is_told_by_its_own_server_alone() {
     let mut story = Story::group();
-    story.send(A, A, wire::parcel(stream(NORTH, &[batch(0, 0)]))).unwrap();
+    story.send(A, A, wire::slice(stream(NORTH, &[batch(0, 0)]))).unwrap();
     story.run_until(|story| !sources(story).is_empty());
     // The verdict goes back.
     let verdicts = story[B]
         .sent
         .iter()
-        .filter(|it| wire::parcel_in(&it.message).is_some_and(|it| it.to == NORTH));
+        .filter(|it| wire::slice_in(&it.message).is_some_and(|it| it.to == NORTH));
     assert!(verdicts.map(|letter| letter.to).eq([B]));
 }
 
@@ -117,7 +117,7 @@ fn a_block_never_takes_more_than_a_mate_would_accept() {
     let mut story = Story::group();
     for (from, number) in [(EAST, 0), (NORTH, 1)] {
         story
-            .say(story.server_of(EAST, 0), wire::parcel(stream(from, &[batch(number, 7 << 20)])))
+            .say(story.server_of(EAST, 0), wire::slice(stream(from, &[batch(number, 7 << 20)])))
             .unwrap();
     }
     story.run_ticks(4);
@@ -127,7 +127,7 @@ fn a_block_never_takes_more_than_a_mate_would_accept() {
 #[test]
 fn after_a_heavy_block_a_leader_that_is_behind_takes_fewer_ticks_at_a_time() {
     let mut story = Story::group();
-    story.say(story.server_of(EAST, 0), wire::parcel(stream(EAST, &[batch(0, 800_000)]))).unwrap();
+    story.say(story.server_of(EAST, 0), wire::slice(stream(EAST, &[batch(0, 800_000)]))).unwrap();
     story.run_ticks(1);
     story.now = story.now + std::time::Duration::from_secs(1);
     story.settle();

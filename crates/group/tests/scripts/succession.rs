@@ -11,7 +11,7 @@ fn with_liars(liars: &[ServerId]) -> Story {
 /// Whether `D` refuses the round's proposer at once, when two mates take it to that round.
 fn passes_over(story: &mut Story, round: u32) -> bool {
     let height = Height(story[D].height() + 1);
-    let vote = Claim { height, ..prevote(round, &story.first_block(A)) };
+    let vote = Vote { height, ..prevote(round, &story.first_block(A)) };
     story.cast(&[B, C], vote);
     story[D].has_signed(nil(vote))
 }

@@ -10,8 +10,8 @@ fn a_calm_height_costs_a_follower_two_votes_and_four_records() {
     let logged = story[C].disk.log.len();
     story.run_ticks(1);
     let sent = story[C].sent.iter().filter(|letter| letter.to == B);
-    let kinds = sent.map(|letter| letter.claim().map(|claim| claim.kind));
-    assert_eq!(Vec::from_iter(kinds), [Some(ClaimKind::Prevote), Some(ClaimKind::Precommit)]);
+    let kinds = sent.map(|letter| letter.vote().map(|vote| vote.kind));
+    assert_eq!(Vec::from_iter(kinds), [Some(VoteKind::Prevote), Some(VoteKind::Precommit)]);
     assert_eq!(story[C].disk.log.len() - logged, 4);
 }
 
@@ -28,7 +28,7 @@ fn a_mates_prevote_for_another_block_brings_out_our_proposal_once() {
         (B, prevote(0, &other), 1),
     ] {
         story.cast(&[voter], vote);
-        let is_shown = |it: &&Letter| it.to == B && it.claim() == Some(proposal(0, &block));
+        let is_shown = |it: &&Letter| it.to == B && it.vote() == Some(proposal(0, &block));
         assert_eq!(story[D].sent.iter().filter(is_shown).count(), shown, "{vote:?}");
     }
 }
@@ -43,11 +43,11 @@ fn a_failed_round_passes_on_what_its_proposer_said_and_is_logged_once_as_the_nex
         story.cast(&[B, C], nil(precommit(round, &block)));
     }
     let passed_on = story[D].told(A).filter_map(|message| match message {
-        Message::Claim(signed) if signed.seat != seat(D) => Some(signed.claim),
+        Message::Vote(signed) if signed.seat != seat(D) => Some(signed.vote),
         _ => None,
     });
     assert_eq!(Vec::from_iter(passed_on), [proposal(0, &block), nil(prevote(1, &block))]);
-    assert_eq!(story[D].disk.log.iter().filter(|it| matches!(it, Record::Heard(_))).count(), 1);
+    assert_eq!(story[D].disk.log.iter().filter(|it| matches!(it, LogRecord::Heard(_))).count(), 1);
 }
 
 #[test]
@@ -81,20 +81,22 @@ fn a_release_is_sent_by_those_who_voted_on_it_or_fetched_it_while_it_was_news() 
             (1..=DEPARTURE.0).for_each(|height| story.decide(&[A, B, C], chain.block(height)));
         }
         assert_eq!(story[D].height(), DEPARTURE.0);
-        assert_eq!(story[D].sent.iter().any(|it| wire::parcel_in(&it.message).is_some()), is_sent);
+        assert_eq!(story[D].sent.iter().any(|it| wire::slice_in(&it.message).is_some()), is_sent);
     }
 }
 
 #[test]
-fn parcels_that_show_a_gap_cannot_make_a_replica_flood_its_neighbour_with_nudges() {
+fn slices_that_show_a_gap_cannot_make_a_replica_flood_its_neighbour_with_requests() {
     let mut story = Story::solo(D);
-    let (parcel, theirs) =
-        (story.branch(EAST).grown(A, 3).parcel(HOME, 1), story.server_of(EAST, 0));
+    let (slice, theirs) = (story.branch(EAST).grown(A, 3).slice(HOME, 1), story.server_of(EAST, 0));
     for _ in 0..200 {
-        story.say(theirs, wire::parcel(parcel.clone())).unwrap();
+        story.say(theirs, wire::slice(slice.clone())).unwrap();
         story.run_ms(1);
     }
-    assert_eq!(story[D].told(theirs).filter(|it| matches!(it, Message::Nudge(_))).count(), 3);
+    assert_eq!(
+        story[D].told(theirs).filter(|it| matches!(it, Message::RetransmitRequest(_))).count(),
+        3
+    );
 }
 
 #[test]
@@ -106,7 +108,7 @@ fn a_replica_that_waits_to_be_admitted_asks_again_every_so_often() {
     assert!((5..20).contains(&asked.count()));
 
     let mut story = Story::solo(D);
-    story[D].disk.log.push(Record::Fence(Fence::Forgotten));
+    story[D].disk.log.push(LogRecord::Fence(Fence::Forgotten));
     story[D].disk.sync();
     story.restart(D);
     for _ in 0..1_000 {

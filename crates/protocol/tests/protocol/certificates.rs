@@ -41,9 +41,9 @@ fn a_commit_needs_two_thirds_of_the_seats_and_one_more() {
 fn a_seat_counts_once_however_many_good_seals_it_makes() {
     let fixture = fixture(1);
     let genuine = commit_by(&fixture, header(), 2, &[0, 1, 2]);
-    let leaf = claim_on(&header(), 2, ClaimKind::Precommit).hash();
-    let by = |(seat, serial): (u8, u64)| {
-        (Seat(seat), seal(&fixture, &fixture.server_keys[usize::from(seat) + 1], serial, leaf))
+    let leaf = vote_on(&header(), 2, VoteKind::Precommit).hash();
+    let by = |(seat, sequence): (u8, u64)| {
+        (Seat(seat), seal(&fixture, &fixture.server_keys[usize::from(seat) + 1], sequence, leaf))
     };
     for (signers, due) in [
         ([(0, 1), (1, 2), (2, 3)], Ok(())),
@@ -64,7 +64,7 @@ fn a_seat_counts_once_however_many_good_seals_it_makes() {
 fn every_seal_of_a_certificate_is_checked() {
     let changes: [Change<Seal>; 4] = [
         |seal| seal.signature.0[40] ^= 1,
-        |seal| seal.serial += 1,
+        |seal| seal.sequence += 1,
         |seal| seal.path[0].0[31] ^= 1,
         |seal| seal.path.clear(),
     ];
@@ -82,7 +82,7 @@ fn every_seal_of_a_certificate_is_checked() {
 fn a_seal_counts_only_for_the_seat_that_made_it() {
     let fixture = fixture(1);
     let genuine = commit_by(&fixture, header(), 2, &[0, 1, 2]);
-    let leaf = claim_on(&header(), 2, ClaimKind::Precommit).hash();
+    let leaf = vote_on(&header(), 2, VoteKind::Precommit).hash();
     // A mate, a server with no seat here, the server whose id is the seat's number, and the
     // agency that owns the seat.
     let Fixture { server_keys, agency_keys, .. } = &fixture;
@@ -109,20 +109,20 @@ fn a_seat_or_region_that_the_world_lacks_is_a_stranger() {
 fn only_precommits_for_this_header_in_this_round_make_a_commit() {
     let fixture = fixture(1);
     let genuine = commit_by(&fixture, header(), 2, &[0, 1, 2]);
-    let changes: [Change<Claim>; 7] = [
-        |claim| claim.kind = ClaimKind::Prevote,
-        |claim| claim.kind = ClaimKind::Accusation,
-        |claim| claim.kind = ClaimKind::Proposal { polka: None },
-        |claim| claim.round = Round(0),
-        |claim| claim.height = Height(8),
-        |claim| claim.value = None,
-        |claim| claim.value = Some(Hash::ZERO),
+    let changes: [Change<Vote>; 7] = [
+        |vote| vote.kind = VoteKind::Prevote,
+        |vote| vote.kind = VoteKind::Accusation,
+        |vote| vote.kind = VoteKind::Proposal { polka: None },
+        |vote| vote.round = Round(0),
+        |vote| vote.height = Height(8),
+        |vote| vote.value = None,
+        |vote| vote.value = Some(Hash::ZERO),
     ];
     for change in changes {
-        let claim = changed(&claim_on(&header(), 2, ClaimKind::Precommit), change);
-        let seals = seals(&fixture, claim, &[0, 1, 2]);
+        let vote = changed(&vote_on(&header(), 2, VoteKind::Precommit), change);
+        let seals = seals(&fixture, vote, &[0, 1, 2]);
         let forged = changed(&genuine, |it| it.certificate.seals = seals);
-        assert_eq!(judge(&fixture, &genuine, &forged), Err(BadSignature), "{claim:?}");
+        assert_eq!(judge(&fixture, &genuine, &forged), Err(BadSignature), "{vote:?}");
     }
 }
 
@@ -141,25 +141,25 @@ fn no_part_of_a_commit_can_be_changed() {
 #[test]
 fn a_vote_is_bound_to_its_seat_and_to_all_that_it_says() {
     let fixture = fixture(1);
-    let kind = ClaimKind::Proposal { polka: Some(Round(1)) };
+    let kind = VoteKind::Proposal { polka: Some(Round(1)) };
     // Regions 0 and 2 have the same servers, so only the signature tells their votes apart.
     let genuine =
-        signed(&fixture, 2, claim_on(&Header { region: RegionId(0), ..header() }, 2, kind));
+        signed(&fixture, 2, vote_on(&Header { region: RegionId(0), ..header() }, 2, kind));
     let mut verifier = verifier(&fixture);
-    assert_eq!(verifier.claim(&genuine), Ok(()));
-    let changes: [(Change<SignedClaim>, _); 6] = [
+    assert_eq!(verifier.vote(&genuine), Ok(()));
+    let changes: [(Change<SignedVote>, _); 6] = [
         (|vote| vote.seat = Seat(1), BadSignature),
-        (|vote| vote.claim.region = RegionId(2), BadSignature),
-        (|vote| vote.claim.kind = ClaimKind::Proposal { polka: None }, BadSignature),
-        (|vote| vote.claim.value = None, BadSignature),
+        (|signed| signed.vote.region = RegionId(2), BadSignature),
+        (|signed| signed.vote.kind = VoteKind::Proposal { polka: None }, BadSignature),
+        (|signed| signed.vote.value = None, BadSignature),
         (|vote| vote.seat = Seat(4), Stranger),
-        (|vote| vote.claim.region = RegionId(3), Stranger),
+        (|signed| signed.vote.region = RegionId(3), Stranger),
     ];
     for (change, due) in changes {
-        assert_eq!(verifier.claim(&changed(&genuine, change)), Err(due));
+        assert_eq!(verifier.vote(&changed(&genuine, change)), Err(due));
     }
     for forged in near_misses(&genuine) {
-        assert!(verifier.claim(&forged).is_err(), "{forged:?}");
+        assert!(verifier.vote(&forged).is_err(), "{forged:?}");
     }
 }
 
@@ -229,10 +229,10 @@ fn a_vote_or_a_commit_of_an_unknown_edition_is_refused_though_members_signed_it(
     assert_eq!(judge(&fixture, &genuine, &later), Err(UnknownEdition(edition)));
     assert_eq!(later.signers(&fixture.world), []);
 
-    let claim = claim_on(&header(), 2, ClaimKind::Prevote);
-    assert_eq!(verifier(&fixture).claim(&signed(&fixture, 2, claim)), Ok(()));
-    let vote = signed(&fixture, 2, Claim { edition, ..claim });
-    assert_eq!(verifier(&fixture).claim(&vote), Err(UnknownEdition(edition)));
-    let relabelled = SignedClaim { claim, ..vote };
-    assert_eq!(verifier(&fixture).claim(&relabelled), Err(BadSignature));
+    let vote = vote_on(&header(), 2, VoteKind::Prevote);
+    assert_eq!(verifier(&fixture).vote(&signed(&fixture, 2, vote)), Ok(()));
+    let signed_vote = signed(&fixture, 2, Vote { edition, ..vote });
+    assert_eq!(verifier(&fixture).vote(&signed_vote), Err(UnknownEdition(edition)));
+    let relabelled = SignedVote { vote, ..signed_vote };
+    assert_eq!(verifier(&fixture).vote(&relabelled), Err(BadSignature));
 }

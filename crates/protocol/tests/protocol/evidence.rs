@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_protocol::{ClaimKind::*, ProofError::*, testing::Fixture, *};
+use baton_protocol::{ProofError::*, VoteKind::*, testing::Fixture, *};
 
 use crate::samples::*;
 
@@ -12,11 +12,7 @@ fn weigh(fixture: &Fixture, evidence: Evidence) -> Result<Vec<u16>, ProofError> 
     Ok(convicted.into_iter().map(|server| server.0).collect())
 }
 
-fn equivocation(
-    fixture: &Fixture,
-    a: &SignedClaim,
-    b: &SignedClaim,
-) -> Result<Vec<u16>, ProofError> {
+fn equivocation(fixture: &Fixture, a: &SignedVote, b: &SignedVote) -> Result<Vec<u16>, ProofError> {
     let [one_way, other_way] = [[a, b], [b, a]]
         .map(|pair| weigh(fixture, Evidence::Equivocation(pair.map(Clone::clone).into())));
     assert_eq!(one_way, other_way);
@@ -28,47 +24,46 @@ fn two_statements_equivocate_only_in_one_step_that_allows_one() {
     let fixture = fixture(1);
     let kinds = [Proposal { polka: None }, Prevote, Precommit, Accusation];
     for (first, second) in kinds.into_iter().flat_map(|a| kinds.map(|b| (a, b))) {
-        let a = signed(&fixture, 2, claim_on(&header(), 1, first));
-        let b = signed(&fixture, 2, Claim { value: None, ..claim_on(&header(), 1, second) });
+        let a = signed(&fixture, 2, vote_on(&header(), 1, first));
+        let b = signed(&fixture, 2, Vote { value: None, ..vote_on(&header(), 1, second) });
         // An honest replica accuses each false block that an equivocating leader shows it.
         let guilty = first == second && first != Accusation;
         let due = if guilty { Ok(vec![3]) } else { Err(WrongContent) };
         assert_eq!(equivocation(&fixture, &a, &b), due, "{first:?} and {second:?}");
     }
-    let proposal = |polka| signed(&fixture, 2, claim_on(&header(), 1, Proposal { polka }));
+    let proposal = |polka| signed(&fixture, 2, vote_on(&header(), 1, Proposal { polka }));
     assert_eq!(equivocation(&fixture, &proposal(None), &proposal(Some(Round(0)))), Ok(vec![3]));
 }
 
 #[test]
 fn honest_votes_are_no_equivocation() {
     let fixture = fixture(1);
-    let claim = claim_on(&header(), 1, Prevote);
-    let (vote, nil) = (signed(&fixture, 2, claim), Claim { value: None, ..claim });
+    let vote = vote_on(&header(), 1, Prevote);
+    let (first, nil) = (signed(&fixture, 2, vote), Vote { value: None, ..vote });
     // After a restart a replica says the same again, under a new signature.
-    let again = seal(&fixture, &fixture.server_keys[3], 6, claim.hash());
+    let again = seal(&fixture, &fixture.server_keys[3], 6, vote.hash());
     for other in [
         signed(&fixture, 1, nil),
-        signed(&fixture, 2, Claim { region: RegionId(0), ..nil }),
-        signed(&fixture, 2, Claim { height: Height(8), ..nil }),
-        signed(&fixture, 2, Claim { round: Round(2), ..nil }),
-        SignedClaim { seal: again, ..vote.clone() },
-        vote.clone(),
+        signed(&fixture, 2, Vote { region: RegionId(0), ..nil }),
+        signed(&fixture, 2, Vote { height: Height(8), ..nil }),
+        signed(&fixture, 2, Vote { round: Round(2), ..nil }),
+        SignedVote { seal: again, ..first.clone() },
+        first.clone(),
     ] {
-        assert_eq!(verifier(&fixture).claim(&other), Ok(()));
-        assert_eq!(equivocation(&fixture, &vote, &other), Err(WrongContent), "{other:?}");
+        assert_eq!(verifier(&fixture).vote(&other), Ok(()));
+        assert_eq!(equivocation(&fixture, &first, &other), Err(WrongContent), "{other:?}");
     }
 }
 
 #[test]
 fn both_halves_of_an_equivocation_must_be_signed_by_the_accused() {
     let fixture = fixture(1);
-    let claim = claim_on(&header(), 1, Precommit);
-    let forged =
-        SignedClaim { seat: Seat(2), ..signed(&fixture, 1, Claim { value: None, ..claim }) };
-    assert_eq!(equivocation(&fixture, &signed(&fixture, 2, claim), &forged), Err(BadSignature));
+    let vote = vote_on(&header(), 1, Precommit);
+    let forged = SignedVote { seat: Seat(2), ..signed(&fixture, 1, Vote { value: None, ..vote }) };
+    assert_eq!(equivocation(&fixture, &signed(&fixture, 2, vote), &forged), Err(BadSignature));
 }
 
-fn false_block(proposal: &SignedClaim, accusers: Vec<(Seat, Seal)>) -> Evidence {
+fn false_block(proposal: &SignedVote, accusers: Vec<(Seat, Seal)>) -> Evidence {
     Evidence::FalseBlock { proposal: proposal.clone().into(), accusers }
 }
 
@@ -76,9 +71,9 @@ fn false_block(proposal: &SignedClaim, accusers: Vec<(Seat, Seal)>) -> Evidence 
 fn a_false_block_needs_more_accusers_than_there_can_be_liars() {
     for (f, needed) in [(1, 2), (2, 3), (3, 4)] {
         let fixture = fixture(f);
-        let proposal = signed(&fixture, 0, claim_on(&header(), 1, Proposal { polka: None }));
+        let proposal = signed(&fixture, 0, vote_on(&header(), 1, Proposal { polka: None }));
         let accused_by = |seats: &[u8]| {
-            let accusers = seals(&fixture, claim_on(&header(), 1, Accusation), seats);
+            let accusers = seals(&fixture, vote_on(&header(), 1, Accusation), seats);
             weigh(&fixture, false_block(&proposal, accusers))
         };
         let mut seats = Vec::from_iter(1..=f + 1);
@@ -92,18 +87,18 @@ fn a_false_block_needs_more_accusers_than_there_can_be_liars() {
 #[test]
 fn a_false_block_needs_accusations_of_that_very_proposal() {
     let fixture = fixture(1);
-    let proposal = signed(&fixture, 0, claim_on(&header(), 1, Proposal { polka: None }));
-    let changes: [Change<Claim>; 6] = [
-        |claim| claim.kind = Prevote,
-        |claim| claim.kind = Proposal { polka: None },
-        |claim| claim.height.0 += 1,
-        |claim| claim.round = Round(0),
-        |claim| claim.value = Some(Hash::ZERO),
-        |claim| claim.value = None,
+    let proposal = signed(&fixture, 0, vote_on(&header(), 1, Proposal { polka: None }));
+    let changes: [Change<Vote>; 6] = [
+        |vote| vote.kind = Prevote,
+        |vote| vote.kind = Proposal { polka: None },
+        |vote| vote.height.0 += 1,
+        |vote| vote.round = Round(0),
+        |vote| vote.value = Some(Hash::ZERO),
+        |vote| vote.value = None,
     ];
     for change in changes {
         let accusers =
-            seals(&fixture, changed(&claim_on(&header(), 1, Accusation), change), &[1, 2]);
+            seals(&fixture, changed(&vote_on(&header(), 1, Accusation), change), &[1, 2]);
         assert_eq!(weigh(&fixture, false_block(&proposal, accusers)), Err(BadSignature));
     }
 }
@@ -111,13 +106,13 @@ fn a_false_block_needs_accusations_of_that_very_proposal() {
 #[test]
 fn a_false_block_convicts_only_the_seat_that_proposed_it() {
     let fixture = fixture(1);
-    let accusers = || seals(&fixture, claim_on(&header(), 1, Accusation), &[1, 2]);
+    let accusers = || seals(&fixture, vote_on(&header(), 1, Accusation), &[1, 2]);
     for kind in [Prevote, Precommit, Accusation] {
-        let vote = signed(&fixture, 0, claim_on(&header(), 1, kind));
+        let vote = signed(&fixture, 0, vote_on(&header(), 1, kind));
         assert_eq!(weigh(&fixture, false_block(&vote, accusers())), Err(WrongContent));
     }
-    let proposal = signed(&fixture, 0, claim_on(&header(), 1, Proposal { polka: None }));
-    let framed = SignedClaim { seat: Seat(3), ..proposal };
+    let proposal = signed(&fixture, 0, vote_on(&header(), 1, Proposal { polka: None }));
+    let framed = SignedVote { seat: Seat(3), ..proposal };
     assert_eq!(weigh(&fixture, false_block(&framed, accusers())), Err(BadSignature));
 }
 
@@ -168,7 +163,7 @@ fn a_fork_convicts_those_who_signed_both_sides_in_one_round() {
     assert_eq!(fork(&fixture, rival(3)), Ok(vec![]));
 }
 
-/// A fork freezes a region's borders for good, so one liar must not be able to make one up.
+/// A fork severs a region's borders for good, so one liar must not be able to make one up.
 #[test]
 fn both_sides_of_a_fork_must_be_certified() {
     let fixture = fixture(1);
@@ -182,7 +177,7 @@ fn both_sides_of_a_fork_must_be_certified() {
 fn each_offence_has_its_name() {
     let fixture = fixture(1);
     let (vote, commit) =
-        (signed(&fixture, 0, claim_on(&header(), 1, Prevote)), commit(&fixture, header()));
+        (signed(&fixture, 0, vote_on(&header(), 1, Prevote)), commit(&fixture, header()));
     let all = [
         fixture.equivocation(Seat(0)),
         false_block(&vote, Vec::new()),

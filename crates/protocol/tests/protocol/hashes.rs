@@ -29,7 +29,7 @@ fn each_kind_of_value_is_hashed_whole_and_in_a_domain_of_its_own() {
     let cursor = Cursor { count: 3, chain: Hash([1; 32]) };
     let domains = [
         assert_covered(header()),
-        assert_covered(claim_on(&header(), 2, ClaimKind::Proposal { polka: Some(Round(1)) })),
+        assert_covered(vote_on(&header(), 2, VoteKind::Proposal { polka: Some(Round(1)) })),
         assert_covered(batch(4)),
         assert_covered(commands()),
         assert_covered(StreamHeads(vec![(RegionId(2), cursor)])),
@@ -47,9 +47,9 @@ fn the_same_bytes_hash_differently_in_each_domain() {
         Hash::of_pair(Domain::Stream, &a, &a),
         Hash::of_pair(Domain::Stream, &b, &b),
         Hash::of(Domain::Header, &(a, b)),
-        Hash::of(Domain::Claim, &(a, b)),
+        Hash::of(Domain::Vote, &(a, b)),
         // An inner node of a seal's tree must not pass for a statement.
-        Seal { serial: 0, signature: Signature([0; 64]), path: vec![b] }.stamp(a).root,
+        Seal { sequence: 0, signature: Signature([0; 64]), path: vec![b] }.stamp(a).root,
     ];
     assert_eq!(BTreeSet::from(hashes).len(), hashes.len());
 }

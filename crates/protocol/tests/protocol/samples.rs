@@ -50,28 +50,28 @@ pub fn header() -> Header {
     }
 }
 
-pub fn claim_on(header: &Header, round: u32, kind: ClaimKind) -> Claim {
+pub fn vote_on(header: &Header, round: u32, kind: VoteKind) -> Vote {
     let (region, height, round) = (header.region, header.height, Round(round));
-    Claim { edition: header.edition, region, height, round, kind, value: Some(header.hash()) }
+    Vote { edition: header.edition, region, height, round, kind, value: Some(header.hash()) }
 }
 
 /// A seal that has a path, as nearly all real ones do.
-pub fn seal(fixture: &Fixture, key: &SecretKey, serial: u64, leaf: Hash) -> Seal {
-    Seal::all(key, fixture.world.id(), serial, &[leaf, Hash([9; 32])]).remove(0)
+pub fn seal(fixture: &Fixture, key: &SecretKey, sequence: u64, leaf: Hash) -> Seal {
+    Seal::all(key, fixture.world.id(), sequence, &[leaf, Hash([9; 32])]).remove(0)
 }
 
-pub fn seals(fixture: &Fixture, claim: Claim, seats: &[u8]) -> Vec<(Seat, Seal)> {
-    seats.iter().map(|seat| (Seat(*seat), signed(fixture, *seat, claim).seal)).collect()
+pub fn seals(fixture: &Fixture, vote: Vote, seats: &[u8]) -> Vec<(Seat, Seal)> {
+    seats.iter().map(|seat| (Seat(*seat), signed(fixture, *seat, vote).seal)).collect()
 }
 
-pub fn signed(fixture: &Fixture, seat: u8, claim: Claim) -> SignedClaim {
-    let server = fixture.world.edition().group(claim.region)[usize::from(seat)];
-    let seal = seal(fixture, &fixture.server_keys[server.index()], 5, claim.hash());
-    SignedClaim { claim, seat: Seat(seat), seal }
+pub fn signed(fixture: &Fixture, seat: u8, vote: Vote) -> SignedVote {
+    let server = fixture.world.edition().group(vote.region)[usize::from(seat)];
+    let seal = seal(fixture, &fixture.server_keys[server.index()], 5, vote.hash());
+    SignedVote { vote, seat: Seat(seat), seal }
 }
 
 pub fn commit_by(fixture: &Fixture, header: Header, round: u32, seats: &[u8]) -> Commit {
-    let seals = seals(fixture, claim_on(&header, round, ClaimKind::Precommit), seats);
+    let seals = seals(fixture, vote_on(&header, round, VoteKind::Precommit), seats);
     Commit { header: Hashed::new(header), certificate: Certificate { round: Round(round), seals } }
 }
 
@@ -96,8 +96,8 @@ pub fn entity() -> Entity {
 }
 
 pub fn release() -> Release {
-    let marks = vec![Mark { client: ClientId(3), number: 4, expires: Tick(50) }];
-    let traveller = Resident { entity: entity(), marks };
+    let dedup_counters = vec![DedupCounter { client: ClientId(3), number: 4, expires: Tick(50) }];
+    let traveller = Resident { entity: entity(), dedup_counters };
     let mut rider = traveller.clone();
     rider.entity.id.0 += 1;
     Release { traveller, riders: vec![rider] }

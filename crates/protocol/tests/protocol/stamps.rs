@@ -7,18 +7,19 @@ use crate::samples::*;
 
 const SIGNER: Party = Party::Server(ServerId(2));
 
-fn stamp(fixture: &Fixture, serial: u64) -> Stamp {
-    seal(fixture, &fixture.server_keys[2], serial, Hash::ZERO).stamp(Hash::ZERO)
+fn stamp(fixture: &Fixture, sequence: u64) -> Stamp {
+    seal(fixture, &fixture.server_keys[2], sequence, Hash::ZERO).stamp(Hash::ZERO)
 }
 
 /// Pushes the stamps that the verifier knows towards being forgotten.
-fn fill(verifier: &mut Verifier, like: Stamp, serials: std::ops::Range<u64>) {
-    serials
-        .for_each(|serial| verifier.remember(Party::Agency(AgencyId(0)), Stamp { serial, ..like }));
+fn fill(verifier: &mut Verifier, like: Stamp, sequence_numbers: std::ops::Range<u64>) {
+    sequence_numbers.for_each(|sequence| {
+        verifier.remember(Party::Agency(AgencyId(0)), Stamp { sequence, ..like })
+    });
 }
 
 #[test]
-fn a_known_stamp_vouches_for_no_other_signer_serial_root_or_signature() {
+fn a_known_stamp_vouches_for_no_other_signer_sequence_number_root_or_signature() {
     let fixture = fixture(1);
     let genuine = stamp(&fixture, 7);
     // Just seen, seen a while ago, and forgotten.
@@ -47,15 +48,15 @@ fn a_signer_that_the_world_lacks_is_a_stranger() {
     }
 }
 
-/// A server that is shown a higher serial than its disk knows forgets its votes.
+/// A server that is shown a higher sequence number than its disk knows forgets its votes.
 #[test]
-fn only_a_good_stamp_with_a_higher_serial_becomes_its_signers_highest() {
+fn only_a_good_stamp_with_a_higher_sequence_number_becomes_its_signers_highest() {
     let fixture = fixture(1);
     let mut verifier = verifier(&fixture);
     assert_eq!(verifier.highest(SIGNER), None);
-    for (serial, highest) in [(5, 5), (3, 5), (6, 6), (5, 6)] {
-        assert_eq!(verifier.stamp(SIGNER, stamp(&fixture, serial)), Ok(()));
-        let forged = Stamp { serial: 99, ..stamp(&fixture, serial) };
+    for (sequence, highest) in [(5, 5), (3, 5), (6, 6), (5, 6)] {
+        assert_eq!(verifier.stamp(SIGNER, stamp(&fixture, sequence)), Ok(()));
+        let forged = Stamp { sequence: 99, ..stamp(&fixture, sequence) };
         assert_eq!(verifier.stamp(SIGNER, forged), Err(BadSignature));
         assert_eq!(verifier.highest(SIGNER), Some(stamp(&fixture, highest)));
     }
@@ -66,17 +67,17 @@ fn only_a_good_stamp_with_a_higher_serial_becomes_its_signers_highest() {
 #[test]
 fn a_remembered_path_vouches_for_no_other_statement() {
     let fixture = fixture(1);
-    let claim = |round| claim_on(&header(), round, ClaimKind::Prevote);
-    let leaves = Vec::from_iter((0..8).map(|round| claim(round).hash()));
+    let vote = |round| vote_on(&header(), round, VoteKind::Prevote);
+    let leaves = Vec::from_iter((0..8).map(|round| vote(round).hash()));
     let seals = Seal::all(&fixture.server_keys[1], fixture.world.id(), 1, &leaves);
     let mut verifier = verifier(&fixture);
     for (seal, round) in seals.into_iter().zip(0..) {
-        let genuine = SignedClaim { claim: claim(round), seat: Seat(0), seal };
+        let genuine = SignedVote { vote: vote(round), seat: Seat(0), seal };
         for other in 8..24 {
-            assert_eq!(verifier.claim(&genuine), Ok(()));
-            let forged = SignedClaim { claim: claim(other), ..genuine.clone() };
+            assert_eq!(verifier.vote(&genuine), Ok(()));
+            let forged = SignedVote { vote: vote(other), ..genuine.clone() };
             // The second time, what is remembered is the forgery's own path.
-            assert_eq!([(); 2].map(|()| verifier.claim(&forged)), [Err(BadSignature); 2]);
+            assert_eq!([(); 2].map(|()| verifier.vote(&forged)), [Err(BadSignature); 2]);
         }
     }
 }
@@ -84,14 +85,14 @@ fn a_remembered_path_vouches_for_no_other_statement() {
 #[test]
 fn a_path_longer_than_the_limit_is_refused_though_its_root_is_signed() {
     let fixture = fixture(1);
-    let claim = claim_on(&header(), 0, ClaimKind::Prevote);
+    let vote = vote_on(&header(), 0, VoteKind::Prevote);
     for (length, due) in [(20, Ok(())), (21, Err(BadSignature))] {
         let (key, path) = (&fixture.server_keys[1], vec![Hash([5; 32]); length]);
-        let unsigned = Seal { serial: 1, signature: Signature([0; 64]), path };
-        let root = unsigned.stamp(claim.hash()).root;
+        let unsigned = Seal { sequence: 1, signature: Signature([0; 64]), path };
+        let root = unsigned.stamp(vote.hash()).root;
         let signature = Seal::all(key, fixture.world.id(), 1, &[root])[0].signature;
-        let vote = SignedClaim { claim, seat: Seat(0), seal: Seal { signature, ..unsigned } };
-        assert_eq!(verifier(&fixture).claim(&vote), due);
+        let signed = SignedVote { vote, seat: Seat(0), seal: Seal { signature, ..unsigned } };
+        assert_eq!(verifier(&fixture).vote(&signed), due);
     }
 }
 
@@ -108,7 +109,8 @@ fn a_signature_from_another_world_with_the_same_keys_is_refused() {
 fn a_busy_signers_stamps_are_checked_as_strictly() {
     let fixture = fixture(1);
     let mut verifier = verifier(&fixture);
-    (0..100).for_each(|serial| assert_eq!(verifier.stamp(SIGNER, stamp(&fixture, serial)), Ok(())));
+    (0..100)
+        .for_each(|sequence| assert_eq!(verifier.stamp(SIGNER, stamp(&fixture, sequence)), Ok(())));
     for forged in near_misses(&stamp(&fixture, 100)) {
         assert_eq!(verifier.stamp(SIGNER, forged), Err(BadSignature));
     }

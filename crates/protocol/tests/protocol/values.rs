@@ -30,7 +30,7 @@ fn the_largest_things_fit_in_what_carries_them() {
         assert!(COMMANDS_BYTES_MAX < CLIENT_FRAME_BYTES_MAX);
         assert!(COMMANDS_BYTES_MAX < BATCH_BYTES_FULL && BATCH_BYTES_FULL < BLOCK_INPUT_BYTES_MAX);
         assert!(COMMANDS_BYTES_MAX < BLOCK_COMMANDED_BYTES_MAX);
-        assert!(3 * (OPEN_TICKS_MAX as usize) < PARCEL_BATCHES_MAX, "all that a border keeps");
+        assert!(3 * (OPEN_TICKS_MAX as usize) < SLICE_BATCHES_MAX, "all that a border keeps");
         assert!(BLOCK_INPUT_BYTES_MAX + 64 * BLOCK_INPUTS_MAX < PEER_FRAME_BYTES_MAX);
         assert!(
             BLOCK_INPUTS_MAX > 8 * BLOCK_TICKS_MAX as usize,
@@ -141,7 +141,7 @@ fn a_queue_of_commands_is_charged_for_at_least_the_memory_that_they_take() {
         let commands = Hashed::new(Commands { list: vec![smallest.clone(); count], ..commands() });
         let path = vec![Hash::ZERO; Seal::PATH_MAX];
         let memory = size_of_val(&commands.list[..]) + size_of_val(&path[..]);
-        let seal = Seal { serial: 0, signature: Signature([0; 64]), path };
+        let seal = Seal { sequence: 0, signature: Signature([0; 64]), path };
         let footprint = SignedCommands { commands, seal }.footprint();
         assert!((memory..2 * memory + 8_192).contains(&footprint), "{footprint} for {memory}");
     }

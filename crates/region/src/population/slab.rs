@@ -8,11 +8,11 @@ use std::{mem, sync::Arc};
 
 use baton_protocol::prefetch;
 
-use super::Record;
+use super::EntityRecord;
 
 const PAGE_RECORDS: usize = u128::BITS as usize;
 
-type Records = Box<[Option<Record>]>;
+type Records = Box<[Option<EntityRecord>]>;
 
 /// Where a record is kept. Replicas may differ in this, so nothing that they agree on shows it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,16 +31,16 @@ impl Slot {
 #[derive(Clone)]
 pub(crate) struct SharedPage {
     base: Arc<Records>,
-    patches: Vec<(usize, Option<Record>)>,
+    patches: Vec<(usize, Option<EntityRecord>)>,
 }
 
 impl SharedPage {
-    fn get(&self, line: usize) -> Option<&Record> {
+    fn get(&self, line: usize) -> Option<&EntityRecord> {
         let patch = self.patches.iter().find(|patch| patch.0 == line);
         patch.map_or_else(|| self.base[line].as_ref(), |patch| patch.1.as_ref())
     }
 
-    fn patch(&mut self, line: usize) -> &mut Option<Record> {
+    fn patch(&mut self, line: usize) -> &mut Option<EntityRecord> {
         let found = self.patches.iter().position(|patch| patch.0 == line);
         let index = found.unwrap_or_else(|| {
             self.patches.push((line, self.base[line].clone()));
@@ -49,7 +49,7 @@ impl SharedPage {
         &mut self.patches[index].1
     }
 
-    pub fn records(&self) -> impl Iterator<Item = &Record> {
+    pub fn records(&self) -> impl Iterator<Item = &EntityRecord> {
         (0..PAGE_RECORDS).filter_map(|line| self.get(line))
     }
 }
@@ -72,7 +72,7 @@ impl Page {
         *self = Page::Own(records);
     }
 
-    fn line_mut(&mut self, line: usize) -> &mut Option<Record> {
+    fn line_mut(&mut self, line: usize) -> &mut Option<EntityRecord> {
         self.reclaim();
         match self {
             Page::Own(records) => &mut records[line],
@@ -109,7 +109,7 @@ pub(super) struct Slab {
 
 impl Slab {
     #[inline]
-    pub fn get(&self, slot: Slot) -> Option<&Record> {
+    pub fn get(&self, slot: Slot) -> Option<&EntityRecord> {
         match &self.pages[slot.page()] {
             Page::Empty => None,
             Page::Own(records) => records[slot.line()].as_ref(),
@@ -125,15 +125,15 @@ impl Slab {
         }
     }
 
-    pub fn at(&self, slot: Slot) -> &Record {
+    pub fn at(&self, slot: Slot) -> &EntityRecord {
         self.get(slot).expect("the slot is in use")
     }
 
-    pub fn at_mut(&mut self, slot: Slot) -> &mut Record {
+    pub fn at_mut(&mut self, slot: Slot) -> &mut EntityRecord {
         self.pages[slot.page()].line_mut(slot.line()).as_mut().expect("the slot is in use")
     }
 
-    pub fn insert(&mut self, record: Record) -> Slot {
+    pub fn insert(&mut self, record: EntityRecord) -> Slot {
         let page = self.roomy.pop().unwrap_or_else(|| {
             self.pages.push(Page::Empty);
             self.used.push(0);
@@ -148,7 +148,7 @@ impl Slab {
         Slot((page * PAGE_RECORDS + line).try_into().expect("fewer than 2^32 records"))
     }
 
-    pub fn remove(&mut self, slot: Slot) -> Record {
+    pub fn remove(&mut self, slot: Slot) -> EntityRecord {
         let page = slot.page();
         let record = self.pages[page].line_mut(slot.line()).take().expect("the slot is in use");
         if self.used[page] == u128::MAX {

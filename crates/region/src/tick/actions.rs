@@ -5,7 +5,7 @@ use baton_protocol::*;
 use super::Execution;
 use crate::{
     motion::{Offset, heads_out},
-    population::{Record, Slot},
+    population::{EntityRecord, Slot},
     ranges,
 };
 
@@ -26,7 +26,7 @@ impl Execution<'_> {
             status: Status::Free,
             attributes: spawn.attributes.clone(),
         });
-        self.state.population.add(Record::new(entity.clone(), &[]));
+        self.state.population.add(EntityRecord::new(entity.clone(), &[]));
         self.events.push(&Event::Spawned(Box::new(entity)));
     }
 
@@ -108,7 +108,7 @@ impl Execution<'_> {
             self.change(rider, self.halted(self.entity(rider)));
         }
         self.state.population.remove(slot);
-        self.state.retired.insert(id, self.now.plus(COMMAND_LIFE_TICKS_MAX));
+        self.state.retired.insert(id, self.now.plus(COMMAND_LIFETIME_TICKS_MAX));
         self.events.push(&Event::Retired(id));
     }
 

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use super::Execution;
 use crate::{
     population::Slot,
-    ranges::{self, MARKS_MAX},
+    ranges::{self, DEDUP_COUNTERS_MAX},
 };
 
 /// An error is the answer to a command that has had no effect.
@@ -33,7 +33,7 @@ impl Execution<'_> {
     }
 
     fn attempt(&mut self, id: CommandId, command: &Command) -> Attempt {
-        let too_long = command.valid_until.since(command.valid_from) > COMMAND_LIFE_TICKS_MAX;
+        let too_long = command.valid_until.since(command.valid_from) > COMMAND_LIFETIME_TICKS_MAX;
         reject_if(too_long || command.after >= Some(command.number), Rejection::Malformed)?;
         reject_if(self.now > command.valid_until, Rejection::Expired)?;
         defer_if(self.now < command.valid_from, Obstacle::Early)?;
@@ -41,7 +41,7 @@ impl Execution<'_> {
             Order::Entity(target, action) => {
                 let slot = self.find_target(*target, id, command)?;
                 defer_if(self.has_used_its_share(id.agency), Obstacle::Busy)?;
-                self.raise_mark(slot, id, command)?;
+                self.raise_dedup_counter(slot, id, command)?;
                 reject_if(!ranges::action(self.world, self.edition, action), Rejection::Malformed)?;
                 reject_if(!self.is_possible(slot, action), Rejection::Impossible)?;
                 reject_if(self.outgrows_quota(slot, action), Rejection::OverQuota)?;
@@ -128,23 +128,31 @@ impl Execution<'_> {
     }
 
     /// Makes a command for an entity count as answered, wherever the entity goes.
-    fn raise_mark(&mut self, slot: Slot, id: CommandId, command: &Command) -> Attempt {
+    fn raise_dedup_counter(&mut self, slot: Slot, id: CommandId, command: &Command) -> Attempt {
         let record = self.state.population.record(slot);
-        let mut marks: SmallVec<[Mark; 4]> = record.marks(self.now).collect();
-        let place = marks.binary_search_by_key(&id.client, |mark| mark.client);
-        let highest = place.map_or(0, |place| marks[place].number);
+        let mut dedup_counters: SmallVec<[DedupCounter; 4]> =
+            record.dedup_counters(self.now).collect();
+        let place =
+            dedup_counters.binary_search_by_key(&id.client, |dedup_counter| dedup_counter.client);
+        let highest = place.map_or(0, |place| dedup_counters[place].number);
         reject_if(id.number <= highest, Rejection::Replayed)?;
         defer_if(command.after > Some(highest), Obstacle::OutOfOrder)?;
         if place.is_err() {
-            defer_if(marks.len() >= MARKS_MAX, Obstacle::Busy)?;
+            defer_if(dedup_counters.len() >= DEDUP_COUNTERS_MAX, Obstacle::Busy)?;
             self.afford_record(id.agency)?;
         }
-        let mark = Mark { client: id.client, number: id.number, expires: command.valid_until };
+        let dedup_counter =
+            DedupCounter { client: id.client, number: id.number, expires: command.valid_until };
         match place {
-            Ok(at) => marks[at] = Mark { expires: mark.expires.max(marks[at].expires), ..mark },
-            Err(at) => marks.insert(at, mark),
+            Ok(at) => {
+                dedup_counters[at] = DedupCounter {
+                    expires: dedup_counter.expires.max(dedup_counters[at].expires),
+                    ..dedup_counter
+                }
+            }
+            Err(at) => dedup_counters.insert(at, dedup_counter),
         }
-        self.state.population.set_marks(slot, &marks);
+        self.state.population.set_dedup_counters(slot, &dedup_counters);
         Ok(())
     }
 

@@ -15,7 +15,7 @@ use crate::{
     Gate,
     border::{Border, Frozen},
     motion::rest_from,
-    population::{Record, Slot},
+    population::{EntityRecord, Slot},
     ranges,
     state::Crossing,
 };
@@ -115,10 +115,10 @@ impl Execution<'_> {
         assert!(released < self.now, "H2: a verdict comes at a later tick than its release");
         let passed = self.now.since(released);
         let delay = if passed > self.world.limits().prompt_ticks { passed } else { 0 };
-        let mut admit = |Resident { entity, marks }: &Resident, delay: u32| {
+        let mut admit = |Resident { entity, dedup_counters }: &Resident, delay: u32| {
             let motion = entity.motion.delayed(delay);
             let entity = Entity { hops: entity.hops + 1, motion, ..entity.clone() };
-            self.state.population.add(Record::new(entity.clone(), marks));
+            self.state.population.add(EntityRecord::new(entity.clone(), dedup_counters));
             let burst = self.quotas(entity.agency).motion_burst(self.holding(entity.agency));
             self.state.accounts.credit_arrival(entity.agency, burst);
             entity
@@ -131,7 +131,7 @@ impl Execution<'_> {
     /// H3.
     fn settle(&mut self, to: RegionId, frozen: &Frozen, verdict: Verdict) {
         let (number, release) = (frozen.number, frozen.release());
-        let Resident { entity, marks } = &release.traveller;
+        let Resident { entity, dedup_counters } = &release.traveller;
         Crossing::all_in(release, to, number).for_each(|it| self.state.crossings.remove(it));
         self.events.push(&Event::Settled { to, number, id: entity.id, verdict });
         // Only a neighbour that lies can refuse what it has passed on. The live copy stands.
@@ -140,9 +140,11 @@ impl Execution<'_> {
         }
         let motion = rest_from(entity.motion, frozen.tick(), self.world.tick_hz());
         let status = Status::Refused { to, retry: self.now.plus(self.world.tick_hz()) };
-        self.state.population.add(Record::new(Entity { motion, status, ..entity.clone() }, marks));
-        for Resident { entity, marks } in &release.riders {
-            self.state.population.add(Record::new(entity.clone(), marks));
+        self.state
+            .population
+            .add(EntityRecord::new(Entity { motion, status, ..entity.clone() }, dedup_counters));
+        for Resident { entity, dedup_counters } in &release.riders {
+            self.state.population.add(EntityRecord::new(entity.clone(), dedup_counters));
         }
         self.events.push(&Event::Waiting { id: entity.id, motion, status });
     }

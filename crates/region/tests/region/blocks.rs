@@ -56,8 +56,8 @@ fn invalid_blocks_are_named_and_change_nothing() {
         (block([batches(A, 1, 1)]), NotANeighbour(A)),
         (block([batches(B, 121, 1)]), BatchTooEarly(B)),
         (block([batches(B, 1, BLOCK_INPUT_BYTES_MAX)]), TooLarge),
-        (block([forks(&[B]), batches(B, 1, 1)]), Frozen(B)),
-        (block([forks(&[B, B])]), Frozen(B)),
+        (block([forks(&[B]), batches(B, 1, 1)]), Severed(B)),
+        (block([forks(&[B, B])]), Severed(B)),
         (block([forks(&[RegionId(9)])]), NotANeighbour(RegionId(9))),
         (commands(B, 0, 121, &[1], 0), CommandsElsewhere(B)),
         (commands(A, 4, 121, &[1], 0), NoSuchAgency(AgencyId(4))),
@@ -76,7 +76,7 @@ fn invalid_blocks_are_named_and_change_nothing() {
 
     region.stage(Seat(0), &block([forks(&[B])])).unwrap();
     region.commit();
-    assert_eq!(region.stage(Seat(0), &block([batches(B, 1, 1)])), Err(Frozen(B)));
+    assert_eq!(region.stage(Seat(0), &block([batches(B, 1, 1)])), Err(Severed(B)));
 }
 
 #[test]

@@ -28,7 +28,7 @@ fn a_command_applies_only_in_its_time() {
         [TryAgain(Early), Applied(Some(FIRST)), Rejected(Replayed), Rejected(Expired)]
     );
     let fresh = land.command(set(FIRST, 2));
-    let valid_until = fresh.valid_from.plus(COMMAND_LIFE_TICKS_MAX + 1);
+    let valid_until = fresh.valid_from.plus(COMMAND_LIFETIME_TICKS_MAX + 1);
     assert_eq!(land.send(A, &Command { valid_until, ..fresh.clone() }), Rejected(Malformed));
     assert_eq!(land.send(A, &Command { after: Some(fresh.number), ..fresh }), Rejected(Malformed));
     assert_eq!(*land.entity(FIRST).attributes, [1]);
@@ -42,7 +42,7 @@ fn an_absent_entity_is_explained() {
         assert_eq!(land.order(A, set(id, 0)), Rejected(UnknownEntity));
     }
     land.act(FIRST, Action::Retire);
-    land.run(COMMAND_LIFE_TICKS_MAX - 1);
+    land.run(COMMAND_LIFETIME_TICKS_MAX - 1);
     assert_eq!(land.order(A, set(FIRST, 0)), Rejected(Retired));
     assert_eq!(land.order(A, set(FIRST, 0)), TryAgain(NotHere));
 }
@@ -99,7 +99,7 @@ fn a_command_applies_once_across_a_border() {
 }
 
 #[test]
-fn a_mark_lasts_as_long_as_any_command_that_it_covers() {
+fn a_dedup_counter_lasts_as_long_as_any_command_that_it_covers() {
     let mut land = standing();
     let long = land.command(set(FIRST, 1));
     let short = Command { valid_until: Tick(2), ..land.command(set(FIRST, 2)) };

@@ -11,7 +11,7 @@ const BUS: EntityId = EntityId(1 << 32);
 
 fn resident(id: EntityId, kind: Kind, status: Status) -> Resident {
     let entity = Entity { id, status, ..entity(kind, metres(50, 50), Plan::Stop) };
-    Resident { entity, marks: Vec::new() }
+    Resident { entity, dedup_counters: Vec::new() }
 }
 
 fn riders(count: usize) -> Vec<Resident> {
@@ -19,9 +19,10 @@ fn riders(count: usize) -> Vec<Resident> {
     (1..=count as u32).map(rider).collect()
 }
 
-fn marks(clients: impl IntoIterator<Item = u64>) -> Vec<Mark> {
-    let mark = |client| Mark { client: ClientId(client), number: 1, expires: Tick(99) };
-    clients.into_iter().map(mark).collect()
+fn dedup_counters(clients: impl IntoIterator<Item = u64>) -> Vec<DedupCounter> {
+    let dedup_counter =
+        |client| DedupCounter { client: ClientId(client), number: 1, expires: Tick(99) };
+    clients.into_iter().map(dedup_counter).collect()
 }
 
 fn is_accepted(change: impl FnOnce(&mut Release)) -> bool {
@@ -40,8 +41,8 @@ fn a_release_is_accepted_up_to_each_bound_and_no_further() {
     let changes: [fn(&mut Release, usize); 7] = [
         |it, over| it.riders = riders(RIDERS_MAX + over),
         |it, over| it.riders.swap(0, over),
-        |it, over| it.traveller.marks = marks(0..64 + over as u64),
-        |it, over| it.traveller.marks = marks([1, 2 - over as u64]),
+        |it, over| it.traveller.dedup_counters = dedup_counters(0..64 + over as u64),
+        |it, over| it.traveller.dedup_counters = dedup_counters([1, 2 - over as u64]),
         |it, over| it.traveller.entity.motion.velocity.x = (SPEED_MAX + 3) as i32 + over as i32,
         |it, over| it.riders[0].entity.hops = u32::MAX - 1 + over as u32,
         |it, over| it.traveller.entity.invited = Some(AgencyId(3 + over as u16)),
@@ -135,7 +136,7 @@ fn the_oldest_open_release_is_known_after_earlier_batches_are_forgotten() {
 fn a_command_may_be_valid_for_exactly_the_longest_time() {
     let mut land = Land::new(&[eastbound(Person, 50)]);
     let mut command = land.command(Order::Entity(FIRST, Action::Steer(NORTH)));
-    command.valid_until = command.valid_from.plus(COMMAND_LIFE_TICKS_MAX);
+    command.valid_until = command.valid_from.plus(COMMAND_LIFETIME_TICKS_MAX);
     assert_eq!(land.send(A, &command), Outcome::Applied(Some(FIRST)));
 }
 

@@ -142,14 +142,14 @@ fn a_border_is_overdue_even_with_nobody_held_behind_its_release() {
     let mut land = Land::with(&[eastbound(Person, 1)], |charter| charter.limits.open_ticks = 4);
     land.cut.insert((A, B));
     land.run(5);
-    let status = BorderStatus { neighbour: B, open: 1, held: 0, overdue: true, frozen: false };
+    let status = BorderStatus { neighbour: B, open: 1, held: 0, overdue: true, severed: false };
     assert_eq!(land.regions[0].border_statuses()[0], status);
 }
 
 #[test]
 fn a_held_entity_crosses_when_there_is_room_and_does_not_teleport() {
     let mut land = jammed();
-    let status = BorderStatus { neighbour: B, open: 1, held: 1, overdue: false, frozen: false };
+    let status = BorderStatus { neighbour: B, open: 1, held: 1, overdue: false, severed: false };
     assert_eq!(land.regions[0].border_statuses()[0], status);
     land.cut.clear();
     land.run(3);
@@ -177,7 +177,7 @@ fn an_old_release_holds_the_border_and_the_longest_held_goes_first() {
 fn a_full_batch_holds_the_rest_for_the_next_tick() {
     let heavy = Entity { attributes: [7; ATTRIBUTE_BYTES_MAX][..].into(), ..eastbound(Person, 1) };
     let size = encoded_len(&Release {
-        traveller: Resident { entity: heavy.clone(), marks: Vec::new() },
+        traveller: Resident { entity: heavy.clone(), dedup_counters: Vec::new() },
         riders: Vec::new(),
     });
     let light = eastbound(Person, 1);
@@ -217,10 +217,10 @@ fn verdicts_need_no_room() {
 }
 
 #[test]
-fn a_fork_freezes_the_border() {
+fn a_fork_severs_the_border() {
     let mut land = Land::new(&[eastbound(Person, 2)]);
     land.next[A.index()].forks.push(B);
     land.run(50);
-    assert_eq!(land.history[A.index()][0].events, [Event::BorderFrozen(B)]);
+    assert_eq!(land.history[A.index()][0].events, [Event::BorderSevered(B)]);
     assert_eq!(land.entity(FIRST).status, Status::Held { to: B, reached: Tick(2) });
 }

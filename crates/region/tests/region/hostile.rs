@@ -56,34 +56,33 @@ fn resident() -> impl Strategy<Value = Resident> {
     let motion = (point(), velocity(), tick(), tick(), select(&[0, 1, u16::MAX][..])).prop_map(
         |(from, velocity, since, until, leg)| Motion { from, velocity, since, until, leg },
     );
-    let mark = (1..3_u64, any::<u64>(), tick()).prop_map(|(client, number, expires)| Mark {
-        client: ClientId(client),
-        number,
-        expires,
+    let dedup_counter = (1..3_u64, any::<u64>(), tick()).prop_map(|(client, number, expires)| {
+        DedupCounter { client: ClientId(client), number, expires }
     });
     let statuses = [Status::Aboard(FIRST), Status::Held { to: RegionId(77), reached: Tick::NEVER }];
     let invited = mostly(&[None], &[Some(AgencyId(1)), Some(AgencyId(u16::MAX))]);
     let who = (id(), select(&Kind::ALL[..2]), mostly(&[0], &[1, u16::MAX]), invited);
     let hops = mostly(&[0, u32::MAX - 1], &[u32::MAX]);
-    (who, hops, course(), motion, mostly(&[Status::Free], &statuses), vec(mark, 0..3)).prop_map(
-        |((id, kind, agency, invited), hops, (speed, plan), motion, status, marks)| {
-            let (agency, born, attributes) = (AgencyId(agency), Tick(0), Attributes::default());
-            let entity = Entity {
-                id,
-                kind,
-                agency,
-                invited,
-                born,
-                hops,
-                speed,
-                plan,
-                motion,
-                status,
-                attributes,
-            };
-            Resident { entity, marks }
-        },
-    )
+    (who, hops, course(), motion, mostly(&[Status::Free], &statuses), vec(dedup_counter, 0..3))
+        .prop_map(
+            |((id, kind, agency, invited), hops, (speed, plan), motion, status, dedup_counters)| {
+                let (agency, born, attributes) = (AgencyId(agency), Tick(0), Attributes::default());
+                let entity = Entity {
+                    id,
+                    kind,
+                    agency,
+                    invited,
+                    born,
+                    hops,
+                    speed,
+                    plan,
+                    motion,
+                    status,
+                    attributes,
+                };
+                Resident { entity, dedup_counters }
+            },
+        )
 }
 
 fn batch() -> impl Strategy<Value = (RegionId, Hashed<Batch>)> {
@@ -199,7 +198,7 @@ proptest! {
 fn a_forged_release_is_refused_and_its_neighbour_in_the_batch_is_not() {
     let resident = |id, kind| {
         let entity = Entity { id, ..entity(kind, metres(50, 50), Plan::Stop) };
-        Resident { entity, marks: Vec::new() }
+        Resident { entity, dedup_counters: Vec::new() }
     };
     let (bus, rider) = (EntityId::new(B, 0), EntityId::new(B, 1));
     let mut sound = Release { traveller: resident(bus, Kind::Vehicle), riders: Vec::new() };

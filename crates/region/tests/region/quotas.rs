@@ -224,7 +224,7 @@ fn small_commands_that_cause_large_events_overdraw_the_budget_by_one_burst() {
 }
 
 #[test]
-fn marks_and_tombstones_are_rationed() {
+fn dedup_counters_and_tombstones_are_rationed() {
     let people = vec![entity(Person, metres(10, 10), Plan::Stop); 2];
     let mut land = with_quotas(&people, |quotas| quotas.records_max = 4);
     let set = |id| Order::Entity(id, Action::Set(bytes(1)));
@@ -274,7 +274,7 @@ fn one_agency_cannot_take_all_of_a_borders_open_releases() {
 fn one_agency_cannot_fill_a_batch() {
     let light = eastbound(Person, 1);
     let heavy = Entity { attributes: bytes(ATTRIBUTE_BYTES_MAX), ..light.clone() };
-    let traveller = Resident { entity: heavy.clone(), marks: Vec::new() };
+    let traveller = Resident { entity: heavy.clone(), dedup_counters: Vec::new() };
     let heavy_fit =
         (BATCH_BYTES_FULL / 2).div_ceil(encoded_len(&Release { traveller, riders: Vec::new() }));
     for (greedy, fit) in [(light.clone(), BATCH_RELEASES_MAX / 2), (heavy, heavy_fit)] {

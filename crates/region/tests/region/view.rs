@@ -50,7 +50,7 @@ impl View {
             | Event::Answered { .. }
             | Event::Throttled { .. }
             | Event::Closed(_)
-            | Event::BorderFrozen(_) => {}
+            | Event::BorderSevered(_) => {}
         }
     }
 }

@@ -159,7 +159,7 @@ fn an_answer_stops_short_of_a_block_that_no_mate_would_take() {
     }
     let message = blocks_below(&store, region, Height(3));
     let envelopes = vec![Envelope { region, message }];
-    let frame = PeerFrame { pulse: None, envelopes };
+    let frame = PeerFrame { heartbeat: None, envelopes };
     assert!(PeerFrame::open(&encode(&frame)).is_ok(), "its sender would be ignored for it");
     assert!(matches!(&frame.envelopes[0].message, Message::Past(blocks) if blocks.len() == 1));
 }

@@ -4,7 +4,7 @@ use baton_group::{History, Replica};
 use baton_protocol::*;
 
 use super::{Node, peers::Offence};
-use crate::{followers::Owed, rate_limits::Account, tuning::ANSWER_BACKLOG_BYTES_MAX};
+use crate::{rate_limits::Account, subscribers::Owed, tuning::ANSWER_BACKLOG_BYTES_MAX};
 
 /// No command has more than one field for every three bytes.
 const FIELDS_MAX: usize = CLIENT_FRAME_BYTES_MAX / 3;
@@ -47,18 +47,18 @@ impl Node {
                 let refused = self.on_commands(now, agency, all, out).err();
                 return refused.into_iter().for_each(|why| self.penalise(link, now, why.into()));
             }
-            Request::Unfollow { region } => return self.followers.unfollow(link, region),
+            Request::Unsubscribe { region } => return self.subscribers.unsubscribe(link, region),
             // One that does not read its answers gets no more.
             _ if out.backlog(link) > ANSWER_BACKLOG_BYTES_MAX => return,
-            Request::Follow { region, from } => match self.tip(region) {
+            Request::Subscribe { region, from } => match self.tip(region) {
                 Ok(tip) => {
                     let owed = Owed::AllFrom(from.unwrap_or(tip));
-                    return self.followers.follow(link, region, owed, tip);
+                    return self.subscribers.subscribe(link, region, owed, tip);
                 }
                 Err(why) => Response::Unavailable { region, topic: Topic::Blocks, why },
             },
             Request::Await { region, tick } => match self.tip(region) {
-                Ok(tip) => return self.followers.follow(link, region, Owed::One(tick), tip),
+                Ok(tip) => return self.subscribers.subscribe(link, region, Owed::One(tick), tip),
                 Err(why) => Response::Unavailable { region, topic: Topic::Blocks, why },
             },
             Request::Time { asked_us } => match self.groups_time(now) {

@@ -48,7 +48,7 @@ impl Node {
             self.world.edition().seat_of(evidence.region(), to).map(|_| evidence.region());
         if let Some(region) = concerned.or_else(|| self.world.edition().hosted_by(to).next()) {
             let envelope = Envelope { region, message: Message::Evidence(evidence) };
-            self.post.add([to].into_iter(), &envelope, out);
+            self.outbox.add([to].into_iter(), &envelope, out);
         }
     }
 }

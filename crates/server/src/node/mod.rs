@@ -9,7 +9,7 @@ mod convictions;
 mod past;
 mod peers;
 mod postdated;
-mod serials;
+mod sequence_numbers;
 mod turns;
 
 use std::{
@@ -19,20 +19,20 @@ use std::{
 };
 
 use baton_group::{
-    Builder, Effect, Envelope, Fence, Member, Path, Peers, Pledges, RelayLimit, Replica,
+    Builder, Effect, Envelope, Fence, ForwardLimit, LoggedVotes, Member, Path, Peers, Replica,
 };
 use baton_protocol::*;
 use baton_region::Rules;
 use postdated::Postdated;
-use serials::Serials;
+use sequence_numbers::SequenceNumbers;
 
 use crate::{
     Disk, Job, Machine, ServerError,
     backfill::Backfill,
-    followers::Followers,
-    post::Post,
+    peer_outbox::PeerOutbox,
     rate_limits::RateLimits,
     store::{Store, server_with},
+    subscribers::Subscribers,
     tuning::UNFLUSHED_BYTES_MAX,
 };
 
@@ -59,28 +59,28 @@ pub struct Node {
     key: SecretKey,
     replicas: BTreeMap<RegionId, Hosted>,
     store: Store,
-    serials: Serials,
+    sequence_numbers: SequenceNumbers,
     verifier: Verifier,
     /// Our mates, and the servers of our regions' neighbours. No other has anything to tell us.
     contacts: BTreeSet<ServerId>,
     peers: Peers,
-    post: Post,
-    followers: Followers,
+    outbox: PeerOutbox,
+    subscribers: Subscribers,
     backfill: Backfill,
     postdated: Postdated,
     limits: RateLimits,
-    relays: RelayLimit,
+    forward_limit: ForwardLimit,
     effects: Vec<Effect>,
     /// From one of our replicas to another.
     local: VecDeque<Envelope>,
-    /// Claims that are logged, and wait for the flush.
-    unsealed: Vec<Claim>,
+    /// Votes that are logged, and wait for the flush.
+    unsealed: Vec<Vote>,
     /// Some of them may not be signed until the log is on disk.
     must_sync: bool,
     /// The shell has had its chance to send what need not wait for the coming sync.
     yielded: bool,
-    next_pulse: Moment,
-    serial_at_pulse: u64,
+    next_heartbeat: Moment,
+    sequence_at_heartbeat: u64,
     /// Since when we have had work to do, or from when we will.
     needed: Moment,
     entropy: Hash,
@@ -115,7 +115,7 @@ impl Node {
     pub fn start(config: Config, now: Now) -> Result<Self, ServerError> {
         let Config { world, key, rules, disk, entropy, segment_bytes } = config;
         let me = server_with(&world, &key)?;
-        let (store, mut pledges) = Store::open(world.clone(), &key, disk, segment_bytes)?;
+        let (store, mut logged_votes) = Store::open(world.clone(), &key, disk, segment_bytes)?;
         let regions: Vec<_> = world.edition().hosted_by(me).collect();
 
         let blank = regions.iter().all(|region| store.fence(*region) == Fence::Forgotten);
@@ -124,24 +124,24 @@ impl Node {
         store.convictions().flat_map(|(liars, _)| liars).for_each(|liar| _ = peers.convict(*liar));
         let mut node = Self {
             replicas: BTreeMap::new(),
-            serials: Serials::new(store.serial(), blank, now),
-            serial_at_pulse: 0,
+            sequence_numbers: SequenceNumbers::new(store.sequence(), blank, now),
+            sequence_at_heartbeat: 0,
             store,
             verifier: Verifier::new(world.clone()),
             limits: RateLimits::new(&world, me, &Vec::from_iter(contacts.iter().copied())),
             contacts,
             peers,
-            post: Post::default(),
-            followers: Followers::default(),
+            outbox: PeerOutbox::default(),
+            subscribers: Subscribers::default(),
             backfill: Backfill::default(),
             postdated: Postdated::new(world.limits()),
-            relays: RelayLimit::default(),
+            forward_limit: ForwardLimit::default(),
             effects: Vec::new(),
             local: VecDeque::new(),
             unsealed: Vec::new(),
             must_sync: false,
             yielded: false,
-            next_pulse: now.steady,
+            next_heartbeat: now.steady,
             needed: Moment::NEVER,
             entropy: Hash(entropy),
             paths: BTreeMap::new(),
@@ -151,16 +151,16 @@ impl Node {
         };
         for region in regions {
             let member = Member::new(world.clone(), rules.clone(), region, me, salt_from(&entropy));
-            let pledges = pledges.remove(&region).unwrap_or_default();
-            node.host(now, region, member.expect("we host the region"), pledges);
+            let logged_votes = logged_votes.remove(&region).unwrap_or_default();
+            node.host(now, region, member.expect("we host the region"), logged_votes);
         }
         node.paths.clear();
         Ok(node)
     }
 
-    fn host(&mut self, now: Now, region: RegionId, member: Member, pledges: Pledges) {
+    fn host(&mut self, now: Now, region: RegionId, member: Member, logged_votes: LoggedVotes) {
         let replica =
-            Replica::new(member, now, self.store.fence(region), pledges, self.fresh_nonce());
+            Replica::new(member, now, self.store.fence(region), logged_votes, self.fresh_nonce());
         self.replicas.insert(region, Hosted { replica, alarm: now.steady });
         let Some(checkpoint) = self.store.load_checkpoint(region) else { return };
         let restored = self.with_replica(region, now.steady, &mut Nowhere, |replica, context| {
@@ -201,21 +201,22 @@ impl Node {
         &self.paths
     }
 
-    /// The only place where the server signs, and it syncs first if any claim needs that. The
-    /// serial is always that of the last sync, so no peer can show us one that the disk lacks.
+    /// The only place where the server signs, and it syncs first if any vote needs that. The
+    /// sequence number is always that of the last sync, so no peer can show us one that the disk
+    /// lacks.
     fn flush(&mut self, now: Moment, out: &mut dyn Outlet) -> Result<(), ServerError> {
         if mem::take(&mut self.must_sync) {
-            self.store.flush(self.serials.next())?;
+            self.store.flush(self.sequence_numbers.next())?;
         }
-        let (serial, claims) = (self.store.serial(), mem::take(&mut self.unsealed));
-        let leaves: Vec<_> = claims.iter().map(Hashable::hash).collect();
-        let seals = Seal::all(&self.key, self.world.id(), serial, &leaves);
+        let (sequence, votes) = (self.store.sequence(), mem::take(&mut self.unsealed));
+        let leaves: Vec<_> = votes.iter().map(Hashable::hash).collect();
+        let seals = Seal::all(&self.key, self.world.id(), sequence, &leaves);
         if let Some((seal, leaf)) = seals.first().zip(leaves.first()) {
             self.verifier.remember(Party::Server(self.me), seal.stamp(*leaf));
         }
-        for (claim, seal) in claims.into_iter().zip(seals) {
-            self.with_replica(claim.region, now, out, |replica, context| {
-                replica.on_sealed(context, claim, seal)
+        for (vote, seal) in votes.into_iter().zip(seals) {
+            self.with_replica(vote.region, now, out, |replica, context| {
+                replica.on_sealed(context, vote, seal)
             });
         }
         Ok(())
@@ -237,32 +238,32 @@ impl Machine for Node {
                 self.on_request(now.steady, (agency, connection), &frame, out)
             }
             LinkEvent::Up(Link::Server(server)) => {
-                self.pulse(now, server);
+                self.heartbeat(now, server);
                 self.remind_of_liars(server, out);
             }
             LinkEvent::Up(Link::Client { .. }) => {}
             LinkEvent::Down(Link::Server(server)) => self.on_peer_down(server),
-            LinkEvent::Down(client) => self.followers.forget(client),
+            LinkEvent::Down(client) => self.subscribers.forget(client),
         }
     }
 
     fn step(&mut self, now: Now, out: &mut dyn Outlet) -> Result<Moment, ServerError> {
         self.peers.note_lag(now.steady, now.steady - self.needed);
         let mut must_flush = self.store.unflushed_bytes() >= UNFLUSHED_BYTES_MAX;
-        if now.steady >= self.next_pulse {
+        if now.steady >= self.next_heartbeat {
             self.store.collect_jobs()?;
             self.store.age(now.steady);
-            self.pulse_all(now);
-            let idle =
-                mem::replace(&mut self.serial_at_pulse, self.store.serial()) == self.store.serial();
+            self.heartbeat_all(now);
+            let idle = mem::replace(&mut self.sequence_at_heartbeat, self.store.sequence())
+                == self.store.sequence();
             must_flush |= idle && self.store.unflushed_bytes() > 0;
         }
         self.take_postdated(now.steady, out);
         let alarm = self.take_turns(now.steady, out).min(self.postdated.next_due());
         let tip = |region| self.replicas[&region].replica.tip().map_or(Tick(0), |tip| tip.tick);
-        let spurt = self.followers.advance(now.steady, tip, &self.store, &mut self.limits, out);
+        let spurt = self.subscribers.advance(now.steady, tip, &self.store, &mut self.limits, out);
         self.ask_for_past(now.steady, out);
-        self.needed = alarm.min(spurt).min(self.backfill.alarm()).min(self.next_pulse);
+        self.needed = alarm.min(spurt).min(self.backfill.alarm()).min(self.next_heartbeat);
         if must_flush || !self.unsealed.is_empty() {
             // One more look at the sockets first: what needs no sync leaves before it, and votes
             // that have come meanwhile share it.
@@ -273,7 +274,7 @@ impl Machine for Node {
             }
             self.needed = now.steady;
         }
-        self.post.send(out);
+        self.outbox.send(out);
         Ok(self.needed)
     }
 

@@ -12,7 +12,7 @@ impl Node {
         if let Some((mate, envelope)) =
             self.backfill.ask(now, (&self.world, self.me), &self.store, votes)
         {
-            self.post.add([mate].into_iter(), &envelope, out);
+            self.outbox.add([mate].into_iter(), &envelope, out);
         }
     }
 
@@ -32,7 +32,7 @@ impl Node {
                     return Err(ProofError::Stranger);
                 }
                 let answer = Envelope { region, message: blocks_below(&self.store, region, below) };
-                self.post.add([from].into_iter(), &answer, out);
+                self.outbox.add([from].into_iter(), &answer, out);
             }
             Message::Past(blocks) => {
                 let Self { backfill, store, verifier, .. } = self;

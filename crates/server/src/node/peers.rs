@@ -1,12 +1,12 @@
 //! What a server does with other servers' frames.
 
-use baton_group::{HEARTBEAT_EVERY, MessageKind, Path, Pulse};
+use baton_group::{HEARTBEAT_EVERY, Heartbeat, MessageKind, Path};
 use baton_protocol::*;
 
 use super::Node;
 use crate::{
     PeerFrame,
-    post::Unopened,
+    peer_outbox::Unopened,
     rate_limits::{Account, Lane},
     tuning::{BULK_BACKLOG_BYTES_MAX, FREE_FIELDS},
 };
@@ -30,7 +30,7 @@ struct Bill {
 /// Whether answering may cost far more than asking.
 fn asks_for_bulk(kind: MessageKind) -> bool {
     use MessageKind::*;
-    matches!(kind, Want | Nudge | Fetch | FetchChunk | FetchPast)
+    matches!(kind, Want | RetransmitRequest | Fetch | FetchChunk | FetchPast)
 }
 
 impl Node {
@@ -56,14 +56,14 @@ impl Node {
         let is_mate = self.peers.is_mate(from);
         let account = |kind| Account::Server(from, Lane::of(kind, is_mate));
         // The frame itself, with its heartbeat, is paid for as a vote is.
-        let postage = account(MessageKind::Claim);
+        let postage = account(MessageKind::Vote);
         if !self.limits.allows(postage, now.steady) {
             return Ok(());
         }
-        let (pulse, envelopes) = PeerFrame::open(frame).map_err(|_| Offence::Undecodable)?;
+        let (heartbeat, envelopes) = PeerFrame::open(frame).map_err(|_| Offence::Undecodable)?;
         self.peers.on_frame(from, now.steady);
         let checks = self.verifier.checks();
-        pulse.map_or(Ok(()), |pulse| self.on_pulse(now, from, &pulse, out))?;
+        heartbeat.map_or(Ok(()), |heartbeat| self.on_heartbeat(now, from, &heartbeat, out))?;
         let checking = Work::signatures(self.verifier.checks() - checks);
         self.limits.charge(postage, now.steady, checking + Work::micros(5 + envelopes.len() / 32));
         for envelope in envelopes {
@@ -97,7 +97,8 @@ impl Node {
         let before = progress(self).ok_or(ProofError::Stranger)?;
         let (message, decoding) = envelope.open();
         let message = message.map_err(|_| Offence::Undecodable)?;
-        let (checks, reads, posted) = (self.verifier.checks(), self.store.reads(), self.post.bytes);
+        let (checks, reads, queued) =
+            (self.verifier.checks(), self.store.reads(), self.outbox.bytes);
         if let Some(message) = self.on_past_message(now, (region, from), message, out)? {
             let called = self.with_replica(region, now, out, |replica, context| {
                 replica.on_message(context, from, message)
@@ -110,7 +111,7 @@ impl Node {
             let free = Work::decoding(gained as usize * FREE_FIELDS, envelope.size());
             return Ok(Bill { handling: decoding.beyond(free), ..Bill::default() });
         }
-        let bytes = (self.post.bytes - posted) + (self.store.reads() - reads);
+        let bytes = (self.outbox.bytes - queued) + (self.store.reads() - reads);
         Ok(Bill {
             handling: Work::micros(1) + decoding + Work::bytes(bytes),
             signatures: Work::signatures(self.verifier.checks() - checks),
@@ -127,23 +128,25 @@ impl Node {
         *self.paths.entry(path).or_default() += 1;
     }
 
-    fn on_pulse(
+    fn on_heartbeat(
         &mut self,
         now: Now,
         from: ServerId,
-        pulse: &Pulse,
+        heartbeat: &Heartbeat,
         out: &mut dyn Outlet,
     ) -> Result<(), ProofError> {
-        if let Some(stamp) = pulse.highest.filter(|stamp| self.serials.is_forgotten(stamp.serial)) {
+        if let Some(stamp) =
+            heartbeat.highest.filter(|stamp| self.sequence_numbers.is_forgotten(stamp.sequence))
+        {
             self.verifier.stamp(Party::Server(self.me), stamp)?;
-            if self.serials.account_for(stamp.serial, now.steady) {
+            if self.sequence_numbers.account_for(stamp.sequence, now.steady) {
                 tracing::warn!(shown_by = %from, "the disk is older than what this server has signed, so it will rejoin its groups");
                 self.forget_votes(now.steady, out);
             }
         }
         // Until the distance is known it counts as none, and a distant leader as late.
-        if self.peers.on_pulse(from, now.steady, pulse) {
-            self.pulse(now, from);
+        if self.peers.on_heartbeat(from, now.steady, heartbeat) {
+            self.heartbeat(now, from);
             self.observe_peers(now);
         }
         Ok(())
@@ -164,14 +167,15 @@ impl Node {
         self.replicas.values_mut().for_each(|hosted| hosted.alarm = Moment(0));
     }
 
-    pub(super) fn pulse(&mut self, now: Now, to: ServerId) {
-        self.post.pulse(to, self.peers.pulse(to, now, self.verifier.highest(Party::Server(to))));
+    pub(super) fn heartbeat(&mut self, now: Now, to: ServerId) {
+        self.outbox
+            .heartbeat(to, self.peers.heartbeat(to, now, self.verifier.highest(Party::Server(to))));
     }
 
-    pub(super) fn pulse_all(&mut self, now: Now) {
-        self.next_pulse = now.steady + HEARTBEAT_EVERY;
+    pub(super) fn heartbeat_all(&mut self, now: Now) {
+        self.next_heartbeat = now.steady + HEARTBEAT_EVERY;
         for mate in Vec::from_iter(self.peers.mates()) {
-            self.pulse(now, mate);
+            self.heartbeat(now, mate);
         }
         self.observe_peers(now);
     }

@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use baton_group::{Context, Effect, Envelope, Record, Replica};
+use baton_group::{Context, Effect, Envelope, LogRecord, Replica};
 use baton_protocol::*;
 
 use super::Node;
@@ -23,7 +23,7 @@ impl Node {
             now,
             verifier: &mut self.verifier,
             peers: &self.peers,
-            relays: &mut self.relays,
+            forward_limit: &mut self.forward_limit,
             history: &self.store,
             effects: &mut effects,
         };
@@ -38,22 +38,22 @@ impl Node {
         match effect {
             Effect::Send(to, envelope) => {
                 let others = to.iter().copied().filter(|server| *server != self.me);
-                self.post.add(others, &envelope, out);
+                self.outbox.add(others, &envelope, out);
                 self.local.extend(to.contains(&self.me).then_some(envelope));
             }
             Effect::Log(record) => {
                 self.store.append(region, &record);
                 // A certificate needs no sync of ours: the locks behind it are on a quorum's disks.
-                if let Record::Commit { decided, changes } = record {
+                if let LogRecord::Commit { decided, changes } = record {
                     let block = CertifiedBlock { commit: decided.commit, changes };
-                    self.followers.on_block(now, block, &mut self.limits, out);
+                    self.subscribers.on_block(now, block, &mut self.limits, out);
                 }
             }
-            Effect::Sign(claim) => {
-                self.unsealed.push(claim);
+            Effect::Sign(vote) => {
+                self.unsealed.push(vote);
                 self.must_sync = true;
             }
-            Effect::SignAtOnce(claim) => self.unsealed.push(claim),
+            Effect::SignAtOnce(vote) => self.unsealed.push(vote),
             Effect::Capture(capture) => self.store.capture(capture),
             Effect::Install { proof, bytes } => self.store.install(region, proof, bytes),
             Effect::Convict(evidence, servers) => self.convict(evidence, servers, out),

@@ -13,17 +13,17 @@ use super::Store;
 use crate::tuning::{COPY_BYTES, READ_OVERHEAD_BYTES};
 
 impl Store {
-    /// Copies a little. Only straight after a flush, since it trims the shelves.
+    /// Copies a little. Only straight after a flush, since it trims the stored regions.
     pub(super) fn compact(&mut self) -> io::Result<()> {
-        let mut budget = COPY_BYTES;
+        let mut bytes_left = COPY_BYTES;
         if self.next_overdue().is_some() {
-            self.trim_shelves();
+            self.trim_regions();
         }
         while let Some((segment, region)) = self.next_overdue() {
-            if !self.copy_blocks(segment, region, &mut budget)? {
+            if !self.copy_blocks(segment, region, &mut bytes_left)? {
                 break;
             }
-            self.copy_pledges(segment, region, &mut budget);
+            self.copy_logged_votes(segment, region, &mut bytes_left);
             self.index.segments.entry(segment).or_default().heights.remove(&region);
         }
         Ok(())
@@ -35,16 +35,21 @@ impl Store {
         overdue.find_map(|(number, segment)| Some((*number, *segment.heights.keys().next()?)))
     }
 
-    /// Returns whether it finished with some of the budget left.
-    fn copy_blocks(&mut self, from: u64, region: RegionId, budget: &mut usize) -> io::Result<bool> {
-        let blocks = self.index.shelves[&region].blocks.iter();
+    /// Returns whether it finished with bytes to spare.
+    fn copy_blocks(
+        &mut self,
+        from: u64,
+        region: RegionId,
+        bytes_left: &mut usize,
+    ) -> io::Result<bool> {
+        let blocks = self.index.regions[&region].blocks.iter();
         let here = blocks.filter(|(_, extent)| extent.place.segment == from);
         for (height, extent) in Vec::from_iter(here.map(|(height, extent)| (*height, *extent))) {
-            if *budget == 0 {
+            if *bytes_left == 0 {
                 break;
             }
-            *budget = budget.saturating_sub(extent.len + READ_OVERHEAD_BYTES);
-            let blocks = &mut self.index.shelves.get_mut(&region).expect("it was just read").blocks;
+            *bytes_left = bytes_left.saturating_sub(extent.len + READ_OVERHEAD_BYTES);
+            let blocks = &mut self.index.regions.get_mut(&region).expect("it was just read").blocks;
             let Some(copy) = self.log.copy(extent)? else {
                 tracing::warn!(%region, %height, "a block in the log has rotted, and is dropped");
                 blocks.remove(&height);
@@ -54,25 +59,25 @@ impl Store {
             self.index.note_height(region, height, copy);
             self.note_copy(from);
         }
-        Ok(*budget > 0)
+        Ok(*bytes_left > 0)
     }
 
     /// All of them at once, because a replay takes the last lock that it reads for the newest.
-    fn copy_pledges(&mut self, from: u64, region: RegionId, budget: &mut usize) {
-        let shelf = self.index.shelves.get_mut(&region).expect("only hosted regions are logged");
-        if shelf.pledged_since > from || shelf.pledges.height() <= shelf.floor {
+    fn copy_logged_votes(&mut self, from: u64, region: RegionId, bytes_left: &mut usize) {
+        let stored = self.index.regions.get_mut(&region).expect("only hosted regions are logged");
+        if stored.votes_logged_since > from || stored.logged_votes.height() <= stored.floor {
             return;
         }
-        shelf.pledged_since = self.log.end.segment;
+        stored.votes_logged_since = self.log.end.segment;
         let before = self.log.pending_bytes();
-        for record in Vec::from_iter(shelf.pledges.records()) {
+        for record in Vec::from_iter(stored.logged_votes.records()) {
             self.append(region, &record);
         }
-        *budget = budget.saturating_sub(self.log.pending_bytes() - before);
+        *bytes_left = bytes_left.saturating_sub(self.log.pending_bytes() - before);
         self.note_copy(from);
     }
 
     fn note_copy(&mut self, from: u64) {
-        self.index.segments.entry(from).or_default().copied_at = Some(self.log.serial);
+        self.index.segments.entry(from).or_default().copied_at = Some(self.log.sequence);
     }
 }

@@ -2,11 +2,11 @@
 
 use std::{io, sync::Arc};
 
-use baton_group::{Fence, Record};
+use baton_group::{Fence, LogRecord};
 use baton_protocol::*;
 use borsh::BorshDeserialize;
 
-use super::{Store, checkpoint_file, jobs::write_whole, shelf::Shelf};
+use super::{Store, checkpoint_file, jobs::write_whole, stored_region::StoredRegion};
 use crate::{Disk, ServerError, tuning::SEGMENT_BYTES};
 
 const IDENTITY: &str = "identity";
@@ -60,7 +60,7 @@ pub fn init(
     mut genesis: impl FnMut(RegionId) -> io::Result<Vec<u8>>,
 ) -> Result<(), ServerError> {
     let (mut store, _) = Store::open(world.clone(), key, disk.clone(), SEGMENT_BYTES)?;
-    if store.serial() > 0 {
+    if store.sequence() > 0 {
         return Err(ServerError::Initialised);
     }
     for region in world.edition().hosted_by(server_with(world, key)?) {
@@ -69,7 +69,7 @@ pub fn init(
             return Err(ServerError::WrongGenesis(region));
         }
         checkpoint_file::write(&*disk, (region, Height(0)), &bytes, &mut || {})?;
-        store.append(region, &Record::Fence(Fence::Above(Height(0))));
+        store.append(region, &LogRecord::Fence(Fence::Above(Height(0))));
     }
     Ok(store.flush(1)?)
 }
@@ -85,20 +85,20 @@ pub fn trust_disk(
     now: Now,
 ) -> Result<Vec<Height>, ServerError> {
     let (mut store, _) = Store::open(world.clone(), key, disk, SEGMENT_BYTES)?;
-    let has_forgotten = |shelf: &&Shelf| shelf.fence == Fence::Forgotten;
+    let has_forgotten = |stored: &&StoredRegion| stored.fence == Fence::Forgotten;
     let newest = |region: &RegionId| {
-        let shelf = store.index.shelves.get(region).filter(has_forgotten);
-        let blocks = &shelf.ok_or(ServerError::NotForgotten(*region))?.blocks;
+        let stored = store.index.regions.get(region).filter(has_forgotten);
+        let blocks = &stored.ok_or(ServerError::NotForgotten(*region))?.blocks;
         Ok(blocks.keys().max().copied().unwrap_or_default())
     };
     let heights = regions.iter().map(newest).collect::<Result<Vec<_>, ServerError>>()?;
-    // A blank disk answers for every earlier life, as it does at a start. Otherwise the first mate
-    // to show one of our old stamps would make us forget again.
-    let blank = store.index.shelves.values().all(|shelf| has_forgotten(&shelf));
-    let earlier_lives = if blank { now.unix_us.try_into().unwrap_or(0) } else { 0 };
+    // A blank disk answers for every earlier incarnation, as it does at a start. Otherwise the
+    // first mate to show one of our old stamps would make us forget again.
+    let blank = store.index.regions.values().all(|stored| has_forgotten(&stored));
+    let earlier_incarnations = if blank { now.unix_us.try_into().unwrap_or(0) } else { 0 };
     for (region, height) in regions.iter().zip(&heights) {
-        store.append(*region, &Record::Fence(Fence::Above(*height)));
+        store.append(*region, &LogRecord::Fence(Fence::Above(*height)));
     }
-    store.flush(store.serial().max(earlier_lives) + 1)?;
+    store.flush(store.sequence().max(earlier_incarnations) + 1)?;
     Ok(heights)
 }

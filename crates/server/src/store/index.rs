@@ -2,19 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use baton_group::{Fence, Record};
+use baton_group::{Fence, LogRecord};
 use baton_protocol::*;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
     log::{Extent, Log, Place},
-    shelf::Shelf,
+    stored_region::StoredRegion,
 };
 use crate::ServerError;
 
 /// What the log holds. It is written with borrowed parts, and read back with owned ones.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) enum Entry<R = Record> {
+pub(super) enum Entry<R = LogRecord> {
     Replica(RegionId, R),
     Evidence(Evidence, Vec<ServerId>),
     /// The damage before this place was seen, and every replica forgot its votes because of it.
@@ -35,12 +35,12 @@ pub(super) fn offence(evidence: &Evidence, servers: Vec<ServerId>) -> Offence {
 pub(super) struct Segment {
     /// By region, the highest height that it holds anything about which may still be needed.
     pub heights: BTreeMap<RegionId, Height>,
-    /// The log's serial when something was last copied out of it.
+    /// The log's sequence number when something was last copied out of it.
     pub copied_at: Option<u64>,
 }
 
 pub(super) struct Index {
-    pub shelves: BTreeMap<RegionId, Shelf>,
+    pub regions: BTreeMap<RegionId, StoredRegion>,
     pub evidence: BTreeMap<Offence, Evidence>,
     pub segments: BTreeMap<u64, Segment>,
     damage_seen: BTreeSet<Place>,
@@ -48,16 +48,16 @@ pub(super) struct Index {
 
 impl Index {
     pub fn new(world: &World, me: ServerId) -> Self {
-        let shelf = |region| (region, Shelf::new(world.region(region).genesis));
+        let stored = |region| (region, StoredRegion::new(world.region(region).genesis));
         Self {
-            shelves: world.edition().hosted_by(me).map(shelf).collect(),
+            regions: world.edition().hosted_by(me).map(stored).collect(),
             evidence: BTreeMap::new(),
             segments: BTreeMap::new(),
             damage_seen: BTreeSet::new(),
         }
     }
 
-    /// Takes an entry that an earlier life wrote.
+    /// Takes an entry that an earlier incarnation wrote.
     pub fn replay(&mut self, extent: Extent, bytes: &[u8]) -> Result<(), ServerError> {
         match decode(bytes).map_err(ServerError::AnotherVersion)? {
             Entry::Replica(region, record) => self.note_record(region, &record, extent),
@@ -72,20 +72,20 @@ impl Index {
         Ok(())
     }
 
-    pub fn note_record(&mut self, region: RegionId, record: &Record, extent: Extent) {
-        let shelf = self.shelves.get_mut(&region).expect("only hosted regions write to the log");
+    pub fn note_record(&mut self, region: RegionId, record: &LogRecord, extent: Extent) {
+        let stored = self.regions.get_mut(&region).expect("only hosted regions write to the log");
         let height = match record {
-            Record::Fence(fence) => return shelf.fence = *fence,
-            Record::Commit { decided, .. } => {
-                shelf.add_block(&decided.commit, extent);
+            LogRecord::Fence(fence) => return stored.fence = *fence,
+            LogRecord::Commit { decided, .. } => {
+                stored.add_block(&decided.commit, extent);
                 Some(decided.commit.header.height)
             }
-            pledge => {
-                if pledge.pledged_height() > Some(shelf.pledges.height()) {
-                    shelf.pledged_since = extent.place.segment;
+            vote_record => {
+                if vote_record.logged_height() > Some(stored.logged_votes.height()) {
+                    stored.votes_logged_since = extent.place.segment;
                 }
-                shelf.pledges.note(pledge);
-                pledge.pledged_height()
+                stored.logged_votes.note(vote_record);
+                vote_record.logged_height()
             }
         };
         self.note_height(region, height.unwrap_or_default(), extent);
@@ -93,7 +93,7 @@ impl Index {
 
     pub fn note_past(&mut self, block: &CertifiedBlock, extent: Extent) {
         let Header { region, height, .. } = **block.header();
-        self.shelves.entry(region).and_modify(|shelf| shelf.add_block(&block.commit, extent));
+        self.regions.entry(region).and_modify(|stored| stored.add_block(&block.commit, extent));
         self.note_height(region, height, extent);
     }
 
@@ -104,13 +104,13 @@ impl Index {
     }
 
     pub fn note_coming(&mut self, region: RegionId, height: Height) {
-        self.shelves.entry(region).and_modify(|shelf| _ = shelf.coming.insert(height));
+        self.regions.entry(region).and_modify(|stored| _ = stored.coming.insert(height));
     }
 
     pub fn note_written(&mut self, region: RegionId, height: Height) {
-        if let Some(shelf) = self.shelves.get_mut(&region) {
-            shelf.coming.remove(&height);
-            shelf.written.insert(height);
+        if let Some(stored) = self.regions.get_mut(&region) {
+            stored.coming.remove(&height);
+            stored.written.insert(height);
         }
     }
 
@@ -120,7 +120,7 @@ impl Index {
             tracing::warn!(
                 "the log is damaged, so this server will not vote until its groups have let it rejoin"
             );
-            self.shelves.values_mut().for_each(|shelf| shelf.fence = Fence::Forgotten);
+            self.regions.values_mut().for_each(|stored| stored.fence = Fence::Forgotten);
             self.damage_seen.extend(damage);
             self.restate(log);
         }
@@ -128,15 +128,15 @@ impl Index {
 
     /// Appends again what has no height, and so must outlive every segment.
     pub fn restate(&mut self, log: &mut Log) {
-        for (region, shelf) in &self.shelves {
-            log.append(&Entry::Replica(*region, Record::Fence(shelf.fence)));
+        for (region, stored) in &self.regions {
+            log.append(&Entry::Replica(*region, LogRecord::Fence(stored.fence)));
         }
         for ((servers, ..), evidence) in &self.evidence {
-            log.append(&Entry::<Record>::Evidence(evidence.clone(), servers.clone()));
+            log.append(&Entry::<LogRecord>::Evidence(evidence.clone(), servers.clone()));
         }
         self.damage_seen.retain(|place| self.segments.contains_key(&place.segment));
         for place in &self.damage_seen {
-            log.append(&Entry::<Record>::DamageSeen(*place));
+            log.append(&Entry::<LogRecord>::DamageSeen(*place));
         }
     }
 }

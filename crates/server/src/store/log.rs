@@ -1,9 +1,9 @@
 //! The one log that all of a server's replicas share: numbered segments, written a flush at a time.
 //!
-//! A flush is written only after the one before it is synced, and names that one's serial. So a
-//! bad flush at the very end is a torn write, which promised nothing; one with a good flush after
-//! it is damage. Checks are keyed with a secret, so that bytes which a client chose, left over in a
-//! torn flush or a recycled segment, can never pass for a flush.
+//! A flush is written only after the one before it is synced, and names that one's sequence number.
+//! So a bad flush at the very end is a torn write, which promised nothing; one with a good flush
+//! after it is damage. Checks are keyed with a secret, so that bytes which a client chose, left
+//! over in a torn flush or a recycled segment, can never pass for a flush.
 
 use std::{collections::BTreeSet, io, sync::Arc};
 
@@ -22,7 +22,7 @@ struct FlushHead {
     segment: u64,
     len: u64,
     previous: u64,
-    serial: u64,
+    sequence: u64,
 }
 
 /// Where an entry, or a flush, starts.
@@ -54,8 +54,8 @@ pub(super) struct Log {
     secret: [u8; 32],
     /// Where the next flush goes.
     pub end: Place,
-    /// The serial of the last flush on disk.
-    pub serial: u64,
+    /// The sequence number of the last flush on disk.
+    pub sequence: u64,
     /// The next flush, with room for its head.
     pending: Vec<u8>,
 }
@@ -69,7 +69,7 @@ impl Log {
         mut visit: impl FnMut(Extent, &[u8]) -> Result<(), ServerError>,
     ) -> Result<(Self, Vec<Place>), ServerError> {
         let end = Place { segment: segments.first().copied().unwrap_or(0), offset: 0 };
-        let mut log = Self { disk, secret, end, serial: 0, pending: vec![0; HEAD_BYTES] };
+        let mut log = Self { disk, secret, end, sequence: 0, pending: vec![0; HEAD_BYTES] };
         let (first, mut damage) = (log.end, Vec::new());
         for &segment in segments {
             let bytes = log.disk.read_at(&segment_name(segment), 0, usize::MAX)?;
@@ -81,7 +81,7 @@ impl Log {
                 };
                 let place = Place { segment, offset: offset as u64 };
                 // What came before the oldest segment was trimmed, not lost.
-                if head.previous != log.serial && place != first {
+                if head.previous != log.sequence && place != first {
                     damage.push(place);
                 }
                 let mut at = 0;
@@ -91,7 +91,7 @@ impl Log {
                     at += ENTRY_HEAD_BYTES + entry.len();
                 }
                 offset += (HEAD_BYTES + body.len()).next_multiple_of(PAGE);
-                (log.serial, log.end) = (head.serial, Place { segment, offset: offset as u64 });
+                (log.sequence, log.end) = (head.sequence, Place { segment, offset: offset as u64 });
             }
         }
         // We may have read a flush that a killed process wrote and never synced.
@@ -112,7 +112,7 @@ impl Log {
         let head: FlushHead = decode(bytes.get(CHECK_BYTES..HEAD_BYTES)?).ok()?;
         let whole = bytes.get(..HEAD_BYTES.checked_add(head.len.try_into().ok()?)?)?;
         let sound = head.segment == segment
-            && head.serial > 0
+            && head.sequence > 0
             && self.check(&whole[CHECK_BYTES..]) == whole[..CHECK_BYTES];
         sound.then_some((head, &whole[HEAD_BYTES..]))
     }
@@ -141,14 +141,14 @@ impl Log {
         }
     }
 
-    /// Writes and syncs all that was appended, under a serial higher than any before.
-    pub fn flush(&mut self, serial: u64) -> io::Result<()> {
-        assert!(serial > self.serial, "serials must rise");
+    /// Writes and syncs all that was appended, under a sequence number higher than any before.
+    pub fn flush(&mut self, sequence: u64) -> io::Result<()> {
+        assert!(sequence > self.sequence, "sequence numbers must rise");
         let head = FlushHead {
             segment: self.end.segment,
             len: self.pending_bytes() as u64,
-            previous: self.serial,
-            serial,
+            previous: self.sequence,
+            sequence,
         };
         self.pending[CHECK_BYTES..HEAD_BYTES].copy_from_slice(&encode(&head));
         let check = self.check(&self.pending[CHECK_BYTES..]);
@@ -158,7 +158,7 @@ impl Log {
         self.disk.write_at(&name, self.end.offset, &self.pending)?;
         self.disk.sync(&name)?;
         self.end.offset += self.pending.len() as u64;
-        self.serial = serial;
+        self.sequence = sequence;
         self.pending.truncate(HEAD_BYTES);
         self.pending.shrink_to(2 << 20);
         Ok(())

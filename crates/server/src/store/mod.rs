@@ -10,7 +10,7 @@ mod index;
 mod jobs;
 mod log;
 mod reading;
-mod shelf;
+mod stored_region;
 #[cfg(test)]
 mod tests;
 mod trimming;
@@ -22,7 +22,7 @@ use std::{
     sync::Arc,
 };
 
-use baton_group::{Fence, Pledges, Record};
+use baton_group::{Fence, LogRecord, LoggedVotes};
 use baton_protocol::*;
 use baton_region::Capture;
 use checkpoint_file::checkpoint_named;
@@ -32,7 +32,7 @@ use index::{Entry, Index};
 pub use jobs::Job;
 use jobs::{Done, Results, Task};
 use log::{Log, segment_name, segment_number};
-pub(crate) use shelf::Gap;
+pub(crate) use stored_region::Gap;
 use trimming::{Horizon, NextSegment};
 
 use crate::{Disk, ServerError};
@@ -56,13 +56,13 @@ pub(crate) struct Store {
 }
 
 impl Store {
-    /// Reads the whole log, and returns with the store what each replica has pledged.
+    /// Reads the whole log, and returns with the store each replica's logged votes.
     pub fn open(
         world: Arc<World>,
         key: &SecretKey,
         disk: Arc<dyn Disk>,
         segment_bytes: u64,
-    ) -> Result<(Self, BTreeMap<RegionId, Pledges>), ServerError> {
+    ) -> Result<(Self, BTreeMap<RegionId, LoggedVotes>), ServerError> {
         let me = server_with(&world, key)?;
         identity::claim(&*disk, &world, me)?;
         let secret =
@@ -79,8 +79,8 @@ impl Store {
             index.note_written(region, height);
         }
         index.note_damage(damage, &mut log);
-        let pledges =
-            index.shelves.iter().map(|(region, it)| (*region, it.pledges.clone())).collect();
+        let logged_votes =
+            index.regions.iter().map(|(region, it)| (*region, it.logged_votes.clone())).collect();
         // Prepared and never used, or damaged from end to end.
         let unused = numbers.range(log.end.segment + 1..);
         let store = Self {
@@ -97,16 +97,16 @@ impl Store {
             results: Results::default(),
             reads: Cell::new(0),
         };
-        Ok((store, pledges))
+        Ok((store, logged_votes))
     }
 
-    pub fn append(&mut self, region: RegionId, record: &Record) {
+    pub fn append(&mut self, region: RegionId, record: &LogRecord) {
         let extent = self.log.append(&Entry::Replica(region, record));
         self.index.note_record(region, record, extent);
     }
 
     pub fn append_past(&mut self, block: CertifiedBlock) {
-        let extent = self.log.append(&Entry::<&Record>::Past(block.clone()));
+        let extent = self.log.append(&Entry::<&LogRecord>::Past(block.clone()));
         self.index.note_past(&block, extent);
     }
 
@@ -115,7 +115,7 @@ impl Store {
         let offence = index::offence(&evidence, servers.clone());
         let new = !self.index.evidence.contains_key(&offence);
         if new {
-            self.log.append(&Entry::<&Record>::Evidence(evidence.clone(), servers));
+            self.log.append(&Entry::<&LogRecord>::Evidence(evidence.clone(), servers));
             self.index.evidence.insert(offence, evidence);
         }
         new
@@ -130,8 +130,8 @@ impl Store {
         self.index.evidence.iter().map(|((servers, ..), evidence)| (&servers[..], evidence))
     }
 
-    pub fn serial(&self) -> u64 {
-        self.log.serial
+    pub fn sequence(&self) -> u64 {
+        self.log.sequence
     }
 
     pub fn unflushed_bytes(&self) -> usize {
@@ -139,9 +139,9 @@ impl Store {
     }
 
     /// Makes all that was appended durable.
-    pub fn flush(&mut self, serial: u64) -> io::Result<()> {
-        let previous = self.log.serial;
-        self.log.flush(serial)?;
+    pub fn flush(&mut self, sequence: u64) -> io::Result<()> {
+        let previous = self.log.sequence;
+        self.log.flush(sequence)?;
         self.index.segments.entry(self.log.end.segment).or_default();
         self.rotate(previous);
         self.compact()
@@ -155,9 +155,9 @@ impl Store {
     pub fn install(&mut self, region: RegionId, proof: Option<Arc<Commit>>, bytes: Vec<u8>) {
         let height = proof.as_ref().map_or(Height(0), |proof| proof.header.checkpoint.height);
         self.index
-            .shelves
+            .regions
             .entry(region)
-            .and_modify(|shelf| proof.iter().for_each(|proof| shelf.vouch(proof)));
+            .and_modify(|stored| proof.iter().for_each(|proof| stored.vouch(proof)));
         self.index.note_coming(region, height);
         self.tasks.push_back(Task::Keep { region, height, bytes });
     }
@@ -189,6 +189,6 @@ impl Store {
     }
 
     pub fn fence(&self, region: RegionId) -> Fence {
-        self.index.shelves[&region].fence
+        self.index.regions[&region].fence
     }
 }

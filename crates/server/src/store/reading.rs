@@ -2,7 +2,7 @@
 
 use std::ops::Bound;
 
-use baton_group::{Decided, History, Record};
+use baton_group::{Decided, History, LogRecord};
 use baton_protocol::*;
 
 use super::{
@@ -10,21 +10,21 @@ use super::{
     checkpoint_file::{self, checkpoint_name},
     index::Entry,
     jobs::Task,
-    shelf::{Gap, Shelf, Vouched},
+    stored_region::{Gap, StoredRegion, Vouched},
 };
 use crate::tuning::READ_OVERHEAD_BYTES;
 
 impl Store {
     /// The newest checkpoint on disk that is what its header says.
     pub fn load_checkpoint(&mut self, region: RegionId) -> Option<Vec<u8>> {
-        let shelf = self.index.shelves.get_mut(&region)?;
+        let stored = self.index.regions.get_mut(&region)?;
         loop {
-            let id = shelf.checkpoints().next()?.id;
+            let id = stored.checkpoints().next()?.id;
             if let Some(bytes) = checkpoint_file::read(&*self.disk, region, id) {
                 return Some(bytes);
             }
             tracing::warn!(%region, height = %id.height, "a checkpoint is damaged");
-            shelf.written.remove(&id.height);
+            stored.written.remove(&id.height);
             self.tasks.push_back(Task::Remove(checkpoint_name(region, id.height)));
         }
     }
@@ -35,29 +35,29 @@ impl Store {
         region: RegionId,
         at_most: Tick,
     ) -> Result<&Vouched, Unavailable> {
-        let shelf = self.index.shelves.get(&region).ok_or(Unavailable::NotHosted)?;
-        let found = shelf.checkpoints().find(|vouched| vouched.id.tick <= at_most);
-        let oldest = || shelf.checkpoints().last().map(|oldest| oldest.id.tick);
-        found.ok_or_else(|| self.excuse(shelf, at_most, oldest()))
+        let stored = self.index.regions.get(&region).ok_or(Unavailable::NotHosted)?;
+        let found = stored.checkpoints().find(|vouched| vouched.id.tick <= at_most);
+        let oldest = || stored.checkpoints().last().map(|oldest| oldest.id.tick);
+        found.ok_or_else(|| self.excuse(stored, at_most, oldest()))
     }
 
     /// The block that holds a tick which the replica has passed.
     pub fn block_at(&self, region: RegionId, tick: Tick) -> Result<CertifiedBlock, Unavailable> {
-        let shelf = self.index.shelves.get(&region).ok_or(Unavailable::NotHosted)?;
-        let height = shelf.height_at(tick).map_err(|oldest| self.excuse(shelf, tick, oldest))?;
+        let stored = self.index.regions.get(&region).ok_or(Unavailable::NotHosted)?;
+        let height = stored.height_at(tick).map_err(|oldest| self.excuse(stored, tick, oldest))?;
         self.block(region, height).ok_or(Unavailable::CatchingUp)
     }
 
     /// A client gives up on a quorum's word that a tick is gone. So while a mate should still have
     /// it, we say only that we lack it.
-    fn excuse(&self, shelf: &Shelf, tick: Tick, oldest: Option<Tick>) -> Unavailable {
-        let oldest = oldest.filter(|_| !shelf.owes(tick, self.world.limits().keep_ticks));
+    fn excuse(&self, stored: &StoredRegion, tick: Tick, oldest: Option<Tick>) -> Unavailable {
+        let oldest = oldest.filter(|_| !stored.owes(tick, self.world.limits().keep_ticks));
         oldest.map_or(Unavailable::CatchingUp, |oldest| Unavailable::Trimmed { oldest })
     }
 
     pub fn block(&self, region: RegionId, height: Height) -> Option<CertifiedBlock> {
         match self.read_entry(region, height)? {
-            Entry::Replica(_, Record::Commit { decided, changes }) => {
+            Entry::Replica(_, LogRecord::Commit { decided, changes }) => {
                 Some(CertifiedBlock { commit: decided.commit, changes })
             }
             Entry::Past(block) => Some(block),
@@ -67,21 +67,21 @@ impl Store {
 
     /// What a block takes in the log, which is known without reading it.
     pub fn logged_bytes(&self, region: RegionId, height: Height) -> Option<usize> {
-        Some(self.index.shelves.get(&region)?.blocks.get(&height)?.len)
+        Some(self.index.regions.get(&region)?.blocks.get(&height)?.len)
     }
 
     pub fn gap(&self, region: RegionId) -> Option<Gap> {
-        self.index.shelves.get(&region)?.gap(self.world.limits().keep_ticks)
+        self.index.regions.get(&region)?.gap(self.world.limits().keep_ticks)
     }
 
     pub fn gaps_after(&self, region: Bound<RegionId>) -> impl Iterator<Item = (RegionId, Gap)> {
-        let shelves = self.index.shelves.range((region, Bound::Unbounded));
-        shelves.filter_map(|(region, _)| Some((*region, self.gap(*region)?)))
+        let regions = self.index.regions.range((region, Bound::Unbounded));
+        regions.filter_map(|(region, _)| Some((*region, self.gap(*region)?)))
     }
 
     /// The hash of the next block to fetch.
     pub fn missing_parent(&self, region: RegionId) -> Option<Hash> {
-        Some(self.index.shelves.get(&region)?.missing_parent(self.world.limits().keep_ticks)?.1)
+        Some(self.index.regions.get(&region)?.missing_parent(self.world.limits().keep_ticks)?.1)
     }
 
     /// The bytes read back so far, and some more for each read, to charge whoever asked.
@@ -94,7 +94,7 @@ impl Store {
     }
 
     fn read_entry(&self, region: RegionId, height: Height) -> Option<Entry> {
-        let extent = *self.index.shelves.get(&region)?.blocks.get(&height)?;
+        let extent = *self.index.regions.get(&region)?.blocks.get(&height)?;
         // A block is decoded as well, which takes about as long again.
         self.count_read(2 * extent.len + READ_OVERHEAD_BYTES);
         self.log.read(extent)
@@ -104,20 +104,20 @@ impl Store {
 impl History for Store {
     fn decided(&self, region: RegionId, height: Height) -> Option<Decided> {
         match self.read_entry(region, height)? {
-            Entry::Replica(_, Record::Commit { decided, .. }) => Some(decided),
+            Entry::Replica(_, LogRecord::Commit { decided, .. }) => Some(decided),
             _ => None,
         }
     }
 
     fn height_at(&self, region: RegionId, tick: Tick) -> Option<Height> {
-        self.index.shelves.get(&region)?.height_at(tick).ok()
+        self.index.regions.get(&region)?.height_at(tick).ok()
     }
 
     fn chunk(&self, request: ChunkRequest) -> Option<Chunk> {
         self.index
-            .shelves
+            .regions
             .get(&request.region)
-            .filter(|shelf| shelf.written.contains(&request.height))?;
+            .filter(|stored| stored.written.contains(&request.height))?;
         checkpoint_file::read_chunk(&*self.disk, request, |bytes| self.count_read(bytes))
     }
 }

@@ -37,7 +37,7 @@ impl Horizon {
 
 impl Store {
     /// Starts the next segment if this one is nearly full, and has one prepared if none is.
-    /// `previous` is the serial of the flush before the last.
+    /// `previous` is the sequence number of the flush before the last.
     pub(super) fn rotate(&mut self, previous: u64) {
         match self.next_segment {
             // A server's first segment grows as it is written, so it is left as soon as possible.
@@ -70,9 +70,9 @@ impl Store {
     }
 
     /// Only straight after a flush, so that nothing is let go on the strength of what is not durable.
-    pub(super) fn trim_shelves(&mut self) {
-        for (region, shelf) in &mut self.index.shelves {
-            let gone = shelf.trim(self.world.limits().keep_ticks, self.kept.place);
+    pub(super) fn trim_regions(&mut self) {
+        for (region, stored) in &mut self.index.regions {
+            let gone = stored.trim(self.world.limits().keep_ticks, self.kept.place);
             self.tasks.extend(
                 gone.into_iter().map(|height| Task::Remove(checkpoint_name(*region, height))),
             );
@@ -80,12 +80,12 @@ impl Store {
     }
 
     fn trim(&mut self, previous: u64) {
-        self.trim_shelves();
+        self.trim_regions();
         while let Some(oldest) =
             self.index.segments.first_entry().filter(|oldest| *oldest.key() < self.log.end.segment)
         {
             let Segment { heights, copied_at } = oldest.get();
-            let is_needed = heights.iter().any(|(it, top)| *top > self.index.shelves[it].floor);
+            let is_needed = heights.iter().any(|(it, top)| *top > self.index.regions[it].floor);
             // A copy counts once another flush follows it. Until then its loss would look like a
             // torn write, and go unnoticed.
             if is_needed || *copied_at >= Some(previous) {

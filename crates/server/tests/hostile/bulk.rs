@@ -14,7 +14,7 @@ const HOSTILE: u16 = 3;
 /// The bytes that the leader sends on this link in the next tick.
 fn sent_to(group: &mut Group, link: Link) -> usize {
     let mut bytes = 0;
-    group.huddle.run_for(TICK, |from, to, frame| {
+    group.testnet.run_for(TICK, |from, to, frame| {
         bytes += if (from, to) == (LEADER, link) { frame.len() } else { 0 };
     });
     bytes
@@ -39,7 +39,7 @@ fn a_chunk_that_is_read_and_then_not_sent_is_paid_for() {
 
         for request in requests {
             let frame = encode(&Request::Chunk(request));
-            group.huddle.deliver(LEADER, LinkEvent::Frame(client, frame.into()));
+            group.testnet.deliver(LEADER, LinkEvent::Frame(client, frame.into()));
         }
         assert_eq!(sent_to(&mut group, client) > CHUNK_BYTES_MAX, is_answered);
     }
@@ -50,10 +50,10 @@ fn a_status_is_paid_for_by_its_replicas() {
     let mut group = Group::new(Fixture::grid(6, 6, 1));
     let client = Link::Client { agency: AgencyId(HOSTILE), connection: 0 };
     for _ in 0..1_000 {
-        group.huddle.deliver(LEADER, LinkEvent::Frame(client, encode(&Request::Status).into()));
+        group.testnet.deliver(LEADER, LinkEvent::Frame(client, encode(&Request::Status).into()));
     }
     let mut answers = 0;
-    group.huddle.run_for(TICK, |_, to, _| answers += usize::from(to == client));
+    group.testnet.run_for(TICK, |_, to, _| answers += usize::from(to == client));
     // A client may spend 10 ms at once on such questions, and each of 36 replicas takes 1 µs.
     assert!((1..10_000 / 36).contains(&answers), "{answers}");
 }
@@ -67,7 +67,7 @@ fn new_blocks_are_free_to_bring_and_padding_around_them_is_not() {
         group.run(400);
         group.switch(1, true);
         let mut sources = BTreeSet::new();
-        group.huddle.run_altering(40 * TICK, |from, _, bytes| {
+        group.testnet.run_altering(40 * TICK, |from, _, bytes| {
             let mut frame: PeerFrame = decode(bytes).unwrap();
             for envelope in &mut frame.envelopes {
                 if let Message::Fetched { blocks, .. } = &mut envelope.message
@@ -114,12 +114,12 @@ fn commands_that_only_a_leader_was_given_are_proposed_no_faster_than_it_can_send
     let (mut group, led) = many_regions();
     for region in &led {
         group.submit(LEADER.0, vec![long_list(&group, *region, 1)]);
-        let relayed = Message::Commands(long_list(&group, *region, 2));
-        group.tell(HOSTILE, LEADER.0, *region, vec![relayed]);
+        let forwarded = Message::Commands(long_list(&group, *region, 2));
+        group.tell(HOSTILE, LEADER.0, *region, vec![forwarded]);
     }
     let mut given = [0; 20];
     for in_this_tick in &mut given {
-        group.huddle.run_for(TICK, |from, to, frame| {
+        group.testnet.run_for(TICK, |from, to, frame| {
             if (from, to) == (LEADER, Link::Server(ServerId(1))) {
                 let all = decode::<PeerFrame>(frame).unwrap().envelopes;
                 let lists = all.iter().filter(|it| matches!(it.message, Message::Wanted(_)));
@@ -144,7 +144,7 @@ fn a_leader_proposes_what_a_mate_passes_on_though_the_agency_has_used_up_its_rat
     let everywhere = long_list(&group, *last, 1);
     (0..3).for_each(|server| group.submit(server, vec![everywhere.clone()]));
     group.run(20);
-    assert!(group.took(1, Path::InputRelayed) > 0);
+    assert!(group.took(1, Path::InputForwarded) > 0);
     assert_eq!(group.took(1, Path::LeaderCensored) + group.took(2, Path::LeaderCensored), 0);
     assert_eq!(group.node(1).held_bytes(), 0);
 }

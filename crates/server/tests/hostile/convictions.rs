@@ -78,7 +78,7 @@ fn a_conviction_outlives_a_restart_and_is_shown_again_to_an_empty_disk() {
     group.run(20);
     group.restart(3, true);
     assert!(group.node(3).status().evidence.is_empty());
-    group.huddle.deliver(ServerId(0), LinkEvent::Up(Link::Server(ServerId(3))));
+    group.testnet.deliver(ServerId(0), LinkEvent::Up(Link::Server(ServerId(3))));
     group.run(40);
     group.switch(0, false);
     group.run(40);
@@ -111,7 +111,7 @@ fn a_lie_in_one_group_costs_the_lead_of_another_that_shares_no_other_server() {
     assert_eq!(group.status(9).leader, Seat(0));
     expose(&mut group, 0, (1, 2));
     // The liar would not pass it on.
-    group.huddle.run_altering(10 * crate::group::TICK, |from, _, frame| {
+    group.testnet.run_altering(10 * crate::group::TICK, |from, _, frame| {
         if from == ServerId(0) {
             let mut opened: baton_server::PeerFrame = decode(frame).unwrap();
             opened.envelopes.retain(|it| !matches!(it.message, Message::Evidence(_)));

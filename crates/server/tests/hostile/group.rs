@@ -6,7 +6,7 @@ use baton_group::{Envelope, Message, Path};
 use baton_protocol::{testing::Fixture, *};
 use baton_server::{
     Job, Machine, Node, PeerFrame, ServerError,
-    testing::{self, Huddle, MemoryDisk},
+    testing::{self, MemoryDisk, TestNet},
 };
 
 pub const TICK: Duration = Duration::from_millis(50);
@@ -41,36 +41,36 @@ impl Machine for Switched {
 
 pub struct Group {
     pub fixture: Fixture,
-    pub huddle: Huddle<Switched>,
+    pub testnet: TestNet<Switched>,
     numbers: u64,
 }
 
 impl Group {
     /// Ten ticks into the world.
     pub fn new(fixture: Fixture) -> Self {
-        let huddle = Huddle::new(fixture.world.clone(), |server| {
+        let testnet = TestNet::new(fixture.world.clone(), |server| {
             let disk = Arc::new(MemoryDisk::default());
             testing::init_disk(&fixture, server, disk.clone());
             let node = testing::start(&fixture, server, disk.clone(), Moment(0)).unwrap();
             Switched { node, is_on: true, disk }
         });
-        let mut group = Self { fixture, huddle, numbers: 0 };
+        let mut group = Self { fixture, testnet, numbers: 0 };
         group.run(10);
         group
     }
 
     pub fn run(&mut self, ticks: u32) {
-        self.huddle.run_for(ticks * TICK, |_, _, _| {});
+        self.testnet.run_for(ticks * TICK, |_, _, _| {});
     }
 
     pub fn switch(&mut self, server: u16, is_on: bool) {
-        self.huddle.machines[usize::from(server)].is_on = is_on;
+        self.testnet.machines[usize::from(server)].is_on = is_on;
     }
 
     /// Starts it again on its own disk, or on an empty one.
     pub fn restart(&mut self, server: u16, wiped: bool) {
         let (now, Switched { node, disk, .. }) =
-            (self.huddle.now, &mut self.huddle.machines[usize::from(server)]);
+            (self.testnet.now, &mut self.testnet.machines[usize::from(server)]);
         if wiped {
             *disk = Arc::default();
         }
@@ -78,11 +78,11 @@ impl Group {
     }
 
     pub fn present(&self) -> Tick {
-        Tick((self.huddle.now.0 / TICK.as_micros() as u64) as u32)
+        Tick((self.testnet.now.0 / TICK.as_micros() as u64) as u32)
     }
 
     pub fn node(&self, server: u16) -> &Node {
-        &self.huddle.machines[usize::from(server)].node
+        &self.testnet.machines[usize::from(server)].node
     }
 
     /// Its first replica's.
@@ -100,8 +100,8 @@ impl Group {
 
     pub fn tell(&mut self, from: u16, to: u16, region: RegionId, messages: Vec<Message>) {
         let envelopes = messages.into_iter().map(|message| Envelope { region, message }).collect();
-        let frame = encode(&PeerFrame { pulse: None, envelopes });
-        self.huddle
+        let frame = encode(&PeerFrame { heartbeat: None, envelopes });
+        self.testnet
             .deliver(ServerId(to), LinkEvent::Frame(Link::Server(ServerId(from)), frame.into()));
     }
 
@@ -128,6 +128,6 @@ impl Group {
     pub fn submit(&mut self, to: u16, all: Vec<SignedCommands>) {
         let client = Link::Client { agency: all[0].commands.agency, connection: 0 };
         let frame = encode(&Request::Commands(all));
-        self.huddle.deliver(ServerId(to), LinkEvent::Frame(client, frame.into()));
+        self.testnet.deliver(ServerId(to), LinkEvent::Frame(client, frame.into()));
     }
 }

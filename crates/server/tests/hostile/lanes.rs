@@ -18,7 +18,7 @@ fn a_server_that_asks_for_too_much_loses_its_answers_and_keeps_its_votes() {
             group.tell(2, victim, REGION, vec![Message::Fetch { from: Height(1) }; 2_000]);
             asked += 2_000;
         }
-        group.huddle.run_for(TICK, |_, to, frame| {
+        group.testnet.run_for(TICK, |_, to, frame| {
             if to == Link::Server(ServerId(2)) {
                 let envelopes = decode::<PeerFrame>(frame).unwrap().envelopes;
                 let is_answer = |it: &&Envelope| matches!(it.message, Message::Fetched { .. });
@@ -34,7 +34,7 @@ fn a_server_that_asks_for_too_much_loses_its_answers_and_keeps_its_votes() {
 /// Whether server 0 still listens to server 2 after it has sent this frame.
 fn is_forgiven(frame: Vec<u8>) -> bool {
     let mut group = Group::new(Fixture::grid(1, 1, 1));
-    group.huddle.deliver(ServerId(0), LinkEvent::Frame(Link::Server(ServerId(2)), frame.into()));
+    group.testnet.deliver(ServerId(0), LinkEvent::Frame(Link::Server(ServerId(2)), frame.into()));
     group.switch(3, false);
     group.run(6);
     group.keeps_time(0)
@@ -42,7 +42,7 @@ fn is_forgiven(frame: Vec<u8>) -> bool {
 
 fn frame_of(messages: Vec<Message>) -> Vec<u8> {
     let envelopes = messages.into_iter().map(|message| Envelope { region: REGION, message });
-    encode(&PeerFrame { pulse: None, envelopes: envelopes.collect() })
+    encode(&PeerFrame { heartbeat: None, envelopes: envelopes.collect() })
 }
 
 #[test]
@@ -69,19 +69,19 @@ fn a_message_may_have_only_so_many_fields_and_what_is_packed_is_not_decoded() {
 #[test]
 fn a_message_may_be_only_as_long_as_an_honest_one_of_its_kind() {
     let (fixture, height) = (Fixture::grid(1, 1, 1), Height(0));
-    let claim = Claim {
+    let vote = Vote {
         edition: EditionId::FIRST,
         region: REGION,
         height,
         round: Round(0),
-        kind: ClaimKind::Prevote,
+        kind: VoteKind::Prevote,
         value: None,
     };
     // It is for a height long past, so its seal is never looked at.
     let frame = |path| {
-        let mut vote = fixture.sign(Seat(2), claim);
-        vote.seal.path = vec![Hash::ZERO; path];
-        frame_of(vec![Message::Claim(vote)])
+        let mut signed = fixture.sign(Seat(2), vote);
+        signed.seal.path = vec![Hash::ZERO; path];
+        frame_of(vec![Message::Vote(signed)])
     };
     assert!(is_forgiven(frame(2_000)));
     assert!(!is_forgiven(frame(2_050)));

@@ -33,9 +33,9 @@ fn replicas_whose_mempools_are_full_still_vote_for_commands_that_only_the_leader
                 group.submit(server, own);
                 // As if every other server had passed some on, which the liar could bring about.
                 for via in (0..=liar).filter(|via| *via != server && server != 0) {
-                    let relayed = group.sign(liar, group.present().next(), 3);
-                    let relayed = relayed.into_iter().map(Message::Commands).collect();
-                    group.tell(via, server, REGION, relayed);
+                    let forwarded = group.sign(liar, group.present().next(), 3);
+                    let forwarded = forwarded.into_iter().map(Message::Commands).collect();
+                    group.tell(via, server, REGION, forwarded);
                 }
             }
             group.run(1);
@@ -61,7 +61,7 @@ fn a_leader_is_not_blamed_for_more_commands_than_it_has_room_to_be_given() {
         }
         group.run(1);
     }
-    assert!(group.took(1, Path::InputRelayed) > 0 && group.took(1, Path::MempoolFull) > 0);
+    assert!(group.took(1, Path::InputForwarded) > 0 && group.took(1, Path::MempoolFull) > 0);
     assert_eq!((1..4).map(|server| group.took(server, Path::LeaderCensored)).sum::<u64>(), 0);
     assert!(group.keeps_time(1));
 }
@@ -76,7 +76,7 @@ fn a_leader_is_not_blamed_for_more_signatures_than_it_will_check_for_one_followe
         }
         group.run(1);
     }
-    assert!(group.took(1, Path::InputRelayed) > 0);
+    assert!(group.took(1, Path::InputForwarded) > 0);
     assert_eq!((1..4).map(|server| group.took(server, Path::LeaderCensored)).sum::<u64>(), 0);
 }
 
@@ -93,7 +93,7 @@ fn a_list_that_its_client_has_long_overtaken_is_dropped_and_a_recent_one_is_not(
         group.submit(1, vec![SignedCommands { commands: old, seal }]);
         (0..4).for_each(|server| group.submit(server, vec![new.clone()]));
         // Its leader hears nothing from server 1, so the old list gets no further.
-        group.huddle.run_altering(3 * crate::group::TICK, |from, _, frame| {
+        group.testnet.run_altering(3 * crate::group::TICK, |from, _, frame| {
             if from == ServerId(1) {
                 *frame = encode(&baton_server::PeerFrame::default()).into();
             }

@@ -2,12 +2,12 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-pub use baton_group::{Envelope, Message, Path, Peers, Pulse};
+pub use baton_group::{Envelope, Heartbeat, Message, Path, Peers};
 use baton_protocol::testing::Fixture;
 pub use baton_protocol::*;
 use baton_server::{
     Job, Node, ServerError,
-    testing::{self, Huddle, MemoryDisk, Sent},
+    testing::{self, MemoryDisk, Sent, TestNet},
 };
 pub use baton_server::{Machine, PeerFrame};
 
@@ -59,7 +59,7 @@ impl Machine for Host {
 
 pub struct Cluster {
     pub fixture: Fixture,
-    pub huddle: Huddle<Host>,
+    pub testnet: TestNet<Host>,
     /// The watched server's disk.
     pub disk: Arc<MemoryDisk>,
     /// Frames to and from this server are lost.
@@ -88,20 +88,20 @@ impl Cluster {
         fixture.world = Arc::new(world);
 
         let watched = Arc::new(MemoryDisk::default());
-        let huddle = Huddle::new(fixture.world.clone(), |server| {
+        let testnet = TestNet::new(fixture.world.clone(), |server| {
             let disk = if server == ME { watched.clone() } else { Arc::default() };
             testing::init_disk(&fixture, server, disk.clone());
             let node = testing::start(&fixture, server, disk, Moment(0)).unwrap();
             Host { node, backlogs: BTreeMap::new() }
         });
-        let mut cluster = Self { fixture, huddle, disk: watched, cut_off: None };
+        let mut cluster = Self { fixture, testnet, disk: watched, cut_off: None };
         cluster.run_ms(410);
         assert_eq!(cluster.status().tick, Tick(8));
         cluster
     }
 
     pub fn me(&mut self) -> &mut Host {
-        &mut self.huddle.machines[ME.index()]
+        &mut self.testnet.machines[ME.index()]
     }
 
     pub fn status(&mut self) -> ReplicaStatus {
@@ -113,18 +113,18 @@ impl Cluster {
     }
 
     pub fn now(&self) -> Now {
-        testing::at(&self.fixture.world, self.huddle.now)
+        testing::at(&self.fixture.world, self.testnet.now)
     }
 
     pub fn restart(&mut self) {
-        let node = testing::start(&self.fixture, ME, self.disk.clone(), self.huddle.now);
+        let node = testing::start(&self.fixture, ME, self.disk.clone(), self.testnet.now);
         self.me().node = node.unwrap();
     }
 
     /// Returns what the watched server sent meanwhile.
     pub fn run_ms(&mut self, ms: u64) -> Output {
         let (mut sent, cut_off) = (Sent::default(), self.cut_off);
-        self.huddle.run_altering(Duration::from_millis(ms), |from, to, frame| {
+        self.testnet.run_altering(Duration::from_millis(ms), |from, to, frame| {
             if from == ME {
                 sent.send(to, frame);
             }
@@ -136,7 +136,7 @@ impl Cluster {
     }
 
     pub fn deliver(&mut self, event: LinkEvent) {
-        self.huddle.deliver(ME, event);
+        self.testnet.deliver(ME, event);
     }
 
     pub fn request(&mut self, client: Link, request: Request) {
@@ -174,7 +174,7 @@ impl Cluster {
 }
 
 pub fn frame_of(region: RegionId, message: Message) -> Vec<u8> {
-    encode(&PeerFrame { pulse: None, envelopes: vec![Envelope { region, message }] })
+    encode(&PeerFrame { heartbeat: None, envelopes: vec![Envelope { region, message }] })
 }
 
 pub struct Output(Sent);

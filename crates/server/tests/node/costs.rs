@@ -20,8 +20,8 @@ fn connection(n: usize) -> Link {
 #[test]
 fn requests_that_need_no_answer_are_paid_for() {
     let mut cluster = Cluster::new();
-    (0..10_000).for_each(|_| cluster.request(CLIENT, Request::Unfollow { region: HOME }));
-    let astray = Request::Follow { region: ABROAD, from: None };
+    (0..10_000).for_each(|_| cluster.request(CLIENT, Request::Unsubscribe { region: HOME }));
+    let astray = Request::Subscribe { region: ABROAD, from: None };
     assert_eq!(cluster.ask(CLIENT, astray.clone()), []);
     assert_eq!(cluster.ask(OTHER_AGENCY, astray).len(), 1);
 }
@@ -35,16 +35,16 @@ fn an_answer_is_paid_for_as_well_as_its_question() {
 #[test]
 fn old_blocks_are_paid_for_and_an_agency_that_cannot_pay_holds_up_no_other() {
     let mut cluster = Cluster::new();
-    let follow = Request::Follow { region: HOME, from: Some(Tick(1)) };
-    times(200, |n| cluster.ask(connection(n), follow.clone()).len() == 8);
-    assert_eq!(cluster.ask(OTHER_AGENCY, follow).len(), 8);
+    let subscribe = Request::Subscribe { region: HOME, from: Some(Tick(1)) };
+    times(200, |n| cluster.ask(connection(n), subscribe.clone()).len() == 8);
+    assert_eq!(cluster.ask(OTHER_AGENCY, subscribe).len(), 8);
 }
 
 #[test]
 fn new_blocks_are_paid_for_and_those_who_had_to_wait_miss_nothing() {
     let mut cluster = Cluster::new();
-    let followers = 8_000;
-    for n in 0..followers {
+    let subscribers = 8_000;
+    for n in 0..subscribers {
         cluster.request(connection(n), Request::Await { region: HOME, tick: Tick(30) });
         if n % 400 == 399 {
             cluster.run_ms(50);
@@ -52,8 +52,8 @@ fn new_blocks_are_paid_for_and_those_who_had_to_wait_miss_nothing() {
     }
     cluster.run_ms(89);
     let at_once = cluster.run_ms(2).frames_for_clients();
-    assert!((1..followers).contains(&at_once), "{at_once}");
-    assert_eq!(at_once + cluster.run_ms(1_000).frames_for_clients(), followers);
+    assert!((1..subscribers).contains(&at_once), "{at_once}");
+    assert_eq!(at_once + cluster.run_ms(1_000).frames_for_clients(), subscribers);
 }
 
 #[test]
@@ -91,9 +91,9 @@ fn a_peers_empty_frames_and_its_signatures_are_paid_for() {
     (0..5_000).for_each(|_| cluster.deliver(empty.clone()));
     assert!(!cluster.listens_to(MATE));
 
-    let (height, kind) = (Height(9), ClaimKind::Prevote);
+    let (height, kind) = (Height(9), VoteKind::Prevote);
     times(300, |n| {
-        let vote = Claim {
+        let vote = Vote {
             edition: EditionId::FIRST,
             region: HOME,
             height,
@@ -101,7 +101,7 @@ fn a_peers_empty_frames_and_its_signatures_are_paid_for() {
             kind,
             value: None,
         };
-        cluster.tell(ServerId(1), HOME, Message::Claim(cluster.fixture.sign(Seat(1), vote)));
+        cluster.tell(ServerId(1), HOME, Message::Vote(cluster.fixture.sign(Seat(1), vote)));
         cluster.listens_to(ServerId(1))
     });
 }

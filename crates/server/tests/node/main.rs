@@ -2,7 +2,7 @@
 
 mod cluster;
 mod costs;
-mod followers;
 mod old_disks;
 mod peers;
 mod requests;
+mod subscribers;

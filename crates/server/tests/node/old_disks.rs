@@ -1,24 +1,24 @@
-//! A server gives up its votes when it is shown its own signature from a life that its disk has
-//! lost, and for nothing less.
+//! A server gives up its votes when it is shown its own signature from an incarnation that its disk
+//! has lost, and for nothing less.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use crate::cluster::*;
 
-/// A signature with a serial that the watched server has not reached.
+/// A signature with a sequence number that the watched server has not reached.
 fn stamp_by(cluster: &Cluster, signer: ServerId, world: Hash) -> Stamp {
-    let (key, serial) = (&cluster.fixture.server_keys[signer.index()], 1 << 40);
-    Seal::all(key, world, serial, &[Hash::ZERO])[0].stamp(Hash::ZERO)
+    let (key, sequence) = (&cluster.fixture.server_keys[signer.index()], 1 << 40);
+    Seal::all(key, world, sequence, &[Hash::ZERO])[0].stamp(Hash::ZERO)
 }
 
 fn show(cluster: &mut Cluster, stamp: Stamp) -> Output {
-    let pulse = Peers::default().pulse(ME, cluster.now(), Some(stamp));
-    let frame = PeerFrame { pulse: Some(pulse), envelopes: Vec::new() };
+    let heartbeat = Peers::default().heartbeat(ME, cluster.now(), Some(stamp));
+    let frame = PeerFrame { heartbeat: Some(heartbeat), envelopes: Vec::new() };
     cluster.answer_to(Link::Server(MATE), encode(&frame))
 }
 
 fn is_own_vote(message: &Message) -> bool {
-    matches!(message, Message::Claim(signed) if signed.seat == Seat(3))
+    matches!(message, Message::Vote(signed) if signed.seat == Seat(3))
 }
 
 fn nonces(output: &Output) -> BTreeSet<Hash> {
@@ -37,7 +37,7 @@ fn a_stamp_that_is_not_truly_ours_does_not_make_us_forget_our_votes() {
     for forged in [
         stamp_by(&cluster, MATE, world),
         stamp_by(&cluster, ME, Hash::ZERO),
-        Stamp { serial: ours.serial + 1, ..ours },
+        Stamp { sequence: ours.sequence + 1, ..ours },
         Stamp { root: Hash([1; 32]), ..ours },
     ] {
         assert!(cluster.listens_to(MATE));
@@ -77,10 +77,11 @@ fn a_server_on_an_old_copy_of_its_disk_casts_no_vote_until_it_has_rejoined() {
         *cluster.disk.files() = old;
         cluster.cut_off = None;
         cluster.restart();
-        // It may pass on its old votes, which its mates send back. New serials count on from the clock.
+        // It may pass on its old votes, which its mates send back. New sequence numbers count on
+        // from the clock.
         let started = cluster.now().unix_us as u64;
         let is_new =
-            |it: &&Message| matches!(it, Message::Claim(vote) if vote.seal.serial > started);
+            |it: &&Message| matches!(it, Message::Vote(vote) if vote.seal.sequence > started);
         for _ in 0..2_000 {
             let has_voted = cluster.run_ms(1).messages(MATE).iter().filter(is_new).any(is_own_vote);
             assert!(!has_voted || cluster.took(Path::Rejoined) > 0);
@@ -129,9 +130,9 @@ fn no_nonce_is_used_twice() {
     }
     // A blank disk answers for the first such stamp.
     let world = cluster.fixture.world.id();
-    for serial in [1 << 40, 1 << 50, 1 << 60] {
+    for sequence in [1 << 40, 1 << 50, 1 << 60] {
         let key = &cluster.fixture.server_keys[ME.index()];
-        let stamp = Seal::all(key, world, serial, &[Hash::ZERO])[0].stamp(Hash::ZERO);
+        let stamp = Seal::all(key, world, sequence, &[Hash::ZERO])[0].stamp(Hash::ZERO);
         show(&mut cluster, stamp);
         used.extend(nonces(&cluster.run_ms(2_000)));
     }
@@ -142,7 +143,7 @@ fn no_nonce_is_used_twice() {
 fn a_mate_that_connects_is_shown_its_newest_stamp_at_once() {
     let mut cluster = Cluster::new();
     cluster.deliver(LinkEvent::Up(Link::Server(ServerId(0))));
-    let pulse: Pulse = cluster.step().peer_frames(ServerId(0))[0].pulse.unwrap();
+    let heartbeat: Heartbeat = cluster.step().peer_frames(ServerId(0))[0].heartbeat.unwrap();
     let mut verifier = Verifier::new(cluster.fixture.world.clone());
-    assert_eq!(verifier.stamp(Party::Server(ServerId(0)), pulse.highest.unwrap()), Ok(()));
+    assert_eq!(verifier.stamp(Party::Server(ServerId(0)), heartbeat.highest.unwrap()), Ok(()));
 }

@@ -1,37 +1,40 @@
 //! Frames from other servers.
 
-use baton_group::Nudge;
+use baton_group::RetransmitRequest;
 
 use crate::cluster::*;
 
 const EDGE: RegionId = RegionId(1);
 
-fn vote(cluster: &Cluster) -> SignedClaim {
-    let (height, round, kind) = (Height(9), Round(0), ClaimKind::Prevote);
+fn vote(cluster: &Cluster) -> SignedVote {
+    let (height, round, kind) = (Height(9), Round(0), VoteKind::Prevote);
     cluster.fixture.sign(
         Seat(2),
-        Claim { edition: EditionId::FIRST, region: HOME, height, round, kind, value: None },
+        Vote { edition: EditionId::FIRST, region: HOME, height, round, kind, value: None },
     )
 }
 
-fn answers_nudge(cluster: &mut Cluster, from: ServerId) -> bool {
-    let nudge = Nudge { from: ABROAD, received: 0, sent: Some(1) };
-    cluster.tell(from, EDGE, Message::Nudge(nudge)).iter().any(|it| matches!(it, Message::Nudge(_)))
+fn answers_retransmit_request(cluster: &mut Cluster, from: ServerId) -> bool {
+    let retransmit_request = RetransmitRequest { from: ABROAD, received: 0, sent: Some(1) };
+    cluster
+        .tell(from, EDGE, Message::RetransmitRequest(retransmit_request))
+        .iter()
+        .any(|it| matches!(it, Message::RetransmitRequest(_)))
 }
 
 #[test]
 fn a_mate_that_sends_what_no_honest_server_would_is_ignored_for_a_while_and_nobody_else_is() {
     let mut cluster = Cluster::new();
     let vote = vote(&cluster);
-    let sound = frame_of(HOME, Message::Claim(vote.clone()));
+    let sound = frame_of(HOME, Message::Vote(vote.clone()));
     cluster.answer_to(Link::Server(MATE), sound.clone());
     assert!(cluster.listens_to(MATE));
 
-    let forged = Message::Claim(SignedClaim { seat: Seat(1), ..vote.clone() });
+    let forged = Message::Vote(SignedVote { seat: Seat(1), ..vote.clone() });
     for frame in [
         frame_of(HOME, forged),
-        frame_of(ABROAD, Message::Claim(vote.clone())),
-        frame_of(RegionId(999), Message::Claim(vote)),
+        frame_of(ABROAD, Message::Vote(vote.clone())),
+        frame_of(RegionId(999), Message::Vote(vote)),
         frame_of(ABROAD, Message::FetchPast { below: Height(5) }),
         sound[..sound.len() - 1].to_vec(),
         vec![0xff; 9],
@@ -47,10 +50,10 @@ fn a_mate_that_sends_what_no_honest_server_would_is_ignored_for_a_while_and_nobo
 #[test]
 fn nothing_more_is_read_of_a_frame_after_a_forgery() {
     let mut cluster = Cluster::new();
-    let forged = Message::Claim(SignedClaim { seat: Seat(1), ..vote(&cluster) });
+    let forged = Message::Vote(SignedVote { seat: Seat(1), ..vote(&cluster) });
     let messages = [forged, Message::Head { commit: None, ask: true }];
     let envelopes = messages.map(|message| Envelope { region: HOME, message }).into();
-    let frame = encode(&PeerFrame { pulse: None, envelopes });
+    let frame = encode(&PeerFrame { heartbeat: None, envelopes });
     assert_eq!(cluster.answer_to(Link::Server(MATE), frame).messages(MATE), []);
 }
 
@@ -61,12 +64,12 @@ fn old_blocks_are_given_to_mates_alone() {
     assert!(
         matches!(&cluster.tell(MATE, EDGE, request.clone())[..], [Message::Past(blocks)] if blocks.len() == 4)
     );
-    assert!(answers_nudge(&mut cluster, NEIGHBOUR));
+    assert!(answers_retransmit_request(&mut cluster, NEIGHBOUR));
     assert_eq!(cluster.tell(NEIGHBOUR, EDGE, request), []);
-    assert!(!answers_nudge(&mut cluster, NEIGHBOUR));
+    assert!(!answers_retransmit_request(&mut cluster, NEIGHBOUR));
 }
 
-/// A parcel from the server's own replicas is believed without its certificate.
+/// A stream slice from the server's own replicas is believed without its certificate.
 #[test]
 fn a_frame_that_comes_in_our_own_name_is_not_read() {
     let mut cluster = Cluster::new();
@@ -127,11 +130,13 @@ fn a_mates_first_heartbeat_is_answered_at_once_and_later_ones_are_not() {
     let mut cluster = Cluster::new();
     cluster.restart();
     cluster.step();
-    let pulse = Some(Peers::default().pulse(ME, cluster.now(), None));
-    let frame = encode(&PeerFrame { pulse, envelopes: Vec::new() });
+    let heartbeat = Some(Peers::default().heartbeat(ME, cluster.now(), None));
+    let frame = encode(&PeerFrame { heartbeat, envelopes: Vec::new() });
     let echoes = [(); 2].map(|()| {
         let answers = cluster.answer_to(Link::Server(MATE), frame.clone()).peer_frames(MATE);
-        answers.iter().any(|answer| answer.pulse.is_some_and(|pulse| pulse.echo_us.is_some()))
+        answers
+            .iter()
+            .any(|answer| answer.heartbeat.is_some_and(|heartbeat| heartbeat.echo_us.is_some()))
     });
     assert_eq!(echoes, [true, false]);
 }

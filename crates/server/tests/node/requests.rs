@@ -17,7 +17,7 @@ pub fn commands(cluster: &Cluster, signer: AgencyId, tick: u32, client: u64) -> 
 pub fn answered(cluster: &mut Cluster, ms: u64) -> usize {
     let watcher = Link::Client { agency: AgencyId(2), connection: 0 };
     let from = Some(cluster.status().tick.next());
-    cluster.request(watcher, Request::Follow { region: HOME, from });
+    cluster.request(watcher, Request::Subscribe { region: HOME, from });
     let events = cluster.run_ms(ms).ticks(watcher).into_iter().flat_map(|(_, events)| events);
     events.filter(|event| matches!(event, Event::Answered { .. })).count()
 }
@@ -28,7 +28,7 @@ pub fn is_served(cluster: &mut Cluster, client: Link) -> bool {
 
 fn questions_about(region: RegionId) -> [(Request, Topic); 4] {
     [
-        (Request::Follow { region, from: Some(Tick(1)) }, Topic::Blocks),
+        (Request::Subscribe { region, from: Some(Tick(1)) }, Topic::Blocks),
         (Request::Await { region, tick: Tick(1) }, Topic::Blocks),
         (Request::FindCheckpoint { region, at_most: Tick(5) }, Topic::Checkpoint),
         (Request::Chunk(ChunkRequest { region, height: Height(0), offset: 0 }), Topic::Checkpoint),
@@ -52,7 +52,7 @@ fn commands_need_their_own_agencys_signature_whether_they_are_for_now_or_for_lat
 #[test]
 fn commands_for_a_tick_that_is_too_far_off_are_not_kept() {
     let mut cluster = Cluster::new();
-    let ticks = [8 + COMMANDS_LIFE_TICKS, 9 + COMMANDS_LIFE_TICKS, u32::MAX];
+    let ticks = [8 + COMMANDS_LIFETIME_TICKS, 9 + COMMANDS_LIFETIME_TICKS, u32::MAX];
     let all = ticks.map(|tick| commands(&cluster, AgencyId(0), tick, 0));
     cluster.request(CLIENT, Request::Commands(all.into()));
     assert_eq!(answered(&mut cluster, 6_000), 1);
@@ -175,7 +175,7 @@ fn an_agency_that_asks_too_much_loses_its_answers_and_keeps_its_ticks() {
         let served = (0..most).take_while(|_| !cluster.ask(CLIENT, request.clone()).is_empty());
         assert!((1..most).contains(&served.count()));
         assert!(is_served(&mut cluster, OTHER_AGENCY));
-        cluster.request(CLIENT, Request::Follow { region: HOME, from: Some(Tick(9)) });
+        cluster.request(CLIENT, Request::Subscribe { region: HOME, from: Some(Tick(9)) });
         assert_eq!(cluster.run_ms(100).tick_numbers(CLIENT), [9, 10]);
     }
 }

@@ -109,10 +109,10 @@ impl Endpoint {
         }
         if let Link::Server(server) = link {
             if let Some(connection) = self.connections.get_mut(&token)
-                && self.muffled.servers.contains(&server)
+                && self.passive.servers.contains(&server)
             {
-                self.muffled.adopt(self.poll.registry(), &mut connection.socket, token)?;
-                (connection.muffled, connection.muted) = (true, false);
+                self.passive.adopt(self.poll.registry(), &mut connection.socket, token)?;
+                (connection.passive, connection.muted) = (true, false);
             }
             self.dials.entry(server).and_modify(|dial| dial.succeeded());
             tracing::info!("the link to server {server} is up");

@@ -17,7 +17,7 @@ impl Endpoint {
     /// Returns whether it was interrupted.
     pub(super) fn wait(&mut self, deadline: Moment) -> bool {
         let now = steady();
-        let timers = [self.next_sweep, self.next_dial, self.muffled.next_glance()];
+        let timers = [self.next_sweep, self.next_dial, self.passive.next_glance()];
         let until = timers.into_iter().fold(deadline.min(self.next_read(now)), Moment::min);
         let timeout = if until <= now || !self.events.is_empty() {
             Some(Duration::ZERO)
@@ -30,7 +30,7 @@ impl Endpoint {
             return true;
         }
         let (now, mut woken, mut in_debt) = (steady(), false, Vec::new());
-        for event in self.readiness.iter().chain(self.muffled.glance(now)) {
+        for event in self.readiness.iter().chain(self.passive.glance(now)) {
             let token = event.token();
             woken |= token == WAKER;
             self.may_accept |= token == LISTENER;
@@ -57,10 +57,10 @@ impl Endpoint {
     }
 
     /// Every packet wakes us even if we do not read it, so a socket whose payer is in debt is muted
-    /// until it has been read to its end. A muffled one never wakes us anyway.
+    /// until it has been read to its end. A passive one never wakes us anyway.
     fn set_muted(&mut self, token: Token, muted: bool) {
         let Some(connection) = self.connections.get_mut(&token) else { return };
-        if connection.muffled || mem::replace(&mut connection.muted, muted) == muted {
+        if connection.passive || mem::replace(&mut connection.muted, muted) == muted {
             return;
         }
         if !muted {
@@ -108,7 +108,7 @@ impl Endpoint {
             self.identify(token).unwrap_or_else(|ending| self.close(token, ending));
             return 0;
         }
-        let allowance = self.limits.turn_allowance(payer, now);
+        let limit = self.limits.turn_limit(payer, now);
         let mut cost = price::TURN;
         loop {
             match self.read_once(token, scratch, &mut cost) {
@@ -118,7 +118,7 @@ impl Endpoint {
                     return cost;
                 }
             }
-            if cost >= allowance || !self.connections[&token].wants_read() {
+            if cost >= limit || !self.connections[&token].wants_read() {
                 break;
             }
         }
@@ -126,7 +126,7 @@ impl Endpoint {
             // Handshakes are served in plain turns, or one that had begun would go to the back.
             self.connections.entry(token).and_modify(|it| it.place = it.place.after(cost));
             if let Link::Server(server) = link {
-                self.muffled.note_read(server, bytes, steady);
+                self.passive.note_read(server, bytes, steady);
             }
         }
         cost

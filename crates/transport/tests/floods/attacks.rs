@@ -31,7 +31,7 @@ pub const TO_VICTIM: Link = Link::Server(VICTIM);
 pub const SAME_ADDRESS: [u8; 4] = [127, 0, 0, 1];
 pub const OWN_ADDRESS: [u8; 4] = [127, 0, 0, 2];
 
-const HEARTBEAT: [u8; 4] = [255; 4];
+const KEEPALIVE: [u8; 4] = [255; 4];
 
 /// A world, and the attacks that are running in it. They end when it is dropped.
 pub struct Arena {
@@ -112,7 +112,7 @@ impl Arena {
         self.repeat(move || {
             let mut stream = tls_client(&world, address, &key, key.public())?;
             stream.sock.set_nodelay(true)?;
-            stream.write_all(&HEARTBEAT).and_then(|()| stream.write_all(&opening))?;
+            stream.write_all(&KEEPALIVE).and_then(|()| stream.write_all(&opening))?;
             while !over.load(Relaxed) {
                 step(&mut stream).and_then(|()| stream.flush())?;
             }
@@ -130,7 +130,7 @@ impl Arena {
     pub fn single_bytes(&self, party: Party) {
         self.on_a_link(party, Vec::new(), |stream| {
             let mut wire = Vec::new();
-            stream.conn.writer().write_all(&HEARTBEAT)?;
+            stream.conn.writer().write_all(&KEEPALIVE)?;
             stream.conn.write_tls(&mut wire)?;
             wire.chunks(1).try_for_each(|byte| {
                 thread::sleep(Duration::from_micros(1));
@@ -139,14 +139,14 @@ impl Arena {
         });
     }
 
-    /// Heartbeats, each in a record of its own; and before each, if asked, a key update.
+    /// Keepalives, each in a record of its own; and before each, if asked, a key update.
     pub fn small_records(&self, party: Party, key_updates: bool) {
         self.on_a_link(party, Vec::new(), move |stream| {
             (0..1_000).try_for_each(|_| {
                 if key_updates {
                     stream.conn.refresh_traffic_keys().map_err(io::Error::other)?;
                 }
-                stream.conn.writer().write_all(&HEARTBEAT)
+                stream.conn.writer().write_all(&KEEPALIVE)
             })
         });
     }

@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
-use baton_drill::victim::{self, Role};
+use baton_drill::faulty_server::{self, Role};
 use baton_protocol::ServerId;
 
 #[derive(clap::Args)]
@@ -22,6 +22,7 @@ pub struct DrillServer {
 impl DrillServer {
     pub fn run(self) -> Result<ExitCode> {
         let Self { root, server, listen, runner, plain } = self;
-        victim::serve(&Role { root, server, listen, runner, plain }).map(|()| ExitCode::SUCCESS)
+        faulty_server::serve(&Role { root, server, listen, runner, plain })
+            .map(|()| ExitCode::SUCCESS)
     }
 }

@@ -89,7 +89,7 @@ fn f_liars_that_back_each_other_gain_nothing() {
 }
 
 #[test]
-fn more_than_f_colluders_fork_a_region_and_its_borders_freeze() {
+fn more_than_f_colluders_fork_a_region_and_its_borders_are_severed() {
     // Only a proposer can offer two blocks, so the colluders include the region's first leader.
     let colluders = lie(0, 6, "equivocate", "{ servers = [0, 1] }");
     let sets = ["duration_s=6", "world.servers=12", "world.regions=[3, 1]"];
@@ -102,6 +102,6 @@ fn more_than_f_colluders_fork_a_region_and_its_borders_freeze() {
     let convictions = convictions(&report);
     let named = |[offence, servers, _]: &[String; 3]| offence.contains("fork") && *servers == liars;
     assert!(convictions.iter().any(named), "{convictions:?}");
-    let frozen = Event::BorderFrozen(RegionId(0));
-    assert!(drill.events(RegionId(1)).iter().any(|(_, event)| *event == frozen));
+    let severed = Event::BorderSevered(RegionId(0));
+    assert!(drill.events(RegionId(1)).iter().any(|(_, event)| *event == severed));
 }

@@ -15,7 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rustc_hash::FxHashMap;
 
 use super::{
-    Desk,
+    ThreadContext,
     station::{GLANCE, Station},
 };
 use crate::{
@@ -72,7 +72,7 @@ struct Pending {
 }
 
 struct Commander<'a> {
-    desk: &'a Desk,
+    context: &'a ThreadContext,
     station: Station,
     timed: Window,
     pending: FxHashMap<CommandId, Pending>,
@@ -95,10 +95,10 @@ impl Remit {
     }
 }
 
-pub(super) fn run(desk: &Desk, remit: Remit) -> Result<Tally> {
-    let stage = desk.stage();
+pub(super) fn run(context: &ThreadContext, remit: Remit) -> Result<Tally> {
+    let stage = context.stage();
     let mut commander = Commander {
-        desk,
+        context,
         station: briefed_station(stage, &remit)?,
         timed: stage.timed(),
         pending: FxHashMap::default(),
@@ -107,7 +107,7 @@ pub(super) fn run(desk: &Desk, remit: Remit) -> Result<Tally> {
     };
     let mut traffic = Traffic::new(stage);
     let mut busy = true;
-    while desk.is_open() {
+    while context.is_open() {
         let now = now();
         let elapsed = stage.elapsed(now.unix_us);
         while let Some(offer) = elapsed.and_then(|elapsed| traffic.take_due(elapsed)) {
@@ -115,9 +115,9 @@ pub(super) fn run(desk: &Desk, remit: Remit) -> Result<Tally> {
                 commander.offer(now, offer)?;
             }
         }
-        let improvised = std::mem::take(&mut *desk.shared.improvised());
+        let improvised = std::mem::take(&mut *context.shared.improvised());
         if !improvised.is_empty() && !std::mem::replace(&mut busy, true) {
-            desk.shared.busy_commanders.fetch_add(1, Relaxed);
+            context.shared.busy_commanders.fetch_add(1, Relaxed);
         }
         improvised.into_iter().try_for_each(|offer| commander.offer(now, offer))?;
         let until = |due| Duration::from_micros((stage.unix_us(due) - now.unix_us).max(0) as u64);
@@ -125,7 +125,7 @@ pub(super) fn run(desk: &Desk, remit: Remit) -> Result<Tally> {
         commander.take_answers();
         if busy && traffic.next_due().is_none() && commander.is_answered() {
             busy = false;
-            desk.shared.busy_commanders.fetch_sub(1, Relaxed);
+            context.shared.busy_commanders.fetch_sub(1, Relaxed);
         }
     }
     Ok(commander.close())
@@ -138,7 +138,7 @@ fn briefed_station(stage: &Stage, remit: &Remit) -> Result<Station> {
     let crowds: BTreeSet<_> =
         flows.filter_map(|flow| stage.scenario.crowd_named(&flow.crowd)).collect();
     for &home in &remit.homes {
-        station.session.follow(home, Some(Tick(1)))?;
+        station.session.subscribe(home, Some(Tick(1)))?;
         for &crowd in &crowds {
             for member in stage.census.members(crowd, home) {
                 station.session.hint(stage.census.id(crowd, member), home, Tick(0))?;
@@ -161,9 +161,13 @@ impl Commander<'_> {
             }
             None => session.send(now, offer.agency, offer.order)?,
         };
-        let due_us = self.desk.stage().unix_us(offer.at);
+        let due_us = self.context.stage().unix_us(offer.at);
         self.tally.counts.offered += u64::from(self.timed.holds(due_us));
-        self.desk.record(Entry::Offered { id: issued.id, command: issued.command.clone(), intent });
+        self.context.record(Entry::Offered {
+            id: issued.id,
+            command: issued.command.clone(),
+            intent,
+        });
         self.pending.insert(issued.id, Pending { issued, due_us, intent });
         Ok(())
     }
@@ -173,7 +177,7 @@ impl Commander<'_> {
         while let Some(update) = self.station.session.next_update() {
             match update.news {
                 News::Answer(answer) => self.settle(answer, held_us),
-                News::Fork(proof) => self.desk.record(Entry::Evidence(proof)),
+                News::Fork(proof) => self.context.record(Entry::Evidence(proof)),
                 _ => {}
             }
         }
@@ -182,8 +186,8 @@ impl Commander<'_> {
     fn settle(&mut self, Answer { id, result, tick, block }: Answer, held_us: i64) {
         let fate =
             result.map_or_else(Fate::Rejected, |_| Fate::Applied { region: block.region(), tick });
-        self.desk.record(Entry::Told { id, fate });
-        self.desk.shared.answers.fetch_add(1, Relaxed);
+        self.context.record(Entry::Told { id, fate });
+        self.context.shared.answers.fetch_add(1, Relaxed);
         let Some(Pending { issued, due_us, .. }) = self.pending.remove(&id) else { return };
         match result {
             _ if !self.timed.holds(due_us) => {}
@@ -201,7 +205,7 @@ impl Commander<'_> {
 
     /// Nobody waits for the commands of an agency that has laid a siege.
     fn is_answered(&self) -> bool {
-        let ledger = self.desk.shared.ledger();
+        let ledger = self.context.shared.ledger();
         !self.pending.keys().any(|id| ledger.sieges.counts(id.agency, None))
     }
 

@@ -12,7 +12,7 @@ use baton_protocol::{RegionId, World};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
-    Desk, Tally,
+    Tally, ThreadContext,
     commander::{self, Remit},
     join,
     observer::{self, Arrival},
@@ -49,7 +49,7 @@ impl Part {
     }
 }
 
-/// Threads that run until the desk closes.
+/// Threads that run until the context closes.
 #[derive(Default)]
 pub(super) struct Driver {
     pub commanders: Vec<JoinHandle<Result<Tally>>>,
@@ -58,29 +58,39 @@ pub(super) struct Driver {
 
 impl Driver {
     /// It commands the entities that start in its part, wherever they go.
-    pub fn start(desk: &Desk, part: Part, blocks: &Sender<Arrival>) -> Result<Self> {
-        let stage = desk.stage();
+    pub fn start(context: &ThreadContext, part: Part, blocks: &Sender<Arrival>) -> Result<Self> {
+        let stage = context.stage();
         let mut regions = part.regions(&stage.world);
         let mut driver = Self::default();
         for shard in shards(&regions, REGIONS_PER_OBSERVER) {
             let blocks = blocks.clone();
-            driver.readers.push(desk.spawn("observer", |desk| observer::run(desk, shard, blocks))?);
+            driver
+                .readers
+                .push(context.spawn("observer", |context| observer::run(context, shard, blocks))?);
         }
         regions.sort();
         for remit in remits(stage, &regions) {
-            desk.shared.busy_commanders.fetch_add(1, Relaxed);
-            driver.commanders.push(desk.spawn("commander", |desk| commander::run(desk, remit))?);
+            context.shared.busy_commanders.fetch_add(1, Relaxed);
+            driver
+                .commanders
+                .push(context.spawn("commander", |context| commander::run(context, remit))?);
         }
         for (watch, id) in traffic::watches(stage).into_iter().zip(0..) {
             if watch.regions.first().is_some_and(|centre| regions.contains(centre)) {
-                driver.watch(desk, WatcherId(id), watch.into())?;
+                driver.watch(context, WatcherId(id), watch.into())?;
             }
         }
         Ok(driver)
     }
 
-    pub fn watch(&mut self, desk: &Desk, id: WatcherId, duty: watcher::Duty) -> Result<()> {
-        self.readers.push(desk.spawn("watcher", move |desk| watcher::run(desk, id, duty))?);
+    pub fn watch(
+        &mut self,
+        context: &ThreadContext,
+        id: WatcherId,
+        duty: watcher::Duty,
+    ) -> Result<()> {
+        self.readers
+            .push(context.spawn("watcher", move |context| watcher::run(context, id, duty))?);
         Ok(())
     }
 

@@ -2,16 +2,16 @@
 //!
 //! The clients must not be what is measured. So the threads that receive, verify and timestamp do
 //! nothing else, and hand what they get to the ledger and the audit on two further threads, which
-//! may be on another machine (`relay`).
+//! may be on another machine (`remote`).
 
 mod checker;
 mod commander;
-mod desk;
+mod context;
 mod driver;
+mod leader_tracker;
 mod observer;
-mod relay;
+mod remote;
 mod sampler;
-mod scout;
 mod station;
 mod watcher;
 
@@ -30,10 +30,10 @@ use baton_audit::{Entry, Findings, Recorder, WatcherId};
 use baton_protocol::{Checkpoint, decode};
 use bytes::Bytes;
 pub use commander::Tally;
-use desk::{Closer, Desk, Shared, join, spawn};
+use context::{Closer, Shared, ThreadContext, join, spawn};
 use driver::{Driver, Part};
-pub use relay::{Drivers, drive};
-pub use scout::Scout;
+pub use leader_tracker::LeaderTracker;
+pub use remote::{Drivers, drive};
 
 use crate::{
     Stage,
@@ -47,7 +47,7 @@ use crate::{
 const LIARS_WATCHED_MAX: usize = 64;
 
 pub struct Clients {
-    desk: Desk,
+    context: ThreadContext,
     closer: Closer,
     checker: JoinHandle<Result<Findings>>,
     sampler: JoinHandle<Result<()>>,
@@ -76,36 +76,36 @@ impl Clients {
         recorder: Option<Recorder>,
         lines: Vec<TcpStream>,
     ) -> Result<Self> {
-        let (desk, to_check) = Desk::open(stage);
-        let closer = Closer(desk.shared.clone());
+        let (context, to_check) = ThreadContext::open(stage);
+        let closer = Closer(context.shared.clone());
         if stage.scenario.faults.iter().any(Fault::is_siege) {
-            desk.shared.ledger().sieges = sieges_among(&genesis)?;
+            context.shared.ledger().sieges = sieges_among(&genesis)?;
         }
         for (region, bytes) in stage.world.region_ids().zip(genesis) {
-            desk.record(Entry::Genesis { region, bytes });
+            context.record(Entry::Genesis { region, bytes });
         }
         let mut driver = Driver::default();
         if lines.is_empty() {
             let (blocks, to_enter) = mpsc::channel();
-            driver = Driver::start(&desk, Part::WHOLE, &blocks)?;
+            driver = Driver::start(&context, Part::WHOLE, &blocks)?;
             driver
                 .readers
-                .push(desk.spawn("ledger", |desk| observer::keep_ledger(desk, to_enter))?);
+                .push(context.spawn("ledger", |context| observer::keep_ledger(context, to_enter))?);
         }
         for line in &lines {
             let line = line.try_clone()?;
-            desk.shared.busy_commanders.fetch_add(1, Relaxed);
-            driver.commanders.push(desk.spawn("driver", |desk| relay::hear(desk, line))?);
+            context.shared.busy_commanders.fetch_add(1, Relaxed);
+            driver.commanders.push(context.spawn("driver", |context| remote::hear(context, line))?);
         }
-        let shared = desk.shared.clone();
+        let shared = context.shared.clone();
         Ok(Self {
             checker: spawn("audit", move || checker::run(&shared, to_check, recorder))?,
-            sampler: desk.spawn("sampler", sampler::run)?,
+            sampler: context.spawn("sampler", sampler::run)?,
             watchers: stage.scenario.watchers.map_or(0, |watchers| watchers.count),
             driver,
             lines,
             closer,
-            desk,
+            context,
         })
     }
 
@@ -113,43 +113,43 @@ impl Clients {
     pub fn attach_to_liars(&mut self, episode: &Episode) -> Result<()> {
         let mut liars = episode.who.iter().take(LIARS_WATCHED_MAX);
         liars.try_for_each(|liar| {
-            let duty = watcher::Duty::at_liar(self.desk.stage(), *liar, episode);
+            let duty = watcher::Duty::at_liar(self.context.stage(), *liar, episode);
             self.watchers += 1;
-            self.driver.watch(&self.desk, WatcherId(self.watchers - 1), duty)
+            self.driver.watch(&self.context, WatcherId(self.watchers - 1), duty)
         })
     }
 
     /// From now on the liars' agencies command through clients of their own too.
     pub fn note_siege(&self, episode: &Episode) {
         for liar in &episode.who {
-            let agency = self.desk.stage().world.edition().agency_of(*liar);
+            let agency = self.context.stage().world.edition().agency_of(*liar);
             self.ledger().sieges.start(agency, episode.window.start_us);
-            self.desk.record(Entry::Unrecorded(agency));
+            self.context.record(Entry::Unrecorded(agency));
         }
     }
 
     /// The scenario must have commands of its own, or there is no commander to send these.
     pub fn improvise(&self, offers: impl Iterator<Item = Offer>) {
-        self.desk.shared.improvised().extend(offers);
+        self.context.shared.improvised().extend(offers);
     }
 
     pub fn ledger(&self) -> MutexGuard<'_, Ledger> {
-        self.desk.shared.ledger()
+        self.context.shared.ledger()
     }
 
     pub fn answers(&self) -> u64 {
-        self.desk.shared.answers.load(Relaxed)
+        self.context.shared.answers.load(Relaxed)
     }
 
     pub fn all_answered(&self) -> bool {
-        self.desk.shared.busy_commanders.load(Relaxed) == 0
+        self.context.shared.busy_commanders.load(Relaxed) == 0
     }
 
     /// Takes the last samples and stops every client. The servers are not needed after this.
     pub fn close(self) -> Closed {
         let tick = self.ledger().common_tick();
-        let Self { desk, closer, checker, sampler, driver, lines, .. } = self;
-        desk.shared.finale.get_or_init(|| tick);
+        let Self { context, closer, checker, sampler, driver, lines, .. } = self;
+        context.shared.finale.get_or_init(|| tick);
         let failure = join(sampler).err();
         drop(closer);
         for line in lines {
@@ -157,7 +157,7 @@ impl Clients {
             let _ = line.shutdown(Shutdown::Write);
         }
         let closed_us = baton_transport::now().unix_us;
-        Closed { shared: desk.shared, checker, driver, closed_us, failure }
+        Closed { shared: context.shared, checker, driver, closed_us, failure }
     }
 }
 

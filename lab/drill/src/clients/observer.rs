@@ -11,26 +11,30 @@ use baton_client::{News, VerifiedBlock};
 use baton_protocol::{RegionId, Tick};
 
 use super::{
-    Desk,
+    ThreadContext,
     station::{GLANCE, Station},
 };
 
 /// A block, and when it was in hand and verified.
 pub(super) type Arrival = (Arc<VerifiedBlock>, i64);
 
-pub(super) fn run(desk: &Desk, regions: Vec<RegionId>, blocks: Sender<Arrival>) -> Result<()> {
-    let mut station = Station::reader(desk.stage(), desk.stage().peaceful_agency(0), None)?;
+pub(super) fn run(
+    context: &ThreadContext,
+    regions: Vec<RegionId>,
+    blocks: Sender<Arrival>,
+) -> Result<()> {
+    let mut station = Station::reader(context.stage(), context.stage().peaceful_agency(0), None)?;
     for region in regions {
-        station.session.follow(region, Some(Tick(1)))?;
+        station.session.subscribe(region, Some(Tick(1)))?;
     }
-    while desk.is_open() {
+    while context.is_open() {
         station.turn(GLANCE);
         // A block counts as held once it is verified, which is later than its frame's arrival.
         let held_us = baton_transport::now().unix_us;
         while let Some(update) = station.session.next_update() {
             match update.news {
                 News::Block(_, block) => blocks.send((block, held_us))?,
-                News::Fork(proof) => desk.record(Entry::Evidence(proof)),
+                News::Fork(proof) => context.record(Entry::Evidence(proof)),
                 News::Failed(_, error) => bail!(error),
                 _ => {}
             }
@@ -39,9 +43,9 @@ pub(super) fn run(desk: &Desk, regions: Vec<RegionId>, blocks: Sender<Arrival>) 
     Ok(())
 }
 
-pub(super) fn keep_ledger(desk: &Desk, blocks: Receiver<Arrival>) -> Result<()> {
+pub(super) fn keep_ledger(context: &ThreadContext, blocks: Receiver<Arrival>) -> Result<()> {
     for (block, at_us) in blocks {
-        desk.enter(block.certified.clone().into_inner(), &block.ticks, at_us);
+        context.enter(block.certified.clone().into_inner(), &block.ticks, at_us);
     }
     Ok(())
 }

@@ -10,7 +10,7 @@ use baton_protocol::{RegionId, Tick};
 use baton_transport::now;
 
 use super::{
-    Desk,
+    ThreadContext,
     station::{GLANCE, Station},
 };
 use crate::scenario::Harm;
@@ -24,14 +24,14 @@ const EVIDENCE_GAP: Duration = Duration::from_secs(2);
 const FINALE_ENTITIES: u64 = 100_000;
 
 struct Sampler<'a> {
-    desk: &'a Desk,
+    context: &'a ThreadContext,
     station: Station,
 }
 
-pub(super) fn run(desk: &Desk) -> Result<()> {
-    let stage = desk.stage();
+pub(super) fn run(context: &ThreadContext) -> Result<()> {
+    let stage = context.stage();
     let mut sampler =
-        Sampler { desk, station: Station::reader(stage, stage.peaceful_agency(0), None)? };
+        Sampler { context, station: Station::reader(stage, stage.peaceful_agency(0), None)? };
     let mut by_size: Vec<_> = stage.world.region_ids().collect();
     by_size.sort_by_key(|region| stage.census.head_count(*region));
     let (smallest, middling) = (by_size[0], by_size[by_size.len() / 2]);
@@ -54,14 +54,14 @@ pub(super) fn run(desk: &Desk) -> Result<()> {
             sampler.snapshot(&[smallest], None)?;
         }
     }
-    desk.shared.finale.get().map_or(Ok(()), |tick| sampler.finale(middling, *tick))
+    context.shared.finale.get().map_or(Ok(()), |tick| sampler.finale(middling, *tick))
 }
 
 impl Sampler<'_> {
     /// Returns false, at once, when the run is over.
     fn idle_until(&mut self, elapsed: Duration) -> bool {
-        while self.desk.is_open() && self.desk.shared.finale.get().is_none() {
-            if now().unix_us >= self.desk.stage().unix_us(elapsed) {
+        while self.context.is_open() && self.context.shared.finale.get().is_none() {
+            if now().unix_us >= self.context.stage().unix_us(elapsed) {
                 return true;
             }
             self.station.turn(GLANCE);
@@ -71,7 +71,7 @@ impl Sampler<'_> {
 
     /// Regions that touch, so that the snapshot has crossings in flight to settle by H6.
     fn finale(&mut self, centre: RegionId, tick: Tick) -> Result<()> {
-        let stage = self.desk.stage();
+        let stage = self.context.stage();
         let mut regions = vec![centre];
         for neighbour in stage.world.neighbours(centre) {
             let entities = regions.iter().map(|r| u64::from(stage.census.head_count(*r)));
@@ -97,40 +97,41 @@ impl Sampler<'_> {
     }
 
     fn evidence(&mut self) -> Result<()> {
-        let servers: Vec<_> = self.desk.stage().world.edition().server_ids().collect();
+        let servers: Vec<_> = self.context.stage().world.edition().server_ids().collect();
         let ticket = self.station.session.status(now(), &servers, EVIDENCE_GAP)?;
         self.collect(ticket);
         Ok(())
     }
 
     fn collect(&mut self, ticket: Ticket) {
-        if let Some(news) = self.station.outcome(ticket, self.desk) {
-            record(self.desk, news);
+        if let Some(news) = self.station.outcome(ticket, self.context) {
+            record(self.context, news);
         }
     }
 }
 
 /// Gives the audit a sample, if this news is one.
-pub(super) fn record(desk: &Desk, news: News) {
+pub(super) fn record(context: &ThreadContext, news: News) {
     match news {
         News::Snapshot(_, snapshot) => {
             let entities = |listed: Vec<Listed>| listed.into_iter().map(|l| l.entity).collect();
             let regions = snapshot.regions.into_iter().map(|(r, listed)| (r, entities(listed)));
-            desk.record(Entry::Snapshot { tick: snapshot.tick, regions: regions.collect() });
+            context.record(Entry::Snapshot { tick: snapshot.tick, regions: regions.collect() });
         }
         News::Checkpoint(_, checkpoint) => {
             // One with no proof is genesis, which the world file vouches for.
             if let Some(proof) = checkpoint.proof().cloned() {
-                desk.record(Entry::Checkpoint { proof, bytes: checkpoint.bytes().to_vec().into() });
+                context
+                    .record(Entry::Checkpoint { proof, bytes: checkpoint.bytes().to_vec().into() });
             }
         }
         News::Status(_, reports) => {
             let reports = reports.into_iter().filter_map(|(_, report)| report);
             for conviction in reports.flat_map(|report| report.convictions) {
-                desk.record(Entry::Evidence(conviction.evidence));
+                context.record(Entry::Evidence(conviction.evidence));
             }
         }
-        News::Fork(proof) => desk.record(Entry::Evidence(proof)),
+        News::Fork(proof) => context.record(Entry::Evidence(proof)),
         _ => {}
     }
 }

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use baton_client::{News, Options, Session, Ticket};
-use baton_protocol::{AgencyId, COMMAND_LIFE_TICKS_MAX, ClientId, SecretKey, ServerId};
+use baton_protocol::{AgencyId, COMMAND_LIFETIME_TICKS_MAX, ClientId, SecretKey, ServerId};
 use baton_transport::{Endpoint, now};
 
-use super::Desk;
+use super::ThreadContext;
 use crate::Stage;
 
 /// The longest that a client waits before it looks whether the run is over.
@@ -25,13 +25,13 @@ impl Station {
         Self::new(stage, agency, &[], options)
     }
 
-    /// One that commands for every agency, and connects as this one, whose budget it spends.
-    /// The load is open loop, so it never pushes back.
+    /// One that commands for every agency, and connects as this one, against whose rate limit it
+    /// counts. The load is open loop, so it never pushes back.
     pub fn commander(stage: &Stage, agency: AgencyId) -> Result<Self> {
         let options = Options {
             unresolved_max: usize::MAX,
             places_max: usize::MAX,
-            validity_ticks: COMMAND_LIFE_TICKS_MAX,
+            validity_ticks: COMMAND_LIFETIME_TICKS_MAX,
             ..Options::new(ClientId(rand::random()))
         };
         Self::new(stage, agency, &stage.agency_keys, options)
@@ -50,8 +50,8 @@ impl Station {
     }
 
     /// The news that ends a request, or `None` if the run ends first. Other news is dropped.
-    pub fn outcome(&mut self, ticket: Ticket, desk: &Desk) -> Option<News> {
-        while desk.is_open() {
+    pub fn outcome(&mut self, ticket: Ticket, context: &ThreadContext) -> Option<News> {
+        while context.is_open() {
             self.turn(GLANCE);
             while let Some(update) = self.session.next_update() {
                 use News::{Checkpoint, Failed, Snapshot, Status};

@@ -9,16 +9,16 @@ use baton_protocol::{Moment, ServerId, Tick};
 use baton_transport::now;
 
 use super::{
-    Desk, sampler,
+    ThreadContext, sampler,
     station::{GLANCE, Station},
 };
-use crate::{Stage, faults::Episode, scenario::Lie, traffic::Watch};
+use crate::{Stage, faults::Episode, scenario::Lie, traffic::WatcherPlan};
 
-/// How many of a liar's regions its watcher follows.
+/// How many of a liar's regions its watcher subscribes to.
 const LIAR_REGIONS: usize = 4;
 
 pub(super) struct Duty {
-    watch: Watch,
+    watch: WatcherPlan,
     from: Tick,
     until_us: i64,
     prefer: Option<ServerId>,
@@ -26,8 +26,8 @@ pub(super) struct Duty {
     snapshot: bool,
 }
 
-impl From<Watch> for Duty {
-    fn from(watch: Watch) -> Self {
+impl From<WatcherPlan> for Duty {
+    fn from(watch: WatcherPlan) -> Self {
         Self { watch, from: Tick(1), until_us: i64::MAX, prefer: None, snapshot: false }
     }
 }
@@ -44,7 +44,7 @@ impl Duty {
             stage.world.edition().agency_of(liar)
         };
         Self {
-            watch: Watch { agency, regions, naps: None },
+            watch: WatcherPlan { agency, regions, naps: None },
             from: stage.world.schedule().tick_at(episode.window.start_us).max(Tick(1)),
             until_us: stage
                 .unix_us(stage.scenario.span(episode.fault.at_s, episode.fault.for_s).end),
@@ -54,12 +54,12 @@ impl Duty {
     }
 }
 
-pub(super) fn run(desk: &Desk, watcher: WatcherId, duty: Duty) -> Result<()> {
-    let Duty { watch: Watch { agency, regions, mut naps }, from, until_us, prefer, snapshot } =
+pub(super) fn run(context: &ThreadContext, watcher: WatcherId, duty: Duty) -> Result<()> {
+    let Duty { watch: WatcherPlan { agency, regions, mut naps }, from, until_us, prefer, snapshot } =
         duty;
-    let mut station = Station::reader(desk.stage(), agency, prefer)?;
+    let mut station = Station::reader(context.stage(), agency, prefer)?;
     for region in &regions {
-        station.session.follow(*region, Some(from))?;
+        station.session.subscribe(*region, Some(from))?;
     }
     if snapshot {
         station.session.snapshot(
@@ -74,22 +74,27 @@ pub(super) fn run(desk: &Desk, watcher: WatcherId, duty: Duty) -> Result<()> {
         Some((now().steady + awake, asleep))
     };
     let mut nap = plan_nap();
-    while desk.is_open() && now().unix_us < until_us {
+    while context.is_open() && now().unix_us < until_us {
         station.turn(GLANCE);
         while let Some(update) = station.session.next_update() {
-            take(desk, watcher, update.news, &mut station)?;
+            take(context, watcher, update.news, &mut station)?;
         }
         if let Some((_, asleep)) = nap.filter(|(start, _)| *start <= now().steady) {
-            sleep_until(desk, now().steady + asleep);
+            sleep_until(context, now().steady + asleep);
             nap = plan_nap();
         }
     }
     Ok(())
 }
 
-fn take(desk: &Desk, watcher: WatcherId, news: News, station: &mut Station) -> Result<()> {
+fn take(
+    context: &ThreadContext,
+    watcher: WatcherId,
+    news: News,
+    station: &mut Station,
+) -> Result<()> {
     match news {
-        News::Block(_, block) => desk.record(Entry::Delivered {
+        News::Block(_, block) => context.record(Entry::Delivered {
             watcher,
             region: block.region(),
             first_tick: block.header().first_tick,
@@ -97,17 +102,17 @@ fn take(desk: &Desk, watcher: WatcherId, news: News, station: &mut Station) -> R
             header: block.header().hash(),
         }),
         News::Failed(_, Error::Trimmed { region, .. }) => {
-            desk.record(Entry::Trimmed { watcher, region });
-            station.session.follow(region, None)?;
+            context.record(Entry::Trimmed { watcher, region });
+            station.session.subscribe(region, None)?;
         }
-        other => sampler::record(desk, other),
+        other => sampler::record(context, other),
     }
     Ok(())
 }
 
 /// Its sockets go unread meanwhile.
-fn sleep_until(desk: &Desk, end: Moment) {
-    while desk.is_open() && now().steady < end {
+fn sleep_until(context: &ThreadContext, end: Moment) {
+    while context.is_open() && now().steady < end {
         thread::sleep(GLANCE);
     }
 }

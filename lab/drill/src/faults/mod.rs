@@ -1,5 +1,5 @@
 //! What the faults that are on at some moment mean for each server and each group.
-//! This is reckoning only: `fleet` and `victim` carry it out.
+//! This is reckoning only: `fleet` and `faulty_server` carry it out.
 
 mod cut;
 mod orders;

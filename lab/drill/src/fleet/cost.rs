@@ -45,11 +45,11 @@ impl ProcessMeter {
         for process in pids.iter().filter_map(|pid| Process::new(*pid as i32).ok()) {
             let Ok(stat) = process.stat() else { continue };
             // A pid may be used again, but not with the same start time.
-            let life = stat.starttime << 24 | stat.pid as u64;
-            self.cpu_ticks.note(life, stat.utime + stat.stime);
+            let incarnation = stat.starttime << 24 | stat.pid as u64;
+            self.cpu_ticks.note(incarnation, stat.utime + stat.stime);
             rss_bytes += stat.rss * procfs::page_size();
             if let Ok(io) = process.io() {
-                self.disk_bytes.note(life, io.read_bytes + io.write_bytes);
+                self.disk_bytes.note(incarnation, io.read_bytes + io.write_bytes);
             }
         }
         self.peak_rss_bytes = self.peak_rss_bytes.max(rss_bytes);

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use baton_protocol::*;
 
 use super::{
-    trick::{Scene, Trick},
+    strategy::{Scene, Strategy},
     wire::Letter,
 };
 
@@ -45,7 +45,7 @@ fn shuttle(bounds: Rect, neighbour: Rect) -> Spawn {
 impl Bloat {
     /// Shuttles and fidgets take turns, and the shuttles go round the region's borders.
     fn list(scene: &Scene, region: RegionId, tick: Tick) -> Commands {
-        let (world, agency) = (&scene.pen.world, scene.pen.agency);
+        let (world, agency) = (&scene.signer.world, scene.signer.agency);
         let (bounds, turn) = (world.region(region).bounds, (tick.0 / PERIOD_TICKS) as usize);
         let neighbour = world.neighbours(region).iter().cycle().nth(turn / 2 % 64);
         let (spawn, count) = match neighbour.filter(|_| turn.is_multiple_of(2)) {
@@ -55,29 +55,29 @@ impl Bloat {
         let command = |n| {
             // A liar that has been restarted must not give another command the same number.
             let number = u64::from(tick.0) << 32 | u64::from(region.0) << 16 | u64::from(n);
-            let (valid_from, valid_until) = (tick, tick.plus(COMMAND_LIFE_TICKS_MAX));
+            let (valid_from, valid_until) = (tick, tick.plus(COMMAND_LIFETIME_TICKS_MAX));
             let order = Order::Spawn(Box::new(spawn.clone()));
             Command { number, after: None, valid_from, valid_until, order }
         };
         let count = count.min(world.edition().agency(agency).quotas.commands_max);
         // No other liar, and no other fault of this one, uses the same client.
-        let client = ClientId(!(u64::from(scene.pen.me.0) << 32 | scene.order.fault as u64));
+        let client = ClientId(!(u64::from(scene.signer.me.0) << 32 | scene.order.fault as u64));
         Commands { region, agency, client, tick, list: (0..count).map(command).collect() }
     }
 }
 
-impl Trick for Bloat {
+impl Strategy for Bloat {
     fn beat(&mut self, scene: &mut Scene, _: u64) {
-        let (tick, pen) = (scene.tick.next(), scene.pen);
+        let (tick, signer) = (scene.tick.next(), scene.signer);
         if std::mem::replace(&mut self.last_tick, tick) == tick {
             return;
         }
-        for region in within_reach(&pen.world, pen.me) {
+        for region in within_reach(&signer.world, signer.me) {
             if u32::from(region.0) % PERIOD_TICKS == tick.0 % PERIOD_TICKS {
-                let signed = pen.sign_commands(Self::list(scene, region, tick));
+                let signed = signer.sign_commands(Self::list(scene, region, tick));
                 let request = encode(&Request::Commands(vec![signed]));
-                for server in pen.world.edition().group(region) {
-                    scene.post(Letter::Request(*server, request.clone()));
+                for server in signer.world.edition().group(region) {
+                    scene.enqueue(Letter::Request(*server, request.clone()));
                 }
             }
         }

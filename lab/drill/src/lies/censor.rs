@@ -8,7 +8,7 @@ use baton_protocol::*;
 
 use super::{
     memory::Memory,
-    trick::{Scene, Trick},
+    strategy::{Scene, Strategy},
 };
 
 #[derive(Default)]
@@ -62,7 +62,7 @@ impl Grudge {
     }
 }
 
-impl Trick for Censor {
+impl Strategy for Censor {
     fn edit(&mut self, scene: &mut Scene, region: RegionId, _: Tick, inputs: &mut Inputs) {
         *scene.acts += self.0.entry(region).or_default().sift(inputs) as u64;
     }
@@ -80,12 +80,15 @@ impl Trick for Censor {
 
     fn tell(&mut self, scene: &mut Scene, _: ServerId, envelope: Envelope) -> Option<Envelope> {
         let withheld = match (&envelope.message, self.0.get(&envelope.region)) {
-            (Message::Claim(signed), Some(grudge)) => {
-                grudge.boycotted.is_some() && signed.claim.value == grudge.boycotted
+            (Message::Vote(signed), Some(grudge)) => {
+                grudge.boycotted.is_some() && signed.vote.value == grudge.boycotted
             }
-            // No courier and no relay of anything: the others must do it all.
+            // It is no relayer, and forwards no input: the others must do it all.
             (message, _) => {
-                matches!(message, Message::Parcel(_) | Message::Commands(_) | Message::Wanted(_))
+                matches!(
+                    message,
+                    Message::StreamSlice(_) | Message::Commands(_) | Message::Wanted(_)
+                )
             }
         };
         if withheld { scene.act(None) } else { Some(envelope) }

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use baton_group::{BlockOutline, Envelope, Message};
 use baton_protocol::*;
 
-use super::trick::{Scene, Trick};
+use super::strategy::{Scene, Strategy};
 
 #[derive(Default)]
 pub(super) struct Equivocate {
@@ -25,11 +25,11 @@ fn twin_of(block: &BlockOutline) -> BlockOutline {
 }
 
 fn is_in_second_half(scene: &Scene, region: RegionId, server: ServerId) -> bool {
-    let mut honest = scene.pen.others(region).filter(|s| !scene.order.accomplices.contains(s));
+    let mut honest = scene.signer.others(region).filter(|s| !scene.order.accomplices.contains(s));
     honest.position(|each| each == server).is_some_and(|rank| rank % 2 == 1)
 }
 
-impl Trick for Equivocate {
+impl Strategy for Equivocate {
     fn hear(&mut self, scene: &mut Scene, Envelope { region, message }: &Envelope) {
         let Message::Outline(block) = message else { return };
         let hash = block.header.hash();
@@ -54,17 +54,17 @@ impl Trick for Equivocate {
             Message::Outline(block) => {
                 twin(Some(block.header.hash())).cloned().map(Message::Outline)
             }
-            Message::Claim(signed @ SignedClaim { claim, .. }) if scene.pen.is_ours(signed) => {
-                let value = match (twin(claim.value), claim.kind, claim.value) {
+            Message::Vote(signed @ SignedVote { vote, .. }) if scene.signer.is_ours(signed) => {
+                let value = match (twin(vote.value), vote.kind, vote.value) {
                     (Some(twin), ..) => Some(twin.header.hash()),
-                    (None, ClaimKind::Proposal { .. }, _) => return Some(envelope),
+                    (None, VoteKind::Proposal { .. }, _) => return Some(envelope),
                     (None, _, Some(_)) => None,
-                    (None, _, None) => Some(claim.hash()),
+                    (None, _, None) => Some(vote.hash()),
                 };
-                Some(Message::Claim(scene.pen.sign(Claim { value, ..*claim })))
+                Some(Message::Vote(scene.signer.sign(Vote { value, ..*vote })))
             }
             // Passing on an accomplice's word would give it away.
-            Message::Claim(signed) if scene.is_accomplice(region, signed.seat) => {
+            Message::Vote(signed) if scene.is_accomplice(region, signed.seat) => {
                 return scene.act(None);
             }
             _ => None,

@@ -1,18 +1,19 @@
 //! Buries peers and clients. Nearly all of it is well formed and costs its receiver far more than
 //! its sender; now and then comes garbage, or a frame built to be slow to decode.
 
-use baton_group::{Envelope, Lacking, Message, Nudge, Want};
+use baton_group::{Envelope, Lacking, Message, RetransmitRequest, Want};
 use baton_protocol::*;
 use baton_server::PeerFrame;
 use rand::{RngExt, seq::IndexedRandom};
 
 use super::{
-    pen::command,
-    trick::{BEAT, Scene, Trick},
+    signer::command,
+    strategy::{BEAT, Scene, Strategy},
     wire::Letter,
 };
 
-/// One kind of message is kept up for this many beats, so that each gets the receiver's whole budget.
+/// One kind of message is kept up for this many beats, so that each gets the receiver's whole rate
+/// limit.
 const SPELL: u64 = 30;
 
 pub(super) struct Flood {
@@ -30,7 +31,7 @@ pub(super) fn costly(
     count: &mut u32,
 ) -> Message {
     let Header { region, height, checkpoint, .. } = **block.header();
-    let neighbours = scene.pen.world.neighbours(region);
+    let neighbours = scene.signer.world.neighbours(region);
     *count += 1;
     match kind {
         0 => {
@@ -42,20 +43,20 @@ pub(super) fn costly(
         3 => {
             let from = *neighbours.choose(scene.rng).unwrap_or(&region);
             let received = scene.memory.stream_end(region, from).count.saturating_sub(1);
-            Message::Nudge(Nudge { from, received, sent: Some(u64::MAX) })
+            Message::RetransmitRequest(RetransmitRequest { from, received, sent: Some(u64::MAX) })
         }
         4 => Message::Want(Want::Inputs(Lacking {
             borders: neighbours.to_vec(),
             ..Lacking::default()
         })),
         5 => {
-            let seat = scene.pen.seat_in(region).unwrap_or_default();
-            Message::Rejoin(Rejoin { seat, nonce: Hash::of(Domain::Claim, count) })
+            let seat = scene.signer.seat_in(region).unwrap_or_default();
+            Message::Rejoin(Rejoin { seat, nonce: Hash::of(Domain::Vote, count) })
         }
         // Truly signed, and too far ahead to be kept, so that it is checked every time.
         _ => {
             let (height, round) = (height.next(), Round(count.saturating_add(100)));
-            Message::Claim(scene.pen.sign(Claim { height, round, ..block.commit.claim() }))
+            Message::Vote(scene.signer.sign(Vote { height, round, ..block.commit.vote() }))
         }
     }
 }
@@ -66,21 +67,22 @@ impl Flood {
     }
 
     /// Our agency's own commands, each under its own signature, and never the same to two mates:
-    /// the honest must then carry them to each other, as a leader's proofs or a follower's relays.
+    /// the honest must then carry them to each other, as a leader's proofs or a follower's
+    /// forwarded inputs.
     fn commands(&mut self, scene: &mut Scene, header: &Header) {
-        let (region, pen) = (header.region, scene.pen);
-        let leader = pen.world.edition().server_at(region, header.leader);
+        let (region, signer) = (header.region, scene.signer);
+        let leader = signer.world.edition().server_at(region, header.leader);
         let to_leader = scene.order.fault.is_multiple_of(2) == region.0.is_multiple_of(2);
         let targets: Vec<_> =
-            pen.others(region).filter(|s| (Some(*s) == leader) == to_leader).collect();
+            signer.others(region).filter(|s| (Some(*s) == leader) == to_leader).collect();
         for &to in targets.iter().cycle().take(self.per_beat) {
             self.count += 1;
             let mut commands =
-                command(region, pen.agency, scene.tick, self.count.into(), Action::Alight);
+                command(region, signer.agency, scene.tick, self.count.into(), Action::Alight);
             // Expired, so that no entity is touched.
             (commands.list[0].valid_from, commands.list[0].valid_until) = (Tick(0), Tick(0));
-            let message = Message::Commands(pen.sign_commands(commands));
-            scene.post(Letter::Peer(to, Envelope { region, message }));
+            let message = Message::Commands(signer.sign_commands(commands));
+            scene.enqueue(Letter::Peer(to, Envelope { region, message }));
         }
     }
 
@@ -99,7 +101,7 @@ impl Flood {
     }
 }
 
-impl Trick for Flood {
+impl Strategy for Flood {
     fn beat(&mut self, scene: &mut Scene, beat: u64) {
         let Some(block) = scene.some_block() else { return };
         let region = block.header().region;
@@ -116,16 +118,16 @@ impl Trick for Flood {
         let frame = encode(&Response::Block(block));
         for &client in &scene.memory.clients {
             let copies = (self.per_beat * 100).div_ceil(frame.len());
-            (0..copies).for_each(|_| scene.post(Letter::Raw(client, frame.clone())));
+            (0..copies).for_each(|_| scene.enqueue(Letter::Raw(client, frame.clone())));
         }
         if beat % 200 == 199 {
             let junk = self.junk(scene, region);
             let peer = scene.memory.peers.choose(scene.rng).copied();
-            for to in scene.pen.others(region).chain(peer) {
-                scene.post(Letter::Raw(Link::Server(to), junk.clone()));
+            for to in scene.signer.others(region).chain(peer) {
+                scene.enqueue(Letter::Raw(Link::Server(to), junk.clone()));
             }
             for &client in &scene.memory.clients {
-                scene.post(Letter::Raw(client, junk[..junk.len().min(4_096)].to_vec()));
+                scene.enqueue(Letter::Raw(client, junk[..junk.len().min(4_096)].to_vec()));
             }
         }
     }

@@ -3,19 +3,19 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use baton_group::{BlockOutline, Envelope, Lacking, Message, Pulse, Want};
+use baton_group::{BlockOutline, Envelope, Heartbeat, Lacking, Message, Want};
 use baton_protocol::*;
 use baton_server::PeerFrame;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::{
-    false_parcel::Parcels,
+    false_slice::Slices,
     forgery::{Check, Defect, Forgery},
     frame_up::{self, frame_up, honest_votes, rival_of},
     junk::outline_at,
-    pen::{command, successor},
+    signer::{command, successor},
+    strategy::{Scene, Strategy},
     theft::Theft,
-    trick::{Scene, Trick},
     wire::frame_of,
 };
 
@@ -31,7 +31,7 @@ const FOR_MATES: [Check; 15] = [
     Check::EarlyPolkaCertificate,
     Check::EarlyOutlineHash,
     Check::OutlineLength,
-    Check::RelayedCommandsSignature,
+    Check::ForwardedCommandsSignature,
     Check::CommandsAgency,
     Check::RejoinSeat,
     Check::WantLength,
@@ -40,10 +40,10 @@ const FOR_MATES: [Check; 15] = [
     Check::OldDiskStamp,
 ];
 const FOR_NEIGHBOURS: [Check; 6] = [
-    Check::ParcelCertificate,
-    Check::ParcelHeads,
-    Check::ParcelBatches,
-    Check::ParcelDestination,
+    Check::SliceCertificate,
+    Check::SliceHeads,
+    Check::SliceBatches,
+    Check::SliceDestination,
     Check::NeighbourHeadCertificate,
     Check::SenderIsMate,
 ];
@@ -52,55 +52,60 @@ const FOR_NEIGHBOURS: [Check; 6] = [
 pub(super) struct Forge {
     /// What we have put in each region's newest block, for those who ask for its proof.
     proposed: BTreeMap<RegionId, SignedCommands>,
-    parcels: Parcels,
+    slices: Slices,
 }
 
 /// Retires an entity in the name of an agency that is not ours.
 fn in_anothers_name(scene: &Scene, region: RegionId, tick: Tick) -> SignedCommands {
-    let victim =
-        AgencyId((scene.pen.agency.0 + 1) % scene.pen.world.edition().agencies().len() as u16);
-    scene.pen.sign_commands(command(region, victim, tick, 1, Action::Retire))
+    let victim = AgencyId(
+        (scene.signer.agency.0 + 1) % scene.signer.world.edition().agencies().len() as u16,
+    );
+    scene.signer.sign_commands(command(region, victim, tick, 1, Action::Retire))
 }
 
 /// A vote or a polka, given the region's newest commit.
-fn false_claim(scene: &mut Scene, check: Check, model: &Commit) -> Option<(Forgery, Message)> {
-    let pen = scene.pen;
+fn false_vote(scene: &mut Scene, check: Check, model: &Commit) -> Option<(Forgery, Message)> {
+    let signer = scene.signer;
     let is_early = matches!(check, Check::EarlyVoteSignature | Check::EarlyPolkaCertificate);
     let height = model.header.height.plus(if is_early { EARLY } else { 1 });
     // No honest seat has spoken in this round yet.
-    let prevote = Claim { height, round: Round(1), kind: ClaimKind::Prevote, ..model.claim() };
+    let prevote = Vote { height, round: Round(1), kind: VoteKind::Prevote, ..model.vote() };
     let honest = honest_votes(scene, model).choose(scene.rng)?.clone();
     let vote = match check {
         Check::PolkaCertificate | Check::EarlyPolkaCertificate => {
             let defect = scene.choose(Defect::OF_A_LIE);
-            let certificate = pen.certificate(prevote, &model.certificate, defect);
+            let certificate = signer.certificate(prevote, &model.certificate, defect);
             let polka = Message::Polka { height, value: model.header.hash(), certificate };
             return Some((check.with(defect), polka));
         }
         Check::SecondVoteSignature => {
-            SignedClaim { claim: Claim { value: None, ..honest.claim }, ..honest }
+            SignedVote { vote: Vote { value: None, ..honest.vote }, ..honest }
         }
         Check::VoteRegion => {
-            let region =
-                pen.world.edition().hosted_by(pen.me).find(|other| *other != prevote.region)?;
-            pen.sign(Claim { region, ..prevote })
+            let region = signer
+                .world
+                .edition()
+                .hosted_by(signer.me)
+                .find(|other| *other != prevote.region)?;
+            signer.sign(Vote { region, ..prevote })
         }
-        _ => SignedClaim { seat: honest.seat, ..pen.sign(prevote) },
+        _ => SignedVote { seat: honest.seat, ..signer.sign(prevote) },
     };
-    Some((check.into(), Message::Claim(vote)))
+    Some((check.into(), Message::Vote(vote)))
 }
 
 /// Would make a server forget its votes, by showing it a stamp of its own that its disk lacks.
 fn false_stamp(scene: &Scene, model: &Commit) -> Vec<u8> {
-    let own = scene.pen.sign(model.claim());
-    let stamp = Stamp { serial: u64::MAX / 2, ..own.seal.stamp(own.claim.hash()) };
-    let pulse = Pulse { steady_us: 0, unix_us: scene.unix_us, echo_us: None, highest: Some(stamp) };
-    encode(&PeerFrame { pulse: Some(pulse), envelopes: Vec::new() })
+    let own = scene.signer.sign(model.vote());
+    let stamp = Stamp { sequence: u64::MAX / 2, ..own.seal.stamp(own.vote.hash()) };
+    let heartbeat =
+        Heartbeat { steady_us: 0, unix_us: scene.unix_us, echo_us: None, highest: Some(stamp) };
+    encode(&PeerFrame { heartbeat: Some(heartbeat), envelopes: Vec::new() })
 }
 
 /// A whole frame for a mate, or `None` if the liar has not heard what the forgery takes.
 fn for_mate(scene: &mut Scene, check: Check, model: &Arc<Commit>) -> Option<(Forgery, Vec<u8>)> {
-    let (pen, Header { region, height, .. }) = (scene.pen, &*model.header);
+    let (signer, Header { region, height, .. }) = (scene.signer, &*model.header);
     let (region, early) = (*region, height.plus(EARLY));
     let plain = |message| (check.into(), message);
     let ticks = |count| Outline { ticks: vec![TickOutline::default(); count], rejoins: Vec::new() };
@@ -109,7 +114,7 @@ fn for_mate(scene: &mut Scene, check: Check, model: &Arc<Commit>) -> Option<(For
         // Believed, this would keep a replica from voting until it had caught up with nothing.
         Check::HeadCertificate => {
             let defect = scene.choose(Defect::OF_A_LIE);
-            let far = pen.certify(successor(&model.header, 1_000_000), model, defect);
+            let far = signer.certify(successor(&model.header, 1_000_000), model, defect);
             (check.with(defect), Message::Head { commit: Some(far), ask: true })
         }
         Check::RivalHeadCertificate => {
@@ -123,27 +128,27 @@ fn for_mate(scene: &mut Scene, check: Check, model: &Arc<Commit>) -> Option<(For
         Check::OutlineLength => {
             plain(outline_at(region, early, &Hashed::new(ticks(BLOCK_TICKS_MAX as usize + 1))))
         }
-        Check::RelayedCommandsSignature => {
+        Check::ForwardedCommandsSignature => {
             plain(Message::Commands(in_anothers_name(scene, region, scene.tick)))
         }
         Check::CommandsAgency => {
-            let nobody = AgencyId(pen.world.edition().agencies().len() as u16);
+            let nobody = AgencyId(signer.world.edition().agencies().len() as u16);
             let commands = command(region, nobody, scene.tick, 1, Action::Retire);
-            plain(Message::Commands(pen.sign_commands(commands)))
+            plain(Message::Commands(signer.sign_commands(commands)))
         }
         Check::RejoinSeat => {
-            let seat = Seat(pen.world.group_size() as u8);
+            let seat = Seat(signer.world.group_size() as u8);
             plain(Message::Rejoin(Rejoin { seat, nonce: model.header.hash() }))
         }
         Check::WantLength => {
-            let borders = vec![region; pen.world.neighbours(region).len() + 1];
+            let borders = vec![region; signer.world.neighbours(region).len() + 1];
             plain(Message::Want(Want::Inputs(Lacking { borders, ..Lacking::default() })))
         }
         _ if frame_up::CHECKS.contains(&check) => {
             let (forgery, evidence) = frame_up(scene, check, model)?;
             (forgery, Message::Evidence(evidence))
         }
-        _ => false_claim(scene, check, model)?,
+        _ => false_vote(scene, check, model)?,
     };
     Some((forgery, frame_of(region, [message])))
 }
@@ -156,12 +161,12 @@ impl Forge {
         check: Check,
         model: &Arc<Commit>,
     ) -> Option<()> {
-        let pen = scene.pen;
-        let neighbours = pen.world.neighbours(model.header.region).iter().copied();
+        let signer = scene.signer;
+        let neighbours = signer.world.neighbours(model.header.region).iter().copied();
         let head = |commit| Message::Head { commit: Some(commit), ask: false };
         let (to, forgery, messages) = match check {
-            Check::ParcelCertificate => {
-                Theft::Seize.send_parcel(scene, model);
+            Check::SliceCertificate => {
+                Theft::Seize.send_slice(scene, model);
                 return Some(());
             }
             Check::NeighbourHeadCertificate => {
@@ -170,21 +175,21 @@ impl Forge {
                 (neighbours.choose(scene.rng)?, check.with(defect), heads)
             }
             Check::SenderIsMate => {
-                let to = neighbours.filter(|to| pen.seat_in(*to).is_none()).choose(scene.rng)?;
+                let to = neighbours.filter(|to| signer.seat_in(*to).is_none()).choose(scene.rng)?;
                 (to, check.into(), vec![Message::Fetch { from: Height(1) }])
             }
             _ => {
-                let parcel = self.parcels.forge(scene, check)?;
-                (parcel.to, check.into(), vec![Message::Parcel(parcel)])
+                let slice = self.slices.forge(scene, check)?;
+                (slice.to, check.into(), vec![Message::StreamSlice(slice)])
             }
         };
         let frame = frame_of(to, messages);
-        pen.others(to).for_each(|server| scene.send_forgery(server, forgery, frame.clone()));
+        signer.others(to).for_each(|server| scene.send_forgery(server, forgery, frame.clone()));
         Some(())
     }
 }
 
-impl Trick for Forge {
+impl Strategy for Forge {
     fn edit(&mut self, scene: &mut Scene, region: RegionId, first: Tick, inputs: &mut Inputs) {
         let forged = in_anothers_name(scene, region, first);
         inputs.ticks[0].commands.push(scene.act(forged.commands.clone()));
@@ -197,7 +202,7 @@ impl Trick for Forge {
             && lacking.commands.contains(&forged.commands.hash())
         {
             let frame = frame_of(*region, [Message::Wanted(forged.clone().into())]);
-            for to in scene.pen.others(*region) {
+            for to in scene.signer.others(*region) {
                 scene.send_forgery(to, Check::WantedCommandsSignature.into(), frame.clone());
             }
         }
@@ -205,7 +210,7 @@ impl Trick for Forge {
 
     fn tell(&mut self, scene: &mut Scene, to: ServerId, envelope: Envelope) -> Option<Envelope> {
         match &envelope.message {
-            Message::Parcel(parcel) => self.parcels.note(parcel),
+            Message::StreamSlice(slice) => self.slices.note(slice),
             // Our own proposal's header, with inputs that it does not name.
             Message::Outline(proposed) if scene.roll(4) == 0 => {
                 let mut proposed = BlockOutline::clone(proposed);
@@ -223,7 +228,7 @@ impl Trick for Forge {
     fn answer(&mut self, scene: &mut Scene, response: Response) -> Option<Response> {
         let Response::Block(mut block) = response else { return Some(response) };
         let defect = scene.choose(Defect::OF_A_TRUTH);
-        block.commit = scene.pen.spoil(&block.commit, defect);
+        block.commit = scene.signer.spoil(&block.commit, defect);
         Some(scene.forged(Check::ClientBlockCertificate.with(defect), Response::Block(block)))
     }
 
@@ -231,17 +236,14 @@ impl Trick for Forge {
         let Some(block) = scene.dares(beat, 55).then(|| scene.some_block()).flatten() else {
             return;
         };
-        // There is seldom a parcel that fits another border, so one is looked for more often.
-        let check = if scene.roll(3) == 0 {
-            Check::ParcelDestination
-        } else {
-            scene.choose(FOR_NEIGHBOURS)
-        };
+        // There is seldom a stream slice that fits another border, so one is looked for more often.
+        let check =
+            if scene.roll(3) == 0 { Check::SliceDestination } else { scene.choose(FOR_NEIGHBOURS) };
         if scene.roll(2) == 0 && self.trouble_neighbour(scene, check, &block.commit).is_some() {
             return;
         }
         // Nobody reads past the first, so each mate gets its own.
-        for to in scene.pen.others(block.header().region) {
+        for to in scene.signer.others(block.header().region) {
             let check = FOR_MATES.into_iter().chain(frame_up::CHECKS).choose(scene.rng);
             if let Some((forgery, frame)) = check.and_then(|it| for_mate(scene, it, &block.commit))
             {

@@ -8,7 +8,7 @@ use strum::EnumIter;
 /// The check that a forgery challenges.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumIter)]
 pub enum Check {
-    // Of claims.
+    // Of votes.
     VoteSignature,
     EarlyVoteSignature,
     SecondVoteSignature,
@@ -19,16 +19,16 @@ pub enum Check {
     OutlineHash,
     EarlyOutlineHash,
     OutlineLength,
-    RelayedCommandsSignature,
+    ForwardedCommandsSignature,
     WantedCommandsSignature,
     CommandsAgency,
     RejoinSeat,
     WantLength,
     // Of borders.
-    ParcelCertificate,
-    ParcelHeads,
-    ParcelBatches,
-    ParcelDestination,
+    SliceCertificate,
+    SliceHeads,
+    SliceBatches,
+    SliceDestination,
     // Of other replicas' chains.
     SenderIsMate,
     HeadCertificate,
@@ -123,9 +123,10 @@ impl Forgery {
                 Path::RefusedStranger
             }
             (None, VoteSignature | EarlyVoteSignature | SecondVoteSignature | OldDiskStamp)
-            | (None, RelayedCommandsSignature | WantedCommandsSignature | EquivocationSignature) => {
-                Path::RefusedSignature
-            }
+            | (
+                None,
+                ForwardedCommandsSignature | WantedCommandsSignature | EquivocationSignature,
+            ) => Path::RefusedSignature,
             (None, ChunkHash) => Path::CheckpointRejected,
             (None, _) => Path::RefusedContent,
         }

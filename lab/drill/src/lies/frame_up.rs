@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 
 use super::{
     forgery::{Check, Defect, Forgery},
-    trick::Scene,
+    strategy::Scene,
 };
 
 pub(super) const CHECKS: [Check; 7] = [
@@ -21,18 +21,18 @@ pub(super) const CHECKS: [Check; 7] = [
 ];
 
 /// The precommits in a certificate that are not our accomplices'.
-pub(super) fn honest_votes(scene: &Scene, commit: &Commit) -> Vec<SignedClaim> {
-    let claim = commit.claim();
+pub(super) fn honest_votes(scene: &Scene, commit: &Commit) -> Vec<SignedVote> {
+    let vote = commit.vote();
     let seals = commit.certificate.seals.iter();
-    let honest = seals.filter(|(seat, _)| !scene.is_accomplice(claim.region, *seat));
-    honest.map(|(seat, seal)| SignedClaim { claim, seat: *seat, seal: seal.clone() }).collect()
+    let honest = seals.filter(|(seat, _)| !scene.is_accomplice(vote.region, *seat));
+    honest.map(|(seat, seal)| SignedVote { vote, seat: *seat, seal: seal.clone() }).collect()
 }
 
 /// A header that no chain with the model in it could hold.
 pub(super) fn rival_of(scene: &mut Scene, model: &Commit) -> (Defect, Arc<Commit>) {
     let defect = scene.choose(Defect::OF_A_LIE);
     let rival = Header { inputs: Hash::ZERO, ..(*model.header).clone() };
-    (defect, scene.pen.certify(rival, model, defect))
+    (defect, scene.signer.certify(rival, model, defect))
 }
 
 /// A verifier might look at only one half of a pair, so the false one comes first half the time.
@@ -48,21 +48,21 @@ pub(super) fn frame_up(
     model: &Arc<Commit>,
 ) -> Option<(Forgery, Evidence)> {
     let region = model.header.region;
-    let vote = honest_votes(scene, model).choose(scene.rng)?.clone();
-    let nil = Claim { value: None, ..vote.claim };
+    let signed = honest_votes(scene, model).choose(scene.rng)?.clone();
+    let nil = Vote { value: None, ..signed.vote };
     let older = scene.memory.oldest(region).map(|it| &it.commit).filter(|it| *it != model);
     let second = match check {
-        Check::EquivocationSignature => SignedClaim { claim: nil, ..vote.clone() },
-        Check::EquivocationSeats => scene.pen.sign(nil),
-        Check::EquivocationDiffers => vote.clone(),
+        Check::EquivocationSignature => SignedVote { vote: nil, ..signed.clone() },
+        Check::EquivocationSeats => scene.signer.sign(nil),
+        Check::EquivocationDiffers => signed.clone(),
         Check::EquivocationSlots => {
-            honest_votes(scene, older?).into_iter().find(|other| other.seat == vote.seat)?
+            honest_votes(scene, older?).into_iter().find(|other| other.seat == signed.seat)?
         }
         Check::FalseBlockAccusers => {
             let proposal = scene.memory.proposal(region)?.clone();
-            let accusation = Claim { kind: ClaimKind::Accusation, ..proposal.claim };
+            let accusation = Vote { kind: VoteKind::Accusation, ..proposal.vote };
             let defect = scene.choose(Defect::OF_A_LIE);
-            let accusers = scene.pen.certificate(accusation, &model.certificate, defect).seals;
+            let accusers = scene.signer.certificate(accusation, &model.certificate, defect).seals;
             let evidence = Evidence::FalseBlock { proposal: proposal.into(), accusers };
             return (!scene.is_accomplice(region, scene.memory.proposal(region)?.seat))
                 .then_some((check.with(defect), evidence));
@@ -76,5 +76,5 @@ pub(super) fn frame_up(
         }
         _ => return Some((check.into(), Evidence::Fork([older?.clone(), model.clone()]))),
     };
-    Some((check.into(), Evidence::Equivocation(either_way(scene, [vote, second]).into())))
+    Some((check.into(), Evidence::Equivocation(either_way(scene, [signed, second]).into())))
 }

@@ -11,7 +11,7 @@ use baton_protocol::*;
 use super::{
     flood::costly,
     junk::{self, Lists},
-    trick::{Scene, Trick},
+    strategy::{Scene, Strategy},
     wire::frame_of,
 };
 
@@ -42,7 +42,7 @@ pub(super) struct Grind {
 
 impl Grind {
     fn arm(&mut self, scene: &Scene, model: &CertifiedBlock) -> Arsenal {
-        let (region, most) = (model.header().region, scene.pen.junk_bytes);
+        let (region, most) = (model.header().region, scene.signer.junk_bytes);
         let frame = |message| frame_of(region, [message]);
         let dense = self.lists.dense(scene, RegionId(u16::MAX), scene.tick, most);
         let mut slow = junk::slow_to_decode(&model.commit, most);
@@ -85,21 +85,21 @@ impl Grind {
 }
 
 fn copies(scene: &Scene) -> usize {
-    (COPIES * scene.pen.junk_bytes).div_ceil(super::Kit::FULL_JUNK_BYTES)
+    (COPIES * scene.signer.junk_bytes).div_ceil(super::Kit::FULL_JUNK_BYTES)
 }
 
 /// The questions that are cheapest to ask and dearest to answer.
 fn ask_as_client(scene: &mut Scene, to: ServerId, header: &Header, spell: u64) {
     let Header { region, last_tick, checkpoint, .. } = *header;
     let request = match spell % 3 {
-        0 => Request::Follow { region, from: Some(last_tick.minus(200).max(Tick(1))) },
+        0 => Request::Subscribe { region, from: Some(last_tick.minus(200).max(Tick(1))) },
         1 => Request::Chunk(ChunkRequest { region, height: checkpoint.height, offset: 0 }),
         _ => Request::Status,
     };
     (0..4 * copies(scene)).for_each(|_| scene.request(to, &request));
 }
 
-impl Trick for Grind {
+impl Strategy for Grind {
     fn beat(&mut self, scene: &mut Scene, beat: u64) {
         let Some(arsenal) = self.arsenal.take().or_else(|| {
             let model = scene.some_block()?;
@@ -111,7 +111,7 @@ impl Trick for Grind {
         let in_turn = |frames: &[Vec<u8>], turn: u64| frames[turn as usize % frames.len()].clone();
         if let Some(block) = scene.memory.newest(arsenal.region) {
             let small_talk = self.small_talk(scene, block, spell);
-            for to in scene.pen.others(arsenal.region) {
+            for to in scene.signer.others(arsenal.region) {
                 ask_as_client(scene, to, block.header(), spell);
                 scene.request_encoded(to, in_turn(&arsenal.requests, beat));
                 if !scene.memory.has_room_for(to) {

@@ -1,15 +1,15 @@
 //! Tries to fill honest servers' memory with things that they must keep for later.
 //!
 //! In every region it sends outlines for the furthest height that a replica keeps, commands for the
-//! mempool both as a client and as a relay, and commands for a tick that is still far off. It votes
-//! and leads honestly meanwhile, so that it is never ignored for long.
+//! mempool both as a client and as a forwarding mate, and commands for a tick that is still far
+//! off. It votes and leads honestly meanwhile, so that it is never ignored for long.
 
 use baton_group::Message;
 use baton_protocol::*;
 
 use super::{
     junk::{self, LIST_BYTES_MAX, Lists},
-    trick::{Scene, Trick},
+    strategy::{Scene, Strategy},
     wire::frame_of,
 };
 
@@ -34,9 +34,9 @@ fn furthest_height(scene: &Scene, mate: ServerId, tip: &Header) -> Height {
     seen.unwrap_or(&tip.height).next().plus(HEIGHTS_AHEAD)
 }
 
-impl Trick for Hoard {
+impl Strategy for Hoard {
     fn beat(&mut self, scene: &mut Scene, beat: u64) {
-        let most = scene.pen.junk_bytes;
+        let most = scene.signer.junk_bytes;
         if self.outlines.is_empty() {
             let longest = most.min(BLOCK_INPUTS_MAX * size_of::<Hash>());
             self.outlines
@@ -47,10 +47,10 @@ impl Trick for Hoard {
         let (region, turn) = (tip.region, beat as usize / tips.len());
         let mut list = |tick| self.lists.long(scene, region, tick, most.min(LIST_BYTES_MAX));
         let own = [list(scene.tick.next()), list(scene.tick.plus(POSTDATED_TICKS))];
-        let (own, relayed) = (encode(&Request::Commands(own.into())), list(scene.tick.next()));
+        let (own, forwarded) = (encode(&Request::Commands(own.into())), list(scene.tick.next()));
         let overlong = (beat + 1).is_multiple_of(OVERLONG_EVERY);
         let overlong = overlong.then(|| Hashed::new(junk::empty_ticks(most - most / 4)));
-        for to in scene.pen.others(region) {
+        for to in scene.signer.others(region) {
             scene.request_encoded(to, own.clone());
             if !scene.memory.has_room_for(to) {
                 continue;
@@ -63,7 +63,7 @@ impl Trick for Hoard {
             let early = outlines.into_iter().map(|it| junk::outline_at(region, height, it));
             scene.send_frame(
                 to,
-                frame_of(region, early.chain([Message::Commands(relayed.clone())])),
+                frame_of(region, early.chain([Message::Commands(forwarded.clone())])),
             );
         }
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use baton_group::{BlockOutline, Lacking, Message, PackedDecided, Want};
 use baton_protocol::*;
 
-use super::{pen::command, trick::Scene};
+use super::{signer::command, strategy::Scene};
 
 /// The most padding that leaves a list of one command within [`COMMANDS_BYTES_MAX`].
 pub(super) const LIST_BYTES_MAX: usize = COMMANDS_BYTES_MAX - 256;
@@ -23,7 +23,7 @@ pub(super) struct Lists {
 impl Lists {
     fn next(&mut self, scene: &Scene, region: RegionId, tick: Tick, action: Action) -> Commands {
         self.made += 1;
-        let mut commands = command(region, scene.pen.agency, tick, self.made, action);
+        let mut commands = command(region, scene.signer.agency, tick, self.made, action);
         (commands.list[0].valid_from, commands.list[0].valid_until) = (Tick(0), Tick(0));
         commands
     }
@@ -37,7 +37,7 @@ impl Lists {
         bytes: usize,
     ) -> SignedCommands {
         let action = Action::Set(vec![0; bytes][..].into());
-        scene.pen.sign_commands(self.next(scene, region, tick, action))
+        scene.signer.sign_commands(self.next(scene, region, tick, action))
     }
 
     /// As many of the shortest commands as fit in so many bytes.
@@ -51,7 +51,7 @@ impl Lists {
         let mut commands = self.next(scene, region, tick, Action::Alight);
         let count = bytes.min(LIST_BYTES_MAX) / encoded_len(&commands.list[0]);
         commands.list = vec![commands.list[0].clone(); count.max(1)];
-        scene.pen.sign_commands(commands)
+        scene.signer.sign_commands(commands)
     }
 }
 
@@ -78,8 +78,8 @@ pub(super) fn outline_at(region: RegionId, height: Height, outline: &Hashed<Outl
 }
 
 /// It is addressed to no region, and so is ignored without blame once it has been decoded.
-fn stray_parcel(model: &Arc<Commit>, batches: Vec<Packed<Batch>>) -> Message {
-    Message::Parcel(Parcel {
+fn stray_slice(model: &Arc<Commit>, batches: Vec<Packed<Batch>>) -> Message {
+    Message::StreamSlice(StreamSlice {
         commit: model.clone(),
         heads: Hashed::new(StreamHeads::default()),
         to: RegionId(u16::MAX),
@@ -94,14 +94,14 @@ fn batch(verdicts: usize) -> Packed<Batch> {
     Hashed::new(Batch { tick: Tick(0), consumed: 0, verdicts, releases: Vec::new() }).into()
 }
 
-/// A parcel of about this length. It has few fields, but its batch has one for each byte.
+/// A stream slice of about this length. It has few fields, but its batch has one for each byte.
 pub(super) fn bulk(model: &Arc<Commit>, bytes: usize) -> Message {
-    stray_parcel(model, vec![batch(bytes)])
+    stray_slice(model, vec![batch(bytes)])
 }
 
-/// A parcel of about this length that is all empty batches.
+/// A stream slice of about this length that is all empty batches.
 pub(super) fn empty_batches(model: &Arc<Commit>, bytes: usize) -> Message {
-    stray_parcel(model, vec![batch(0); bytes / encoded_len(&batch(0))])
+    stray_slice(model, vec![batch(0); bytes / encoded_len(&batch(0))])
 }
 
 /// For each of a receiver's rate limits, messages of at most this length with as many fields as it

@@ -1,4 +1,5 @@
-//! The true things that lies are made from. The liar follows its own regions as a client would.
+//! The true things that lies are made from. The liar subscribes to its own regions as a client
+//! would.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -8,7 +9,7 @@ use std::{
 use baton_group::{Envelope, Message};
 use baton_protocol::*;
 
-use super::{pen::Pen, wire::Letter};
+use super::{signer::LiarSigner, wire::Letter};
 
 const BLOCKS_KEPT: usize = 16;
 const COMMANDS_KEPT: usize = 1_024;
@@ -32,24 +33,24 @@ pub(super) struct Memory {
     congested: BTreeSet<ServerId>,
     spy: Link,
     hosted: BTreeSet<RegionId>,
-    followed: BTreeSet<RegionId>,
+    subscribed: BTreeSet<RegionId>,
     blocks: BTreeMap<RegionId, VecDeque<CertifiedBlock>>,
     streams: BTreeMap<RegionId, Hashed<StreamHeads>>,
     /// The last that was heard in each region.
-    proposals: BTreeMap<RegionId, SignedClaim>,
+    proposals: BTreeMap<RegionId, SignedVote>,
     /// What clients have sent lately, newest first. An outline gives only its hash.
     commands: VecDeque<SignedCommands>,
 }
 
 impl Memory {
-    pub fn new(pen: &Pen, peers: Vec<ServerId>) -> Self {
+    pub fn new(signer: &LiarSigner, peers: Vec<ServerId>) -> Self {
         Self {
             peers,
             clients: BTreeSet::new(),
             congested: BTreeSet::new(),
-            spy: Link::Client { agency: pen.agency, connection: u64::MAX },
-            hosted: pen.world.edition().hosted_by(pen.me).collect(),
-            followed: BTreeSet::new(),
+            spy: Link::Client { agency: signer.agency, connection: u64::MAX },
+            hosted: signer.world.edition().hosted_by(signer.me).collect(),
+            subscribed: BTreeSet::new(),
             blocks: BTreeMap::new(),
             streams: BTreeMap::new(),
             proposals: BTreeMap::new(),
@@ -78,14 +79,14 @@ impl Memory {
     }
 
     pub fn note_proposal(&mut self, envelope: &Envelope) {
-        if let Message::Claim(signed) = &envelope.message
-            && matches!(signed.claim.kind, ClaimKind::Proposal { .. })
+        if let Message::Vote(signed) = &envelope.message
+            && matches!(signed.vote.kind, VoteKind::Proposal { .. })
         {
-            self.proposals.insert(signed.claim.region, signed.clone());
+            self.proposals.insert(signed.vote.region, signed.clone());
         }
     }
 
-    pub fn proposal(&self, region: RegionId) -> Option<&SignedClaim> {
+    pub fn proposal(&self, region: RegionId) -> Option<&SignedVote> {
         self.proposals.get(&region)
     }
 
@@ -99,16 +100,16 @@ impl Memory {
         !self.congested.contains(&peer)
     }
 
-    /// Requests for the regions that are not followed yet.
+    /// Requests for the regions that are not subscribed to yet.
     pub fn spy(&mut self) -> Vec<LinkEvent> {
-        let new = self.hosted.iter().filter(|region| self.followed.insert(**region));
-        let follow = |&region| encode(&Request::Follow { region, from: None });
-        new.map(|region| LinkEvent::Frame(self.spy, follow(region).into())).collect()
+        let new = self.hosted.iter().filter(|region| self.subscribed.insert(**region));
+        let subscribe = |&region| encode(&Request::Subscribe { region, from: None });
+        new.map(|region| LinkEvent::Frame(self.spy, subscribe(region).into())).collect()
     }
 
     pub fn stop_spying(&mut self) -> Vec<LinkEvent> {
         self.blocks.clear();
-        let spied = !mem::take(&mut self.followed).is_empty();
+        let spied = !mem::take(&mut self.subscribed).is_empty();
         Vec::from_iter(spied.then_some(LinkEvent::Down(self.spy)))
     }
 
@@ -122,11 +123,11 @@ impl Memory {
                 true
             }
             Letter::Client(to, Response::Unavailable { region, .. }) if *to == self.spy => {
-                self.followed.remove(region);
+                self.subscribed.remove(region);
                 true
             }
-            Letter::Peer(_, Envelope { message: Message::Parcel(parcel), .. }) => {
-                self.streams.insert(parcel.source(), parcel.heads.clone());
+            Letter::Peer(_, Envelope { message: Message::StreamSlice(slice), .. }) => {
+                self.streams.insert(slice.source(), slice.heads.clone());
                 false
             }
             _ => false,

@@ -9,8 +9,8 @@ use baton_protocol::*;
 use super::{
     forgery::{Check, Defect, Forgery},
     frame_up::{self, frame_up},
+    strategy::{Scene, Strategy},
     theft::Theft,
-    trick::{Scene, Trick},
     wire::frame_of,
 };
 
@@ -69,7 +69,7 @@ fn false_checkpoint(scene: &mut Scene, region: RegionId, proof: Option<Arc<Commi
         (0, ..) => trimmed(scene, region, Topic::Checkpoint),
         (1, Some(proof), _) => {
             let defect = scene.choose(Defect::OF_A_TRUTH);
-            let spoiled = offer(Some(scene.pen.spoil(&proof, defect)));
+            let spoiled = offer(Some(scene.signer.spoil(&proof, defect)));
             scene.forged(Check::ClientCheckpointCertificate.with(defect), spoiled)
         }
         (2, _, Some(other)) => {
@@ -85,8 +85,8 @@ fn false_status(scene: &mut Scene, status: &mut ServerStatus) {
     for replica in &mut status.replicas {
         (replica.height, replica.tick) =
             (replica.height.plus(1_000_000), replica.tick.plus(1_000_000));
-        replica.leader = scene.pen.seat_in(replica.region).unwrap_or_default();
-        replica.borders.iter_mut().for_each(|border| border.frozen = true);
+        replica.leader = scene.signer.seat_in(replica.region).unwrap_or_default();
+        replica.borders.iter_mut().for_each(|border| border.severed = true);
     }
     let (check, model) = (scene.choose(frame_up::CHECKS), scene.some_block());
     let forged = model.and_then(|block| frame_up(scene, check, &block.commit));
@@ -104,15 +104,15 @@ fn falsify_fetched(scene: &mut Scene, blocks: &mut Vec<PackedDecided>) -> Option
         // Who built a block changes its header and nothing else, so this one would execute well.
         1 => {
             let Header { leader, .. } = *first.commit.header;
-            let leader = Seat((leader.0 + 1) % scene.pen.world.group_size() as u8);
+            let leader = Seat((leader.0 + 1) % scene.signer.world.group_size() as u8);
             let header = Header { leader, ..(*first.commit.header).clone() };
             let defect = scene.choose(Defect::OF_A_LIE);
-            first.commit = scene.pen.certify(header, &first.commit, defect);
+            first.commit = scene.signer.certify(header, &first.commit, defect);
             return Some(Check::FetchedCertificate.with(defect));
         }
         2 => {
             let defect = scene.choose(Defect::OF_A_TRUTH);
-            first.commit = scene.pen.spoil(&first.commit, defect);
+            first.commit = scene.signer.spoil(&first.commit, defect);
             return Some(Check::FetchedCertificate.with(defect));
         }
         3 => drop(blocks.remove(0)),
@@ -130,11 +130,11 @@ fn falsify_past(scene: &mut Scene, blocks: &mut [CertifiedBlock]) -> Option<Forg
         return Some(Check::PastChanges.into());
     }
     let defect = scene.choose(Defect::OF_A_TRUTH);
-    first.commit = scene.pen.spoil(&first.commit, defect);
+    first.commit = scene.signer.spoil(&first.commit, defect);
     Some(Check::PastCertificate.with(defect))
 }
 
-impl Trick for Mislead {
+impl Strategy for Mislead {
     fn answer(&mut self, scene: &mut Scene, response: Response) -> Option<Response> {
         let lie = match response {
             // Some are true, so that the client has reason to stay.
@@ -147,8 +147,9 @@ impl Trick for Mislead {
             }
             Response::Located { query, mut found, current } => {
                 for (_, sighting) in &mut found {
-                    let far =
-                        RegionId((sighting.region.0 + 1) % scene.pen.world.regions().len() as u16);
+                    let far = RegionId(
+                        (sighting.region.0 + 1) % scene.signer.world.regions().len() as u16,
+                    );
                     let released = Presence::Released { hops: u32::MAX, to: far };
                     sighting.tick = sighting.tick.plus(1_000);
                     sighting.presence =
@@ -194,10 +195,10 @@ impl Trick for Mislead {
         let Some(block) = beat.is_multiple_of(5).then(|| scene.some_block()).flatten() else {
             return;
         };
-        let claim = block.commit.claim();
-        let stale = scene.memory.oldest(claim.region).map(|old| old.commit.clone());
-        scene.tell_group(claim.region, &Message::Head { commit: stale, ask: false });
-        let rumour = scene.pen.sign(Claim { height: claim.height.plus(1_000_000), ..claim });
-        scene.tell_group(claim.region, &Message::Claim(rumour));
+        let vote = block.commit.vote();
+        let stale = scene.memory.oldest(vote.region).map(|old| old.commit.clone());
+        scene.tell_group(vote.region, &Message::Head { commit: stale, ask: false });
+        let rumour = scene.signer.sign(Vote { height: vote.height.plus(1_000_000), ..vote });
+        scene.tell_group(vote.region, &Message::Vote(rumour));
     }
 }

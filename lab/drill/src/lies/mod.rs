@@ -2,13 +2,14 @@
 //! forges, delays or withholds what it says. There is no IO, clock or ambient randomness here, so
 //! real processes and the simulator run the same liar.
 //!
-//! Each kind of lie is a `Trick`. Besides its own, every liar plays `ring`, which backs its
+//! Each kind of lie is a `Strategy`. Besides its own, every liar plays `ring`, which backs its
 //! accomplices. With no orders it passes everything through untouched.
 
+mod adversary;
 mod bloat;
 mod censor;
 mod equivocate;
-mod false_parcel;
+mod false_slice;
 mod flood;
 mod forge;
 mod forgery;
@@ -17,17 +18,16 @@ mod grind;
 mod hoard;
 mod junk;
 mod memory;
-mod mind;
 mod mislead;
-mod pen;
 mod replay;
 mod ring;
+mod signer;
 mod silent;
+mod strategy;
 #[cfg(test)]
 mod tests;
 mod theft;
 mod transplant;
-mod trick;
 mod wedge;
 mod wire;
 
@@ -36,11 +36,11 @@ use std::{
     sync::{Arc, Mutex, MutexGuard},
 };
 
+use adversary::Adversary;
 use baton_protocol::*;
 use baton_server::{Job, Machine, Node, ServerError};
 pub use forgery::{Check, Defect, Forgery};
 pub use memory::Insight;
-use mind::Mind;
 use wire::Wire;
 
 use crate::faults::{Act, LieOrder};
@@ -66,43 +66,43 @@ impl Kit {
 pub struct Liar {
     node: Node,
     /// Shared with the node, which asks it to build each block. Never locked across a call to it.
-    mind: Arc<Mutex<Mind>>,
+    adversary: Arc<Mutex<Adversary>>,
     wire: Wire,
 }
 
-fn lock(mind: &Mutex<Mind>) -> MutexGuard<'_, Mind> {
-    mind.lock().expect("a panic ends the process")
+fn lock(adversary: &Mutex<Adversary>) -> MutexGuard<'_, Adversary> {
+    adversary.lock().expect("a panic ends the process")
 }
 
 impl Liar {
     /// It is honest until it is told otherwise.
     pub fn new(mut node: Node, kit: Kit) -> Self {
-        let mind = Arc::new(Mutex::new(Mind::new(kit, node.peers())));
-        let builder = mind.clone();
+        let adversary = Arc::new(Mutex::new(Adversary::new(kit, node.peers())));
+        let builder = adversary.clone();
         node.build_blocks_with(Arc::new(move |region, seat, inputs| {
             lock(&builder).build(region, seat, inputs)
         }));
-        Self { node, mind, wire: Wire::default() }
+        Self { node, adversary, wire: Wire::default() }
     }
 
     /// Tells these lies from the next step on, in place of any others. One that goes on keeps its state.
     pub fn obey(&mut self, orders: &[LieOrder]) {
-        lock(&self.mind).obey(orders);
+        lock(&self.adversary).obey(orders);
     }
 
     /// What it has forged, delayed or withheld since the last call.
     pub fn take_acts(&mut self) -> Vec<Act> {
-        lock(&self.mind).take_acts()
+        lock(&self.adversary).take_acts()
     }
 
     /// The frames that it has forged since the last call, each with what is wrong with it.
     pub fn take_forgeries(&mut self) -> Vec<(Forgery, Vec<u8>)> {
-        std::mem::take(&mut lock(&self.mind).forgeries)
+        std::mem::take(&mut lock(&self.adversary).forgeries)
     }
 
     /// Shows it the insides of the honest servers, in place of what it was shown before.
     pub fn peek(&mut self, insights: BTreeMap<ServerId, Insight>) {
-        lock(&self.mind).memory.insights = insights;
+        lock(&self.adversary).memory.insights = insights;
     }
 
     /// The frames that its agency is to send as a client, and to whom. Nobody reads the answers.
@@ -121,17 +121,17 @@ impl Liar {
         out: &mut dyn Outlet,
         call: impl FnOnce(&mut Node, &mut dyn Outlet) -> T,
     ) -> T {
-        if lock(&self.mind).is_honest() {
+        if lock(&self.adversary).is_honest() {
             self.wire.release(Moment::NEVER, out);
             return call(&mut self.node, out);
         }
         let mut tap = self.wire.tap(out);
         let result = call(&mut self.node, &mut tap);
-        let (letters, mut mind) = (tap.letters, lock(&self.mind));
-        mind.memory.note_backlogs(|peer| self.wire.backlog(Link::Server(peer), out));
-        let letters = mind.rewrite(now, letters);
-        let delay = mind.delay(letters.len());
-        self.wire.post(now.steady + delay, letters, out);
+        let (letters, mut adversary) = (tap.letters, lock(&self.adversary));
+        adversary.memory.note_backlogs(|peer| self.wire.backlog(Link::Server(peer), out));
+        let letters = adversary.rewrite(now, letters);
+        let delay = adversary.delay(letters.len());
+        self.wire.enqueue(now.steady + delay, letters, out);
         self.wire.release(now.steady, out);
         result
     }
@@ -146,17 +146,17 @@ impl Machine for Liar {
         if let LinkEvent::Down(link) = event {
             self.wire.forget(link);
         }
-        let event = lock(&self.mind).overhear(now, event);
+        let event = lock(&self.adversary).overhear(now, event);
         self.through(now, out, |node, out| node.handle(now, event, out));
     }
 
     fn step(&mut self, now: Now, out: &mut dyn Outlet) -> Result<Moment, ServerError> {
-        let errands = lock(&self.mind).errands();
+        let errands = lock(&self.adversary).errands();
         let next = self.through(now, out, |node, out| {
             errands.into_iter().for_each(|event| node.handle(now, event, out));
             node.step(now, out)
         })?;
-        Ok(next.min(self.wire.next_release()).min(lock(&self.mind).next_beat()))
+        Ok(next.min(self.wire.next_release()).min(lock(&self.adversary).next_beat()))
     }
 
     fn take_job(&mut self) -> Option<Job> {

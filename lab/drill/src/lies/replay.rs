@@ -7,7 +7,7 @@ use baton_group::{Envelope, Message, Want};
 use baton_protocol::*;
 use rand::seq::IndexedRandom;
 
-use super::trick::{Scene, Trick};
+use super::strategy::{Scene, Strategy};
 
 const MESSAGES_KEPT: usize = 256;
 const MESSAGE_BYTES_MAX: usize = 64 << 10;
@@ -29,7 +29,7 @@ fn crowd_out(world: &World, old: &Hashed<Commands>, tick: &mut TickInputs) {
     tick.commands.extend(std::iter::repeat_n(old.clone(), copies));
 }
 
-impl Trick for Replay {
+impl Strategy for Replay {
     fn hear(&mut self, scene: &mut Scene, envelope: &Envelope) {
         let region = envelope.region;
         match &envelope.message {
@@ -57,7 +57,7 @@ impl Trick for Replay {
     }
 
     fn edit(&mut self, scene: &mut Scene, region: RegionId, first: Tick, inputs: &mut Inputs) {
-        let world = &scene.pen.world;
+        let world = &scene.signer.world;
         let usable = |old: &&Hashed<Commands>| {
             old.region == region
                 && old.agency.index() < world.edition().agencies().len()
@@ -96,14 +96,14 @@ impl Trick for Replay {
             return;
         }
         // A true vote, passed off as one of this height, of the next round or of another region.
-        let vote = self.heard.iter().find_map(|heard| match &heard.message {
-            Message::Claim(signed) if !scene.pen.is_ours(signed) => Some(signed.clone()),
+        let signed = self.heard.iter().find_map(|heard| match &heard.message {
+            Message::Vote(signed) if !scene.signer.is_ours(signed) => Some(signed.clone()),
             _ => None,
         });
-        if let Some((mut vote, block)) = vote.zip(scene.some_block()) {
+        if let Some((mut signed, block)) = signed.zip(scene.some_block()) {
             let Header { region, height, .. } = **block.header();
-            vote.claim = Claim { region, height: height.next(), round: Round(1), ..vote.claim };
-            scene.tell_group(region, &Message::Claim(vote));
+            signed.vote = Vote { region, height: height.next(), round: Round(1), ..signed.vote };
+            scene.tell_group(region, &Message::Vote(signed));
         }
     }
 }

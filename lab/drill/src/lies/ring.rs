@@ -6,26 +6,26 @@ use std::collections::BTreeMap;
 use baton_group::{Envelope, Message};
 use baton_protocol::*;
 
-use super::trick::{Scene, Trick};
+use super::strategy::{Scene, Strategy};
 use crate::scenario::Lie;
 
 #[derive(Default)]
 pub(super) struct Ring {
     /// Each region's newest proposal by an accomplice, and whether we have voted for it.
-    proposals: BTreeMap<RegionId, (Claim, bool)>,
+    proposals: BTreeMap<RegionId, (Vote, bool)>,
 }
 
 impl Ring {
-    /// Whether the node's own claim would go against an accomplice.
-    fn is_disloyal(&self, scene: &Scene, claim: &Claim) -> bool {
-        let Claim { region, height, round, kind, value, .. } = *claim;
+    /// Whether the node's own vote would go against an accomplice.
+    fn is_disloyal(&self, scene: &Scene, vote: &Vote) -> bool {
+        let Vote { region, height, round, kind, value, .. } = *vote;
         let backed = self.proposals.get(&region).filter(|(proposal, voted)| {
             *voted && (proposal.height, proposal.round) == (height, round)
         });
         let leader = scene.memory.newest(region).map(|block| block.header().leader);
         match (kind, backed) {
-            (ClaimKind::Proposal { .. }, _) => false,
-            (ClaimKind::Accusation, _) => true,
+            (VoteKind::Proposal { .. }, _) => false,
+            (VoteKind::Accusation, _) => true,
             (_, Some((proposal, _))) => value != proposal.value,
             (_, None) => {
                 (round, value) == (Round(0), None)
@@ -35,25 +35,25 @@ impl Ring {
     }
 }
 
-impl Trick for Ring {
+impl Strategy for Ring {
     fn hear(&mut self, scene: &mut Scene, Envelope { region, message }: &Envelope) {
         match message {
-            Message::Claim(signed @ SignedClaim { claim, seat, .. })
-                if matches!(claim.kind, ClaimKind::Proposal { .. })
-                    && claim.region == *region
+            Message::Vote(signed @ SignedVote { vote, seat, .. })
+                if matches!(vote.kind, VoteKind::Proposal { .. })
+                    && vote.region == *region
                     && scene.is_accomplice(*region, *seat) =>
             {
                 // These lies leave our own blocks true, and the node votes for those by itself.
-                let needless = scene.pen.is_ours(signed)
+                let needless = scene.signer.is_ours(signed)
                     && (scene.order.how.is_siege()
                         || matches!(
                             scene.order.how,
                             Lie::Silent | Lie::Slow | Lie::Mislead | Lie::Flood
                         ));
-                let place = |claim: &Claim| (claim.height, claim.round);
+                let place = |vote: &Vote| (vote.height, vote.round);
                 let held = self.proposals.get(region);
-                if !needless && held.is_none_or(|(held, _)| place(held) < place(claim)) {
-                    self.proposals.insert(*region, (*claim, false));
+                if !needless && held.is_none_or(|(held, _)| place(held) < place(vote)) {
+                    self.proposals.insert(*region, (*vote, false));
                 }
             }
             Message::Outline(block) => {
@@ -62,9 +62,9 @@ impl Trick for Ring {
                 };
                 if proposal.value == Some(block.header.hash()) {
                     *voted = true;
-                    for kind in [ClaimKind::Prevote, ClaimKind::Precommit] {
-                        let vote = scene.pen.sign(Claim { kind, ..*proposal });
-                        scene.tell_group(*region, &Message::Claim(vote));
+                    for kind in [VoteKind::Prevote, VoteKind::Precommit] {
+                        let signed = scene.signer.sign(Vote { kind, ..*proposal });
+                        scene.tell_group(*region, &Message::Vote(signed));
                     }
                 }
             }
@@ -74,8 +74,8 @@ impl Trick for Ring {
 
     fn tell(&mut self, scene: &mut Scene, _: ServerId, envelope: Envelope) -> Option<Envelope> {
         let disloyal = match &envelope.message {
-            Message::Claim(signed) => {
-                scene.pen.is_ours(signed) && self.is_disloyal(scene, &signed.claim)
+            Message::Vote(signed) => {
+                scene.signer.is_ours(signed) && self.is_disloyal(scene, &signed.vote)
             }
             message => matches!(message, Message::Evidence(_)),
         };

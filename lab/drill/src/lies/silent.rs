@@ -1,13 +1,13 @@
-//! Says nothing but its pulses, so that it looks alive and has to be waited for.
+//! Says nothing but its heartbeats, so that it looks alive and has to be waited for.
 
 use baton_group::Envelope;
 use baton_protocol::{Response, ServerId};
 
-use super::trick::{Scene, Trick};
+use super::strategy::{Scene, Strategy};
 
 pub(super) struct Silent;
 
-impl Trick for Silent {
+impl Strategy for Silent {
     fn tell(&mut self, scene: &mut Scene, _: ServerId, _: Envelope) -> Option<Envelope> {
         scene.act(None)
     }

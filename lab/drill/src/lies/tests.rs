@@ -5,9 +5,9 @@ mod bloat;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use baton_protocol::{testing::Fixture, *};
-use baton_server::testing::{self, Huddle, MemoryDisk};
+use baton_server::testing::{self, MemoryDisk, TestNet};
 
-use super::{Kit, Liar, pen::command};
+use super::{Kit, Liar, signer::command};
 use crate::{faults::LieOrder, scenario::Lie};
 
 const TICK: Duration = Duration::from_millis(50);
@@ -15,7 +15,7 @@ const TICK: Duration = Duration::from_millis(50);
 /// Three regions in a row on one group. Server n leads region n, and the rest lead nothing.
 struct Town {
     fixture: Fixture,
-    huddle: Huddle<Liar>,
+    testnet: TestNet<Liar>,
     tick: Tick,
 }
 
@@ -51,12 +51,12 @@ impl Town {
     }
 
     fn on(fixture: Fixture) -> Self {
-        let huddle = Huddle::new(fixture.world.clone(), |server| {
+        let testnet = TestNet::new(fixture.world.clone(), |server| {
             let disk = Arc::new(MemoryDisk::default());
             testing::init_disk(&fixture, server, disk.clone());
             boot(&fixture, server, disk, Moment(0))
         });
-        Self { fixture, huddle, tick: Tick(0) }
+        Self { fixture, testnet, tick: Tick(0) }
     }
 
     fn command(&mut self, agency: AgencyId, region: RegionId, number: u64, to: &[ServerId]) {
@@ -67,7 +67,7 @@ impl Town {
         let request = encode(&Request::Commands(vec![signed]));
         for server in to {
             let client = Link::Client { agency, connection: 0 };
-            self.huddle.deliver(*server, LinkEvent::Frame(client, request.clone().into()));
+            self.testnet.deliver(*server, LinkEvent::Frame(client, request.clone().into()));
         }
     }
 
@@ -83,7 +83,7 @@ impl Town {
     fn run(&mut self, ticks: u32) {
         for _ in 0..ticks {
             self.begin_tick();
-            self.huddle.run_for(TICK, |_, _, _| {});
+            self.testnet.run_for(TICK, |_, _, _| {});
         }
     }
 
@@ -91,11 +91,11 @@ impl Town {
         let accomplices: BTreeSet<_> = liars.iter().copied().map(ServerId).collect();
         let order = |how| LieOrder { fault: 0, how, delay: 2 * TICK, accomplices, target: None };
         let order = how.map(order);
-        liars.iter().for_each(|n| self.huddle.machines[usize::from(*n)].obey(order.as_slice()));
+        liars.iter().for_each(|n| self.testnet.machines[usize::from(*n)].obey(order.as_slice()));
     }
 
     fn status(&self, server: usize) -> ServerStatus {
-        self.huddle.machines[server].node().status()
+        self.testnet.machines[server].node().status()
     }
 
     fn leader_changes(&self) -> Vec<u64> {
@@ -114,16 +114,16 @@ impl Town {
         let mut town = Self::new();
         town.order(&[liar], Some(how));
         town.run(ticks);
-        let acts = town.huddle.machines[usize::from(liar)].take_acts();
+        let acts = town.testnet.machines[usize::from(liar)].take_acts();
         assert!(acts.iter().any(|act| act.count > 0), "{how:?} did nothing");
         assert!(town.status(2).replicas.iter().all(|replica| replica.tick >= town.tick.minus(1)));
         town.order(&[liar], None);
         town.run(20);
-        assert_eq!(town.huddle.machines[usize::from(liar)].take_acts(), []);
+        assert_eq!(town.testnet.machines[usize::from(liar)].take_acts(), []);
         for replica in (0..4).flat_map(|server| town.status(server).replicas) {
             assert_eq!(replica.standing, Standing::Voting, "{how:?}");
             assert!(replica.tick >= town.tick.minus(1), "{how:?}");
-            assert!(replica.borders.iter().all(|border| border.held == 0 && !border.frozen));
+            assert!(replica.borders.iter().all(|border| border.held == 0 && !border.severed));
         }
         assert!(town.convictions().iter().all(|(_, named)| *named == [ServerId(liar)]), "{how:?}");
         town
@@ -188,9 +188,10 @@ fn a_wiped_server_rejoins_past_a_liar() {
         // With no traffic, the request to rejoin is all that there is to censor.
         let mut town = Town::on(Fixture::grid(1, 1, 2));
         town.order(&[0], Some(how));
-        town.huddle.run_for(20 * TICK, |_, _, _| {});
-        town.huddle.machines[5] = boot(&town.fixture, ServerId(5), Arc::default(), town.huddle.now);
-        town.huddle.run_for(60 * TICK, |_, _, _| {});
+        town.testnet.run_for(20 * TICK, |_, _, _| {});
+        town.testnet.machines[5] =
+            boot(&town.fixture, ServerId(5), Arc::default(), town.testnet.now);
+        town.testnet.run_for(60 * TICK, |_, _, _| {});
         assert_eq!(town.status(5).replicas[0].standing, Standing::Voting, "{how:?}");
     }
 }

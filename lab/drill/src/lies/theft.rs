@@ -1,5 +1,6 @@
 //! Duplicating, erasing or seizing an entity (P6). A leader writes it into a block that is otherwise
-//! true. Any replica writes it into the blocks that it serves, and into parcels for the neighbours.
+//! true. Any replica writes it into the blocks that it serves, and into stream slices for the
+//! neighbours.
 
 use baton_group::Message;
 use baton_protocol::*;
@@ -7,8 +8,8 @@ use rand::seq::IndexedRandom;
 
 use super::{
     forgery::{Check, Defect},
-    pen::successor,
-    trick::{Scene, Trick},
+    signer::successor,
+    strategy::{Scene, Strategy},
     wire::frame_of,
 };
 
@@ -21,12 +22,12 @@ pub(super) enum Theft {
 
 /// The first entity born in `birth`, standing in `here`, as our own agency's.
 fn impostor(scene: &Scene, birth: RegionId, here: RegionId) -> Entity {
-    let at = scene.pen.world.region(here).bounds.min;
+    let at = scene.signer.world.region(here).bounds.min;
     Entity {
         id: EntityId::new(birth, 0),
         hops: 1,
         motion: Motion::still(at, scene.tick),
-        ..Entity::still(Kind::Vehicle, scene.pen.agency, at)
+        ..Entity::still(Kind::Vehicle, scene.signer.agency, at)
     }
 }
 
@@ -43,7 +44,8 @@ impl Theft {
             (Self::Erase, Some(index)) => drop(events.remove(index)),
             (Self::Erase, None) => events.push(Event::Retired(EntityId::new(region, 0))),
             (Self::Seize, _) => {
-                let from = *scene.pen.world.neighbours(region).choose(scene.rng).unwrap_or(&region);
+                let from =
+                    *scene.signer.world.neighbours(region).choose(scene.rng).unwrap_or(&region);
                 let entity = impostor(scene, from, region).into();
                 events.push(Event::Arrived { from, number: 0, entity, riders: Vec::new() });
             }
@@ -54,7 +56,7 @@ impl Theft {
     /// What `from` would have to say to `to` for the same end.
     pub fn batch(self, scene: &Scene, from: RegionId, to: RegionId) -> Batch {
         let release = |entity| Release {
-            traveller: Resident { entity, marks: Vec::new() },
+            traveller: Resident { entity, dedup_counters: Vec::new() },
             riders: Vec::new(),
         };
         let (verdicts, releases) = match self {
@@ -66,11 +68,11 @@ impl Theft {
         Batch { tick: scene.tick.minus(1), consumed: 0, verdicts, releases }
     }
 
-    /// A parcel that is whole but for its certificate, to every replica of one neighbour. It goes
-    /// on from the true end of the stream, or from its start if we have not seen that.
-    pub fn send_parcel(self, scene: &mut Scene, model: &Commit) {
+    /// A stream slice that is whole but for its certificate, to every replica of one neighbour. It
+    /// goes on from the true end of the stream, or from its start if we have not seen that.
+    pub fn send_slice(self, scene: &mut Scene, model: &Commit) {
         let from = model.header.region;
-        let Some(&to) = scene.pen.world.neighbours(from).choose(scene.rng) else { return };
+        let Some(&to) = scene.signer.world.neighbours(from).choose(scene.rng) else { return };
         let start = scene.memory.stream_end(from, to);
         // Several, or a receiver that is a little ahead of us would not look at them.
         let batches = vec![Packed::from(Hashed::new(self.batch(scene, from, to))); 4];
@@ -78,15 +80,18 @@ impl Theft {
         let heads = Hashed::new(StreamHeads(vec![(to, end)]));
         let header = Header { streams: heads.hash(), ..successor(&model.header, 1) };
         let defect = scene.choose(Defect::OF_A_LIE);
-        let commit = scene.pen.certify(header, model, defect);
-        let parcel = Parcel { commit, heads, to, start, batches, rest: Vec::new() };
+        let commit = scene.signer.certify(header, model, defect);
+        let slice = StreamSlice { commit, heads, to, start, batches, rest: Vec::new() };
         let (forgery, frame) =
-            (Check::ParcelCertificate.with(defect), frame_of(to, [Message::Parcel(parcel)]));
-        scene.pen.others(to).for_each(|server| scene.send_forgery(server, forgery, frame.clone()));
+            (Check::SliceCertificate.with(defect), frame_of(to, [Message::StreamSlice(slice)]));
+        scene
+            .signer
+            .others(to)
+            .for_each(|server| scene.send_forgery(server, forgery, frame.clone()));
     }
 }
 
-impl Trick for Theft {
+impl Strategy for Theft {
     fn doctor(&mut self, scene: &mut Scene, header: &Header, changes: &[u8]) -> Option<Changes> {
         Some(self.write_into(scene, header.region, changes))
     }
@@ -95,7 +100,7 @@ impl Trick for Theft {
         let Response::Block(block) = &response else { return Some(response) };
         let changes = self.write_into(scene, block.header().region, &block.changes);
         let defect = scene.choose(Defect::OF_A_LIE);
-        let block = Response::Block(scene.pen.block(block, &changes, defect));
+        let block = Response::Block(scene.signer.block(block, &changes, defect));
         Some(scene.forged(Check::ClientBlockCertificate.with(defect), block))
     }
 
@@ -103,7 +108,7 @@ impl Trick for Theft {
         if scene.dares(beat, 100)
             && let Some(block) = scene.some_block()
         {
-            self.send_parcel(scene, &block.commit);
+            self.send_slice(scene, &block.commit);
         }
     }
 }

@@ -6,40 +6,39 @@ use std::collections::VecDeque;
 use baton_group::{Envelope, Message};
 use baton_protocol::*;
 
-use super::trick::{Scene, Trick};
+use super::strategy::{Scene, Strategy};
 
 const VOTES_KEPT: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Transplant {
-    votes: VecDeque<(ServerId, SignedClaim)>,
+    votes: VecDeque<(ServerId, SignedVote)>,
     frame_ups: [Option<Evidence>; 2],
 }
 
-impl Trick for Transplant {
+impl Strategy for Transplant {
     fn hear(&mut self, scene: &mut Scene, envelope: &Envelope) {
-        let Message::Claim(vote @ SignedClaim { claim, seat, .. }) = &envelope.message else {
+        let Message::Vote(signed @ SignedVote { vote, seat, .. }) = &envelope.message else {
             return;
         };
-        let signer = scene.pen.world.edition().server_at(claim.region, *seat);
-        let Some(signer) = signer.filter(|_| !scene.is_accomplice(claim.region, *seat)) else {
+        let signer = scene.signer.world.edition().server_at(vote.region, *seat);
+        let Some(signer) = signer.filter(|_| !scene.is_accomplice(vote.region, *seat)) else {
             return;
         };
         for (_, other) in self.votes.iter().filter(|(server, _)| *server == signer) {
             let moved = [
-                Claim { region: claim.region, ..other.claim },
-                Claim { round: claim.round, ..other.claim },
+                Vote { region: vote.region, ..other.vote },
+                Vote { round: vote.round, ..other.vote },
             ];
             for (moved, frame_up) in moved.into_iter().zip(&mut self.frame_ups) {
-                if moved.shares_slot_with(claim) && moved != *claim {
-                    let second =
-                        SignedClaim { claim: moved, seat: *seat, seal: other.seal.clone() };
-                    *frame_up = Some(Evidence::Equivocation([vote.clone(), second].into()));
+                if moved.shares_slot_with(vote) && moved != *vote {
+                    let second = SignedVote { vote: moved, seat: *seat, seal: other.seal.clone() };
+                    *frame_up = Some(Evidence::Equivocation([signed.clone(), second].into()));
                 }
             }
         }
         self.votes.truncate(VOTES_KEPT - 1);
-        self.votes.push_front((signer, vote.clone()));
+        self.votes.push_front((signer, signed.clone()));
     }
 
     fn beat(&mut self, scene: &mut Scene, beat: u64) {

@@ -1,10 +1,10 @@
 //! Tries to halt a group for good, by making every honest proposal unacceptable to the others.
 //!
-//! As leader, the liar gives each mate commands that it then leaves out of a block. The mates relay
-//! them, which fills the room that each keeps in its mempool for each other. The liar also gives
-//! each a private list, which only that mate will propose, and falls silent. A replica that needed
-//! room in its mempool to accept a proposal would now refuse them all. Commands expire only as ticks
-//! are committed, so the group would stay halted after the liar had gone.
+//! As leader, the liar gives each mate commands that it then leaves out of a block. The mates
+//! forward them, which fills the room that each keeps in its mempool for each other. The liar also
+//! gives each a private list, which only that mate will propose, and falls silent. A replica that
+//! needed room in its mempool to accept a proposal would now refuse them all. Commands expire only
+//! as ticks are committed, so the group would stay halted after the liar had gone.
 
 use std::collections::BTreeMap;
 
@@ -14,13 +14,13 @@ use rand::seq::IteratorRandom;
 
 use super::{
     junk::{LIST_BYTES_MAX, Lists},
-    trick::{Scene, Trick},
+    strategy::{Scene, Strategy},
     wire::frame_of,
 };
 
 /// A server takes commands into its mempool from about this long before their tick is due.
 const POOLING_LEAD_US: i64 = 120_000;
-/// The time between attempts. A mate relays nothing more until it has paid for the last fillers.
+/// The time between attempts. A mate forwards nothing more until it has paid for the last fillers.
 const REST_US: i64 = 600_000;
 /// How long it stays silent in a region that goes on all the same.
 const SILENCE_US: i64 = 1_000_000;
@@ -43,7 +43,7 @@ pub(super) struct Wedge {
 }
 
 /// The room that a replica keeps for one agency's commands from one mate.
-fn relay_room(world: &World) -> usize {
+fn forward_room(world: &World) -> usize {
     (world.limits().mempool_bytes as usize).div_ceil(4)
 }
 
@@ -52,11 +52,11 @@ impl Wedge {
     fn choose_trap(&self, scene: &mut Scene, rest_us: i64) -> Option<Trap> {
         let tips = || scene.memory.all_newest().map(CertifiedBlock::header);
         let open = || tips().filter(|header| !self.silent.contains_key(&header.region));
-        let led = open().find(|header| scene.pen.seat_in(header.region) == Some(header.leader));
+        let led = open().find(|header| scene.signer.seat_in(header.region) == Some(header.leader));
         Some(Trap {
             region: led.or_else(|| open().choose(scene.rng))?.region,
             tick: scene
-                .pen
+                .signer
                 .world
                 .schedule()
                 .tick_at(scene.unix_us + rest_us + POOLING_LEAD_US)
@@ -68,7 +68,7 @@ impl Wedge {
 
     /// The fewest lists that fill one room.
     fn fillers(&mut self, scene: &Scene, region: RegionId, tick: Tick) -> Vec<SignedCommands> {
-        let room = relay_room(&scene.pen.world);
+        let room = forward_room(&scene.signer.world);
         let bytes = room.div_ceil(3).min(LIST_BYTES_MAX);
         let first = self.lists.long(scene, region, tick, bytes);
         let more = room.div_ceil(first.footprint()) - 1;
@@ -77,11 +77,11 @@ impl Wedge {
 
     /// Sends each kind of list as soon as a mempool would take it.
     fn bait(&mut self, scene: &mut Scene, trap: &mut Trap) {
-        let (region, tick, pen) = (trap.region, trap.tick, scene.pen);
+        let (region, tick, signer) = (trap.region, trap.tick, scene.signer);
         let now_us = scene.unix_us;
-        let is_open = |tick| now_us >= pen.world.schedule().due_us(tick) - POOLING_LEAD_US;
+        let is_open = |tick| now_us >= signer.world.schedule().due_us(tick) - POOLING_LEAD_US;
         if is_open(tick.minus(1)) && !std::mem::replace(&mut trap.has_sent_fillers, true) {
-            for to in pen.others(region) {
+            for to in signer.others(region) {
                 for filler in self.fillers(scene, region, tick.minus(1)) {
                     scene.request(to, &Request::Commands(vec![filler]));
                 }
@@ -90,32 +90,32 @@ impl Wedge {
         if is_open(tick) && !std::mem::replace(&mut trap.has_sent_private_lists, true) {
             // As a server, since the fillers have used up what its clients may send. Its own node
             // gets one too, and so cannot set the group free when the lie is over.
-            for to in pen.others(region) {
+            for to in signer.others(region) {
                 let private = self.lists.long(scene, region, tick, 0);
                 scene.tell(to, region, Message::Commands(private));
             }
             let private = self.lists.long(scene, region, tick, 0);
-            scene.request(pen.me, &Request::Commands(vec![private]));
+            scene.request(signer.me, &Request::Commands(vec![private]));
         }
     }
 
-    /// Fills the room that the mates keep for the liar itself, which no relay has.
+    /// Fills the room that the mates keep for the liar itself, which nothing forwarded can use.
     fn shut_itself_out(&mut self, scene: &mut Scene, region: RegionId, tick: Tick) {
         let frame =
             frame_of(region, self.fillers(scene, region, tick).into_iter().map(Message::Commands));
-        scene.pen.others(region).for_each(|to| scene.send_frame(to, frame.clone()));
+        scene.signer.others(region).for_each(|to| scene.send_frame(to, frame.clone()));
     }
 }
 
 /// Whether every mate holds all the others' fillers, as far as the liar can see. If not, falling
 /// silent would only lose it the lead.
 fn is_ready(scene: &Scene, region: RegionId) -> bool {
-    let full_bytes = relay_room(&scene.pen.world) * scene.pen.others(region).count();
-    let mut seen = scene.pen.others(region).filter_map(|mate| scene.memory.insights.get(&mate));
+    let full_bytes = forward_room(&scene.signer.world) * scene.signer.others(region).count();
+    let mut seen = scene.signer.others(region).filter_map(|mate| scene.memory.insights.get(&mate));
     seen.all(|insight| insight.held_bytes >= full_bytes)
 }
 
-impl Trick for Wedge {
+impl Strategy for Wedge {
     /// The node is about to propose. If that is for the trap's tick, it is heard no more.
     fn edit(&mut self, scene: &mut Scene, region: RegionId, first: Tick, _: &mut Inputs) {
         if let Some(trap) = self.trap.take_if(|trap| trap.region == region && first >= trap.tick)
@@ -131,7 +131,7 @@ impl Trick for Wedge {
     }
 
     fn beat(&mut self, scene: &mut Scene, beat: u64) {
-        let world = &scene.pen.world;
+        let world = &scene.signer.world;
         self.silent.retain(|region, tick| {
             let reached = scene.memory.newest(*region).map_or(*tick, |it| it.header().last_tick);
             world.schedule().due_us(reached) < world.schedule().due_us(*tick) + SILENCE_US

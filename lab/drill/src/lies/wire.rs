@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use baton_group::{Envelope, Message, Pulse};
+use baton_group::{Envelope, Heartbeat, Message};
 use baton_protocol::*;
 use baton_server::PeerFrame;
 
@@ -12,7 +12,7 @@ const BACKLOG_BYTES_MAX: usize = 16 << 20;
 const FRAME_BYTES_FULL: usize = 1 << 20;
 
 pub(super) enum Letter {
-    Pulse(ServerId, Pulse),
+    Heartbeat(ServerId, Heartbeat),
     Peer(ServerId, Envelope),
     Client(Link, Response),
     /// A whole frame, sent as it is.
@@ -23,7 +23,7 @@ pub(super) enum Letter {
 
 pub(super) fn frame_of(region: RegionId, messages: impl IntoIterator<Item = Message>) -> Vec<u8> {
     let envelopes = messages.into_iter().map(|message| Envelope { region, message }).collect();
-    encode(&PeerFrame { pulse: None, envelopes })
+    encode(&PeerFrame { heartbeat: None, envelopes })
 }
 
 /// Catches what the node sends.
@@ -38,8 +38,9 @@ impl Outlet for Tap<'_> {
         const OURS: &str = "the node's own frames decode";
         match to {
             Link::Server(server) => {
-                let PeerFrame { pulse, envelopes } = decode(frame).expect(OURS);
-                self.letters.extend(pulse.map(|pulse| Letter::Pulse(server, pulse)));
+                let PeerFrame { heartbeat, envelopes } = decode(frame).expect(OURS);
+                self.letters
+                    .extend(heartbeat.map(|heartbeat| Letter::Heartbeat(server, heartbeat)));
                 self.letters.extend(envelopes.into_iter().map(|each| Letter::Peer(server, each)));
             }
             client => self.letters.push(Letter::Client(client, decode(frame).expect(OURS))),
@@ -68,18 +69,20 @@ impl Wire {
         out.backlog(to) + self.held_bytes.get(&to).copied().unwrap_or(0)
     }
 
-    pub fn post(&mut self, at: Moment, letters: Vec<Letter>, out: &dyn Outlet) {
-        let mut bags = BTreeMap::<ServerId, (PeerFrame, usize)>::new();
+    pub fn enqueue(&mut self, at: Moment, letters: Vec<Letter>, out: &dyn Outlet) {
+        let mut pending_frames = BTreeMap::<ServerId, (PeerFrame, usize)>::new();
         for letter in letters {
             match letter {
-                Letter::Pulse(to, pulse) => bags.entry(to).or_default().0.pulse = Some(pulse),
+                Letter::Heartbeat(to, heartbeat) => {
+                    pending_frames.entry(to).or_default().0.heartbeat = Some(heartbeat)
+                }
                 Letter::Peer(to, envelope) => {
-                    let (frame, bytes) = bags.entry(to).or_default();
+                    let (frame, bytes) = pending_frames.entry(to).or_default();
                     *bytes += encoded_len(&envelope);
                     frame.envelopes.push(envelope);
                     if *bytes >= FRAME_BYTES_FULL {
                         self.hold(at, Link::Server(to), encode(frame), out);
-                        bags.remove(&to);
+                        pending_frames.remove(&to);
                     }
                 }
                 Letter::Client(to, response) => self.hold(at, to, encode(&response), out),
@@ -87,7 +90,7 @@ impl Wire {
                 Letter::Request(to, frame) => self.requests.push((to, frame)),
             }
         }
-        for (to, (frame, _)) in bags {
+        for (to, (frame, _)) in pending_frames {
             self.hold(at, Link::Server(to), encode(&frame), out);
         }
     }

@@ -12,7 +12,7 @@ mod town;
 use baton_protocol::{Checkpoint, Entity, EntityId, RegionId};
 pub use census::Census;
 pub(crate) use crowd::{attributes, heading, newcomer};
-pub(crate) use town::{TOWN_LIFE, Town};
+pub(crate) use town::{TOWN_LIFETIME, Town};
 
 use crate::{
     scenario::{Map, Scenario},

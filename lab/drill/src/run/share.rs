@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     Draft, Stage,
-    clients::Scout,
+    clients::LeaderTracker,
     fleet::{self, Baton, Fleet},
     report::{Cost, ServerCost},
     scenario::{Scenario, Who},
@@ -79,7 +79,7 @@ pub fn run_share(
     });
     let ours =
         |region: &_| servers.iter().any(|s| stage.world.edition().seat_of(*region, *s).is_some());
-    let mut scout = Scout::new(&stage, led.filter(ours))?;
+    let mut leader_tracker = LeaderTracker::new(&stage, led.filter(ours))?;
     let report = |director: &Director| ShareReport {
         servers: servers.clone(),
         cost: director.cost.clone(),
@@ -92,9 +92,9 @@ pub fn run_share(
     let end_us = stage.unix_us(stage.scenario.timed().end + DRAIN + LINGER);
     ensure!(now_us() < end_us, "a run with that start is over");
     while now_us() < end_us && !stop.load(Relaxed) {
-        scout.listen(director.wait());
+        leader_tracker.listen(director.wait());
         let was_timed = director.phase == Phase::Timed;
-        director.play(|region| scout.leader_of(region))?;
+        director.play(|region| leader_tracker.leader_of(region))?;
         if was_timed && director.phase == Phase::Drain {
             publish(&report(&director))?;
         }

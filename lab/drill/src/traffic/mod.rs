@@ -13,7 +13,7 @@ use baton_audit::Intent;
 use baton_protocol::{AgencyId, Order, RegionId};
 use flow::Flow;
 use roster::Roster;
-pub use watchers::{Naps, Watch, watches};
+pub use watchers::{Naps, WatcherPlan, watches};
 
 use crate::{Stage, scenario::Closure, seed::Purpose};
 

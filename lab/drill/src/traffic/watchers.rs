@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{Stage, seed::Purpose};
 
-pub struct Watch {
+pub struct WatcherPlan {
     pub agency: AgencyId,
     pub regions: Vec<RegionId>,
     /// `None` for a watcher that always reads.
@@ -25,7 +25,7 @@ impl Naps {
 }
 
 /// Each watcher takes the regions nearest to one that it draws.
-pub fn watches(stage: &Stage) -> Vec<Watch> {
+pub fn watches(stage: &Stage) -> Vec<WatcherPlan> {
     let Stage { scenario, map, .. } = stage;
     let Some(watchers) = scenario.watchers else { return Vec::new() };
     // Rounded up, so that a small scenario that asks for slow watchers has one.
@@ -40,7 +40,7 @@ pub fn watches(stage: &Stage) -> Vec<Watch> {
         });
         regions.truncate(watchers.regions_each.into());
         let agency = stage.peaceful_agency(n as usize);
-        Watch { agency, regions, naps: (n < slow).then_some(Naps(rng)) }
+        WatcherPlan { agency, regions, naps: (n < slow).then_some(Naps(rng)) }
     };
     (0..watchers.count).map(watch).collect()
 }

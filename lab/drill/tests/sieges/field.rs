@@ -12,7 +12,7 @@ use baton_group::{Envelope, Message};
 use baton_protocol::{testing::Fixture, *};
 use baton_server::{
     Job, Machine, PeerFrame, ServerError,
-    testing::{self, Huddle, MemoryDisk},
+    testing::{self, MemoryDisk, TestNet},
 };
 
 pub const LIAR: ServerId = ServerId(0);
@@ -95,7 +95,7 @@ impl Machine for Metered {
 
 pub struct Field {
     pub fixture: Fixture,
-    huddle: Huddle<Metered>,
+    testnet: TestNet<Metered>,
     is_liar_gone: bool,
 }
 
@@ -103,7 +103,7 @@ impl Field {
     /// So many regions in a row, on the same servers. Server n leads region n at first.
     pub fn new(f: u8, regions: u16) -> Self {
         let fixture = Fixture::grid(regions, 1, f);
-        let huddle = Huddle::new(fixture.world.clone(), |server| {
+        let testnet = TestNet::new(fixture.world.clone(), |server| {
             let disk = Arc::new(MemoryDisk::default());
             testing::init_disk(&fixture, server, disk.clone());
             let kit = Kit {
@@ -117,7 +117,7 @@ impl Field {
             let (spent, drained) = Default::default();
             Metered { server: Liar::new(node, kit), spent, drained, _disk: disk }
         });
-        Self { fixture, huddle, is_liar_gone: false }
+        Self { fixture, testnet, is_liar_gone: false }
     }
 
     pub fn honest(&self) -> Vec<ServerId> {
@@ -125,7 +125,7 @@ impl Field {
     }
 
     fn liar(&mut self) -> &mut Liar {
-        &mut self.huddle.machines[LIAR.index()].server
+        &mut self.testnet.machines[LIAR.index()].server
     }
 
     pub fn order(&mut self, how: Option<Lie>) {
@@ -150,21 +150,21 @@ impl Field {
 
     fn deliver_request(&mut self, to: ServerId, frame: Vec<u8>) {
         let client = Link::Client { agency: HOSTILE, connection: 0 };
-        self.huddle.deliver(to, LinkEvent::Frame(client, frame.into()));
+        self.testnet.deliver(to, LinkEvent::Frame(client, frame.into()));
     }
 
     pub fn send_as_liar(&mut self, to: ServerId, messages: impl IntoIterator<Item = Message>) {
         let envelopes = messages.into_iter().map(|message| Envelope { region: REGION, message });
-        let frame = encode(&PeerFrame { pulse: None, envelopes: envelopes.collect() });
-        self.huddle.deliver(to, LinkEvent::Frame(Link::Server(LIAR), frame.into()));
+        let frame = encode(&PeerFrame { heartbeat: None, envelopes: envelopes.collect() });
+        self.testnet.deliver(to, LinkEvent::Frame(Link::Server(LIAR), frame.into()));
     }
 
     pub fn run_ms(&mut self, ms: u64) {
         for _ in 0..ms {
-            self.huddle.run_altering(Duration::from_millis(1), |from, to, frame| {
+            self.testnet.run_altering(Duration::from_millis(1), |from, to, frame| {
                 if self.is_liar_gone && from == LIAR && matches!(to, Link::Server(_)) {
-                    let PeerFrame { pulse, .. } = decode(frame).unwrap();
-                    *frame = encode(&PeerFrame { pulse, envelopes: Vec::new() }).into();
+                    let PeerFrame { heartbeat, .. } = decode(frame).unwrap();
+                    *frame = encode(&PeerFrame { heartbeat, envelopes: Vec::new() }).into();
                 }
             });
             for (to, frame) in self.liar().take_requests() {
@@ -174,7 +174,7 @@ impl Field {
     }
 
     fn honest_servers(&self) -> impl Iterator<Item = &Metered> {
-        self.huddle.machines.iter().skip(1)
+        self.testnet.machines.iter().skip(1)
     }
 
     pub fn replicas(&self) -> Vec<ReplicaStatus> {
@@ -191,7 +191,7 @@ impl Field {
     #[track_caller]
     pub fn assert_on_time_where(&self, regions: impl Fn(RegionId) -> bool, behind: u32) {
         let world = &self.fixture.world;
-        let due = world.schedule().tick_at(testing::at(world, self.huddle.now).unix_us - 1_000);
+        let due = world.schedule().tick_at(testing::at(world, self.testnet.now).unix_us - 1_000);
         let replicas = self.replicas().into_iter().filter(|replica| regions(replica.region));
         let ticks = Vec::from_iter(replicas.map(|replica| replica.tick));
         let is_on_time = |tick: &Tick| tick.plus(behind) >= due;
@@ -205,7 +205,7 @@ impl Field {
 
     /// The most that any honest server has spent since the last call.
     pub fn take_worst_spent(&mut self) -> Spent {
-        let all = self.huddle.machines.iter_mut().skip(1).map(|it| std::mem::take(&mut it.spent));
+        let all = self.testnet.machines.iter_mut().skip(1).map(|it| std::mem::take(&mut it.spent));
         all.fold(Spent::default(), |worst, spent| Spent {
             allocations: worst.allocations.max(spent.allocations),
             peak_bytes: worst.peak_bytes.max(spent.peak_bytes),
@@ -216,6 +216,6 @@ impl Field {
     /// depend on the server's own account.
     pub fn into_worst_memory_bytes(self) -> u64 {
         let freed = |Metered { server, _disk, .. }| measure(|| drop(server)).bytes_current;
-        self.huddle.machines.into_iter().skip(1).map(freed).min().unwrap().unsigned_abs()
+        self.testnet.machines.into_iter().skip(1).map(freed).min().unwrap().unsigned_abs()
     }
 }

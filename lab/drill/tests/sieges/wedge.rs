@@ -78,8 +78,8 @@ fn a_proposal_that_names_more_than_any_mempool_holds_halts_nothing() {
         let ticks = vec![TickOutline { commands, ..TickOutline::default() }];
         let (outline, height) = (Outline { ticks, rejoins: Vec::new() }, Height(TICK.0));
         let header = Hashed::new(Header { height, inputs: outline.hash(), ..Header::default() });
-        let (kind, value) = (ClaimKind::Proposal { polka: None }, Some(header.hash()));
-        let claim = Claim {
+        let (kind, value) = (VoteKind::Proposal { polka: None }, Some(header.hash()));
+        let vote = Vote {
             edition: EditionId::FIRST,
             region: REGION,
             height,
@@ -87,7 +87,7 @@ fn a_proposal_that_names_more_than_any_mempool_holds_halts_nothing() {
             kind,
             value,
         };
-        let proposal = Message::Claim(field.fixture.sign(Seat(0), claim));
+        let proposal = Message::Vote(field.fixture.sign(Seat(0), vote));
         let outline = Message::Outline(Arc::new(BlockOutline { header, outline }));
         field.liar_leaves();
         for mate in field.honest() {
@@ -102,7 +102,7 @@ fn a_proposal_that_names_more_than_any_mempool_holds_halts_nothing() {
 }
 
 /// The liar proposes one true block and falls silent. The mates fill each other's mempools by
-/// relaying what it left out.
+/// forwarding what it left out.
 #[test]
 fn mates_that_have_filled_each_others_mempools_still_accept_each_others_proposals() {
     for f in 1..=3 {
@@ -110,7 +110,7 @@ fn mates_that_have_filled_each_others_mempools_still_accept_each_others_proposal
         let mut author = Author::of(&field);
         let quota = field.fixture.world.edition().agency(HOSTILE).quotas.commands_max as usize;
         field.run_ms(931);
-        // It uses up so much of the quota that the private lists do not fit, and are not relayed.
+        // It uses up so much of the quota that the private lists do not fit, and are not forwarded.
         let blocker = author.sign(1, 2, 0);
         field.send_as_client(LIAR, &blocker);
         for mate in field.honest() {

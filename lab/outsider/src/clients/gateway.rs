@@ -90,16 +90,16 @@ fn exchange(stage: &Stage, path: &str, body: Option<Value>) -> bool {
     status == 200
 }
 
-/// Each command carries its own serial number as attributes, by which it is known in history.
-fn serial(board: &Board) -> String {
-    hex::encode(board.serials.fetch_add(1, SeqCst).to_be_bytes())
+/// Each command carries its own sequence number as attributes, by which it is known in history.
+fn sequence(board: &Board) -> String {
+    hex::encode(board.sequence_numbers.fetch_add(1, SeqCst).to_be_bytes())
 }
 
 pub fn command(stage: &Stage, board: &Board) {
     let (hot, mut dice) = (stage.hot(GATEWAY), stage.dice("gateway commands"));
     while board.is_loading() {
         let mut draw = || {
-            let attributes = serial(board);
+            let attributes = sequence(board);
             let at = json!({"x_m": dice.random_range(0..600), "y_m": dice.random_range(0..400)});
             let plan = json!({"wander": {"turn_s": 5}});
             let id = match dice.random_range(0..20) {
@@ -143,7 +143,7 @@ pub fn read(stage: &Stage, board: &Board) {
 /// Hangs up now and then, to resume from the last cursor on the other gateway.
 pub fn watch(stage: &Stage, board: &Board, watch: usize) {
     let mut cursor = 0;
-    for gateway in (0..2).cycle().take_while(|_| board.following.load(SeqCst)) {
+    for gateway in (0..2).cycle().take_while(|_| board.subscribing.load(SeqCst)) {
         let path = format!("/v1/watch?{}&resume={cursor}", WATCHES[watch]);
         let request = agent().get(url(stage, gateway, &path));
         let response = request.header("authorization", bearer(stage, "view")).call();
@@ -167,7 +167,7 @@ pub fn watch(stage: &Stage, board: &Board, watch: usize) {
 /// With the faults over, nothing may go on failing or staying stale.
 pub fn look_afresh(stage: &Stage, board: &Board) {
     let (due, hot) = (stage.tick_due(), stage.hot(GATEWAY));
-    let set = || json!({"set": {"id": hot[0].0, "attributes": serial(board)}});
+    let set = || json!({"set": {"id": hot[0].0, "attributes": sequence(board)}});
     eventually(|| exchange(stage, "/v1/command", Some(set())));
     eventually(|| exchange(stage, "/v1/snapshot", None));
     eventually(|| exchange(stage, &format!("/v1/entities/{}?handoffs=2", hot[0]), None));

@@ -1,11 +1,11 @@
 //! The load: clients that work while the faults are done, and put all that they see on record.
 
 mod commander;
-mod follower;
 mod gateway;
 mod reader;
 mod recorder;
 mod stranger;
+mod subscriber;
 mod wire;
 
 use std::{
@@ -35,10 +35,10 @@ pub struct Board {
     replicas: Mutex<Vec<Option<Vec<ReplicaStatus>>>>,
     streams: AtomicU32,
     /// How many commands the gateway has been sent, and how far each of its watches is fresh.
-    serials: AtomicU64,
+    sequence_numbers: AtomicU64,
     cursors: [AtomicU32; WATCHES.len()],
     loading: AtomicBool,
-    following: AtomicBool,
+    subscribing: AtomicBool,
 }
 
 impl Board {
@@ -47,10 +47,10 @@ impl Board {
             progress: Mutex::new(vec![Default::default(); stage.world.regions().len()]),
             replicas: Mutex::new(vec![None; stage.world.edition().servers().len()]),
             streams: AtomicU32::new(0),
-            serials: AtomicU64::new(0),
+            sequence_numbers: AtomicU64::new(0),
             cursors: Default::default(),
             loading: AtomicBool::new(true),
-            following: AtomicBool::new(true),
+            subscribing: AtomicBool::new(true),
         }
     }
 
@@ -109,7 +109,7 @@ pub fn attend(stage: &Stage, board: &Board, faults: impl FnOnce() -> Result<()>)
     let archive = &stage.client(COMMANDERS[0], |_| {});
     thread::scope(|scope| {
         for region in stage.world.region_ids() {
-            scope.spawn(move || follower::archive(stage, board, archive, region));
+            scope.spawn(move || subscriber::archive(stage, board, archive, region));
         }
         for n in 0..WATCHES.len() {
             scope.spawn(move || gateway::watch(stage, board, n));
@@ -119,7 +119,7 @@ pub fn attend(stage: &Stage, board: &Board, faults: impl FnOnce() -> Result<()>)
                 load.spawn(move || commander::command(stage, board, n));
             }
             for n in 0..3 {
-                load.spawn(move || follower::dip(stage, board, n));
+                load.spawn(move || subscriber::dip(stage, board, n));
             }
             type Work = fn(&Stage, &Board);
             let others: [Work; 10] = [
@@ -146,9 +146,9 @@ pub fn attend(stage: &Stage, board: &Board, faults: impl FnOnce() -> Result<()>)
         if done.is_ok() {
             eventually(|| stage.world.region_ids().all(|r| board.progress(r).1 > healed.next()));
             gateway::look_afresh(stage, board);
-            follower::look_afresh(stage, board);
+            subscriber::look_afresh(stage, board);
         }
-        board.following.store(false, SeqCst);
+        board.subscribing.store(false, SeqCst);
         drop(gateway);
         recorder::finish(stage, recorder);
         done

@@ -32,7 +32,7 @@ impl<'a> Wire<'a> {
 
     fn ask_for_newest(&mut self, server: ServerId) {
         for region in self.world.edition().hosted_by(server) {
-            self.ask(server, &Request::Follow { region, from: None });
+            self.ask(server, &Request::Subscribe { region, from: None });
         }
     }
 
@@ -80,7 +80,7 @@ pub fn tap(stage: &Stage, board: &Board) {
             LinkEvent::Frame(Link::Server(server), frame) => match decode(&frame) {
                 Ok(Response::Status(status)) => post(server, Some(status.replicas)),
                 Ok(Response::Block(block)) => {
-                    wire.ask(server, &Request::Unfollow { region: block.header().region });
+                    wire.ask(server, &Request::Unsubscribe { region: block.header().region });
                     stage.note(Fact::Served { server, block });
                 }
                 _ => {}
@@ -93,7 +93,7 @@ pub fn tap(stage: &Stage, board: &Board) {
 fn note_order(stage: &Stage, id: CommandId, order: Order, by: Sender) -> Command {
     // A command knows only entities born before it is valid, and genesis is tick 0.
     let valid_from = stage.tick_due().max(Tick(1));
-    let valid_until = valid_from.plus(COMMANDS_LIFE_TICKS);
+    let valid_until = valid_from.plus(COMMANDS_LIFETIME_TICKS);
     let command = Command { number: id.number, after: None, valid_from, valid_until, order };
     stage.note(Fact::Sent { id, command: command.clone(), by });
     command

@@ -6,13 +6,13 @@ use rustc_hash::FxHashSet;
 use super::{chains::Chains, replay::Replay};
 use crate::{
     promise::{Promise, Verdict},
-    record::{Fact, Record, Sender},
+    record::{Fact, RunRecord, Sender},
 };
 
 /// An acknowledgement counts as put to the test by a blackout that follows it this closely.
 const JUST_BEFORE_US: i64 = 2_000_000;
 
-pub fn judge(record: &Record, replay: &Replay, chains: &Chains, verdict: &mut Verdict) {
+pub fn judge(record: &RunRecord, replay: &Replay, chains: &Chains, verdict: &mut Verdict) {
     let blackout = |fact: &Fact| match *fact {
         Fact::Blackout { at_us, power_lost: true } => Some((at_us, Promise::SurvivesPowerLoss)),
         Fact::Blackout { at_us, .. } => Some((at_us, Promise::SurvivesKillingAll)),

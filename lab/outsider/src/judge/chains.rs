@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use super::proof::{Digest, Domain, Proofs, hash, hash_bytes};
 use crate::{
     promise::{Promise, Verdict},
-    record::{Fact, Failure, Record},
+    record::{Fact, Failure, RunRecord},
 };
 
 pub struct Chains<'a>(Vec<Chain<'a>>);
@@ -26,7 +26,7 @@ fn place(header: &Header) -> String {
 }
 
 impl<'a> Chains<'a> {
-    pub fn establish(record: &'a Record, verdict: &mut Verdict) -> Self {
+    pub fn establish(record: &'a RunRecord, verdict: &mut Verdict) -> Self {
         let (blocks, commits) = certified(record, verdict);
         let heads = final_heads(record, verdict);
         let chain = |region| Chain::behind(heads.get(&region).copied(), &blocks, verdict);
@@ -97,7 +97,7 @@ impl<'a> Chain<'a> {
 }
 
 /// Checks every certificate in the record, and gathers the blocks and commits.
-fn certified<'a>(record: &'a Record, verdict: &mut Verdict) -> (Blocks<'a>, Vec<&'a Commit>) {
+fn certified<'a>(record: &'a RunRecord, verdict: &mut Verdict) -> (Blocks<'a>, Vec<&'a Commit>) {
     let mut proofs = Proofs::new(&record.world);
     let (mut blocks, mut commits) = (Blocks::default(), Vec::<&Commit>::new());
     for entry in &record.entries {
@@ -134,7 +134,7 @@ fn certified<'a>(record: &'a Record, verdict: &mut Verdict) -> (Blocks<'a>, Vec<
 
 /// The last block of a stream opened after the faults; failing that, the highest ever seen.
 fn final_heads<'a>(
-    record: &'a Record,
+    record: &'a RunRecord,
     verdict: &mut Verdict,
 ) -> BTreeMap<RegionId, &'a CertifiedBlock> {
     let (mut healed, mut fresh_streams) = (None, Vec::new());
@@ -164,7 +164,7 @@ fn final_heads<'a>(
 }
 
 /// P4, for each stream by itself.
-pub fn judge_streams(record: &Record, verdict: &mut Verdict) {
+pub fn judge_streams(record: &RunRecord, verdict: &mut Verdict) {
     let mut streams = BTreeMap::<u32, (RegionId, Option<Tick>, Option<&Header>)>::new();
     for entry in &record.entries {
         match &entry.fact {

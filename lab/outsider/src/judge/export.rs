@@ -8,7 +8,7 @@ use serde::Deserialize;
 use super::replay::{Owned, Owners};
 use crate::{
     promise::{Promise, Verdict},
-    record::{Fact, Record},
+    record::{Fact, RunRecord},
 };
 
 #[derive(Deserialize)]
@@ -35,7 +35,7 @@ struct Row {
 pub struct Export(BTreeMap<Tick, Vec<Row>>);
 
 impl Export {
-    pub fn new(record: &Record, verdict: &mut Verdict) -> Self {
+    pub fn new(record: &RunRecord, verdict: &mut Verdict) -> Self {
         let mut rows = BTreeMap::<Tick, Vec<Row>>::new();
         for entry in &record.entries {
             let Fact::Exported(text) = &entry.fact else { continue };

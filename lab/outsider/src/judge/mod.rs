@@ -12,10 +12,10 @@ mod servers;
 
 use baton_protocol::Tick;
 
-use self::{chains::Chains, export::Export, gateway::Watch, reads::Reads, replay::Replay};
-use crate::{clients::WATCHES, promise::Verdict, record::Record};
+use self::{chains::Chains, export::Export, gateway::WatchReplay, reads::Reads, replay::Replay};
+use crate::{clients::WATCHES, promise::Verdict, record::RunRecord};
 
-pub fn judge(record: &Record) -> Verdict {
+pub fn judge(record: &RunRecord) -> Verdict {
     let mut verdict = Verdict::default();
     let chains = Chains::establish(record, &mut verdict);
     chains::judge_streams(record, &mut verdict);
@@ -24,7 +24,7 @@ pub fn judge(record: &Record) -> Verdict {
 
     let mut reads = Reads::new(record, &chains, &mut verdict);
     let mut gateway = gateway::Reads::new(record, chains.horizon(), &mut verdict);
-    let mut watches = WATCHES.map(|query| Watch::new(record, query, &mut verdict));
+    let mut watches = WATCHES.map(|query| WatchReplay::new(record, query, &mut verdict));
     let mut export = Export::new(record, &mut verdict);
     let mut replay = Replay::new(record, &mut verdict);
     for tick in (0..=chains.horizon().0).map(Tick) {

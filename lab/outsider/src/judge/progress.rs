@@ -7,13 +7,13 @@ use serde_json::Value;
 use super::chains::Chains;
 use crate::{
     promise::{Promise, Verdict},
-    record::{Condition, Fact, Record, Sender},
+    record::{Condition, Fact, RunRecord, Sender},
 };
 
 /// A signal takes a moment to land, and in that moment a server may still vote.
 const SIGNAL_TICKS: u32 = 10;
 
-pub fn judge(record: &Record, chains: &Chains, verdict: &mut Verdict) {
+pub fn judge(record: &RunRecord, chains: &Chains, verdict: &mut Verdict) {
     let world = &record.world;
     let fast = |fact: &Fact| match *fact {
         Fact::FastClocks { since_us, until_us } => Some(since_us..until_us),
@@ -68,7 +68,7 @@ pub fn judge(record: &Record, chains: &Chains, verdict: &mut Verdict) {
 }
 
 /// The newest tick of a region that any client had been given by then.
-fn reached(record: &Record, region: RegionId, by_us: i64) -> Tick {
+fn reached(record: &RunRecord, region: RegionId, by_us: i64) -> Tick {
     let entries = record.entries.iter().take_while(|entry| entry.unix_us <= by_us);
     let ticks = entries.filter_map(|entry| match &entry.fact {
         Fact::Block { block, .. } if block.header().region == region => {
@@ -80,7 +80,7 @@ fn reached(record: &Record, region: RegionId, by_us: i64) -> Tick {
 }
 
 struct Siege<'a> {
-    record: &'a Record,
+    record: &'a RunRecord,
     chains: &'a Chains<'a>,
     rogues: &'a [AgencyId],
     /// What was begun by this tick must be finished by `until_us`.

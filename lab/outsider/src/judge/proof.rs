@@ -13,7 +13,7 @@ pub enum Domain {
     Header = 2,
     Changes = 4,
     Checkpoint = 5,
-    Claim = 10,
+    Vote = 10,
     TreeNode = 11,
     Root = 12,
 }
@@ -49,7 +49,7 @@ impl<'a> Proofs<'a> {
         let (header, certificate) = (&*commit.header, &commit.certificate);
         let Some(edition) = self.world.edition_named(header.edition) else { return false };
         let value = Some(hash(Domain::Header, header));
-        let claim = (
+        let vote = (
             header.edition.0,
             header.region.0,
             header.height.0,
@@ -57,7 +57,7 @@ impl<'a> Proofs<'a> {
             PRECOMMIT,
             value,
         );
-        let leaf = hash(Domain::Claim, &claim);
+        let leaf = hash(Domain::Vote, &vote);
         let mut agencies = FxHashSet::default();
         for (seat, seal) in &certificate.seals {
             let Some(server) = edition.server_at(header.region, *seat) else { return false };
@@ -65,7 +65,7 @@ impl<'a> Proofs<'a> {
             let root = seal.path.iter().fold(leaf, |node, sibling| {
                 hash(Domain::TreeNode, &(node.min(sibling.0), node.max(sibling.0)))
             });
-            let message = hash(Domain::Root, &(self.world_id, seal.serial, root));
+            let message = hash(Domain::Root, &(self.world_id, seal.sequence, root));
             if self.signed(server.key.0, message, seal.signature.0) {
                 agencies.insert(server.agency);
             }

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     promise::{Promise, Verdict},
-    record::{Crossed, Fact, Failure, Record, Seen},
+    record::{Crossed, Fact, Failure, RunRecord, Seen},
 };
 
 enum Read<'a> {
@@ -23,7 +23,7 @@ enum Read<'a> {
 pub struct Reads<'a>(BTreeMap<Tick, Vec<Read<'a>>>);
 
 impl<'a> Reads<'a> {
-    pub fn new(record: &'a Record, chains: &Chains, verdict: &mut Verdict) -> Self {
+    pub fn new(record: &'a RunRecord, chains: &Chains, verdict: &mut Verdict) -> Self {
         let mut reads = BTreeMap::<Tick, Vec<Read>>::new();
         for entry in &record.entries {
             let (tick, read) = match &entry.fact {
@@ -92,7 +92,7 @@ impl<'a> Reads<'a> {
 }
 
 fn vouched(
-    record: &Record,
+    record: &RunRecord,
     region: RegionId,
     proof: Option<&Commit>,
     bytes: &[u8],
@@ -127,7 +127,7 @@ fn snapshot(
     }
 }
 
-pub fn judge_failures(record: &Record, replay: &Replay, verdict: &mut Verdict) {
+pub fn judge_failures(record: &RunRecord, replay: &Replay, verdict: &mut Verdict) {
     let whole = record.after_healing().any(|fact| matches!(fact, Fact::Snapshot { .. }));
     verdict.case(Promise::Heals, whole, || "there was no snapshot after the faults".to_owned());
     for entry in &record.entries {

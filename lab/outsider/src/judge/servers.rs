@@ -8,7 +8,7 @@ use serde::Deserialize;
 use super::{chains::Chains, gateway::Named};
 use crate::{
     promise::{Promise, Verdict},
-    record::{Disk, Entry, Fact, Record},
+    record::{Disk, Entry, Fact, RunRecord},
 };
 
 /// The newest header that any client has been given, by region.
@@ -24,7 +24,7 @@ struct Evidence {
     culprits: Vec<Named>,
 }
 
-pub fn judge(record: &Record, chains: &Chains, verdict: &mut Verdict) {
+pub fn judge(record: &RunRecord, chains: &Chains, verdict: &mut Verdict) {
     let world = &record.world;
     let mut newest = Newest::new();
     // For each replica that has yet to answer since its restart: where its group had got to.
@@ -81,7 +81,7 @@ pub fn judge(record: &Record, chains: &Chains, verdict: &mut Verdict) {
 }
 
 fn convict(
-    record: &Record,
+    record: &RunRecord,
     chains: &Chains,
     when: &Entry,
     server: ServerId,
@@ -95,7 +95,7 @@ fn convict(
 }
 
 /// The servers that may have lied by this time, or voted from a disk that had forgotten.
-fn at_fault(record: &Record, chains: &Chains, by_us: i64) -> BTreeSet<ServerId> {
+fn at_fault(record: &RunRecord, chains: &Chains, by_us: i64) -> BTreeSet<ServerId> {
     let world = &record.world;
     let mut faulty = BTreeSet::new();
     for entry in &record.entries {

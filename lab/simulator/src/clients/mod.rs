@@ -18,7 +18,7 @@ use crate::{
     tally::Seen,
 };
 
-/// Follows every region from its first tick, for the audit.
+/// Subscribes to every region from its first tick, for the audit.
 const OBSERVER: usize = 0;
 /// Commands, and is never cut off, so it must learn the fate of every command.
 const COMMANDER: usize = 1;
@@ -39,7 +39,7 @@ pub struct Client {
     traffic: Traffic,
     /// Its newest stream, and how many it has had.
     stream: Option<Ticket>,
-    follows: u32,
+    subscriptions: u32,
     alarm: Moment,
     /// The mean time between its requests, when it makes its next, and when it stops.
     gap: Duration,
@@ -73,7 +73,7 @@ impl Client {
                 .expect("the keys are agencies'"),
             traffic: Traffic::new(stage.clone(), part == COMMANDER, dice.fork()),
             stream: None,
-            follows: 0,
+            subscriptions: 0,
             alarm: Moment(0),
             gap: if part == COMMANDER { dice.millis(30..=300) } else { dice.millis(100..=500) },
             next_request: if part == OBSERVER { Moment::NEVER } else { stage.due(Tick(0)) },
@@ -85,7 +85,7 @@ impl Client {
         };
         client.upset_clock(clock_dice);
         for region in client.stage.world.region_ids().filter(|_| part == OBSERVER) {
-            client.follow(region, Some(Tick(1)));
+            client.subscribe(region, Some(Tick(1)));
         }
         client
     }
@@ -99,9 +99,9 @@ impl Client {
         }
     }
 
-    fn follow(&mut self, region: RegionId, from: Option<Tick>) {
-        self.stream = Some(self.session.follow(region, from).expect("a region of the world"));
-        self.follows += 1;
+    fn subscribe(&mut self, region: RegionId, from: Option<Tick>) {
+        self.stream = Some(self.session.subscribe(region, from).expect("a region of the world"));
+        self.subscriptions += 1;
     }
 
     pub fn next_turn(&self, network: &Network) -> Moment {
@@ -171,9 +171,9 @@ impl Client {
             }
             2 => _ = self.session.status(now, world.edition().group(region), PATIENCE)?,
             3 => {
-                self.stream.into_iter().for_each(|ticket| self.session.unfollow(ticket));
+                self.stream.into_iter().for_each(|ticket| self.session.unsubscribe(ticket));
                 let from = self.dice.among([None, Some(past)]);
-                self.follow(region, from);
+                self.subscribe(region, from);
             }
             4 => self
                 .stream
@@ -270,7 +270,7 @@ impl Client {
             return Entry::Block((*block.certified).clone());
         }
         let Header { region, first_tick, last_tick, .. } = **block.header();
-        let watcher = WatcherId(self.follows);
+        let watcher = WatcherId(self.subscriptions);
         Entry::Delivered { watcher, region, first_tick, last_tick, header: block.header().hash() }
     }
 

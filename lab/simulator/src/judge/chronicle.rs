@@ -14,7 +14,7 @@ pub struct Chronicle {
     deposed: Vec<(RegionId, ServerId)>,
     /// The tick of each release that is not settled, by source, destination and number.
     open: BTreeMap<(RegionId, RegionId, u64), Tick>,
-    frozen: Vec<(RegionId, RegionId)>,
+    severed: Vec<(RegionId, RegionId)>,
     pub has_release: bool,
     pub tally: Tally,
 }
@@ -23,8 +23,8 @@ impl Chronicle {
     pub fn new(world: Arc<World>) -> Self {
         let first = |region| (Tick(0), world.edition().first_led_by(region));
         let tips = world.region_ids().map(first).collect();
-        let (deposed, open, frozen, tally) = Default::default();
-        Self { world, tips, deposed, open, frozen, has_release: false, tally }
+        let (deposed, open, severed, tally) = Default::default();
+        Self { world, tips, deposed, open, severed, has_release: false, tally }
     }
 
     pub fn on_block(&mut self, block: &VerifiedBlock) {
@@ -56,9 +56,9 @@ impl Chronicle {
                 self.tally.saw(Seen::HandoffsWithRiders, !riders.is_empty());
                 Seen::Handoffs
             }
-            Event::BorderFrozen(neighbour) => {
-                self.frozen.push((region, neighbour));
-                Seen::BordersFrozen
+            Event::BorderSevered(neighbour) => {
+                self.severed.push((region, neighbour));
+                Seen::BordersSevered
             }
             Event::Refused { reason: Refusal::Closed, .. } => Seen::RefusedClosed,
             Event::Refused { reason: Refusal::Full, .. } => Seen::RefusedFull,
@@ -90,7 +90,7 @@ impl Chronicle {
         self.open.iter().map(|((from, to, _), tick)| (*from, *to, *tick))
     }
 
-    pub fn is_frozen(&self, region: RegionId, neighbour: RegionId) -> bool {
-        self.frozen.contains(&(region, neighbour))
+    pub fn is_severed(&self, region: RegionId, neighbour: RegionId) -> bool {
+        self.severed.contains(&(region, neighbour))
     }
 }

@@ -189,8 +189,8 @@ impl Judge {
         require!(self.known_forks.contains(&forked), "no honest server has found the fork");
         for near in world.neighbours(forked) {
             require!(
-                self.chronicle.is_frozen(*near, forked),
-                "region {near} has not frozen its border"
+                self.chronicle.is_severed(*near, forked),
+                "region {near} has not severed its border"
             );
         }
         Ok(())

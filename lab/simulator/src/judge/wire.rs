@@ -19,10 +19,10 @@ use super::{Failure, require};
 use crate::server::Repute;
 
 /// A place in which a server may say one thing.
-type Slot = (ServerId, RegionId, Height, Round, mem::Discriminant<ClaimKind>);
+type Slot = (ServerId, RegionId, Height, Round, mem::Discriminant<VoteKind>);
 
-fn slot(signer: ServerId, claim: &Claim) -> Slot {
-    (signer, claim.region, claim.height, claim.round, mem::discriminant(&claim.kind))
+fn slot(signer: ServerId, vote: &Vote) -> Slot {
+    (signer, vote.region, vote.height, vote.round, mem::discriminant(&vote.kind))
 }
 
 pub struct Wire {
@@ -31,7 +31,7 @@ pub struct Wire {
     doomed: Option<(RegionId, bool)>,
     /// The blocks of that region which honest servers have precommitted.
     backed: BTreeSet<(Height, Hash)>,
-    said: FxHashMap<Slot, Claim>,
+    said: FxHashMap<Slot, Vote>,
     committed: BTreeMap<(RegionId, Height), Hash>,
     /// Servers that may have cast votes which are not in `said`.
     unwatched: BTreeSet<ServerId>,
@@ -89,8 +89,8 @@ impl Wire {
         for envelope in decode::<PeerFrame>(frame).map_err(undecodable)?.envelopes {
             tracing::trace!(?to, ?envelope);
             match &envelope.message {
-                Message::Claim(signed) => self.on_claim(from, signed, repute)?,
-                Message::Parcel(Parcel { commit, .. })
+                Message::Vote(signed) => self.on_vote(from, signed, repute)?,
+                Message::StreamSlice(StreamSlice { commit, .. })
                 | Message::Head { commit: Some(commit), .. } => {
                     self.on_commit(commit)?;
                 }
@@ -103,25 +103,25 @@ impl Wire {
         Ok(())
     }
 
-    fn on_claim(
+    fn on_vote(
         &mut self,
         from: ServerId,
-        signed: &SignedClaim,
+        signed: &SignedVote,
         repute: &Repute,
     ) -> Result<(), Failure> {
-        let claim = signed.claim;
-        let signer = self.world.edition().group(claim.region)[signed.seat.index()];
+        let vote = signed.vote;
+        let signer = self.world.edition().group(vote.region)[signed.seat.index()];
         // A liar's two proposals may each deserve an accusation.
-        if signer != from || claim.kind == ClaimKind::Accusation {
+        if signer != from || vote.kind == VoteKind::Accusation {
             return Ok(());
         }
-        if claim.kind == ClaimKind::Precommit && self.is_doomed(claim.region) {
-            self.backed.extend(claim.value.map(|value| (claim.height, value)));
+        if vote.kind == VoteKind::Precommit && self.is_doomed(vote.region) {
+            self.backed.extend(vote.value.map(|value| (vote.height, value)));
         }
-        let earlier = self.said.insert(slot(signer, &claim), claim).unwrap_or(claim);
+        let earlier = self.said.insert(slot(signer, &vote), vote).unwrap_or(vote);
         require!(
-            earlier == claim || repute.may_equivocate(),
-            "honest server {from} signs twice in one slot: {earlier:?} and {claim:?}"
+            earlier == vote || repute.may_equivocate(),
+            "honest server {from} signs twice in one slot: {earlier:?} and {vote:?}"
         );
         Ok(())
     }
@@ -137,9 +137,9 @@ impl Wire {
             );
             doomed.into_iter().for_each(|(_, forked)| *forked = true);
         }
-        let (claim, group) = (commit.claim(), self.world.edition().group(*region));
+        let (vote, group) = (commit.vote(), self.world.edition().group(*region));
         let has_voted = |(signer, seat): &(&ServerId, u8)| {
-            let said = self.said.get(&slot(**signer, &claim)) == Some(&claim);
+            let said = self.said.get(&slot(**signer, &vote)) == Some(&vote);
             commit.certificate.seals.iter().any(|(sealed, _)| sealed.0 == *seat)
                 && (said || self.unwatched.contains(*signer))
         };
@@ -164,19 +164,19 @@ mod tests {
         let mut wire = Wire::new(fixture.world.clone(), Some(region));
         let mut after = |seat: u8, height, kind, value| {
             let (height, value) = (Height(height), Some(Hash([value; 32])));
-            let claim =
-                Claim { edition: EditionId::FIRST, region, height, round: Round(0), kind, value };
-            let seal = Seal { serial: 1, signature: Signature([0; 64]), path: Vec::new() };
+            let vote =
+                Vote { edition: EditionId::FIRST, region, height, round: Round(0), kind, value };
+            let seal = Seal { sequence: 1, signature: Signature([0; 64]), path: Vec::new() };
             let from = fixture.world.edition().server_at(region, Seat(seat)).unwrap();
-            let signed = SignedClaim { claim, seat: Seat(seat), seal };
-            wire.on_claim(from, &signed, &Repute::default()).unwrap();
+            let signed = SignedVote { vote, seat: Seat(seat), seal };
+            wire.on_vote(from, &signed, &Repute::default()).unwrap();
             assert!(!wire.may_have_forked(RegionId(1)));
             wire.may_have_forked(region)
         };
-        assert!(!after(2, 1, ClaimKind::Precommit, 1));
-        assert!(!after(3, 1, ClaimKind::Precommit, 1));
-        assert!(!after(2, 2, ClaimKind::Precommit, 2));
-        assert!(!after(3, 2, ClaimKind::Prevote, 3));
-        assert!(after(3, 2, ClaimKind::Precommit, 3));
+        assert!(!after(2, 1, VoteKind::Precommit, 1));
+        assert!(!after(3, 1, VoteKind::Precommit, 1));
+        assert!(!after(2, 2, VoteKind::Precommit, 2));
+        assert!(!after(3, 2, VoteKind::Prevote, 3));
+        assert!(after(3, 2, VoteKind::Precommit, 3));
     }
 }

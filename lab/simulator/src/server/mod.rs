@@ -27,7 +27,7 @@ use crate::{
     dice::{Dice, ms},
     disk::{Doom, Image, SimulatedDisk},
     judge::{Failure, require},
-    network::{Life, Network, Outbox},
+    network::{HostState, Network, Outbox},
     stage::Stage,
     tally::{Count, Seen},
 };
@@ -170,7 +170,7 @@ impl Server {
         frames: &mut Vec<(Link, bytes::Bytes)>,
     ) -> Result<(), ServerError> {
         let host = self.id.index();
-        network.set_life(now, host, Life::Running);
+        network.set_host_state(now, host, HostState::Running);
         if now >= self.jobs_resume
             && let Some(job) = self.jobs.pop_front()
         {
@@ -261,7 +261,7 @@ impl Server {
         };
         let host = self.id.index();
         process.machine().peers().into_iter().for_each(|peer| network.keep_connected(host, peer));
-        network.set_life(now, host, Life::Running);
+        network.set_host_state(now, host, HostState::Running);
         self.disk.take_syncs();
         self.process = Some(process);
         Ok(())
@@ -303,14 +303,14 @@ impl Server {
         if how == Doom::PowerLoss {
             self.clock.boot(now);
         }
-        let life = if how == Doom::PowerLoss { Life::Dark } else { Life::Stopped };
-        network.set_life(now, self.id.index(), life);
+        let host_state = if how == Doom::PowerLoss { HostState::Dark } else { HostState::Stopped };
+        network.set_host_state(now, self.id.index(), host_state);
     }
 
     pub fn pause(&mut self, now: Moment, until: Moment, network: &mut Network) {
         if self.is_running() {
             self.resumes = self.resumes.max(until);
-            network.set_life(now, self.id.index(), Life::Paused);
+            network.set_host_state(now, self.id.index(), HostState::Paused);
         }
     }
 

@@ -71,7 +71,7 @@ fn heard_by(twin: usize, sides: &Sides, event: &LinkEvent) -> Option<LinkEvent> 
     }
     // Shown the other's stamps, a twin would take its own disk for old, and stop voting.
     let mut frame: PeerFrame = decode(frame).ok()?;
-    frame.pulse.iter_mut().for_each(|pulse| pulse.highest = None);
+    frame.heartbeat.iter_mut().for_each(|heartbeat| heartbeat.highest = None);
     Some(LinkEvent::Frame(*link, encode(&frame).into()))
 }
 

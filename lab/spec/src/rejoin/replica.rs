@@ -18,32 +18,32 @@ pub(super) struct Lock {
 
 /// All that a disk holds. The default is a disk fresh from `init`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Record {
+struct DiskRecord {
     standing: Standing,
     height: u8,
     /// Its own, at `height` only.
     votes: Votes,
     lock: Option<Lock>,
-    /// The serial of the last thing that it signed.
-    serial: u8,
+    /// The sequence number of the last thing that it signed.
+    sequence: u8,
 }
 
 /// An old disk, waiting to be put back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct DiskCopy {
-    record: Record,
+    record: DiskRecord,
     /// The weakest evidence against it that a peer can hold.
-    pub lowest_serial_since: Option<u8>,
+    pub lowest_sequence_since: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Replica {
-    memory: Record,
+    memory: DiskRecord,
     round: u8,
-    disk: Record,
+    disk: DiskRecord,
     // The rest is the world's knowledge of the replica, which no fault erases.
     pub sent: Votes,
-    pub highest_serial: u8,
+    pub highest_sequence: u8,
     pub copy: Option<DiskCopy>,
     /// A nonce matters only through the blocks that hold it, so that is how it is kept: a bit for
     /// each height and block. A fresh nonce is one that no block holds yet.
@@ -87,20 +87,20 @@ impl Replica {
         if vote.kind == Kind::Precommit {
             self.memory.lock = Some(Lock { round: vote.round, block: vote.block });
         }
-        self.memory.serial += 1;
+        self.memory.sequence += 1;
         if flaw != Some(Flaw::SendBeforeSync) {
             self.sync();
         }
         self.sent.insert(vote);
-        let serial = self.memory.serial;
-        self.highest_serial = self.highest_serial.max(serial);
-        if let Some(DiskCopy { lowest_serial_since: lowest, .. }) = &mut self.copy {
-            *lowest = Some(lowest.map_or(serial, |lowest| lowest.min(serial)));
+        let sequence = self.memory.sequence;
+        self.highest_sequence = self.highest_sequence.max(sequence);
+        if let Some(DiskCopy { lowest_sequence_since: lowest, .. }) = &mut self.copy {
+            *lowest = Some(lowest.map_or(sequence, |lowest| lowest.min(sequence)));
         }
     }
 
     fn enter(&mut self, height: u8) {
-        self.memory = Record { height, votes: Votes::default(), lock: None, ..self.memory };
+        self.memory = DiskRecord { height, votes: Votes::default(), lock: None, ..self.memory };
         self.round = 0;
     }
 
@@ -121,7 +121,7 @@ impl Replica {
     }
 
     pub fn wipe(&mut self, shown: u8, flaw: Option<Flaw>) {
-        self.disk = Record::default();
+        self.disk = DiskRecord::default();
         self.restart(flaw);
         if flaw != Some(Flaw::VoteAfterWipe) {
             self.forget(shown, flaw);
@@ -129,26 +129,29 @@ impl Replica {
     }
 
     pub fn copy_disk(&mut self) {
-        self.copy = Some(DiskCopy { record: self.disk, lowest_serial_since: None });
+        self.copy = Some(DiskCopy { record: self.disk, lowest_sequence_since: None });
     }
 
     pub fn roll_back(&mut self, shown: u8, flaw: Option<Flaw>) {
         self.disk = self.copy.take().expect("a rollback is offered only with a copy").record;
         self.restart(flaw);
-        if shown > self.disk.serial {
+        if shown > self.disk.sequence {
             self.forget(shown, flaw);
         }
     }
 
     fn forget(&mut self, shown: u8, flaw: Option<Flaw>) {
-        // The rule needs serials that never repeat, even across a lost disk. The model grants that;
-        // a server has to get it from something besides its disk and its peers, such as its clock.
-        let serial = if flaw == Some(Flaw::ReusedSerial) { shown } else { self.highest_serial };
-        self.memory = Record { standing: Standing::Rejoining, serial, ..Record::default() };
+        // The rule needs sequence numbers that never repeat, even across a lost disk. The model
+        // grants that; a server has to get it from something besides its disk and its peers, such
+        // as its clock.
+        let sequence =
+            if flaw == Some(Flaw::ReusedSequence) { shown } else { self.highest_sequence };
+        self.memory =
+            DiskRecord { standing: Standing::Rejoining, sequence, ..DiskRecord::default() };
         self.round = 0;
         self.forgot_votes |= !self.sent.is_empty();
         if flaw == Some(Flaw::ForgettingNotSynced) {
-            self.disk.serial = serial;
+            self.disk.sequence = sequence;
         } else {
             self.sync();
         }

@@ -51,7 +51,7 @@ fn one_liar_changes_no_figure_wherever_it_sits() {
             let mut lie = report(Standing::Voting, tick, figure);
             let said = &mut lie.replicas[0];
             (said.leader, said.leader_changes, said.entities) = (Seat(3), figure, figure);
-            said.borders[0].frozen = true;
+            said.borders[0].severed = true;
             let mut reports = honest();
             reports[seat] = Some(lie);
             assert_eq!(row(reports), truth);

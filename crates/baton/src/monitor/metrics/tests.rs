@@ -7,7 +7,7 @@ use super::*;
 /// Server 0, three and a half seconds after tick 11 was due, with a proof against seat 2.
 fn reading(fixture: &Fixture, standing: Standing, tick: u32) -> Reading {
     let mut replica = ReplicaStatus { standing, leader_changes: 4, ..replica_status(tick, 6) };
-    replica.borders[0].frozen = true;
+    replica.borders[0].severed = true;
     replica.throttled.push((AgencyId(3), Budget::Motion));
     let evidence = vec![fixture.equivocation(Seat(2))];
     Reading {
@@ -33,7 +33,7 @@ fn trouble_shows_in_the_metrics_with_whom_to_blame() {
         r#"region_leader_changes_total{region="0"} 4"#,
         r#"region_throttled{agency="agency-3",budget="motion",region="0"} 1"#,
         r#"border_held{neighbour="1",region="0"} 6"#,
-        r#"border_frozen{neighbour="1",region="0"} 1"#,
+        r#"border_severed{neighbour="1",region="0"} 1"#,
         r#"evidence{agency="agency-2",offence="equivocation",server="2"} 1"#,
         r#"paths_total{path="leader_late"} 3"#,
         r#"paths_total{path="fork_found"} 0"#,

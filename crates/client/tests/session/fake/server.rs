@@ -45,7 +45,7 @@ pub struct FakeServer {
     pub oldest: Tick,
     pub evidence: Vec<Evidence>,
     /// The tick that each stream sends next.
-    pub follows: BTreeMap<RegionId, Tick>,
+    pub subscriptions: BTreeMap<RegionId, Tick>,
     /// The streams that end with their next block.
     awaited: BTreeSet<RegionId>,
     pub blocks_sent: usize,
@@ -62,7 +62,7 @@ impl FakeServer {
             clock_error_ms: 0,
             oldest: Tick(0),
             evidence: Vec::new(),
-            follows: BTreeMap::new(),
+            subscriptions: BTreeMap::new(),
             awaited: BTreeSet::new(),
             blocks_sent: 0,
             is_up: None,
@@ -77,23 +77,25 @@ impl FakeServer {
         let misleads = self.conduct == Conduct::Mislead;
         let response = match request {
             Request::Await { region, tick } => {
-                self.on_request(Request::Follow { region, from: Some(tick) }, ms, groups, all);
+                self.on_request(Request::Subscribe { region, from: Some(tick) }, ms, groups, all);
                 self.awaited.insert(region);
                 return;
             }
-            Request::Follow { region, from } => {
+            Request::Subscribe { region, from } => {
                 self.awaited.remove(&region);
                 let from = from.unwrap_or(groups[region.index()].region.tip().tick.max(Tick(1)));
                 let oldest = if misleads { Tick::NEVER } else { self.oldest };
-                self.follows.insert(region, from);
+                self.subscriptions.insert(region, from);
                 if from >= oldest {
                     return;
                 }
-                self.follows.remove(&region);
+                self.subscriptions.remove(&region);
                 let why = Unavailable::Trimmed { oldest };
                 Response::Unavailable { region, topic: Topic::Blocks, why }
             }
-            Request::Unfollow { region } => return self.follows.retain(|r, _| *r != region),
+            Request::Unsubscribe { region } => {
+                return self.subscriptions.retain(|r, _| *r != region);
+            }
             Request::Commands(list) => {
                 let mut verifier = Verifier::new(all.world.clone());
                 for signed in list {
@@ -142,10 +144,10 @@ impl FakeServer {
     pub fn step(&mut self, groups: &[Group]) -> Vec<(u64, LinkEvent)> {
         let (link, is_up) = (Link::Server(self.id), self.conduct != Conduct::Down);
         if self.is_wanted && self.is_up.replace(is_up) != Some(is_up) {
-            self.follows.clear();
+            self.subscriptions.clear();
             return vec![(1, if is_up { LinkEvent::Up(link) } else { LinkEvent::Down(link) })];
         }
-        for (region, next) in &mut self.follows {
+        for (region, next) in &mut self.subscriptions {
             let Group { blocks, is_hidden, .. } = &groups[region.index()];
             let index = blocks.partition_point(|block| block.header().last_tick < *next);
             if let Some(block) = blocks.get(index).filter(|_| !is_hidden) {

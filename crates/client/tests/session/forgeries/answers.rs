@@ -11,7 +11,7 @@ fn commanded() -> (Bench, CommandId, CertifiedBlock) {
     let mut bench = puppets();
     let id = bench.ask(|session, now| session.send(now, US, set())).unwrap().id;
     bench.run_until(|bench| !bench.sources(WEST).is_empty());
-    let tick = bench.servers[0].follows[&WEST];
+    let tick = bench.servers[0].subscriptions[&WEST];
     bench.run_until(|bench| bench.groups[0].blocks.len() >= tick.0 as usize);
     let block = bench.block(WEST, tick.0 as usize);
     (bench, id, block)
@@ -87,9 +87,11 @@ fn a_search_redirects_commands_only_on_the_word_of_f_plus_one_and_to_a_region_th
 
 #[test]
 fn a_certified_tick_far_ahead_of_the_time_does_not_postdate_commands() {
-    for (ahead, is_believed) in [(COMMANDS_LIFE_TICKS, true), (COMMANDS_LIFE_TICKS + 1, false)] {
+    for (ahead, is_believed) in
+        [(COMMANDS_LIFETIME_TICKS, true), (COMMANDS_LIFETIME_TICKS + 1, false)]
+    {
         let (mut bench, tick) = (puppets(), Tick(100 + ahead));
-        bench.follow(MIDDLE, tick.0);
+        bench.subscribe(MIDDLE, tick.0);
         let postdate = |it: &mut Header| (it.first_tick, it.last_tick) = (tick, tick);
         bench.say(1, &Response::Block(bench.recertified(&bench.block(MIDDLE, 100), postdate)));
         let issued = bench.ask(|session, now| session.send(now, US, set())).unwrap();

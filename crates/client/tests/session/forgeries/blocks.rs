@@ -19,8 +19,8 @@ impl Bench {
         self.updates.iter().filter(|update| matches!(update.news, News::Fork(_))).count()
     }
 
-    fn follow_newest(&mut self) -> Ticket {
-        self.ask(|session, _| session.follow(WEST, None)).unwrap()
+    fn subscribe_to_newest(&mut self) -> Ticket {
+        self.ask(|session, _| session.subscribe(WEST, None)).unwrap()
     }
 }
 
@@ -30,10 +30,10 @@ fn assert_shunned_for(forge: impl Fn(&Bench, CertifiedBlock) -> CertifiedBlock) 
     for is_behind in [false, true] {
         let mut bench = puppets();
         if is_behind {
-            bench.follow(WEST, 90);
+            bench.subscribe(WEST, 90);
             bench.send_true(2, 90);
         }
-        let ticket = bench.follow(WEST, 10);
+        let ticket = bench.subscribe(WEST, 10);
         bench.send_block(0, &forge(&bench, bench.block(WEST, 10)));
         bench.send_true(0, 10);
         assert_eq!(bench.first_ticks(ticket), []);
@@ -61,7 +61,7 @@ fn a_certified_block_needs_events_for_each_of_its_ticks() {
 #[test]
 fn a_server_that_sends_nonsense_is_shunned_for_a_while() {
     let mut bench = puppets();
-    let ticket = bench.follow(WEST, 10);
+    let ticket = bench.subscribe(WEST, 10);
     bench.set(ServerId(0), Conduct::Babble);
     bench.run_ms(5);
     bench.set(ServerId(0), Conduct::Puppet);
@@ -76,7 +76,7 @@ fn a_server_that_sends_nonsense_is_shunned_for_a_while() {
 #[test]
 fn a_stream_starts_only_with_its_own_tick_of_its_own_region() {
     let mut bench = puppets();
-    let ticket = bench.follow(WEST, 10);
+    let ticket = bench.subscribe(WEST, 10);
     for block in [bench.block(WEST, 9), bench.block(WEST, 11), bench.block(MIDDLE, 10)] {
         bench.send_block(1, &block);
     }
@@ -99,7 +99,7 @@ fn a_certified_block_must_join_the_one_before_by_hash_and_by_tick() {
     ];
     for stray in strays {
         let mut bench = puppets();
-        let ticket = bench.follow(WEST, 10);
+        let ticket = bench.subscribe(WEST, 10);
         bench.send_true(0, 10);
         bench.send_block(0, &stray(&bench, bench.block(WEST, 11)));
         bench.send_true(0, 10);
@@ -113,7 +113,7 @@ fn a_certified_block_must_join_the_one_before_by_hash_and_by_tick() {
 fn the_newest_block_must_be_recent_and_come_from_a_replica_that_was_asked() {
     for (server, tick, is_taken) in [(0, 90, true), (0, 89, false), (1, 100, false)] {
         let mut bench = puppets();
-        let ticket = bench.follow_newest();
+        let ticket = bench.subscribe_to_newest();
         bench.send_true(server, tick);
         assert_eq!(bench.first_ticks(ticket).len(), usize::from(is_taken), "{server} {tick}");
     }
@@ -122,9 +122,9 @@ fn the_newest_block_must_be_recent_and_come_from_a_replica_that_was_asked() {
 #[test]
 fn a_block_for_another_reader_is_not_taken_for_the_newest() {
     let mut bench = puppets();
-    let old = bench.follow(WEST, 10);
+    let old = bench.subscribe(WEST, 10);
     bench.send_true(0, 10);
-    let newest = bench.follow_newest();
+    let newest = bench.subscribe_to_newest();
     bench.send_true(3, 11);
     assert_eq!((bench.first_ticks(old), bench.first_ticks(newest)), (vec![10, 11], vec![]));
 }
@@ -132,11 +132,11 @@ fn a_block_for_another_reader_is_not_taken_for_the_newest() {
 /// Where a stream of the newest blocks starts once replicas have called these old ones their newest.
 fn start_after(claims: impl Fn(&Bench) -> Vec<(u16, CertifiedBlock)>) -> Option<Tick> {
     let mut bench = puppets();
-    bench.follow_newest();
+    bench.subscribe_to_newest();
     bench.run_until(|bench| bench.sources(WEST).len() == 4);
     claims(&bench).iter().for_each(|(server, block)| bench.send_block(*server, block));
     bench.requests.iter().find_map(|(_, request)| match request {
-        Request::Follow { from, .. } => *from,
+        Request::Subscribe { from, .. } => *from,
         _ => None,
     })
 }
@@ -153,11 +153,11 @@ fn an_old_block_is_the_newest_only_on_the_word_of_f_plus_one_with_proof() {
 #[test]
 fn what_was_a_replicas_newest_block_for_an_earlier_stream_does_not_back_a_liar() {
     let mut bench = puppets();
-    let earlier = bench.follow_newest();
+    let earlier = bench.subscribe_to_newest();
     bench.send_true(0, 20);
-    bench.ask(|session, _| session.unfollow(earlier));
+    bench.ask(|session, _| session.unsubscribe(earlier));
     bench.run_ticks(1);
-    let ticket = bench.follow_newest();
+    let ticket = bench.subscribe_to_newest();
     bench.run_until(|bench| bench.sources(WEST).len() == 4);
     bench.send_true(1, 20);
     bench.send_true(1, 20);
@@ -167,7 +167,7 @@ fn what_was_a_replicas_newest_block_for_an_earlier_stream_does_not_back_a_liar()
 #[test]
 fn a_fork_needs_another_header_with_a_whole_certificate_and_is_told_once() {
     let mut bench = puppets();
-    bench.follow(WEST, 1);
+    bench.subscribe(WEST, 1);
     (1..=64).for_each(|tick| bench.send_true(1, tick));
     let rival = bench.recertified(&bench.block(WEST, 1), |it| it.leader = Seat(3));
     bench.send_true(1, 1);
@@ -181,7 +181,7 @@ fn a_fork_needs_another_header_with_a_whole_certificate_and_is_told_once() {
 #[test]
 fn a_forged_block_is_not_remembered_and_so_frames_nobody() {
     let mut bench = puppets();
-    let ticket = bench.follow(WEST, 10);
+    let ticket = bench.subscribe(WEST, 10);
     bench.send_block(0, &flawed(&bench.block(WEST, 10), FLAWS[4]));
     bench.send_true(1, 10);
     bench.send_true(2, 10);
@@ -191,10 +191,10 @@ fn a_forged_block_is_not_remembered_and_so_frames_nobody() {
 #[test]
 fn only_a_certified_block_of_another_branch_has_its_parent_asked_for() {
     let mut bench = puppets();
-    bench.follow(WEST, 10);
+    bench.subscribe(WEST, 10);
     bench.send_true(0, 10);
     let stray = bench.recertified(&bench.block(WEST, 11), |it| it.parent = Hash::ZERO);
-    let question = Request::Follow { region: WEST, from: Some(Tick(10)) };
+    let question = Request::Subscribe { region: WEST, from: Some(Tick(10)) };
     bench.send_block(1, &flawed(&stray, FLAWS[0]));
     bench.send_block(2, &stray);
     bench.send_true(3, 11);
@@ -205,7 +205,7 @@ fn only_a_certified_block_of_another_branch_has_its_parent_asked_for() {
 /// How a stream from tick 10 ends when each of these servers names the oldest tick that it keeps.
 fn end_after(claims: &[(u16, u32)]) -> Option<Error> {
     let mut bench = puppets();
-    let ticket = bench.follow(WEST, 10);
+    let ticket = bench.subscribe(WEST, 10);
     claims.iter().for_each(|(server, oldest)| bench.say(*server, &trimmed(Topic::Blocks, *oldest)));
     bench.error(ticket)
 }
@@ -223,7 +223,7 @@ fn blocks_are_gone_only_if_a_quorum_of_the_regions_own_replicas_lack_them() {
 /// Server 0 is a liar that answers each block of a race at once with `copy`. Server 1 sends the block.
 fn is_kept_after_a_race(copy: impl Fn(&Bench, usize) -> CertifiedBlock) -> bool {
     let mut bench = puppets();
-    bench.follow(WEST, 101);
+    bench.subscribe(WEST, 101);
     bench.run_until(|bench| bench.sources(WEST).len() > 1);
     for tick in 101..112 {
         bench.run_until(|bench| bench.groups[0].blocks.len() >= tick);

@@ -62,7 +62,7 @@ fn each_figure_of_a_region_needs_f_plus_one_servers_behind_it() {
         |it| it.leader_changes = 99,
         |it| it.borders[0].held = 1,
         |it| it.borders[0].overdue = true,
-        |it| it.borders[0].frozen = true,
+        |it| it.borders[0].severed = true,
     ];
     let calm = [replica_status(40, 0)];
     let truth = progress(&[&calm, &calm]).1.unwrap();
@@ -82,7 +82,7 @@ fn a_border_is_shown_with_its_own_vouched_figures() {
     let mut busy = [replica_status(40, 3)];
     let border = BorderStatus { open: 2, ..busy[0].borders[0] };
     busy[0].borders =
-        vec![BorderStatus { neighbour: EAST, held: 9, frozen: true, ..border }, border];
+        vec![BorderStatus { neighbour: EAST, held: 9, severed: true, ..border }, border];
     assert_eq!(progress(&[&busy, &busy]).1.unwrap().held_borders, [border]);
 }
 

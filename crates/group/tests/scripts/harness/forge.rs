@@ -1,12 +1,12 @@
-//! Claims to be signed, and ways to spoil one thing about a true proof.
+//! Votes to be signed, and ways to spoil one thing about a true proof.
 
 use std::sync::Arc;
 
 use super::*;
 
-pub fn claim(kind: ClaimKind, round: u32, block: &Block) -> Claim {
+pub fn vote(kind: VoteKind, round: u32, block: &Block) -> Vote {
     let Header { region, height, .. } = *block.header;
-    Claim {
+    Vote {
         edition: EditionId::FIRST,
         region,
         height,
@@ -16,30 +16,30 @@ pub fn claim(kind: ClaimKind, round: u32, block: &Block) -> Claim {
     }
 }
 
-pub fn proposal(round: u32, block: &Block) -> Claim {
-    claim(ClaimKind::Proposal { polka: None }, round, block)
+pub fn proposal(round: u32, block: &Block) -> Vote {
+    vote(VoteKind::Proposal { polka: None }, round, block)
 }
 
 /// Proposes a block that a quorum is said to have prevoted in the round `polka`.
-pub fn reproposal(round: u32, polka: u32, block: &Block) -> Claim {
-    claim(ClaimKind::Proposal { polka: Some(Round(polka)) }, round, block)
+pub fn reproposal(round: u32, polka: u32, block: &Block) -> Vote {
+    vote(VoteKind::Proposal { polka: Some(Round(polka)) }, round, block)
 }
 
-pub fn prevote(round: u32, block: &Block) -> Claim {
-    claim(ClaimKind::Prevote, round, block)
+pub fn prevote(round: u32, block: &Block) -> Vote {
+    vote(VoteKind::Prevote, round, block)
 }
 
-pub fn precommit(round: u32, block: &Block) -> Claim {
-    claim(ClaimKind::Precommit, round, block)
+pub fn precommit(round: u32, block: &Block) -> Vote {
+    vote(VoteKind::Precommit, round, block)
 }
 
-pub fn accusation(round: u32, block: &Block) -> Claim {
-    claim(ClaimKind::Accusation, round, block)
+pub fn accusation(round: u32, block: &Block) -> Vote {
+    vote(VoteKind::Accusation, round, block)
 }
 
 /// The vote for no block in the same slot.
-pub fn nil(claim: Claim) -> Claim {
-    Claim { value: None, ..claim }
+pub fn nil(vote: Vote) -> Vote {
+    Vote { value: None, ..vote }
 }
 
 pub fn polka(block: &Block, certificate: Certificate) -> Message {

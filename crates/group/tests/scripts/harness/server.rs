@@ -10,7 +10,7 @@ use super::*;
 /// A log and checkpoints. Each signature syncs the log, and a crash loses what came after that.
 #[derive(Clone, Default)]
 pub struct Disk {
-    pub log: Vec<Record>,
+    pub log: Vec<LogRecord>,
     synced: usize,
     checkpoints: BTreeMap<Height, Vec<u8>>,
     /// The checkpoint that a restart begins from.
@@ -21,7 +21,7 @@ impl Disk {
     pub fn at_genesis(fixture: &Fixture) -> Self {
         let checkpoints = [(Height(0), fixture.genesis[HOME.index()].clone())].into();
         Self {
-            log: vec![Record::Fence(Fence::Above(Height(0)))],
+            log: vec![LogRecord::Fence(Fence::Above(Height(0)))],
             synced: 1,
             checkpoints,
             base: Height(0),
@@ -36,20 +36,20 @@ impl Disk {
     pub fn trim(&mut self) {
         self.base = *self.checkpoints.keys().next_back().unwrap();
         let is_old = |decided: &Decided| decided.commit.header.height <= self.base;
-        self.log.retain(|it| !matches!(it, Record::Commit { decided, .. } if is_old(decided)));
+        self.log.retain(|it| !matches!(it, LogRecord::Commit { decided, .. } if is_old(decided)));
         self.sync();
     }
 
     pub fn commits(&self) -> impl DoubleEndedIterator<Item = &Decided> {
         self.log.iter().filter_map(|record| match record {
-            Record::Commit { decided, .. } => Some(decided),
+            LogRecord::Commit { decided, .. } => Some(decided),
             _ => None,
         })
     }
 
     fn fence(&self) -> Fence {
         let newest = self.log.iter().rev().find_map(|record| match record {
-            Record::Fence(fence) => Some(*fence),
+            LogRecord::Fence(fence) => Some(*fence),
             _ => None,
         });
         newest.unwrap_or(Fence::Forgotten)
@@ -77,8 +77,8 @@ pub struct Server {
     pub peers: Peers,
     pub disk: Disk,
     /// What it has done since it started.
-    pub signed: Vec<Claim>,
-    pub signed_without_sync: Vec<Claim>,
+    pub signed: Vec<Vote>,
+    pub signed_without_sync: Vec<Vote>,
     pub sent: Vec<Letter>,
     pub convicted: Vec<ServerId>,
     paths: Vec<Path>,
@@ -86,25 +86,25 @@ pub struct Server {
     pub verifier: Verifier,
     /// Checks what the replica sends.
     auditor: Verifier,
-    relays: RelayLimit,
+    forward_limit: ForwardLimit,
     /// What it has sent that the network has yet to take, and when it next needs a turn.
     pub(super) outbox: Vec<Letter>,
     pub(super) alarm: Moment,
-    unsealed: Vec<Claim>,
+    unsealed: Vec<Vote>,
 }
 
 impl Server {
     /// Starts on whatever the disk had synced.
     pub(super) fn start(fixture: &'static Fixture, id: ServerId, mut disk: Disk, now: Now) -> Self {
         disk.log.truncate(disk.synced);
-        let mut pledges = Pledges::default();
-        disk.log.iter().for_each(|record| pledges.note(record));
+        let mut logged_votes = LoggedVotes::default();
+        disk.log.iter().for_each(|record| logged_votes.note(record));
         let world = fixture.world.clone();
         let member = Member::new(world.clone(), Arc::new(StandardRules), HOME, id, 0).unwrap();
         let nonce = Hash::of(Domain::Root, &(id, now.steady.0));
         let mut server = Self {
             id,
-            replica: Replica::new(member, now, disk.fence(), pledges, nonce),
+            replica: Replica::new(member, now, disk.fence(), logged_votes, nonce),
             peers: Peers::new(world.edition().mates_of(id)),
             disk,
             signed: Vec::new(),
@@ -115,7 +115,7 @@ impl Server {
             fixture,
             verifier: Verifier::new(world.clone()),
             auditor: Verifier::new(world),
-            relays: RelayLimit::default(),
+            forward_limit: ForwardLimit::default(),
             outbox: Vec::new(),
             alarm: now.steady,
             unsealed: Vec::new(),
@@ -128,11 +128,11 @@ impl Server {
 
     /// Calls the replica, and carries out what it asks for, except for signing.
     pub fn call<T>(&mut self, now: Moment, call: impl FnOnce(&mut Replica, Context) -> T) -> T {
-        let (Self { replica, verifier, peers, relays, disk, .. }, mut effects) =
+        let (Self { replica, verifier, peers, forward_limit, disk, .. }, mut effects) =
             (&mut *self, Vec::new());
         let result = call(
             replica,
-            Context { now, verifier, peers, relays, history: disk, effects: &mut effects },
+            Context { now, verifier, peers, forward_limit, history: disk, effects: &mut effects },
         );
         effects.into_iter().for_each(|effect| self.carry_out(effect));
         self.alarm = now;
@@ -150,24 +150,21 @@ impl Server {
                 }
             }
             Effect::Log(record) => {
-                if let Record::Lock { block, polka: certificate } = &record {
+                if let LogRecord::Lock { block, polka: certificate } = &record {
                     self.check_proof(&polka(block, certificate.clone()));
                 }
                 self.disk.log.push(record)
             }
-            Effect::Sign(claim) => {
-                let is_logged = self.disk.log.contains(&Record::Pledge(claim));
-                assert!(
-                    is_logged || claim.kind == ClaimKind::Accusation,
-                    "{claim:?} is not logged"
-                );
+            Effect::Sign(vote) => {
+                let is_logged = self.disk.log.contains(&LogRecord::Vote(vote));
+                assert!(is_logged || vote.kind == VoteKind::Accusation, "{vote:?} is not logged");
                 self.disk.sync();
-                self.unsealed.push(claim);
+                self.unsealed.push(vote);
             }
-            Effect::SignAtOnce(claim) => {
-                assert!(matches!(claim.kind, ClaimKind::Proposal { .. }), "{claim:?} needs a sync");
-                self.signed_without_sync.push(claim);
-                self.unsealed.push(claim);
+            Effect::SignAtOnce(vote) => {
+                assert!(matches!(vote.kind, VoteKind::Proposal { .. }), "{vote:?} needs a sync");
+                self.signed_without_sync.push(vote);
+                self.unsealed.push(vote);
             }
             Effect::Capture(capture) => {
                 self.disk.checkpoints.insert(capture.height(), capture.encode().1);
@@ -188,10 +185,10 @@ impl Server {
     fn check_proof(&mut self, message: &Message) {
         let auditor = &mut self.auditor;
         let checked = match message {
-            Message::Claim(signed) => auditor.claim(signed),
+            Message::Vote(signed) => auditor.vote(signed),
             Message::Polka { height, value, certificate: Certificate { round, seals } } => {
-                let (kind, value) = (ClaimKind::Prevote, Some(*value));
-                let claim = Claim {
+                let (kind, value) = (VoteKind::Prevote, Some(*value));
+                let vote = Vote {
                     edition: EditionId::FIRST,
                     region: HOME,
                     height: *height,
@@ -199,25 +196,25 @@ impl Server {
                     kind,
                     value,
                 };
-                auditor.seals(&claim, seals, self.fixture.world.quorum())
+                auditor.seals(&vote, seals, self.fixture.world.quorum())
             }
             Message::Head { commit: Some(commit), .. } => auditor.commit(commit),
             Message::Evidence(evidence) => evidence.verify(auditor).map(drop),
-            other => wire::parcel_in(other).map_or(Ok(()), |it| auditor.parcel(it).map(drop)),
+            other => wire::slice_in(other).map_or(Ok(()), |it| auditor.slice(it).map(drop)),
         };
         assert_eq!(checked, Ok(()), "{message:?}");
     }
 
-    /// Gives the replica a turn, and returns the claims that were then signed.
-    pub(super) fn step(&mut self, now: Moment) -> Vec<Claim> {
+    /// Gives the replica a turn, and returns the votes that were then signed.
+    pub(super) fn step(&mut self, now: Moment) -> Vec<Vote> {
         self.alarm = self.call(now, Replica::advance);
-        let claims = mem::take(&mut self.unsealed);
-        for claim in &claims {
-            let seal = self.fixture.sign(seat(self.id), *claim).seal;
-            self.call(now, |replica, context| replica.on_sealed(context, *claim, seal));
+        let votes = mem::take(&mut self.unsealed);
+        for vote in &votes {
+            let seal = self.fixture.sign(seat(self.id), *vote).seal;
+            self.call(now, |replica, context| replica.on_sealed(context, *vote, seal));
         }
-        self.signed.extend(&claims);
-        claims
+        self.signed.extend(&votes);
+        votes
     }
 
     pub fn height(&self) -> u32 {
@@ -233,8 +230,8 @@ impl Server {
         ServerId(self.replica.status().leader.0.into())
     }
 
-    pub fn has_signed(&self, claim: Claim) -> bool {
-        self.signed.contains(&claim)
+    pub fn has_signed(&self, vote: Vote) -> bool {
+        self.signed.contains(&vote)
     }
 
     pub fn took(&self, path: Path) -> usize {
@@ -248,8 +245,8 @@ impl Server {
         letters.map(|letter| &letter.message)
     }
 
-    pub fn has_sent(&self, claim: Claim) -> bool {
-        let own = Message::Claim(self.fixture.sign(seat(self.id), claim));
+    pub fn has_sent(&self, vote: Vote) -> bool {
+        let own = Message::Vote(self.fixture.sign(seat(self.id), vote));
         self.sent.iter().any(|letter| letter.message == own)
     }
 

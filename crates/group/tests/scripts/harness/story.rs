@@ -24,13 +24,13 @@ pub struct Letter {
 }
 
 impl Letter {
-    pub fn claim(&self) -> Option<Claim> {
-        let Message::Claim(signed) = &self.message else { return None };
-        Some(signed.claim)
+    pub fn vote(&self) -> Option<Vote> {
+        let Message::Vote(signed) = &self.message else { return None };
+        Some(signed.vote)
     }
 
-    pub fn is(&self, kind: ClaimKind) -> bool {
-        self.claim().is_some_and(|claim| claim.kind == kind)
+    pub fn is(&self, kind: VoteKind) -> bool {
+        self.vote().is_some_and(|vote| vote.kind == kind)
     }
 }
 
@@ -44,8 +44,8 @@ pub struct Story {
     down: BTreeSet<ServerId>,
     holds: Vec<Filter>,
     held: Vec<Letter>,
-    /// What each server has signed, in all its lives.
-    signed: BTreeSet<(ServerId, Claim)>,
+    /// What each server has signed, in all its incarnations.
+    signed: BTreeSet<(ServerId, Vote)>,
 }
 
 impl Story {
@@ -85,8 +85,8 @@ impl Story {
     /// Gives `server` a first heartbeat from `mate`, so old that it says nothing of the time.
     pub fn greet(&mut self, server: ServerId, mate: ServerId) {
         let now = self.clocks();
-        let pulse = Pulse { unix_us: 0, ..Peers::default().pulse(server, now, None) };
-        self[server].peers.on_pulse(mate, now.steady, &pulse);
+        let heartbeat = Heartbeat { unix_us: 0, ..Peers::default().heartbeat(server, now, None) };
+        self[server].peers.on_heartbeat(mate, now.steady, &heartbeat);
     }
 
     /// Gives `server` a heartbeat from each mate that shows this round trip to it, and its clock
@@ -97,8 +97,9 @@ impl Story {
             let (round_trip_ms, ahead_ms) = of(mate);
             let echo_us = Some(now.steady.0.checked_sub(round_trip_ms * 1_000).unwrap());
             let unix_us = now.unix_us + ahead_ms * 1_000 - round_trip_ms as i64 * 500;
-            let pulse = Pulse { unix_us, echo_us, ..Peers::default().pulse(server, now, None) };
-            self[server].peers.on_pulse(mate, now.steady, &pulse);
+            let heartbeat =
+                Heartbeat { unix_us, echo_us, ..Peers::default().heartbeat(server, now, None) };
+            self[server].peers.on_heartbeat(mate, now.steady, &heartbeat);
         }
         let Server { replica, peers, alarm, .. } = &mut self[server];
         replica.observe(peers, now);
@@ -128,12 +129,12 @@ impl Story {
         servers.iter().for_each(|server| self.admit(*server));
     }
 
-    /// Restarts a server as if it had crashed just after it signed this claim.
-    pub fn restart_after(&mut self, server: ServerId, last: Claim) {
+    /// Restarts a server as if it had crashed just after it signed this vote.
+    pub fn restart_after(&mut self, server: ServerId, last: Vote) {
         let Server { disk, signed, .. } = self.servers.get_mut(&server).unwrap();
-        disk.log.truncate(disk.log.iter().position(|it| *it == Record::Pledge(last)).unwrap() + 1);
+        disk.log.truncate(disk.log.iter().position(|it| *it == LogRecord::Vote(last)).unwrap() + 1);
         disk.sync();
-        for undone in signed.iter().skip_while(|claim| **claim != last).skip(1) {
+        for undone in signed.iter().skip_while(|vote| **vote != last).skip(1) {
             self.signed.remove(&(server, *undone));
         }
         self.restart(server);
@@ -241,12 +242,12 @@ impl Story {
         {
             server.peers.on_frame(mate, self.now);
         }
-        for claim in server.step(self.now) {
-            let rival = |(signer, old): &&(ServerId, Claim)| {
-                *signer == id && old.shares_slot_with(&claim) && *old != claim
+        for vote in server.step(self.now) {
+            let rival = |(signer, old): &&(ServerId, Vote)| {
+                *signer == id && old.shares_slot_with(&vote) && *old != vote
             };
-            assert_eq!(self.signed.iter().find(rival), None, "it also signed {claim:?}");
-            self.signed.insert((id, claim));
+            assert_eq!(self.signed.iter().find(rival), None, "it also signed {vote:?}");
+            self.signed.insert((id, vote));
         }
         mem::take(&mut server.outbox).into_iter().for_each(|letter| self.deliver(letter));
     }
@@ -282,27 +283,27 @@ impl Story {
         results.into_iter().collect()
     }
 
-    pub fn sign(&self, voter: ServerId, claim: Claim) -> SignedClaim {
-        self.fixture.sign(seat(voter), claim)
+    pub fn sign(&self, voter: ServerId, vote: Vote) -> SignedVote {
+        self.fixture.sign(seat(voter), vote)
     }
 
-    pub fn certificate(&self, voters: &[ServerId], claim: Claim) -> Certificate {
-        let seals = voters.iter().map(|voter| (seat(*voter), self.sign(*voter, claim).seal));
-        Certificate { round: claim.round, seals: seals.collect() }
+    pub fn certificate(&self, voters: &[ServerId], vote: Vote) -> Certificate {
+        let seals = voters.iter().map(|voter| (seat(*voter), self.sign(*voter, vote).seal));
+        Certificate { round: vote.round, seals: seals.collect() }
     }
 
-    /// Each of these signs the claim, and says it.
+    /// Each of these signs the vote, and says it.
     #[track_caller]
-    pub fn cast(&mut self, voters: &[ServerId], claim: Claim) {
+    pub fn cast(&mut self, voters: &[ServerId], vote: Vote) {
         for voter in voters {
-            self.say(*voter, Message::Claim(self.sign(*voter, claim))).unwrap();
+            self.say(*voter, Message::Vote(self.sign(*voter, vote))).unwrap();
         }
     }
 
     /// Says a proposal, and then its block.
     #[track_caller]
-    pub fn propose(&mut self, proposer: ServerId, claim: Claim, block: &Arc<Block>) {
-        self.cast(&[proposer], claim);
+    pub fn propose(&mut self, proposer: ServerId, vote: Vote, block: &Arc<Block>) {
+        self.cast(&[proposer], vote);
         self.say(proposer, wire::proposed_block(block)).unwrap();
     }
 

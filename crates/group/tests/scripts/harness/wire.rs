@@ -60,21 +60,21 @@ pub fn chunk(height: u32, checkpoint: &[u8]) -> Chunk {
     ChunkTree::of(checkpoint).prove(request, checkpoint.to_vec().into()).unwrap()
 }
 
-pub fn parcel(parcel: Parcel) -> Message {
-    Message::Parcel(parcel)
+pub fn slice(slice: StreamSlice) -> Message {
+    Message::StreamSlice(slice)
 }
 
-pub fn batches_of(parcel: &Parcel) -> Vec<Hashed<Batch>> {
-    parcel.batches.iter().map(|batch| batch.unpack().unwrap()).collect()
+pub fn batches_of(slice: &StreamSlice) -> Vec<Hashed<Batch>> {
+    slice.batches.iter().map(|batch| batch.unpack().unwrap()).collect()
 }
 
-pub fn with_batches(parcel: &Parcel, batches: &[Hashed<Batch>]) -> Parcel {
-    Parcel { batches: batches.iter().cloned().map(Packed::from).collect(), ..parcel.clone() }
+pub fn with_batches(slice: &StreamSlice, batches: &[Hashed<Batch>]) -> StreamSlice {
+    StreamSlice { batches: batches.iter().cloned().map(Packed::from).collect(), ..slice.clone() }
 }
 
-pub fn parcel_in(message: &Message) -> Option<Parcel> {
-    let Message::Parcel(parcel) = message else { return None };
-    Some(parcel.clone())
+pub fn slice_in(message: &Message) -> Option<StreamSlice> {
+    let Message::StreamSlice(slice) = message else { return None };
+    Some(slice.clone())
 }
 
 /// Asks for the proofs that these neighbours have forked, and for the batches of those.

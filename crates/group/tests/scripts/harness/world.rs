@@ -147,13 +147,13 @@ impl Branch {
     }
 
     /// The stream to a neighbour from batch `from` on, proven by the newest block.
-    pub fn parcel(&self, to: RegionId, from: usize) -> Parcel {
+    pub fn slice(&self, to: RegionId, from: usize) -> StreamSlice {
         let border = self.region.border(to).unwrap();
         let (old, new) = border.outbox.split_at(from);
         let start = old.iter().map(Hashed::hash).fold(border.outbox_start, Cursor::after);
         let (commit, heads) = (self.head(), self.region.heads().clone());
         wire::with_batches(
-            &Parcel { commit, heads, to, start, batches: Vec::new(), rest: Vec::new() },
+            &StreamSlice { commit, heads, to, start, batches: Vec::new(), rest: Vec::new() },
             new,
         )
     }

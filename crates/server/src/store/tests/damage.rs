@@ -20,7 +20,8 @@ fn fences(rig: &Rig) -> [Fence; 2] {
 fn damage_to_any_part_of_a_flush_makes_every_replica_forget_its_votes() {
     let rig = written();
     assert_eq!(fences(&rig.after_power_loss()), [SOUND; 2]);
-    // The check, the segment, the length, the two serials, and an entry's length, CRC and body.
+    // The check, the segment, the length, the two sequence numbers, and an entry's length, CRC and
+    // body.
     for offset in [0, 15, 16, 24, 31, 32, 40, 48, 52, 56, 500] {
         let damaged = rig.with_file(&segment_name(1), |file| file[2 * PAGE + offset] ^= 0x80);
         assert_eq!(fences(&damaged), [Fence::Forgotten; 2], "at {offset}");
@@ -40,7 +41,7 @@ fn damage_to_the_first_flush_or_a_lost_segment_is_not_taken_for_trimming() {
 #[test]
 fn a_torn_last_flush_costs_only_itself_and_is_written_over() {
     let mut rig = written().with_file(&segment_name(1), |file| file[5 * PAGE + 500] ^= 1);
-    assert_eq!((fences(&rig), rig.pledges[&WEST].height()), ([SOUND; 2], Height(7)));
+    assert_eq!((fences(&rig), rig.logged_votes[&WEST].height()), ([SOUND; 2], Height(7)));
     rig.heights[0] = 7;
     rig.run(2, &[WEST]);
     let rig = rig.after_power_loss();
@@ -51,7 +52,7 @@ fn a_torn_last_flush_costs_only_itself_and_is_written_over() {
 fn old_damage_is_answered_for_once_and_new_damage_again() {
     let mut rig = written().with_file(&segment_name(1), |file| file[PAGE] ^= 1);
     let rejoined = [Fence::Above(Height(8)), Fence::Forgotten];
-    rig.store.append(WEST, &Record::Fence(rejoined[0]));
+    rig.store.append(WEST, &LogRecord::Fence(rejoined[0]));
     for _ in 0..40 {
         rig.run(1, &[WEST]);
         assert_eq!(fences(&rig.after_power_loss()), rejoined);
@@ -88,7 +89,7 @@ fn a_log_that_was_written_with_another_key_or_for_another_world_says_nothing() {
         init_disk(fixture, ServerId(server), disk.clone());
         let log = disk.read_at(&segment_name(0), 0, usize::MAX).unwrap();
         let mixed_up = rig.with_file(&segment_name(0), |file| *file = log);
-        assert_eq!((fences(&mixed_up), mixed_up.store.serial()), ([Fence::Forgotten; 2], 0));
+        assert_eq!((fences(&mixed_up), mixed_up.store.sequence()), ([Fence::Forgotten; 2], 0));
     }
 }
 
@@ -108,13 +109,13 @@ fn a_flush_that_a_killed_process_never_synced_is_synced_before_it_is_believed() 
     rig.run(1, &[WEST]);
     *rig.disk.durable.files() = before;
     let restarted = rig.on(rig.disk.clone());
-    assert_eq!(restarted.after_power_loss().pledges[&WEST].height(), Height(9));
+    assert_eq!(restarted.after_power_loss().logged_votes[&WEST].height(), Height(9));
 }
 
 #[test]
 fn a_block_that_rots_after_the_start_is_not_served() {
     let rig = written();
-    let extent = rig.store.index.shelves[&WEST].blocks[&Height(5)];
+    let extent = rig.store.index.regions[&WEST].blocks[&Height(5)];
     let start = extent.place.offset as usize;
     // Its length, its CRC, and a byte of its changes, with which it would still decode.
     for offset in [start, start + 4, start + extent.len - 1] {

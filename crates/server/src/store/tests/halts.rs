@@ -8,7 +8,7 @@ const FENCE: Fence = Fence::Above(Height(3));
 /// West has committed up to `HALT`, and has locked a block at the next height in round 0.
 fn halted(block_bytes: usize) -> Rig {
     let mut rig = Rig { block_bytes, ..Rig::new() };
-    rig.store.append(WEST, &Record::Fence(FENCE));
+    rig.store.append(WEST, &LogRecord::Fence(FENCE));
     rig.run(HALT, &[WEST, EAST]);
     rig.block_bytes = 300;
     rig.vote_in(0);
@@ -21,16 +21,16 @@ fn lock_round(round: u32) -> u32 {
     round / 50 * 50
 }
 
-fn votes_in(round: u32) -> [Record; 2] {
-    [ClaimKind::Prevote, ClaimKind::Precommit]
-        .map(|it| Record::Pledge(claim(WEST, HALT + 1, round, it)))
+fn votes_in(round: u32) -> [LogRecord; 2] {
+    [VoteKind::Prevote, VoteKind::Precommit]
+        .map(|it| LogRecord::Vote(vote(WEST, HALT + 1, round, it)))
 }
 
 impl Rig {
-    fn heard_before(&self, round: u32) -> Record {
-        let claim = claim(WEST, HALT + 1, round, ClaimKind::Prevote);
-        let seal = Seal { serial: 1, signature: Signature([0; 64]), path: Vec::new() };
-        Record::Heard(vec![SignedClaim { claim, seat: Seat(1), seal }])
+    fn heard_before(&self, round: u32) -> LogRecord {
+        let vote = vote(WEST, HALT + 1, round, VoteKind::Prevote);
+        let seal = Seal { sequence: 1, signature: Signature([0; 64]), path: Vec::new() };
+        LogRecord::Heard(vec![SignedVote { vote, seat: Seat(1), seal }])
     }
 
     fn vote_in(&mut self, round: u32) {
@@ -46,7 +46,7 @@ impl Rig {
         let rounds = BTreeSet::from([lock_round(round), round.saturating_sub(1), round]);
         let grounds = [self.lock(WEST, HALT + 1, lock_round(round)), self.heard_before(round)];
         let votes = rounds.into_iter().flat_map(votes_in);
-        self.pledges[&WEST].records().eq(grounds.into_iter().chain(votes))
+        self.logged_votes[&WEST].records().eq(grounds.into_iter().chain(votes))
     }
 
     /// West has its fence, its newest checkpoint, and every block that a client may ask for.
@@ -79,7 +79,7 @@ fn three_hours_of_rounds_and_restarts_lose_nothing_and_do_not_grow_the_disk() {
         }
     }
     println!("the most bytes on the disk in each hour: {most:?}");
-    // A step writes a page. A start takes every segment for new, which can double their life.
+    // A step writes a page. A start takes every segment for new, which can double their lifetime.
     let bound = 2 * OVERDUE_STEPS as usize * PAGE + 6 * SEGMENT as usize;
     assert!(most.iter().all(|most| *most <= bound), "{most:?} against {bound}");
 
@@ -113,7 +113,7 @@ fn a_power_loss_at_any_moment_of_a_halt_loses_no_vote_lock_or_block() {
 #[test]
 fn large_blocks_are_copied_a_little_with_each_flush() {
     let mut rig = halted(100 << 10);
-    let last_at_halt = segment_name(rig.store.index.shelves[&WEST].pledged_since);
+    let last_at_halt = segment_name(rig.store.index.regions[&WEST].votes_logged_since);
     // East fills that segment, and then everything is overdue at once.
     rig.run(8, &[EAST]);
     rig.now = rig.now + OVERDUE_STEPS * STEP;
@@ -138,16 +138,16 @@ fn running_regions_are_never_copied_and_a_halted_one_once_in_a_while() {
         assert!(!is_copying(&rig));
     }
     let mut rig = halted(300);
-    let (mut blocks, mut pledges) = (BTreeSet::new(), BTreeSet::new());
-    assert_eq!(rig.store.index.shelves[&WEST].pledged_since, rig.store.log.end.segment);
+    let (mut blocks, mut logged_votes) = (BTreeSet::new(), BTreeSet::new());
+    assert_eq!(rig.store.index.regions[&WEST].votes_logged_since, rig.store.log.end.segment);
     for round in 1..=5 * OVERDUE_STEPS {
         rig.vote_in(round);
         rig.run(1, &[EAST]);
-        let shelf = &rig.store.index.shelves[&WEST];
-        blocks.insert(shelf.blocks[&Height(HALT)].place);
-        pledges.insert(shelf.pledged_since);
+        let stored = &rig.store.index.regions[&WEST];
+        blocks.insert(stored.blocks[&Height(HALT)].place);
+        logged_votes.insert(stored.votes_logged_since);
     }
-    let places = [blocks.len(), pledges.len()];
+    let places = [blocks.len(), logged_votes.len()];
     assert!(places.iter().all(|places| (4..=6).contains(places)), "{places:?}");
 }
 
@@ -171,7 +171,7 @@ fn a_copy_that_rots_while_it_is_the_last_flush_still_has_its_original() {
 #[test]
 fn a_block_that_has_rotted_is_not_copied_and_holds_up_nothing() {
     let mut rig = halted(300);
-    let extent = rig.store.index.shelves[&WEST].blocks[&Height(30)];
+    let extent = rig.store.index.regions[&WEST].blocks[&Height(30)];
     let name = segment_name(extent.place.segment);
     rig.rot(&name, extent.place.offset as usize + extent.len - 1);
     rig.run(2 * OVERDUE_STEPS, &[EAST]);
@@ -184,10 +184,10 @@ fn a_block_that_has_rotted_is_not_copied_and_holds_up_nothing() {
 #[test]
 fn a_block_that_cannot_be_read_stops_the_server_and_is_not_dropped() {
     let mut rig = halted(300);
-    let segment = rig.store.index.shelves[&WEST].blocks[&Height(HALT)].place.segment;
+    let segment = rig.store.index.regions[&WEST].blocks[&Height(HALT)].place.segment;
     rig.run(8, &[EAST]);
     rig.disk.cache.files().remove(&segment_name(segment));
     rig.store.age(rig.now + OVERDUE_STEPS * STEP);
-    assert!(rig.store.flush(rig.store.serial() + 1).is_err());
+    assert!(rig.store.flush(rig.store.sequence() + 1).is_err());
     rig.after_power_loss().assert_west_is_whole();
 }

@@ -74,11 +74,15 @@ fn a_disk_is_trusted_only_where_it_has_forgotten_and_only_above_its_blocks() {
     assert!(matches!(trust(&[WEST], now), Err(ServerError::NotForgotten(WEST))));
     let store = rig.after_power_loss().store;
     assert_eq!([WEST, EAST].map(|it| store.fence(it)), [Fence::Above(Height(3)), Fence::Forgotten]);
-    assert_eq!(store.serial(), now.unix_us as u64 + 1, "a blank disk answers for earlier lives");
+    assert_eq!(
+        store.sequence(),
+        now.unix_us as u64 + 1,
+        "a blank disk answers for earlier incarnations"
+    );
 
     // It votes in West by now, so an old stamp must still be able to show that it has lost some.
     assert_eq!(trust(&[EAST], Now { unix_us: 2 * now.unix_us, ..now }).unwrap(), [Height(0)]);
-    assert_eq!(rig.after_power_loss().store.serial(), store.serial() + 1);
+    assert_eq!(rig.after_power_loss().store.sequence(), store.sequence() + 1);
 }
 
 #[test]

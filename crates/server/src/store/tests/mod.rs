@@ -32,8 +32,8 @@ fn checkpoint_bytes(height: u32) -> Vec<u8> {
     noise(100 + height as usize % 100)
 }
 
-fn claim(region: RegionId, height: u32, round: u32, kind: ClaimKind) -> Claim {
-    Claim {
+fn vote(region: RegionId, height: u32, round: u32, kind: VoteKind) -> Vote {
+    Vote {
         edition: EditionId::FIRST,
         region,
         height: Height(height),
@@ -53,7 +53,7 @@ struct Rig {
     disk: Arc<CachedDisk>,
     store: Store,
     /// As the last start found them.
-    pledges: BTreeMap<RegionId, Pledges>,
+    logged_votes: BTreeMap<RegionId, LoggedVotes>,
     now: Moment,
     heights: [u32; 2],
     /// The size of the changes in each new block.
@@ -64,14 +64,22 @@ impl Rig {
     fn new() -> Self {
         let (fixture, disk) = (Arc::new(Fixture::grid(2, 1, 1)), Arc::new(CachedDisk::default()));
         init_disk(&fixture, ServerId(0), disk.clone());
-        let (store, pledges) = open(&fixture, disk.clone()).unwrap();
-        Self { fixture, disk, store, pledges, now: Moment(0), heights: [0; 2], block_bytes: 300 }
+        let (store, logged_votes) = open(&fixture, disk.clone()).unwrap();
+        Self {
+            fixture,
+            disk,
+            store,
+            logged_votes,
+            now: Moment(0),
+            heights: [0; 2],
+            block_bytes: 300,
+        }
     }
 
     /// The same server, started again on this disk.
     fn on(&self, disk: Arc<CachedDisk>) -> Self {
-        let (store, pledges) = open(&self.fixture, disk.clone()).unwrap();
-        Self { fixture: self.fixture.clone(), disk, store, pledges, ..*self }
+        let (store, logged_votes) = open(&self.fixture, disk.clone()).unwrap();
+        Self { fixture: self.fixture.clone(), disk, store, logged_votes, ..*self }
     }
 
     fn after_power_loss(&self) -> Self {
@@ -113,9 +121,9 @@ impl Rig {
         Arc::new(Commit { header: self.header(region, height), certificate: certificate(0) })
     }
 
-    fn lock(&self, region: RegionId, height: u32, round: u32) -> Record {
+    fn lock(&self, region: RegionId, height: u32, round: u32) -> LogRecord {
         let block = Block { header: self.header(region, height), inputs: Inputs::default() };
-        Record::Lock { block: Arc::new(block), polka: certificate(round) }
+        LogRecord::Lock { block: Arc::new(block), polka: certificate(round) }
     }
 
     /// Votes for the region's next block and logs it, as a replica would.
@@ -123,14 +131,14 @@ impl Rig {
         self.heights[region.index()] += 1;
         let height = self.heights[region.index()];
         self.store.append(region, &self.lock(region, height, 0));
-        self.store.append(region, &Record::Pledge(claim(region, height, 0, ClaimKind::Precommit)));
+        self.store.append(region, &LogRecord::Vote(vote(region, height, 0, VoteKind::Precommit)));
         let commit = self.commit_of(region, height);
         if height > 1 && height % CHECKPOINT_STEPS == 1 {
             self.store.install(region, Some(commit.clone()), checkpoint_bytes(height - 1));
         }
         let decided = Decided { commit, inputs: Inputs::default() };
         let changes = noise(self.block_bytes).into();
-        self.store.append(region, &Record::Commit { decided, changes });
+        self.store.append(region, &LogRecord::Commit { decided, changes });
     }
 
     fn run_jobs(&mut self) {
@@ -141,7 +149,7 @@ impl Rig {
     }
 
     fn flush(&mut self) {
-        self.store.flush(self.store.serial() + 1).unwrap();
+        self.store.flush(self.store.sequence() + 1).unwrap();
         self.run_jobs();
     }
 
@@ -161,7 +169,7 @@ impl Rig {
             let block = self.store.block(region, Height(*height));
             block.is_some_and(|block| block.commit == self.commit_of(region, *height))
         };
-        let heights = self.store.index.shelves[&region].blocks.keys();
+        let heights = self.store.index.regions[&region].blocks.keys();
         heights.map(|height| height.0).filter(is_here).collect()
     }
 
@@ -173,6 +181,6 @@ impl Rig {
 fn open(
     fixture: &Fixture,
     disk: Arc<dyn Disk>,
-) -> Result<(Store, BTreeMap<RegionId, Pledges>), ServerError> {
+) -> Result<(Store, BTreeMap<RegionId, LoggedVotes>), ServerError> {
     Store::open(fixture.world.clone(), &fixture.server_keys[0], disk, SEGMENT)
 }

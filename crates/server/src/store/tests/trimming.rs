@@ -77,10 +77,10 @@ fn nothing_is_trimmed_for_a_checkpoint_that_a_restart_could_not_use() {
     // One is not yet written, and the other is vouched for by no block in the log.
     let mut unwritten = Rig::new();
     unwritten.run(30, &[WEST]);
-    unwritten.store.index.shelves.get_mut(&WEST).unwrap().written.clear();
+    unwritten.store.index.regions.get_mut(&WEST).unwrap().written.clear();
     let mut unproven = Rig::new();
     unproven.run(30, &[WEST]);
-    unproven.store.index.shelves.get_mut(&WEST).unwrap().written.clear();
+    unproven.store.index.regions.get_mut(&WEST).unwrap().written.clear();
     let header = Header { last_tick: tick_of(31), ..(*unproven.header(WEST, 17)).clone() };
     let checkpoint = CheckpointId::of(Height(17), tick_of(17), b"state");
     let header = Hashed::new(Header { checkpoint, ..header });

@@ -24,8 +24,8 @@ impl Town {
         let mut town = Self::on(Fixture::with(3, 1, f, cars, adjust));
         town.run(10);
         for region in town.fixture.world.clone().region_ids() {
-            let follow = encode(&Request::Follow { region, from: None });
-            town.huddle.deliver(HONEST, LinkEvent::Frame(WATCHER, follow.into()));
+            let subscribe = encode(&Request::Subscribe { region, from: None });
+            town.testnet.deliver(HONEST, LinkEvent::Frame(WATCHER, subscribe.into()));
         }
         town
     }
@@ -35,11 +35,11 @@ impl Town {
         let mut seen = Seen::default();
         for _ in 0..ticks {
             self.begin_tick();
-            for (to, frame) in self.huddle.machines[ROGUE.index()].take_requests() {
+            for (to, frame) in self.testnet.machines[ROGUE.index()].take_requests() {
                 let client = Link::Client { agency: ROGUE, connection: 0 };
-                self.huddle.deliver(to, LinkEvent::Frame(client, frame.into()));
+                self.testnet.deliver(to, LinkEvent::Frame(client, frame.into()));
             }
-            self.huddle.run_for(TICK, |_, to, frame| {
+            self.testnet.run_for(TICK, |_, to, frame| {
                 let Some(Ok(Response::Block(block))) = (to == WATCHER).then(|| decode(frame))
                 else {
                     return;
@@ -96,7 +96,7 @@ fn bloat_stays_within_its_budgets_and_delays_nobody_else() {
         let [mut calm, mut town] = [(); 2].map(|()| Town::with_quotas(f, Quotas::default_for(3)));
         town.order(&[ROGUE.0], Some(Lie::Bloat));
         let during = town.watch(120);
-        assert!(town.huddle.machines[ROGUE.index()].take_acts().iter().any(|act| act.count > 0));
+        assert!(town.testnet.machines[ROGUE.index()].take_acts().iter().any(|act| act.count > 0));
         town.order(&[ROGUE.0], None);
         let after = town.watch(40);
 

@@ -1,6 +1,6 @@
 //! The demo's town: residents who leave by its streets as a fire comes down on it, the engines and
 //! aircraft that answer, and a crowd at the showground. All of it is in the world's genesis, with
-//! plans that last for [`TOWN_LIFE`], so nothing has to drive it.
+//! plans that last for [`TOWN_LIFETIME`], so nothing has to drive it.
 
 mod backdrop;
 mod shape;
@@ -21,7 +21,7 @@ use crate::{
     seed::Purpose,
 };
 
-pub const TOWN_LIFE: Duration = Duration::from_secs(20 * 60);
+pub const TOWN_LIFETIME: Duration = Duration::from_secs(20 * 60);
 
 const COUNCIL: AgencyId = AgencyId(0);
 const FIRE_SERVICE: AgencyId = AgencyId(1);
@@ -122,7 +122,7 @@ impl Town {
             way.extend(street.iter().map(|at| [at[0] + lane[0], at[1] + lane[1]]));
             way.push(field.somewhere(&mut self.rng));
             let speed_mps = speed_mps * self.rng.random_range(0.8..1.2);
-            let leaves_s = self.rng.random_range(-0.2..1.0) * TOWN_LIFE.as_secs_f64();
+            let leaves_s = self.rng.random_range(-0.2..1.0) * TOWN_LIFETIME.as_secs_f64();
             let way = remainder(&way, (-leaves_s * speed_mps).max(0.0));
             self.add(role, n, way[0], speed_mps, self.route(&way), leaves_s.max(0.0));
         }
@@ -168,7 +168,7 @@ impl Town {
             let depth = 0.6 * self.rng.random::<f64>().powi(6) + 0.03 * self.rng.random::<f64>();
             let [from, to] =
                 [1.0, GROWTH].map(|size| between(FIRE.centre, edge, size * (1.0 - depth)));
-            let speed_mps = distance(from, to) / TOWN_LIFE.as_secs_f64();
+            let speed_mps = distance(from, to) / TOWN_LIFETIME.as_secs_f64();
             self.add(role, n, from, speed_mps, Plan::Goto(self.point(to)), 0.0);
         }
     }

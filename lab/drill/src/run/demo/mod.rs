@@ -4,8 +4,8 @@
 //! It goes on past the scenario's end while a visitor has the map open. What the visitor does is
 //! audited with all the rest.
 
+mod actions;
 mod routes;
-mod stunts;
 
 use std::{
     net::{Ipv4Addr, SocketAddr, TcpListener},
@@ -18,18 +18,18 @@ use std::{
     time::Duration,
 };
 
+use actions::DemoActions;
 use anyhow::{Result, ensure};
 use baton_client::Client;
 use baton_gateway::{Gateway, Role, Routes, Server, Settings, TokenLink, Tokens};
 use baton_setup::Projection;
 use routes::{Board, Conclusion};
-use stunts::Stunts;
 
 use super::{Baton, Director, Here, Phase, Progress, fleet_on, now_us, play, set_up_here};
 use crate::{
     Draft, Stage,
     clients::Clients,
-    population::{TOWN_LIFE, Town},
+    population::{TOWN_LIFETIME, Town},
     report::Report,
     scenario::Scenario,
 };
@@ -84,7 +84,7 @@ pub fn run_demo(demo: &Demo, stop: &AtomicBool) -> Result<Report> {
     let mut host = Host {
         stage,
         board: &board,
-        stunts: Stunts::new(stage, town),
+        actions: DemoActions::new(stage, town),
         stay: demo.stay,
         stop,
         end_us: stage.timed().end_us,
@@ -125,7 +125,7 @@ fn open_gateway(
 struct Host<'a> {
     stage: &'a Stage,
     board: &'a Board,
-    stunts: Stunts<'a>,
+    actions: DemoActions<'a>,
     stay: bool,
     stop: &'a AtomicBool,
     end_us: i64,
@@ -137,13 +137,13 @@ impl Host<'_> {
         let (is_stopped, is_encore) = (self.stop.load(Relaxed), director.phase == Phase::Drain);
         ensure!(is_encore || !is_stopped, "interrupted");
         let mut notices = self.board.lock();
-        if let Some(stunt) = notices.asked.take() {
-            self.stunts.start(stunt, &mut director.schedule, clients);
+        if let Some(action) = notices.asked.take() {
+            self.actions.start(action, &mut director.schedule, clients);
         }
-        notices.busy = self.stunts.busy(&director.schedule);
-        notices.doing = self.stunts.doing(&director.schedule);
-        let is_wanted =
-            (self.stay || is_watched(notices.read_us)) && now_us() < self.stage.unix_us(TOWN_LIFE);
+        notices.busy = self.actions.busy(&director.schedule);
+        notices.doing = self.actions.doing(&director.schedule);
+        let is_wanted = (self.stay || is_watched(notices.read_us))
+            && now_us() < self.stage.unix_us(TOWN_LIFETIME);
         notices.finishing |= is_stopped || (is_encore && !is_wanted);
         if !notices.finishing || director.schedule.next_due_us().is_some() {
             // A little ahead, so that the run is never found to be over before the next call.

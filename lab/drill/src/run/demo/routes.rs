@@ -15,19 +15,19 @@ use baton_gateway::{
 use serde::Serialize;
 use serde_json::{Value, json};
 
-use super::{now_us, stunts::Stunt};
+use super::{actions::DemoAction, now_us};
 
 /// Where the page and the demo leave word for each other. The page reads it as JSON.
 #[derive(Default, Serialize)]
 pub(super) struct Notices {
-    /// The stunts that cannot be started now.
-    pub busy: Vec<Stunt>,
+    /// The actions that cannot be started now.
+    pub busy: Vec<DemoAction>,
     /// A sentence for each thing that is being done to the world.
     pub doing: Vec<String>,
     pub finishing: bool,
     pub verdict: Option<Conclusion>,
     #[serde(skip)]
-    pub asked: Option<Stunt>,
+    pub asked: Option<DemoAction>,
     /// When a page last read this.
     #[serde(skip)]
     pub read_us: Option<i64>,
@@ -51,7 +51,7 @@ impl Board {
         Routes::default()
             .route(Role::View, "/demo", get(read))
             .route(Role::Control, "/demo/finish", post(finish))
-            .route(Role::Control, "/demo/{stunt}", post(ask))
+            .route(Role::Control, "/demo/{action}", post(ask))
             .with_state(self.clone())
     }
 }
@@ -69,15 +69,15 @@ async fn finish(State(board): State<Board>) -> StatusCode {
 
 async fn ask(
     State(board): State<Board>,
-    Path(stunt): Path<Stunt>,
+    Path(action): Path<DemoAction>,
 ) -> Result<StatusCode, (StatusCode, Json<Value>)> {
     let mut notices = board.lock();
     let message = if notices.finishing {
         "The demo is finishing."
-    } else if notices.asked.is_some() || notices.busy.contains(&stunt) {
+    } else if notices.asked.is_some() || notices.busy.contains(&action) {
         "One thing at a time: try again in a moment."
     } else {
-        notices.asked = Some(stunt);
+        notices.asked = Some(action);
         return Ok(StatusCode::ACCEPTED);
     };
     Err((StatusCode::CONFLICT, Json(json!({"error": {"code": "impossible", "message": message}}))))

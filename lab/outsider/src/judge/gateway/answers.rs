@@ -8,13 +8,13 @@ use super::Certificate;
 use crate::{
     judge::{chains::Chains, replay::Replay},
     promise::{Promise, Verdict},
-    record::{Fact, Record},
+    record::{Fact, RunRecord},
     stage::GATEWAY,
 };
 
 type Effect = (EntityId, RegionId, Tick);
 
-pub fn judge(record: &Record, replay: &Replay, chains: &Chains, verdict: &mut Verdict) {
+pub fn judge(record: &RunRecord, replay: &Replay, chains: &Chains, verdict: &mut Verdict) {
     let world = &*record.world;
     let mut unexplained = replay.gateway_effects.clone();
     for entry in &record.entries {
@@ -38,7 +38,8 @@ pub fn judge(record: &Record, replay: &Replay, chains: &Chains, verdict: &mut Ve
 
         for (command, answer) in answered(sent, *status, body) {
             let order = command.get("set").unwrap_or(&command["spawn"]);
-            let effect = order["attributes"].as_str().and_then(|serial| unexplained.remove(serial));
+            let effect =
+                order["attributes"].as_str().and_then(|sequence| unexplained.remove(sequence));
             let target = order["id"].as_u64().map(EntityId);
             let what = || format!("{command} was answered {answer}, and history has {effect:?}");
             verdict.case(Promise::GatewayCommands, is_true(&answer, target, effect, replay), what);
@@ -48,8 +49,8 @@ pub fn judge(record: &Record, replay: &Replay, chains: &Chains, verdict: &mut Ve
             }
         }
     }
-    for (serial, effect) in unexplained {
-        verdict.breach(Promise::Caused, format!("nobody sent {serial}, which did {effect:?}"));
+    for (sequence, effect) in unexplained {
+        verdict.breach(Promise::Caused, format!("nobody sent {sequence}, which did {effect:?}"));
     }
     for start in ["/v1/command", "/v1/snapshot", "/v1/entities/"] {
         let works = record.after_healing().any(

@@ -9,7 +9,7 @@ use baton_protocol::{RegionId, ServerId, Tick, World};
 use rustc_hash::FxHashSet;
 use serde::Deserialize;
 
-pub use self::{reads::Reads, watch::Watch};
+pub use self::{reads::Reads, watch::WatchReplay};
 use super::{
     chains::Chains,
     proof::{Domain, hash},

@@ -16,7 +16,7 @@ use crate::{
         replay::{Owned, Owners, Replay},
     },
     promise::{Promise, Verdict},
-    record::{Fact, Record},
+    record::{Fact, RunRecord},
 };
 
 #[derive(Deserialize)]
@@ -44,7 +44,7 @@ pub struct Reads<'a> {
 }
 
 impl<'a> Reads<'a> {
-    pub fn new(record: &'a Record, horizon: Tick, verdict: &mut Verdict) -> Self {
+    pub fn new(record: &'a RunRecord, horizon: Tick, verdict: &mut Verdict) -> Self {
         let mut by_tick = BTreeMap::<Tick, Vec<_>>::new();
         for entry in &record.entries {
             let Fact::Http { path, sent, status: 200, body } = &entry.fact else { continue };

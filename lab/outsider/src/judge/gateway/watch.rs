@@ -8,7 +8,7 @@ use super::shown::{Query, Shown};
 use crate::{
     judge::replay::{Owned, Owners, Replay},
     promise::{Promise, Verdict},
-    record::{Fact, Record},
+    record::{Fact, RunRecord},
 };
 
 #[derive(Deserialize)]
@@ -26,7 +26,7 @@ struct Stale {
     region: RegionId,
 }
 
-pub struct Watch<'a> {
+pub struct WatchReplay<'a> {
     world: &'a World,
     query: Query<'a>,
     /// Those that are yet to be applied, the next one last.
@@ -34,8 +34,8 @@ pub struct Watch<'a> {
     table: FxHashMap<EntityId, Shown>,
 }
 
-impl<'a> Watch<'a> {
-    pub fn new(record: &'a Record, query: &'a str, verdict: &mut Verdict) -> Self {
+impl<'a> WatchReplay<'a> {
+    pub fn new(record: &'a RunRecord, query: &'a str, verdict: &mut Verdict) -> Self {
         let mut updates = Vec::<Update>::new();
         for entry in &record.entries {
             let Fact::Watched { query: of, line } = &entry.fact else { continue };

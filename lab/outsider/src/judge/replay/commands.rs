@@ -154,7 +154,8 @@ impl Step<'_, '_> {
         self.require(Promise::Once, obeyed, "what follows is not what was ordered");
     }
 
-    /// The gateway chooses its commands' ids, so they are known by the serial that they set.
+    /// The gateway chooses its commands' ids, so they are known by the sequence number that they
+    /// set.
     fn apply_gateways(&mut self, target: Option<EntityId>, rest: &mut Events) {
         let entity = match rest.front().copied() {
             Some(Event::Spawned(entity)) => {
@@ -179,9 +180,9 @@ impl Step<'_, '_> {
                 );
             }
         };
-        let (serial, effect) =
+        let (sequence, effect) =
             (hex::encode(&*entity.attributes), (entity.id, self.here, self.replay.tick));
-        let first = self.replay.gateway_effects.insert(serial, effect).is_none();
+        let first = self.replay.gateway_effects.insert(sequence, effect).is_none();
         self.require(
             Promise::GatewayCommands,
             first && target == Some(entity.id),

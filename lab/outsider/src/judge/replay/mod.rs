@@ -10,7 +10,7 @@ use std::{
 };
 
 use baton_protocol::{
-    AgencyId, COMMANDS_LIFE_TICKS, Checkpoint, ClientId, Command, CommandId, Entity, EntityId,
+    AgencyId, COMMANDS_LIFETIME_TICKS, Checkpoint, ClientId, Command, CommandId, Entity, EntityId,
     Event, Kinds, Motion, Point, RegionId, Status, Tick, World,
 };
 use rustc_hash::FxHashMap;
@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     promise::{Promise, Verdict},
-    record::{Fact, Record, Seen, Sender},
+    record::{Fact, RunRecord, Seen, Sender},
 };
 
 pub struct Replay<'a> {
@@ -43,7 +43,7 @@ pub struct Replay<'a> {
     pub applied: FxHashMap<CommandId, (RegionId, Tick)>,
     /// The number of the last command that each client has had applied to each entity.
     last_applied: FxHashMap<(ClientId, EntityId), u64>,
-    /// What the gateway's commands did, by the serial number that they carried, in hex.
+    /// What the gateway's commands did, by the sequence number that they carried, in hex.
     pub gateway_effects: BTreeMap<String, (EntityId, RegionId, Tick)>,
 }
 
@@ -76,7 +76,7 @@ impl Owned<'_> {
 }
 
 impl<'a> Replay<'a> {
-    pub fn new(record: &'a Record, verdict: &mut Verdict) -> Self {
+    pub fn new(record: &'a RunRecord, verdict: &mut Verdict) -> Self {
         let mut regions = Vec::new();
         for (plan, bytes) in record.world.regions().iter().zip(&record.genesis) {
             let named = hash_bytes(Domain::Checkpoint, bytes) == plan.genesis.hash.0;
@@ -182,15 +182,15 @@ impl<'a> Replay<'a> {
     }
 }
 
-fn rogues(record: &Record) -> Vec<(AgencyId, RangeInclusive<Tick>)> {
+fn rogues(record: &RunRecord) -> Vec<(AgencyId, RangeInclusive<Tick>)> {
     let (world, mut rogues) = (&record.world, Vec::new());
     for entry in &record.entries {
         let Fact::Lie { servers, floods: true, since_us, until_us, .. } = &entry.fact else {
             continue;
         };
         // A region that is behind puts what it is sent now into the ticks that it missed.
-        let first = world.schedule().tick_at(*since_us).minus(COMMANDS_LIFE_TICKS);
-        let ticks = first..=world.schedule().tick_at(*until_us).plus(COMMANDS_LIFE_TICKS);
+        let first = world.schedule().tick_at(*since_us).minus(COMMANDS_LIFETIME_TICKS);
+        let ticks = first..=world.schedule().tick_at(*until_us).plus(COMMANDS_LIFETIME_TICKS);
         rogues.extend(servers.iter().map(|s| (world.edition().agency_of(*s), ticks.clone())));
     }
     rogues

@@ -1,0 +1,221 @@
+//! Subscribes to every region from a checkpoint, and writes down what the client has verified.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use baton_audit::{Entry, Recorder};
+use baton_client::{Error, News, Options, Session, Ticket, VerifiedBlock, VerifiedCheckpoint};
+use baton_protocol::*;
+use baton_transport::{Endpoint, now};
+
+use crate::output::listed;
+
+const GLANCE: Duration = Duration::from_millis(50);
+/// The most that a crash can take from the recording.
+const SYNC_EVERY: Duration = Duration::from_secs(1);
+const SURVEY_EVERY: Duration = Duration::from_secs(5);
+const SURVEY_TIME: Duration = Duration::from_secs(2);
+/// The client turns from one replica to the next by itself. This only starts it afresh.
+const CHECKPOINT_TIME: Duration = Duration::from_secs(600);
+
+/// How far one region has got.
+struct Track {
+    /// The tick at or before which its checkpoint is sought.
+    at_most: Tick,
+    /// Written only with the block after it: the servers may drop that block at any moment.
+    checkpoint: Option<(Tick, Entry)>,
+    /// The first and the last tick that are written.
+    ticks: Option<[Tick; 2]>,
+    /// When it last gave a block, or was warned of.
+    noted: Moment,
+}
+
+pub struct RecordingClient {
+    session: Session,
+    endpoint: Endpoint,
+    recorder: Recorder,
+    tracks: Vec<Track>,
+    requests: BTreeMap<Ticket, RegionId>,
+    /// Every server repeats its evidence, and one proof of each offence is enough.
+    offences: BTreeSet<(RegionId, &'static str, Vec<ServerId>)>,
+    surveys_open: usize,
+    next_survey: Moment,
+    next_sync: Moment,
+    patience: Duration,
+}
+
+impl RecordingClient {
+    pub fn new(
+        world: Arc<World>,
+        key: &SecretKey,
+        recorder: Recorder,
+        from: Tick,
+        patience: Duration,
+    ) -> Result<Self> {
+        let start = now().steady;
+        let track = |_| Track { at_most: from, checkpoint: None, ticks: None, noted: start };
+        let mut recording_client = Self {
+            session: Session::new(world.clone(), &[], Options::new(ClientId(rand::random())))?,
+            endpoint: Endpoint::new(world.clone(), key, None)?,
+            recorder,
+            tracks: world.region_ids().map(track).collect(),
+            requests: BTreeMap::new(),
+            offences: BTreeSet::new(),
+            surveys_open: 0,
+            next_survey: start,
+            next_sync: start,
+            patience,
+        };
+        world.region_ids().try_for_each(|region| recording_client.seek_checkpoint(region))?;
+        Ok(recording_client)
+    }
+
+    /// The first and the last tick that every region has.
+    pub fn ticks(&self) -> Option<[Tick; 2]> {
+        let share = |[first, last]: [Tick; 2], track: &Track| {
+            track.ticks.map(|[from, to]| [first.max(from), last.min(to)])
+        };
+        let shared = self.tracks.iter().try_fold([Tick(0), Tick::NEVER], share);
+        shared.filter(|[first, last]| first < last)
+    }
+
+    pub fn evidence(&self) -> usize {
+        self.offences.len()
+    }
+
+    /// Waits a moment for news, and writes it down.
+    pub fn turn(&mut self) -> Result<()> {
+        let moment = now().steady;
+        if moment >= self.next_survey {
+            self.survey()?;
+        }
+        if moment >= self.next_sync {
+            self.next_sync = moment + SYNC_EVERY;
+            self.recorder.sync()?;
+            self.warn_of_silence(moment);
+        }
+        self.session.turn(&mut self.endpoint, moment + GLANCE);
+        while let Some(update) = self.session.next_update() {
+            self.on_news(update.news)?;
+        }
+        Ok(())
+    }
+
+    /// Asks the servers once more, for what they have proven since they were last asked.
+    pub fn catch_up_on_evidence(&mut self) -> Result<()> {
+        self.survey()?;
+        while self.surveys_open > 0 {
+            self.turn()?;
+        }
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result<()> {
+        Ok(self.recorder.finish()?)
+    }
+
+    fn on_news(&mut self, news: News) -> Result<()> {
+        match news {
+            News::Checkpoint(ticket, checkpoint) => {
+                self.requests.remove(&ticket);
+                self.on_checkpoint(&checkpoint)
+            }
+            News::Block(_, block) => self.on_block(&block),
+            News::Failed(ticket, error) => match self.requests.remove(&ticket) {
+                Some(region) => self.on_failure(region, error),
+                None => Err(error.into()),
+            },
+            News::Status(_, reports) => {
+                self.surveys_open -= 1;
+                let reports = reports.into_iter().filter_map(|(_, report)| report);
+                let mut convictions = reports.flat_map(|report| report.convictions);
+                convictions.try_for_each(|proven| self.on_evidence(proven.evidence, proven.servers))
+            }
+            News::Fork(evidence) => {
+                let servers = evidence.verify(&mut Verifier::new(self.session.world().clone()))?;
+                self.on_evidence(evidence, servers)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn seek_checkpoint(&mut self, region: RegionId) -> Result<()> {
+        let at_most = self.tracks[region.index()].at_most;
+        let ticket = self.session.checkpoint(now(), region, at_most, CHECKPOINT_TIME)?;
+        self.requests.insert(ticket, region);
+        Ok(())
+    }
+
+    fn on_checkpoint(&mut self, checkpoint: &VerifiedCheckpoint) -> Result<()> {
+        let (region, tick) = (checkpoint.region, checkpoint.id().tick);
+        let bytes = checkpoint.bytes().to_vec().into();
+        let entry = match checkpoint.proof().filter(|_| tick > Tick(0)) {
+            Some(proof) => Entry::Checkpoint { proof: proof.clone(), bytes },
+            None => Entry::Genesis { region, bytes },
+        };
+        self.tracks[region.index()].checkpoint = Some((tick, entry));
+        self.requests.insert(self.session.subscribe(region, Some(tick.next()))?, region);
+        Ok(())
+    }
+
+    fn on_block(&mut self, block: &VerifiedBlock) -> Result<()> {
+        let track = &mut self.tracks[block.region().index()];
+        if let Some((tick, checkpoint)) = track.checkpoint.take() {
+            self.recorder.append(&checkpoint)?;
+            track.ticks = Some([tick; 2]);
+        }
+        self.recorder.append(&Entry::Block(CertifiedBlock::clone(&block.certified)))?;
+        track.ticks = track.ticks.map(|[first, _]| [first, block.header().last_tick]);
+        track.noted = now().steady;
+        Ok(())
+    }
+
+    fn on_failure(&mut self, region: RegionId, error: Error) -> Result<()> {
+        let track = &mut self.tracks[region.index()];
+        match (error, track.ticks) {
+            (Error::TimedOut(_), None) => {}
+            (Error::Trimmed { oldest, .. }, None) => {
+                // `oldest` may be a liar's word, which must not make us creep up a tick at a time.
+                let stride = self.session.world().limits().checkpoint_ticks;
+                track.at_most = oldest.max(track.at_most.plus(stride));
+            }
+            (error, _) => {
+                self.recorder.sync()?;
+                return Err(error).context("a recording has no gaps, so this one ends here");
+            }
+        }
+        self.seek_checkpoint(region)
+    }
+
+    fn survey(&mut self) -> Result<()> {
+        let servers = Vec::from_iter(self.session.world().edition().server_ids());
+        self.session.status(now(), &servers, SURVEY_TIME)?;
+        self.surveys_open += 1;
+        self.next_survey = now().steady + SURVEY_EVERY;
+        Ok(())
+    }
+
+    fn on_evidence(&mut self, evidence: Evidence, servers: Vec<ServerId>) -> Result<()> {
+        if self.offences.insert((evidence.region(), evidence.name(), servers)) {
+            self.recorder.append(&Entry::Evidence(evidence))?;
+        }
+        Ok(())
+    }
+
+    fn warn_of_silence(&mut self, moment: Moment) {
+        let mut silent = Vec::new();
+        for (region, track) in self.tracks.iter_mut().enumerate() {
+            if moment - track.noted >= self.patience {
+                track.noted = moment;
+                silent.push(region);
+            }
+        }
+        if !silent.is_empty() {
+            tracing::warn!(regions = listed(silent), "still waiting for ticks");
+        }
+    }
+}

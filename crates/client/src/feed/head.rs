@@ -1,0 +1,247 @@
+//! Hedging: one replica feeds the foremost readers until a block is late, then several race.
+
+use std::{mem, time::Duration};
+
+use baton_protocol::*;
+
+use super::{lag::Lag, position::Position, source::Source};
+use crate::{
+    servers::Servers,
+    tuning::{CATCH_UP_PACE, CONNECT_PATIENCE, DEAD_HEAT, LONG_STALL, RACE_BLOCKS, RENEWAL},
+};
+
+struct HedgedRequest {
+    source: Source,
+    has_last_block: bool,
+    /// How long after the first copy of each block its own came, in all, during this race.
+    delay: Duration,
+}
+
+pub(super) struct HeadSubscription {
+    region: RegionId,
+    pub position: Position,
+    /// The block before `position`, and when its first copy came.
+    last: Option<(CertifiedBlock, Moment)>,
+    /// In order of joining.
+    requests: Vec<HedgedRequest>,
+    lag: Lag,
+    /// No block is late before this: a replica needs time to answer, and to catch up.
+    grace: Moment,
+    chosen_at: Moment,
+    /// Blocks since the last hedge; `None` if there has been no hedge since the last race.
+    since_hedge: Option<u32>,
+    /// In a long stall each replica is asked for one block, and the first with it sends the rest.
+    is_awaiting: bool,
+}
+
+impl HeadSubscription {
+    pub fn new(region: RegionId) -> Self {
+        Self {
+            region,
+            position: Position { next: None, parent: None },
+            last: None,
+            requests: Vec::new(),
+            lag: Lag::default(),
+            grace: Moment(0),
+            chosen_at: Moment(0),
+            since_hedge: None,
+            is_awaiting: false,
+        }
+    }
+
+    /// Whether a block has come since it was last moved.
+    pub fn has_advanced(&self) -> bool {
+        self.last.is_some()
+    }
+
+    pub fn is_subscribed_at(&self, server: ServerId) -> bool {
+        self.requests.iter().any(|request| request.source.server == server)
+    }
+
+    pub fn wants(&self, server: ServerId, header: &Header) -> bool {
+        self.position.leads_to(header)
+            || (self.position.next.is_none() && self.is_subscribed_at(server))
+    }
+
+    /// Drops every replica, and starts again from `position` at the next step.
+    pub fn move_to(&mut self, position: Position, servers: &mut Servers) {
+        self.drop_where(servers, |_, _| true);
+        (self.position, self.last, self.since_hedge) = (position, None, None);
+        self.is_awaiting = false;
+    }
+
+    pub fn drop_server(&mut self, server: ServerId, servers: &mut Servers) {
+        self.drop_where(servers, |other, _| other == server);
+    }
+
+    fn drop_where(&mut self, servers: &mut Servers, unwanted: impl Fn(ServerId, &Servers) -> bool) {
+        self.requests.retain(|HedgedRequest { source, .. }| {
+            let goes = unwanted(source.server, servers);
+            if goes {
+                source.close(servers);
+            }
+            !goes
+        });
+    }
+
+    /// Notes how a slower replica is doing. Only the whole block counts: a header is cheap.
+    pub fn on_copy(&mut self, now: Now, server: ServerId, block: &CertifiedBlock) {
+        let Some((last, first_at)) = &self.last else { return };
+        let request = self.requests.iter_mut().find(|request| request.source.server == server);
+        if let Some(request) = request.filter(|request| !request.has_last_block)
+            && last.header().hash() == block.header().hash()
+            && last.changes == block.changes
+        {
+            request.has_last_block = true;
+            request.delay += now.steady - *first_at;
+        }
+    }
+
+    pub fn advance(
+        &mut self,
+        now: Now,
+        from: ServerId,
+        block: CertifiedBlock,
+        servers: &mut Servers,
+    ) {
+        let (world, header) = (servers.world(), block.header());
+        let ticks = header.last_tick.since(header.first_tick).saturating_add(1);
+        let span = Duration::from_secs(ticks.into()) / world.tick_hz();
+        let gap = self.last.as_ref().map_or(Duration::ZERO, |(_, at)| now.steady - *at);
+        // Blocks that come in a burst are a backlog, and say nothing about the usual lag.
+        let may_rise = self.requests.len() > 1 && gap >= span / 2;
+        if servers.clock.is_confirmed() {
+            self.lag.learn(
+                now.unix_us.saturating_sub(world.schedule().due_us(header.first_tick)),
+                may_rise,
+            );
+        }
+        // A long block of a backlog is followed by another, which takes longer than usual to come.
+        let behind = now.steady - now.moment_of(world.schedule().due_us(header.last_tick.next()));
+        self.grace = (self.grace + span / CATCH_UP_PACE)
+            .min(now.steady + self.lag.patience())
+            .max(now.steady + span.min(behind) / CATCH_UP_PACE);
+        for request in &mut self.requests {
+            if !request.has_last_block {
+                request.delay += gap;
+            }
+            request.has_last_block = request.source.server == from;
+        }
+        self.position = Position::after(header);
+        self.last = Some((block, now.steady));
+        self.since_hedge = self.since_hedge.map(|blocks| blocks + 1);
+        let is_punctual = now.steady < self.due_by(now, world);
+        if mem::take(&mut self.is_awaiting) {
+            self.choose(now, Some(from), servers);
+            self.renew();
+            self.grace = self.grace.max(now.steady + self.lag.patience());
+        } else if is_punctual && self.since_hedge.is_some_and(|blocks| blocks > RACE_BLOCKS) {
+            self.end_race(now, servers);
+        }
+    }
+
+    /// When the next block is late by the clock.
+    fn due_by(&self, now: Now, world: &World) -> Moment {
+        self.position.next.map_or(Moment(0), |next| {
+            now.moment_of(world.schedule().due_us(next).saturating_add(self.lag.allowed_us()))
+        })
+    }
+
+    fn end_race(&mut self, now: Now, servers: &mut Servers) {
+        let best = self.requests.iter().map(|request| request.delay).min().unwrap_or_default();
+        for request in
+            self.requests.iter().filter(|request| request.delay > best + 4 * self.lag.margin())
+        {
+            servers.suspect(now, request.source.server);
+        }
+        let close = self.requests.iter().filter(|request| request.delay <= best + DEAD_HEAT);
+        let winner = close.map(|r| r.source.server).min_by_key(|s| servers.is_suspect(now, *s));
+        self.choose(now, winner, servers);
+    }
+
+    fn choose(&mut self, now: Now, winner: Option<ServerId>, servers: &mut Servers) {
+        self.drop_where(servers, |server, _| Some(server) != winner);
+        (self.since_hedge, self.chosen_at) = (None, now.steady);
+    }
+
+    /// `allowed` says which replicas may be turned to.
+    pub fn step(
+        &mut self,
+        now: Now,
+        servers: &mut Servers,
+        allowed: impl Fn(ServerId) -> bool,
+    ) -> Moment {
+        self.drop_where(servers, |server, servers| servers.is_lost(now, server));
+        let is_late = now.steady >= self.due_by(now, servers.world()).max(self.grace);
+        let distrusts = |request: &HedgedRequest| {
+            servers.suspected_at(request.source.server).is_some_and(|at| at > self.chosen_at)
+        };
+        if self.requests.is_empty() {
+            self.enlist(now, 1, servers, &allowed);
+        } else if is_late || (self.since_hedge.is_none() && self.requests.iter().any(distrusts)) {
+            self.hedge(now);
+            let wanted = self.requests_wanted(servers);
+            self.enlist(now, wanted, servers, &allowed);
+            self.since_hedge = Some(0);
+        }
+        for HedgedRequest { source, .. } in &mut self.requests {
+            match self.position.next {
+                Some(next) if self.is_awaiting => source.await_block(next, servers),
+                next => source.subscribe(next, servers),
+            }
+        }
+        self.due_by(now, servers.world()).max(self.grace)
+    }
+
+    fn hedge(&mut self, now: Now) {
+        let quiet_since = self.last.as_ref().map_or(self.chosen_at, |last| last.1);
+        let has_stalled =
+            !self.is_awaiting && self.has_advanced() && now.steady - quiet_since >= LONG_STALL;
+        self.is_awaiting |= has_stalled;
+        if has_stalled || now.steady - quiet_since.max(self.chosen_at) >= RENEWAL {
+            self.renew();
+            self.chosen_at = now.steady;
+        }
+        self.requests.iter_mut().for_each(|request| request.delay = Duration::ZERO);
+    }
+
+    fn renew(&mut self) {
+        self.requests.iter_mut().for_each(|request| request.source.renew());
+    }
+
+    /// f+1 replicas include an honest one. Only if none of those has anything are all subscribed
+    /// to, for then the group has stalled, and any of them may be the first to know when it
+    /// resumes.
+    fn requests_wanted(&self, servers: &Servers) -> usize {
+        let world = servers.world();
+        if self.since_hedge == Some(0) { world.group_size() } else { world.f() + 1 }
+    }
+
+    fn enlist(
+        &mut self,
+        now: Now,
+        wanted: usize,
+        servers: &mut Servers,
+        allowed: &impl Fn(ServerId) -> bool,
+    ) {
+        self.grace = now.steady + self.lag.patience();
+        let urgent = self.has_advanced() || !self.requests.is_empty();
+        while self.requests.len() < wanted
+            && let Some(server) = servers
+                .choose(now, self.region, urgent, |s| allowed(s) && !self.is_subscribed_at(s))
+        {
+            if !urgent && servers.connection(server).is_none() {
+                self.grace = self.grace + CONNECT_PATIENCE;
+            }
+            if self.requests.is_empty() {
+                self.chosen_at = now.steady;
+            }
+            let source = Source::open(server, self.region, servers);
+            self.requests.push(HedgedRequest {
+                source,
+                has_last_block: true,
+                delay: Duration::ZERO,
+            });
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! All that a replica must remember across a crash: what it signed at its newest height, and its lock.
+//!
+//! One message may leave before it is itself logged on disk: a leader's proposal in round 0, if a
+//! vote at the height before is. That earlier vote reserves the slot, for after a crash the replica
+//! takes it as used, and lets the next seat propose.
+
+use std::sync::Arc;
+
+use baton_protocol::*;
+
+use super::is_proposal;
+use crate::effect::LogRecord;
+
+#[derive(Clone, Debug, Default)]
+pub struct LoggedVotes {
+    pub(crate) height: Height,
+    pub(crate) votes: Vec<Vote>,
+    pub(crate) lock: Option<(Arc<Block>, Certificate)>,
+    pub(crate) heard: Vec<SignedVote>,
+    /// The height after that of our newest vote which is known to be on disk.
+    reserved: Option<Height>,
+    /// The height at which an earlier incarnation may have proposed, and left no trace.
+    in_doubt: Option<Height>,
+}
+
+impl LoggedVotes {
+    /// Takes in one record. Given a log in order, it ends up with the newest height's.
+    pub fn note(&mut self, record: &LogRecord) {
+        let Some(height) = record.logged_height().filter(|height| *height >= self.height) else {
+            return;
+        };
+        if height > self.height {
+            (self.height, self.lock) = (height, None);
+            self.votes.clear();
+            self.heard.clear();
+        }
+        match record {
+            LogRecord::Vote(vote) => self.add_vote(*vote),
+            LogRecord::Lock { block, polka } => self.lock = Some((block.clone(), polka.clone())),
+            LogRecord::Heard(votes) => self.heard.clone_from(votes),
+            LogRecord::Commit { .. } | LogRecord::Fence(_) => {}
+        }
+    }
+
+    /// A restart resumes in the newest round, so votes from before the last two rounds cannot be
+    /// contradicted. They are dropped, or a halted group would gather them for ever. Those of the
+    /// lock's round stay, because a mate may need them for a certificate.
+    fn add_vote(&mut self, vote: Vote) {
+        let locked = self.lock.as_ref().map(|(_, polka)| polka.round);
+        let matters = |round| round >= vote.round.minus(1) || Some(round) == locked;
+        self.votes.retain(|ours| *ours != vote && matters(ours.round));
+        self.votes.push(vote);
+    }
+
+    /// The newest height at which a vote was logged.
+    pub fn height(&self) -> Height {
+        self.height
+    }
+
+    /// Records that say all this again, whichever of the earlier ones come before them in a log.
+    pub fn records(&self) -> impl Iterator<Item = LogRecord> {
+        let lock = self.lock.clone().map(|(block, polka)| LogRecord::Lock { block, polka });
+        let heard = (!self.heard.is_empty()).then(|| LogRecord::Heard(self.heard.clone()));
+        lock.into_iter().chain(heard).chain(self.votes.iter().copied().map(LogRecord::Vote))
+    }
+
+    /// For the start of an incarnation, once the whole log has been noted.
+    pub(crate) fn recovered(self) -> Self {
+        Self { in_doubt: (self.height > Height(0)).then(|| self.height.next()), ..self }
+    }
+
+    pub(crate) fn on_sealed(&mut self, vote: &Vote) {
+        if matches!(vote.kind, VoteKind::Prevote | VoteKind::Precommit) {
+            self.reserved = Some(vote.height.next());
+        }
+    }
+
+    /// Whether the vote may be signed without waiting for the disk.
+    pub(crate) fn has_reserved(&self, vote: &Vote) -> bool {
+        is_proposal(vote) && (Some(vote.height), vote.round) == (self.reserved, Round(0))
+    }
+
+    pub(crate) fn may_have_proposed(&self, height: Height, round: Round) -> bool {
+        (Some(height), round) == (self.in_doubt, Round(0))
+    }
+
+    /// Whether we have signed anything in this vote's slot.
+    pub(crate) fn cover(&self, vote: &Vote) -> bool {
+        self.votes.iter().any(|ours| ours.shares_slot_with(vote))
+    }
+}
+
+impl LogRecord {
+    /// The height until whose commit the record must be kept, if it is about voting.
+    pub fn logged_height(&self) -> Option<Height> {
+        match self {
+            Self::Vote(vote) => Some(vote.height),
+            Self::Lock { block, .. } => Some(block.header.height),
+            Self::Heard(votes) => votes.first().map(|signed| signed.vote.height),
+            Self::Commit { .. } | Self::Fence(_) => None,
+        }
+    }
+}

@@ -1,0 +1,269 @@
+//! Everything verified that a replica has heard at one height. What a liar can add is bounded.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use baton_protocol::*;
+
+use crate::{
+    member::Member,
+    message::BlockOutline,
+    tuning::{ROUND_MAX, ROUNDS_AHEAD},
+    turn::Turn,
+};
+
+pub(crate) struct VoteSet {
+    edition: EditionId,
+    region: RegionId,
+    /// How many of the group may be faulty, and how many make a quorum.
+    f: usize,
+    quorum: usize,
+    pub height: Height,
+    pub leader: Seat,
+    /// Some honest member has reached this round.
+    pub round: Round,
+    /// At most one for each seat, round and kind, in order of arrival.
+    pub votes: Vec<SignedVote>,
+    pub polkas: Vec<(Hash, Certificate)>,
+    /// This height's certificate, from a mate that may never send the block.
+    pub certified: Option<Arc<Commit>>,
+    /// At most one for each proposal, with when it arrived.
+    outlines: Vec<(Arc<BlockOutline>, Moment)>,
+    /// Only blocks whose inputs are proven: by us, or by a quorum's votes.
+    blocks: Vec<(Arc<Block>, Moment)>,
+    /// For seats that say that they are further ahead than we keep votes for.
+    far: BTreeMap<Seat, Round>,
+}
+
+impl VoteSet {
+    pub fn new(me: &Member, edition: EditionId, height: Height, leader: Seat) -> Self {
+        let (polkas, certified, outlines, blocks, far) = Default::default();
+        let (round, votes) = (Round(0), Vec::with_capacity(10));
+        let (region, f, quorum) = (me.region, me.world.f(), me.world.quorum());
+        Self {
+            edition,
+            region,
+            f,
+            quorum,
+            height,
+            leader,
+            round,
+            votes,
+            polkas,
+            certified,
+            outlines,
+            blocks,
+            far,
+        }
+    }
+
+    /// Adds a vote of this height, or returns the evidence that it completes.
+    pub fn add(
+        &mut self,
+        turn: &mut Turn,
+        signed: SignedVote,
+    ) -> Result<Option<Evidence>, ProofError> {
+        if self.in_slot_of(&signed).is_some() {
+            return self.conflict(turn, signed);
+        }
+        let vote = signed.vote;
+        if let VoteKind::Proposal { polka } = vote.kind {
+            let sound = vote.value.is_some() && polka.is_none_or(|polka| polka < vote.round);
+            if !sound || signed.seat != turn.me.proposer(self.leader, vote.round) {
+                return Ok(None);
+            }
+        }
+        // A vote beyond the quorum changes nothing, and is not worth a signature check.
+        if self.count(&vote) >= self.quorum || vote.round > ROUND_MAX {
+            return Ok(None);
+        }
+        turn.verifier.vote(&signed)?;
+        if vote.round > self.round {
+            self.note_round(signed.seat, vote.round);
+        }
+        if vote.round <= self.round.plus(ROUNDS_AHEAD) {
+            self.votes.push(signed);
+        }
+        Ok(self.false_block(vote))
+    }
+
+    fn in_slot_of(&self, signed: &SignedVote) -> Option<&SignedVote> {
+        let same_slot = |vote: &Vote| {
+            vote.shares_slot_with(&signed.vote)
+                || (vote.kind, vote.round) == (signed.vote.kind, signed.vote.round)
+        };
+        self.votes.iter().find(|held| held.seat == signed.seat && same_slot(&held.vote))
+    }
+
+    /// The evidence, if the vote contradicts one that we hold.
+    pub fn conflict(
+        &self,
+        turn: &mut Turn,
+        signed: SignedVote,
+    ) -> Result<Option<Evidence>, ProofError> {
+        let contradicted = |held: &&SignedVote| {
+            held.vote != signed.vote && held.vote.shares_slot_with(&signed.vote)
+        };
+        let Some(held) = self.in_slot_of(&signed).filter(contradicted) else { return Ok(None) };
+        turn.verifier.vote(&signed)?;
+        Ok(Some(Evidence::Equivocation(Box::new([held.clone(), signed]))))
+    }
+
+    fn note_round(&mut self, seat: Seat, round: Round) {
+        let highest = self.far.entry(seat).or_default();
+        *highest = round.max(*highest);
+        let mut rounds: Vec<_> = self.far.values().copied().collect();
+        rounds.sort_by(|a, b| b.cmp(a));
+        self.round = rounds.get(self.f).map_or(self.round, |round| self.round.max(*round));
+    }
+
+    fn false_block(&self, vote: Vote) -> Option<Evidence> {
+        if vote.kind != VoteKind::Accusation || self.count(&vote) <= self.f {
+            return None;
+        }
+        let proposal =
+            self.proposal(vote.round).filter(|proposal| proposal.vote.value == vote.value)?;
+        Some(Evidence::FalseBlock {
+            proposal: Box::new(proposal.clone()),
+            accusers: self.seals(&vote),
+        })
+    }
+
+    pub fn add_polka(
+        &mut self,
+        turn: &mut Turn,
+        value: Hash,
+        certificate: Certificate,
+    ) -> Result<(), ProofError> {
+        let is_new = self.polkas.iter().all(|(_, held)| held.round != certificate.round);
+        if is_new && certificate.round <= ROUND_MAX {
+            let vote = self.vote(certificate.round, VoteKind::Prevote, Some(value));
+            turn.verifier.seals(&vote, &certificate.seals, self.quorum)?;
+            self.round = self.round.max(certificate.round);
+            self.polkas.push((value, certificate));
+        }
+        Ok(())
+    }
+
+    /// Keeps an outline if a proposal names it.
+    pub fn add_outline(
+        &mut self,
+        turn: &Turn,
+        proposed: Arc<BlockOutline>,
+        arrived: Moment,
+    ) -> Result<(), ProofError> {
+        let value = proposed.header.hash();
+        if self.proposer_of(value).is_some() && self.outline(value).is_none() {
+            proposed.check(&turn.me.world)?;
+            self.outlines.push((proposed, arrived));
+        }
+        Ok(())
+    }
+
+    /// Decodes and keeps a whole block, if a quorum has voted for it.
+    pub fn add_block(
+        &mut self,
+        turn: &Turn,
+        header: Hashed<Header>,
+        inputs: &PackedInputs,
+    ) -> Result<(), ProofError> {
+        let value = header.hash();
+        if self.is_vouched_for(value) && self.block(value).is_none() {
+            let arrived = self.outline(value).map_or(turn.now, |(_, arrived)| *arrived);
+            self.keep_block(Arc::new(Block { inputs: inputs.unpack(&header)?, header }), arrived);
+        }
+        Ok(())
+    }
+
+    pub fn outline(&self, value: Hash) -> Option<&(Arc<BlockOutline>, Moment)> {
+        self.outlines.iter().find(|(proposed, _)| proposed.header.hash() == value)
+    }
+
+    /// Who proposed the block last.
+    pub fn proposer_of(&self, value: Hash) -> Option<Seat> {
+        let names = |held: &&SignedVote| is_proposal(&held.vote) && held.vote.value == Some(value);
+        self.votes.iter().filter(names).max_by_key(|held| held.vote.round).map(|held| held.seat)
+    }
+
+    /// Whether a quorum has prevoted or precommitted the block.
+    pub fn is_vouched_for(&self, value: Hash) -> bool {
+        self.has_polka_for(value) || self.decision().is_some_and(|vote| vote.value == Some(value))
+    }
+
+    pub fn keep_block(&mut self, block: Arc<Block>, arrived: Moment) {
+        self.blocks.push((block, arrived));
+    }
+
+    pub fn block(&self, value: Hash) -> Option<&(Arc<Block>, Moment)> {
+        self.blocks.iter().find(|(block, _)| block.header.hash() == value)
+    }
+
+    pub fn proposal(&self, round: Round) -> Option<&SignedVote> {
+        self.votes.iter().find(|held| is_proposal(&held.vote) && held.vote.round == round)
+    }
+
+    pub fn vote(&self, round: Round, kind: VoteKind, value: Option<Hash>) -> Vote {
+        Vote { edition: self.edition, region: self.region, height: self.height, round, kind, value }
+    }
+
+    pub fn count(&self, vote: &Vote) -> usize {
+        self.votes.iter().filter(|held| held.vote == *vote).count()
+    }
+
+    pub fn seals(&self, vote: &Vote) -> Vec<(Seat, Seal)> {
+        let signers = self.votes.iter().filter(|held| held.vote == *vote);
+        let mut seals: Vec<_> = signers.map(|held| (held.seat, held.seal.clone())).collect();
+        seals.sort_by_key(|(seat, _)| *seat);
+        seals
+    }
+
+    pub fn polka(&self, round: Round, value: Hash) -> Option<Certificate> {
+        let seals = self.seals(&self.vote(round, VoteKind::Prevote, Some(value)));
+        if seals.len() >= self.quorum {
+            return Some(Certificate { round, seals });
+        }
+        let whole = self
+            .polkas
+            .iter()
+            .find(|(held, certificate)| *held == value && certificate.round == round);
+        whole.map(|(_, certificate)| certificate.clone())
+    }
+
+    /// The last round before this one in which a quorum prevoted a block, and that block's hash.
+    pub fn last_polka(&self, before: Round) -> Option<(Round, Hash)> {
+        let whole = self.polkas.iter().map(|(value, polka)| (polka.round, *value));
+        let heard = self.quorums(VoteKind::Prevote);
+        let heard = heard.filter_map(|vote| Some((vote.round, vote.value?)));
+        whole.chain(heard).filter(|(round, _)| *round < before).max_by_key(|(round, _)| *round)
+    }
+
+    /// Whether a quorum prevoted the block in any round, so that honest members have checked it.
+    pub fn has_polka_for(&self, value: Hash) -> bool {
+        self.polkas.iter().any(|(held, _)| *held == value)
+            || self.quorums(VoteKind::Prevote).any(|vote| vote.value == Some(value))
+    }
+
+    /// The precommit that a quorum has made, if there is one for a block.
+    pub fn decision(&self) -> Option<Vote> {
+        let certified = self.certified.as_ref().map(|commit| commit.vote());
+        certified.or_else(|| self.quorums(VoteKind::Precommit).next())
+    }
+
+    fn quorums(&self, kind: VoteKind) -> impl Iterator<Item = Vote> {
+        let quorum = self.quorum;
+        let for_blocks = self
+            .votes
+            .iter()
+            .map(|held| held.vote)
+            .filter(move |c| c.kind == kind && c.value.is_some());
+        for_blocks.filter(move |vote| self.count(vote) >= quorum)
+    }
+
+    /// What took us to `round`, and all that has been said in it.
+    pub fn around(&self, round: Round) -> impl Iterator<Item = &SignedVote> {
+        self.votes.iter().filter(move |held| (round.minus(1)..=round).contains(&held.vote.round))
+    }
+}
+
+pub(crate) fn is_proposal(vote: &Vote) -> bool {
+    matches!(vote.kind, VoteKind::Proposal { .. })
+}

@@ -1,0 +1,162 @@
+//! Votes in and out: our mates' go into the vote set, and our own go to our mates once sealed.
+
+use baton_protocol::*;
+
+use super::Consensus;
+use crate::{agreement::is_proposal, chain::Chain, effect::Path, message::Message, turn::Turn};
+
+impl Consensus {
+    /// Takes a vote, an outline, a block or a polka from a mate, and returns any evidence that it
+    /// completes.
+    pub fn hear(
+        &mut self,
+        turn: &mut Turn,
+        from: ServerId,
+        message: Message,
+    ) -> Result<Option<Evidence>, ProofError> {
+        if message.height() > Some(self.vote_set.height) {
+            return self.early.keep(turn, from, self.vote_set.height, message).map(|()| None);
+        }
+        self.enter_in_vote_set(turn, turn.now, message)
+    }
+
+    fn enter_in_vote_set(
+        &mut self,
+        turn: &mut Turn,
+        arrived: Moment,
+        message: Message,
+    ) -> Result<Option<Evidence>, ProofError> {
+        let current = message.height() == Some(self.vote_set.height);
+        match message {
+            Message::Vote(signed) if signed.vote.region != turn.me.region => {
+                Err(ProofError::Stranger)
+            }
+            Message::Vote(signed) => self.enter_vote(turn, signed),
+            Message::Outline(proposed) if current => {
+                self.vote_set.add_outline(turn, proposed, arrived).map(|()| None)
+            }
+            Message::Block { header, inputs } => {
+                self.vote_set.add_block(turn, header, &inputs).map(|()| None)
+            }
+            Message::Polka { value, certificate, .. } if current => {
+                self.vote_set.add_polka(turn, value, certificate).map(|()| None)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn enter_vote(
+        &mut self,
+        turn: &mut Turn,
+        signed: SignedVote,
+    ) -> Result<Option<Evidence>, ProofError> {
+        let (vote, held) = (signed.vote, self.vote_set.votes.len());
+        if vote.height == self.last_vote_set.height {
+            return self.last_vote_set.conflict(turn, signed);
+        } else if vote.height != self.vote_set.height {
+            return Ok(None);
+        }
+        let evidence = self.vote_set.add(turn, signed)?;
+        // A mate that prevotes another block was shown another proposal. Ours is the other half
+        // of the proof.
+        if vote.kind == VoteKind::Prevote
+            && vote.value.is_some()
+            && self.vote_set.votes.len() > held
+            && let Some(ours) = self.vote_set.proposal(vote.round)
+            && ours.vote.value != vote.value
+        {
+            turn.outbox.tell_group(Message::Vote(ours.clone()));
+        }
+        Ok(evidence)
+    }
+
+    /// Enters what came before its height did, and returns any evidence in it.
+    pub fn hear_early(&mut self, turn: &mut Turn) -> Vec<Evidence> {
+        let mut evidence = Vec::new();
+        while let Some((arrived, message)) = self.early.take(self.vote_set.height) {
+            evidence.extend(self.enter_in_vote_set(turn, arrived, message).ok().flatten());
+        }
+        evidence
+    }
+
+    /// Takes one of our own votes, now that it is on disk and sealed.
+    pub fn on_sealed(&mut self, turn: &mut Turn, signed: SignedVote) -> Option<Evidence> {
+        let precommitted = signed.vote.value.filter(|_| signed.vote.kind == VoteKind::Precommit);
+        if let Some((block, _)) = precommitted.and_then(|value| self.vote_set.block(value)) {
+            self.held.push((block.header.last_tick, signed));
+            return None;
+        }
+        self.send_vote(turn, signed)
+    }
+
+    /// No honest replica sends a precommit for a tick that is not due, so none is committed early.
+    /// Returns whether any have been sent at this very moment.
+    pub fn send_due_precommits(&mut self, turn: &mut Turn) -> bool {
+        while let Some(index) =
+            self.held.iter().position(|(tick, _)| turn.timer.wait_until(turn.timetable.due(*tick)))
+        {
+            let (_, signed) = self.held.remove(index);
+            self.send_vote(turn, signed);
+            self.precommitted = turn.now;
+        }
+        self.precommitted == turn.now
+    }
+
+    fn send_vote(&mut self, turn: &mut Turn, signed: SignedVote) -> Option<Evidence> {
+        let vote = signed.vote;
+        let current = vote.height == self.vote_set.height;
+        if current {
+            self.send_grounds(turn, &vote);
+        }
+        turn.outbox.tell_group(Message::Vote(signed.clone()));
+        // The round has failed. If its proposer told mates different things, this brings them together.
+        if current && vote.kind == VoteKind::Precommit && vote.value.is_none() {
+            let proposer = (turn.me.proposer(self.vote_set.leader, vote.round), vote.round);
+            let said =
+                self.vote_set.votes.iter().filter(|held| (held.seat, held.vote.round) == proposer);
+            said.for_each(|held| turn.outbox.tell_group(Message::Vote(held.clone())));
+        }
+        let proposed = vote.value.filter(|_| current && is_proposal(&vote));
+        if let Some((block, _)) = proposed.and_then(|value| self.vote_set.block(value)) {
+            turn.outbox.tell_group(Message::outline_of(block));
+        }
+        self.enter_in_vote_set(turn, turn.now, Message::Vote(signed)).ok().flatten()
+    }
+
+    /// A block proposed again needs its polka. So does a lock after round 0, which a liar could
+    /// otherwise hide from the next proposer, round after round. And a refusal after round 0 may be
+    /// for the sake of a lock that the next proposer has never heard of.
+    fn send_grounds(&self, turn: &mut Turn, vote: &Vote) {
+        let grounds = match (vote.kind, vote.value) {
+            (VoteKind::Proposal { polka: Some(round) }, Some(value)) => Some((round, value)),
+            (VoteKind::Precommit, Some(value)) if vote.round > Round(0) => {
+                Some((vote.round, value))
+            }
+            (VoteKind::Prevote, None) => self.vote_set.last_polka(vote.round),
+            _ => None,
+        };
+        if let Some((round, value)) = grounds
+            && let Some(certificate) = self.vote_set.polka(round, value)
+        {
+            turn.outbox.tell_group(Message::Polka { height: vote.height, value, certificate });
+            if is_proposal(vote) {
+                turn.outbox.took(Path::ProposedAgain);
+            }
+        }
+    }
+
+    /// Tendermint assumes that what one honest replica has heard, all will. While a height is
+    /// overdue, this makes it so.
+    pub(super) fn rebroadcast(&mut self, turn: &mut Turn, chain: &Chain) {
+        let overdue =
+            turn.timetable.expected(self.began, chain.next_tick()) + turn.timeouts.retry();
+        if turn.timer.wait_until(overdue) && turn.timer.wait_to_retry(&mut self.next_rebroadcast) {
+            turn.outbox.took(Path::Rebroadcast);
+            turn.outbox.tell_group(Message::Head { commit: chain.head().cloned(), ask: true });
+            for signed in self.vote_set.around(self.vote_set.round) {
+                self.send_grounds(turn, &signed.vote);
+                turn.outbox.tell_group(Message::Vote(signed.clone()));
+            }
+        }
+    }
+}

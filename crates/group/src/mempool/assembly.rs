@@ -1,0 +1,122 @@
+//! Putting a proposed block together from its outline.
+//!
+//! Most inputs are in our mempool and inboxes already. The commands that are not, we ask the proposer
+//! for, and keep here. They never pass through the mempool, which a hostile agency may have filled,
+//! so whether we can vote for a block does not depend on what anyone sent us earlier.
+//! `docs/liveness.md` has the whole argument.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use baton_protocol::*;
+
+use super::{
+    Mempool,
+    room::{commands_share, share_used_by},
+};
+use crate::{
+    message::{BlockOutline, Lacking},
+    turn::Turn,
+};
+
+pub(crate) struct Assembly {
+    pub proposed: Arc<BlockOutline>,
+    /// The inputs found so far, in the outline's order. Each try goes on from where the last stopped.
+    batches: Vec<Hashed<Batch>>,
+    commands: Vec<Hashed<Commands>>,
+    /// How many of those batches are from each neighbour.
+    taken: BTreeMap<RegionId, usize>,
+    /// The commands that we have asked for, and those of them that have come.
+    asked: BTreeMap<Hash, Option<Hashed<Commands>>>,
+    given: BTreeMap<AgencyId, Given>,
+    is_overfull: bool,
+}
+
+/// How much of its share of the block one agency's commands have used.
+#[derive(Default)]
+struct Given {
+    total: usize,
+    largest: usize,
+}
+
+impl Assembly {
+    pub fn new(proposed: Arc<BlockOutline>) -> Self {
+        let (batches, commands, taken, asked, given, is_overfull) = Default::default();
+        Self { proposed, batches, commands, taken, asked, given, is_overfull }
+    }
+
+    pub fn value(&self) -> Hash {
+        self.proposed.header.hash()
+    }
+
+    /// Returns the block once we hold every input that it names, each with its proof checked.
+    pub fn complete(&mut self, mempool: &Mempool) -> Option<Block> {
+        let BlockOutline { header, outline } = &*self.proposed;
+        for (from, hash) in outline.batches().skip(self.batches.len()) {
+            let taken = self.taken.entry(from).or_default();
+            self.batches.push(mempool.batch(from, *taken).filter(|it| it.hash() == hash)?.clone());
+            *taken += 1;
+        }
+        for hash in outline.commands().skip(self.commands.len()) {
+            let given = self.asked.get(&hash).and_then(Option::as_ref);
+            self.commands
+                .push(given.or_else(|| Some(&mempool.command_pool.get(&hash)?.commands))?.clone());
+        }
+        if !outline.forks().all(|forked| mempool.forks.contains_key(&forked)) {
+            return None;
+        }
+        let inputs = outline.filled_with(self.batches.clone(), self.commands.clone());
+        Some(Block { header: header.clone(), inputs })
+    }
+
+    /// What to ask for. The commands among it are taken when they come.
+    pub fn lacking(&mut self, mempool: &Mempool) -> Lacking {
+        let outline = &self.proposed.outline;
+        let mut lacking = Lacking::default();
+        let add_once = |list: &mut Vec<RegionId>, region| {
+            list.extend((!list.contains(&region)).then_some(region))
+        };
+        for forked in outline.forks().filter(|forked| !mempool.forks.contains_key(forked)) {
+            add_once(&mut lacking.forks, forked);
+        }
+        let mut taken = self.taken.clone();
+        for (from, hash) in outline.batches().skip(self.batches.len()) {
+            let taken = taken.entry(from).or_default();
+            if mempool.batch(from, *taken).is_none_or(|held| held.hash() != hash) {
+                add_once(&mut lacking.borders, from);
+            }
+            *taken += 1;
+        }
+        for hash in outline.commands().skip(self.commands.len()) {
+            if mempool.command_pool.get(&hash).is_none()
+                && self.asked.entry(hash).or_default().is_none()
+            {
+                lacking.commands.push(hash);
+            }
+        }
+        lacking
+    }
+
+    /// Takes commands that we have asked for. A proposer that names more of one agency's than a
+    /// block may hold is lying, so it cannot fill our memory or keep us checking signatures.
+    pub fn give(&mut self, turn: &mut Turn, packed: PackedCommands) -> Result<(), ProofError> {
+        let PackedCommands { commands, seal } = packed;
+        let wanted = self.asked.get_mut(&commands.hash()).filter(|_| !self.is_overfull);
+        let Some(place @ None) = wanted else { return Ok(()) };
+        if commands.size() > COMMANDS_BYTES_MAX {
+            return Err(ProofError::WrongContent);
+        }
+        let signed = SignedCommands { commands: commands.unpack()?, seal };
+        let commands = turn.verifier.commands(signed)?.into_inner().commands;
+        let (world, used) = (&turn.me.world, self.given.entry(commands.agency).or_default());
+        // An honest proposer's last list may take it over the share, and may come first.
+        let weight = share_used_by(world, &commands);
+        *used = Given { total: used.total + weight, largest: used.largest.max(weight) };
+        self.is_overfull = used.total - used.largest >= commands_share(world);
+        *place = Some(commands).filter(|_| !self.is_overfull);
+        Ok(())
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        3 * self.asked.values().flatten().map(Hashed::size).sum::<usize>()
+    }
+}

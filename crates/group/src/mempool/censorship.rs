@@ -1,0 +1,128 @@
+//! Noticing what the leader leaves out. An overdue input is passed to the whole group, and a leader
+//! that leaves it out again is censoring.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
+
+use baton_protocol::*;
+
+use super::{
+    Mempool,
+    command_pool::{Entry, forward_room},
+    room::Room,
+    wait::{Review, Wait},
+};
+use crate::{effect::Path, message::Message, turn::Turn};
+
+impl Mempool {
+    /// A new leader answers for nothing that happened before its term.
+    pub fn begin_term(&mut self, now: Moment) {
+        let batches =
+            self.inboxes.iter_mut().flat_map(|inbox| &mut inbox.batches).map(|(_, wait)| wait);
+        let commands = self.command_pool.entries.iter_mut().map(|entry| &mut entry.wait);
+        let forks = self.forks.values_mut().map(|(_, wait)| wait);
+        batches
+            .chain(commands)
+            .chain(forks)
+            .chain(self.rejoins.wait())
+            .for_each(|wait| *wait = Wait::from(now));
+    }
+
+    /// Whether the leader's block, which came at `arrived`, is unfair. Overdue inputs go to the
+    /// whole group, since deposing takes f+1, and go before our vote does: so a leader that needed
+    /// our vote has them when it builds its next block.
+    pub fn is_censored(&mut self, turn: &mut Turn, block: &Block, arrived: Moment) -> bool {
+        let Some(room) = Room::used_by(&turn.me.world, &self.accounts, block) else { return true };
+        // They would use up their agency's room, and so excuse leaving out its new commands.
+        if self.command_pool.has_repeats(&block.inputs) {
+            return true;
+        }
+        let mut review =
+            Review { cutoff: arrived - turn.timeouts.step(), now: turn.now, censored: false };
+        let overdue = self.rejoins.review(&mut review, &block.inputs);
+        let mut forwards = Vec::from_iter(overdue.map(Message::Rejoin));
+        forwards.extend(self.overdue_forks(&mut review, block));
+        forwards.extend(self.overdue_batches(&mut review, block, &room, turn.me.region));
+        forwards.extend(self.overdue_commands(turn, &mut review, block, &room));
+        if !forwards.is_empty() {
+            turn.outbox.took(Path::InputForwarded);
+        }
+        forwards.into_iter().for_each(|message| turn.outbox.tell_group(message));
+        review.censored
+    }
+
+    fn overdue_forks(&mut self, review: &mut Review, block: &Block) -> Vec<Message> {
+        let mut forwards = Vec::new();
+        for (forked, (fork, wait)) in &mut self.forks {
+            let taken = block.inputs.ticks.iter().any(|tick| tick.forks.contains(forked));
+            if !taken && review.left_out(wait) {
+                forwards.push(Message::Evidence(fork.clone()));
+            }
+        }
+        forwards
+    }
+
+    fn overdue_batches(
+        &mut self,
+        review: &mut Review,
+        block: &Block,
+        room: &Room,
+        region: RegionId,
+    ) -> Vec<Message> {
+        let mut forwards = Vec::new();
+        for inbox in &mut self.inboxes {
+            let in_block = block.inputs.ticks.iter().flat_map(|tick| &tick.batches);
+            let taken = in_block.filter(|(from, _)| *from == inbox.neighbour).count();
+            let left = inbox.batches.iter_mut().skip(taken);
+            let fitted = left.take_while(|(batch, _)| {
+                room.fits_batch(block.header.last_tick, inbox.neighbour, batch)
+            });
+            if fitted.fold(false, |overdue, (_, wait)| review.left_out(wait) | overdue) {
+                forwards.extend(inbox.slice(region).map(Message::StreamSlice));
+            }
+        }
+        forwards
+    }
+
+    /// We pass on only what an honest leader is sure to take, and blame it for nothing else. So an
+    /// agency cannot have one deposed by giving us more commands than the leader has room for.
+    fn overdue_commands(
+        &mut self,
+        turn: &mut Turn,
+        review: &mut Review,
+        block: &Block,
+        room: &Room,
+    ) -> Vec<Message> {
+        let in_block = block.inputs.ticks.iter().flat_map(|tick| &tick.commands);
+        let taken: BTreeSet<_> = in_block.map(Hashed::hash).collect();
+        let mut outstanding = BTreeMap::<AgencyId, usize>::new();
+        for Entry { signed, .. } in self.command_pool.entries.iter().filter(|entry| entry.passed_on)
+        {
+            *outstanding.entry(signed.commands.agency).or_default() += signed.footprint();
+        }
+        let (world, mut forwards) = (&turn.me.world, Vec::new());
+        for Entry { signed, wait, passed_on, .. } in &mut self.command_pool.entries {
+            let commands = &signed.commands;
+            let tick = block.header.last_tick.min(commands.last_tick());
+            if !review.is_overdue(wait)
+                || taken.contains(&commands.hash())
+                || !room.fits_commands(world, tick, commands)
+            {
+                continue;
+            }
+            let bytes = outstanding.entry(commands.agency).or_default();
+            if (*passed_on || *bytes < forward_room(world))
+                && turn.forward_limit.admits(turn.now, signed)
+            {
+                *bytes += if mem::replace(passed_on, true) { 0 } else { signed.footprint() };
+                forwards.push(Message::Commands(signed.clone()));
+            } else if !wait.forwarded {
+                continue;
+            }
+            review.left_out(wait);
+        }
+        forwards
+    }
+}

@@ -1,0 +1,194 @@
+//! Signed commands that wait for a block, in order of arrival.
+//!
+//! An agency has a fixed room here for what its clients send, and one for what each mate passes on.
+//! What does not fit is dropped, and its client sends it again. Nothing depends on the mempool having
+//! room except that agency's own commands.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use baton_protocol::*;
+use foldhash::fast::FixedState;
+
+use super::wait::Wait;
+use crate::{
+    effect::Path,
+    tuning::{OVERTAKEN_TICKS, SWEEP_TICKS},
+    turn::Turn,
+};
+
+pub(crate) struct Entry {
+    pub signed: SignedCommands,
+    pub wait: Wait,
+    /// We have passed it on to the group, which counts against `forward_room` until it is gone.
+    pub passed_on: bool,
+    /// Every mate that has passed it on to us, and so will blame us if we lead and leave it out.
+    pub forwarded_by: BTreeSet<ServerId>,
+    /// The mate that passed it on, if it did not come from its client.
+    via: Option<ServerId>,
+    /// Rises in order of arrival, from 1.
+    number: u64,
+}
+
+/// The room for one agency's commands that one mate passes on. An honest mate has no more than this
+/// outstanding, so a leader always has room for what it will be blamed for leaving out.
+pub(super) fn forward_room(world: &World) -> usize {
+    (world.limits().mempool_bytes as usize).div_ceil(4)
+}
+
+enum Known {
+    Waiting {
+        number: u64,
+    },
+    /// Remembered at least until no block may hold it any more.
+    Included {
+        last_tick: Tick,
+    },
+}
+
+pub(crate) struct CommandPool {
+    pub entries: Vec<Entry>,
+    bytes: BTreeMap<(AgencyId, Option<ServerId>), usize>,
+    /// What is waiting, or was in a block lately. All of it was proven.
+    known: HashMap<Hash, Known, FixedState>,
+    arrivals: u64,
+    next_sweep: Tick,
+}
+
+impl CommandPool {
+    /// An agency can vary its commands until their hashes suit it. If it knew `salt`, it could put
+    /// them all in one place of our table, and every look-up would go through them all.
+    pub fn new(salt: u64) -> Self {
+        Self {
+            entries: Vec::new(),
+            bytes: BTreeMap::new(),
+            known: HashMap::with_hasher(FixedState::with_seed(salt)),
+            arrivals: 0,
+            next_sweep: Tick(0),
+        }
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.bytes.values().sum()
+    }
+
+    /// The cost must not grow with the pool, which the one who makes us look may have filled.
+    pub fn get(&self, hash: &Hash) -> Option<&SignedCommands> {
+        self.place_of(hash).map(|place| &self.entries[place].signed)
+    }
+
+    fn place_of(&self, hash: &Hash) -> Option<usize> {
+        let Known::Waiting { number } = self.known.get(hash)? else { return None };
+        self.entries.binary_search_by_key(number, |entry| entry.number).ok()
+    }
+
+    /// Those of these that wait here, once each and in order.
+    pub fn find(&self, hashes: &[Hash]) -> impl Iterator<Item = &SignedCommands> {
+        let places = BTreeSet::from_iter(hashes.iter().filter_map(|hash| self.place_of(hash)));
+        places.into_iter().map(|place| &self.entries[place].signed)
+    }
+
+    /// Whether a block holds commands twice, or any that an earlier block held.
+    pub fn has_repeats(&self, inputs: &Inputs) -> bool {
+        let mut seen = BTreeSet::new();
+        let all = inputs.ticks.iter().flat_map(|tick| &tick.commands);
+        all.map(Hashed::hash).any(|hash| {
+            matches!(self.known.get(&hash), Some(Known::Included { .. })) || !seen.insert(hash)
+        })
+    }
+
+    /// Drops whatever no block could ever hold, so that nobody blames a leader for leaving it out.
+    pub fn add(
+        &mut self,
+        turn: &mut Turn,
+        tip: Tick,
+        via: Option<ServerId>,
+        signed: SignedCommands,
+    ) -> Result<(), ProofError> {
+        let commands = &signed.commands;
+        let quota = turn
+            .me
+            .world
+            .edition()
+            .agencies()
+            .get(commands.agency.index())
+            .ok_or(ProofError::Stranger)?
+            .quotas
+            .commands_max;
+        let sound = commands.region == turn.me.region
+            && (1..=quota as usize).contains(&commands.list.len())
+            && commands.size() <= COMMANDS_BYTES_MAX;
+        let timely =
+            commands.last_tick() > tip && turn.now >= turn.timetable.pooling_time(commands.tick);
+        if let Some(place) = self.place_of(&commands.hash()) {
+            self.entries[place].forwarded_by.extend(via);
+        }
+        if !sound || !timely || self.known.contains_key(&commands.hash()) {
+            return Ok(());
+        }
+        let bytes = self.bytes.entry((commands.agency, via)).or_default();
+        let world = &turn.me.world;
+        if *bytes >= via.map_or(world.limits().mempool_bytes as usize, |_| forward_room(world)) {
+            turn.outbox.took(Path::MempoolFull);
+            return Ok(());
+        }
+        let signed = turn.verifier.commands(signed)?.into_inner();
+        *bytes += signed.footprint();
+        self.arrivals += 1;
+        let (number, wait) = (self.arrivals, Wait::from(turn.now));
+        self.known.insert(signed.commands.hash(), Known::Waiting { number });
+        let forwarded_by = BTreeSet::from_iter(via);
+        self.entries.push(Entry { signed, wait, passed_on: false, forwarded_by, via, number });
+        Ok(())
+    }
+
+    pub fn on_commit(&mut self, tip: Tick, inputs: &Inputs) {
+        let mut newest = BTreeMap::<(AgencyId, ClientId), Tick>::new();
+        for commands in inputs.ticks.iter().flat_map(|tick| &tick.commands) {
+            let tick = newest.entry((commands.agency, commands.client)).or_default();
+            *tick = commands.tick.max(*tick);
+            self.known.insert(commands.hash(), Known::Included { last_tick: commands.last_tick() });
+        }
+        self.entries.retain(|Entry { signed, via, .. }| {
+            let commands = &signed.commands;
+            let waiting = matches!(self.known.get(&commands.hash()), Some(Known::Waiting { .. }));
+            let newest = newest.get(&(commands.agency, commands.client));
+            let overtaken = newest.is_some_and(|it| it.since(commands.tick) >= OVERTAKEN_TICKS);
+            let expired = waiting && (commands.last_tick() <= tip || overtaken);
+            if expired {
+                self.known.remove(&commands.hash());
+            }
+            let done = expired || !waiting;
+            if done {
+                *self.bytes.entry((commands.agency, *via)).or_default() -= signed.footprint();
+            }
+            !done
+        });
+        assert!(!self.entries.is_empty() || self.held_bytes() == 0, "an empty pool holds no bytes");
+        if tip >= self.next_sweep {
+            self.next_sweep = tip.plus(SWEEP_TICKS);
+            self.known
+                .retain(|_, it| !matches!(it, Known::Included { last_tick } if *last_tick <= tip));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::hash::BuildHasher;
+
+    use super::*;
+
+    #[test]
+    fn commands_made_to_collide_in_one_pool_are_spread_out_in_another() {
+        let place = |command_pool: &CommandPool, hash: &Hash| {
+            command_pool.known.hasher().hash_one(hash) % 1_024
+        };
+        let (region, agency, tick) = (RegionId(0), AgencyId(0), Tick(1));
+        let vary = |n| Commands { region, agency, client: ClientId(n), tick, list: Vec::new() };
+        let (theirs, ours) = (CommandPool::new(1), CommandPool::new(2));
+        let made = (0..).map(|n| vary(n).hash()).filter(|hash| place(&theirs, hash) == 0);
+        // By runs of 16, since neighbouring places are searched together.
+        let runs = BTreeSet::from_iter(made.take(200).map(|hash| place(&ours, &hash) / 16));
+        assert!(runs.len() > 48, "they fell in {} runs of 64", runs.len());
+    }
+}

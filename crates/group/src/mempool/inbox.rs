@@ -1,0 +1,123 @@
+//! One neighbour's certified batches that our region has yet to consume (H2).
+
+use std::{collections::VecDeque, sync::Arc};
+
+use baton_protocol::*;
+
+use super::wait::Wait;
+use crate::{tuning::BORDER_BYTES_FULL, turn::Turn};
+
+pub(crate) struct Inbox {
+    pub neighbour: RegionId,
+    /// `batches` runs from `start`, which is what the region has consumed, to `end`.
+    start: Cursor,
+    end: Cursor,
+    pub batches: VecDeque<(Hashed<Batch>, Wait)>,
+    proof: Option<Proof>,
+    /// We have seen that the stream goes on past `end`.
+    pub lacks_more: bool,
+}
+
+/// The newest stream slice's proof, which covers all the batches before it too.
+struct Proof {
+    commit: Arc<Commit>,
+    heads: Hashed<StreamHeads>,
+    rest: Vec<Hash>,
+}
+
+impl Inbox {
+    pub fn new(neighbour: RegionId, consumed: Cursor) -> Self {
+        Self {
+            neighbour,
+            start: consumed,
+            end: consumed,
+            batches: VecDeque::new(),
+            proof: None,
+            lacks_more: false,
+        }
+    }
+
+    pub fn received(&self) -> u64 {
+        self.end.count
+    }
+
+    pub fn add(
+        &mut self,
+        turn: &mut Turn,
+        from: ServerId,
+        slice: StreamSlice,
+    ) -> Result<(), ProofError> {
+        if slice.end() <= self.end.count {
+            return Ok(());
+        }
+        let Some(known) = self.end.count.checked_sub(slice.start.count) else {
+            self.lacks_more = true;
+            return Ok(());
+        };
+        // Most stream slices come from a replica on this very server, which has checked the
+        // certificate.
+        let slice =
+            if from == turn.me.server { slice } else { turn.verifier.slice(slice)?.into_inner() };
+        let StreamSlice { commit, heads, start, batches, rest, .. } = slice;
+        let (old, new) = batches.split_at(known as usize);
+        // Certified, yet not the stream that we have been reading: the other side of a fork.
+        if old.iter().map(Packed::hash).fold(start, Cursor::after) != self.end {
+            return Ok(());
+        }
+        for batch in new.iter().map(Packed::unpack).collect::<Result<Vec<_>, _>>()? {
+            self.end = self.end.after(batch.hash());
+            self.batches.push_back((batch, Wait::from(turn.now)));
+        }
+        self.lacks_more = !rest.is_empty();
+        self.proof = Some(Proof { commit, heads, rest });
+        Ok(())
+    }
+
+    pub fn consume_to(&mut self, consumed: Cursor) {
+        if consumed.count >= self.end.count {
+            self.end = consumed;
+        }
+        let gone = consumed.count.saturating_sub(self.start.count) as usize;
+        self.batches.drain(..gone.min(self.batches.len()));
+        self.start = consumed;
+        assert_eq!(
+            self.end.count - self.start.count,
+            self.batches.len() as u64,
+            "no gap in a stream"
+        );
+    }
+
+    /// As much as a block can take of what waits here, with its proof, for a mate.
+    pub fn slice(&self, to: RegionId) -> Option<StreamSlice> {
+        let Proof { commit, heads, rest } =
+            self.proof.as_ref().filter(|_| !self.batches.is_empty())?;
+        let (batches, mut later) =
+            split_for_slice(self.batches.iter().map(|(batch, _)| batch), BORDER_BYTES_FULL);
+        later.extend(rest);
+        Some(StreamSlice {
+            commit: commit.clone(),
+            heads: heads.clone(),
+            to,
+            start: self.start,
+            batches,
+            rest: later,
+        })
+    }
+}
+
+/// The batches that go in a stream slice whole, and the hashes of the others.
+pub(crate) fn split_for_slice<'a>(
+    all: impl Iterator<Item = &'a Hashed<Batch>>,
+    full_bytes: usize,
+) -> (Vec<Packed<Batch>>, Vec<Hash>) {
+    let (mut batches, mut rest, mut bytes) = (Vec::new(), Vec::new(), 0);
+    for batch in all {
+        if bytes < full_bytes {
+            bytes += batch.size();
+            batches.push(batch.clone().into());
+        } else {
+            rest.push(batch.hash());
+        }
+    }
+    (batches, rest)
+}

@@ -1,0 +1,144 @@
+//! The proven inputs that wait to enter a block. Every replica keeps them, not only the leader:
+//! it puts proposed blocks together from them, and notices those that the leader leaves out.
+
+mod assembly;
+mod censorship;
+mod command_pool;
+mod inbox;
+mod rejoins;
+mod room;
+mod wait;
+
+use std::collections::BTreeMap;
+
+pub(crate) use assembly::Assembly;
+use baton_protocol::*;
+use baton_region::Region;
+use command_pool::CommandPool;
+pub(crate) use inbox::{Inbox, split_for_slice};
+use rejoins::Rejoins;
+use room::Room;
+use wait::Wait;
+
+use crate::{
+    member::Member,
+    message::{Lacking, Message},
+    turn::Turn,
+};
+
+pub(crate) struct Mempool {
+    /// One for each border that is not severed.
+    pub inboxes: Vec<Inbox>,
+    pub command_pool: CommandPool,
+    forks: BTreeMap<RegionId, (Evidence, Wait)>,
+    pub rejoins: Rejoins,
+    /// As committed: they say how many of each agency's commands the next block may hold.
+    accounts: Vec<Account>,
+}
+
+impl Mempool {
+    pub fn new(me: &Member, region: &Region) -> Self {
+        let borders = me.neighbours().iter().filter_map(|neighbour| region.border(*neighbour));
+        let inboxes = borders
+            .filter(|border| !border.severed)
+            .map(|border| Inbox::new(border.neighbour, border.consumed));
+        Self {
+            inboxes: inboxes.collect(),
+            command_pool: CommandPool::new(me.salt),
+            forks: BTreeMap::new(),
+            rejoins: Rejoins::default(),
+            accounts: region.accounts().to_vec(),
+        }
+    }
+
+    pub fn inbox(&mut self, neighbour: RegionId) -> Option<&mut Inbox> {
+        self.inboxes.iter_mut().find(|inbox| inbox.neighbour == neighbour)
+    }
+
+    /// The batch at this place among those that wait in a neighbour's stream.
+    fn batch(&self, neighbour: RegionId, place: usize) -> Option<&Hashed<Batch>> {
+        let inbox = self.inboxes.iter().find(|inbox| inbox.neighbour == neighbour)?;
+        Some(&inbox.batches.get(place)?.0)
+    }
+
+    /// Stops reading a neighbour that has forked, and waits for the group to sever the border.
+    pub fn add_fork(&mut self, now: Moment, fork: &Evidence) {
+        if self.inbox(fork.region()).is_some() {
+            self.inboxes.retain(|inbox| inbox.neighbour != fork.region());
+            self.forks.insert(fork.region(), (fork.clone(), Wait::from(now)));
+        }
+    }
+
+    pub fn on_commit(&mut self, region: &Region, inputs: &Inputs) {
+        self.inboxes.retain_mut(|inbox| {
+            let open = region.border(inbox.neighbour).filter(|border| !border.severed);
+            open.map(|border| inbox.consume_to(border.consumed)).is_some()
+        });
+        self.forks
+            .retain(|neighbour, _| region.border(*neighbour).is_some_and(|border| !border.severed));
+        self.command_pool.on_commit(region.tip().tick, inputs);
+        self.rejoins.on_commit(inputs);
+        self.accounts.copy_from_slice(region.accounts());
+    }
+
+    /// The inputs for these ticks: all that fits, each at the first tick that may take it.
+    pub fn build(&self, turn: &mut Turn, first: Tick, last: Tick) -> Inputs {
+        let (world, mut room) = (&turn.me.world, Room::new(&self.accounts));
+        let mut waiting = Vec::from_iter(&self.command_pool.entries);
+        let mut streams: Vec<_> = self
+            .inboxes
+            .iter()
+            .map(|inbox| (inbox.neighbour, inbox.batches.iter().peekable()))
+            .collect();
+        let fill = |tick: Tick| {
+            let mut inputs = TickInputs::default();
+            waiting.retain(|entry| {
+                let commands = &entry.signed.commands;
+                let fits = room.fits_commands(world, tick, commands)
+                    && turn.forward_limit.admits_proposal(turn.now, commands, &entry.forwarded_by);
+                if fits {
+                    room.take_commands(world, tick, commands);
+                    inputs.commands.push(commands.clone());
+                }
+                !fits
+            });
+            // One batch from each border in turn, so that a stampede cannot shut out the others.
+            loop {
+                let before = inputs.batches.len();
+                for (neighbour, stream) in &mut streams {
+                    if let Some((batch, _)) =
+                        stream.next_if(|(batch, _)| room.fits_batch(tick, *neighbour, batch))
+                    {
+                        room.take_batch(*neighbour, batch);
+                        inputs.batches.push((*neighbour, batch.clone()));
+                    }
+                }
+                if inputs.batches.len() == before {
+                    return inputs;
+                }
+            }
+        };
+        let mut ticks: Vec<_> = (first.0..=last.0).map(Tick).map(fill).collect();
+        ticks[0].forks.extend(self.forks.keys());
+        Inputs { ticks, rejoins: self.rejoins.waiting() }
+    }
+
+    /// Sends a mate the inputs that it lacks, with their proofs.
+    pub fn answer(&self, turn: &mut Turn, to: ServerId, want: &Lacking) -> Result<(), ProofError> {
+        let borders = want.forks.len().max(want.borders.len());
+        if want.commands.len() > BLOCK_INPUTS_MAX || borders > turn.me.neighbours().len() {
+            return Err(ProofError::WrongContent);
+        }
+        let region = turn.me.region;
+        let forks = self.forks.iter().filter(|(forked, _)| want.forks.contains(forked));
+        let inboxes = self.inboxes.iter().filter(|inbox| want.borders.contains(&inbox.neighbour));
+        forks
+            .map(|(_, (fork, _))| Message::Evidence(fork.clone()))
+            .chain(inboxes.filter_map(|inbox| inbox.slice(region)).map(Message::StreamSlice))
+            .chain(
+                self.command_pool.find(&want.commands).map(|it| Message::Wanted(it.clone().into())),
+            )
+            .for_each(|message| turn.outbox.tell(to, message));
+        Ok(())
+    }
+}

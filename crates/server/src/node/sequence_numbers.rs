@@ -1,0 +1,95 @@
+//! The numbers on what a server signs, by which a peer can show it that its disk is old.
+
+use std::{ops::RangeInclusive, time::Duration};
+
+use baton_protocol::{Moment, Now};
+
+/// Further than any forgotten incarnation can have counted past what a peer has shown of it.
+const LEAP: u64 = 1 << 32;
+/// After this long, or a second time, a strange sequence number may be a copy of this very
+/// incarnation's.
+const BLANK_FOR: Duration = Duration::from_secs(60);
+
+pub(super) struct SequenceNumbers {
+    /// The disk knows of every vote signed with a sequence number up to this one.
+    accounted: u64,
+    /// The sequence numbers used since the start.
+    this_incarnation: RangeInclusive<u64>,
+    /// Until then, having begun with no votes answers for an earlier incarnation whose clock was
+    /// fast.
+    blank_until: Moment,
+}
+
+impl SequenceNumbers {
+    /// Each incarnation counts on from the wall clock, so that no two share a sequence number,
+    /// whatever the disk has lost. `blank` says that every replica already knows that it has
+    /// forgotten its votes.
+    pub fn new(on_disk: u64, blank: bool, now: Now) -> Self {
+        let last = on_disk.max(now.unix_us.try_into().unwrap_or(0));
+        let (accounted, blank_until) =
+            if blank { (last, now.steady + BLANK_FOR) } else { (on_disk, Moment(0)) };
+        Self { accounted, this_incarnation: last + 1..=last, blank_until }
+    }
+
+    pub fn next(&mut self) -> u64 {
+        self.this_incarnation = *self.this_incarnation.start()..=self.this_incarnation.end() + 1;
+        *self.this_incarnation.end()
+    }
+
+    /// Whether a true stamp of ours with this sequence number comes from an incarnation that the
+    /// disk has lost.
+    pub fn is_forgotten(&self, sequence: u64) -> bool {
+        sequence > self.accounted && !self.this_incarnation.contains(&sequence)
+    }
+
+    /// Takes note of a forgotten sequence number, and says whether every replica must now forget
+    /// its votes. Those that began with none have done so already, and each with a nonce of this
+    /// incarnation.
+    #[must_use]
+    pub fn account_for(&mut self, sequence: u64, now: Moment) -> bool {
+        let is_news = now >= self.blank_until;
+        // Only past an incarnation that was ahead of the clock. A blank disk answers for the
+        // sequence numbers up to the clock alone, so any beyond it could later make a sound server
+        // forget again.
+        let ours = *self.this_incarnation.end();
+        let last =
+            if sequence > ours { sequence.saturating_add(LEAP).min(u64::MAX / 2) } else { ours };
+        *self = Self { accounted: last, this_incarnation: last + 1..=last, blank_until: Moment(0) };
+        is_news
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(unix_us: i64) -> Now {
+        Now { steady: Moment(0), unix_us }
+    }
+
+    #[test]
+    fn a_blank_disk_answers_for_an_incarnation_that_was_shown_its_rollback() {
+        let lost = SequenceNumbers::new(1, false, at(1_000)).next();
+        let mut rolled_back = SequenceNumbers::new(1, false, at(2_000));
+        assert!(rolled_back.is_forgotten(lost));
+        assert!(rolled_back.account_for(lost, Moment(0)));
+        assert!(!rolled_back.is_forgotten(lost + 1));
+        assert!(!SequenceNumbers::new(0, true, at(3_000)).is_forgotten(rolled_back.next()));
+    }
+
+    #[test]
+    fn an_incarnation_with_a_fast_clock_is_accounted_for_whole() {
+        let mut sequence_numbers = SequenceNumbers::new(1, false, at(1_000));
+        assert!(sequence_numbers.account_for(9_000, Moment(0)));
+        assert!(!sequence_numbers.is_forgotten(9_500) && sequence_numbers.next() > 9_500);
+    }
+
+    #[test]
+    fn a_blank_disk_answers_for_an_incarnation_with_a_fast_clock_once_and_only_at_first() {
+        let mut sequence_numbers = SequenceNumbers::new(0, true, at(1_000));
+        assert!(!sequence_numbers.account_for(9_000, Moment(0)));
+        assert!(sequence_numbers.next() > 9_000);
+        assert!(sequence_numbers.account_for(2 * LEAP, Moment(0)));
+        assert!(SequenceNumbers::new(0, true, at(1_000)).account_for(9_000, Moment(0) + BLANK_FOR));
+    }
+}

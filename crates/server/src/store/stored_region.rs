@@ -1,0 +1,154 @@
+//! What the disk holds of one region: its checkpoints, and where in the log its blocks are.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use baton_group::{Fence, LoggedVotes};
+use baton_protocol::*;
+
+use super::log::{Extent, Place};
+
+/// A checkpoint, and the commit that vouches for it. Genesis needs none.
+#[derive(Clone)]
+pub(crate) struct Vouched {
+    pub id: CheckpointId,
+    pub proof: Option<Arc<Commit>>,
+}
+
+/// Part of the last `keep_ticks` that the disk lacks.
+#[derive(Clone)]
+pub(crate) enum Gap {
+    /// The blocks below this height.
+    Below(Height),
+    Checkpoint(Vouched),
+}
+
+pub(super) struct StoredRegion {
+    pub fence: Fence,
+    pub logged_votes: LoggedVotes,
+    /// The log from this segment on holds all of the logged votes.
+    pub votes_logged_since: u64,
+    pub blocks: BTreeMap<Height, Extent>,
+    /// By each block's last tick: its first tick and its height.
+    ticks: BTreeMap<Tick, (Tick, Height)>,
+    /// The first height of each unbroken run of blocks, with the hash of the parent that it lacks.
+    runs: BTreeMap<Height, Hash>,
+    pub written: BTreeSet<Height>,
+    /// Checkpoints that a job is about to write.
+    pub coming: BTreeSet<Height>,
+    vouched: BTreeMap<Height, Vouched>,
+    /// The oldest checkpoint that is kept. Nothing in the log up to this height is needed.
+    pub floor: Height,
+}
+
+impl StoredRegion {
+    pub fn new(genesis: CheckpointId) -> Self {
+        Self {
+            fence: Fence::Forgotten,
+            logged_votes: LoggedVotes::default(),
+            votes_logged_since: 0,
+            blocks: BTreeMap::new(),
+            ticks: BTreeMap::new(),
+            runs: BTreeMap::new(),
+            written: BTreeSet::new(),
+            coming: BTreeSet::new(),
+            vouched: [(Height(0), Vouched { id: genesis, proof: None })].into(),
+            floor: Height(0),
+        }
+    }
+
+    pub fn add_block(&mut self, commit: &Arc<Commit>, extent: Extent) {
+        let header = &commit.header;
+        self.runs.remove(&header.height.next());
+        if !self.blocks.contains_key(&header.height.minus(1)) {
+            self.runs.insert(header.height, header.parent);
+        }
+        self.blocks.insert(header.height, extent);
+        self.ticks.insert(header.last_tick, (header.first_tick, header.height));
+        self.vouch(commit);
+    }
+
+    pub fn vouch(&mut self, commit: &Arc<Commit>) {
+        let id = commit.header.checkpoint;
+        self.vouched
+            .entry(id.height)
+            .or_insert_with(|| Vouched { id, proof: Some(commit.clone()) });
+    }
+
+    /// The height that holds a tick. If it is gone, the oldest tick after it that is here.
+    pub fn height_at(&self, tick: Tick) -> Result<Height, Option<Tick>> {
+        match self.ticks.range(tick..).next() {
+            Some((_, &(first, height))) if first <= tick => Ok(height),
+            later => Err(later.map(|(_, (first, _))| *first)),
+        }
+    }
+
+    fn newest(&self) -> Tick {
+        self.ticks.last_key_value().map_or(Tick(0), |(tick, _)| *tick)
+    }
+
+    /// Whether a client may still ask for this tick.
+    pub fn owes(&self, tick: Tick, keep_ticks: u32) -> bool {
+        tick > self.newest().minus(keep_ticks)
+    }
+
+    /// The checkpoint that the last `keep_ticks` start from, and those after it, newest first.
+    fn owed(&self, keep_ticks: u32) -> impl Iterator<Item = &Vouched> {
+        let mut has_start = false;
+        self.vouched.values().rev().take_while(move |vouched| {
+            !std::mem::replace(&mut has_start, !self.owes(vouched.id.tick, keep_ticks))
+        })
+    }
+
+    /// The first height of the newest run of blocks, and its parent, if that one is owed.
+    pub fn missing_parent(&self, keep_ticks: u32) -> Option<(Height, Hash)> {
+        let (&first, &parent) = self.runs.last_key_value()?;
+        (first > self.owed(keep_ticks).last()?.id.height.next()).then_some((first, parent))
+    }
+
+    /// Blocks come first, since only they tell which checkpoints there were.
+    pub fn gap(&self, keep_ticks: u32) -> Option<Gap> {
+        if let Some((first, _)) = self.missing_parent(keep_ticks) {
+            return Some(Gap::Below(first));
+        }
+        let is_here = |height| self.written.contains(height) || self.coming.contains(height);
+        let missing = self.owed(keep_ticks).find(|vouched| !is_here(&vouched.id.height));
+        missing.filter(|_| !self.blocks.is_empty()).cloned().map(Gap::Checkpoint)
+    }
+
+    /// The checkpoints that are both on disk and vouched for, newest first.
+    pub fn checkpoints(&self) -> impl Iterator<Item = &Vouched> {
+        self.vouched.values().rev().filter(|vouched| self.written.contains(&vouched.id.height))
+    }
+
+    /// Lets go of what neither a restart nor the last `keep_ticks` need, and returns the
+    /// checkpoints to delete.
+    pub fn trim(&mut self, keep_ticks: u32, old_before: Place) -> BTreeSet<Height> {
+        let newest = self.newest();
+        // After a restart, only a block in the log can vouch for a checkpoint.
+        let logged = |vouched: &Vouched| {
+            vouched.proof.as_ref().is_some_and(|proof| proof.header.last_tick <= newest)
+        };
+        let old = |vouched: &Vouched| {
+            let last = self.blocks.range(..=vouched.id.height).next_back();
+            last.is_none_or(|(_, extent)| extent.place < old_before)
+        };
+        let floor = self
+            .checkpoints()
+            .filter(|vouched| old(vouched))
+            .find(|vouched| vouched.id.tick <= newest.minus(keep_ticks) && logged(vouched));
+        let Some(floor) = floor.map(|vouched| vouched.id).filter(|id| id.height > self.floor)
+        else {
+            return BTreeSet::new();
+        };
+        self.floor = floor.height;
+        self.blocks = self.blocks.split_off(&floor.height.next());
+        self.runs = self.runs.split_off(&floor.height.next());
+        self.ticks = self.ticks.split_off(&floor.tick.next());
+        self.vouched = self.vouched.split_off(&floor.height);
+        let kept = self.written.split_off(&floor.height);
+        std::mem::replace(&mut self.written, kept)
+    }
+}

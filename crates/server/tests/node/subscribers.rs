@@ -1,0 +1,119 @@
+//! A client sees each tick once and in order, or is told that it cannot (P4).
+
+use std::{ops::RangeInclusive, time::Duration};
+
+use crate::cluster::*;
+
+fn subscribe(from: u32) -> Request {
+    Request::Subscribe { region: HOME, from: Some(Tick(from)) }
+}
+
+fn ticks(range: RangeInclusive<u32>) -> Vec<u32> {
+    range.collect()
+}
+
+#[test]
+fn a_subscriber_gets_every_tick_from_the_one_that_it_names_whether_past_or_future() {
+    for (from, first) in
+        [(Some(0), 1), (Some(3), 3), (Some(8), 8), (Some(9), 9), (Some(12), 12), (None, 8)]
+    {
+        let mut cluster = Cluster::new();
+        cluster.request(CLIENT, Request::Subscribe { region: HOME, from: from.map(Tick) });
+        assert_eq!(cluster.run_ms(500).tick_numbers(CLIENT), ticks(first..=18));
+    }
+}
+
+#[test]
+fn old_blocks_are_sent_though_no_new_one_comes() {
+    let mut cluster = Cluster::new();
+    cluster.cut_off = Some(ME);
+    cluster.request(CLIENT, subscribe(3));
+    assert_eq!(cluster.run_ms(5).tick_numbers(CLIENT), ticks(3..=8));
+}
+
+#[test]
+fn a_subscriber_gets_the_block_that_holds_its_tick_though_that_begins_earlier() {
+    let mut cluster = Cluster::new();
+    cluster.request(CLIENT, subscribe(15));
+    cluster.testnet.now = cluster.testnet.now + Duration::from_millis(500);
+    let seen = cluster.run_ms(500).tick_numbers(CLIENT);
+    assert_eq!(seen, ticks(9..=28));
+    cluster.request(CLIENT, subscribe(15));
+    assert_eq!(cluster.run_ms(10).tick_numbers(CLIENT), seen);
+}
+
+#[test]
+fn a_subscriber_that_stops_reading_is_sent_nothing_and_later_misses_nothing() {
+    let mut cluster = Cluster::new();
+    [CLIENT, OTHER_AGENCY].into_iter().for_each(|client| cluster.request(client, subscribe(9)));
+    assert_eq!(cluster.run_ms(100).tick_numbers(CLIENT), [9, 10]);
+    for (stalled_ms, next) in [(50, 11..=13), (1_000, 14..=35)] {
+        cluster.me().backlogs.insert(CLIENT, 1 << 20);
+        let sent = cluster.run_ms(stalled_ms);
+        assert!(sent.responses(CLIENT).is_empty() && !sent.responses(OTHER_AGENCY).is_empty());
+        cluster.me().backlogs.clear();
+        assert_eq!(cluster.run_ms(100).tick_numbers(CLIENT), ticks(next));
+    }
+}
+
+#[test]
+fn a_second_subscription_takes_the_place_of_the_first() {
+    for (first, second) in [(9, 5), (5, 11)] {
+        let mut cluster = Cluster::new();
+        [first, second].into_iter().for_each(|from| cluster.request(CLIENT, subscribe(from)));
+        assert_eq!(cluster.run_ms(200).tick_numbers(CLIENT), ticks(second..=12));
+    }
+}
+
+#[test]
+fn a_subscriber_that_leaves_is_sent_no_more_and_the_others_are() {
+    let unsubscribe = encode(&Request::Unsubscribe { region: HOME });
+    let same_agency = Link::Client { agency: AgencyId(0), connection: 1 };
+    for leaves in [LinkEvent::Frame(CLIENT, unsubscribe.into()), LinkEvent::Down(CLIENT)] {
+        for from in [1, 9] {
+            let mut cluster = Cluster::new();
+            [CLIENT, same_agency]
+                .into_iter()
+                .for_each(|client| cluster.request(client, subscribe(from)));
+            cluster.deliver(leaves.clone());
+            let sent = cluster.run_ms(100);
+            assert_eq!(sent.responses(CLIENT), []);
+            assert_eq!(sent.tick_numbers(same_agency), ticks(from..=10));
+        }
+    }
+}
+
+#[test]
+fn many_subscribers_that_are_behind_are_served_a_few_at_a_time_and_all_catch_up() {
+    let mut cluster = Cluster::new();
+    let client = |n: u16| Link::Client { agency: AgencyId(n % 4), connection: n.into() };
+    let clients = Vec::from_iter((0..40).map(client));
+    clients.iter().for_each(|client| cluster.request(*client, subscribe(1)));
+    let outputs = [cluster.step(), cluster.step(), cluster.run_ms(30)];
+    let sent = |output: &Output| clients.iter().map(|it| output.ticks(*it).len()).sum::<usize>();
+    assert!((1..100).contains(&sent(&outputs[0])) && sent(&outputs[1]) == 0);
+    for client in clients {
+        assert!(outputs.iter().flat_map(|output| output.tick_numbers(client)).eq(1..=8));
+    }
+}
+
+#[test]
+fn a_subscriber_of_a_tick_that_is_gone_is_told_so_once() {
+    let mut cluster = Cluster::new();
+    cluster.run_ms(20_000);
+    cluster.request(CLIENT, subscribe(1));
+    let told = cluster.run_ms(200).responses(CLIENT);
+    assert!(matches!(told[..], [Response::Unavailable { why: Unavailable::Trimmed { .. }, .. }]));
+}
+
+#[test]
+fn a_subscriber_is_not_sent_past_a_gap_when_its_server_leaps_to_a_checkpoint() {
+    let mut cluster = Cluster::new();
+    cluster.request(CLIENT, subscribe(9));
+    cluster.cut_off = Some(ME);
+    cluster.run_ms(20_000);
+    cluster.cut_off = None;
+    let told = cluster.run_ms(2_000).responses(CLIENT);
+    assert!(cluster.took(Path::CheckpointInstalled) > 0);
+    assert!(matches!(told[..], [Response::Unavailable { .. }]), "{told:?}");
+}

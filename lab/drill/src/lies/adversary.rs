@@ -1,0 +1,248 @@
+//! Runs a liar's strategies, each on what the one before has left, and counts their acts.
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use baton_group::{Envelope, Message};
+use baton_protocol::*;
+use baton_region::{InvalidBlock, Region, Staged};
+use baton_server::PeerFrame;
+use rand_chacha::ChaCha8Rng;
+
+use super::{
+    Kit,
+    bloat::Bloat,
+    censor::Censor,
+    equivocate::Equivocate,
+    flood::Flood,
+    forge::Forge,
+    forgery::Forgery,
+    grind::Grind,
+    hoard::Hoard,
+    memory::Memory,
+    mislead::Mislead,
+    replay::Replay,
+    ring::Ring,
+    signer::LiarSigner,
+    silent::Silent,
+    strategy::{BEAT, Scene, Strategy},
+    theft::Theft,
+    transplant::Transplant,
+    wedge::Wedge,
+    wire::Letter,
+};
+use crate::{
+    faults::{Act, LieOrder},
+    scenario::Lie,
+    seed::Purpose,
+};
+
+/// One order being carried out.
+struct Role {
+    order: LieOrder,
+    strategies: Vec<Box<dyn Strategy>>,
+    rng: ChaCha8Rng,
+    beats: u64,
+}
+
+pub(super) struct Adversary {
+    signer: LiarSigner,
+    flood_per_s: usize,
+    pub memory: Memory,
+    roles: Vec<Role>,
+    /// Made up, and not yet sent.
+    letters: Vec<Letter>,
+    acts: BTreeMap<usize, u64>,
+    pub forgeries: Vec<(Forgery, Vec<u8>)>,
+    unix_us: i64,
+    next_beat: Moment,
+}
+
+impl Adversary {
+    pub fn new(kit: Kit, peers: Vec<ServerId>) -> Self {
+        let (flood_per_s, signer) = (kit.flood_per_s, LiarSigner::new(kit));
+        Self {
+            memory: Memory::new(&signer, peers),
+            signer,
+            flood_per_s,
+            roles: Vec::new(),
+            letters: Vec::new(),
+            acts: BTreeMap::new(),
+            forgeries: Vec::new(),
+            unix_us: 0,
+            next_beat: Moment(0),
+        }
+    }
+
+    pub fn is_honest(&self) -> bool {
+        self.roles.is_empty()
+    }
+
+    pub fn obey(&mut self, orders: &[LieOrder]) {
+        let mut old = mem::take(&mut self.roles);
+        for order in orders.iter().cloned() {
+            let same =
+                |role: &mut Role| (role.order.fault, role.order.how) == (order.fault, order.how);
+            let role = old.extract_if(.., same).next().unwrap_or_else(|| self.cast(&order));
+            self.roles.push(Role { order, ..role });
+        }
+        // Silence comes last, or the others would talk through it.
+        self.roles.sort_by_key(|role| role.order.how == Lie::Silent);
+    }
+
+    fn cast(&self, order: &LieOrder) -> Role {
+        let own: Option<Box<dyn Strategy>> = match order.how {
+            Lie::Silent => Some(Box::new(Silent)),
+            Lie::Slow => None,
+            Lie::Censor => Some(Box::<Censor>::default()),
+            Lie::Equivocate => Some(Box::<Equivocate>::default()),
+            Lie::Duplicate => Some(Box::new(Theft::Duplicate)),
+            Lie::Erase => Some(Box::new(Theft::Erase)),
+            Lie::Seize => Some(Box::new(Theft::Seize)),
+            Lie::Replay => Some(Box::<Replay>::default()),
+            Lie::Forge => Some(Box::<Forge>::default()),
+            Lie::Mislead => Some(Box::new(Mislead)),
+            Lie::Flood => Some(Box::new(Flood::new(self.flood_per_s))),
+            Lie::Bloat => Some(Box::<Bloat>::default()),
+            Lie::Wedge => Some(Box::<Wedge>::default()),
+            Lie::Grind => Some(Box::<Grind>::default()),
+            Lie::Hoard => Some(Box::<Hoard>::default()),
+        };
+        let ring: Box<dyn Strategy> = Box::<Ring>::default();
+        let mut strategies: Vec<_> = [ring].into_iter().chain(own).collect();
+        if order.how == Lie::Replay {
+            strategies.push(Box::<Transplant>::default());
+        }
+        Role {
+            order: order.clone(),
+            strategies,
+            rng: Purpose::Lie.rng(order.fault as u64, self.signer.me.index()),
+            beats: 0,
+        }
+    }
+
+    pub fn take_acts(&mut self) -> Vec<Act> {
+        let acts = mem::take(&mut self.acts).into_iter();
+        acts.filter(|(_, count)| *count > 0).map(|(fault, count)| Act { fault, count }).collect()
+    }
+
+    fn each_strategy(&mut self, mut play: impl FnMut(&mut dyn Strategy, &mut Scene, u64)) {
+        let (unix_us, tick) = (self.unix_us, self.signer.world.schedule().tick_at(self.unix_us));
+        for Role { order, strategies, rng, beats } in &mut self.roles {
+            let acts = self.acts.entry(order.fault).or_default();
+            let (signer, memory, letters) = (&self.signer, &self.memory, &mut self.letters);
+            let forgeries = &mut self.forgeries;
+            let mut scene =
+                Scene { signer, memory, order, rng, unix_us, tick, letters, acts, forgeries };
+            strategies.iter_mut().for_each(|strategy| play(&mut **strategy, &mut scene, *beats));
+        }
+    }
+
+    /// What the node must be told for the liar's own sake.
+    pub fn errands(&mut self) -> Vec<LinkEvent> {
+        if self.is_honest() {
+            self.letters.clear();
+            return self.memory.stop_spying();
+        }
+        self.memory.spy()
+    }
+
+    /// Notes what has arrived, and returns what the node is to see of it.
+    pub fn overhear(&mut self, now: Now, event: LinkEvent) -> LinkEvent {
+        self.unix_us = now.unix_us;
+        self.memory.note_link(&event);
+        if let (LinkEvent::Frame(Link::Client { .. }, frame), false) = (&event, self.is_honest()) {
+            self.memory.note_request(frame);
+        }
+        let LinkEvent::Frame(from @ Link::Server(_), bytes) = &event else { return event };
+        let opened = (!self.is_honest()).then(|| decode::<PeerFrame>(bytes));
+        let Some(Ok(mut frame)) = opened else { return event };
+        // The node is honest, and would step down if it learned what had been done in its name.
+        let count = frame.envelopes.len();
+        frame.envelopes.retain(|envelope| {
+            self.signer.seat_in(envelope.region).is_some() && !self.is_telling(envelope)
+        });
+        frame.envelopes.iter().for_each(|envelope| self.hear(envelope));
+        if frame.envelopes.len() == count {
+            return event;
+        }
+        LinkEvent::Frame(*from, encode(&frame).into())
+    }
+
+    fn is_telling(&self, envelope: &Envelope) -> bool {
+        match &envelope.message {
+            Message::Vote(signed) => {
+                self.signer.is_ours(signed) || signed.vote.kind == VoteKind::Accusation
+            }
+            message => matches!(message, Message::Evidence(_)),
+        }
+    }
+
+    fn hear(&mut self, envelope: &Envelope) {
+        self.memory.note_proposal(envelope);
+        self.each_strategy(|strategy, scene, _| strategy.hear(scene, envelope));
+    }
+
+    /// What is sent in place of the node's letters.
+    pub fn rewrite(&mut self, now: Now, mut letters: Vec<Letter>) -> Vec<Letter> {
+        self.unix_us = now.unix_us;
+        letters.retain(|letter| !self.memory.intercept(letter));
+        for letter in &letters {
+            if let Letter::Peer(_, envelope) = letter {
+                self.signer.note_sequence(envelope);
+                self.hear(envelope);
+            }
+        }
+        letters.append(&mut self.letters);
+        let on_beat = now.steady >= self.next_beat;
+        self.each_strategy(|strategy, scene, beats| {
+            let pass = |letter| match letter {
+                Letter::Peer(to, said) => Some(Letter::Peer(to, strategy.tell(scene, to, said)?)),
+                Letter::Client(to, said) => Some(Letter::Client(to, strategy.answer(scene, said)?)),
+                Letter::Heartbeat(..) | Letter::Raw(..) | Letter::Request(..) => Some(letter),
+            };
+            letters = mem::take(&mut letters).into_iter().filter_map(pass).collect();
+            if on_beat {
+                strategy.beat(scene, beats);
+            }
+            letters.append(scene.letters);
+        });
+        if on_beat {
+            self.next_beat = now.steady + BEAT;
+            self.roles.iter_mut().for_each(|role| role.beats += 1);
+        }
+        letters
+    }
+
+    pub fn next_beat(&self) -> Moment {
+        if self.is_honest() { Moment::NEVER } else { self.next_beat }
+    }
+
+    /// How long to sit on this many letters. Heartbeats wait too, so that the liar seems far away.
+    pub fn delay(&mut self, letters: usize) -> Duration {
+        let slow = self.roles.iter().map(|role| &role.order).filter(|order| order.how == Lie::Slow);
+        slow.map(|order| {
+            *self.acts.entry(order.fault).or_default() += letters as u64;
+            order.delay
+        })
+        .sum()
+    }
+
+    /// The node signs, logs and votes for whatever this returns, as its own work.
+    pub fn build(
+        &mut self,
+        region: &mut Region,
+        seat: Seat,
+        inputs: &mut Inputs,
+    ) -> Result<Staged, InvalidBlock> {
+        let (id, first) = (region.id(), region.tip().tick.next());
+        self.each_strategy(|strategy, scene, _| strategy.edit(scene, id, first, inputs));
+        let mut staged = region.stage(seat, inputs)?;
+        self.each_strategy(|strategy, scene, _| {
+            if let Some(changes) = strategy.doctor(scene, &staged.header, &staged.changes) {
+                let (header, changes) = super::signer::claiming(&staged.header, &changes);
+                staged = Staged { header: Hashed::new(header), changes };
+            }
+        });
+        Ok(staged)
+    }
+}

@@ -1,0 +1,52 @@
+//! Stream slices whose certificates are true, and whose contents are not what those vouch for.
+
+use std::collections::VecDeque;
+
+use baton_protocol::*;
+use rand::seq::IteratorRandom;
+
+use super::{forgery::Check, strategy::Scene, theft::Theft};
+
+const SLICES_KEPT: usize = 64;
+
+/// The true stream slices that the node has sent lately, newest first.
+#[derive(Default)]
+pub(super) struct Slices(VecDeque<StreamSlice>);
+
+impl Slices {
+    pub fn note(&mut self, slice: &StreamSlice) {
+        if self.0.front() != Some(slice) {
+            self.0.truncate(SLICES_KEPT - 1);
+            self.0.push_front(slice.clone());
+        }
+    }
+
+    pub fn forge(&self, scene: &mut Scene, check: Check) -> Option<StreamSlice> {
+        if check == Check::SliceDestination {
+            return self.readdressed(scene);
+        }
+        let mut slice = self.0.iter().find(|slice| slice.rest.is_empty())?.clone();
+        // Several, or a receiver that is a little ahead of the stream slice would not look at them.
+        let batch = Hashed::new(Theft::Duplicate.batch(scene, slice.source(), slice.to));
+        slice.batches.extend(vec![batch.into(); 4]);
+        if check == Check::SliceHeads {
+            let end = slice.batches.iter().map(Packed::hash).fold(slice.start, Cursor::after);
+            slice.heads = Hashed::new(StreamHeads(vec![(slice.to, end)]));
+        }
+        Some(slice)
+    }
+
+    /// One neighbour's batches, for another whose own stream has reached the same count.
+    fn readdressed(&self, scene: &mut Scene) -> Option<StreamSlice> {
+        let (world, memory) = (&scene.signer.world, scene.memory);
+        let choices = self.0.iter().flat_map(|slice| {
+            let from = slice.source();
+            let fits = move |to: &&RegionId| {
+                let count = memory.stream_end(from, **to).count;
+                **to != slice.to && (slice.start.count..slice.end()).contains(&count)
+            };
+            world.neighbours(from).iter().filter(fits).map(move |to| (slice, *to))
+        });
+        choices.choose(scene.rng).map(|(slice, to)| StreamSlice { to, ..slice.clone() })
+    }
+}
