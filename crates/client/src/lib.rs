@@ -7,7 +7,7 @@
 //! - [`Time`] is the groups' time, which the client works by even if its own clock is wrong.
 //!
 //! ```no_run
-//! use std::{sync::Arc};
+//! use std::{sync::Arc, time::Duration};
 //!
 //! use baton_client::{Client, Error};
 //! use baton_protocol::{Action, Order, RegionId, SecretKey, Velocity, World};
