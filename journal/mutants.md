@@ -37,6 +37,10 @@ A run without `ITERATE` has not been made since.
 A mutant that breaks a constant assertion counts as not building. A hang is any run of over 30 s and six times the usual, and the machine was
 overloaded, so those six are less certain than the rest. The survivors give the same result, or change only speed, memory, a default or a debugging text.
 
+The client was measured in two parts. Its files for the clock, commands and a group's status have 235 mutants: 32 do not build, 190 are caught, and 13 survive with a reason.
+Of the 393 in its files for blocks, checkpoints, snapshots and searches, 320 were tried, and each survivor has since been given a test or a reason.
+The end of `feed/region.rs` has not been tried.
+
 ## What it found
 
 - The audit accepted a served checkpoint that had a border with a region which is no neighbour, whatever entities were frozen at it.

@@ -50,5 +50,7 @@ These are the 120 seeds that had been slowest, 1754 among them.
 The last was not kept because the queue of an entity that is commanded in every tick may never be empty. Each half was also tried alone on the 40 slowest seeds:
 the order of queues alone failed three, and one list in flight until the queue is empty failed one.
 
+With the design that was kept, all of the hard case's seeds 0..3200 pass, and the slowest takes 12.4 s.
+
 **What remains is not waste.** Seed 1422 had taken 14.1 s because one agency had 270 commands for one region, which takes 20 a second. Only 6 copies there
 were told to try again. A seed that draws a little more of that will fail whatever the client does.

@@ -485,3 +485,35 @@ fn a_scarce_quota_goes_first_to_commands_that_do_not_depend_on_unanswered_ones()
     let first = bench.history().into_iter().take(6).map(|(_, id, _)| id.number);
     assert_eq!(Vec::from_iter(first), [1, 2, 21, 22, 41, 42]);
 }
+
+#[test]
+fn a_rejection_does_not_wait_for_a_region_in_which_the_last_copy_has_expired() {
+    let mut bench = parked();
+    let issued = bench.send(set(TRUCK));
+    bench.finish();
+    bench.run_ticks(2);
+    let tick = bench.tick();
+    bench.ask(|session, _| session.hint(TRUCK, MIDDLE, tick)).unwrap();
+    (bench.group(WEST).is_stalled, bench.group(WEST).drops_commands) = (true, true);
+    bench.ask(|session, now| session.replay(now, issued.clone())).unwrap();
+    bench.run_ticks(u64::from(COMMANDS_LIFETIME_TICKS) + 20);
+    assert!(bench.group(MIDDLE).events().any(|(_, it)| matches!(it, Event::Answered { .. })));
+    (bench.group(WEST).is_stalled, bench.group(WEST).drops_commands) = (false, false);
+    assert_eq!(bench.answer_to(issued.id), Err(Rejection::Replayed));
+}
+
+#[test]
+fn history_that_is_gone_in_one_region_leaves_the_commands_for_another_alone() {
+    let mut bench = parked();
+    bench.group(WEST).is_hidden = true;
+    let lost = bench.send(set(TRUCK)).id;
+    bench.run_ticks(200);
+    bench.group(EAST).drops_commands = true;
+    let kept = bench.send(spawn(at(250), 0)).id;
+    bench.run_ticks(2);
+    bench.servers.iter_mut().for_each(|server| server.oldest = Tick(150));
+    let is_lost = |update: &Update| matches!(update.news, News::Unknown(id, _) if id == lost);
+    bench.run_until(|bench| bench.updates.iter().any(is_lost));
+    bench.group(EAST).drops_commands = false;
+    bench.run_until(|bench| bench.answers().any(|it| it.id == kept && it.result.is_ok()));
+}

@@ -102,4 +102,26 @@ fn only_replicas_that_say_so_are_counted_as_voting() {
     let is = |standing| [ReplicaStatus { standing, ..replica_status(40, 0) }];
     let said = [Standing::Voting, Standing::Rejoining, Standing::CatchingUp].map(is);
     assert_eq!(progress(&[&said[0], &said[1], &said[2]]).0, 1);
+    assert_eq!(progress(&[&said[0], &said[0], &said[2]]).0, 2);
+}
+
+#[test]
+fn a_group_is_stalled_if_more_than_f_say_so_and_at_most_f_deny_it() {
+    let world = Fixture::grid(2, 1, 2).world;
+    let stall =
+        Stall { seconds: 3, reason: StallReason::NoQuorum, round: Round(0), servers: vec![] };
+    let (stalled, well) = (Some(stall), None);
+    let verdict = |saying_so: usize, denying: usize| {
+        let said = [vec![stalled.clone(); saying_so], vec![well.clone(); denying]].concat();
+        let report = |stall| {
+            let replicas = vec![ReplicaStatus { stall, ..replica_status(40, 0) }];
+            Some(Report { replicas, convictions: Vec::new(), false_evidence: 0 })
+        };
+        let reports =
+            Vec::from_iter(world.edition().server_ids().zip(said.into_iter().map(report)));
+        GroupReport::all(&world, &reports)[0].stall(&world)
+    };
+    let agreed = Some(GroupStall { seconds: 3, reason: Some(StallReason::NoQuorum) });
+    assert_eq!([verdict(3, 0), verdict(3, 2), verdict(5, 2), verdict(7, 0)], [agreed; 4]);
+    assert_eq!([verdict(2, 0), verdict(3, 3), verdict(4, 3), verdict(3, 4)], [None; 4]);
 }
