@@ -131,7 +131,7 @@ impl Auditor {
         let (mut entities, mut logs) = (0, vec![self.log]);
         let end = |region: &Region| region.span().map_or(Tick(0), |span| span.end);
         let ends: Vec<_> = self.regions.iter().map(end).collect();
-        let commands = self.ledgers.finish(self.coverage, &ends, &mut logs);
+        let (commands, reused_ids) = self.ledgers.finish(self.coverage, &ends, &mut logs);
         let [mut checkpoints, mut snapshots, mut deliveries] = Default::default();
         for region in self.regions {
             let [served_checkpoints, served_snapshots] = region.served.tallies();
@@ -157,6 +157,7 @@ impl Auditor {
             entities,
             handoffs,
             commands,
+            reused_ids,
             checkpoints,
             snapshots,
             deliveries,

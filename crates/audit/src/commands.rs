@@ -14,6 +14,7 @@ use crate::{
     Breach, CommandCounts, CommandFindings, Coverage, Fate, Flaw, Intent, each,
     effect::{Answer, Effect},
     log::{Log, Site},
+    repeats::{Repeat, Repeats},
 };
 
 #[derive(Default)]
@@ -74,17 +75,23 @@ impl Ledgers {
         });
     }
 
-    /// `ends` has each region's last tick.
-    pub fn finish(self, coverage: Coverage, ends: &[Tick], logs: &mut Vec<Log>) -> CommandFindings {
-        let mut total = CommandFindings::default();
+    /// `ends` has each region's last tick. Also returns how often each agency has reused an id.
+    pub fn finish(
+        self,
+        coverage: Coverage,
+        ends: &[Tick],
+        logs: &mut Vec<Log>,
+    ) -> (CommandFindings, BTreeMap<AgencyId, u64>) {
+        let (mut total, mut reused) = (CommandFindings::default(), BTreeMap::new());
         for mut ledger in self.0 {
             ledger.ends = ends.to_vec();
             ledger.finish(coverage);
             total.sent += ledger.counts;
             total.applied += ledger.applied_count;
+            ledger.repeats.finish(&mut ledger.log, &mut reused);
             logs.push(ledger.log);
         }
-        total
+        (total, reused)
     }
 }
 
@@ -105,6 +112,7 @@ struct Ledger {
     /// Once the recording is over, each region's last tick in it.
     ends: Vec<Tick>,
     unrecorded: BTreeSet<AgencyId>,
+    repeats: Repeats,
     counts: CommandCounts,
     applied_count: u64,
     log: Log,
@@ -127,6 +135,7 @@ impl Ledger {
 
     fn offered(&mut self, id: CommandId, command: Command, intent: Intent) {
         self.counts.offered += 1;
+        self.repeats.note_offer(id);
         if intent == Intent::Bad(Flaw::Replay) {
             *self.replays.entry(id).or_default() += 1;
         } else {
@@ -190,18 +199,26 @@ impl Ledger {
         let is_first = self.answered.insert(id);
         if let Ok(effect) = &answer.result {
             self.applied_count += 1;
-            self.check_once_and_in_order(&answer, effect, is_first);
+            self.check_once_and_in_order(&answer, effect, is_first, coverage);
         }
         if is_first && coverage == Coverage::Complete {
             self.update(id, |records| records.answer = Some(answer));
         }
     }
 
-    fn check_once_and_in_order(&mut self, answer: &Answer, effect: &Effect, is_first: bool) {
+    fn check_once_and_in_order(
+        &mut self,
+        answer: &Answer,
+        effect: &Effect,
+        is_first: bool,
+        coverage: Coverage,
+    ) {
         let id = answer.id;
         let site = Site::at(answer.region, answer.tick).of(effect.entity());
-        let mut report = |kind, what: &str| {
-            self.log.report(kind, site, format_args!("{} {what}", name(id)));
+        let may_be_reuse = self.repeats.may_be_reuse(answer, effect, coverage);
+        let mut report = |breach, what: &str| {
+            let repeat = Repeat { id, breach, site, what: what.to_owned() };
+            self.repeats.add(repeat, may_be_reuse, &mut self.log);
         };
         if !self.applied.insert(id) {
             return report(Breach::AppliedTwice, "had been applied already");

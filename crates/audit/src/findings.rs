@@ -1,6 +1,6 @@
 //! What the audit concludes.
 
-use std::{fmt, ops::AddAssign};
+use std::{collections::BTreeMap, fmt, ops::AddAssign};
 
 use baton_protocol::*;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -27,6 +27,9 @@ pub struct Findings {
     pub entities: u64,
     pub handoffs: HandoffCounts,
     pub commands: CommandFindings,
+    /// In a passive recording, how often each agency's command ids took effect again or out of
+    /// order. An agency can cause that by itself, so it proves nothing against the servers.
+    pub reused_ids: BTreeMap<AgencyId, u64>,
     pub checkpoints: Tally,
     /// Counted by region.
     pub snapshots: Tally,

@@ -33,6 +33,7 @@ mod log;
 mod proofs;
 mod recording;
 mod region;
+mod repeats;
 mod replay;
 mod served;
 mod timeline;

@@ -119,8 +119,37 @@ fn each_command_takes_effect_once_whatever_its_number() {
         let twice = (AppliedTwice, &*format!("command {number} of client 7 of agency 1"));
         again.breaks(&[twice]);
         again.at(WEST, 21, applied(number)).breaks(&[twice, twice]);
-        Story { coverage: Coverage::Passive, extra: vec![], ..again }.breaks(&[(AppliedTwice, "")]);
+        // A client that records its offers is known not to reuse ids.
+        watched(&again).and([offered(Intent::Doubtful)]).breaks(&[twice]);
+        assert_eq!(watched(&again).passes().reused_ids, [(OWNER, 1)].into());
     }
+}
+
+/// As someone sees it who knows nothing of what was sent.
+fn watched(story: &Story) -> Story {
+    Story { coverage: Coverage::Passive, extra: vec![], ..story.clone() }
+}
+
+#[test]
+fn an_agency_that_reuses_its_ids_is_named_and_the_servers_are_not_accused() {
+    let first = story().at(WEST, 10, applied(1));
+    assert!(watched(&first).passes().reused_ids.is_empty());
+    for reuse in [
+        first.at(WEST, 11, applied(1)),
+        obeying(&first, command_id(1), SECOND, 10),
+        story().at(WEST, 10, applied(2)).at(WEST, 11, applied(1)),
+        story().at(WEST, 10, rejected(Rejection::Expired)).at(WEST, 11, applied(1)),
+    ] {
+        assert_eq!(watched(&reuse).passes().reused_ids, [(OWNER, 1)].into());
+    }
+}
+
+#[test]
+fn no_reuse_of_ids_explains_a_repeat_on_one_entity_in_one_tick() {
+    let first = watched(&story()).at(WEST, 10, applied(2));
+    first.at(WEST, 10, applied(3)).passes();
+    first.at(WEST, 10, applied(2)).breaks(&[(AppliedTwice, "")]);
+    first.at(WEST, 10, applied(1)).breaks(&[(AppliedOutOfOrder, "")]);
 }
 
 #[test]

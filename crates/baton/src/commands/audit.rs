@@ -61,6 +61,10 @@ impl fmt::Display for Audited {
         )?;
         write!(f, "commands\t{acknowledged} acknowledged, {rejected} rejected, ")?;
         writeln!(f, "{unanswered} unanswered, {lost} lost")?;
+        for (agency, count) in &findings.reused_ids {
+            write!(f, "reused ids\t{count} of agency {agency}: unless it signed different ")?;
+            writeln!(f, "commands under one id, its commands were replayed")?;
+        }
         for proof in &findings.evidence {
             let culprits = proof.servers.iter().zip(&proof.agencies);
             let culprits =

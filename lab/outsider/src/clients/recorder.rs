@@ -27,14 +27,17 @@ fn read_back(stage: &Stage, mut recorder: Process) -> Result<String> {
     eventually(|| recorder.ended().is_some());
     ensure!(recorder.ended().is_some_and(|end| end.success()), "the recorder did not end well");
     let (kept, tracks) = (stage.folder.join("kept"), stage.folder.join("tracks.geojson"));
-    succeed(stage.baton("audit").arg(&kept))?;
+    let audited = succeed(stage.baton("audit").arg(&kept))?;
+    // No client here uses an id twice, so one that turns up again has been replayed.
+    ensure!(!audited.contains("reused ids"), "{audited}");
     succeed(stage.baton("export").arg(&kept).arg(&tracks).args(["--every", EXPORT_EVERY_TICKS]))?;
     Ok(fs::read_to_string(tracks)?)
 }
 
-fn succeed(command: &mut Command) -> Result<()> {
+/// Returns what it printed.
+fn succeed(command: &mut Command) -> Result<String> {
     let output = command.output()?;
-    let said = [output.stdout, output.stderr].concat();
-    ensure!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&said));
-    Ok(())
+    let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    ensure!(output.status.success(), "{command:?}: {said}");
+    Ok(said)
 }
