@@ -209,7 +209,13 @@ impl Commander {
                     self.watches.on_throttled(region, tick, agency);
                 }
                 Event::Answered { command: id, outcome } if is_own && id.client == self.client => {
-                    if self.is_stale(id, region, tick, outcome) {
+                    if self.is_fresh(id, region, tick) {
+                        self.watches.on_prompt(region, tick, id.agency);
+                    } else if matches!(
+                        outcome,
+                        Outcome::TryAgain(_) | Outcome::Rejected(Rejection::Replayed)
+                    ) {
+                        // The copy had waited, and came to nothing.
                         self.watches.on_stale(region, tick, id.agency);
                     }
                     let answer = |result| Answer { id, result, tick, block: block.clone() };
@@ -225,11 +231,10 @@ impl Commander {
         doubted.into_iter().for_each(|id| self.review(now, id, updates));
     }
 
-    /// Whether the copy that was answered came to nothing, and had waited.
-    fn is_stale(&self, id: CommandId, region: RegionId, tick: Tick, outcome: Outcome) -> bool {
-        let copies = || self.queued.get(&id).map(|key| self.queues[key].copies_of(id.number));
-        matches!(outcome, Outcome::TryAgain(_) | Outcome::Rejected(Rejection::Replayed))
-            && copies().is_none_or(|copies| !copies.is_fresh(region, tick))
+    /// Whether the copy that was answered had not waited.
+    fn is_fresh(&self, id: CommandId, region: RegionId, tick: Tick) -> bool {
+        let copies = self.queued.get(&id).map(|key| self.queues[key].copies_of(id.number));
+        copies.is_some_and(|copies| copies.is_fresh(region, tick))
     }
 
     fn on_applied(&mut self, now: Now, answer: Answer, updates: &mut Updates) {

@@ -84,6 +84,7 @@ impl Commander {
                 (queue.place.region, index / REVIEWS_MAX == self.flushes % turns);
             if has_turn {
                 let crowded = self.watches.crowded(region, key.agency);
+                queue.forget_silences_before(self.watches.prompt(region, key.agency));
                 queue.check_silence(self.watches.seen(region), crowded, aim, &mut searches);
             }
             if let (Some(reach), Target::Entity(id)) = (queue.take_search(), key.target) {

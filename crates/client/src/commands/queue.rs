@@ -189,6 +189,15 @@ impl Queue {
         true
     }
 
+    /// The region took a later copy of ours without a wait, in tick `prompt`. So it is no longer
+    /// overloaded, and a copy that it dropped while it was need not wait out a long backoff.
+    pub fn forget_silences_before(&mut self, prompt: Tick) {
+        let aim = self.pending.front().and_then(|head| head.copies.newest_aim());
+        if aim.is_some_and(|aim| aim.plus(FRESH_TICKS) < prompt) {
+            self.silences = 0;
+        }
+    }
+
     /// Gives up copies that the region has gone past without a word. `seen` is its newest tick.
     /// One that has stalled still has them, but it may not have the entity: ask, once.
     /// Each such search takes one of the `searches` that are left.

@@ -26,6 +26,8 @@ struct Usage {
     commands: u32,
     /// The newest tick that may have had no room for more.
     crowded: Tick,
+    /// The newest tick that answered one of our copies as soon as it was due.
+    prompt: Tick,
     /// How many of our copies are aimed at each tick that has yet to be seen.
     ahead: Vec<(Tick, usize)>,
     /// Since when we have sent nothing, so that the region can empty its queue.
@@ -44,6 +46,16 @@ impl RegionWatches {
     pub fn crowded(&self, region: RegionId, agency: AgencyId) -> Tick {
         let usage = self.0.get(&region).and_then(|watch| watch.usage.get(&agency));
         usage.map_or(Tick(0), |usage| usage.crowded)
+    }
+
+    /// The newest tick that is known to have taken our commands for this agency without a wait.
+    pub fn prompt(&self, region: RegionId, agency: AgencyId) -> Tick {
+        let usage = self.0.get(&region).and_then(|watch| watch.usage.get(&agency));
+        usage.map_or(Tick(0), |usage| usage.prompt)
+    }
+
+    pub fn on_prompt(&mut self, region: RegionId, tick: Tick, agency: AgencyId) {
+        self.usage(region, agency).prompt = tick;
     }
 
     /// Counts a command that the region has answered against its agency's quota for that tick.

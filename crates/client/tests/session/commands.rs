@@ -250,6 +250,21 @@ fn commands_that_servers_drop_are_sent_again_and_expire_in_the_end() {
 }
 
 #[test]
+fn a_long_backoff_ends_once_the_region_answers_a_later_command_promptly() {
+    let mut bench = Bench::new(row(1, vec![vehicle(50, 0, Plan::Stop); 2], |_| {}));
+    bench.group(WEST).drops_commands = true;
+    let dropped = bench.send(set(TRUCK)).id;
+    // By now it waits 64 ticks between copies, and has just sent one.
+    bench.run_ticks(75);
+    bench.group(WEST).drops_commands = false;
+    bench.run_ticks(10);
+    assert_eq!(bench.answers().count(), 0);
+    bench.send(set(EntityId(1)));
+    bench.run_ticks(10);
+    assert!(bench.answers().any(|answer| answer.id == dropped));
+}
+
+#[test]
 fn a_dropped_command_is_sent_again_behind_a_backlog_too_long_to_review_in_one_flush() {
     let mut bench = Bench::new(row(2, vec![vehicle(50, 0, Plan::Stop); 20_000], |_| {}));
     (bench.groups[0].is_stalled, bench.groups[1].drops_commands) = (true, true);
