@@ -65,14 +65,18 @@ in answer to a request, whose code is the same as for fetched blocks.
 
 ## Wrong guesses
 
-- *That any small limit is a fair test.* With 1,500 bytes a second for the commanding agencies' commands, 34 of 1,500 seeds
-  missed the 15 s for recovery. In the four that were traced, an agency was throttled in nearly every tick: it had offered far
-  more than its quota. Those agencies now get at least 8,000. Then seeds 1,453 and 3,090,814 missed it with mempools of 3 and
-  20 KB, which dropped most of a backlog after a stall. Both pass with 64 KB and nothing else changed, so a storm's mempool is
-  now at least that. Calm worlds and sieges still go down to 1 KB. The 15 s were not touched.
+- *That a budget has no bearing on how long a recovery may take.* With 1,500 bytes a second for the commanding agencies' commands,
+  13 of 1,500 seeds had commands unanswered after 15 s: that budget pays for about three a second. Raising it to 8,000 passed, but tested
+  less. So it is 1,500 again, and only the time in which it is used up is excused, for the clients alone and for at most 45 s.
+- *That small mempools were an unfair test.* Seed 1,453 missed the 15 s with room for one list, and storms were given at least 64 KB.
+  That hid a fault of the client: after a stall it waited 64 ticks between copies of a dropped command, though the region was
+  answering its other commands at once. Such an answer now ends the backoff. The seed took 18.6 s, and takes 10.6. Storms go down to 1 KB again.
+- *That a server must hold nothing 15 s after a storm.* A besieger with a fast clock leaves commands that are rightly kept for up to
+  200 ticks. The run now waits that long for them to go.
 - *That every replica is always on time under a siege.* One that has caught its leader lying ignores it for half a second,
-  and was two ticks behind. The test allows four in the liar's region, and none elsewhere.
+  and was two ticks behind. The test of `hoard` allows those two in the liar's region, and none elsewhere.
 - *That a liar's own size does not matter.* Once its lie is over it counts as honest, and a run showed a server of 576 MB. With the
   queue of the liar's client bounded in bytes and not in frames, the next showed 119.
 - *That `bloat` could number its commands from 1.* Restarted, it used the numbers again, and the audit reported one id
-  applied twice. A hostile agency can still make the audit say that of its own commands.
+  applied twice. A hostile agency could make any passive recording say that of honest servers, so the audit of one now
+  names the agency instead (`crates/audit/src/repeats.rs`).

@@ -97,14 +97,16 @@ impl Servers {
     }
 
     /// It still has the ticks from before the halt, it catches up, and nobody has voted twice.
-    fn assert_resumes(&mut self, halted_at: Tick) -> Hashed<Header> {
+    fn assert_resumes(&mut self, halted_at: Tick, after_timeout: bool) -> Hashed<Header> {
         let deadline = self.testnet.now + 23 * SECOND / 4;
         self.testnet.run_for(SECOND / 2, |_, _, _| {});
         for server in (0..4).map(ServerId) {
             assert_eq!(self.block_at(server, halted_at.minus(19)).last_tick, halted_at.minus(19));
         }
-        // The round that was under way must first time out, and late rounds have long timeouts.
-        while self.replica(0, HALTED).tick == halted_at && self.testnet.now < deadline {
+        while after_timeout
+            && self.replica(0, HALTED).tick == halted_at
+            && self.testnet.now < deadline
+        {
             self.testnet.run_for(SECOND / 20, |_, _, _| {});
         }
         let next = self.block_at(ServerId(0), halted_at.next());
@@ -124,7 +126,7 @@ fn a_region_that_is_halted_on_a_lock_fills_no_disk_and_then_commits_that_block()
     let (tick, votes) = servers.halt(|vote| vote.kind == VoteKind::Precommit);
     let precommits = votes.iter().filter(|(_, vote)| vote.kind == VoteKind::Precommit);
     let locked = Vec::from_iter(precommits.map(|(_, vote)| vote.value));
-    assert_eq!(locked, [Some(servers.assert_resumes(tick).hash()); 4]);
+    assert_eq!(locked, [Some(servers.assert_resumes(tick, false).hash()); 4]);
     assert!(servers.testnet.machines.iter().all(|it| it.paths().contains_key(&Path::LockRestored)));
 }
 
@@ -136,7 +138,8 @@ fn a_region_that_goes_on_through_rounds_fills_no_disk_and_never_votes_twice() {
     for (index, (seat, vote)) in votes.iter().enumerate() {
         assert!(!votes[..index].iter().any(|it| it.0 == *seat && it.1.shares_slot_with(vote)));
     }
-    servers.assert_resumes(tick);
+    // The round that was under way must first time out, and late rounds have long timeouts.
+    servers.assert_resumes(tick, true);
 }
 
 #[test]

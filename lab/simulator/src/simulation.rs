@@ -22,6 +22,9 @@ const BEATS_PER_INSPECTION: u64 = 10;
 /// From the healing until the world must be healthy, and how long it must then stay so.
 const RECOVERY_MAX: Duration = Duration::from_secs(15);
 const HEALTHY_FOR: Duration = ms(1_200);
+/// No system could answer a storm's backlog within `RECOVERY_MAX` on the smallest budget. So the
+/// time in which that budget is used up does not count against the clients, up to this much.
+const RATIONED_MAX: Duration = Duration::from_secs(45);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Passed {
@@ -36,6 +39,7 @@ pub struct Passed {
 struct Simulation {
     now: Moment,
     beats: u64,
+    tick_hz: u32,
     network: Network,
     servers: Vec<Server>,
     clients: [Client; 3],
@@ -43,6 +47,8 @@ struct Simulation {
     judge: Judge,
     digest: blake3::Hasher,
     healthy_since: Option<Moment>,
+    /// How much of the time since the healing is excused. See [`RATIONED_MAX`].
+    rationed: Duration,
     has_asked_for_finale: bool,
     has_forced_a_crossing: bool,
 }
@@ -76,6 +82,7 @@ pub fn simulate(seed: u64) -> Result<Passed, Failure> {
     let mut simulation = Simulation {
         now: Moment(0),
         beats: 0,
+        tick_hz: world.tick_hz(),
         network: Network::new(dice.fork(), servers.len(), clients.len(), stage.latency, kept),
         servers,
         clients,
@@ -83,6 +90,7 @@ pub fn simulate(seed: u64) -> Result<Passed, Failure> {
         judge,
         digest: blake3::Hasher::new(),
         healthy_since: None,
+        rationed: Duration::ZERO,
         has_asked_for_finale: false,
         has_forced_a_crossing: false,
     };
@@ -152,17 +160,23 @@ impl Simulation {
             return Ok(None);
         }
         self.judge.inspect(&mut self.servers)?;
+        let was_rationed = std::mem::take(&mut self.judge.chronicle.is_rationed);
         if now <= heals {
             return Ok(None);
         }
         self.judge.note_emptied(&self.servers);
-        match self.check_health() {
+        if was_rationed {
+            self.rationed = RATIONED_MAX.min(self.rationed + BEAT * BEATS_PER_INSPECTION as u32);
+        }
+        let groups = self.judge.check_health(now, &self.servers);
+        let allowed = if groups.is_ok() { RECOVERY_MAX + self.rationed } else { RECOVERY_MAX };
+        match groups.and_then(|()| self.check_backlog()) {
             Ok(()) => {
                 let since = *self.healthy_since.get_or_insert(now);
-                Ok((now - since >= HEALTHY_FOR).then_some(since - heals))
+                Ok((now - since >= HEALTHY_FOR && self.has_emptied()?).then_some(since - heals))
             }
-            Err(why) if now - heals > RECOVERY_MAX => {
-                Err(Failure::new(format!("{} s after the healing, {why}", RECOVERY_MAX.as_secs())))
+            Err(why) if now - heals > allowed => {
+                Err(Failure::new(format!("{} s after the healing, {why}", (now - heals).as_secs())))
             }
             Err(why) => {
                 tracing::debug!(%why, "not healthy");
@@ -172,8 +186,21 @@ impl Simulation {
         }
     }
 
-    fn check_health(&mut self) -> Result<(), Failure> {
-        self.judge.check_health(self.now, &self.servers)?;
+    /// A list of commands may be dated one life ahead, and then wait for one more.
+    fn has_emptied(&self) -> Result<bool, Failure> {
+        let longest = Duration::from_secs((2 * COMMANDS_LIFETIME_TICKS).into()) / self.tick_hz;
+        match self.judge.check_emptied(&self.servers) {
+            Err(why) if self.now - self.faults.heals > longest + HEALTHY_FOR + self.rationed => {
+                Err(Failure::new(format!("when every list of commands has expired, {why}")))
+            }
+            emptied => Ok(emptied.is_ok()),
+        }
+    }
+
+    fn check_backlog(&mut self) -> Result<(), Failure> {
+        if !self.judge.may_hold_postdated() {
+            self.judge.check_emptied(&self.servers)?;
+        }
         // Nothing is promised about the entities and commands that a forked region has touched.
         if self.judge.wire.forked().is_some() {
             return Ok(());

@@ -12,6 +12,8 @@ pub const COMMANDING_AGENCIES: u16 = 3;
 pub const SPEED_MOST: u32 = 60_000;
 /// A quota of held bytes so small that a command which enlarges an entity may be rejected.
 pub const HELD_BYTES_LEAST: u32 = 500;
+/// A budget for commands of about three a second, which is far less than the clients offer.
+pub const COMMAND_BYTES_LEAST: u32 = 1_500;
 /// The servers have this long to find each other before tick 0.
 const PRELUDE_MS: u64 = 300;
 /// One seed in this many signs with Ed25519, which makes it several times dearer.
@@ -80,7 +82,7 @@ impl Stage {
             tick_hz,
             f,
             origin: [0.0, 0.0],
-            limits: limits(dice, plot),
+            limits: limits(dice),
             agencies: agency_keys.iter().zip(0..).map(|(key, n)| agency(dice, key, n)).collect(),
             servers: server_keys.iter().zip(0..).map(server).collect(),
             regions,
@@ -111,10 +113,7 @@ impl Stage {
     }
 }
 
-fn limits(dice: &mut Dice, plot: Plot) -> Limits {
-    // After a stall the clients have seconds of commands to send at once. A mempool that dropped
-    // most of them would leave the clients backing off for longer than a recovery may take.
-    let mempool_least = if plot.is_stormy() { 64 << 10 } else { 0 };
+fn limits(dice: &mut Dice) -> Limits {
     let checkpoint_ticks = dice.scale(6..=80) as u32;
     Limits {
         open_releases: dice.among([1, 2, 4, 1_000]),
@@ -124,7 +123,7 @@ fn limits(dice: &mut Dice, plot: Plot) -> Limits {
         checkpoint_delay_ticks: dice.roll(1..checkpoint_ticks.min(15)),
         keep_ticks: dice.scale(30..=120) as u32,
         // From less than one list, so that honest traffic fills it too.
-        mempool_bytes: shrunk(dice, Limits::default().mempool_bytes, 1 << 10).max(mempool_least),
+        mempool_bytes: shrunk(dice, Limits::default().mempool_bytes, 1 << 10),
         // From about one height's messages.
         early_bytes: shrunk(dice, Limits::default().early_bytes, 16 << 10),
         ..Limits::default()
@@ -138,15 +137,12 @@ fn shrunk(dice: &mut Dice, real: u32, least: u64) -> u32 {
 
 fn agency(dice: &mut Dice, key: &SecretKey, number: u16) -> Agency {
     let real = Quotas::default_for(1);
-    // An agency that commands must have every answer soon after the healing, so it may not be
-    // throttled much below what its clients offer. The others send commands only when they lie.
-    let least_command_bytes = if number < COMMANDING_AGENCIES { 8_000 } else { 1_500 };
     let quotas = Quotas {
         entities_max: dice.among([3, 5, 100, 100]),
         held_bytes_max: dice.among([HELD_BYTES_LEAST, real.held_bytes_max, real.held_bytes_max]),
         records_max: real.records_max,
         commands_max: dice.among([2, 8, 1_000]),
-        command_bytes_per_s: dice.among([least_command_bytes, 16_000, real.command_bytes_per_s]),
+        command_bytes_per_s: dice.among([COMMAND_BYTES_LEAST, 16_000, real.command_bytes_per_s]),
         motion_bytes_per_s: dice.among([500, 8_000, real.motion_bytes_per_s]),
         motion_bytes_per_tick: dice.among([100, 4_000, real.motion_bytes_per_tick]),
     };

@@ -82,10 +82,12 @@ fn a_server_on_an_old_copy_of_its_disk_casts_no_vote_until_it_has_rejoined() {
         let started = cluster.now().unix_us as u64;
         let is_new =
             |it: &&Message| matches!(it, Message::Vote(vote) if vote.seal.sequence > started);
+        let mut has_voted = false;
         for _ in 0..2_000 {
-            let has_voted = cluster.run_ms(1).messages(MATE).iter().filter(is_new).any(is_own_vote);
+            has_voted |= cluster.run_ms(1).messages(MATE).iter().filter(is_new).any(is_own_vote);
             assert!(!has_voted || cluster.took(Path::Rejoined) > 0);
         }
+        assert!(has_voted, "no vote was taken for a new one, so nothing was checked");
         assert_eq!((cluster.took(Path::VotesForgotten), cluster.took(Path::Rejoined)), (2, 2));
     }
 }

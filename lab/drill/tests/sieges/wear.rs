@@ -5,8 +5,8 @@ use baton_drill::scenario::Lie;
 use crate::field::{Field, REGION};
 
 /// Runs a lie for so many tenths of a second against two regions, of which the liar leads one.
-/// The other keeps its honest leader, and both keep up with the clock.
-fn suffer(f: u8, how: Lie, tenths: u64) -> Field {
+/// The other keeps its honest leader, and both keep up with the clock, the liar's to within `late_ticks`.
+fn suffer(f: u8, how: Lie, tenths: u64, late_ticks: u32) -> Field {
     let mut field = Field::new(f, 2);
     field.run_ms(1_045);
     field.take_worst_spent();
@@ -14,8 +14,7 @@ fn suffer(f: u8, how: Lie, tenths: u64) -> Field {
     for _ in 0..tenths {
         field.run_ms(100);
         field.assert_on_time_where(|region| region != REGION, 0);
-        // A replica that has caught its leader lying ignores it, and follows its mates' commits.
-        field.assert_on_time_where(|region| region == REGION, 4);
+        field.assert_on_time_where(|region| region == REGION, late_ticks);
     }
     assert!(field.take_acts() > 0);
     let mut led_honestly = field.replicas().into_iter().filter(|it| it.region != REGION);
@@ -31,7 +30,7 @@ const PEAK_BYTES_MAX: u64 = 32 << 20;
 #[test]
 fn grind_takes_a_bounded_share_of_each_server_and_deposes_no_honest_leader() {
     for f in 1..=3 {
-        let mut field = suffer(f, Lie::Grind, 50);
+        let mut field = suffer(f, Lie::Grind, 50, 0);
         let spent = field.take_worst_spent();
         assert!(spent.allocations > 5 * ALLOCATIONS_MAX / 8, "the attack was feeble: {spent:?}");
         assert!(spent.allocations <= 5 * ALLOCATIONS_MAX, "f = {f}: {spent:?}");
@@ -45,7 +44,8 @@ fn grind_takes_a_bounded_share_of_each_server_and_deposes_no_honest_leader() {
 #[test]
 fn hoard_fills_what_it_is_allowed_and_no_more() {
     for f in 1..=3 {
-        let mut field = suffer(f, Lie::Hoard, 41);
+        // A replica that has caught its leader lying ignores it, and follows the others' commits.
+        let mut field = suffer(f, Lie::Hoard, 41, 2);
         let mempool_bytes = field.fixture.world.limits().mempool_bytes as usize;
         // Eight mempools' worth may be postdated.
         assert!(field.least_held_bytes() > 8 * mempool_bytes, "the attack was feeble");

@@ -130,6 +130,24 @@ impl Judge {
         self.emptied.extend(servers.iter().filter(is_empty).map(|server| server.id));
     }
 
+    /// In a storm a besieger's clock may be seconds fast. Its commands are then rightly kept for
+    /// longer than a recovery may take.
+    pub fn may_hold_postdated(&self) -> bool {
+        self.plot.is_stormy() && !self.besiegers.is_empty()
+    }
+
+    /// Once the liars have gone, each honest server must at some time hold nothing for anyone.
+    pub fn check_emptied(&self, servers: &[Server]) -> Result<(), Failure> {
+        if servers.iter().any(|server| !matches!(server.role, Role::Honest)) {
+            return Ok(());
+        }
+        for server in servers.iter().filter(|s| !s.repute.has_lied && s.resumes != Moment::NEVER) {
+            let (id, held) = (server.id, server.honest_node().map_or(0, |node| node.held_bytes()));
+            require!(self.emptied.contains(&id), "server {id} still holds {held} bytes for others");
+        }
+        Ok(())
+    }
+
     fn weigh(&mut self, evidence: &Evidence, servers: &[Server]) -> Result<(), Failure> {
         let (offence, region) = (evidence.name(), evidence.region());
         let convicted = evidence.verify(&mut self.verifier);
@@ -161,12 +179,6 @@ impl Judge {
                 "a release from region {from} to region {to} at tick {tick} is open"
             );
         }
-        // In a storm a besieger's clock may be seconds fast, and its commands are then kept that
-        // much longer, as they should be.
-        let may_hold = servers.iter().any(|server| {
-            !matches!(server.role, Role::Honest)
-                || (server.repute.has_besieged && self.plot.is_stormy())
-        });
         for server in servers.iter().filter(|s| !s.repute.has_lied && s.resumes != Moment::NEVER) {
             let id = server.id;
             let Some(node) = server.honest_node() else {
@@ -179,11 +191,6 @@ impl Judge {
                     "server {id} is {standing:?} in region {region}, at tick {tick}"
                 );
             }
-            require!(
-                may_hold || self.emptied.contains(&id),
-                "server {id} still holds {} bytes for others",
-                node.held_bytes()
-            );
         }
         let Some(forked) = forked else { return Ok(()) };
         require!(self.known_forks.contains(&forked), "no honest server has found the fork");
