@@ -79,7 +79,7 @@ fn sum_of(terms: &[Term]) -> EdwardsPoint {
 }
 
 /// A public key with its multiples. It accepts exactly what `ed25519-zebra` does.
-pub(crate) struct TabledKey {
+pub struct TabledKey {
     key: PublicKey,
     negated: Multiples<KEY_DIGIT_BITS>,
 }
