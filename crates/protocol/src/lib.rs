@@ -17,8 +17,11 @@ mod evidence;
 mod geometry;
 mod hash;
 mod ids;
+#[cfg(feature = "key-tables")]
+mod key_table;
 mod keys;
 mod link;
+#[cfg(feature = "testing")]
 mod multiples;
 mod outline;
 mod packed;

@@ -82,7 +82,7 @@ impl Verifier {
         let key = self.world.checking_key(signer).ok_or(ProofError::Stranger)?;
         self.checks += 1;
         let signed = signed_bytes(self.world.id(), stamp.serial, &stamp.root);
-        if !key.accepts(&signed.0, &stamp.signature, &self.world.tables) {
+        if !key.accepts(&signed.0, &stamp.signature) {
             return Err(ProofError::BadSignature);
         }
         self.remember(signer, stamp);

@@ -5,7 +5,6 @@ mod check;
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Deref,
-    sync::atomic::AtomicUsize,
 };
 
 use crate::{keys::CheckingKey, *};
@@ -25,8 +24,6 @@ pub struct World {
     neighbours: Vec<Vec<RegionId>>,
     parties: BTreeMap<PublicKey, Party>,
     checking_keys: BTreeMap<Party, CheckingKey>,
-    /// How many of those have asked for a table.
-    pub(crate) tables: AtomicUsize,
 }
 
 impl Deref for World {
@@ -43,15 +40,7 @@ impl World {
         check::groups(&charter)?;
         let (bounds, neighbours) = check::tiling(&charter)?;
         let id = Hash::of(Domain::World, &charter);
-        Ok(Self {
-            charter,
-            id,
-            bounds,
-            neighbours,
-            parties,
-            checking_keys,
-            tables: AtomicUsize::new(0),
-        })
+        Ok(Self { charter, id, bounds, neighbours, parties, checking_keys })
     }
 
     pub fn id(&self) -> Hash {

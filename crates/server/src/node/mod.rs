@@ -63,6 +63,8 @@ pub struct Node {
     store: Store,
     serials: Serials,
     verifier: Verifier,
+    /// How many signatures had been checked at the end of the last step.
+    checks_at_step: u64,
     /// Our mates, and the servers of our regions' neighbours. No other has anything to tell us.
     contacts: BTreeSet<ServerId>,
     peers: Peers,
@@ -129,6 +131,7 @@ impl Node {
             serial_at_pulse: 0,
             store,
             verifier: Verifier::new(world.clone()),
+            checks_at_step: 0,
             limits: RateLimits::new(&world, me, &Vec::from_iter(contacts.iter().copied())),
             contacts,
             peers,
@@ -275,6 +278,10 @@ impl Machine for Node {
             self.needed = now.steady;
         }
         self.post.send(out);
+        let before = mem::replace(&mut self.checks_at_step, self.verifier.checks());
+        if self.checks_at_step > before {
+            tracing::trace!(target: "poll", signatures = self.checks_at_step - before);
+        }
         Ok(self.needed)
     }
 
