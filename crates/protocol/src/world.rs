@@ -4,8 +4,6 @@
 
 mod check;
 
-use std::sync::atomic::AtomicUsize;
-
 use crate::*;
 
 /// What never changes about a region. Who runs it is for the [`Edition`] to say.
@@ -28,8 +26,6 @@ pub struct World {
     neighbours: Vec<Vec<RegionId>>,
     edition: Edition,
     schedule: Schedule,
-    /// How many of the members' keys have asked for a table of their multiples.
-    pub(crate) tables: AtomicUsize,
 }
 
 impl World {
@@ -51,7 +47,6 @@ impl World {
             bounds,
             regions: charter.regions.iter().map(on_map).collect(),
             neighbours,
-            tables: AtomicUsize::new(0),
         })
     }
 
