@@ -61,6 +61,8 @@ and a vote beyond the quorum not at all. They are one for each agency, three for
 
 ### Tables of a key's multiples (03c6dbe)
 
+These were later removed, after a closer comparison: see [`signatures.md`](signatures.md).
+
 Those checks are of the same few dozen keys, and most of each is doubling the key. With a table a check is 83 additions, and took 22 µs against 40.
 The arithmetic is still the library's, and the tests hold every answer against `ed25519-zebra`, with the 196 cases of ZIP-215.
 The tables are cold, and at first reading them cost 4.5% of the profile, so their terms are prefetched. At most 128 keys have one.

@@ -12,7 +12,7 @@
 
 use std::{hint::black_box, time::Instant};
 
-use baton_protocol::{PublicKey, SecretKey, Signature, testing::TabledKey};
+use baton_protocol::{PublicKey, SecretKey, Signature};
 use curve25519_dalek::{
     EdwardsPoint, Scalar,
     constants::ED25519_BASEPOINT_POINT,
@@ -37,7 +37,6 @@ struct Signer {
     plain: VerificationKey,
     precomputed: VartimeEdwardsPrecomputation,
     table: Box<EdwardsBasepointTable>,
-    ours: TabledKey,
 }
 
 impl Signer {
@@ -51,7 +50,6 @@ impl Signer {
             plain: public.0.try_into().expect("a real key"),
             precomputed: VartimeEdwardsPrecomputation::new([ED25519_BASEPOINT_POINT, negated]),
             table: Box::new(EdwardsBasepointTable::create(&negated)),
-            ours: TabledKey::new(public).expect("a real key"),
         }
     }
 }
@@ -77,7 +75,7 @@ impl Signed<'_> {
 /// Says whether all the signatures of one poll are good.
 type Method = fn(&[Signed], &mut ChaCha8Rng) -> bool;
 
-const METHODS: [(&str, Method); 5] = [
+const METHODS: [(&str, Method); 4] = [
     ("zebra, one at a time", |poll, _| {
         poll.iter()
             .all(|one| one.signer.plain.verify(&one.signature.0.into(), &one.message).is_ok())
@@ -97,9 +95,6 @@ const METHODS: [(&str, Method); 5] = [
     ("EdwardsBasepointTable", |poll, _| {
         poll.iter()
             .all(|one| one.holds(|s, k| EdwardsPoint::mul_base(&s) + &*one.signer.table * &k))
-    }),
-    ("ours", |poll, _| {
-        poll.iter().all(|one| one.signer.ours.accepts(&one.message, &one.signature))
     }),
 ];
 

@@ -1,4 +1,5 @@
 //! Ed25519 under the ZIP-215 rules, by which every verifier agrees on every signature.
+//! `ed25519-zebra` makes and checks them all.
 
 use std::{fmt, str::FromStr};
 
@@ -67,30 +68,24 @@ impl fmt::Debug for SecretKey {
 /// A public key, decompressed once.
 #[derive(Debug)]
 pub(crate) enum CheckingKey {
-    #[cfg(not(feature = "key-tables"))]
     Ed25519(Box<ed25519_zebra::VerificationKey>),
-    #[cfg(feature = "key-tables")]
-    Tabled(Box<crate::key_table::KeyTable>),
     #[cfg(feature = "testing")]
     StandIn(PublicKey),
 }
 
 impl CheckingKey {
     pub(crate) fn new(key: PublicKey) -> Option<Self> {
-        #[cfg(not(feature = "key-tables"))]
-        return Some(Self::Ed25519(Box::new(key.0.try_into().ok()?)));
-        #[cfg(feature = "key-tables")]
-        return Some(Self::Tabled(Box::new(crate::key_table::KeyTable::new(key)?)));
+        Some(Self::Ed25519(Box::new(key.0.try_into().ok()?)))
     }
 
     pub(crate) fn accepts(&self, message: &[u8], signature: &Signature) -> bool {
         match self {
-            #[cfg(not(feature = "key-tables"))]
             Self::Ed25519(key) => key.verify(&signature.0.into(), message).is_ok(),
-            #[cfg(feature = "key-tables")]
-            Self::Tabled(key) => key.accepts(message, signature),
             #[cfg(feature = "testing")]
             Self::StandIn(key) => stand_in(key, message) == *signature,
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -19,12 +19,8 @@ mod format;
 mod geometry;
 mod hash;
 mod ids;
-#[cfg(feature = "key-tables")]
-mod key_table;
 mod keys;
 mod link;
-#[cfg(feature = "testing")]
-mod multiples;
 mod outline;
 mod packed;
 mod prefetch;

@@ -4,7 +4,6 @@
 
 use std::sync::Arc;
 
-pub use crate::multiples::TabledKey;
 use crate::*;
 
 /// Replaces Ed25519, in this one copy of a world and these keys, with a hash of the public key and

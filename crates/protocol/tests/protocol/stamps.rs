@@ -104,7 +104,6 @@ fn a_signature_from_another_world_with_the_same_keys_is_refused() {
     assert_eq!(Verifier::new(other.into()).stamp(SIGNER, stamp(&fixture, 1)), Err(BadSignature));
 }
 
-/// A key that signs often is checked by other code, with a table of its multiples.
 #[test]
 fn a_busy_signers_stamps_are_checked_as_strictly() {
     let fixture = fixture(1);

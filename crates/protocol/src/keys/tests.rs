@@ -1,9 +1,9 @@
-//! Every answer is held against the libraries' own.
+//! The rules of ZIP-215. A version of the library that broke one could split a group.
 
-use curve25519_dalek::constants::EIGHT_TORSION;
+use curve25519_dalek::{EdwardsPoint, Scalar, constants::EIGHT_TORSION};
+use sha2::{Digest, Sha512};
 
 use super::*;
-use crate::SecretKey;
 
 fn noise(n: u32) -> [u8; 32] {
     *blake3::hash(&n.to_le_bytes()).as_bytes()
@@ -13,45 +13,18 @@ fn signature(r: [u8; 32], s: [u8; 32]) -> Signature {
     Signature([r, s].as_flattened().try_into().unwrap())
 }
 
-/// The answer, once both ways of checking have given it.
-fn agreed(tabled: &TabledKey, message: &[u8], signature: Signature) -> bool {
-    let plain = ed25519_zebra::VerificationKey::try_from(tabled.key.0).unwrap();
-    let good = plain.verify(&ed25519_zebra::Signature::from_bytes(&signature.0), message).is_ok();
-    assert_eq!(tabled.accepts(message, &signature), good, "{tabled:?}, {signature:?}");
-    good
-}
-
-#[test]
-fn tables_multiply_as_the_library_does() {
-    let point = EdwardsPoint::mul_base(&Scalar::from(77u8)) + EIGHT_TORSION[1];
-    let multiples = Multiples::<KEY_DIGIT_BITS>::of(point);
-    let repeated = (0..=255).map(|byte| {
-        let mut bytes = [byte; 32];
-        bytes[31] &= 0x0f;
-        bytes
-    });
-    let scalars = repeated.chain((0..500).map(noise)).map(Scalar::from_bytes_mod_order);
-    for scalar in scalars.chain((0..600u32).flat_map(|n| [Scalar::from(n), -Scalar::from(n)])) {
-        let (mut ours, mut base) = (Vec::new(), Vec::new());
-        multiples.times(&scalar, &mut ours);
-        BASE.times(&scalar, &mut base);
-        assert_eq!(sum_of(&ours), point * scalar);
-        assert_eq!(sum_of(&base), EdwardsPoint::mul_base(&scalar));
-    }
-}
-
 #[test]
 fn a_good_signature_passes_and_none_with_a_bit_changed() {
     for n in 0..8 {
         let (key, message) = (SecretKey::from_seed(noise(n)), noise(100 + n));
-        let (tabled, good) = (TabledKey::new(key.public()).unwrap(), key.sign(&message));
-        assert!(agreed(&tabled, &message, good));
-        assert!(!agreed(&tabled, &noise(200), good));
-        assert!(!agreed(&tabled, &message, SecretKey::from_seed(noise(300)).sign(&message)));
+        let (checking, good) = (CheckingKey::new(key.public()).unwrap(), key.sign(&message));
+        assert!(checking.accepts(&message, &good));
+        assert!(!checking.accepts(&noise(200), &good));
+        assert!(!checking.accepts(&message, &SecretKey::from_seed(noise(300)).sign(&message)));
         for bit in 0..512 {
             let mut bad = good;
             bad.0[bit / 8] ^= 1 << (bit % 8);
-            assert!(!agreed(&tabled, &message, bad));
+            assert!(!checking.accepts(&message, &bad));
         }
     }
 }
@@ -66,7 +39,7 @@ fn an_unreduced_s_is_refused() {
         carry += u16::from(*byte) + u16::from(largest);
         (*byte, carry) = (carry as u8, carry >> 8);
     }
-    assert!(!agreed(&TabledKey::new(key.public()).unwrap(), b"block", bad));
+    assert!(!CheckingKey::new(key.public()).unwrap().accepts(b"block", &bad));
 }
 
 /// The 196 cases of ZIP-215: each of the 14 encodings of a point of small order, as key and as R.
@@ -86,10 +59,10 @@ fn points_of_small_order_pass_however_they_are_encoded() {
     }
     assert_eq!(encodings.len(), 14);
     for key in &encodings {
-        let tabled = TabledKey::new(PublicKey(*key)).unwrap();
+        let checking = CheckingKey::new(PublicKey(*key)).unwrap();
         for r in &encodings {
-            assert!(agreed(&tabled, b"Zcash", signature(*r, [0; 32])));
-            assert!(!agreed(&tabled, b"Zcash", signature(*r, Scalar::ONE.to_bytes())));
+            assert!(checking.accepts(b"Zcash", &signature(*r, [0; 32])));
+            assert!(!checking.accepts(b"Zcash", &signature(*r, Scalar::ONE.to_bytes())));
         }
     }
 }
@@ -99,11 +72,11 @@ fn a_small_order_part_in_the_key_or_in_r_makes_no_difference() {
     let [secret, nonce] = [1, 2].map(|n| Scalar::from_bytes_mod_order(noise(n)));
     for in_key in EIGHT_TORSION {
         let key = (EdwardsPoint::mul_base(&secret) + in_key).compress().0;
-        let tabled = TabledKey::new(PublicKey(key)).unwrap();
+        let checking = CheckingKey::new(PublicKey(key)).unwrap();
         for in_r in EIGHT_TORSION {
             let r = (EdwardsPoint::mul_base(&nonce) + in_r).compress().0;
             let k = Scalar::from_hash(Sha512::new().chain_update([r, key].as_flattened()));
-            assert!(agreed(&tabled, b"", signature(r, (nonce + k * secret).to_bytes())));
+            assert!(checking.accepts(b"", &signature(r, (nonce + k * secret).to_bytes())));
         }
     }
 }
