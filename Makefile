@@ -1,4 +1,4 @@
-.PHONY: build web test test-web test-clients test-planted test-product planted mutants demo bench fuzz outsider
+.PHONY: build web test test-web test-clients test-docs test-planted test-product planted mutants demo bench fuzz outsider
 
 # Two builds, because in one cargo would give `baton` the feature `testing` that the lab asks for.
 build:
@@ -20,7 +20,14 @@ test:
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	cargo clippy --package baton --locked -- -D warnings
 	cargo test --workspace --locked
-	$(MAKE) test-product test-planted test-web test-clients
+	$(MAKE) test-docs test-product test-planted test-web test-clients
+
+# The API's documentation has no warnings, and the documents name only files that exist.
+test-docs:
+	RUSTDOCFLAGS="-D warnings" cargo doc --workspace --no-deps --locked
+	@if command -v python3 >/dev/null; then .ci/check-docs; else \
+		echo "SKIPPED .ci/check-docs: it needs Python"; test -z "$$CI"; \
+	fi
 
 # Nothing of the lab is in `baton`. `make build test-product PROFILE=release` looks at that build.
 PROFILE = dev

@@ -12,7 +12,8 @@ pub struct Options {
     pub client: ClientId,
     /// How long a command stays valid. At most [`COMMAND_LIFETIME_TICKS_MAX`].
     pub validity_ticks: u32,
-    /// With this many commands unanswered, or answers untaken, [`Session::send`] pushes back.
+    /// With this many commands unanswered, or answers untaken,
+    /// [`Session::send`](crate::Session::send) pushes back.
     pub unresolved_max: usize,
     /// With this many bytes of blocks untaken, streams pause. They miss nothing by it.
     pub untaken_bytes_max: usize,

@@ -100,7 +100,8 @@ impl Replica {
         }
     }
 
-    /// Answers an [`Effect::Sign`] or an [`Effect::SignAtOnce`].
+    /// Answers an [`Effect::Sign`](crate::Effect::Sign) or an
+    /// [`Effect::SignAtOnce`](crate::Effect::SignAtOnce).
     pub fn on_sealed(&mut self, context: Context, vote: Vote, seal: Seal) {
         let turn = &mut Turn::new(&self.me, self.timing, context);
         self.state.logged_votes.on_sealed(&vote);

@@ -36,7 +36,7 @@ pub struct Run {
     #[arg(long, value_name = "FOLDER", conflicts_with = "machines")]
     keep: Option<PathBuf>,
     /// Play the faults on this new world, in place of `baton up`, while gateways and other guests
-    /// command it. It runs until SIGTERM or Ctrl-C, and the scenario has no [world] of its own
+    /// command it. It runs until SIGTERM or Ctrl-C, and the scenario has no `[world]` of its own
     #[arg(long, value_name = "FOLDER", conflicts_with_all = ["keep", "machines"])]
     world: Option<PathBuf>,
     /// Start no servers, and drive those that `baton-lab share` runs on these machines

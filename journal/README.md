@@ -1,0 +1,69 @@
+# The journal
+
+Each entry records a decision: the problem, the options with their measurements, and the choice. Entries are history, so they keep
+the words and paths of their time. The [glossary](../docs/glossary.md) translates the old words.
+
+## Protocol
+
+- [commit-protocol](commit-protocol.md): a crossing is a two-party commit on certified streams, and the destination's verdict decides it.
+- [consensus-library](consensus-library.md): consensus is Malachite's Tendermint driver, because it leaves signing, IO and timers to us.
+- [ahead-of-the-tick](ahead-of-the-tick.md): a group agrees before a tick is due, and holds only its precommits until then.
+- [one-signature](one-signature.md): a server signs one Merkle root for each flush, and not each vote.
+- [signatures](signatures.md): the library checks every signature. Our own tables saved too little, and were removed.
+- [proofs-outside-blocks](proofs-outside-blocks.md): a block holds its inputs without their proofs, and a proposal only names them.
+- [fail-over](fail-over.md): a leader is deposed when its lateness uses up a credit, which grows with the machine's own hiccups.
+- [proven-liars](proven-liars.md): the rotation of leaders stays, and replicas vote for no block in a proven liar's round.
+- [lost-disks](lost-disks.md): when a group has lost k disks, and k is over f, operators trust only k − f of them.
+- [editions](editions.md): a world is split into what never changes, an edition and a schedule, with one format number.
+
+## Limits on one agency
+
+- [rate-limits](rate-limits.md): a sender pays for what it makes a server decode, and votes have a lane of their own.
+- [transport-rate-limits](transport-rate-limits.md): each agency pays for the reads, handshakes and memory that it causes.
+- [work-quotas](work-quotas.md): quotas bound an agency's bytes, motion, ids and room at borders, as well as its entities and commands.
+- [downloads](downloads.md): each chunk of a checkpoint proves itself through BLAKE3's own tree, so a liar cannot spoil a download.
+- [second-attack](second-attack.md): what a fresh attack on these limits found, and what was fixed.
+
+## Servers
+
+- [log](log.md): the log is our own, and is written through the page cache into prefilled segments.
+- [halted-regions](halted-regions.md): what a halted region needs is logged again, so that the shared log can be trimmed.
+- [transport](transport.md): links use `mio` and `rustls` on the server's own thread, with no async runtime.
+- [wake-or-step](wake-or-step.md): entities wake on events, and are not all stepped in each tick.
+- [region-memory](region-memory.md): a tick reads its due records ahead in small runs, because its cost is cache misses.
+- [allocator](allocator.md): mimalloc is the allocator, for 19% less CPU.
+- [placement](placement.md): neighbouring regions share their servers as patches, which are cut by bisection.
+- [stalls](stalls.md): a replica reports a stall when it stops committing, and not when it is merely behind.
+- [overload](overload.md): what made a shortage of CPU feed itself, and what was changed to stop it.
+
+## Clients
+
+- [client](client.md): a client subscribes at one replica, and asks others too when a block is late.
+- [client-time](client-time.md): a client works by its groups' time, which it asks the servers for.
+- [quota](quota.md): how a client holds back at its agency's quota, so that repeated copies do not use it up.
+- [gateway](gateway.md): the gateway shows its regions at one tick, and waits half a second for one that stops.
+- [tokens](tokens.md): the gateway always needs a token, with separate ones to view, command and control.
+- [map](map.md): the live map polls for what is on the screen, and shows density when that is too much.
+
+## Testing
+
+- [lab](lab.md): everything that tries to break the product is in `lab/`, and none of it is in `baton`.
+- [audit](audit.md): the audit takes one census and then checks each event, and lets each region run at its own pace.
+- [drill](drill.md): a scenario's clients keep small records, and its figures are worked out afterwards.
+- [simulator](simulator.md): the real servers and clients run on one thread, and one seed decides everything else.
+- [liars](liars.md): a liar is the real server inside a wrapper that rewrites its frames.
+- [planning-liars](planning-liars.md): liars set up a state in order to exploit it, and each forgery is wrong in one way only.
+- [scripted-tests](scripted-tests.md): short scripts guard against regressions, because seeds drift when formats change.
+- [mutants](mutants.md): the tests are themselves tested, with planted bugs and mutation testing.
+- [model-checking](model-checking.md): the handoff and rejoin rules are searched exhaustively at a small size.
+- [fuzzing](fuzzing.md): fuzzers repair hashes and signatures after each mutation, so that inputs reach the code behind them.
+- [outsider](outsider.md): a second checker was written from the documents and public interfaces alone.
+- [bugs](bugs.md): how each bug was found, its cause and its test.
+
+## Measurements
+
+- [baseline](baseline.md): d4a333e is the commit that later figures are compared with.
+- [cores](cores.md): where the servers' CPU goes, and which savings were kept.
+- [scale](scale.md): the whole exercise, with 40 million entities on 800 servers.
+- [machines](machines.md): real partitions and power cuts, on twelve machines.
+- [lithgow](lithgow.md): a real town's evacuation through the gateways, with a liar and a split.
