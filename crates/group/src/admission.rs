@@ -1,7 +1,8 @@
-//! When a replica that has just started may answer clients, and when it may vote.
+//! Decides when a replica that has just started may answer clients, and when it may vote.
 //!
-//! It first hears from 2f mates and catches up with them. If it has forgotten its votes, it also
-//! waits for the group to commit a fresh nonce of its own. `lab/spec/` checks these rules.
+//! The replica first hears from 2f mates and catches up with them. If it has forgotten its votes,
+//! it also waits for the group to commit a fresh nonce of its own, and votes only above that
+//! height. `lab/spec/` checks these rules.
 
 use std::collections::BTreeSet;
 
@@ -17,7 +18,7 @@ pub(crate) struct Admission {
     fence: Fence,
     nonce: Hash,
     replied: BTreeSet<ServerId>,
-    /// The highest proven height among the first 2f replies.
+    /// The height to catch up to: the highest that had been proven when the first 2f replies came.
     target: Height,
     caught_up: bool,
     next_try: Moment,

@@ -16,14 +16,16 @@ use crate::{
 pub(crate) struct CatchUp {
     /// The highest commit that a mate has shown, if it was above our own then.
     best: Option<Arc<Commit>>,
-    /// Someone seems to have committed this height, and has seemed to since then. It may be a lie.
+    /// A height that some mate seems to have committed, and when we first heard so. It is unproven,
+    /// and may be a lie.
     rumour: Option<(Height, Moment)>,
-    /// Counts through the mates.
+    /// Selects the mate that we fetch from. It goes up by one whenever a mate is passed over.
     source: usize,
     /// When to give up on the answer that we are waiting for.
     deadline: Option<Moment>,
     asked: Moment,
-    /// With the commit that vouches for the checkpoint. Genesis needs none.
+    /// The checkpoint being downloaded, and the commit that vouches for it. Genesis needs no
+    /// commit.
     download: Option<(Download, Option<Arc<Commit>>)>,
 }
 
@@ -73,14 +75,15 @@ impl CatchUp {
         }
         let latest = self.asked + self.wait(turn);
         if let Some(deadline) = &mut self.deadline {
-            // It may have been set when the group seemed much slower than it does now.
+            // Bring the deadline forward if the timeout has shrunk since we asked.
             *deadline = latest.min(*deadline);
             if !turn.timer.wait_until(*deadline) {
                 return;
             }
             self.pass_over();
         }
-        // A mate is often a moment ahead, and the votes that it saw are on their way to us.
+        // If we are only one height behind, wait a little before fetching. A mate is often a moment
+        // ahead, and the votes that it saw are on their way to us.
         let behind = match (height, self.rumour) {
             (None, _) => true,
             (Some(height), _) if self.proven_height() > height.next() => true,
@@ -98,8 +101,9 @@ impl CatchUp {
         self.ask(turn, Message::Fetch { from: height.map_or(Height(0), Height::next) });
     }
 
-    /// Asks for chunks, and returns whether a download is going well. While one is not, we also go
-    /// on asking for blocks, and so learn of a newer checkpoint that the honest mates still have.
+    /// Asks for chunks, and returns whether a download is under way and being served. If it is
+    /// starved, the caller goes on asking for blocks too. That is how we learn of a newer
+    /// checkpoint when the honest mates have deleted this one.
     fn advance_download(&mut self, turn: &mut Turn) -> bool {
         let timeout = self.wait(turn);
         let Some((download, _)) = &mut self.download else { return false };
@@ -128,7 +132,9 @@ impl CatchUp {
         (self.source, self.deadline) = (self.source + 1, None);
     }
 
-    /// The source has answered with blocks that took us `gained` further, to `height`.
+    /// Decides what to do after the source has answered a fetch. Its blocks advanced us by `gained`
+    /// heights, to `height`. If they gained nothing and a newer checkpoint exists, we download
+    /// that.
     pub fn on_fetched(&mut self, turn: &mut Turn, height: Option<Height>, gained: u32) {
         let id = self
             .best
@@ -140,12 +146,14 @@ impl CatchUp {
             let first = (self.source + turn.me.region.index()) % mates.len();
             mates.rotate_left(first);
             self.download = Some((Download::new(turn.me.region, id, mates), self.best.clone()));
-            // The source may be lying, or as far behind as we are. If we asked it again after the
-            // download, there could be a newer checkpoint by then, and so on for ever.
+            // Ask another mate next, since this one may be lying or as far behind as we are. If we
+            // asked it again after the download, its empty answer could start another download, and
+            // so on for ever.
             self.pass_over();
         } else if gained == 0 {
-            // Not at once, or two replicas could keep each other busy with empty answers. And
-            // never later than it was, or a liar could hold us for good by repeating itself.
+            // Wait one step before asking the next mate, so that two replicas cannot keep each
+            // other busy with empty answers. The deadline never moves later, so a liar cannot hold
+            // us by repeating its empty answer.
             self.deadline = self.deadline.map(|at| at.min(turn.now + turn.timeouts.step()));
         } else if gained < FETCH_BLOCKS
             && height.is_some_and(|height| height < self.proven_height())

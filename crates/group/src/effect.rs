@@ -13,18 +13,20 @@ use crate::{
 };
 
 pub enum Effect {
-    /// Our own server may be among the recipients, when it hosts a neighbour too.
+    /// Send this message. Our own server may be among the recipients, when it hosts a neighbour
+    /// too.
     Send(Recipients, Envelope),
-    /// Append to the log. It must be on disk before any later `Sign` is answered.
+    /// Append this record to the log. It must be on disk before any later `Sign` is answered.
     Log(LogRecord),
     /// Once all that was logged so far is on disk, seal this and give it to `Replica::on_sealed`.
     /// A replica never holds a key, so it cannot send a vote that it might forget.
     Sign(Vote),
-    /// The same for a proposal whose slot is on disk already, so that it needs no sync. Never a vote.
+    /// Like `Sign`, but without waiting for a sync. It is only for a proposal whose slot an earlier
+    /// vote on disk has reserved, and never for a prevote or a precommit.
     SignAtOnce(Vote),
     /// Write this checkpoint to disk, off the tick's path.
     Capture(Arc<Capture>),
-    /// The replica now stands on this checkpoint from a peer. Keep it.
+    /// The replica has loaded this checkpoint from a peer. Store it.
     Install {
         proof: Option<Arc<Commit>>,
         bytes: Vec<u8>,
@@ -39,7 +41,8 @@ pub enum Effect {
 pub enum LogRecord {
     /// A proposal or a vote that we are about to sign.
     Vote(Vote),
-    /// The block that we are about to precommit, and why. This is what makes a commit durable (P3).
+    /// The block that we are about to precommit, and the polka that allows it. A commit is durable
+    /// (P3) because a quorum has written this record first.
     Lock {
         block: Arc<Block>,
         polka: Certificate,
@@ -56,7 +59,7 @@ pub enum LogRecord {
 /// Whether the disk holds every vote that could still matter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Fence {
-    /// It holds every vote that this replica ever cast above this height.
+    /// The disk holds every vote that this replica ever cast above this height.
     Above(Height),
     Forgotten,
 }
@@ -68,7 +71,8 @@ pub trait History {
     fn chunk(&self, request: ChunkRequest) -> Option<Chunk>;
 }
 
-/// Counted, so that operators can see trouble, and tests can show that they reached it.
+/// The rarer paths that a replica can take. Each is counted, so that operators can see trouble and
+/// tests can show that they reached it.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::EnumIter, strum::IntoStaticStr,
 )]
@@ -77,7 +81,7 @@ pub enum Path {
     LeaderChanged,
     LeaderLate,
     LeaderCensored,
-    /// It was the turn of a server that is proven to have lied.
+    /// A proposer's round was skipped, because it is proven to have lied.
     LiarPassedOver,
     FalseBlock,
     ProposedAgain,

@@ -1,8 +1,8 @@
-//! Looking out for a fork, which takes more than f colluders and which no protocol can prevent.
+//! Detects forks. A fork takes more than f colluders, and no protocol can then prevent it.
 //!
-//! Two branches differ at every tick after they part, and both follow the clock, however far their
-//! heights drift apart. So every replica shows the blocks of the same few ticks to its mates and
-//! its neighbours, and whoever sees two headers for one has the proof.
+//! Two branches differ at every tick after they part. Their heights may drift apart, but their
+//! ticks both follow the clock. So at the same few ticks, every replica shows its certified header
+//! to its mates and neighbours. Whoever sees two headers for one tick has proof of the fork.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,7 +22,8 @@ pub(crate) struct Forks {
 
 impl Forks {
     pub fn show(turn: &mut Turn, commit: &Arc<Commit>) {
-        // Staggered, so that a server's regions do not all show theirs in one tick.
+        // The period is offset by the region's id, so that a server's regions do not all send their
+        // heads in the same tick.
         let period = |tick: Tick| tick.plus(turn.me.region.0.into()).0 / SHOWN_EVERY;
         if period(commit.header.first_tick.minus(1)) < period(commit.header.last_tick) {
             let head = Message::Head { commit: Some(commit.clone()), ask: false };
@@ -58,7 +59,7 @@ impl Forks {
         Ok(None)
     }
 
-    /// Holds a mate's head against our own chain.
+    /// Compares a mate's head with our own chain, and returns the evidence if they conflict.
     pub fn compare_own(
         turn: &mut Turn,
         head: Option<&Arc<Commit>>,

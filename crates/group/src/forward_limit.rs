@@ -1,8 +1,8 @@
-//! How fast a server passes on commands: those that a leader has left out, and those that it proposes.
+//! Limits how fast a server sends commands to its mates, whether it forwards or proposes them.
 //!
-//! A replica blames the leader if it leaves such commands out again, so the leader must never drop
-//! them for being too many. An honest server therefore sends at half the rate at which others take
-//! them. However many commands an agency hands us, it cannot make us go over.
+//! A replica blames a leader that leaves out commands which it has forwarded, so the leader's rate
+//! limit must never drop those. An honest server therefore forwards at half the rate that others
+//! accept, however many commands an agency hands it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -12,7 +12,7 @@ use crate::tuning::{
     COMMANDS_PROPOSED, FORWARDS_SENT, FORWARDS_SENT_FOR_ONE_AGENCY, SIGNATURES_REMEMBERED,
 };
 
-/// Shared by all of a server's replicas.
+/// One server's rate limits, shared by all its replicas.
 pub struct ForwardLimit {
     all: TokenBucket,
     agencies: BTreeMap<AgencyId, (TokenBucket, VecDeque<Signature>)>,
@@ -30,8 +30,9 @@ impl Default for ForwardLimit {
 }
 
 impl ForwardLimit {
-    /// Whether these may go in our proposal now. Their agency pays if it can. If not, a mate that has
-    /// passed them on does, since it will blame us for leaving them out.
+    /// Whether these commands may go in our proposal now. They are charged to their agency's rate
+    /// limit. If that is used up, they are charged to a mate that forwarded them, since that mate
+    /// will blame us for leaving them out.
     pub(crate) fn admits_proposal(
         &mut self,
         now: Moment,
@@ -49,7 +50,8 @@ impl ForwardLimit {
         })
     }
 
-    /// Whether these may be passed on now. If so, they are counted at the most that they can cost.
+    /// Whether these commands may be forwarded now. If so, they are charged at the most that they
+    /// can cost the receiver.
     pub(crate) fn admits(&mut self, now: Moment, signed: &SignedCommands) -> bool {
         let fresh = || (TokenBucket::new(FORWARDS_SENT_FOR_ONE_AGENCY), VecDeque::new());
         let (own, signatures) = self.agencies.entry(signed.commands.agency).or_insert_with(fresh);

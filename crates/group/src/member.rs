@@ -8,8 +8,8 @@ use smallvec::SmallVec;
 
 pub type Recipients = SmallVec<[ServerId; 8]>;
 
-/// How a proposer makes its block from the inputs that wait: [`Region::stage`], unless it is being
-/// tested how the others take something else.
+/// How a proposer makes its block from the waiting inputs. It is [`Region::stage`], except where
+/// the lab substitutes a liar's builder.
 pub type Builder =
     Arc<dyn Fn(&mut Region, Seat, &mut Inputs) -> Result<Staged, InvalidBlock> + Send + Sync>;
 
@@ -22,7 +22,7 @@ pub struct Member {
     pub(crate) seat: Seat,
     /// The rest of the group.
     pub(crate) mates: Recipients,
-    /// Lays out a table whose keys others choose. It changes no answer.
+    /// Seeds the command pool's hash table, whose keys clients choose. It affects no result.
     pub(crate) salt: u64,
 }
 
@@ -55,10 +55,11 @@ impl Member {
         Seat(((u64::from(leader.0) + u64::from(round.0)) % self.world.group_size() as u64) as u8)
     }
 
-    /// The servers of a neighbour to which this replica delivers.
+    /// The servers of a neighbour to which this replica delivers stream slices.
     ///
-    /// Each of the neighbour's replicas hears from f+1 of ours, so from an honest one, whoever
-    /// leads either group. One on a server that hosts this region too hears it from there.
+    /// Each of the neighbour's replicas hears from f+1 of ours, and so from an honest one, whoever
+    /// leads either group. The exception is a replica whose server also hosts this region: it hears
+    /// only from that server's own replica.
     pub(crate) fn relayers_to(&self, neighbour: RegionId) -> Recipients {
         let theirs = self.world.edition().group(neighbour);
         let paired =

@@ -46,12 +46,13 @@ pub enum Message {
     Vote(SignedVote),
     /// What a proposal's block holds. It follows the proposal, or answers a [`Want`].
     Outline(Arc<BlockOutline>),
-    /// A whole block, for one who has seen a quorum vote for it. It answers a [`Want`].
+    /// A whole block, for a replica that has seen a quorum vote for it. It answers a [`Want`].
     Block {
         header: Hashed<Header>,
         inputs: PackedInputs,
     },
-    /// 2f+1 prevotes for one block, whole, since one of them may be a liar's second vote.
+    /// 2f+1 prevotes for one block. They travel together because one may be a liar's second vote,
+    /// which the receiver's vote set would not take by itself.
     Polka {
         height: Height,
         value: Hash,
@@ -64,12 +65,14 @@ pub enum Message {
     /// From a neighbour, or passed on within the group.
     StreamSlice(StreamSlice),
     RetransmitRequest(RetransmitRequest),
-    /// Passed on within the group, since the leader has left them out.
+    /// Commands that are forwarded within the group, because the leader has left them out.
     Commands(SignedCommands),
-    /// A replica has forgotten its votes, and asks the group to commit this nonce. Also passed on.
+    /// A replica has forgotten its votes, and asks the group to commit this nonce. Mates forward
+    /// the request if the leader leaves it out.
     Rejoin(Rejoin),
 
-    /// The sender's newest commit, to a mate or a neighbour. With `ask`, it wants ours.
+    /// The sender's newest commit, for a mate or a neighbour. With `ask`, a mate replies with its
+    /// own.
     Head {
         commit: Option<Arc<Commit>>,
         ask: bool,
@@ -87,11 +90,12 @@ pub enum Message {
 
     Evidence(Evidence),
 
-    /// For the history that a disk lacks. The server answers, since a replica needs none of it.
+    /// Asks for old blocks that the sender's disk lacks, so that it can serve them to clients. The
+    /// server answers this itself, since replicas have no use for them.
     FetchPast {
         below: Height,
     },
-    /// Newest first.
+    /// Answers a `FetchPast`, with the newest block first.
     Past(Vec<CertifiedBlock>),
 }
 
@@ -153,13 +157,14 @@ pub struct Lacking {
     pub commands: Vec<Hash>,
 }
 
-/// "This border has gone quiet. Here is where I stand on both its streams."
+/// Tells a neighbour how far the sender has got on both streams of a border that has gone quiet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RetransmitRequest {
     pub from: RegionId,
     /// How many batches the sender has of the receiver's stream.
     pub received: u64,
-    /// How many it has sent on its own. An answer leaves this out, and so is not answered in turn.
+    /// How many batches the sender has put on its own stream. A request that answers another leaves
+    /// this out, so that it draws no further request.
     pub sent: Option<u64>,
 }
 
@@ -170,7 +175,7 @@ pub struct Decided {
     pub inputs: Inputs,
 }
 
-/// The same as it travels. Its inputs are decoded only once its certificate has been checked.
+/// A [`Decided`] as it is sent. Its inputs are decoded only once its certificate has been checked.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PackedDecided {
     pub commit: Arc<Commit>,

@@ -16,15 +16,16 @@ use crate::{
     },
 };
 
-/// A server's regular word to each of its mates.
+/// The periodic message that a server sends to each of its mates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Heartbeat {
-    /// The sender's two clocks.
+    /// The sender's steady clock, and below it the sender's wall clock.
     pub steady_us: u64,
     pub unix_us: i64,
     /// The `steady_us` of the receiver's last heartbeat, plus the time that the sender has held it.
     pub echo_us: Option<u64>,
-    /// The receiver's highest stamp that the sender knows. It exposes an old disk.
+    /// The receiver's stamp with the highest sequence number that the sender has seen. If the
+    /// receiver's disk lacks that number, the disk is old.
     pub highest: Option<Stamp>,
 }
 
@@ -33,8 +34,8 @@ struct Peer {
     heard: Option<Moment>,
     last_heartbeat: Option<(u64, Moment)>,
     round_trips: VecDeque<Duration>,
-    /// Its wall clock when our steady clock was at zero, less the time that each heartbeat
-    /// travelled.
+    /// For each recent heartbeat, what the peer's wall clock read when our steady clock was at
+    /// zero. Each sample is too low by the time that the heartbeat travelled.
     epochs_us: VecDeque<i64>,
 }
 
@@ -44,8 +45,8 @@ impl Peer {
         self.round_trips.iter().min().copied()
     }
 
-    /// How long heartbeats have lately waited in queues, at its end and at ours. The slowest is
-    /// left out: one hiccup, or a split that heals, is not an overload.
+    /// How long heartbeats have lately waited in queues, at the peer's end and at ours. The slowest
+    /// sample is left out, because one pause or a partition that heals is not an overload.
     fn queueing(&self) -> Option<Duration> {
         let mut trips = Vec::from_iter(self.round_trips.iter().copied());
         trips.sort();
@@ -66,13 +67,14 @@ pub(crate) struct TimingEstimate {
     /// What overload adds to an exchange with our mates, and so to a leader's block. It is zero
     /// unless f+1 of them are slow to answer: a leader is judged against its mates.
     pub queueing_delay: Duration,
-    /// The most that it has lately been. It fades by half in four seconds, and ends with the
-    /// queueing delay, or one hiccup would shelter a bad leader long after.
+    /// The highest recent queueing delay. It fades by half in four seconds, and drops to zero when
+    /// the queueing delay does. Otherwise one pause would shelter a bad leader long after.
     pub worst_queueing_delay: Duration,
 }
 
 impl TimingEstimate {
-    /// Takes over from the estimate of a heartbeat ago.
+    /// Returns this estimate with the worst queueing delay carried over from `last`, the estimate
+    /// of a heartbeat ago.
     pub fn after(self, last: Self) -> Self {
         let fading = if self.queueing_delay.is_zero() {
             Duration::ZERO
@@ -163,8 +165,8 @@ impl Peers {
         let Some(peer) = self.peers.get_mut(&from) else { return false };
         let known = |peer: &Peer| (peer.last_heartbeat.is_some(), peer.round_trip().is_some());
         let before = known(peer);
-        // Heartbeats that come in a heap have waited in a queue, and must not push out the true
-        // samples.
+        // A heartbeat that closely follows another replaces that one's samples. Such a burst has
+        // waited in a queue, and must not push out the good samples.
         if peer.last_heartbeat.is_some_and(|(_, at)| now - at < HEARTBEAT_EVERY / 2)
             && peer.round_trips.len() > 1
         {
@@ -185,35 +187,38 @@ impl Peers {
         Heartbeat { steady_us: now.steady.0, unix_us: now.unix_us, echo_us, highest }
     }
 
-    /// Notes how long this server was busy, or not running, when it had work to do. A leader does
-    /// the same work on the same kind of machine, and we cannot time it while we are held up.
+    /// Notes how long this server was busy, or not running, when it had work to do. Timeouts grow
+    /// with this lag: the leader probably suffers the same, and we cannot time it fairly while we
+    /// are held up ourselves.
     pub fn note_lag(&mut self, now: Moment, lag: Duration) {
         self.lag.note(now, lag.min(LAG_MAX), LAG_FADES_IN);
         self.worst_lag.note(now, lag.min(WORST_LAG_MAX), WORST_LAG_FADES_IN);
     }
 
-    /// In the last few ticks.
+    /// The longest that this server was held up in the last few ticks.
     pub(crate) fn lag(&self) -> Duration {
         self.lag.value
     }
 
-    /// In the last several seconds.
+    /// The longest that this server was held up in the last several seconds.
     pub(crate) fn worst_lag(&self) -> Duration {
         self.worst_lag.value
     }
 
-    /// Whether it has had the chance to show us that our disk is old.
+    /// Whether the server has sent a heartbeat, and so has had the chance to show that our disk is
+    /// old.
     pub(crate) fn has_greeted(&self, server: ServerId) -> bool {
         self.peers.get(&server).is_some_and(|peer| peer.last_heartbeat.is_some())
     }
 
-    /// When its last frame came, unless its link has gone down since.
+    /// When the server's last frame came, unless its link has gone down since.
     pub(crate) fn heard(&self, server: ServerId) -> Option<Moment> {
         self.peers.get(&server)?.heard
     }
 
-    /// All three figures leave out the f most extreme, so no liar or broken clock can move them
-    /// outside what honest members report.
+    /// Estimates the group's clock, round trip and queueing delay. All three leave out the f most
+    /// extreme members, so no liar or broken clock can move them outside what honest members
+    /// report.
     pub(crate) fn timing(&self, me: &Member, now: Now) -> TimingEstimate {
         let f = me.world.f();
         let mates = || me.mates.iter().map(|mate| self.peers.get(mate));

@@ -30,8 +30,8 @@ impl Watchdog {
         self.stalled.as_ref().map(|stalled| &stalled.stall)
     }
 
-    /// `tick` is the replica's newest committed tick. A replica that is far behind the clock but
-    /// committing is late, not stalled, and so is one whose next tick is not yet due.
+    /// Checks for a stall. `tick` is the replica's newest committed tick. A replica is not stalled
+    /// if it is still committing, however far behind the clock, or if its next tick is not yet due.
     pub fn advance(
         &mut self,
         turn: &mut Turn,
@@ -68,8 +68,8 @@ impl Watchdog {
     }
 }
 
-/// The causes that lie outside the present height's voting, if there is one. They come first,
-/// because each of them also shows up as a missing proposal or missing votes.
+/// The cause of a stall, if it lies outside the present height's voting. These causes are checked
+/// first, because each of them also shows up as a missing proposal or missing votes.
 pub(crate) fn outside_cause(
     turn: &Turn,
     standing: Standing,

@@ -15,8 +15,9 @@ const fn ms(millis: u64) -> Duration {
 
 /// Replicas prevote this long before a tick is due: time for two syncs, with some to spare.
 pub const PREVOTE_LEAD: Duration = ms(8);
-/// A region is proposed one step earlier for each `HEAVY_BYTES` in its last block, up to a limit.
-/// The steps are coarse so that ordinary regions still share their flushes.
+/// A leader proposes one `HEAVY_STEP` earlier for each `HEAVY_BYTES` in its last block, up to
+/// `HEAVY_STEPS_MAX` steps. The steps are coarse so that ordinary regions still share their
+/// flushes.
 pub const HEAVY_BYTES: usize = 192 << 10;
 pub const HEAVY_STEP: Duration = ms(4);
 pub const HEAVY_STEPS_MAX: usize = 3;
@@ -34,21 +35,24 @@ const _: () = assert!(CATCH_UP_TICKS_LEAST > 1 && CATCH_UP_TICKS_LEAST <= BLOCK_
 
 // Heartbeats, and what is estimated from them.
 
-/// Not a whole number of ticks, or every sample could meet the same busy moment of a tick.
+/// How often a server sends heartbeats. It is not a whole number of ticks, so that the samples do
+/// not all fall on the same busy moment of a tick.
 pub const HEARTBEAT_EVERY: Duration = ms(193);
 /// Round trips and clocks are estimated from this many heartbeats.
 pub const HEARTBEAT_SAMPLES: usize = 8;
 /// A server counts as unreachable once this many of its heartbeats are missing.
 pub const HEARTBEATS_MISSED: u32 = 4;
 pub const ROUND_TRIP_MAX: Duration = ms(2_000);
-/// A heartbeat may wait this long even on servers that keep up with ease.
+/// Queueing delay up to this much is ignored. Heartbeats wait that long even on servers that keep
+/// up with ease.
 pub const QUEUEING_USUAL: Duration = ms(25);
 pub const QUEUEING_MAX: Duration = ms(1_000);
 /// The worst queueing delay loses one part in this many at each heartbeat: half in four seconds.
 pub const QUEUEING_FADE: u32 = 32;
 /// Clocks that agree this well are left alone, since our estimates are no better.
 pub const CLOCK_SLACK_US: i64 = 2_000;
-/// How long this server was itself held up: in the last few ticks, and in the last several seconds.
+/// Caps and fading times for the two measures of how long this server was itself held up. `LAG`
+/// covers the last few ticks, and `WORST_LAG` the last several seconds.
 pub const LAG_MAX: Duration = ms(500);
 pub const LAG_FADES_IN: Duration = ms(400);
 pub const WORST_LAG_MAX: Duration = ms(250);
@@ -58,13 +62,16 @@ pub const WORST_LAG_FADES_IN: Duration = ms(10_000);
 
 /// What one step of another replica may take, with no network and no load.
 pub const STEP_TIMEOUT_LEAST: Duration = ms(10);
-/// A message waits in the same queues as a heartbeat, and then to be executed and synced as well.
+/// A step's timeout grows by this many queueing delays. A message waits in the same queues as a
+/// heartbeat, and then waits again to be executed and synced.
 pub const QUEUES_PER_STEP: u32 = 4;
-/// A leader may first have to end the previous height, which the others did without it.
+/// A proposal's timeout grows by this many queueing delays. That is more than for a step, because
+/// the leader may first have to finish the previous height, which the others ended without it.
 pub const QUEUES_PER_BLOCK: u32 = 6;
-/// A request is repeated after this long, and two steps.
+/// A request is repeated after this long plus two step timeouts.
 pub const RETRY_LEAST: Duration = ms(70);
-/// What the proposer had a moment ago is usually about to reach us too, so we wait before we ask.
+/// A replica waits this long before it asks for a proposal's missing inputs. Whatever the proposer
+/// has just received is usually about to reach us too.
 pub const WANT_AFTER: Duration = ms(2);
 const _: () = assert!(QUEUES_PER_BLOCK >= QUEUES_PER_STEP);
 const _: () = assert!(WANT_AFTER.as_millis() < STEP_TIMEOUT_LEAST.as_millis());
@@ -78,7 +85,8 @@ pub const ROUNDS_AHEAD: u32 = 2;
 pub const FIRST_PATIENT_ROUND: Round = Round(2);
 /// The wait for a proposer grows with each round up to this one.
 pub const GROWING_ROUNDS_MAX: u32 = 1_000;
-/// Honest members would take years to get here, and the driver cannot count to the very end.
+/// Votes for rounds above this are ignored, so that the driver's round counter cannot overflow.
+/// Honest members would take years to get here.
 pub const ROUND_MAX: Round = Round(1 << 31);
 /// Messages are kept for this many heights that we have yet to reach. A leader sends four at each.
 pub const HEIGHTS_AHEAD: u32 = 16;
@@ -86,50 +94,59 @@ pub const EARLY_MESSAGES_MAX: usize = 4 * HEIGHTS_AHEAD as usize;
 
 // Judging the leader.
 
-/// Each punctual block pays back this much of the leader's debt, and the queueing delay as well.
+/// Each punctual block reduces the leader's debt of lateness by this much plus the queueing delay.
 pub const REPAYMENT: Duration = ms(2);
-/// When terms are this short, the trouble is not the leader, so each successor gets double credit.
+/// When a leader's term is shorter than this, its successor's credit is doubled, up to
+/// `DOUBLINGS_MAX` times. Leaders that fall so quickly are probably not the cause of the trouble.
 pub const SHORT_TERM: Duration = ms(2_000);
 pub const DOUBLINGS_MAX: u32 = 5;
-/// After a whole lap of the seats has failed, even a proven liar may lead for this long. Otherwise a
-/// clean seat that only pretends to be up would cost a lap at every height.
+/// Once every seat has had a round at one height and a proven liar's block commits, proven liars
+/// may lead for this long. Otherwise an unconvicted seat that only pretends to be up would cost a
+/// round for every seat at every height.
 pub const AMNESTY: Duration = ms(10_000);
 
 // Blocks and the mempool.
 
 /// However small, an input uses this much of a block, which bounds how many an outline names.
 pub const INPUT_BYTES_LEAST: usize = 1 << 10;
-/// What a leader fills. The rest of an outline is kept for naming neighbours that have forked.
+/// The most input bytes that a leader puts in a block. The margin leaves room in the outline to
+/// name neighbours that have forked.
 pub const BLOCK_BYTES_FULL: usize = BLOCK_INPUT_BYTES_MAX - 256 * INPUT_BYTES_LEAST;
-/// A replica may have to check a signature for each list, if the agency sent them to the leader alone.
+/// The most lists of commands that a block takes from one agency. It bounds the signatures that a
+/// replica must check if the agency sent its lists to the leader alone.
 pub const LISTS_OF_ONE_AGENCY_MAX: usize = 64;
 /// A block takes no more from a border once it has this much, some 14,000 entities. A backlog then
 /// drains over several blocks, none of which holds up the server's other regions for long.
 pub const BORDER_BYTES_FULL: usize = 3 << 19;
 /// The hashes of expired commands are forgotten in one pass, this often, which is cheaper than singly.
 pub const SWEEP_TICKS: u32 = 32;
-/// A list is dropped once a block holds one from the same client that is this much newer. The leader
-/// never had it, so the client has sent its commands again, and it would only use up their quota. A
-/// leader that leaves it out on purpose is found out long before.
+/// A list of commands is dropped once a block holds one from the same client that is this many
+/// ticks newer. The leader never got the old list, so the client has sent those commands again, and
+/// the old list would only use up quota. A leader that leaves it out on purpose is found out long
+/// before.
 pub const OVERTAKEN_TICKS: u32 = 30;
 const _: () = assert!(BLOCK_INPUT_BYTES_MAX / INPUT_BYTES_LEAST <= BLOCK_INPUTS_MAX);
 const _: () = assert!(BORDER_BYTES_FULL + BATCH_BYTES_FULL < BLOCK_BYTES_FULL);
 const _: () = assert!(OVERTAKEN_TICKS < COMMANDS_LIFETIME_TICKS);
 
-// Passing on commands that a leader has left out.
+// Forwarding commands that a leader has left out.
 
-/// What a server spends on the commands that one other member of its groups passes on.
+/// The rate limit on receiving the commands that one mate forwards.
 pub const FORWARDS_TAKEN: Share = Share { per_thousand: 30, burst: Work::micros(4_000) };
-/// An honest server sends half of that, so that a leader never has to drop any.
+/// The rate limit on forwarding commands. It is half of `FORWARDS_TAKEN`, so that a leader never
+/// has to drop what an honest server forwards.
 pub const FORWARDS_SENT: Share = Share { per_thousand: 15, burst: Work::micros(2_000) };
-/// One agency gets half of that again, so that it cannot keep us from standing up for the others.
+/// The part of `FORWARDS_SENT` that one agency's commands may use. It is about half, so that no
+/// agency can keep us from forwarding the others' commands.
 pub const FORWARDS_SENT_FOR_ONE_AGENCY: Share =
     Share { per_thousand: 7, burst: Work::micros(1_000) };
-/// A client signs once for all regions, and a receiver checks each signature once.
+/// How many of an agency's recent signatures the forward limit remembers, so as to charge for each
+/// only once. A client signs once for all regions, and a receiver checks each signature once.
 pub const SIGNATURES_REMEMBERED: usize = 8;
-/// A proposer may have to send each mate every command that it names, before the mate gives up on
-/// it. So over all the regions that it leads, it names only 5 MB a second for any one payer, and
-/// 256 KB and one list at once. That is more than an honest mate passes on.
+/// The rate limit on the commands that a server proposes, over all the regions that it leads. Each
+/// payer (an agency, or a mate that forwarded them) gets 5 MB a second, and a burst of 256 KB plus
+/// one list. That is more than an honest mate forwards. The limit exists because a proposer may
+/// have to send each mate every command that it names, before the mate gives up on it.
 pub(crate) const COMMANDS_PROPOSED: Share =
     Share { per_thousand: 5, burst: Work::bytes(COMMANDS_BYTES_MAX) };
 const _: () = assert!(FORWARDS_TAKEN.per_thousand >= 2 * FORWARDS_SENT.per_thousand);
@@ -153,7 +170,8 @@ const _: () = assert!(SLICE_BYTES_FULL + 2 * BATCH_BYTES_FULL < PEER_FRAME_BYTES
 /// One answer's worth of blocks. It is small enough that neither side neglects its other regions.
 pub const FETCH_BLOCKS: u32 = 32;
 pub const FETCH_BYTES: usize = 1 << 20;
-/// Each input counts for this much more, so that an answer has no more fields than a peer decodes.
+/// Each input counts as this many extra bytes toward `FETCH_BYTES`, so that an answer never has
+/// more fields than a peer will decode.
 pub const FETCH_INPUT_BYTES: usize = 128;
 /// A replica that is no further behind the clock than this is trusted to know who is in its region.
 pub const CURRENT_WITHIN: Duration = ms(500);
@@ -161,7 +179,8 @@ const _: () = assert!(FETCH_BYTES + BLOCK_INPUT_BYTES_MAX < PEER_FRAME_BYTES_MAX
 
 // Stalls.
 
-/// Far more than a change of leader costs, so that ordinary fail-over is never called a stall.
+/// A replica that has not committed for this long is stalled. It is far more than a change of
+/// leader costs, so that ordinary fail-over is never called a stall.
 pub const STALLED_AFTER: Duration = ms(3_000);
 pub const DIAGNOSE_EVERY: Duration = ms(500);
 pub const WARN_EVERY: Duration = ms(30_000);

@@ -24,11 +24,12 @@ pub(crate) struct LeaderWatch {
     doublings: u32,
     calm_since: Option<Moment>,
     convicted: bool,
-    /// Its last block was committed only when someone else proposed it again.
+    /// The leader's last block was committed only after round 0, when another seat proposed it
+    /// again.
     was_carried: bool,
-    /// Until then a proven liar may lead, since no other seat could.
+    /// Until this time a proven liar may lead, because no other seat managed to.
     amnesty_until: Moment,
-    /// Since the server started.
+    /// How many times the leader has changed since the server started.
     pub leader_changes: u64,
 }
 
@@ -46,8 +47,8 @@ impl LeaderWatch {
         }
     }
 
-    /// A height has ended, which `leader` began. Returns whether the next has another leader.
-    /// `missed_by` is how late the leader was, if we gave up on it before its block came.
+    /// Notes the end of a height that began under `leader`, and returns whether the leader has
+    /// changed. `missed_by` is how late the leader was, if we gave up on it before its block came.
     pub fn on_commit(
         &mut self,
         turn: &mut Turn,
@@ -64,8 +65,8 @@ impl LeaderWatch {
             turn.outbox.took(Path::LeaderChanged);
             return true;
         }
-        // A leader that lost round 0 is refused at the next height, or a liar could keep the lead
-        // by losing every time.
+        // A leader whose block needed a later round is refused at the next height. Otherwise a liar
+        // could fail in round 0 at every height and still keep the lead.
         self.was_carried = round > Round(0);
         missed_by.into_iter().for_each(|delay| self.book(turn, delay));
         false
@@ -102,8 +103,9 @@ impl LeaderWatch {
         };
     }
 
-    /// What a leader may owe, and so about what a silent one costs. It is small while this server
-    /// runs smoothly; if we have hiccups, so will the leader. `journal/fail-over.md` has the trade.
+    /// The debt of lateness at which the leader is deposed, and so about what a silent leader
+    /// costs. The credit grows when this server has lately been held up, since the leader probably
+    /// has been too. `journal/fail-over.md` explains the trade-off.
     fn credit(&self, turn: &Turn) -> Duration {
         let least = Duration::from_millis(turn.me.world.limits().leader_credit_ms.into());
         (least * (1 << self.doublings)).max(2 * turn.peers.worst_lag())
@@ -114,7 +116,7 @@ impl LeaderWatch {
         match round.0 {
             0 if self.convicted || self.was_carried => Moment(0),
             0 => expected + turn.timeouts.proposal() + self.credit(turn).saturating_sub(self.debt),
-            // Tendermint ends only if its timeouts keep growing.
+            // The timeout grows with the round, because Tendermint's proof of progress needs that.
             later => {
                 expected
                     + (turn.timeouts.step() + self.credit(turn)) * later.min(GROWING_ROUNDS_MAX)
@@ -122,7 +124,7 @@ impl LeaderWatch {
         }
     }
 
-    /// Books the leader's block for one height, which came `delay` after it could have.
+    /// Updates the leader's debt for one block, which came `delay` after it was expected.
     pub fn book(&mut self, turn: &Turn, delay: Duration) {
         let lateness = delay.saturating_sub(turn.timeouts.proposal());
         if !lateness.is_zero() {
@@ -137,7 +139,7 @@ impl LeaderWatch {
         }
     }
 
-    /// Whether to refuse a block that has just been booked with this delay.
+    /// Whether to refuse a block whose `delay` has just been passed to `book`.
     pub fn has_had_enough(&self, turn: &Turn, delay: Duration) -> bool {
         self.convicted
             || self.was_carried

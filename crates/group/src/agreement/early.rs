@@ -1,7 +1,7 @@
-//! Messages for heights that this replica has yet to reach, within a quota for each sender.
+//! Holds messages for heights that this replica has yet to reach, up to a limit for each sender.
 //!
-//! All of them are small: a proposal comes with an outline, and whole blocks are never early. What is
-//! dropped here is sent again when the height is overdue.
+//! Only small messages are held: votes, polkas and outlines, and never whole blocks. Dropping one
+//! is safe, because replicas send their votes again when a height is overdue.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -66,8 +66,8 @@ fn bytes_of(queue: &VecDeque<Waiting>) -> usize {
     queue.iter().map(|held| held.bytes).sum()
 }
 
-/// Checks it now, while the sender can be charged. The verifier remembers signatures for the vote
-/// set.
+/// Verifies a message before it is held, while its sender can still be charged for the work. The
+/// verifier caches signatures, so the vote set does not pay to check them again.
 fn check(turn: &mut Turn, message: &Message) -> Result<(), ProofError> {
     match message {
         Message::Vote(signed) => turn.verifier.vote(signed),

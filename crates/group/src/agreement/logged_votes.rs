@@ -1,8 +1,10 @@
-//! All that a replica must remember across a crash: what it signed at its newest height, and its lock.
+//! All that a replica must remember across a crash: what it signed at its newest height, and its
+//! lock.
 //!
-//! One message may leave before it is itself logged on disk: a leader's proposal in round 0, if a
-//! vote at the height before is. That earlier vote reserves the slot, for after a crash the replica
-//! takes it as used, and lets the next seat propose.
+//! Every vote is synced to disk before it is sent, with one exception. A leader may send its
+//! proposal for round 0 at once if one of its votes at the previous height is on disk. That vote
+//! reserves the proposal's slot: after a crash the replica assumes that it has already proposed
+//! there, and lets the next seat propose instead.
 
 use std::sync::Arc;
 
@@ -24,7 +26,7 @@ pub struct LoggedVotes {
 }
 
 impl LoggedVotes {
-    /// Takes in one record. Given a log in order, it ends up with the newest height's.
+    /// Applies one log record. Only the records of the newest height are kept.
     pub fn note(&mut self, record: &LogRecord) {
         let Some(height) = record.logged_height().filter(|height| *height >= self.height) else {
             return;
@@ -42,9 +44,10 @@ impl LoggedVotes {
         }
     }
 
-    /// A restart resumes in the newest round, so votes from before the last two rounds cannot be
-    /// contradicted. They are dropped, or a halted group would gather them for ever. Those of the
-    /// lock's round stay, because a mate may need them for a certificate.
+    /// Adds one of our votes, and drops those from before the last two rounds, which would
+    /// otherwise pile up in a halted group. That is safe because a restart resumes in the newest
+    /// round, and so cannot contradict them. Votes of the lock's round stay, because a mate may
+    /// need them for a certificate.
     fn add_vote(&mut self, vote: Vote) {
         let locked = self.lock.as_ref().map(|(_, polka)| polka.round);
         let matters = |round| round >= vote.round.minus(1) || Some(round) == locked;
@@ -57,14 +60,16 @@ impl LoggedVotes {
         self.height
     }
 
-    /// Records that say all this again, whichever of the earlier ones come before them in a log.
+    /// Log records that reproduce this state. They give the same result whichever of the original
+    /// records are still in the log before them.
     pub fn records(&self) -> impl Iterator<Item = LogRecord> {
         let lock = self.lock.clone().map(|(block, polka)| LogRecord::Lock { block, polka });
         let heard = (!self.heard.is_empty()).then(|| LogRecord::Heard(self.heard.clone()));
         lock.into_iter().chain(heard).chain(self.votes.iter().copied().map(LogRecord::Vote))
     }
 
-    /// For the start of an incarnation, once the whole log has been noted.
+    /// Marks the next height as one where we may have proposed before the restart. Call it at
+    /// start-up, once the whole log has been noted.
     pub(crate) fn recovered(self) -> Self {
         Self { in_doubt: (self.height > Height(0)).then(|| self.height.next()), ..self }
     }
@@ -84,7 +89,7 @@ impl LoggedVotes {
         (Some(height), round) == (self.in_doubt, Round(0))
     }
 
-    /// Whether we have signed anything in this vote's slot.
+    /// Whether we have signed anything in this vote's slot, that is, at its height, round and step.
     pub(crate) fn cover(&self, vote: &Vote) -> bool {
         self.votes.iter().any(|ours| ours.shares_slot_with(vote))
     }

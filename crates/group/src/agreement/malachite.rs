@@ -10,7 +10,7 @@ use malachite_types::{self as m, LinearTimeouts, NilOrVal, SignedExtension, Vote
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tendermint;
 
-/// Each height gets a driver of its own, so the driver needs no height but this.
+/// The only height that a driver knows. Each real height gets a new driver, so it needs no number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ThisHeight;
 

@@ -1,4 +1,5 @@
-//! Everything verified that a replica has heard at one height. What a liar can add is bounded.
+//! Everything verified that a replica has heard at one height. The set takes one vote from each
+//! seat for each round and kind, and only for a few rounds ahead, so a liar cannot fill it.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -14,23 +15,24 @@ use crate::{
 pub(crate) struct VoteSet {
     edition: EditionId,
     region: RegionId,
-    /// How many of the group may be faulty, and how many make a quorum.
+    /// `f` members may be faulty, and `quorum` is 2f+1.
     f: usize,
     quorum: usize,
     pub height: Height,
     pub leader: Seat,
-    /// Some honest member has reached this round.
+    /// The highest round that some honest member is known to have reached.
     pub round: Round,
     /// At most one for each seat, round and kind, in order of arrival.
     pub votes: Vec<SignedVote>,
     pub polkas: Vec<(Hash, Certificate)>,
-    /// This height's certificate, from a mate that may never send the block.
+    /// This height's certificate, if a mate has shown it. That mate may never send the block.
     pub certified: Option<Arc<Commit>>,
     /// At most one for each proposal, with when it arrived.
     outlines: Vec<(Arc<BlockOutline>, Moment)>,
     /// Only blocks whose inputs are proven: by us, or by a quorum's votes.
     blocks: Vec<(Arc<Block>, Moment)>,
-    /// For seats that say that they are further ahead than we keep votes for.
+    /// The highest round in which each seat has voted ahead of ours. A round that f+1 seats have
+    /// reached includes an honest member, so we skip to it.
     far: BTreeMap<Seat, Round>,
 }
 
@@ -56,7 +58,7 @@ impl VoteSet {
         }
     }
 
-    /// Adds a vote of this height, or returns the evidence that it completes.
+    /// Adds a vote of this height. Returns evidence if the vote completes the proof of a lie.
     pub fn add(
         &mut self,
         turn: &mut Turn,
@@ -94,7 +96,8 @@ impl VoteSet {
         self.votes.iter().find(|held| held.seat == signed.seat && same_slot(&held.vote))
     }
 
-    /// The evidence, if the vote contradicts one that we hold.
+    /// Returns evidence of equivocation if the vote contradicts one that we hold from the same
+    /// seat.
     pub fn conflict(
         &self,
         turn: &mut Turn,
@@ -178,7 +181,7 @@ impl VoteSet {
         self.outlines.iter().find(|(proposed, _)| proposed.header.hash() == value)
     }
 
-    /// Who proposed the block last.
+    /// The seat that proposed this block in the latest round.
     pub fn proposer_of(&self, value: Hash) -> Option<Seat> {
         let names = |held: &&SignedVote| is_proposal(&held.vote) && held.vote.value == Some(value);
         self.votes.iter().filter(names).max_by_key(|held| held.vote.round).map(|held| held.seat)
@@ -258,7 +261,7 @@ impl VoteSet {
         for_blocks.filter(move |vote| self.count(vote) >= quorum)
     }
 
-    /// What took us to `round`, and all that has been said in it.
+    /// The votes of `round` and of the round before it, which are what moved us to `round`.
     pub fn around(&self, round: Round) -> impl Iterator<Item = &SignedVote> {
         self.votes.iter().filter(move |held| (round.minus(1)..=round).contains(&held.vote.round))
     }

@@ -23,7 +23,8 @@ pub(crate) struct Voter {
     pub wants_block: bool,
     /// The driver has been told whether this round's proposal is valid.
     pub judged: bool,
-    /// Each with when it began. Its length follows the step timeout, which falls after a hiccup.
+    /// The running timeouts, each with the time when it began. We do not store deadlines, because
+    /// the step timeout shrinks when a spell of load ends, and running timeouts should shrink too.
     timeouts: Vec<(Timeout, Moment)>,
     /// How many of the vote set's votes and polkas the driver has seen.
     seen: (usize, usize),
@@ -53,8 +54,9 @@ impl Voter {
         voter
     }
 
-    /// The driver has no setters, so it is walked to our old lock, round and step. What it asks to
-    /// sign on the way is dropped: the votes that count are the logged ones, which are sent again.
+    /// Restores the lock, round and step that we had before a restart. The driver has no setters,
+    /// so we feed it inputs that lead it there. The votes that it asks for on the way are dropped,
+    /// and the logged votes are signed and sent again instead.
     fn retrace(&mut self, turn: &mut Turn, vote_set: &VoteSet, logged_votes: &LoggedVotes) {
         if let Some((block, polka)) = &logged_votes.lock {
             let value = block.header.hash();
@@ -97,7 +99,8 @@ impl Voter {
     }
 
     /// Proposes a block that had a polka in an earlier round. The driver does so by itself only if
-    /// it saw the polka during that round. Any proposer may, so this bears on progress alone.
+    /// it saw the polka during that round. Tendermint lets any proposer do this, so bypassing the
+    /// driver here affects progress and not safety.
     pub fn propose_again(&mut self, vote_set: &VoteSet, polka: Round, value: Hash) {
         self.wants_block = false;
         let kind = VoteKind::Proposal { polka: Some(polka) };
@@ -191,7 +194,8 @@ impl Voter {
         any
     }
 
-    /// In one leap. More than f liars can name any round, and our server has other groups to serve.
+    /// Moves to `round` in one step, without entering the rounds between. More than f liars could
+    /// name any round, and walking there would starve the server's other groups.
     fn skip_to(&mut self, turn: &Turn, vote_set: &VoteSet, round: Round) {
         if round > self.round {
             self.skipping_to = round;
@@ -243,8 +247,8 @@ impl Voter {
                     self.timeouts.push((timeout, turn.now));
                     continue;
                 }
-                // The watch times the proposer. A height ends on a certificate, from the vote set
-                // or from a peer, whether or not this replica votes.
+                // Both are handled outside the driver. `LeaderWatch` times the proposer, and a
+                // height ends when we hold a certificate, even if this replica did not vote.
                 Output::ScheduleTimeout(_) | Output::Decide(..) => continue,
             };
             self.asked.push(vote_set.vote(ours(round).unwrap_or_default(), kind, value));
@@ -261,8 +265,9 @@ fn ours(round: m::Round) -> Option<Round> {
     round.as_u32().map(Round)
 }
 
-/// After f+1 votes for no block, waiting for the rest only delays the next leader. From round 2 we
-/// wait all the same, since Tendermint's proof of progress needs late polkas to be seen.
+/// Whether to end this timeout at once because f+1 seats have voted for no block. No block can then
+/// reach a quorum, so waiting only delays the next leader. From `FIRST_PATIENT_ROUND` on we wait
+/// anyway, because Tendermint's proof of progress needs late polkas to be seen.
 fn is_hopeless(turn: &Turn, vote_set: &VoteSet, timeout: &Timeout) -> bool {
     let kind =
         if timeout.kind == TimeoutKind::Prevote { VoteKind::Prevote } else { VoteKind::Precommit };

@@ -29,7 +29,8 @@ impl Consensus {
         if is_refuted(proposed) {
             return (StallReason::InvalidProposal, proposer);
         }
-        // With more than f that say nothing at this height, no proposer could do any good.
+        // If more than f members are silent at this height, no proposal could reach a quorum, so we
+        // name them and not the proposer.
         let silent = self.servers_without(turn, |_| true);
         if silent.len() > turn.me.world.f() {
             return (StallReason::TooFewVotes, silent);
@@ -45,7 +46,7 @@ impl Consensus {
         (StallReason::TooFewVotes, prevotes.unwrap_or_else(|| lacking(VoteKind::Precommit)))
     }
 
-    /// The members that have cast no such vote at this height.
+    /// The members that have cast no vote at this height for which `is_it` is true.
     fn servers_without(&self, turn: &Turn, is_it: impl Fn(&Vote) -> bool) -> Vec<ServerId> {
         let has_voted =
             |seat| self.vote_set.votes.iter().any(|held| held.seat == seat && is_it(&held.vote));

@@ -26,7 +26,8 @@ use crate::{
 
 pub(crate) struct Consensus {
     vote_set: VoteSet,
-    /// The previous height's, kept since a liar's second vote often comes just too late.
+    /// The previous height's vote set. We keep it to catch equivocation, because a liar's second
+    /// vote often arrives just after the commit.
     last_vote_set: VoteSet,
     early: Early,
     /// When this height began here.
@@ -35,7 +36,7 @@ pub(crate) struct Consensus {
     voting: Option<Voting>,
     /// Our precommits, sealed, that wait for their block's last tick to be due.
     held: Vec<(Tick, SignedVote)>,
-    /// When we last sent one.
+    /// When we last sent a held precommit.
     precommitted: Moment,
     /// The block that we are putting together, and our requests for it.
     assembly: Option<Assembly>,
@@ -55,7 +56,7 @@ pub(crate) struct Ended {
     pub leader: Seat,
     /// How late the leader was, if we gave up on it before its block came.
     pub missed_by: Option<Duration>,
-    /// We had the block from this height's proposal, and did not have to fetch it afterwards.
+    /// Whether the block was in our vote set. It is false if we got the block by catching up.
     pub held_block: bool,
 }
 
@@ -91,7 +92,7 @@ impl Consensus {
         self.early.held_bytes() + self.assembly.as_ref().map_or(0, Assembly::held_bytes)
     }
 
-    /// Does all that is due at this height. `logged_votes` is there if the replica may vote.
+    /// Does all that is due at this height. `logged_votes` is `None` if the replica may not vote.
     pub fn advance(
         &mut self,
         turn: &mut Turn,
@@ -111,9 +112,10 @@ impl Consensus {
         self.rebroadcast(turn, parts.chain);
     }
 
-    /// Takes the highest verified commit that a mate has shown. If it is this height's, the mate
-    /// may be the only one to have committed it, and may lie or be gone. But f+1 honest members
-    /// have its block on disk, as their lock, and so perhaps do we.
+    /// Takes the highest verified commit that a mate has shown. If it is for this height, its
+    /// certificate enters the vote set, with the block from our own lock if that matches. We cannot
+    /// count on that mate for the block, since it may lie or be gone. But f+1 honest members have
+    /// the block on disk as their lock, and we may be one of them.
     pub fn hear_certified(&mut self, commit: Option<&Arc<Commit>>, logged_votes: &LoggedVotes) {
         let Some(commit) = commit.filter(|commit| commit.header.height == self.vote_set.height)
         else {
@@ -128,7 +130,7 @@ impl Consensus {
         }
     }
 
-    /// The block that a quorum has precommitted at this height, if we have both.
+    /// The block that a quorum has precommitted at this height, once we hold both it and the votes.
     pub fn decided(&mut self, chain: &Chain, mempool: &Mempool) -> Option<Decided> {
         let vote = self.vote_set.decision()?;
         let value = vote.value.filter(|value| !chain.has_refuted(*value))?;

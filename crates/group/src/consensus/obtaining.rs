@@ -33,7 +33,7 @@ impl Consensus {
             return true;
         }
         let Some((proposed, arrived)) = self.vote_set.outline(value).cloned() else { return false };
-        // One at a time, so that earlier rounds leave nothing behind.
+        // We assemble one block at a time, so that those of earlier rounds use no memory.
         self.assembly.take_if(|assembly| assembly.value() != value);
         let assembly = self.assembly.get_or_insert_with(|| Assembly::new(proposed));
         let Some(block) = assembly.complete(mempool) else { return false };
@@ -46,8 +46,10 @@ impl Consensus {
         self.assembly.as_mut().map_or(Ok(()), |assembly| assembly.give(turn, packed))
     }
 
-    /// Asks for what the block lacks, again and again. An honest proposer has all of it, so only it
-    /// is asked at first. Everyone is, once a quorum has voted for the block and it has not answered.
+    /// Asks for whatever we need to complete the block `lacking`, and repeats the request until we
+    /// have it. We ask the proposer, since an honest one has everything. We ask the whole group if
+    /// the proposer is unreachable, or if a quorum has voted for the block and the proposer has not
+    /// answered.
     pub(super) fn ask(&mut self, turn: &mut Turn, mempool: &Mempool, lacking: Option<Hash>) {
         self.asking.take_if(|asking| Some(asking.value) != lacking);
         let Some(value) = lacking else { return };
@@ -77,7 +79,7 @@ impl Consensus {
         {
             Some(proposer) => {
                 asking.asked_proposer = Some(turn.now);
-                // Nothing else may give us a turn in time to ask the others.
+                // Set an alarm to ask the others, since no message may come to give us a turn.
                 if vouched {
                     turn.timer.wake_at(turn.now + turn.timeouts.step());
                 }

@@ -57,8 +57,8 @@ impl Consensus {
             return Ok(None);
         }
         let evidence = self.vote_set.add(turn, signed)?;
-        // A mate that prevotes another block was shown another proposal. Ours is the other half
-        // of the proof.
+        // A mate that prevotes another block was shown another proposal. Send the group the
+        // proposal that we saw: the two together prove that the proposer equivocated.
         if vote.kind == VoteKind::Prevote
             && vote.value.is_some()
             && self.vote_set.votes.len() > held
@@ -70,7 +70,7 @@ impl Consensus {
         Ok(evidence)
     }
 
-    /// Enters what came before its height did, and returns any evidence in it.
+    /// Enters the early messages whose height has now come, and returns any evidence in them.
     pub fn hear_early(&mut self, turn: &mut Turn) -> Vec<Evidence> {
         let mut evidence = Vec::new();
         while let Some((arrived, message)) = self.early.take(self.vote_set.height) {
@@ -89,8 +89,8 @@ impl Consensus {
         self.send_vote(turn, signed)
     }
 
-    /// No honest replica sends a precommit for a tick that is not due, so none is committed early.
-    /// Returns whether any have been sent at this very moment.
+    /// Sends the held precommits whose blocks' last ticks are due, and returns whether any was sent
+    /// at this moment. Holding them back is what keeps a tick from being committed early.
     pub fn send_due_precommits(&mut self, turn: &mut Turn) -> bool {
         while let Some(index) =
             self.held.iter().position(|(tick, _)| turn.timer.wait_until(turn.timetable.due(*tick)))
@@ -109,7 +109,8 @@ impl Consensus {
             self.send_grounds(turn, &vote);
         }
         turn.outbox.tell_group(Message::Vote(signed.clone()));
-        // The round has failed. If its proposer told mates different things, this brings them together.
+        // We precommit no block, so pass on all that the proposer signed in this round. If it told
+        // mates different things, they can now prove it.
         if current && vote.kind == VoteKind::Precommit && vote.value.is_none() {
             let proposer = (turn.me.proposer(self.vote_set.leader, vote.round), vote.round);
             let said =
@@ -123,9 +124,10 @@ impl Consensus {
         self.enter_in_vote_set(turn, turn.now, Message::Vote(signed)).ok().flatten()
     }
 
-    /// A block proposed again needs its polka. So does a lock after round 0, which a liar could
-    /// otherwise hide from the next proposer, round after round. And a refusal after round 0 may be
-    /// for the sake of a lock that the next proposer has never heard of.
+    /// Sends the group the polka that justifies our vote, in three cases. A block that is proposed
+    /// again is valid only with its polka. A precommit after round 0 makes a lock, which a liar
+    /// could otherwise hide from each next proposer. A prevote for no block may be due to a lock
+    /// that the next proposer has never heard of.
     fn send_grounds(&self, turn: &mut Turn, vote: &Vote) {
         let grounds = match (vote.kind, vote.value) {
             (VoteKind::Proposal { polka: Some(round) }, Some(value)) => Some((round, value)),
@@ -145,8 +147,9 @@ impl Consensus {
         }
     }
 
-    /// Tendermint assumes that what one honest replica has heard, all will. While a height is
-    /// overdue, this makes it so.
+    /// While a height is overdue, sends our head and the last two rounds' votes to the group at
+    /// intervals. Tendermint assumes that whatever one honest replica hears, all eventually hear,
+    /// and links can lose messages.
     pub(super) fn rebroadcast(&mut self, turn: &mut Turn, chain: &Chain) {
         let overdue =
             turn.timetable.expected(self.began, chain.next_tick()) + turn.timeouts.retry();

@@ -15,17 +15,19 @@ use crate::{
 
 pub(super) struct Voting {
     voter: Voter,
-    /// The round whose proposal we have executed and found true, and hold until it may be prevoted.
+    /// The round whose proposal we have executed and found true. It may still be too early to
+    /// prevote it.
     checked: Option<Round>,
-    /// The time that it takes to ask for proofs, if we had to. An agency can make us, by giving its
-    /// commands to the leader alone, so it is not held against the leader.
+    /// Extra time that the proposer gets if we had to ask it for inputs. An agency can force that
+    /// by giving its commands to the leader alone, so the delay is not the leader's fault.
     asking: Duration,
     /// We gave up on the leader before its block came.
     pub missed_leader: bool,
 }
 
 impl Consensus {
-    /// Returns the block that we lack in order to vote, if any.
+    /// Proposes and votes as far as we can now. Returns the hash of the proposed block if we lack
+    /// it.
     pub(super) fn vote(
         &mut self,
         turn: &mut Turn,
@@ -89,7 +91,8 @@ impl Consensus {
             turn.outbox.took(Path::ProposalForgone);
             return voter.give_up_on_proposal(turn, &self.vote_set);
         }
-        // A mate that is locked on it refuses any other, and the quorum may need every vote.
+        // In later rounds, propose the newest block that had a polka. A mate that is locked on that
+        // block refuses any other, and the quorum may need its vote.
         if voter.wants_block
             && voter.round >= FIRST_PATIENT_ROUND
             && let Some((polka, value)) = self.vote_set.last_polka(voter.round)
@@ -130,12 +133,13 @@ impl Consensus {
         )
     }
 
-    /// Takes this round's proposal as far as it can go. Returns its block's hash if we lack that.
+    /// Assembles, executes and judges this round's proposal, as far as that is possible yet.
+    /// Returns the block's hash if we lack the block.
     fn examine(&mut self, turn: &mut Turn, parts: &mut Parts, voting: &mut Voting) -> Option<Hash> {
         let round = voting.voter.round;
         let signed = self.vote_set.proposal(round).filter(|_| !voting.voter.judged)?;
         let (vote, proposer, value) = (signed.vote, signed.seat, signed.vote.value?);
-        // The height is over, and the block that ends it is the one to put together.
+        // Another block has been decided. Leave this one, since we assemble one at a time.
         if self.vote_set.decision().is_some_and(|decided| decided.value != vote.value) {
             return None;
         }
@@ -143,7 +147,8 @@ impl Consensus {
             return self.wait_for_inputs(turn, parts.chain, voting, vote);
         }
         let (block, arrived) = self.vote_set.block(value).cloned()?;
-        // With a polka, honest members have seen the time come.
+        // A block with a polka need not wait for its prevote time, because honest members have
+        // already seen that time come.
         let vouched = self.vote_set.has_polka_for(value);
         if voting.checked != Some(round) {
             let fresh = vote.kind == VoteKind::Proposal { polka: None };
@@ -164,7 +169,9 @@ impl Consensus {
         None
     }
 
-    /// The proposal's block cannot be put together yet. Returns its hash, unless it never could be.
+    /// Handles a proposal whose block cannot be put together yet, and returns the hash to ask for.
+    /// If its outline names a region that is no neighbour, the block can never be completed, so we
+    /// refuse it and return `None`.
     fn wait_for_inputs(
         &self,
         turn: &mut Turn,
@@ -193,15 +200,17 @@ impl Consensus {
         header: &Header,
     ) {
         turn.outbox.took(Path::FalseBlock);
-        // On another parent it may be an honest block on the other side of a fork.
+        // Accuse the proposer only if the block builds on our tip. With another parent it may be an
+        // honest block on the other side of a fork.
         if header.parent == chain.region().tip().hash {
             turn.outbox.emit(Effect::Sign(Vote { kind: VoteKind::Accusation, ..proposal }));
         }
         voting.voter.judge(turn, &self.vote_set, &proposal, false);
     }
 
-    /// Holds the leader's true block against what it should have been. An unfair block is still
-    /// valid: we withhold our prevote, and go along if a quorum takes it all the same.
+    /// Checks whether the leader's valid block was late or left out inputs. If that is reason to
+    /// depose the leader, we prevote for no block. The block is still valid, so we go along if a
+    /// quorum accepts it anyway.
     fn review(
         &self,
         turn: &mut Turn,
@@ -213,7 +222,8 @@ impl Consensus {
         let mut delay = turn.now
             - (turn.timetable.expected(voting.voter.round_began, first_tick) + voting.asking);
         if last_tick.since(first_tick) + 1 < parts.chain.weight().ticks_max() {
-            // Leaving out ticks that are due is a way of being late while answering promptly.
+            // A block that leaves out ticks which were due counts as late. Otherwise a leader could
+            // answer promptly and still let the region fall behind.
             delay = delay.max(arrived - turn.timetable.prevote_time(last_tick.next()));
         }
         parts.watch.book(turn, delay);
@@ -236,10 +246,12 @@ impl Consensus {
         let rejoins = voter.round > Round(0) && parts.mempool.rejoins.is_asking(proposer);
         let expected =
             turn.timetable.expected(voter.round_began, parts.chain.next_tick()) + voting.asking;
-        // Before the world starts, a server that is missing may only be slow to boot.
+        // Do not wait for a proposer that is rejoining or unreachable. The first block is an
+        // exception to the latter, because a missing server may only be slow to boot.
         let hopeless = (rejoins || (gone && parts.chain.height() > Height(0)))
             && self.vote_set.proposal(voter.round).is_none();
-        // Once f+1 have given up, the round is lost, and the next cannot start without our vote.
+        // Once f+1 have prevoted no block, the round is lost. Give up too, since the next round may
+        // need our vote to start.
         let nil = self.vote_set.vote(voter.round, VoteKind::Prevote, None);
         let outvoted =
             self.vote_set.count(&nil) > turn.me.world.f() && voter.round < FIRST_PATIENT_ROUND;

@@ -68,7 +68,7 @@ impl Assembly {
         Some(Block { header: header.clone(), inputs })
     }
 
-    /// What to ask for. The commands among it are taken when they come.
+    /// Lists the inputs to ask for, and notes the commands among them so that `give` accepts them.
     pub fn lacking(&mut self, mempool: &Mempool) -> Lacking {
         let outline = &self.proposed.outline;
         let mut lacking = Lacking::default();
@@ -96,8 +96,9 @@ impl Assembly {
         lacking
     }
 
-    /// Takes commands that we have asked for. A proposer that names more of one agency's than a
-    /// block may hold is lying, so it cannot fill our memory or keep us checking signatures.
+    /// Takes commands that we have asked for. We stop taking any once an agency exceeds its share
+    /// of the block, which only a lying proposer allows. So a proposer cannot fill our memory or
+    /// keep us checking signatures.
     pub fn give(&mut self, turn: &mut Turn, packed: PackedCommands) -> Result<(), ProofError> {
         let PackedCommands { commands, seal } = packed;
         let wanted = self.asked.get_mut(&commands.hash()).filter(|_| !self.is_overfull);
@@ -108,7 +109,8 @@ impl Assembly {
         let signed = SignedCommands { commands: commands.unpack()?, seal };
         let commands = turn.verifier.commands(signed)?.into_inner().commands;
         let (world, used) = (&turn.me.world, self.given.entry(commands.agency).or_default());
-        // An honest proposer's last list may take it over the share, and may come first.
+        // The largest list is not counted. An honest proposer's last list may take the agency over
+        // its share, and the lists can arrive in any order.
         let weight = share_used_by(world, &commands);
         *used = Given { total: used.total + weight, largest: used.largest.max(weight) };
         self.is_overfull = used.total - used.largest >= commands_share(world);

@@ -17,7 +17,7 @@ use super::{
 use crate::{effect::Path, message::Message, turn::Turn};
 
 impl Mempool {
-    /// A new leader answers for nothing that happened before its term.
+    /// Restarts every input's wait, so that a new leader is not blamed for delays before its term.
     pub fn begin_term(&mut self, now: Moment) {
         let batches =
             self.inboxes.iter_mut().flat_map(|inbox| &mut inbox.batches).map(|(_, wait)| wait);
@@ -30,12 +30,15 @@ impl Mempool {
             .for_each(|wait| *wait = Wait::from(now));
     }
 
-    /// Whether the leader's block, which came at `arrived`, is unfair. Overdue inputs go to the
-    /// whole group, since deposing takes f+1, and go before our vote does: so a leader that needed
-    /// our vote has them when it builds its next block.
+    /// Whether the leader's block, which came at `arrived`, is unfair.
+    ///
+    /// This also forwards the overdue inputs that the block leaves out. They go to the whole group,
+    /// because it takes f+1 replicas to depose a leader. They go before our vote does, so a leader
+    /// that needed our vote has them when it builds its next block.
     pub fn is_censored(&mut self, turn: &mut Turn, block: &Block, arrived: Moment) -> bool {
         let Some(room) = Room::used_by(&turn.me.world, &self.accounts, block) else { return true };
-        // They would use up their agency's room, and so excuse leaving out its new commands.
+        // Repeated commands make a block unfair. They would use up their agency's share, and so
+        // give the leader an excuse to leave out its new commands.
         if self.command_pool.has_repeats(&block.inputs) {
             return true;
         }
@@ -86,8 +89,9 @@ impl Mempool {
         forwards
     }
 
-    /// We pass on only what an honest leader is sure to take, and blame it for nothing else. So an
-    /// agency cannot have one deposed by giving us more commands than the leader has room for.
+    /// Returns the overdue commands to forward. We forward only what an honest leader is sure to
+    /// have room for, and blame it for nothing else. So an agency cannot get an honest leader
+    /// deposed by flooding us with commands.
     fn overdue_commands(
         &mut self,
         turn: &mut Turn,

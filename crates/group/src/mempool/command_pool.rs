@@ -1,8 +1,8 @@
 //! Signed commands that wait for a block, in order of arrival.
 //!
-//! An agency has a fixed room here for what its clients send, and one for what each mate passes on.
-//! What does not fit is dropped, and its client sends it again. Nothing depends on the mempool having
-//! room except that agency's own commands.
+//! Each agency has a fixed number of bytes here for what its clients send, and a separate number
+//! for what each mate forwards. What does not fit is dropped, and its client sends it again. So an
+//! agency that fills its space delays only its own commands.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -19,11 +19,13 @@ use crate::{
 pub(crate) struct Entry {
     pub signed: SignedCommands,
     pub wait: Wait,
-    /// We have passed it on to the group, which counts against `forward_room` until it is gone.
+    /// Whether we have forwarded the entry. If so, it counts against `forward_room` while it is
+    /// here.
     pub passed_on: bool,
-    /// Every mate that has passed it on to us, and so will blame us if we lead and leave it out.
+    /// The mates that have forwarded the entry to us. They will blame us if we lead and leave it
+    /// out.
     pub forwarded_by: BTreeSet<ServerId>,
-    /// The mate that passed it on, if it did not come from its client.
+    /// The mate from which the entry first came, or `None` if it came from its client.
     via: Option<ServerId>,
     /// Rises in order of arrival, from 1.
     number: u64,
@@ -39,7 +41,8 @@ enum Known {
     Waiting {
         number: u64,
     },
-    /// Remembered at least until no block may hold it any more.
+    /// The commands were in a committed block. We remember that at least until their lifetime ends,
+    /// so as to recognise repeats.
     Included {
         last_tick: Tick,
     },
@@ -48,15 +51,15 @@ enum Known {
 pub(crate) struct CommandPool {
     pub entries: Vec<Entry>,
     bytes: BTreeMap<(AgencyId, Option<ServerId>), usize>,
-    /// What is waiting, or was in a block lately. All of it was proven.
+    /// The hashes of the commands that are waiting, or were in a recent block. All were verified.
     known: HashMap<Hash, Known, FixedState>,
     arrivals: u64,
     next_sweep: Tick,
 }
 
 impl CommandPool {
-    /// An agency can vary its commands until their hashes suit it. If it knew `salt`, it could put
-    /// them all in one place of our table, and every look-up would go through them all.
+    /// `salt` seeds the hash table, and must be secret. An agency that knew it could vary its
+    /// commands until they all fell in one bucket, which would make every look-up slow.
     pub fn new(salt: u64) -> Self {
         Self {
             entries: Vec::new(),
@@ -71,7 +74,8 @@ impl CommandPool {
         self.bytes.values().sum()
     }
 
-    /// The cost must not grow with the pool, which the one who makes us look may have filled.
+    /// Finds waiting commands by their hash. This must not scan the pool, because a liar can both
+    /// fill the pool and cause look-ups.
     pub fn get(&self, hash: &Hash) -> Option<&SignedCommands> {
         self.place_of(hash).map(|place| &self.entries[place].signed)
     }
@@ -81,7 +85,7 @@ impl CommandPool {
         self.entries.binary_search_by_key(number, |entry| entry.number).ok()
     }
 
-    /// Those of these that wait here, once each and in order.
+    /// The waiting commands that have these hashes, once each and in order of arrival.
     pub fn find(&self, hashes: &[Hash]) -> impl Iterator<Item = &SignedCommands> {
         let places = BTreeSet::from_iter(hashes.iter().filter_map(|hash| self.place_of(hash)));
         places.into_iter().map(|place| &self.entries[place].signed)
@@ -96,7 +100,8 @@ impl CommandPool {
         })
     }
 
-    /// Drops whatever no block could ever hold, so that nobody blames a leader for leaving it out.
+    /// Verifies and pools commands from their client, or from the mate `via`. Commands that no
+    /// block could hold are dropped, so that nobody blames a leader for leaving them out.
     pub fn add(
         &mut self,
         turn: &mut Turn,

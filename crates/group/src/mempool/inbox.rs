@@ -54,13 +54,14 @@ impl Inbox {
             self.lacks_more = true;
             return Ok(());
         };
-        // Most stream slices come from a replica on this very server, which has checked the
-        // certificate.
+        // A slice from a replica on our own server needs no check, since that replica has verified
+        // the certificate. Most slices are of this kind.
         let slice =
             if from == turn.me.server { slice } else { turn.verifier.slice(slice)?.into_inner() };
         let StreamSlice { commit, heads, start, batches, rest, .. } = slice;
         let (old, new) = batches.split_at(known as usize);
-        // Certified, yet not the stream that we have been reading: the other side of a fork.
+        // Ignore a certified slice that does not continue the stream that we hold. It comes from
+        // the other side of a fork.
         if old.iter().map(Packed::hash).fold(start, Cursor::after) != self.end {
             return Ok(());
         }
@@ -87,7 +88,7 @@ impl Inbox {
         );
     }
 
-    /// As much as a block can take of what waits here, with its proof, for a mate.
+    /// A stream slice for a mate, with as many of the waiting batches as one block can take.
     pub fn slice(&self, to: RegionId) -> Option<StreamSlice> {
         let Proof { commit, heads, rest } =
             self.proof.as_ref().filter(|_| !self.batches.is_empty())?;

@@ -32,7 +32,7 @@ pub(crate) struct Mempool {
     pub command_pool: CommandPool,
     forks: BTreeMap<RegionId, (Evidence, Wait)>,
     pub rejoins: Rejoins,
-    /// As committed: they say how many of each agency's commands the next block may hold.
+    /// The agencies' accounts as of the last commit. They bound the commands in the next block.
     accounts: Vec<Account>,
 }
 
@@ -102,7 +102,8 @@ impl Mempool {
                 }
                 !fits
             });
-            // One batch from each border in turn, so that a stampede cannot shut out the others.
+            // Take one batch from each border in turn, so that a busy border cannot shut out the
+            // others.
             loop {
                 let before = inputs.batches.len();
                 for (neighbour, stream) in &mut streams {

@@ -1,6 +1,6 @@
 //! Requests to rejoin that wait for a block.
 //!
-//! They are not signed, so each mate has one place, for its own or for one that it passes on. A
+//! The requests are not signed, so we keep one for each mate: its own, or one that it forwards. A
 //! block has room for them all, and no liar can displace what an honest mate has given the leader.
 
 use std::collections::BTreeMap;
@@ -11,9 +11,9 @@ use super::wait::{Review, Wait};
 
 #[derive(Default)]
 pub(crate) struct Rejoins {
-    /// By the seat that it came from, with when it first did.
+    /// Each request under the seat that sent it, with the time when it first came.
     waiting: BTreeMap<Seat, (Rejoin, Moment)>,
-    /// The one that we hold the leader to, until a block has it.
+    /// The one request that we will blame the leader for leaving out, until a block holds it.
     backed: Option<(Rejoin, Wait)>,
 }
 
@@ -24,7 +24,7 @@ impl Rejoins {
         }
     }
 
-    /// Whether the seat has itself said that it may not vote.
+    /// Whether the seat has itself asked to rejoin, which means that it may not vote yet.
     pub fn is_asking(&self, seat: Seat) -> bool {
         self.waiting.get(&seat).is_some_and(|(rejoin, _)| rejoin.seat == seat)
     }

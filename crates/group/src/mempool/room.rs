@@ -13,8 +13,9 @@ fn weight<T>(input: &Hashed<T>) -> usize {
     input.size().max(INPUT_BYTES_LEAST)
 }
 
-/// Agencies share a third of a block equally, so none can fill it to excuse censorship. A block
-/// takes no more of an agency's commands once it has this much.
+/// The bytes of a block that one agency's commands may use. A block takes no more from an agency
+/// that has reached this. Agencies share a third of the block equally, so none can fill it and give
+/// the leader an excuse to leave out the others.
 pub(super) fn commands_share(world: &World) -> usize {
     BLOCK_INPUT_BYTES_MAX / 3 / world.edition().agencies().len()
 }
@@ -33,7 +34,7 @@ pub(super) struct Room {
 }
 
 impl Room {
-    /// An empty block, after one that left the agencies these accounts.
+    /// The room in an empty block, given the agencies' accounts after the previous one.
     pub fn new(accounts: &[Account]) -> Self {
         Self {
             budgets: accounts.iter().map(|account| account.commands).collect(),

@@ -15,7 +15,7 @@ impl From<Moment> for Wait {
     }
 }
 
-/// What one block's omissions amount to.
+/// The check of one block for the inputs that it leaves out.
 pub(super) struct Review {
     /// An input that came after this may simply have missed the block.
     pub cutoff: Moment,
@@ -28,8 +28,9 @@ impl Review {
         wait.since < self.cutoff
     }
 
-    /// Notes that an input was left out, and returns whether to pass it to the group. The first
-    /// time, the leader may not have had it. The second time, we gave it to the leader ourselves.
+    /// Notes that an input was left out, and returns whether it is overdue and so to be forwarded.
+    /// The first omission is excused, since the leader may not have had the input. The second is
+    /// censorship, because by then we have sent it to the leader ourselves.
     pub fn left_out(&mut self, wait: &mut Wait) -> bool {
         let overdue = self.is_overdue(wait);
         if overdue {

@@ -14,7 +14,8 @@ use crate::{
 };
 
 impl State {
-    /// Evidence, a neighbour's head and the borders' traffic may come from outside the group.
+    /// Handles the kinds of message that may come from outside the group: evidence, a neighbour's
+    /// head and the borders' traffic. Any other kind must come from a mate.
     pub fn on_message(
         &mut self,
         turn: &mut Turn,
@@ -159,7 +160,9 @@ impl State {
         if let Some(head) = head {
             self.catch_up.on_head(turn, self.height().unwrap_or_default(), head)?;
         }
-        // If that was because we are on another branch, the mate can prove it before we leave ours.
+        // We are behind, yet no block fitted our chain, so we may be on another branch of a fork.
+        // Show the group our head, so that a mate can prove the fork before a checkpoint replaces
+        // our branch.
         if gained == 0
             && self.head().is_some()
             && self.height() < Some(self.catch_up.proven_height())

@@ -56,7 +56,8 @@ impl Replica {
             }
         }
         running.watch.leader_changes = 0;
-        // So that we have a recent stamp to show each mate, even after all restart at once.
+        // Verifying the head gives the verifier a recent stamp of each mate that signed it. Our
+        // heartbeats can then expose an old disk, even if all servers restarted at once.
         if let Some(head) = running.chain.head() {
             turn.verifier.commit(head).ok();
         }
@@ -72,7 +73,8 @@ impl Replica {
         self.timing = peers.timing(&self.me, now).after(self.timing);
     }
 
-    /// An error means that the sender has misbehaved. Call [`Replica::advance`] afterwards.
+    /// Takes a message from a peer. An error means that the sender has misbehaved. Call
+    /// [`Replica::advance`] afterwards.
     pub fn on_message(
         &mut self,
         context: Context,
@@ -83,8 +85,9 @@ impl Replica {
         self.state.on_message(turn, from, message)
     }
 
-    /// Commands that come too early are not taken. Then it returns when to offer them again,
-    /// unless that is further off than they may wait.
+    /// Offers a client's commands to the mempool. If they are too early, it leaves them with the
+    /// caller and returns when to offer them again. Commands that are more than a lifetime ahead
+    /// are dropped.
     pub fn on_commands(
         &mut self,
         context: Context,
@@ -114,7 +117,8 @@ impl Replica {
         self.state.on_evidence(turn, evidence).ok();
     }
 
-    /// The server's disk has been shown to be old. `nonce` must be fresh.
+    /// Stops voting and asks to rejoin, because the server's disk has been shown to be old. `nonce`
+    /// must be fresh.
     pub fn forget_votes(&mut self, context: Context, nonce: Hash) {
         self.state.admission.forget(&mut Turn::new(&self.me, self.timing, context), nonce);
     }
@@ -137,8 +141,8 @@ impl Replica {
         self.state.running.as_ref().map_or(0, |running| running.held_bytes())
     }
 
-    /// Rises with each block that it commits and each new batch that it receives. Both are certified
-    /// and count once, so a message that raises it was no waste of time.
+    /// A count that rises with each committed block and each new batch received. Both are certified
+    /// and count once, so the server can tell from it that a message was useful.
     pub fn progress(&self) -> u64 {
         self.state.running.as_ref().map_or(0, |running| {
             let received = running.mempool.inboxes.iter().map(|inbox| inbox.received());

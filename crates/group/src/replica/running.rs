@@ -38,7 +38,7 @@ impl Running {
         }
     }
 
-    /// Does all that is due at this height. `logged_votes` is there if the replica may vote.
+    /// Does all that is due at this height. `logged_votes` is `None` if the replica may not vote.
     pub fn advance(&mut self, turn: &mut Turn, logged_votes: Option<&mut LoggedVotes>) {
         let Self { chain, consensus, mempool, watch, relayer } = self;
         assert_eq!(consensus.height(), chain.height().next(), "we vote on the next block");
@@ -59,8 +59,8 @@ impl Running {
         if let Some(capture) = committed.checkpoint {
             turn.outbox.emit(Effect::Capture(capture));
         }
-        // The batches of an old block that we only fetched have been delivered by the others. If
-        // they have not, the neighbour asks for them.
+        // Deliver the block's batches, unless it is an old block that we fetched to catch up. Our
+        // mates have delivered those, and the neighbour asks for any that it lacks.
         let age = turn.timetable.tick_at(turn.now).since(commit.header.last_tick);
         if ended.held_block || age < RECENT_TICKS {
             for (to, start, _) in committed.sent {
@@ -69,8 +69,9 @@ impl Running {
             Forks::show(turn, commit);
             relayer.check_borders();
         }
-        // After a failed round the quorum may rest on a liar's precommit, which it can keep from the
-        // new leader. That one would then be deposed for not beginning the next height.
+        // After a failed round, show the certificate to the group. It may rest on a liar's
+        // precommit that the new leader never got, and that leader would then be deposed for not
+        // beginning the next height.
         if ended.held_block && commit.certificate.round > Round(0) {
             turn.outbox.tell_group(Message::Head { commit: Some(commit.clone()), ask: true });
         }
@@ -112,7 +113,8 @@ impl Running {
         }
     }
 
-    /// Whether this proof against `servers` is news about the leader, which the group should hear.
+    /// Marks the leader as convicted if it is among `servers`, which lied at `height`. Returns
+    /// whether that is news, which the group should hear.
     pub fn convict(&mut self, turn: &Turn, servers: &[ServerId], height: Height) -> bool {
         servers.contains(&turn.me.server_at(self.consensus.leader())) && self.watch.convict(height)
     }

@@ -17,7 +17,8 @@ use crate::{
     turn::Turn,
 };
 
-/// All that a turn can change. It is apart from the rest of the replica, which the turn borrows.
+/// All of a replica that a turn can change. It is a separate struct because the `Turn` borrows the
+/// rest of the replica.
 pub(super) struct State {
     /// `None` until a checkpoint has come, from the disk or from a mate.
     pub running: Option<Running>,
@@ -47,7 +48,8 @@ impl State {
     }
 
     pub fn advance(&mut self, turn: &mut Turn) {
-        // Our mates are waiting for these, so they leave before we do anything else.
+        // Our mates are waiting for our due precommits. Let the server send them, and do the rest
+        // in another turn straight afterwards.
         if self.running.as_mut().is_some_and(|running| running.consensus.send_due_precommits(turn))
         {
             return turn.timer.wake_soon();
@@ -69,7 +71,8 @@ impl State {
         self.catch_up.advance(turn, self.height());
         if let Some(running) = &mut self.running {
             let next = running.chain.height().next();
-            // We keep only our newest height's logged votes, so we must never vote below it again.
+            // Only the logged votes of our newest height are kept, so a vote below that height
+            // could contradict one that we no longer remember.
             let may_vote = self.admission.may_vote_at(next)
                 && next >= self.logged_votes.height
                 && next > self.catch_up.proven_height();

@@ -26,7 +26,7 @@ impl<'a> Outbox<'a> {
         self.emit(Effect::Took(path));
     }
 
-    /// To these servers' replicas of `region`.
+    /// Sends a message to these servers' replicas of `region`.
     pub fn send(&mut self, to: Recipients, region: RegionId, message: Message) {
         self.emit(Effect::Send(to, Envelope { region, message }));
     }

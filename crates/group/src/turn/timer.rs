@@ -43,7 +43,7 @@ impl Timer {
     /// Waits until `next`. Returns true if it is time to try again, and then moves `next` on.
     #[must_use]
     pub fn wait_to_retry(&mut self, next: &mut Moment) -> bool {
-        // It may have been set when the group seemed much slower than it does now.
+        // Bring `next` forward if the retry interval has shrunk since it was set.
         *next = (*next).min(self.now + self.retry_every);
         let due = *next <= self.now;
         if due {

@@ -56,14 +56,14 @@ impl<'a> Timetable<'a> {
         self.timing.tick_at(self.world, moment)
     }
 
-    /// When a proposer who was free from `free` could first have been expected to deliver `tick`.
+    /// When to expect a block for `tick` from a proposer that was free to propose from `free` on.
     pub fn expected(&self, free: Moment, tick: Tick) -> Moment {
         free.max(self.prevote_time(tick))
     }
 
-    /// From when commands for this tick may be pooled. They are passed on all together when it
-    /// comes, so an agency that could save them up would use up an honest server's rate limit at
-    /// once.
+    /// The time from which commands for this tick may enter the mempool. All of a tick's left-out
+    /// commands are forwarded together. If an agency could pool them long in advance, it could save
+    /// up enough to exhaust an honest server's rate limit at once.
     pub fn pooling_time(&self, tick: Tick) -> Moment {
         self.due(tick) - (COMMANDS_LEAD + self.timing.round_trip)
     }
@@ -81,7 +81,8 @@ impl<'a> Timetable<'a> {
     pub fn proposal_time(&self, tick: Tick, last: Weight) -> Moment {
         let heavy = HEAVY_STEP * (last.bytes / HEAVY_BYTES).min(HEAVY_STEPS_MAX) as u32;
         let ahead = self.due(tick) - (PROPOSAL_LEAD + self.timing.round_trip + heavy);
-        // A batch that just misses its block costs its crossings a whole tick.
+        // Wait for the neighbours' batches of the previous tick, but not past the prevote time. A
+        // batch that just misses its block costs its crossings a whole tick.
         let delivered = self.due(tick.minus(1)) + self.timing.round_trip + DELIVERY;
         ahead.max(delivered.min(self.prevote_time(tick)))
     }
