@@ -31,23 +31,47 @@ pub trait Machine {
 }
 
 /// Runs a machine until `stop` is set. Stopping needs no ceremony: what was promised is on disk.
+///
+/// It lets go of the disk before it closes the port, so whoever finds the port free can start again.
 pub fn serve(
-    mut machine: impl Machine,
+    machine: impl Machine,
     mut endpoint: Endpoint,
     stop: &AtomicBool,
 ) -> Result<(), ServerError> {
     let (jobs, queue) = mpsc::channel::<Job>();
-    let worker =
-        move || queue.into_iter().for_each(|job| job.run(&mut || thread::sleep(PIECE_REST)));
-    thread::Builder::new().name("disk".into()).spawn(worker)?;
-    connect(&machine, &mut endpoint);
+    let ended = &AtomicBool::new(false);
+    let is_running = || !ended.load(Ordering::Relaxed);
+    // Once the machine has ended, the job in hand is finished without rests and the others are dropped.
+    let worker = move || {
+        let mut rest = || {
+            if is_running() {
+                thread::sleep(PIECE_REST);
+            }
+        };
+        queue.into_iter().take_while(|_| is_running()).for_each(|job| job.run(&mut rest));
+    };
+    thread::scope(|scope| {
+        thread::Builder::new().name("disk".into()).spawn_scoped(scope, worker)?;
+        let result = run(machine, &mut endpoint, jobs, stop);
+        ended.store(true, Ordering::Relaxed);
+        result
+    })
+}
+
+fn run(
+    mut machine: impl Machine,
+    endpoint: &mut Endpoint,
+    jobs: mpsc::Sender<Job>,
+    stop: &AtomicBool,
+) -> Result<(), ServerError> {
+    connect(&machine, endpoint);
     let (mut events, mut next_step) = (Vec::new(), now().steady);
     while !stop.load(Ordering::Relaxed) {
         let due = next_step;
         endpoint.poll(due, &mut events);
         let arrived = now();
-        events.drain(..).for_each(|event| machine.handle(arrived, event, &mut endpoint));
-        next_step = machine.step(now(), &mut endpoint)?;
+        events.drain(..).for_each(|event| machine.handle(arrived, event, endpoint));
+        next_step = machine.step(now(), endpoint)?;
         endpoint.flush();
         let done = now().steady;
         // It may have been kept from waking, too.
