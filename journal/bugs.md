@@ -473,3 +473,16 @@
 - **Fix.** After `OutOfOrder` a queue has one list in flight for its next 32 commands, and queues with nothing in flight get the quota first.
 - **Tests.** `a_mempool_that_keeps_dropping_lists_does_not_turn_the_quota_into_out_of_order_answers`,
   `a_scarce_quota_goes_first_to_commands_that_do_not_depend_on_unanswered_ones`.
+
+## Colluders that failed to fork
+
+- **Found** by the drill of more than f colluders, which ended without a fork in 5 of 36 runs on a very busy machine. No promise broke.
+- **Cause.** The liars' orders sometimes came after a block was proposed and before it committed. They then changed only their last votes, and
+  were convicted. A convicted server used to get the lead back and try again, and now it does not. In made-up time, an order that was 40 ms late did it every time.
+- **Fix.** The drill's assertions are unchanged. More than f colluders now agree beforehand on the block with which they begin.
+
+## A stopping server freed its port before its disk
+
+- **Found** by a test that restarts `baton up` as soon as the ports are free. Once it failed with "another server is using the data folder".
+- **Cause,** by reading: the shell closed its sockets first, and never waited for the thread that writes checkpoints, which shares the folder's lock.
+- **Fix.** It now ends that thread and lets go of the disk before it closes the port.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use baton_protocol::{RegionId, ServerId, World};
+use baton_protocol::{RegionId, ServerId, Tick, World};
 use serde::{Deserialize, Serialize};
 
 use super::Episode;
@@ -40,6 +40,20 @@ pub struct LieOrder {
     pub accomplices: BTreeSet<ServerId>,
     /// The region that the fault's `who` named, if it named one.
     pub target: Option<RegionId>,
+    /// For [`Lie::Equivocate`]: the tick with whose block to begin, if not at once.
+    pub from: Option<Tick>,
+}
+
+/// Colluders get one try at a fork. If they begin in the middle of a height, they are convicted without
+/// one, and never lead again. So they agree on the block for a tick this long after the fault starts.
+const COLLUDERS_MUSTER_US: i64 = 500_000;
+
+fn first_tick(world: &World, episode: &Episode) -> Option<Tick> {
+    let colluders = |region| {
+        world.edition().group(region).iter().filter(|server| episode.who.contains(server)).count()
+    };
+    let may_fork = world.region_ids().any(|region| colluders(region) > world.f());
+    may_fork.then(|| world.schedule().tick_at(episode.window.start_us + COLLUDERS_MUSTER_US))
 }
 
 /// One line of JSON on a liar's standard output: so many more things forged, delayed or withheld.
@@ -78,6 +92,7 @@ impl Orders {
                 delay: millis(episode.fault.delay_ms.unwrap_or(SLOW_MS_DEFAULT)),
                 accomplices: doing(Harm::Lie).flat_map(|lie| lie.who.iter().copied()).collect(),
                 target: episode.target,
+                from: first_tick(world, episode),
             })
         };
         let skew_ms: f64 = to_me(Harm::Skew).filter_map(|episode| episode.fault.skew_ms).sum();

@@ -13,6 +13,8 @@ use super::strategy::{Scene, Strategy};
 pub(super) struct Equivocate {
     /// The hash of each region's newest block by an accomplice, and its twin.
     twins: BTreeMap<RegionId, (Hash, Arc<BlockOutline>)>,
+    /// The height of each region's first twin.
+    began: BTreeMap<RegionId, Height>,
 }
 
 /// A rejoin that nobody asked for changes a header and nothing else, so every accomplice can work
@@ -37,14 +39,19 @@ impl Strategy for Equivocate {
             .twins
             .get(region)
             .is_some_and(|(first, twin)| *first == hash || twin.header == block.header);
-        if !known && scene.is_accomplice(*region, block.header.leader) {
+        let is_time = scene.order.from.is_none_or(|from| block.header.last_tick >= from);
+        if !known && is_time && scene.is_accomplice(*region, block.header.leader) {
+            self.began.entry(*region).or_insert(block.header.height);
             self.twins.insert(*region, (hash, Arc::new(twin_of(block))));
         }
     }
 
     fn tell(&mut self, scene: &mut Scene, to: ServerId, envelope: Envelope) -> Option<Envelope> {
         let region = envelope.region;
-        if !is_in_second_half(scene, region, to) {
+        let is_early = matches!(&envelope.message, Message::Vote(signed)
+            if scene.order.from.is_some()
+                && self.began.get(&region).is_none_or(|began| signed.vote.height < *began));
+        if is_early || !is_in_second_half(scene, region, to) {
             return Some(envelope);
         }
         let twin = |value: Option<Hash>| {

@@ -89,7 +89,14 @@ impl Town {
 
     fn order(&mut self, liars: &[u16], how: Option<Lie>) {
         let accomplices: BTreeSet<_> = liars.iter().copied().map(ServerId).collect();
-        let order = |how| LieOrder { fault: 0, how, delay: 2 * TICK, accomplices, target: None };
+        let order = |how| LieOrder {
+            fault: 0,
+            how,
+            delay: 2 * TICK,
+            accomplices,
+            target: None,
+            from: None,
+        };
         let order = how.map(order);
         liars.iter().for_each(|n| self.testnet.machines[usize::from(*n)].obey(order.as_slice()));
     }
@@ -202,4 +209,21 @@ fn more_than_f_colluders_fork_a_region_and_are_named() {
     town.order(&[0, 1], Some(Lie::Equivocate));
     town.run(100);
     assert!(town.convictions().contains(&("fork", vec![ServerId(0), ServerId(1)])));
+}
+
+#[test]
+fn colluders_who_agree_on_a_block_fork_its_region_whenever_their_orders_come() {
+    // At 40 ms the next block is proposed and not yet committed.
+    for late_ms in [0, 20, 40, 45, 60, 150] {
+        let mut town = Town::new();
+        let (how, accomplices, from) =
+            (Lie::Equivocate, [0, 1].map(ServerId).into(), Some(Tick(20)));
+        let order = [LieOrder { fault: 0, how, delay: TICK, accomplices, target: None, from }];
+        town.testnet.machines[0].obey(&order);
+        town.testnet.run_for(Duration::from_millis(late_ms), |_, _, _| {});
+        town.testnet.machines[1].obey(&order);
+        town.run(100);
+        let forks = |it: &Evidence| matches!(it, Evidence::Fork(_)) && it.region() == RegionId(0);
+        assert!(town.status(2).evidence.iter().any(forks), "{late_ms} ms late");
+    }
 }

@@ -130,7 +130,14 @@ impl Field {
 
     pub fn order(&mut self, how: Option<Lie>) {
         let (accomplices, target) = ([LIAR].into(), Some(REGION));
-        let order = |how| LieOrder { fault: 0, how, delay: Duration::ZERO, accomplices, target };
+        let order = |how| LieOrder {
+            fault: 0,
+            how,
+            delay: Duration::ZERO,
+            accomplices,
+            target,
+            from: None,
+        };
         self.liar().obey(how.map(order).as_slice());
     }
 

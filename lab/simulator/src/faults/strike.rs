@@ -147,6 +147,7 @@ impl Faults {
         let commands = self.commands(victim);
         let lies = among.into_iter().filter(|how| !(commands && harms_own(how)));
         let order = LieOrder {
+            from: None,
             // It seeds the liar's own dice.
             fault: self.dice.roll(0..1 << 16),
             how: self.dice.pick(lies).expect("there are lies"),
