@@ -1,6 +1,7 @@
-//! Fetching the history that this disk lacks, slowly and newest first, until it holds what an
-//! unharmed one would. A replica needs none of it to vote. But without it, disks that are lost one
-//! at a time would take with them ticks that clients may still ask for.
+//! Fetches the recent blocks and checkpoints that this disk lacks, slowly and newest first.
+//!
+//! A replica needs none of this history to vote, but clients may still ask for it. Without the
+//! backfill, a group that replaced its disks one at a time would lose it altogether.
 
 use std::{collections::BTreeMap, ops::Bound, sync::Arc};
 
@@ -24,19 +25,21 @@ struct Asked {
 pub(crate) struct Backfill {
     asked: Option<Asked>,
     next: Moment,
-    /// For each region, how many mates have been passed over.
+    /// For each region, how many mates have been passed over. It selects the next one to ask.
     passed: BTreeMap<RegionId, usize>,
-    /// At most one for each region, with the commit that vouches for it.
+    /// At most one checkpoint download for each region, with the commit that vouches for it.
     downloads: BTreeMap<RegionId, (Download, Option<Arc<Commit>>)>,
 }
 
 impl Backfill {
-    /// When it next needs a turn. With no gap, any turn will do.
+    /// When the backfill next needs to run. With no request outstanding it sets no alarm, and runs
+    /// whenever the server is awake anyway.
     pub fn alarm(&self) -> Moment {
         self.asked.as_ref().map_or(Moment::NEVER, |_| self.next)
     }
 
-    /// The next question, if it is time for one. The regions that are `ready` take turns.
+    /// The next request and the mate to send it to, if it is time for one. The regions that are
+    /// `ready` take turns.
     pub fn ask(
         &mut self,
         now: Moment,
@@ -101,7 +104,8 @@ impl Backfill {
             .filter(|it| (it.region, it.mate, it.is_answered) == (region, from, false))
     }
 
-    /// Keeps those that are the next parents of the blocks that we have.
+    /// Takes a mate's answer to `FetchPast`, and returns how many blocks were kept. A block is kept
+    /// only if it is the missing parent of one that we have.
     pub fn on_blocks(
         &mut self,
         now: Moment,
@@ -119,7 +123,8 @@ impl Backfill {
                 break;
             }
             (kept, bytes) = (kept + 1, bytes + block.changes.len());
-            // Clients will check the certificate, and hold a bad one against us.
+            // The hash already proves the header, but we check the certificate too. Clients will
+            // check it, and would hold a bad one against us.
             store.append_past(verifier.block(block)?.into_inner());
         }
         asked.is_answered = true;

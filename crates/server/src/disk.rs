@@ -13,13 +13,14 @@ use baton_transport::now;
 
 use crate::tuning::SLOW;
 
-/// Writes of whole pages are the cheapest, and cannot tear what is beside them.
+/// The size of a disk page. The log is written in whole pages, which is cheapest and means that a
+/// torn write cannot damage earlier data.
 pub(crate) const PAGE: usize = 4_096;
 
 pub trait Disk: Send + Sync {
     fn list(&self) -> io::Result<Vec<String>>;
 
-    /// At most `len` bytes: fewer only where the file ends.
+    /// Reads `len` bytes, or fewer if the file ends first.
     fn read_at(&self, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>>;
 
     /// Creates the file if need be. Until `sync`, a power loss may keep any part of the write.
@@ -28,10 +29,11 @@ pub trait Disk: Send + Sync {
     /// Makes the file, and all that was written to it, durable.
     fn sync(&self, name: &str) -> io::Result<()>;
 
-    /// Atomic and durable. It replaces any file of the new name.
+    /// Renames a file atomically and durably, replacing any file of the new name.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 
-    /// Durable, or a power loss could bring back an old segment of the log without the next.
+    /// Removes a file durably. Otherwise a power loss could bring back an old segment of the log
+    /// without the one after it, which would look like damage.
     fn remove(&self, name: &str) -> io::Result<()>;
 }
 
@@ -45,11 +47,13 @@ pub struct Folder {
 #[derive(Default)]
 struct Files {
     open: BTreeMap<String, Arc<File>>,
-    /// Created here, and not yet in a synced directory.
+    /// Files that we have created since the directory was synced, so their names are not yet
+    /// durable.
     new: BTreeSet<String>,
 }
 
-/// Tells the operator when it is the disk that holds a server up.
+/// Runs a disk operation and logs it if it is slow, so that the operator can see when the disk is
+/// what holds a server up.
 fn timed(operation: &str, file: &str, run: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
     let began = now().steady;
     let result = run();
@@ -75,7 +79,8 @@ impl Folder {
             TryLockError::WouldBlock => io::Error::other("another server is using the data folder"),
             TryLockError::Error(error) => error,
         })?;
-        // A process that was killed may have left names that a power loss could still take back.
+        // Sync the directory, since a killed process may have created or renamed files without
+        // doing so.
         directory.sync_all()?;
         Ok(Self { path: path.into(), directory, files: Mutex::default() })
     }
@@ -88,7 +93,8 @@ impl Folder {
         if let Some(file) = self.files().open.get(name) {
             return Ok(file.clone());
         }
-        // Outside the lock: the log must not wait while a checkpoint's file is created.
+        // The file is opened outside the lock, so that the log does not wait while a checkpoint's
+        // file is created.
         let path = self.path.join(name);
         let new = create && !path.exists();
         let file =

@@ -29,7 +29,8 @@ pub enum ServerError {
     Disk(io::Error),
 }
 
-// By hand, or the cause would be both in the message and a source, and be printed twice.
+// This is written by hand because `#[from]` would make the cause a source as well as part of the
+// message, and it would be printed twice.
 impl From<io::Error> for ServerError {
     fn from(error: io::Error) -> Self {
         Self::Disk(error)

@@ -8,16 +8,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::tuning::FRAME_BYTES_FULL;
 
-/// All that passes between servers.
+/// The only kind of frame that servers send each other.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PeerFrame {
     pub heartbeat: Option<Heartbeat>,
     pub envelopes: Vec<Envelope>,
 }
 
-/// The most envelopes in a frame. Even skipping one takes some time.
+/// The most envelopes in a frame. There is a limit because even skipping one takes some time.
 const FRAME_ENVELOPES_MAX: u32 = 1 << 16;
-/// The most fields that a message may have. A block of the most inputs has about four for each.
+/// The most fields that a message may have. The largest block has about four for each input.
 const FIELDS_MAX: usize = 1 << 17;
 const _: () = assert!(FIELDS_MAX >= 8 * BLOCK_INPUTS_MAX && FIELDS_MAX >= COMMANDS_BYTES_MAX / 3);
 
@@ -57,7 +57,8 @@ fn bytes_max(kind: MessageKind) -> usize {
         | FetchPast => SMALL,
         Outline | Want => SMALL + BLOCK_INPUTS_MAX * size_of::<(RegionId, Hash)>(),
         Commands | Wanted => SMALL + COMMANDS_BYTES_MAX,
-        // All but a little of these stays packed until a certificate has vouched for it.
+        // These may be long, because nearly all of each stays undecoded until a certificate has
+        // vouched for it.
         Block | StreamSlice | Fetched | Chunk | Past => PEER_FRAME_BYTES_MAX,
     }
 }
@@ -82,7 +83,7 @@ impl PeerFrame {
 struct PendingFrame {
     heartbeat: Option<Heartbeat>,
     count: u32,
-    /// The envelopes, encoded: one that goes to many peers is encoded once.
+    /// The envelopes, already encoded, so that one which goes to many peers is encoded only once.
     bytes: Vec<u8>,
 }
 
@@ -98,7 +99,8 @@ impl PendingFrame {
 
 #[derive(Default)]
 pub(crate) struct PeerOutbox {
-    /// All that has been added, over all recipients, so that a sender can be charged for its answers.
+    /// A running total of the bytes queued for all peers. It is used to charge a peer for our
+    /// answers.
     pub bytes: usize,
     pending_frames: BTreeMap<ServerId, PendingFrame>,
     envelope: Vec<u8>,

@@ -18,13 +18,13 @@ use crate::tuning::{
 pub(crate) enum Lane {
     /// Votes, heartbeats and the other small messages that a group needs in order to agree.
     Votes,
-    /// Outlines, and the asking for and giving of what they name.
+    /// Outlines, and the requests and answers for the inputs and blocks that they name.
     Proposals,
-    /// Only the signatures on commands that an outline names and that we had to ask for. An agency
-    /// can cause these by sending its commands to an honest leader alone, so this lane is wider than
-    /// all the ways into that leader's mempool together.
+    /// Pays only for checking the signatures on commands that we had to ask a proposer for. An
+    /// agency can cause these by sending its commands to an honest leader alone, so this lane is
+    /// wider than all the lanes into that leader's mempool together.
     Wanted,
-    /// Commands that a leader has left out.
+    /// Commands that a mate forwards because a leader has left them out.
     Forwards,
     /// Old blocks and checkpoints.
     CatchUp,
@@ -47,8 +47,8 @@ impl Lane {
         }
     }
 
-    /// For one of an agency's servers, when `mates` of them share a group with us, and `contacts`
-    /// of them a group or a border.
+    /// This lane's share for one server. The agency's share is divided among its servers: `mates`
+    /// of them share a group with us, and `contacts` of them share a group or a border.
     fn share(self, f: u32, mates: u32, contacts: u32) -> Share {
         let divided = |share: Share, among: u32| Share {
             per_thousand: (share.per_thousand / among).max(LANE_LEAST),
@@ -59,7 +59,7 @@ impl Lane {
             Self::Proposals => divided(PROPOSALS, mates),
             Self::CatchUp => divided(CATCH_UP, mates),
             Self::Borders => divided(BORDERS, contacts),
-            // An honest sender counts on these two, so they are not divided.
+            // These two lanes are not divided, because an honest sender relies on their full width.
             Self::Wanted => Share { per_thousand: f * WANTED.per_thousand, ..WANTED },
             Self::Forwards => FORWARDS_TAKEN,
             Self::Evidence => EVIDENCE,
@@ -67,7 +67,8 @@ impl Lane {
     }
 }
 
-/// Who pays. Clients do by agency, or one could multiply its share by connecting again.
+/// Whose rate limit is charged. Clients are charged by agency, so that none can multiply its share
+/// by opening more connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Account {
     Server(ServerId, Lane),

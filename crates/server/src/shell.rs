@@ -74,7 +74,7 @@ fn run(
         next_step = machine.step(now(), endpoint)?;
         endpoint.flush();
         let done = now().steady;
-        // It may have been kept from waking, too.
+        // `overslept` is how long after its alarm the operating system woke us.
         let (took, overslept) = (done - arrived.steady, arrived.steady - due);
         if took + overslept > SLOW {
             tracing::debug!(?took, ?overslept, "the server was held up");

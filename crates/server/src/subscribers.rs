@@ -1,5 +1,6 @@
-//! Clients that subscribe to regions. Each is only a position: one that reads slowly is later
-//! served from the log, so it costs no memory and misses nothing.
+//! Sends certified blocks to the clients that subscribe to regions. For each subscriber we keep
+//! only the next tick that it is owed. One that reads slowly is later served from the log, so it
+//! costs no memory and misses nothing.
 
 use std::{collections::BTreeMap, ops::Bound};
 
@@ -13,7 +14,8 @@ use crate::{
 
 type Subscriber = (Link, RegionId);
 
-/// The block that holds a tick, and whether those after it too.
+/// What a subscriber is still to be sent: all blocks from the one that holds a tick, or only that
+/// one.
 #[derive(Clone, Copy)]
 pub(crate) enum Owed {
     AllFrom(Tick),

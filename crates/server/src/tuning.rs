@@ -20,22 +20,23 @@ const fn share(per_thousand: u32, burst_micros: usize) -> Share {
 
 pub const VOTES: Share = share(80, 6_000);
 pub const PROPOSALS: Share = share(40, 3_000);
-/// For each of the f agencies that may be hostile.
+/// This share is multiplied by f, the number of agencies that may be hostile.
 pub const WANTED: Share = share(80, 250_000);
 pub const CATCH_UP: Share = share(100, 8_000);
 pub const BORDERS: Share = share(50, 3_000);
 pub const EVIDENCE: Share = share(2, 2_000);
-/// However many servers share an agency's lane, each needs this many thousandths of a core.
+/// The least that a server gets of a lane, in thousandths of a core, however many of its agency's
+/// servers divide it.
 pub const LANE_LEAST: u32 = 10;
 /// For sending an agency's clients their ticks, and answering their questions.
 pub const READS: Share = share(250, 20_000);
-/// For its commands. They are paid for apart, or too many of them would shut out the blocks that
-/// answer them, and none would ever be done.
+/// For taking in an agency's commands. This is separate from `READS` so that a flood of commands
+/// cannot shut out the blocks that answer them.
 pub const COMMANDS: Share = share(40, 4_000);
 /// A sender of something that no honest member would send is ignored for this long.
 pub const PENALTY: Duration = ms(500);
-/// This many fields are not charged for each new batch or block that a message brings. A certificate
-/// of the largest group has about half as many.
+/// A message may have this many fields free of charge for each new batch or block that it brings. A
+/// certificate of the largest group has about half as many.
 pub const FREE_FIELDS: usize = 1 << 10;
 // An honest leader must be able to prove all the commands that one agency can get into its mempool.
 const _: () = assert!(WANTED.per_thousand > COMMANDS.per_thousand + FORWARDS_TAKEN.per_thousand);
@@ -44,7 +45,8 @@ const _: () = assert!(WANTED.per_thousand > COMMANDS.per_thousand + FORWARDS_TAK
 
 /// A frame is sent once it is this full.
 pub const FRAME_BYTES_FULL: usize = 1 << 20;
-/// While this much is queued for a peer, what it asks for is probably in the queue already.
+/// While this much is queued for a peer, its requests for bulk are ignored. What it asks for is
+/// probably in the queue already.
 pub const BULK_BACKLOG_BYTES_MAX: usize = 2 << 20;
 // A frame that is nearly full must still have room for the longest message, which is fetched blocks.
 const _: () = assert!(PEER_FRAME_BYTES_MAX >= BLOCK_INPUT_BYTES_MAX + 4 * FRAME_BYTES_FULL);
@@ -52,16 +54,16 @@ const _: () = assert!(BULK_BACKLOG_BYTES_MAX >= 2 * CHUNK_BYTES_MAX);
 
 // Clients.
 
-/// No more blocks are queued for a client that has this much unread,
+/// No more blocks are queued for a client that has this many bytes unread.
 pub const BACKLOG_BYTES_MAX: usize = 512 << 10;
-/// and no more answers for one that has this much.
+/// No more requests are answered for a client that has this many bytes unread.
 pub const ANSWER_BACKLOG_BYTES_MAX: usize = 4 << 20;
 /// Old blocks are read this many at a time and this far apart, so that new ones are not delayed.
 pub const SPURT_BLOCKS: usize = 48;
 pub const SPURT_EVERY: Duration = ms(2);
 /// How soon to look again when no client that is behind could be served.
 pub const BLOCKED_RETRY: Duration = ms(20);
-/// An agency's commands for later ticks may take as much memory as in this many replicas' mempools.
+/// An agency's postdated commands may take this many times `mempool_bytes` on one server.
 pub const POSTDATED_MEMPOOLS: usize = 8;
 const _: () = assert!(ANSWER_BACKLOG_BYTES_MAX > BACKLOG_BYTES_MAX + CHUNK_BYTES_MAX);
 
@@ -77,7 +79,7 @@ pub const COPY_BYTES: usize = 256 << 10;
 /// log's syncs never queue behind much.
 pub const PIECE_BYTES: usize = 256 << 10;
 pub const PIECE_REST: Duration = ms(5);
-/// A read from the log takes about as long to begin as to go through this much.
+/// Each read from the disk is charged this many extra bytes, for the cost of starting it.
 pub const READ_OVERHEAD_BYTES: usize = 4 << 10;
 /// A step or a sync that takes this long is logged, since a leader this slow is soon replaced.
 pub const SLOW: Duration = ms(25);
@@ -87,14 +89,15 @@ const _: () = assert!(UNFLUSHED_BYTES_MAX + COPY_BYTES < SEGMENT_BYTES as usize)
 pub mod backfill {
     use super::*;
 
-    /// One answer's worth, and the pause after it: about a tenth of a core, and 12 MB/s at most.
+    /// An answer holds at most `BLOCKS` blocks and about `BYTES` bytes, and is followed by `PAUSE`.
+    /// That limits the backfill to about a tenth of a core and 12 MB/s.
     pub const BLOCKS: usize = 32;
     pub const BYTES: usize = 256 << 10;
     pub const PAUSE: Duration = ms(20);
-    /// A block's changes can be of any length, but a frame has room for only this much. The receiver
-    /// would take a longer one for a lie.
+    /// The backfill does not send a block longer than this. A block's changes can be of any length,
+    /// but the receiver would penalise us for a frame that is too long.
     pub const BLOCK_BYTES_MAX: usize = BLOCK_INPUT_BYTES_MAX;
-    /// The next question goes to another server if this one answers later than `PROMPT`. After
+    /// The next request goes to another server if this one answers later than `PROMPT`. After
     /// `PATIENCE` we stop waiting for the answer.
     pub const PROMPT: Duration = ms(100);
     pub const PATIENCE: Duration = ms(500);

@@ -6,7 +6,8 @@ use baton_protocol::*;
 use super::{Node, peers::Offence};
 use crate::{rate_limits::Account, subscribers::Owed, tuning::ANSWER_BACKLOG_BYTES_MAX};
 
-/// No command has more than one field for every three bytes.
+/// The most fields that a client's frame may have. No command has more than one for every three
+/// bytes.
 const FIELDS_MAX: usize = CLIENT_FRAME_BYTES_MAX / 3;
 
 impl Node {
@@ -30,7 +31,8 @@ impl Node {
             return self.penalise(link, now, Offence::Undecodable);
         };
         self.serve_request(now, (agency, link), request, out);
-        // Afterwards, or one long frame of commands would use up the share that it needs itself.
+        // Decoding is charged after the request is served. Otherwise one long frame of commands
+        // would use up the rate limit that its own commands need.
         self.limits.charge(account, now, Work::micros(5) + decoding);
     }
 
@@ -48,7 +50,7 @@ impl Node {
                 return refused.into_iter().for_each(|why| self.penalise(link, now, why.into()));
             }
             Request::Unsubscribe { region } => return self.subscribers.unsubscribe(link, region),
-            // One that does not read its answers gets no more.
+            // A client that is not reading its answers gets no more.
             _ if out.backlog(link) > ANSWER_BACKLOG_BYTES_MAX => return,
             Request::Subscribe { region, from } => match self.tip(region) {
                 Ok(tip) => {
@@ -65,7 +67,8 @@ impl Node {
                 Some(unix_us) => Response::Time { asked_us, unix_us },
                 None => return,
             },
-            // Whoever asks too much loses these first, and keeps its commands and its ticks.
+            // The requests below count as bulk. An agency that asks too much loses them first, and
+            // can still send commands and receive ticks.
             _ if !self.limits.allows_bulk(link, now) => return,
             Request::FindCheckpoint { region, at_most } => self.find_checkpoint(region, at_most),
             Request::Chunk(request) => self.chunk(request),
@@ -85,7 +88,8 @@ impl Node {
         out.send(link, &frame);
     }
 
-    /// Any one of its groups will do: each has overruled its own f wrong clocks already.
+    /// The time by the first of our groups. Any one will do, since each group's time already leaves
+    /// out its f most extreme clocks.
     fn groups_time(&self, now: Moment) -> Option<i64> {
         self.replicas.values().next().map(|hosted| hosted.replica.unix_us(now))
     }
@@ -136,7 +140,8 @@ impl Node {
         }
     }
 
-    /// Takes as many as the agency that sends them can pay for.
+    /// Offers commands to their regions' replicas, until the sending agency's rate limit is used
+    /// up.
     fn on_commands(
         &mut self,
         now: Moment,

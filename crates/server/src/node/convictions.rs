@@ -1,8 +1,8 @@
-//! Spreading the proof that a server has lied, so that no group lets it lead.
+//! Spreads the proof that a server has lied, so that no group lets the liar lead.
 //!
-//! It may have lied in a group that shares no other server with ours. So every server passes the
-//! first proof against each liar to all its contacts, and repeats it to a mate that reconnects, which
-//! may have missed it or lost its disk.
+//! The liar's other groups may share no server with the one that caught it. So every server passes
+//! the first proof against each liar to all its contacts. It repeats the proof to a contact that
+//! reconnects, which may have missed it or lost its disk.
 
 use baton_group::{Envelope, Message};
 use baton_protocol::*;
@@ -27,7 +27,7 @@ impl Node {
         }
     }
 
-    /// Shows a server the proof against each liar that it shares a group with.
+    /// Sends a contact one proof against each liar with which that contact shares a group.
     pub(super) fn remind_of_liars(&mut self, server: ServerId, out: &mut dyn Outlet) {
         if self.store.convictions().next().is_none() || !self.contacts.contains(&server) {
             return;
@@ -43,7 +43,8 @@ impl Node {
     }
 
     fn show(&mut self, to: ServerId, evidence: Evidence, out: &mut dyn Outlet) {
-        // Any of its replicas will check it, but the one that it is about acts on it at once.
+        // Address the evidence to the region that it concerns, if the server hosts that, since that
+        // replica acts on it at once. Otherwise any of its replicas can check it.
         let concerned =
             self.world.edition().seat_of(evidence.region(), to).map(|_| evidence.region());
         if let Some(region) = concerned.or_else(|| self.world.edition().hosted_by(to).next()) {

@@ -49,7 +49,7 @@ pub struct Config {
 
 struct Hosted {
     replica: Replica,
-    /// When it next needs a turn.
+    /// When the replica next needs a turn.
     alarm: Moment,
 }
 
@@ -61,7 +61,7 @@ pub struct Node {
     store: Store,
     sequence_numbers: SequenceNumbers,
     verifier: Verifier,
-    /// Our mates, and the servers of our regions' neighbours. No other has anything to tell us.
+    /// Our mates, and the servers of our regions' neighbours. We listen to no other server.
     contacts: BTreeSet<ServerId>,
     peers: Peers,
     outbox: PeerOutbox,
@@ -71,23 +71,25 @@ pub struct Node {
     limits: RateLimits,
     forward_limit: ForwardLimit,
     effects: Vec<Effect>,
-    /// From one of our replicas to another.
+    /// Messages from one of our replicas to another.
     local: VecDeque<Envelope>,
     /// Votes that are logged, and wait for the flush.
     unsealed: Vec<Vote>,
-    /// Some of them may not be signed until the log is on disk.
+    /// Whether any of the unsealed votes must wait for the log to be synced.
     must_sync: bool,
-    /// The shell has had its chance to send what need not wait for the coming sync.
+    /// Whether we have put off the coming sync for one step, so that the shell could first send
+    /// whatever need not wait for it.
     yielded: bool,
     next_heartbeat: Moment,
     sequence_at_heartbeat: u64,
-    /// Since when we have had work to do, or from when we will.
+    /// Since when we have had work to do, or when we next will. A step that comes later than this
+    /// counts as lag.
     needed: Moment,
     entropy: Hash,
     paths: BTreeMap<Path, u64>,
 }
 
-/// For the replay of our own log, when nobody is listening.
+/// An outlet that discards everything. It is used while we replay our own log.
 struct Nowhere;
 
 impl Outlet for Nowhere {
@@ -104,7 +106,8 @@ fn contacts_of(world: &World, me: ServerId) -> BTreeSet<ServerId> {
     servers.copied().filter(|server| *server != me).collect()
 }
 
-/// Apart from the nonces, which are published.
+/// Derives the secret salt for hash tables. It has its own derivation so that the rejoin nonces,
+/// which come from the same entropy and are published, reveal nothing about it.
 fn salt_from(entropy: &[u8; 32]) -> u64 {
     let key = blake3::derive_key("baton table salt, version 1", entropy);
     u64::from_le_bytes(key.as_chunks().0[0])
@@ -201,9 +204,9 @@ impl Node {
         &self.paths
     }
 
-    /// The only place where the server signs, and it syncs first if any vote needs that. The
-    /// sequence number is always that of the last sync, so no peer can show us one that the disk
-    /// lacks.
+    /// Signs all the waiting votes, after syncing the log if any of them needs that. This is the
+    /// only place where the server signs. It signs with the sequence number of the last sync, so no
+    /// peer can hold a stamp whose number our disk lacks.
     fn flush(&mut self, now: Moment, out: &mut dyn Outlet) -> Result<(), ServerError> {
         if mem::take(&mut self.must_sync) {
             self.store.flush(self.sequence_numbers.next())?;

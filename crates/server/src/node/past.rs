@@ -1,4 +1,4 @@
-//! The messages of the backfill, which pass between stores and concern no replica.
+//! Sends and receives the backfill's messages. They pass between stores, and concern no replica.
 
 use baton_group::{Envelope, Message, Path};
 use baton_protocol::*;
@@ -16,7 +16,8 @@ impl Node {
         }
     }
 
-    /// Hands back a message that is for the replica.
+    /// Handles a message if it is for the backfill, and otherwise returns it for the replica. Both
+    /// get a chunk, since either may be downloading.
     pub(super) fn on_past_message(
         &mut self,
         now: Moment,

@@ -20,14 +20,14 @@ pub(super) enum Offence {
     Unproven(#[from] ProofError),
 }
 
-/// What the sender of one message owes for it.
+/// The work that one message caused, which is charged to its sender.
 #[derive(Default)]
 struct Bill {
     handling: Work,
     signatures: Work,
 }
 
-/// Whether answering may cost far more than asking.
+/// Whether answering this kind of message may cost far more than sending it.
 fn asks_for_bulk(kind: MessageKind) -> bool {
     use MessageKind::*;
     matches!(kind, Want | RetransmitRequest | Fetch | FetchChunk | FetchPast)
@@ -105,8 +105,9 @@ impl Node {
             });
             called.transpose()?;
         }
-        // A new batch or block is our own business, and is not held against the one who brings it.
-        // Padding is, or whoever came first with each batch could add as much as it liked.
+        // A message that brings a new batch or block is useful work, so its sender is not charged
+        // for it. Fields beyond `FREE_FIELDS` are charged, or whoever came first with each batch
+        // could pad it without limit.
         if let Some(gained @ 1..) = progress(self).map(|after| after.saturating_sub(before)) {
             let free = Work::decoding(gained as usize * FREE_FIELDS, envelope.size());
             return Ok(Bill { handling: decoding.beyond(free), ..Bill::default() });
@@ -144,7 +145,8 @@ impl Node {
                 self.forget_votes(now.steady, out);
             }
         }
-        // Until the distance is known it counts as none, and a distant leader as late.
+        // Answer a mate's first heartbeats at once, so that both sides soon know the round trip.
+        // Until then it counts as zero, and a distant leader would seem late.
         if self.peers.on_heartbeat(from, now.steady, heartbeat) {
             self.heartbeat(now, from);
             self.observe_peers(now);

@@ -1,5 +1,6 @@
-//! Clients' commands for a tick that is still far off, as from a clock that is fast. They wait here
-//! unchecked, and are paid for when their time comes, as if they had only just been sent.
+//! Holds clients' commands for a tick that is still far off, such as a client with a fast clock
+//! sends. They wait here unverified. When their time comes they are checked and charged as if they
+//! had just arrived.
 
 use std::collections::BTreeMap;
 
@@ -9,13 +10,14 @@ use crate::tuning::POSTDATED_MEMPOOLS;
 
 pub(super) struct Postdated {
     bytes_max: usize,
-    /// By when they may be taken, and then in order of arrival.
+    /// Ordered by when they may enter the mempool, and then by arrival.
     waiting: BTreeMap<(Moment, u64), (AgencyId, SignedCommands)>,
     arrivals: u64,
     bytes: BTreeMap<AgencyId, usize>,
 }
 
-/// Its seal has not been checked, and so may be of any length.
+/// The memory that the commands take. The seal counts too, because it is unchecked and may be of
+/// any length.
 fn bytes_of(signed: &SignedCommands) -> usize {
     signed.footprint() + encoded_len(&signed.seal)
 }

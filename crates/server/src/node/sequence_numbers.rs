@@ -1,13 +1,15 @@
-//! The numbers on what a server signs, by which a peer can show it that its disk is old.
+//! The sequence numbers in a server's stamps. If a peer shows the server one of its own stamps with
+//! a number that the disk does not know, the disk is old and may lack votes.
 
 use std::{ops::RangeInclusive, time::Duration};
 
 use baton_protocol::{Moment, Now};
 
-/// Further than any forgotten incarnation can have counted past what a peer has shown of it.
+/// How far to jump past a forgotten sequence number that is ahead of ours. The forgotten
+/// incarnation may have counted on after the stamp that we were shown, but not this far.
 const LEAP: u64 = 1 << 32;
-/// After this long, or a second time, a strange sequence number may be a copy of this very
-/// incarnation's.
+/// For how long after a blank start one forgotten sequence number is put down to the lost disk. One
+/// that comes later, or a second one, may be from a copy of this server that ran alongside it.
 const BLANK_FOR: Duration = Duration::from_secs(60);
 
 pub(super) struct SequenceNumbers {
@@ -15,15 +17,16 @@ pub(super) struct SequenceNumbers {
     accounted: u64,
     /// The sequence numbers used since the start.
     this_incarnation: RangeInclusive<u64>,
-    /// Until then, having begun with no votes answers for an earlier incarnation whose clock was
-    /// fast.
+    /// If every replica began with no votes, a forgotten sequence number before this time is no
+    /// news. It comes from an earlier incarnation whose clock was fast, and those votes already
+    /// count as lost.
     blank_until: Moment,
 }
 
 impl SequenceNumbers {
-    /// Each incarnation counts on from the wall clock, so that no two share a sequence number,
-    /// whatever the disk has lost. `blank` says that every replica already knows that it has
-    /// forgotten its votes.
+    /// Starts counting from the wall clock, or from the disk's last number if that is higher. So no
+    /// two incarnations share a sequence number, whatever the disk has lost. `blank` says that
+    /// every replica already knows that it has forgotten its votes.
     pub fn new(on_disk: u64, blank: bool, now: Now) -> Self {
         let last = on_disk.max(now.unix_us.try_into().unwrap_or(0));
         let (accounted, blank_until) =
@@ -36,21 +39,21 @@ impl SequenceNumbers {
         *self.this_incarnation.end()
     }
 
-    /// Whether a true stamp of ours with this sequence number comes from an incarnation that the
-    /// disk has lost.
+    /// Whether a genuine stamp of ours with this sequence number comes from an incarnation that the
+    /// disk does not know of.
     pub fn is_forgotten(&self, sequence: u64) -> bool {
         sequence > self.accounted && !self.this_incarnation.contains(&sequence)
     }
 
-    /// Takes note of a forgotten sequence number, and says whether every replica must now forget
-    /// its votes. Those that began with none have done so already, and each with a nonce of this
-    /// incarnation.
+    /// Takes note of a forgotten sequence number, and returns whether every replica must now forget
+    /// its votes. That is not needed just after a blank start, when each has already asked to
+    /// rejoin with a nonce of this incarnation.
     #[must_use]
     pub fn account_for(&mut self, sequence: u64, now: Moment) -> bool {
         let is_news = now >= self.blank_until;
-        // Only past an incarnation that was ahead of the clock. A blank disk answers for the
-        // sequence numbers up to the clock alone, so any beyond it could later make a sound server
-        // forget again.
+        // Leap only if the forgotten incarnation was ahead of our own count. A blank disk accounts
+        // only for numbers up to the clock, so a needless leap past the clock could make the server
+        // forget its votes once more after a later loss of its disk.
         let ours = *self.this_incarnation.end();
         let last =
             if sequence > ours { sequence.saturating_add(LEAP).min(u64::MAX / 2) } else { ours };

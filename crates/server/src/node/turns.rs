@@ -43,7 +43,8 @@ impl Node {
             }
             Effect::Log(record) => {
                 self.store.append(region, &record);
-                // A certificate needs no sync of ours: the locks behind it are on a quorum's disks.
+                // Subscribers get the block before our log is synced. It is durable already,
+                // because a quorum synced their locks before they precommitted it.
                 if let LogRecord::Commit { decided, changes } = record {
                     let block = CertifiedBlock { commit: decided.commit, changes };
                     self.subscribers.on_block(now, block, &mut self.limits, out);

@@ -1,5 +1,5 @@
 //! A checkpoint on disk: a head with its [`ChunkTree`], and then its bytes. The tree lets a server
-//! prove one chunk, and notice that the chunk has rotted, without reading the rest of the file.
+//! prove one chunk, and notice that the chunk is corrupt, without reading the rest of the file.
 
 use std::io;
 
@@ -11,7 +11,8 @@ use super::{
 };
 use crate::{Disk, tuning::PIECE_BYTES};
 
-/// Enough for a checkpoint of 16 GB. A length that has rotted must not make us read a whole file.
+/// The longest head, which is enough for a checkpoint of 16 GB. The limit keeps a corrupt length
+/// from making us read a whole file.
 const HEAD_BYTES_MAX: usize = 1 << 20;
 
 pub(super) fn checkpoint_name(region: RegionId, height: Height) -> String {
@@ -32,7 +33,8 @@ pub(super) fn write(
 ) -> io::Result<()> {
     let mut head = Vec::new();
     push_entry(&ChunkTree::of(checkpoint), &mut head);
-    // The head shares the first piece, so that it costs no sync and every write starts a page.
+    // The head is written together with the checkpoint's first bytes, so that it needs no sync of
+    // its own and every write starts on a page boundary.
     let fill = head.len().next_multiple_of(PIECE_BYTES) - head.len();
     let (first, others) = checkpoint.split_at(fill.min(checkpoint.len()));
     let first = [&head, first].concat();
@@ -48,8 +50,9 @@ pub(super) fn read(disk: &dyn Disk, region: RegionId, id: CheckpointId) -> Optio
     id.names(&bytes).then_some(bytes)
 }
 
-/// `None` if there is no such chunk, or it has rotted: its reader would take us for a liar.
-/// `count` is told the length of each read, whether or not a chunk comes of it.
+/// Reads one chunk with its proof. Returns `None` if there is no such chunk or it is corrupt, since
+/// a receiver would take a corrupt one for a lie. `count` is told the length of each read, whether
+/// or not a chunk comes of it.
 pub(super) fn read_chunk(
     disk: &dyn Disk,
     request: ChunkRequest,

@@ -13,7 +13,8 @@ use super::Store;
 use crate::tuning::{COPY_BYTES, READ_OVERHEAD_BYTES};
 
 impl Store {
-    /// Copies a little. Only straight after a flush, since it trims the stored regions.
+    /// Copies about `COPY_BYTES` of what is still needed from overdue segments to the end of the
+    /// log. Call it only straight after a flush, since it calls `trim_regions`.
     pub(super) fn compact(&mut self) -> io::Result<()> {
         let mut bytes_left = COPY_BYTES;
         if self.next_overdue().is_some() {
@@ -35,7 +36,8 @@ impl Store {
         overdue.find_map(|(number, segment)| Some((*number, *segment.heights.keys().next()?)))
     }
 
-    /// Returns whether it finished with bytes to spare.
+    /// Copies a region's blocks out of segment `from`. Returns whether it finished with bytes to
+    /// spare.
     fn copy_blocks(
         &mut self,
         from: u64,
@@ -62,7 +64,9 @@ impl Store {
         Ok(*bytes_left > 0)
     }
 
-    /// All of them at once, because a replay takes the last lock that it reads for the newest.
+    /// Copies a region's logged votes and lock, if segment `from` holds any that are still needed.
+    /// They are copied all together, because a replay takes the last lock that it reads as the
+    /// newest.
     fn copy_logged_votes(&mut self, from: u64, region: RegionId, bytes_left: &mut usize) {
         let stored = self.index.regions.get_mut(&region).expect("only hosted regions are logged");
         if stored.votes_logged_since > from || stored.logged_votes.height() <= stored.floor {

@@ -1,4 +1,5 @@
-//! Whose disk this is, and the two things that an operator can do to a disk by hand.
+//! The identity file, which says whose disk this is, and the operator's two manual operations on a
+//! disk: `init` and `trust_disk`.
 
 use std::{io, sync::Arc};
 
@@ -18,8 +19,8 @@ pub(crate) fn server_with(world: &World, key: &SecretKey) -> Result<ServerId, Se
     }
 }
 
-/// Refuses a disk of another format, world or server, and marks as ours one that is blank or whose
-/// mark is damaged.
+/// Refuses a disk of another format, world or server. If the identity file is missing or damaged,
+/// it writes ours.
 pub(super) fn claim(disk: &dyn Disk, world: &World, me: ServerId) -> Result<(), ServerError> {
     let bytes = match disk.read_at(IDENTITY, 0, 1 << 10) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
@@ -41,9 +42,9 @@ pub(super) fn claim(disk: &dyn Disk, world: &World, me: ServerId) -> Result<(), 
     Ok(())
 }
 
-/// The mark begins with the world, the server and the format, and ends with a CRC of all before it.
-/// Every format must keep to that, or an older server would take its disks for damaged ones.
-/// Format 1 did not name itself.
+/// Parses the identity file. That begins with the world, the server and the format, and ends with a
+/// CRC of all before it. Every future format must keep this layout, or an older server would take
+/// its disks for damaged ones. Format 1 has no format field.
 fn read_mark(bytes: &[u8]) -> Option<(Hash, ServerId, Format)> {
     let (mark, crc) = bytes.split_last_chunk()?;
     let mut rest = (crc32fast::hash(mark) == u32::from_le_bytes(*crc)).then_some(mark)?;
@@ -92,8 +93,9 @@ pub fn trust_disk(
         Ok(blocks.keys().max().copied().unwrap_or_default())
     };
     let heights = regions.iter().map(newest).collect::<Result<Vec<_>, ServerError>>()?;
-    // A blank disk answers for every earlier incarnation, as it does at a start. Otherwise the
-    // first mate to show one of our old stamps would make us forget again.
+    // If the disk is blank, record a sequence number from the clock, so that it accounts for every
+    // earlier incarnation as a blank start does. Otherwise the first mate to show one of our old
+    // stamps would make us forget our votes again.
     let blank = store.index.regions.values().all(|stored| has_forgotten(&stored));
     let earlier_incarnations = if blank { now.unix_us.try_into().unwrap_or(0) } else { 0 };
     for (region, height) in regions.iter().zip(&heights) {

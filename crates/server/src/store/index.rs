@@ -12,18 +12,20 @@ use super::{
 };
 use crate::ServerError;
 
-/// What the log holds. It is written with borrowed parts, and read back with owned ones.
+/// One entry of the log. `R` lets a record be written from a reference and read back as a value.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum Entry<R = LogRecord> {
     Replica(RegionId, R),
     Evidence(Evidence, Vec<ServerId>),
-    /// The damage before this place was seen, and every replica forgot its votes because of it.
+    /// The damage before this place has been dealt with: every replica forgot its votes because of
+    /// it.
     DamageSeen(Place),
     /// A block that this server never executed, kept only for clients.
     Past(CertifiedBlock),
 }
 
-/// One proof is kept for each set of culprits and kind of offence, and for each forked region.
+/// The key of a stored proof. One is kept for each set of culprits and kind of offence, and for
+/// each forked region.
 type Offence = (Vec<ServerId>, &'static str, Option<RegionId>);
 
 pub(super) fn offence(evidence: &Evidence, servers: Vec<ServerId>) -> Offence {
@@ -33,9 +35,10 @@ pub(super) fn offence(evidence: &Evidence, servers: Vec<ServerId>) -> Offence {
 /// What keeps a segment from being trimmed.
 #[derive(Default)]
 pub(super) struct Segment {
-    /// By region, the highest height that it holds anything about which may still be needed.
+    /// For each region, the highest height of its records in this segment. The segment is needed
+    /// until the region's floor reaches that height.
     pub heights: BTreeMap<RegionId, Height>,
-    /// The log's sequence number when something was last copied out of it.
+    /// The log's sequence number when compaction last copied something out of the segment.
     pub copied_at: Option<u64>,
 }
 
@@ -114,7 +117,8 @@ impl Index {
         }
     }
 
-    /// Damage that is new may have taken anyone's vote, so every replica forgets its own.
+    /// Makes every replica forget its votes if any of this damage is new, since the lost flushes
+    /// may have held any replica's votes.
     pub fn note_damage(&mut self, damage: Vec<Place>, log: &mut Log) {
         if damage.iter().any(|place| !self.damage_seen.contains(place)) {
             tracing::warn!(
@@ -126,7 +130,8 @@ impl Index {
         }
     }
 
-    /// Appends again what has no height, and so must outlive every segment.
+    /// Appends the fences, the evidence and the notes of damage again. They belong to no height, so
+    /// they must survive the trimming of any segment.
     pub fn restate(&mut self, log: &mut Log) {
         for (region, stored) in &self.regions {
             log.append(&Entry::Replica(*region, LogRecord::Fence(stored.fence)));

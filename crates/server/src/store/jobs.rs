@@ -20,7 +20,8 @@ pub(super) enum Task {
         height: Height,
         bytes: Vec<u8>,
     },
-    /// Makes a log segment whose blocks are all allocated, which makes syncing it far cheaper.
+    /// Makes the next log segment with all its disk blocks allocated, which makes syncing it far
+    /// cheaper. With `recycle`, it renames that old segment instead.
     Prepare {
         segment: u64,
         bytes: u64,
@@ -45,10 +46,12 @@ pub struct Job {
 }
 
 impl Job {
-    /// `rest` is called between pieces of bulk, to leave the disk to others for a moment.
+    /// Runs the job. `rest` is called between the pieces of a large write, to leave the disk free
+    /// for the log.
     pub fn run(self, rest: &mut dyn FnMut()) {
         let results = || self.results.lock().expect("nothing panics while holding the lock");
-        // The server is about to stop. Going on could remove a segment and leave the one before.
+        // After a failure the server is about to stop, so run nothing more. Going on could remove a
+        // segment and leave the one before it, which would look like damage.
         if results().last().is_some_and(Result::is_err) {
             return;
         }
@@ -99,8 +102,9 @@ pub(super) fn write_whole<'a>(
     remove_if_there(disk, UNFINISHED)?;
     let mut offset = 0;
     for piece in pieces {
-        // The kernel caches a file in lumps as large as the writes that made it, and a later
-        // write dirties a whole lump. A log flush is a few pages.
+        // Write one page at a time. The kernel caches a file in units as large as the writes that
+        // made it, and a later write dirties a whole unit. A log flush is only a few pages, so
+        // large units would make it write far more than it needs to.
         for page in piece.chunks(PAGE) {
             disk.write_at(UNFINISHED, offset, page)?;
             offset += page.len() as u64;

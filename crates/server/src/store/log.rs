@@ -1,9 +1,11 @@
 //! The one log that all of a server's replicas share: numbered segments, written a flush at a time.
 //!
 //! A flush is written only after the one before it is synced, and names that one's sequence number.
-//! So a bad flush at the very end is a torn write, which promised nothing; one with a good flush
-//! after it is damage. Checks are keyed with a secret, so that bytes which a client chose, left
-//! over in a torn flush or a recycled segment, can never pass for a flush.
+//! So a bad flush at the very end is a torn write, on which no vote relied. A bad flush with a good
+//! one after it is damage.
+//!
+//! Each flush's checksum is keyed with a secret. Bytes that a client chose may be left over in a
+//! torn flush or a recycled segment, and must never pass for a flush.
 
 use std::{collections::BTreeSet, io, sync::Arc};
 
@@ -44,7 +46,8 @@ pub(super) fn segment_name(segment: u64) -> String {
     format!("log-{segment:08}")
 }
 
-/// `None` for any other spelling of a number, since the segment is then read by its true name.
+/// The number in a segment's file name. Other spellings, such as `log-1`, give `None`, because the
+/// segment would later be opened by its standard name.
 pub(super) fn segment_number(name: &str) -> Option<u64> {
     name.strip_prefix("log-")?.parse().ok().filter(|segment| segment_name(*segment) == name)
 }
@@ -80,7 +83,8 @@ impl Log {
                     continue;
                 };
                 let place = Place { segment, offset: offset as u64 };
-                // What came before the oldest segment was trimmed, not lost.
+                // A flush that does not name the one before it follows damage. The very first is an
+                // exception, since its predecessor was trimmed.
                 if head.previous != log.sequence && place != first {
                     damage.push(place);
                 }
@@ -94,7 +98,8 @@ impl Log {
                 (log.sequence, log.end) = (head.sequence, Place { segment, offset: offset as u64 });
             }
         }
-        // We may have read a flush that a killed process wrote and never synced.
+        // Sync what we have read, since a killed process may have written its last flush without
+        // syncing.
         if !segments.is_empty() {
             log.disk.sync(&segment_name(log.end.segment))?;
         }
@@ -125,7 +130,7 @@ impl Log {
         self.append_with(|pending| push_entry(entry, pending))
     }
 
-    /// Appends again an entry that is on disk. `None` if it has rotted since it was written.
+    /// Appends a copy of an entry that is on disk. Returns `None` if the entry is corrupt.
     pub fn copy(&mut self, Extent { place, len }: Extent) -> io::Result<Option<Extent>> {
         let bytes = self.disk.read_at(&segment_name(place.segment), place.offset, len)?;
         let is_sound = entry_len(&bytes) == Some(len) && parse_entry(&bytes).is_some();
@@ -169,7 +174,7 @@ impl Log {
         self.end = Place { segment, offset: 0 };
     }
 
-    /// `None` if it has rotted since it was written.
+    /// Reads one entry, from the disk or from the pending flush. Returns `None` if it is corrupt.
     pub fn read<T: BorshDeserialize>(&self, Extent { place, len }: Extent) -> Option<T> {
         if place >= self.end {
             let entry = parse_entry(&self.pending[(place.offset - self.end.offset) as usize..])?;

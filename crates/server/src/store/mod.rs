@@ -1,7 +1,8 @@
 //! All that a server keeps on disk: one log for every replica, and each region's checkpoints.
 //!
-//! This file writes. `index` is what the log says, `reading` serves it, `trimming` lets it go, and
-//! `compaction` moves what a halted region still needs out of the way of that.
+//! This file opens the store and writes to it. `index` keeps in memory what the log says, and
+//! `reading` reads blocks and checkpoints back. `trimming` deletes old segments, and `compaction`
+//! first copies out of them whatever a halted region still needs.
 
 mod checkpoint_file;
 mod compaction;
@@ -44,11 +45,11 @@ pub(crate) struct Store {
     index: Index,
     segment_bytes: u64,
     next_segment: NextSegment,
-    /// A trimmed segment, kept to become the next.
+    /// A trimmed segment, whose file will be reused as the next segment.
     recyclable: Option<u64>,
     /// The end of the log `keep_ticks` ago. What came after is kept for clients.
     kept: Horizon,
-    /// What came before this is older than a running region needs.
+    /// Segments before this point are older than any running region needs, and are compacted.
     overdue: Horizon,
     tasks: VecDeque<Task>,
     results: Results,
@@ -81,7 +82,8 @@ impl Store {
         index.note_damage(damage, &mut log);
         let logged_votes =
             index.regions.iter().map(|(region, it)| (*region, it.logged_votes.clone())).collect();
-        // Prepared and never used, or damaged from end to end.
+        // Remove the segments past the log's end. They were prepared and never used, or are wholly
+        // damaged.
         let unused = numbers.range(log.end.segment + 1..);
         let store = Self {
             tasks: unused.map(|segment| Task::Remove(segment_name(*segment))).collect(),
@@ -110,7 +112,7 @@ impl Store {
         self.index.note_past(&block, extent);
     }
 
-    /// Returns whether it is the first proof of this offence.
+    /// Stores a proof unless we have one of the same offence, and returns whether it was new.
     pub fn add_evidence(&mut self, evidence: Evidence, servers: Vec<ServerId>) -> bool {
         let offence = index::offence(&evidence, servers.clone());
         let new = !self.index.evidence.contains_key(&offence);
@@ -174,7 +176,7 @@ impl Store {
     pub fn collect_jobs(&mut self) -> io::Result<()> {
         let results = self.results.clone();
         let mut results = results.lock().expect("nothing panics while holding the lock");
-        // A failure stays where it is, and so stops every later job.
+        // A failure is left in the list, where it keeps every later job from running.
         if let Some(Err(error)) = results.last() {
             return Err(io::Error::new(error.kind(), error.to_string()));
         }

@@ -15,7 +15,8 @@ use super::{
 use crate::tuning::READ_OVERHEAD_BYTES;
 
 impl Store {
-    /// The newest checkpoint on disk that is what its header says.
+    /// Loads the newest checkpoint on disk that matches its certified hash, and removes newer ones
+    /// that do not.
     pub fn load_checkpoint(&mut self, region: RegionId) -> Option<Vec<u8>> {
         let stored = self.index.regions.get_mut(&region)?;
         loop {
@@ -48,8 +49,8 @@ impl Store {
         self.block(region, height).ok_or(Unavailable::CatchingUp)
     }
 
-    /// A client gives up on a quorum's word that a tick is gone. So while a mate should still have
-    /// it, we say only that we lack it.
+    /// The reason to give for a tick that we lack. A client gives up when a quorum says that a tick
+    /// is trimmed. So while a mate should still have the tick, we say only that we are catching up.
     fn excuse(&self, stored: &StoredRegion, tick: Tick, oldest: Option<Tick>) -> Unavailable {
         let oldest = oldest.filter(|_| !stored.owes(tick, self.world.limits().keep_ticks));
         oldest.map_or(Unavailable::CatchingUp, |oldest| Unavailable::Trimmed { oldest })
@@ -84,7 +85,8 @@ impl Store {
         Some(self.index.regions.get(&region)?.missing_parent(self.world.limits().keep_ticks)?.1)
     }
 
-    /// The bytes read back so far, and some more for each read, to charge whoever asked.
+    /// A running total of the bytes read back, with an overhead for each read. It is used to charge
+    /// whoever asked for them.
     pub fn reads(&self) -> usize {
         self.reads.get()
     }
@@ -95,7 +97,7 @@ impl Store {
 
     fn read_entry(&self, region: RegionId, height: Height) -> Option<Entry> {
         let extent = *self.index.regions.get(&region)?.blocks.get(&height)?;
-        // A block is decoded as well, which takes about as long again.
+        // The bytes count twice, because decoding a block takes about as long as reading it.
         self.count_read(2 * extent.len + READ_OVERHEAD_BYTES);
         self.log.read(extent)
     }

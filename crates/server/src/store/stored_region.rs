@@ -77,7 +77,8 @@ impl StoredRegion {
             .or_insert_with(|| Vouched { id, proof: Some(commit.clone()) });
     }
 
-    /// The height that holds a tick. If it is gone, the oldest tick after it that is here.
+    /// The height of the block that holds a tick. If we lack that block, the error has the oldest
+    /// later tick that we hold.
     pub fn height_at(&self, tick: Tick) -> Result<Height, Option<Tick>> {
         match self.ticks.range(tick..).next() {
             Some((_, &(first, height))) if first <= tick => Ok(height),
@@ -89,7 +90,7 @@ impl StoredRegion {
         self.ticks.last_key_value().map_or(Tick(0), |(tick, _)| *tick)
     }
 
-    /// Whether a client may still ask for this tick.
+    /// Whether this tick is among the last `keep_ticks`, which clients may still ask for.
     pub fn owes(&self, tick: Tick, keep_ticks: u32) -> bool {
         tick > self.newest().minus(keep_ticks)
     }
@@ -102,13 +103,15 @@ impl StoredRegion {
         })
     }
 
-    /// The first height of the newest run of blocks, and its parent, if that one is owed.
+    /// The first height of the newest unbroken run of blocks, and the hash of its parent, if that
+    /// parent is needed to cover the last `keep_ticks`.
     pub fn missing_parent(&self, keep_ticks: u32) -> Option<(Height, Hash)> {
         let (&first, &parent) = self.runs.last_key_value()?;
         (first > self.owed(keep_ticks).last()?.id.height.next()).then_some((first, parent))
     }
 
-    /// Blocks come first, since only they tell which checkpoints there were.
+    /// What to backfill next. Blocks come before checkpoints, because only their headers say which
+    /// checkpoints there were.
     pub fn gap(&self, keep_ticks: u32) -> Option<Gap> {
         if let Some((first, _)) = self.missing_parent(keep_ticks) {
             return Some(Gap::Below(first));
@@ -127,7 +130,8 @@ impl StoredRegion {
     /// checkpoints to delete.
     pub fn trim(&mut self, keep_ticks: u32, old_before: Place) -> BTreeSet<Height> {
         let newest = self.newest();
-        // After a restart, only a block in the log can vouch for a checkpoint.
+        // The floor must be a checkpoint that a block in the log vouches for, since no other proof
+        // survives a restart.
         let logged = |vouched: &Vouched| {
             vouched.proof.as_ref().is_some_and(|proof| proof.header.last_tick <= newest)
         };

@@ -40,7 +40,8 @@ impl Store {
     /// `previous` is the sequence number of the flush before the last.
     pub(super) fn rotate(&mut self, previous: u64) {
         match self.next_segment {
-            // A server's first segment grows as it is written, so it is left as soon as possible.
+            // Segment 0 was not allocated in advance and is slow to sync, so leave it as soon as
+            // possible.
             NextSegment::Ready(next)
                 if self.log.end.offset >= self.segment_bytes * 15 / 16 || next == 1 =>
             {
@@ -58,8 +59,9 @@ impl Store {
         }
     }
 
-    /// Blocks are kept for `keep_ticks` by the clock too: after an outage a region commits that
-    /// many in a moment, and its clients must have time to read them.
+    /// Moves the `kept` and `overdue` horizons on. Blocks are kept for `keep_ticks` by the clock as
+    /// well as by count. After an outage a region commits that many ticks in a moment, and its
+    /// clients must have time to read them.
     pub fn age(&mut self, now: Moment) {
         let Limits { keep_ticks, checkpoint_ticks, .. } = *self.world.limits();
         let time = |ticks: u32| Duration::from_secs(ticks.into()) / self.world.tick_hz();
@@ -69,7 +71,8 @@ impl Store {
         self.overdue.advance(now, self.log.end, time(keep_ticks) + 2 * time(checkpoint_ticks));
     }
 
-    /// Only straight after a flush, so that nothing is let go on the strength of what is not durable.
+    /// Drops each region's old blocks and checkpoints. Call it only straight after a flush, so that
+    /// nothing is deleted in favour of something that is not yet durable.
     pub(super) fn trim_regions(&mut self) {
         for (region, stored) in &mut self.index.regions {
             let gone = stored.trim(self.world.limits().keep_ticks, self.kept.place);
@@ -86,12 +89,13 @@ impl Store {
         {
             let Segment { heights, copied_at } = oldest.get();
             let is_needed = heights.iter().any(|(it, top)| *top > self.index.regions[it].floor);
-            // A copy counts once another flush follows it. Until then its loss would look like a
-            // torn write, and go unnoticed.
+            // Keep the segment until another flush follows the one that holds its copies. Until
+            // then, damage to the copies would look like a torn write and go unnoticed.
             if is_needed || *copied_at >= Some(previous) {
                 break;
             }
-            // The older one goes first: a hole in the middle of the log would look like damage.
+            // Keep this segment for reuse, and remove the one that was kept before. The older must
+            // go first, because a hole in the middle of the log would look like damage.
             let older = self.recyclable.replace(oldest.remove_entry().0);
             self.tasks.extend(older.map(|segment| Task::Remove(segment_name(segment))));
         }
