@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use crate::*;
 
-/// A group that is behind catches up this many ticks at a time.
+/// The most ticks in one block. A group that is behind catches up this many at a time.
 pub const BLOCK_TICKS_MAX: u32 = 40;
 /// A leader proposes a tick at least this long before it is due, so that its group has agreed on it
 /// by then. Commands must reach the leader first.
@@ -16,13 +16,14 @@ pub const PROPOSAL_LEAD: Duration = Duration::from_millis(11);
 pub const BLOCK_INPUT_BYTES_MAX: usize = 12 << 20;
 /// The most batches and lists of commands in one block, so that its outline is small.
 pub const BLOCK_INPUTS_MAX: usize = 12 << 10;
-/// Agencies share this equally, for the events of their commands to entities in one block. A
-/// command of thirty bytes can cause an event of twelve thousand, and a block must fit in a frame.
+/// The most bytes of events that commands to entities may cause in one block. Agencies share it
+/// equally. It is needed because a command of thirty bytes can cause an event of twelve thousand,
+/// and a block must fit in a frame.
 pub const BLOCK_COMMANDED_BYTES_MAX: usize = 16 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Header {
-    /// Whose keys certify the block, and whose quotas it was executed with.
+    /// The edition whose keys certify the block, and whose quotas it was executed with.
     pub edition: EditionId,
     pub region: RegionId,
     pub height: Height,
@@ -43,7 +44,7 @@ pub struct Header {
 }
 
 impl Header {
-    /// Whether no one chain can hold both: they differ, yet share a height or a tick.
+    /// Whether the two headers cannot be on one chain: they differ, yet share a height or a tick.
     pub fn rivals(&self, other: &Header) -> bool {
         let share_a_tick = self.first_tick <= other.last_tick && other.first_tick <= self.last_tick;
         self.region == other.region
@@ -64,13 +65,14 @@ impl Hashable for Header {
 pub struct TickInputs {
     /// Neighbours that are proven to have forked.
     pub forks: Vec<RegionId>,
-    /// Each continues the stream from its neighbour.
+    /// Batches from neighbours. Each is the next in its neighbour's stream.
     pub batches: Vec<(RegionId, Hashed<Batch>)>,
     pub commands: Vec<Hashed<Commands>>,
 }
 
-/// A fresh number from a replica that has forgotten its votes. It may vote again above the
-/// height that holds it, since it cannot have voted there before it drew the number.
+/// A fresh number from a replica that has forgotten its votes. The replica may vote again above the
+/// height of the block that holds the number. It drew the number after losing its votes, so none of
+/// those can be above that height.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Rejoin {
     pub seat: Seat,

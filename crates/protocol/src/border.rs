@@ -1,7 +1,7 @@
 //! The stream across a border: numbered batches of releases and verdicts, chained by hash.
 //!
 //! Every header commits to the head of each of its region's streams. So *any* later commit proves
-//! every batch before it, and a replica needs no old proofs in order to send again what is open.
+//! every batch before it, and a replica can resend old batches without keeping old certificates.
 
 use std::sync::Arc;
 
@@ -53,7 +53,7 @@ pub enum Refusal {
     Invalid,
 }
 
-/// H2: the destination's word on one release.
+/// H2: the destination's answer to one release.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
@@ -65,9 +65,9 @@ pub enum Verdict {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Batch {
     pub tick: Tick,
-    /// How many of the neighbour's batches the sender has consumed: it may forget those.
+    /// How many of the neighbour's batches the sender has consumed. The neighbour may forget those.
     pub consumed: u64,
-    /// On the neighbour's releases, in order, continuing from the previous batch's.
+    /// Verdicts on the neighbour's releases, in order, continuing from the previous batch's.
     pub verdicts: Vec<Verdict>,
     /// Numbered from 0 along the stream, continuing from the previous batch's.
     pub releases: Vec<Release>,

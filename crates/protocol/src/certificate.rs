@@ -35,7 +35,8 @@ impl Hashable for Vote {
 }
 
 impl Vote {
-    /// Whether an honest replica makes at most one of the two.
+    /// Whether the two votes are for the same step of the same round, in which an honest replica
+    /// signs only once.
     pub fn shares_slot_with(&self, other: &Vote) -> bool {
         use VoteKind::{Precommit, Prevote, Proposal};
         let same_step = matches!(

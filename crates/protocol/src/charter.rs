@@ -4,7 +4,7 @@ use borsh::BorshSerialize;
 
 use crate::*;
 
-/// 2,000 km, which leaves room in an `i32` for a step past the edge.
+/// The longest side of a world: 2,000 km. That leaves room in an `i32` for a step past the edge.
 pub const WORLD_SIDE_MM_MAX: i32 = 2_000_000_000;
 pub const F_MAX: u8 = 10;
 
@@ -30,22 +30,23 @@ pub struct Charter {
 )]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// H5: a border holds entities back before it has more than this many open releases,
+    /// H5: the most open releases on one border. Further entities are held.
     pub open_releases: u32,
-    /// and when it has one that is this many ticks old.
+    /// H5: a border also holds entities while one of its open releases is this many ticks old.
     pub open_ticks: u32,
     /// An entity accepted at most this long after its release keeps its path unbroken.
     pub prompt_ticks: u32,
-    /// Ticks between a region's checkpoints,
+    /// Ticks between a region's checkpoints.
     pub checkpoint_ticks: u32,
-    /// and from each one until headers must vouch for it.
+    /// Ticks from a checkpoint until headers must vouch for it, which is the time allowed for
+    /// hashing it.
     pub checkpoint_delay_ticks: u32,
     /// Servers keep at least this many past ticks for clients to resume from.
     pub keep_ticks: u32,
-    /// How late a leader may be, in all, on machines that are running smoothly.
+    /// The debt of lateness at which a leader is deposed, on machines that are running smoothly.
     pub leader_credit_ms: u32,
-    /// The memory that one agency's waiting commands may take in one replica. Each other member of
-    /// the group may pass on a quarter as much again.
+    /// The memory that one agency's waiting commands may take in one replica. Those that each mate
+    /// forwards may take a further quarter of this.
     pub mempool_bytes: u32,
     /// The memory that one member's messages for later heights may take in one replica.
     pub early_bytes: u32,

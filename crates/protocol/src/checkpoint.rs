@@ -40,7 +40,8 @@ pub struct Checkpoint {
     pub accounts: Vec<Account>,
     /// In order of neighbour. A border on which nothing has happened may be left out.
     pub borders: Vec<BorderState>,
-    /// Spawns and closures that were answered for good, in order, each until it expires.
+    /// Spawns and closures that have had a final answer, in order of id. Each has the tick at which
+    /// it is forgotten.
     pub answered: Vec<(CommandId, Tick)>,
     /// Entities retired here lately, in order, each with the tick at which it is forgotten.
     pub retired: Vec<(EntityId, Tick)>,

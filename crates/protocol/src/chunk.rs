@@ -105,7 +105,8 @@ fn leaf(size: u64, offset: u64, bytes: &[u8]) -> Option<Hash> {
     })
 }
 
-/// The node above these, in a level of `width` nodes. One that has no sibling moves up as it is.
+/// The parent of one or two `children`, in a level of `width` nodes. A node that has no sibling
+/// moves up unchanged.
 fn parent(children: &[Hash], width: u64) -> Hash {
     let mode = Mode::KeyedHash(&KEY);
     match children {

@@ -28,10 +28,10 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
     Ok(borsh::from_slice(bytes)?)
 }
 
-/// Decodes what a stranger sent, and says what that cost, whether or not it succeeds.
+/// Decodes untrusted bytes, and returns the work that it took, whether or not it succeeds.
 ///
 /// Time and memory follow the number of fields, not of bytes: a megabyte may be one field or a
-/// million. So it gives up after `fields_max` of them.
+/// million. So decoding gives up after `fields_max` fields.
 pub fn decode_metered<T: BorshDeserialize>(
     bytes: &[u8],
     fields_max: usize,

@@ -118,8 +118,9 @@ pub struct SignedCommands {
 }
 
 impl SignedCommands {
-    /// The most memory that they take. A decoded command is up to three times as long as its
-    /// encoding. The rest is generous, so that a limit on bytes keeps a queue short too.
+    /// The most memory that these commands take. A decoded command is up to three times as long as
+    /// its encoding. The fixed part is generous, so that a limit on bytes also limits a queue's
+    /// length.
     pub fn footprint(&self) -> usize {
         3 * self.commands.size() + (4 << 10)
     }
@@ -182,7 +183,7 @@ pub enum Rejection {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct DedupCounter {
     pub client: ClientId,
-    /// The highest number answered for good.
+    /// The highest command number that has had a final answer.
     pub number: u64,
     /// The latest `valid_until` among those commands. After it, the dedup counter can be forgotten.
     pub expires: Tick,

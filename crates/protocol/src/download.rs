@@ -24,7 +24,7 @@ pub struct FalseChunk;
 struct Source {
     server: ServerId,
     reachable: bool,
-    /// The offset that it owes us, and when we asked.
+    /// The offset of the chunk that we await from this source, and when we asked for it.
     asked: Option<(u64, Moment)>,
     /// How long its last answer took. It starts at zero, so that every source gets a try.
     latency: Duration,
@@ -53,7 +53,8 @@ impl Source {
 pub struct Download {
     region: RegionId,
     id: CheckpointId,
-    /// By offset. Memory grows with what has been verified, whatever size the id claims.
+    /// The verified chunks, by offset. Nothing is allocated in advance, whatever size the id
+    /// claims.
     chunks: BTreeMap<u64, Bytes>,
     sources: Vec<Source>,
 }
@@ -104,8 +105,9 @@ impl Download {
         Some((source.server, ChunkRequest { region: self.region, height: self.id.height, offset }))
     }
 
-    /// A chunk is asked of a second source only when there is nothing else to ask for. So a link
-    /// that is slow for every source carries few chunks twice.
+    /// The chunk to ask for next, if the window has room. An overdue chunk is asked of a second
+    /// source only when there is nothing else to ask for. So few chunks travel twice over a link
+    /// that is slow for every source.
     fn next_offset(&self, now: Moment, timeout: Duration) -> Option<u64> {
         let asked = || self.sources.iter().filter_map(|source| source.asked);
         let awaited = || asked().filter(|(_, at)| now < *at + timeout);

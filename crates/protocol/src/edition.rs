@@ -24,8 +24,8 @@ struct Roster {
 /// The members' keys, by key and by member.
 pub(crate) type Keys = (BTreeMap<PublicKey, Party>, BTreeMap<Party, CheckingKey>);
 
-/// A method that returns no `Option` panics on an id that is not this edition's, so check a peer's
-/// ids first.
+/// The members of a world. A method that returns no `Option` panics on an id that is not this
+/// edition's, so check any id from a peer first.
 #[derive(Debug)]
 pub struct Edition {
     id: EditionId,

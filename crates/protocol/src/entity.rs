@@ -34,7 +34,7 @@ pub struct Entity {
 }
 
 impl Entity {
-    /// One that has stood at `at` since genesis, with nothing to do, and has yet to be given its id.
+    /// An entity that has stood at `at` since genesis, with no plan. Its id is still to be set.
     pub fn still(kind: Kind, agency: AgencyId, at: Point) -> Self {
         Self {
             id: EntityId::default(),
@@ -147,8 +147,8 @@ impl Motion {
     }
 }
 
-/// An entity that is held or refused stands at the point of its region nearest `motion.from`,
-/// live and commandable, with its motion paused at `motion.since`.
+/// Whether an entity is free to move. One that is held or refused stands at the point of its region
+/// nearest `motion.from`, live and commandable, with its motion paused at `motion.since`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Status {
     Free,
@@ -191,7 +191,8 @@ impl BorshSerialize for Attributes {
 
 impl BorshDeserialize for Attributes {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        // Longer than the limit must still decode, so that its command alone is rejected.
+        // Attributes over `ATTRIBUTE_BYTES_MAX` must still decode, so that only their command is
+        // rejected and not the whole list.
         const DECODED_MAX: usize = 1 << 20;
         let len = u32::deserialize_reader(reader)? as usize;
         if len > DECODED_MAX {

@@ -7,22 +7,23 @@ use crate::*;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Event {
-    /// A new motion; its status is now `Free`. If it was held, it has turned away.
+    /// The entity has a new motion, and its status is now `Free`. If it was held, it has turned
+    /// away.
     Moved {
         id: EntityId,
         motion: Motion,
     },
-    /// It stands at a border, held or refused.
+    /// The entity stands at a border, held or refused.
     Waiting {
         id: EntityId,
         motion: Motion,
         status: Status,
     },
-    /// A command changed more than its motion. This is all of it now.
+    /// A command changed more than the entity's motion. This is the whole entity as it is now.
     Changed(Box<Entity>),
     Spawned(Box<Entity>),
     Retired(EntityId),
-    /// H1: frozen with this motion and the status `Free`, and its riders with it.
+    /// H1: the entity is frozen with this motion and the status `Free`, and so are its riders.
     /// `reached` is the tick at which this attempt first reached the border.
     Released {
         to: RegionId,
@@ -45,7 +46,8 @@ pub enum Event {
         id: EntityId,
         reason: Refusal,
     },
-    /// H3: accepted is forgotten. Refused is live again with its riders, and `Waiting` follows.
+    /// H3: an accepted entity is forgotten here. A refused one is live again with its riders, and a
+    /// `Waiting` event follows.
     Settled {
         to: RegionId,
         number: u64,

@@ -8,7 +8,7 @@ use crate::*;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Evidence {
-    /// One seat said two things where it may say one.
+    /// One seat signed two different votes for the same step of the same round.
     Equivocation(Box<[SignedVote; 2]>),
     /// f+1 seats, so at least one honest, executed a proposal and found its header false.
     FalseBlock { proposal: Box<SignedVote>, accusers: Vec<(Seat, Seal)> },
@@ -53,8 +53,9 @@ impl Evidence {
             Self::Fork([a, b]) => {
                 holds(a.header.rivals(&b.header))?;
                 verifier.commit(a).and(verifier.commit(b))?;
-                // An honest seat may precommit different blocks in different rounds. Such a fork
-                // is proven all the same, but these two certificates do not say by whom.
+                // Seats are convicted only if both certificates are from one round, since an honest
+                // seat may precommit different blocks in different rounds. Otherwise the fork is
+                // proven, but these two certificates do not say who caused it.
                 let same_round = a.vote().shares_slot_with(&b.vote());
                 let signed_b =
                     |seat: &Seat| b.certificate.seals.iter().any(|(other, _)| other == seat);

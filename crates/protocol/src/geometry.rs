@@ -85,7 +85,7 @@ impl Rect {
     }
 }
 
-/// The places in the list of each two rectangles that touch, at a corner too, or overlap.
+/// The indices of each pair of rectangles that touch, even at a corner, or overlap.
 pub fn touching_pairs(rects: &[Rect]) -> impl Iterator<Item = (usize, usize)> {
     // A sweep from west to east, so that each rectangle meets only those in its own columns.
     let mut by_west: Vec<usize> = (0..rects.len()).collect();

@@ -1,4 +1,4 @@
-//! The words that servers, clients and the audit share: ids, the map, signed formats, certificates.
+//! The types that servers, clients and the audit share: ids, the map, signed formats, certificates.
 //!
 //! Nothing here does IO, reads a clock or decides who owns an entity.
 

@@ -4,8 +4,7 @@ use bytes::Bytes;
 
 use crate::{AgencyId, ServerId};
 
-/// The longest frame that a server may send to a client, that it may send to another server, and
-/// that a client may send.
+/// The longest frames: from a server to a client, from a server to a peer, and from a client.
 pub const SERVER_FRAME_BYTES_MAX: usize = 64 << 20;
 pub const PEER_FRAME_BYTES_MAX: usize = 16 << 20;
 pub const CLIENT_FRAME_BYTES_MAX: usize = 1 << 20;

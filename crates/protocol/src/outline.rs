@@ -1,5 +1,5 @@
-//! A block's inputs by name. This is what a header commits to, and all that a proposer sends,
-//! since every replica is sent the inputs themselves by those who made them.
+//! A block's inputs, named by their hashes. A header commits to this outline, and a proposer sends
+//! nothing more, because clients and neighbours send the inputs themselves to every replica.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -33,7 +33,8 @@ impl Inputs {
         Outline { ticks: ticks.collect(), rejoins: self.rejoins.clone() }
     }
 
-    /// Built on the parts' own hashes, so a stampede's bytes are hashed once.
+    /// The hash of the outline. It uses the inputs' own hashes, so their bytes are hashed only
+    /// once.
     pub fn hash(&self) -> Hash {
         self.outline().hash()
     }

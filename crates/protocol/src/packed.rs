@@ -82,7 +82,8 @@ impl<T> BorshDeserialize for Packed<T> {
     }
 }
 
-/// [`SignedCommands`] as they travel to a replica that has asked for them, and may have them by now.
+/// [`SignedCommands`] as they are sent to a replica that has asked for them. They are packed so
+/// that the replica can skip decoding any that it no longer needs.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PackedCommands {
     pub commands: Packed<Commands>,
@@ -99,7 +100,7 @@ impl From<SignedCommands> for PackedCommands {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PackedInputs {
     pub outline: Outline,
-    /// Both in the order in which the outline names them.
+    /// The batches, and below them the commands, in the order in which the outline names them.
     pub batches: Vec<Packed<Batch>>,
     pub commands: Vec<Packed<Commands>>,
 }

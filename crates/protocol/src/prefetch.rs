@@ -1,4 +1,5 @@
-//! A server sleeps between the steps of a tick, and wakes to cold caches.
+//! Prefetching of memory. It pays because a server sleeps between the steps of a tick, and wakes to
+//! cold caches.
 
 const CACHE_LINE: usize = 64;
 

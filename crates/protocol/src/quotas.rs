@@ -11,16 +11,18 @@ use crate::*;
 
 /// A bucket holds this many seconds of its rate.
 pub const BURST_SECONDS: i64 = 4;
-/// One new leg of motion.
+/// The cost of one new leg of motion.
 pub const WAKE_COST: i64 = 40;
 /// The source pays this for each entity in a release, and the destination credits it on arrival.
 /// So a crowd that has just arrived can come to a stop without throttling its agency there.
 pub const ARRIVAL_CREDIT: i64 = 3 * WAKE_COST;
-/// A list of commands, apart from its bytes: its signature must be checked and passed on.
+/// The cost of a list of commands, apart from its bytes: its signature must be checked and passed
+/// on.
 const LIST_COST: i64 = 256;
-/// A command, apart from its bytes: looking up its target, and its answer.
+/// The cost of a command, apart from its bytes: looking up its target, and its answer.
 const COMMAND_COST: i64 = 64;
-/// The events with which both regions report one release, apart from the entities in it.
+/// The cost of the events with which both regions report one release, apart from the entities in
+/// it.
 const RELEASE_COST: i64 = 96;
 /// What an entity counts for in `held_bytes_max`, apart from its attributes and waypoints.
 const ENTITY_BYTES: u64 = 80;
@@ -29,20 +31,20 @@ const ENTITY_BYTES: u64 = 80;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Quotas {
-    /// Live entities,
+    /// The most live entities.
     pub entities_max: u32,
-    /// and the bytes that they hold.
+    /// The most bytes that the live entities may hold.
     pub held_bytes_max: u32,
-    /// The dedup counters and tombstones that its commands may leave at once. It may leave as many
-    /// again in each [`COMMAND_LIFETIME_TICKS_MAX`], which is the longest that one lasts.
+    /// The most dedup counters and tombstones that the agency's commands may create in a burst. The
+    /// allowance refills over [`COMMAND_LIFETIME_TICKS_MAX`], which is the longest that one lasts.
     pub records_max: u32,
-    /// Commands in one tick.
+    /// The most commands in one tick.
     pub commands_max: u32,
     /// The budget for commands and the events that they cause.
     pub command_bytes_per_s: u32,
-    /// The budget for wakes and releases,
+    /// The budget for wakes and releases.
     pub motion_bytes_per_s: u32,
-    /// and how fast the agency may spend what it has saved of that.
+    /// The most of its saved motion budget that the agency may spend in one tick.
     pub motion_bytes_per_tick: u32,
 }
 
@@ -81,14 +83,15 @@ impl Quotas {
         i64::from(self.command_bytes_per_s) * BURST_SECONDS
     }
 
-    /// An agency can save enough to move all that it holds over a border once. That is what tells
-    /// a stampede, in which many entities cross once, from a few that cross for ever.
+    /// The most motion budget that an agency can save, which is enough to move all that it holds
+    /// over a border once. So a stampede, in which many entities cross once, is not throttled,
+    /// while a few entities that cross for ever are.
     pub fn motion_burst(&self, holding: Holding) -> i64 {
         let to_move_all = 4 * holding.bytes + 256 * holding.entities;
         i64::from(self.motion_bytes_per_s) * BURST_SECONDS + to_move_all as i64
     }
 
-    /// A quota of zero would stop an agency's entities for good, so the first such one is an error.
+    /// Refuses any quota of zero, which would stop an agency's entities for good.
     pub fn check(&self) -> Result<(), CharterError> {
         let quotas = [
             ("entities_max", self.entities_max),
@@ -113,8 +116,8 @@ pub enum Budget {
     Motion,
 }
 
-/// What one agency has left to spend in one region. It may spend while a balance is above zero,
-/// and so go into debt by one item: nothing is too large ever to be afforded.
+/// What one agency has left to spend in one region. It may spend while a balance is above zero, and
+/// so go into debt by one item. That way no item is too large ever to be afforded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Account {
     /// How many more entities it may spawn here, out of its equal share of the region's ids.

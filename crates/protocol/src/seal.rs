@@ -5,7 +5,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Domain, Hash, SecretKey, Signature};
 
-/// A signed root. Servers number theirs, so that a peer can show one that its disk is old.
+/// A signed Merkle root. A server numbers its stamps, so that a peer can use one to show the server
+/// that its disk is old.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Stamp {
     pub sequence: u64,
@@ -50,8 +51,9 @@ impl Seal {
     }
 }
 
-/// The last parent worked out at each depth. Statements that were sealed together tend to arrive
-/// together and in order, and then each shares nearly all its path with the one before.
+/// A cache of the last Merkle node computed at each depth. Statements that were sealed together
+/// tend to arrive together and in order, and then each shares nearly all its path with the one
+/// before.
 #[derive(Clone, Default)]
 pub(crate) struct LastPath(Vec<[Hash; 3]>);
 
@@ -83,7 +85,8 @@ fn parent(a: &Hash, b: &Hash) -> Hash {
     Hash::of_pair(Domain::TreeNode, a.min(b), a.max(b))
 }
 
-/// The world's id covers its whole configuration, so every signature is bound to both.
+/// What a stamp's signature covers. It includes the world's id, which is the hash of the charter,
+/// so a signature is valid in only one world and configuration.
 pub(crate) fn signed_bytes(world: Hash, sequence: u64, root: &Hash) -> Hash {
     Hash::of(Domain::Root, &(world, sequence, root))
 }

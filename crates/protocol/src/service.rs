@@ -1,6 +1,6 @@
 //! What a client asks a server, and what comes back: one encoded value in each frame.
 //!
-//! Only blocks, checkpoints and evidence carry proof. The rest is one server's word.
+//! Only blocks, checkpoints and evidence carry proof. Any other answer may be one server's lie.
 
 use std::sync::Arc;
 
@@ -36,13 +36,14 @@ pub enum Request {
         ids: Vec<EntityId>,
     },
     Status,
-    /// Like `Subscribe`, but it ends with its first block. For learning that a stalled region has
-    /// resumed, without being sent all that it then makes up.
+    /// Like `Subscribe`, but only the block that holds `tick` is sent. A client uses it to learn
+    /// that a stalled region has resumed, without being sent the whole backlog.
     Await {
         region: RegionId,
         tick: Tick,
     },
-    /// What time is it for this server's groups? `asked_us` is the client's, and comes back.
+    /// What time is it for this server's groups? `asked_us` is the client's own clock reading,
+    /// which the answer echoes.
     Time {
         asked_us: u64,
     },
@@ -64,8 +65,8 @@ pub enum Response {
         proof: Option<Arc<Commit>>,
     },
     Chunk(Chunk),
-    /// Entities that were not found are left out. That means something only for the regions in
-    /// `current`, whose replicas here are up with the clock.
+    /// Entities that were not found are left out. That shows an entity to be absent only from the
+    /// regions in `current`, whose replicas on this server are up with the clock.
     Located {
         query: u64,
         found: Vec<(EntityId, Sighting)>,
@@ -129,7 +130,7 @@ pub struct ReplicaStatus {
     pub height: Height,
     pub tick: Tick,
     pub leader: Seat,
-    /// Since this server started.
+    /// How many times the leader has changed since this server started.
     pub leader_changes: u64,
     pub entities: u64,
     pub borders: Vec<BorderStatus>,
@@ -142,9 +143,9 @@ pub struct ReplicaStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Standing {
-    /// It has yet to learn where its group is, or to get there.
+    /// The replica has yet to learn its group's height, or to reach it.
     CatchingUp,
-    /// It has forgotten its votes, and waits for the others to commit its nonce.
+    /// The replica has forgotten its votes, and waits for the others to commit its nonce.
     Rejoining,
     Voting,
 }
@@ -152,10 +153,10 @@ pub enum Standing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 pub struct BorderStatus {
     pub neighbour: RegionId,
-    /// Releases that are not settled, and entities that wait for room.
+    /// `open` counts the releases that are not settled, and `held` the entities that wait for room.
     pub open: u64,
     pub held: u64,
-    /// H5: a release has waited so long for its verdict that whoever comes next is held.
+    /// H5: a release has waited so long for its verdict that any further entity is held.
     pub overdue: bool,
     pub severed: bool,
 }

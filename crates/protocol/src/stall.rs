@@ -21,15 +21,15 @@ pub struct Stall {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum StallReason {
-    /// It does not hear from the servers named, and the rest are too few.
+    /// The replica does not hear from the servers named, and the rest are too few.
     NoQuorum,
     CatchingUp,
     Rejoining,
     /// The round's proposer, who is named, has sent no proposal.
     NoProposal,
-    /// It lacks the block that the named server proposed, or inputs of that block.
+    /// The replica lacks the block that the named server proposed, or inputs of that block.
     MissingInputs,
-    /// It has executed the named server's block, and found it false.
+    /// The replica has executed the named server's block, and found it false.
     InvalidProposal,
     /// The servers named have not voted, or not for the proposal.
     TooFewVotes,

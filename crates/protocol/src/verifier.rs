@@ -50,12 +50,14 @@ pub struct Verifier {
     older: FxHashSet<(Party, Stamp)>,
     highest: FxHashMap<Party, Stamp>,
     checks: u64,
-    /// A few, since a certificate's seals take turns among its signers.
+    /// Merkle path caches, chosen by the signer's id. There are several because the seals in a
+    /// certificate come from different signers, and would evict each other from one.
     last_paths: [LastPath; 4],
 }
 
 impl Verifier {
-    /// Two generations of this many stamps take under 1 MB, and span many ticks of any server.
+    /// The cache of verified stamps has two generations of this size. Together they take under 1
+    /// MB, and span many ticks of any server.
     const GENERATION: usize = 1_792;
 
     pub fn new(world: Arc<World>) -> Self {
@@ -101,7 +103,7 @@ impl Verifier {
         Ok(())
     }
 
-    /// Takes a stamp as good without checking it: for a signer's own.
+    /// Caches a stamp as good without checking it. A server does this for its own stamps.
     pub fn remember(&mut self, signer: Party, stamp: Stamp) {
         if self.recent.len() >= Self::GENERATION {
             mem::swap(&mut self.recent, &mut self.older);

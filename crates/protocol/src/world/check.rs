@@ -1,4 +1,4 @@
-//! What makes a charter a world.
+//! The checks that a charter must pass to become a world.
 
 use std::collections::BTreeSet;
 
