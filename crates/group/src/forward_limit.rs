@@ -71,3 +71,6 @@ impl ForwardLimit {
         true
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -63,3 +63,16 @@ impl Dice {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Replicas that were built at different times must draw alike, or they would disagree.
+    #[test]
+    fn the_rolls_are_those_of_splitmix64() {
+        let mut dice = Dice(0);
+        let known = [0xe220_a839_7b1d_cdaf, 0x6e78_9e6a_a1b9_65f4, 0x06c4_5d18_8009_454f];
+        assert_eq!(known.map(|_| dice.roll()), known);
+    }
+}

@@ -109,3 +109,16 @@ pub(crate) fn bounced(velocity: Velocity, outside: Point, bounds: Rect) -> Veloc
     };
     Velocity { x: along(back.x, velocity.x), y: along(back.y, velocity.y) }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_rest_of_a_motion_follows_the_same_path() {
+        let (from, velocity) = (Point { x: 5, y: 7 }, Velocity { x: 2_000, y: -400 });
+        let whole = Motion { velocity, ..Motion::still(from, Tick(10)) };
+        let rest = rest_from(whole, Tick(30), 20);
+        assert_eq!(rest.position(Tick(50), 20), whole.position(Tick(50), 20));
+    }
+}

@@ -338,3 +338,6 @@ impl Population {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -143,3 +143,6 @@ impl PeerOutbox {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

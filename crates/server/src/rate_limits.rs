@@ -141,3 +141,6 @@ impl RateLimits {
 fn lanes() -> impl Iterator<Item = Lane> {
     <Lane as strum::IntoEnumIterator>::iter()
 }
+
+#[cfg(test)]
+mod tests;

@@ -233,3 +233,17 @@ impl m::Vote<Tendermint> for DriverVote {
         self
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use m::ValidatorSet;
+
+    use super::*;
+
+    #[test]
+    fn the_driver_finds_every_seat_of_the_largest_group_and_no_other() {
+        let (last, seats) = (3 * F_MAX, Seats(3 * usize::from(F_MAX) + 1));
+        assert_eq!(seats.get_by_address(&Address(last)), Some(&Address(last)));
+        assert_eq!(seats.get_by_index(seats.count()), None);
+    }
+}

@@ -196,4 +196,19 @@ mod tests {
         let runs = BTreeSet::from_iter(made.take(200).map(|hash| place(&ours, &hash) / 16));
         assert!(runs.len() > 48, "they fell in {} runs of 64", runs.len());
     }
+
+    #[test]
+    fn committed_commands_are_remembered_while_a_block_may_hold_them_and_then_forgotten() {
+        let (region, agency, tick) = (RegionId(0), AgencyId(0), Tick(1));
+        let list = Commands { region, agency, client: ClientId(0), tick, list: Vec::new() };
+        let (last_tick, commands) = (list.last_tick(), vec![Hashed::new(list)]);
+        let ticks = vec![TickInputs { commands, ..TickInputs::default() }];
+        let (inputs, mut pool) = (Inputs { ticks, ..Inputs::default() }, CommandPool::new(0));
+        pool.on_commit(tick, &inputs);
+        let forgotten = (2..1_000).map(Tick).find(|tip| {
+            pool.on_commit(*tip, &Inputs::default());
+            !pool.has_repeats(&inputs)
+        });
+        assert!((last_tick..last_tick.plus(SWEEP_TICKS)).contains(&forgotten.unwrap()));
+    }
 }

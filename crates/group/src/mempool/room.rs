@@ -90,3 +90,6 @@ impl Room {
         Some(room)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -92,3 +92,6 @@ impl<'a> Timetable<'a> {
         self.tick_at(now + PREVOTE_LEAD + self.timing.round_trip)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -53,7 +53,7 @@ impl Follower {
         self.story[D].has_signed(prevote(0, &block))
     }
 
-    fn forward_limit(&self) -> usize {
+    fn forwards(&self) -> usize {
         self.story[D].took(Path::InputForwarded)
     }
 }
@@ -81,7 +81,7 @@ fn a_leader_that_takes_an_input_once_it_has_been_passed_on_is_not_blamed() {
         for inputs in [idle(), inputs, idle(), idle(), idle()] {
             assert!(follower.prevotes(A, inputs));
         }
-        assert_eq!(follower.forward_limit(), 1);
+        assert_eq!(follower.forwards(), 1);
     }
 }
 
@@ -92,7 +92,7 @@ fn an_input_that_came_just_before_the_block_may_have_missed_it() {
         follower.story.run_ms(45);
         follower.story.say(C, input).unwrap();
         assert!(follower.prevotes(A, idle()));
-        assert_eq!(follower.forward_limit(), 0);
+        assert_eq!(follower.forwards(), 0);
     }
 }
 
@@ -117,7 +117,7 @@ fn a_leader_is_not_blamed_for_a_batch_whose_tick_has_not_passed() {
         let batches = vec![(EAST, batch)];
         assert!(follower.prevotes(A, one_tick(TickInputs { batches, ..TickInputs::default() })));
     }
-    assert_eq!(follower.forward_limit(), 0);
+    assert_eq!(follower.forwards(), 0);
 }
 
 #[test]
@@ -178,7 +178,7 @@ fn a_liar_cannot_get_a_leader_blamed_with_requests_to_rejoin() {
     // One in another's name is not ours to back.
     follower.story.say(C, Message::Rejoin(rejoin(B, 0))).unwrap();
     (0..3).for_each(|_| assert!(follower.prevotes(A, idle())));
-    assert_eq!(follower.forward_limit(), 0);
+    assert_eq!(follower.forwards(), 0);
 
     // Of its own, the leader is held to the one that we passed on, whatever it has said since.
     follower.story.say(C, Message::Rejoin(rejoin(C, 1))).unwrap();
@@ -225,7 +225,16 @@ fn a_leader_is_not_blamed_until_what_was_passed_on_has_had_time_to_reach_it() {
         // The first block is so late that the next follows at once.
         follower.story.now = Moment(145_000);
         follower.prevotes(A, idle());
-        assert_eq!(follower.forward_limit(), 1);
+        assert_eq!(follower.forwards(), 1);
         assert!(follower.prevotes(A, idle()));
     }
+}
+
+#[test]
+fn batches_that_are_left_out_together_are_passed_on_together() {
+    let mut follower = Follower::new();
+    assert!(follower.prevotes(A, idle()));
+    follower.story.say(C, wire::slice(Branch::new(&F1, EAST).grown(A, 2).slice(HOME, 0))).unwrap();
+    assert!(follower.prevotes(A, idle()));
+    assert_eq!(follower.forwards(), 1);
 }

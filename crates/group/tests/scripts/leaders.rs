@@ -331,3 +331,54 @@ fn a_busy_server_allows_longer_for_the_proofs_that_it_has_asked_for() {
     };
     assert_eq!(gives_up_at(vec![Hashed::new(commands(1, 1))]), gives_up_at(Vec::new()) + 32);
 }
+
+#[test]
+fn a_leader_that_lost_the_last_height_is_not_waited_for_nor_prevoted_if_its_block_is_there() {
+    for is_there in [false, true] {
+        let mut story = Story::solo(D);
+        let chain = story.branch(HOME).grown(A, 2);
+        story.propose(A, proposal(0, chain.block(1)), chain.block(1));
+        story.run_ticks(1);
+        if is_there {
+            story.propose(A, proposal(0, chain.block(2)), chain.block(2));
+        }
+        story.cast(&[A, B, C], precommit(1, chain.block(1)));
+        assert!(story[D].has_signed(nil(prevote(0, chain.block(2)))));
+    }
+}
+
+#[test]
+fn a_calm_spell_need_not_end_at_an_exact_moment() {
+    let mut story = Story::solo(D);
+    let mut chain = story.branch(HOME);
+    for leader in [B, A] {
+        let block = chain.push(leader, idle());
+        story.cast(&[A, B, C], precommit(1, &block));
+        story.say(A, wire::wanted_block(&block)).unwrap();
+    }
+    for _ in 0..60 {
+        let block = chain.push(A, idle());
+        story.lead(&block, 1);
+        story.cast(&[A, B, C], precommit(0, &block));
+    }
+    assert_eq!(patience_ms(&mut story), 32);
+}
+
+#[test]
+fn a_leader_works_off_its_debt_faster_while_the_group_is_strained() {
+    let patience_after = |late_ms| {
+        let mut story = Story::solo(D);
+        let mut chain = story.branch(HOME);
+        for height in 1..=20 {
+            // From the third heartbeat on, there are ten milliseconds more of queueing than is usual.
+            if height % 4 == 1 {
+                story.measure(D, |_| (if height == 1 { 0 } else { 35 }, 0));
+            }
+            let block = chain.push(A, idle());
+            story.lead(&block, if height == 15 { late_ms } else { 0 });
+            story.cast(&[A, B, C], precommit(0, &block));
+        }
+        patience_ms(&mut story)
+    };
+    assert_eq!([0, 85].map(patience_after), [92, 92]);
+}

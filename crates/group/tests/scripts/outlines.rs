@@ -145,3 +145,19 @@ fn a_lying_proposer_cannot_fill_a_replica_with_one_agencys_commands() {
     let held = Vec::from_iter(held);
     assert!(held[0] >= 250_000 && held[4] == 5 * held[0] && held[19] == held[4], "{held:?}");
 }
+
+#[test]
+fn batches_that_we_hold_are_not_asked_for_though_they_come_after_one_that_we_lack() {
+    let slice = Branch::new(&F1, EAST).grown(A, 3).slice(HOME, 0);
+    let held = wire::batches_of(&slice);
+    let mut batches = vec![(NORTH, held[0].clone())];
+    batches.extend(held.into_iter().map(|batch| (EAST, batch)));
+    let block = holding(one_tick(TickInputs { batches, ..TickInputs::default() }), 1);
+    let mut story = Story::solo(D);
+    story.say(A, wire::slice(slice)).unwrap();
+    story.propose(A, proposal(0, &block), &block);
+    story.run_ms(5);
+    assert!(
+        story[D].told(A).filter(|it| wire::is_want(it)).eq([&wire::want_proofs(&[], &[NORTH])])
+    );
+}

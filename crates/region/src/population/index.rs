@@ -45,3 +45,21 @@ impl Index {
         self.0[table].find_entry(hash, |other| *other == slot).expect("it is indexed").remove();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn ids_are_spread_over_every_table_and_the_first_gets_twice_as_many_as_the_last() {
+        let places = Vec::from_iter((0..100_000).map(EntityId).map(place));
+        assert_eq!(BTreeSet::from_iter(places.iter().map(|(_, hash)| hash)).len(), places.len());
+        let mut counts = [0; TABLES as usize];
+        places.iter().for_each(|(table, _)| counts[*table] += 1);
+        assert!(counts.iter().all(|count| (200..700).contains(count)), "{counts:?}");
+        let [first, last] = [&counts[..16], &counts[240..]].map(|some| some.iter().sum::<u32>());
+        assert!((180..220).contains(&(100 * first / last)), "{first} and {last}");
+    }
+}

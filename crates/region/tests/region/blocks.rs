@@ -210,3 +210,8 @@ fn a_checkpoint_of_an_unknown_edition_is_refused() {
     checkpoint.header = Some(Hashed::new(Header { edition: EditionId(1), ..header }));
     assert!(matches!(restore(&checkpoint), Some(RestoreError::Header)));
 }
+
+#[test]
+fn a_capture_names_its_own_region() {
+    assert_eq!(next_capture(&mut Land::new(&[]).regions[1]).region(), B);
+}

@@ -168,3 +168,49 @@ fn rules_cannot_teleport_or_speed_an_entity_or_wake_it_twice() {
     let motion = Motion { from: metres(50, 50), velocity, since: Tick(1), until: Tick(2), leg: 3 };
     assert_eq!(decode::<Changes>(&staged.changes).unwrap(), [[Event::Moved { id: FIRST, motion }]]);
 }
+
+#[test]
+fn rules_may_exceed_a_speed_only_by_what_rounding_needs() {
+    struct Eastward(i32);
+    impl Rules for Eastward {
+        fn next_motion(&self, _: &Entity, at: Point, now: Tick, _: u32) -> Motion {
+            Motion { velocity: Velocity { x: self.0, y: 0 }, ..Motion::still(at, now) }
+        }
+    }
+    let walker = entity(Person, metres(49, 50), Plan::Goto(metres(50, 50)));
+    for (wanted, allowed) in [(20_003, 20_003), (20_004, 20_000)] {
+        let fixture = fixture(std::slice::from_ref(&walker), |_| {});
+        let rules = Arc::new(Eastward(wanted));
+        let mut region = Region::restore(fixture.world, rules, A, &fixture.genesis[0]).unwrap();
+        let staged = region.stage(Seat(0), &block([TickInputs::default()])).unwrap();
+        let changes = decode::<Changes>(&staged.changes).unwrap();
+        assert!(
+            matches!(changes[0][..], [Event::Moved { motion, .. }] if motion.velocity.x == allowed)
+        );
+    }
+}
+
+#[test]
+fn a_coaster_that_meets_the_worlds_edge_at_a_slant_keeps_its_speed_along_it() {
+    let slant = Plan::Coast(Velocity { x: -3, y: 4 });
+    let mut land = Land::new(&[entity(Person, metres(3, 4), slant)]);
+    land.run(10);
+    assert_eq!(land.entity(FIRST).motion.velocity, Velocity { x: 12_000, y: 16_000 });
+}
+
+#[test]
+fn a_waypoint_that_is_within_one_ticks_travel_counts_as_passed() {
+    // 1,400 mm a second are 70 mm a tick.
+    let first_leg = |x| {
+        let route = Plan::Route(vec![Point { x, y: 0 }, metres(0, 50)].into());
+        legs(at_speed(Person, metres(0, 0), 1_400, route), HZ).next().unwrap().leg
+    };
+    assert_eq!([70, 71].map(first_leg), [1, 0]);
+}
+
+#[test]
+fn an_orbit_that_is_too_small_for_its_speed_still_turns_on_its_circle() {
+    let (centre, radius) = (metres(50, 50), 1_000);
+    let plane = at_speed(Aircraft, metres(51, 50), 100_000, Plan::Orbit { centre, radius });
+    assert!(legs(plane, HZ).take(50).all(|leg| (distance(leg.from, centre) - 1_000.0).abs() < 3.0));
+}

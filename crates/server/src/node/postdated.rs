@@ -56,3 +56,23 @@ impl Postdated {
         Some((sender, signed))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_seal_counts_against_its_senders_room_until_its_commands_are_taken() {
+        let (region, agency, tick) = (RegionId(0), AgencyId(0), Tick(1));
+        let commands = Commands { region, agency, client: ClientId(0), tick, list: Vec::new() };
+        let path = vec![Hash::ZERO; 100];
+        let seal = Seal { sequence: 1, signature: Signature([0; 64]), path };
+        let signed = SignedCommands { commands: Hashed::new(commands), seal };
+        let mut postdated = Postdated::new(&Limits::default());
+        (1..=3).for_each(|at| postdated.keep(Moment(at), agency, signed.clone()));
+        let each = postdated.held_bytes() / 3;
+        assert!(each > signed.footprint() + 3_200);
+        assert!(postdated.take_due(Moment(1)).is_some() && postdated.take_due(Moment(1)).is_none());
+        assert_eq!(postdated.held_bytes(), 2 * each);
+    }
+}

@@ -95,4 +95,10 @@ mod tests {
         assert!(sequence_numbers.account_for(2 * LEAP, Moment(0)));
         assert!(SequenceNumbers::new(0, true, at(1_000)).account_for(9_000, Moment(0) + BLANK_FOR));
     }
+
+    #[test]
+    fn the_number_of_the_last_sync_on_disk_is_not_forgotten_and_the_next_one_is() {
+        let numbers = SequenceNumbers::new(7, false, at(1_000));
+        assert_eq!([7, 8].map(|number| numbers.is_forgotten(number)), [false, true]);
+    }
 }

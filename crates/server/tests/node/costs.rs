@@ -105,3 +105,37 @@ fn a_peers_empty_frames_and_its_signatures_are_paid_for() {
         cluster.listens_to(ServerId(1))
     });
 }
+
+#[test]
+fn commands_that_share_a_signature_pay_for_it_once() {
+    let mut cluster = Cluster::new();
+    let mut all = Vec::from_iter((0..300).map(|client| commands(&cluster, AgencyId(0), 9, client)));
+    let hashes = Vec::from_iter(all.iter().map(|signed| signed.commands.hash()));
+    let seals = Seal::all(&cluster.fixture.agency_keys[0], cluster.fixture.world.id(), 1, &hashes);
+    all.iter_mut().zip(seals).for_each(|(signed, seal)| signed.seal = seal);
+    cluster.request(CLIENT, Request::Commands(all));
+    assert_eq!(answered(&mut cluster, 1_000), 300);
+}
+
+#[test]
+fn envelopes_that_are_skipped_are_paid_for_with_their_frame() {
+    let mut cluster = Cluster::new();
+    let envelopes = vec![Envelope { region: HOME, message: Message::Past(Vec::new()) }; 32_000];
+    let frame = encode(&PeerFrame { heartbeat: None, envelopes });
+    // Each frame costs a millisecond, and the lane for votes has six.
+    let read = times(10, |_| {
+        cluster.answer_to(Link::Server(MATE), frame.clone());
+        cluster.listens_to(MATE)
+    });
+    assert_eq!(read, 5);
+}
+
+#[test]
+fn a_client_pays_for_what_is_read_from_the_disk_for_it_and_not_for_what_was_read_before() {
+    let mut cluster = Cluster::new();
+    let chunk = Request::Chunk(ChunkRequest { region: HOME, height: Height(0), offset: 0 });
+    let answers = [CLIENT, OTHER_AGENCY]
+        .map(|client| times(2_000, |_| !cluster.ask(client, chunk.clone()).is_empty()));
+    // Half of 20 ms may be spent at once, and a small chunk costs about 22 microseconds.
+    assert!(answers[0] > 300 && answers[1] == answers[0], "{answers:?}");
+}

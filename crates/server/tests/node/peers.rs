@@ -146,3 +146,18 @@ fn a_server_dials_its_mates_and_its_regions_neighbours() {
     let mut cluster = Cluster::new();
     assert_eq!(cluster.me().peers(), [0, 1, 2, 4, 5, 6, 7].map(ServerId));
 }
+
+/// A liar can make any number of proofs against itself, and each would go to every contact.
+#[test]
+fn the_first_proof_against_a_liar_is_passed_to_every_contact_and_later_ones_are_not() {
+    let mut cluster = Cluster::new();
+    let passed_on = [HOME, EDGE].map(|region| {
+        let first = Vote { region, ..vote(&cluster).vote };
+        let votes = [first, Vote { value: Some(Hash::ZERO), ..first }];
+        let pair = votes.map(|vote| cluster.fixture.sign(Seat(2), vote));
+        let frame = frame_of(HOME, Message::Evidence(Evidence::Equivocation(pair.into())));
+        let sent = cluster.answer_to(Link::Server(ServerId(1)), frame).messages(NEIGHBOUR);
+        sent.iter().filter(|message| matches!(message, Message::Evidence(_))).count()
+    });
+    assert_eq!(passed_on, [1, 0]);
+}

@@ -1,0 +1,56 @@
+use std::sync::Arc;
+
+use baton_protocol::testing::Fixture;
+use baton_region::StandardRules;
+
+use super::*;
+use crate::{Member, Peers};
+
+/// It is due at 500 ms.
+const TICK: Tick = Tick(10);
+
+/// What the timetable of a group with this round trip says.
+fn with_round_trip<T>(ms: u64, ask: impl FnOnce(Timetable) -> T) -> T {
+    let world = Fixture::grid(1, 1, 1).world;
+    let me = Member::new(world.clone(), Arc::new(StandardRules), RegionId(0), ServerId(0), 0);
+    let start = Now { steady: Moment(0), unix_us: world.schedule().due_us(Tick(0)) };
+    let mut timing = Peers::default().timing(&me.unwrap(), start);
+    timing.round_trip = Duration::from_millis(ms);
+    ask(Timetable::new(&world, timing))
+}
+
+#[test]
+fn each_step_comes_earlier_in_a_group_whose_members_are_far_apart() {
+    let steps = |it: Timetable| {
+        [it.pooling_time(TICK), it.proposal_time(TICK, Weight::default()), it.prevote_time(TICK)]
+            .map(|moment| moment.0 / 1_000)
+    };
+    assert_eq!(with_round_trip(0, steps), [380, 489, 492]);
+    assert_eq!(with_round_trip(10, steps), [370, 479, 487]);
+}
+
+#[test]
+fn a_proposal_waits_for_the_last_ticks_batches_but_not_past_the_time_to_prevote() {
+    let proposal = |it: Timetable| it.proposal_time(TICK, Weight::default()).0 / 1_000;
+    assert_eq!([20, 40].map(|ms| with_round_trip(ms, proposal)), [480, 472]);
+}
+
+#[test]
+fn a_heavy_region_is_proposed_up_to_three_steps_earlier() {
+    let proposal = |bytes| {
+        with_round_trip(0, |it| it.proposal_time(TICK, Weight { bytes, ticks: 1 }).0 / 1_000)
+    };
+    assert_eq!([HEAVY_BYTES - 1, HEAVY_BYTES, 9 * HEAVY_BYTES].map(proposal), [489, 485, 477]);
+}
+
+#[test]
+fn a_block_takes_in_every_tick_that_is_due_by_the_time_it_can_be_decided() {
+    let last = |ms: u64| with_round_trip(10, |it| it.last_tick_to_propose(Moment(ms * 1_000)));
+    assert_eq!([481, 482].map(last), [TICK.minus(1), TICK]);
+}
+
+#[test]
+fn a_block_that_catches_up_holds_as_many_ticks_as_make_two_megabytes() {
+    let ticks_max = |bytes| Weight { bytes, ticks: 5 }.ticks_max();
+    assert_eq!([0, 1 << 20, 1 << 30].map(ticks_max), [BLOCK_TICKS_MAX, 10, CATCH_UP_TICKS_LEAST]);
+}
