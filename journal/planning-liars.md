@@ -80,3 +80,12 @@ in answer to a request, whose code is the same as for fetched blocks.
 - *That `bloat` could number its commands from 1.* Restarted, it used the numbers again, and the audit reported one id
   applied twice. A hostile agency could make any passive recording say that of honest servers, so the audit of one now
   names the agency instead (`crates/audit/src/repeats.rs`).
+
+## Still open
+
+With the small budgets and mempools back, two of the first 6,000 seeds miss their recovery. Neither loses or misapplies a command.
+
+- **2,834.** At 1,500 bytes a second the client keeps the mempool's queue full. By its turn a copy is often a repeat, or its entity has
+  left, so most of the budget buys nothing, and commands are still waiting after 60 s. Pausing for 32 ticks after the last answer, in
+  place of 12 after the first, shortened the queue and was not enough, so it was not kept.
+- **4,087.** A mempool with room for one list passed about seven of one agency's commands a second, and 36 were left after 15 s.
