@@ -178,8 +178,9 @@ impl Commander {
         }
     }
 
-    /// Every block helps to track entities, but only the commands' own reader is sure to see every
-    /// answer, once and in order.
+    /// Learns from a block where entities are. Answers are taken from it only if `is_own`, which
+    /// means that it came through the subscription that was made for commands. Only that
+    /// subscription is sure to see every answer, once and in order.
     pub fn on_block(
         &mut self,
         now: Now,
@@ -231,7 +232,7 @@ impl Commander {
         doubted.into_iter().for_each(|id| self.review(now, id, updates));
     }
 
-    /// Whether the copy that was answered had not waited.
+    /// Whether the region answered a copy of this command soon after the tick that it was sent for.
     fn is_fresh(&self, id: CommandId, region: RegionId, tick: Tick) -> bool {
         let copies = self.queued.get(&id).map(|key| self.queues[key].copies_of(id.number));
         copies.is_some_and(|copies| copies.is_fresh(region, tick))
@@ -268,8 +269,8 @@ impl Commander {
         self.review(now, id, updates);
     }
 
-    /// Only the region that has the entity gives this answer. For the rider of a vehicle that was
-    /// refused, no event says as much.
+    /// Notes that the entity is in the region that answered, since only its owner can give this
+    /// answer. For the rider of a vehicle that was refused at a border, no event tells us that.
     fn on_found(&mut self, entity: EntityId, answer: &Answer) {
         if self.places.get(entity).is_none_or(|known| known.tick <= answer.tick) {
             self.settle_on(entity, Place::live(answer.block.region(), answer.tick));
@@ -324,7 +325,8 @@ impl Commander {
         Some(copies)
     }
 
-    /// The blocks that would say what became of the commands sent there are gone.
+    /// The region's servers have deleted blocks that we have yet to read. Reports the outcome of
+    /// each command that those blocks might have answered as unknown.
     pub fn on_trimmed(&mut self, now: Now, region: RegionId, oldest: Tick, updates: &mut Updates) {
         let seen = self.watches.seen(region);
         let is_lost =

@@ -24,7 +24,7 @@ pub struct Sent {
 }
 
 impl Gateway {
-    /// Fails unless it is applied.
+    /// Sends one command and waits for its answer. Anything but `Applied` is returned as an error.
     pub(crate) async fn send(&self, role: Role, command: api::Command) -> Result<api::Answer> {
         let answer = self.await_answer(self.issue(role, command), Instant::now()).await?;
         answer.result?;
@@ -32,7 +32,7 @@ impl Gateway {
         Ok(api::Answer { certificate: Some(certificate), ..told(Ok(answer)) })
     }
 
-    /// Returns once they have their place in the order of this gateway's commands.
+    /// Queues the commands in order, and returns without waiting for their answers.
     pub(crate) async fn send_many(
         self: Arc<Self>,
         role: Role,

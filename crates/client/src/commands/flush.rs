@@ -165,7 +165,8 @@ impl Commander {
     }
 }
 
-/// To every replica, so that no leader can claim not to have had them.
+/// Sends each list to every replica of its region, so that they can all see if the leader leaves it
+/// out.
 fn send(sealed: Vec<SignedCommands>, servers: &mut Servers) {
     let world = servers.world().clone();
     let mut frames = BTreeMap::<ServerId, (Vec<SignedCommands>, usize)>::new();

@@ -21,7 +21,8 @@ fn defer_if(fits: bool, obstacle: Obstacle) -> Attempt {
 }
 
 impl Execution<'_> {
-    /// The list is paid for last, so that its first command is never put off by its own cost.
+    /// Applies or answers each command of one list. The agency is charged for the list afterwards,
+    /// so that the list's own cost cannot make its first command wait for budget.
     pub(super) fn answer_all(&mut self, commands: &Hashed<Commands>) {
         for command in &commands.list {
             let id = commands.id_of(command);
@@ -112,7 +113,8 @@ impl Execution<'_> {
     fn find_target(&self, target: EntityId, id: CommandId, command: &Command) -> Attempt<Slot> {
         let slot = self.state.population.find(target).ok_or_else(|| self.absence(target))?;
         let entity = self.entity(slot);
-        // Else a command once rejected for an id not yet issued could apply to a later spawn.
+        // The entity must be older than the command. Otherwise a command that was rejected because
+        // its id had not been issued could be sent again, and apply to a later spawn.
         reject_if(entity.born >= command.valid_from, Rejection::UnknownEntity)?;
         reject_if(entity.agency != id.agency, Rejection::WrongAgency)?;
         Ok(slot)
@@ -156,7 +158,8 @@ impl Execution<'_> {
         Ok(())
     }
 
-    /// The same for a spawn or a closure, which only this region can apply.
+    /// Makes a spawn or a closure count as answered. It has no entity to carry a dedup counter, but
+    /// only this region can apply it, so the region remembers its id.
     fn remember(&mut self, id: CommandId, command: &Command) -> Attempt {
         let answered = |number| self.state.answered.remembers(CommandId { number, ..id }, self.now);
         reject_if(answered(id.number), Rejection::Replayed)?;

@@ -41,7 +41,8 @@ impl Execution<'_> {
         self.state.accounts.may_move(agency) && self.state.borders.get(to).is_some_and(has_room)
     }
 
-    /// H1. The traveller's agency pays for its riders too, since it let them board.
+    /// H1: freezes the traveller and its riders, and adds them to this tick's batch for `to`. The
+    /// traveller's agency pays for the riders too, since it let them board.
     pub(super) fn release(&mut self, slot: Slot, to: RegionId, reached: Tick) {
         let mut traveller = self.freeze(slot);
         let entity = &mut traveller.entity;
@@ -89,7 +90,7 @@ impl Execution<'_> {
         self.state.borders.with(from).consume(batch);
     }
 
-    /// H2.
+    /// H2: decides whether to accept a neighbour's release.
     fn judge(&self, release: &Release) -> Verdict {
         let members = release.residents().map(|member| &member.entity);
         // An id that this region has yet to issue would collide with a later spawn.
@@ -128,13 +129,14 @@ impl Execution<'_> {
         self.events.push(&Event::Arrived { from, number, entity, riders });
     }
 
-    /// H3.
+    /// H3: forgets an accepted release, and makes a refused one live again at the border.
     fn settle(&mut self, to: RegionId, frozen: &Frozen, verdict: Verdict) {
         let (number, release) = (frozen.number, frozen.release());
         let Resident { entity, dedup_counters } = &release.traveller;
         Crossing::all_in(release, to, number).for_each(|it| self.state.crossings.remove(it));
         self.events.push(&Event::Settled { to, number, id: entity.id, verdict });
-        // Only a neighbour that lies can refuse what it has passed on. The live copy stands.
+        // If a refused entity is live here already, the neighbour has lied: it both refused the
+        // entity and passed it on. Keep the live copy, so that there are not two.
         if verdict == Verdict::Accept || self.any_live(release) {
             return;
         }

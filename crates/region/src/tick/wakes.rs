@@ -58,7 +58,8 @@ impl Execution<'_> {
         self.set_moving(slot, motion);
     }
 
-    /// An entity that has gone further than the neighbour is handed on from there.
+    /// The neighbour that lies towards a point outside this region. If the point is beyond that
+    /// neighbour too, the neighbour hands the entity on in its turn.
     fn neighbour_towards(&self, outside: Point) -> RegionId {
         let step = self.bounds.widened().clamp(outside);
         let mut neighbours = self.world.neighbours(self.region).iter().copied();
