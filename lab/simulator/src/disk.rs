@@ -49,7 +49,7 @@ impl File {
 #[derive(Clone, Default)]
 pub struct Image(BTreeMap<String, File>);
 
-/// What happens at an operation that is doomed.
+/// The way in which a disk operation fails, when a fault has been set for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Doom {
     /// The process dies, and the operating system keeps what it had written.
@@ -69,7 +69,8 @@ pub enum Damage {
 struct State {
     image: Image,
     dice: Dice,
-    /// How many more operations that change the disk will succeed.
+    /// A fault that has been set: how many more operations that change the disk will succeed, and
+    /// how the next one fails.
     fuse: Option<(u32, Doom)>,
     struck: Option<Doom>,
     full: bool,
@@ -222,7 +223,8 @@ impl Disk for SimulatedDisk {
             file.named = true;
             Ok(())
         });
-        // The operating system does not try a failed write-back again.
+        // The operating system does not retry a write-back that failed. So a failed sync may lose
+        // or tear the unsynced writes, as a power loss does.
         if result.is_err() && state.struck == Some(Doom::Error) {
             state.image.0.get_mut(name).into_iter().for_each(|file| file.tear(&mut state.dice));
         }

@@ -17,8 +17,8 @@ use crate::{
 /// As the transport's own.
 const SILENCE_MAX: Duration = ms(2_250);
 const REDIAL: Duration = ms(75);
-/// Only the roamer may be cut off for longer than history is kept. So the other clients are spared
-/// all losses for this long, just before that could happen.
+/// Of the three clients, only the roamer may be cut off for longer than the servers keep history.
+/// Just before that could happen to another client, it loses no frame for this long.
 const RESPITE: Duration = ms(500);
 
 /// A machine. Servers come first, by id, and then the clients.
@@ -98,7 +98,7 @@ struct Lane {
     stalled: Vec<Bytes>,
 }
 
-/// Losses that have broken a client's connections, with no respite between them.
+/// A run of lost frames that have broken a client's connections, each within `RESPITE` of the last.
 #[derive(Clone, Copy, Default)]
 struct Spell {
     first: Moment,
@@ -233,7 +233,8 @@ impl Network {
         }
     }
 
-    /// Whether a loss is to pass this client by.
+    /// Whether to deliver a frame that would have been lost, because this client needs its
+    /// `RESPITE`.
     fn spares(&mut self, now: Moment, client: usize) -> bool {
         let spell = &mut self.spells[client];
         if now - spell.last > RESPITE {

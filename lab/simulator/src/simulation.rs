@@ -186,7 +186,9 @@ impl Simulation {
         }
     }
 
-    /// A list of commands may be dated one life ahead, and then wait for one more.
+    /// Whether the honest servers have freed all that they held for others. They get twice the
+    /// lifetime of a list of commands, because a list may be dated one lifetime ahead, and then
+    /// stays valid for another.
     fn has_emptied(&self) -> Result<bool, Failure> {
         let longest = Duration::from_secs((2 * COMMANDS_LIFETIME_TICKS).into()) / self.tick_hz;
         match self.judge.check_emptied(&self.servers) {

@@ -122,15 +122,17 @@ fn limits(dice: &mut Dice) -> Limits {
         checkpoint_ticks,
         checkpoint_delay_ticks: dice.roll(1..checkpoint_ticks.min(15)),
         keep_ticks: dice.scale(30..=120) as u32,
-        // From less than one list, so that honest traffic fills it too.
+        // The least is smaller than one list, so that honest traffic sometimes fills the mempool
+        // too.
         mempool_bytes: shrunk(dice, Limits::default().mempool_bytes, 1 << 10),
-        // From about one height's messages.
+        // The least is about the size of one height's messages.
         early_bytes: shrunk(dice, Limits::default().early_bytes, 16 << 10),
         ..Limits::default()
     }
 }
 
-/// A bound on memory: mostly one that a few seconds reach, and sometimes the real one.
+/// Draws a limit on memory. It is usually so small that a run of a few seconds reaches it, and
+/// sometimes it is the real default.
 fn shrunk(dice: &mut Dice, real: u32, least: u64) -> u32 {
     if dice.percent(25) { real } else { dice.scale(least..=128 << 10) as u32 }
 }

@@ -26,7 +26,8 @@ thread_local!(static RUNNING: OnceCell<(u64, mpsc::Sender<Report>)> = const { On
 #[derive(Debug, Default)]
 pub struct Summary {
     pub passed: u64,
-    /// Those that passed with no crossing but a forced one. Chance makes about one in 1,000,000.
+    /// The seeds in which nothing crossed a border until it was made to, so that no fault met a
+    /// handoff. That happens by chance in about one seed in 1,000,000.
     pub idle: Vec<u64>,
     pub failures: BTreeMap<u64, Failure>,
     /// Of all the seeds that passed, in any order.
@@ -36,7 +37,8 @@ pub struct Summary {
     pub slowest_recovery: (Duration, u64),
 }
 
-/// A release build aborts once a panic's hook returns. So the hook reports, and does not return.
+/// Makes a panic fail only its own seed. A release build aborts the process when the panic hook
+/// returns, so this hook reports the panic and then never returns.
 fn report_panics() {
     let usual = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {

@@ -20,10 +20,12 @@ use super::{
 };
 use crate::{Stage, traffic};
 
-/// An observer checks a tick's signatures one after another, and the last block's wait counts as
-/// the world's. This many regions have some twenty signers, which is a millisecond's worth.
+/// An observer verifies a tick's blocks one after another, and that time is counted in the
+/// latencies of the report. This many regions have some twenty signers, whose signatures take about
+/// a millisecond.
 const REGIONS_PER_OBSERVER: usize = 24;
-/// Few, because a server checks a signature a tick for each agency of each commander.
+/// This is large so that there are few commanders. In each tick a server checks one signature for
+/// each agency of each commander.
 const REGIONS_PER_COMMANDER: usize = 512;
 /// At this rate a commander's thread is idle for most of each tick.
 const COMMANDS_PER_S_EACH: f64 = 10_000.0;
@@ -108,8 +110,9 @@ impl Driver {
     }
 }
 
-/// Commanders divide the map between them, and then, if each would still be too busy, the agencies.
-/// That costs a server no more signatures, as dividing the map more finely would.
+/// Divides the commands among commanders: first by region, and then by agency if each would still
+/// be too busy. Dividing by agency adds no signatures for a server to check, whereas dividing the
+/// map more finely would.
 fn remits(stage: &Stage, regions: &[RegionId]) -> Vec<Remit> {
     if traffic::Traffic::new(stage).next_due().is_none() {
         return Vec::new();

@@ -35,7 +35,8 @@ const DISPATCH_GAP: Duration = Duration::from_millis(20);
 const GREETING_PATIENCE: Duration = Duration::from_secs(2);
 /// A driver that has said nothing for this long is gone.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
-/// Some gigabytes. While the audit has this many entries waiting, the rest wait with the drivers.
+/// While the audit has this many entries waiting, which take some gigabytes, the judge reads no
+/// more from the drivers.
 const BACKLOG_MAX: usize = 16 << 20;
 const BUFFER_BYTES: usize = 1 << 20;
 

@@ -44,8 +44,9 @@ pub struct LieOrder {
     pub from: Option<Tick>,
 }
 
-/// Colluders get one try at a fork. If they begin in the middle of a height, they are convicted without
-/// one, and never lead again. So they agree on the block for a tick this long after the fault starts.
+/// Colluders get only one try at a fork. If they begin in the middle of a height, they are
+/// convicted before they have forked, and never lead again. So they all begin with the block for
+/// the tick that is due this long after the fault starts.
 const COLLUDERS_MUSTER_US: i64 = 500_000;
 
 fn first_tick(world: &World, episode: &Episode) -> Option<Tick> {

@@ -147,7 +147,8 @@ impl FaultyServer {
     fn log_acts(&mut self, now: Moment) {
         if now >= self.next_tally {
             self.next_tally = now + TALLY_EVERY;
-            // Only the simulator can see what becomes of them.
+            // The list of forgeries is thrown away. Only the simulator can check that each was
+            // refused.
             self.machine.take_forgeries();
             for act in self.machine.take_acts() {
                 println!("{}", serde_json::to_string(&act).expect("an act is two numbers"));

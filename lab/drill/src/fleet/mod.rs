@@ -99,7 +99,7 @@ impl<'a> Fleet<'a> {
     /// Makes every process what these faults call for: gone, paused, under orders, or well.
     /// `starting` are those among them whose damage to disks is still to be done.
     pub fn obey(&mut self, on: &[&Episode], starting: &[&Episode]) -> Result<()> {
-        // Or a kill could cover up a crash just before it.
+        // Look for crashes first. Otherwise a server that had just crashed would pass for killed.
         self.notice_crashes();
         let Stage { scenario, world, .. } = self.stage;
         let victims = |of: fn(Harm) -> bool| -> BTreeSet<ServerId> {

@@ -85,7 +85,7 @@ impl Adversary {
             let role = old.extract_if(.., same).next().unwrap_or_else(|| self.cast(&order));
             self.roles.push(Role { order, ..role });
         }
-        // Silence comes last, or the others would talk through it.
+        // `Silent` runs last, so that it also drops the messages that the other lies make.
         self.roles.sort_by_key(|role| role.order.how == Lie::Silent);
     }
 
@@ -137,7 +137,8 @@ impl Adversary {
         }
     }
 
-    /// What the node must be told for the liar's own sake.
+    /// Events that the liar feeds to its own node. They subscribe the liar to its regions' blocks
+    /// while it lies, and end that subscription afterwards.
     pub fn errands(&mut self) -> Vec<LinkEvent> {
         if self.is_honest() {
             self.letters.clear();
@@ -156,7 +157,8 @@ impl Adversary {
         let LinkEvent::Frame(from @ Link::Server(_), bytes) = &event else { return event };
         let opened = (!self.is_honest()).then(|| decode::<PeerFrame>(bytes));
         let Some(Ok(mut frame)) = opened else { return event };
-        // The node is honest, and would step down if it learned what had been done in its name.
+        // Hide the messages that would show the node what the liar has done in its name. The node
+        // runs honest code, and would give up the lead.
         let count = frame.envelopes.len();
         frame.envelopes.retain(|envelope| {
             self.signer.seat_in(envelope.region).is_some() && !self.is_telling(envelope)

@@ -43,7 +43,8 @@ fn shuttle(bounds: Rect, neighbour: Rect) -> Spawn {
 }
 
 impl Bloat {
-    /// Shuttles and fidgets take turns, and the shuttles go round the region's borders.
+    /// One list of spawns. Lists alternate between shuttles, which cross a border in every tick,
+    /// and fidgets, which turn in every tick. Each list of shuttles uses the region's next border.
     fn list(scene: &Scene, region: RegionId, tick: Tick) -> Commands {
         let (world, agency) = (&scene.signer.world, scene.signer.agency);
         let (bounds, turn) = (world.region(region).bounds, (tick.0 / PERIOD_TICKS) as usize);

@@ -14,7 +14,8 @@ use super::{
 #[derive(Default)]
 pub(super) struct Censor(BTreeMap<RegionId, Grudge>);
 
-/// What has sought to enter one region. What is kept out is counted again, so it stays the busiest.
+/// How many inputs each border and agency has offered to one region. An input that is left out is
+/// counted again with each block, so the censored border and agency stay the busiest.
 #[derive(Default)]
 struct Grudge {
     borders: BTreeMap<RegionId, usize>,
@@ -83,7 +84,7 @@ impl Strategy for Censor {
             (Message::Vote(signed), Some(grudge)) => {
                 grudge.boycotted.is_some() && signed.vote.value == grudge.boycotted
             }
-            // It is no relayer, and forwards no input: the others must do it all.
+            // The liar delivers no batches and passes on no commands, so the others must do it all.
             (message, _) => {
                 matches!(
                     message,

@@ -17,8 +17,8 @@ pub(super) struct Equivocate {
     began: BTreeMap<RegionId, Height>,
 }
 
-/// A rejoin that nobody asked for changes a header and nothing else, so every accomplice can work
-/// out the twin for itself.
+/// A second valid block for the same height. It differs only by a made-up rejoin, which changes the
+/// header and has no other effect. So every accomplice can work out the same twin by itself.
 fn twin_of(block: &BlockOutline) -> BlockOutline {
     let mut outline = block.outline.clone();
     outline.rejoins = vec![Rejoin { seat: block.header.leader, nonce: block.header.hash() }];
@@ -70,7 +70,7 @@ impl Strategy for Equivocate {
                 };
                 Some(Message::Vote(scene.signer.sign(Vote { value, ..*vote })))
             }
-            // Passing on an accomplice's word would give it away.
+            // Passing on an accomplice's vote unchanged could prove that it has voted twice.
             Message::Vote(signed) if scene.is_accomplice(region, signed.seat) => {
                 return scene.act(None);
             }

@@ -26,7 +26,8 @@ impl Slices {
             return self.readdressed(scene);
         }
         let mut slice = self.0.iter().find(|slice| slice.rest.is_empty())?.clone();
-        // Several, or a receiver that is a little ahead of the stream slice would not look at them.
+        // Add several batches. A receiver ignores a slice that ends before what it has already, and
+        // it may be a little ahead of this one.
         let batch = Hashed::new(Theft::Duplicate.batch(scene, slice.source(), slice.to));
         slice.batches.extend(vec![batch.into(); 4]);
         if check == Check::SliceHeads {

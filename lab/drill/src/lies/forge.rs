@@ -1,5 +1,5 @@
-//! Proofs that are not: one forgery for each check that a server makes of what it is sent unasked.
-//! Those for answers to a replica that is catching up are in `mislead`.
+//! Forged proofs: one forgery for each check that a server makes of what it is sent unasked. The
+//! forged answers to a replica that is catching up are in `mislead`.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -19,7 +19,7 @@ use super::{
     wire::frame_of,
 };
 
-/// Far enough ahead to be early everywhere, and near enough to be kept.
+/// This many heights ahead, a message is early at every replica, and still near enough to be kept.
 const EARLY: u32 = 8;
 
 const FOR_MATES: [Check; 15] = [
@@ -111,7 +111,8 @@ fn for_mate(scene: &mut Scene, check: Check, model: &Arc<Commit>) -> Option<(For
     let ticks = |count| Outline { ticks: vec![TickOutline::default(); count], rejoins: Vec::new() };
     let (forgery, message) = match check {
         Check::OldDiskStamp => return Some((check.into(), false_stamp(scene, model))),
-        // Believed, this would keep a replica from voting until it had caught up with nothing.
+        // A replica that believed this would stop voting, to catch up with blocks that do not
+        // exist.
         Check::HeadCertificate => {
             let defect = scene.choose(Defect::OF_A_LIE);
             let far = signer.certify(successor(&model.header, 1_000_000), model, defect);
@@ -242,7 +243,7 @@ impl Strategy for Forge {
         if scene.roll(2) == 0 && self.trouble_neighbour(scene, check, &block.commit).is_some() {
             return;
         }
-        // Nobody reads past the first, so each mate gets its own.
+        // A server ignores a sender after its first forgery, so each mate is sent just one.
         for to in scene.signer.others(block.header().region) {
             let check = FOR_MATES.into_iter().chain(frame_up::CHECKS).choose(scene.rng);
             if let Some((forgery, frame)) = check.and_then(|it| for_mate(scene, it, &block.commit))

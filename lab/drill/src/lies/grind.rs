@@ -15,7 +15,8 @@ use super::{
     wire::frame_of,
 };
 
-/// What spends a rate limit first spends all of it, so each kind goes first for this many beats.
+/// The kind of message that is sent first uses up the whole rate limit. So the kinds take turns to
+/// go first, each for a spell of this many beats.
 const SPELL: u64 = 50;
 /// Of each kind of small message, on each beat, at full strength. Each kind could use up its lane.
 const COPIES: usize = 32;
@@ -118,7 +119,8 @@ impl Strategy for Grind {
                     continue;
                 }
                 if spell % 10 == 9 {
-                    // It would be skipped unread while the liar still owes for the last spell.
+                    // Wait half a spell for the rate limit to refill, or the receiver would skip
+                    // this frame without reading it.
                     if beat % SPELL >= SPELL / 2 {
                         scene.send_frame(to, arsenal.overlong.clone());
                     }

@@ -113,7 +113,8 @@ impl Memory {
         Vec::from_iter(spied.then_some(LinkEvent::Down(self.spy)))
     }
 
-    /// Learns from one of the node's letters, and returns whether it was for the spy.
+    /// Keeps any block that the node sends to the liar's own subscription, the spy. Returns whether
+    /// the letter was for the spy.
     pub fn intercept(&mut self, letter: &Letter) -> bool {
         match letter {
             Letter::Client(to, Response::Block(block)) if *to == self.spy => {

@@ -16,7 +16,8 @@ use super::{
 
 pub(super) struct Mislead;
 
-/// A checkpoint that fits in one chunk stays sound, and the same length. Only its hash can tell.
+/// Corrupts a chunk. If the chunk is a whole checkpoint, it stays well formed and of the same
+/// length, so that only the check of its hash can catch it.
 fn spoiled(chunk: Chunk) -> Chunk {
     let mut bytes = chunk.bytes.to_vec();
     match decode::<Checkpoint>(&bytes) {

@@ -37,7 +37,8 @@ impl Strategy for Replay {
                 let named = block.outline.commands().filter_map(|hash| scene.memory.commands(hash));
                 self.commands.extend(named.last().map(|last| (region, last.clone())));
             }
-            // The node has let go of them, since a block has held them.
+            // A mate asks for the replayed commands. The node dropped them when they were first
+            // committed, so the liar answers in its place.
             Message::Want(Want::Inputs(lacking)) => {
                 let old = self.commands.get(&region);
                 if let Some(old) = old.filter(|it| lacking.commands.contains(&it.commands.hash())) {
@@ -64,7 +65,8 @@ impl Strategy for Replay {
                 && !old.list.is_empty()
                 && (old.tick..=old.last_tick()).contains(&first)
         };
-        // A region sticks to one kind, so that the cruder cannot hide that the subtler goes unnoticed.
+        // Where it can, the liar replays only batches in some regions and only commands in others.
+        // A block with both would be refused for either, which could hide a missing check.
         let commands = self.commands.get(&region).map(|old| &old.commands).filter(usable);
         let newest = inputs.ticks.iter().flat_map(|tick| &tick.batches).last().cloned();
         let batch = self.batches.get(&region).cloned();

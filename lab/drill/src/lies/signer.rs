@@ -16,7 +16,8 @@ pub(super) struct LiarSigner {
     pub junk_bytes: usize,
     server_key: SecretKey,
     agency_key: SecretKey,
-    /// The node's newest. With one that it has not used, peers would show it that its disk is old.
+    /// The node's newest sequence number. If the liar signed with a higher one, peers would show
+    /// that to the node, which would take its own disk for old and stop voting.
     sequence: u64,
 }
 

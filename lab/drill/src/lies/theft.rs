@@ -74,7 +74,8 @@ impl Theft {
         let from = model.header.region;
         let Some(&to) = scene.signer.world.neighbours(from).choose(scene.rng) else { return };
         let start = scene.memory.stream_end(from, to);
-        // Several, or a receiver that is a little ahead of us would not look at them.
+        // Send several batches. A receiver ignores a slice that ends before what it has already,
+        // and it may be a little ahead of us.
         let batches = vec![Packed::from(Hashed::new(self.batch(scene, from, to))); 4];
         let end = batches.iter().map(Packed::hash).fold(start, Cursor::after);
         let heads = Hashed::new(StreamHeads(vec![(to, end)]));

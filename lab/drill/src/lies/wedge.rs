@@ -48,7 +48,8 @@ fn forward_room(world: &World) -> usize {
 }
 
 impl Wedge {
-    /// Only a leader can spring a trap. Elsewhere the same lists test an honest leader.
+    /// Chooses a region that the liar leads, since the attack needs the lead. If there is none, it
+    /// chooses any, and the same lists then test that region's honest leader.
     fn choose_trap(&self, scene: &mut Scene, rest_us: i64) -> Option<Trap> {
         let tips = || scene.memory.all_newest().map(CertifiedBlock::header);
         let open = || tips().filter(|header| !self.silent.contains_key(&header.region));
@@ -88,8 +89,9 @@ impl Wedge {
             }
         }
         if is_open(tick) && !std::mem::replace(&mut trap.has_sent_private_lists, true) {
-            // As a server, since the fillers have used up what its clients may send. Its own node
-            // gets one too, and so cannot set the group free when the lie is over.
+            // The liar sends these as a server, because the fillers have used up its agency's
+            // rate limit as a client. Its own node gets a private list too. Otherwise that node
+            // could make a proposal that all accept, and end the halt, once the lie is over.
             for to in signer.others(region) {
                 let private = self.lists.long(scene, region, tick, 0);
                 scene.tell(to, region, Message::Commands(private));
@@ -116,7 +118,7 @@ fn is_ready(scene: &Scene, region: RegionId) -> bool {
 }
 
 impl Strategy for Wedge {
-    /// The node is about to propose. If that is for the trap's tick, it is heard no more.
+    /// The node is about to propose. If that is for the trap's tick, the liar falls silent there.
     fn edit(&mut self, scene: &mut Scene, region: RegionId, first: Tick, _: &mut Inputs) {
         if let Some(trap) = self.trap.take_if(|trap| trap.region == region && first >= trap.tick)
             && is_ready(scene, region)

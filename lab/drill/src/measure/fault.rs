@@ -88,8 +88,8 @@ impl Measure<'_> {
         Some(times.collect::<Option<Vec<_>>>()?.into_iter().max()? - window.start_us)
     }
 
-    /// The longest gap that reaches into the window. What it had lasted before the window, beyond
-    /// the usual tick, is not this fault's doing.
+    /// The longest gap between ticks that overlaps the window. A gap that began before the window
+    /// is counted from one tick before it, since this fault did not cause the earlier part.
     fn stall_us(&self, region: RegionId, window: Window) -> i64 {
         let mut previous_us = window.start_us - self.tick_us();
         let mut longest_us = 0;

@@ -58,7 +58,8 @@ impl Client {
 
     fn new(stage: Arc<Stage>, part: usize, mut dice: Dice) -> Self {
         let mut options = Options::new(ClientId(dice.roll(0..u64::MAX)));
-        // A fork would take a draw, and so change the traffic of every seed.
+        // Not `dice.fork()`, which would use up a random number, and so change every seed's
+        // traffic.
         let clock_dice = Dice::new(options.client.0);
         options.prefer.extend(dice.pick(stage.world.edition().server_ids()));
         if part == ROAMER {
@@ -193,7 +194,7 @@ impl Client {
         }
     }
 
-    /// For a world in which, by chance, nothing has reached a border.
+    /// Sends an entity over a border, for a run in which none has reached one by chance.
     pub fn force_a_crossing(&mut self, now: Moment, judge: &mut Judge) {
         if self.part == COMMANDER {
             let sent = self.traffic.send_abroad(
@@ -277,7 +278,8 @@ impl Client {
     fn on_error(&self, error: Error, judge: &mut Judge) -> Result<(), Failure> {
         let excusable =
             matches!(error, Error::Trimmed { .. } | Error::TimedOut(_) | Error::TimeUnknown(_));
-        // Colluders can show a client both branches before any honest server has sent the second.
+        // A client may report a fork before the judge has seen it, because colluders can show the
+        // client both branches before any honest server has sent the second.
         let alleges_fork = matches!(error, Error::Inconsistent { region, .. } if judge.wire.may_have_forked(region));
         judge.is_fork_alleged |= alleges_fork;
         require!(

@@ -20,10 +20,12 @@ struct Known {
 
 pub struct Traffic {
     stage: Arc<Stage>,
-    /// Whether its commands outlive any run, so that a good one can never be rejected.
+    /// Whether its commands stay valid for longer than any run. If so, a good command can never
+    /// expire, and the audit may demand that it is applied.
     is_steady: bool,
     dice: Dice,
-    /// The founders, whom nobody retires, and then those that this client spawned.
+    /// The entities that the world began with (the founders), which nobody retires, and then those
+    /// that this client spawned.
     entities: Vec<Known>,
     founders: usize,
     unanswered: BTreeMap<CommandId, (Issued, Intent)>,
@@ -160,7 +162,8 @@ impl Traffic {
         (agency, order, Intent::Bad(flaw))
     }
 
-    /// The audit holds the answer against the last offer of a command.
+    /// Tells the audit that the session has changed a command's dates. The audit checks an answer
+    /// against the last version of the command that it was told of.
     pub fn on_redated(&mut self, issued: Issued, auditor: &mut Auditor) {
         let (_, intent) = self.unanswered[&issued.id];
         self.note(issued, intent, auditor);

@@ -108,7 +108,7 @@ impl Faults {
     pub fn new(stage: Arc<Stage>, plot: Plot, mut dice: Dice, servers: &[Server]) -> Self {
         let count = dice.scale(1..=16) as usize;
         let mut kinds: Vec<_> = dice.shuffled(Fault::iter()).into_iter().take(count + 1).collect();
-        // It stands for many kinds.
+        // `Lie` covers many kinds of lie, so it is drawn more often than the other faults.
         kinds.extend(dice.percent(30).then_some(Fault::Lie));
         if plot == Plot::Forgery {
             kinds.truncate(2);
@@ -170,7 +170,7 @@ impl Faults {
             1..4 => self.dice.roll(0..scene.servers.len()),
             _ => scene.leaders[self.dice.roll(0..scene.leaders.len())].index(),
         };
-        // Later than distance could explain.
+        // A slow liar must be later than the network's latency could explain.
         let delay = 8 * self.stage.latency + self.dice.millis(30..=300);
         self.make_liar(victim, Lie::iter(), delay, scene);
     }
@@ -188,7 +188,7 @@ impl Faults {
         self.next = scene.now + away / 2;
     }
 
-    /// A wedge needs the lead, so the besieger is mostly a leader.
+    /// The lie `wedge` works only for a leader, so the attacker is usually chosen among them.
     fn lay_siege(&mut self, scene: &mut Scene) {
         let leaders = scene.leaders.iter().map(|leader| leader.index());
         let anyone = Vec::from_iter((0..scene.servers.len()).filter(|host| !self.commands(*host)));
@@ -242,7 +242,8 @@ impl Faults {
             }
             self.tally.saw(Seen::ServersLeftLying, liars_stay);
             if !liars_stay {
-                // Back as an honest server, it might set free a group that it had halted.
+                // Most attackers leave for good. If one came back as an honest server, its votes
+                // might restart a group that it had halted, and hide the halt.
                 let leaves = server.is_besieger() && self.dice.percent(70);
                 server.role = Role::Honest;
                 server.stop(now, Doom::Kill, Duration::ZERO, scene.network);

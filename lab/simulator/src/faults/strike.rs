@@ -142,7 +142,8 @@ impl Faults {
         scene: &mut Scene,
     ) {
         let liars = scene.servers.iter().filter(|server| matches!(server.role, Role::Liar(_)));
-        // These spend their own agency's quotas, and nothing is promised to those who do that.
+        // These lies use up the quotas of the liar's own agency, whose commands may then fail. So
+        // they are not given to an agency that the run's clients command for.
         let harms_own = |how: &scenario::Lie| how.is_siege() || *how == scenario::Lie::Flood;
         let commands = self.commands(victim);
         let lies = among.into_iter().filter(|how| !(commands && harms_own(how)));
@@ -174,7 +175,8 @@ impl Faults {
         server.repute.has_lied = true;
     }
 
-    /// Servers 0 to f become twins, and each side gets f of region 0's honest members: a quorum.
+    /// Forks region 0. Servers 0 to f become twins, and the group's 2f honest members are split in
+    /// two. Each side then has f+1 twins and f honest members, which is a quorum.
     pub(super) fn collude(&mut self, scene: &mut Scene) {
         let f = self.stage.world.f();
         let mut honest = self.dice.shuffled(f + 1..=3 * f);

@@ -20,7 +20,8 @@ pub struct Chronicle {
     open: BTreeMap<(RegionId, RegionId, u64), Tick>,
     severed: Vec<(RegionId, RegionId)>,
     pub has_release: bool,
-    /// Set whenever an agency that commands has used up the smallest of budgets.
+    /// Set whenever one of the clients' agencies is throttled in a world that has the smallest
+    /// budget for commands.
     pub is_rationed: bool,
     pub tally: Tally,
 }

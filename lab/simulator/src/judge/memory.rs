@@ -11,7 +11,8 @@ pub fn held_bytes_max(world: &World, server: ServerId, liars: usize) -> usize {
     let (mempool, early) =
         (world.limits().mempool_bytes as usize, world.limits().early_bytes as usize);
     let mates = world.group_size() - 1;
-    // A room that is not yet full takes one more list, however long. These are the longest sent.
+    // A mempool that is not yet full takes one more list of commands, however long. So allow for
+    // the longest list that any client or liar of the simulator sends.
     let list = (3 * JUNK_BYTES).max(mempool / 4) + (8 << 10);
     let senders = usize::from(COMMANDING_AGENCIES) + liars;
     let one_mempool = senders * (mempool + list + mates * (mempool / 4 + list));

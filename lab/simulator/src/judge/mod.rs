@@ -66,7 +66,8 @@ pub(crate) struct Judge {
     emptied: BTreeSet<ServerId>,
     /// The agencies that command through their lying servers too, as the audit has been told.
     besiegers: BTreeSet<AgencyId>,
-    /// A client has said that the doomed region contradicts itself, which a fork must bear out.
+    /// A client has said that the colluders' region contradicts itself. The run then fails unless
+    /// that region has really forked.
     pub is_fork_alleged: bool,
     pub tally: Tally,
 }
@@ -130,13 +131,15 @@ impl Judge {
         self.emptied.extend(servers.iter().filter(is_empty).map(|server| server.id));
     }
 
-    /// In a storm a besieger's clock may be seconds fast. Its commands are then rightly kept for
-    /// longer than a recovery may take.
+    /// Whether servers may still hold postdated commands at the end. In a storm an attacker's clock
+    /// may be seconds fast, so its commands are dated far ahead, and are rightly kept for longer
+    /// than a recovery may take.
     pub fn may_hold_postdated(&self) -> bool {
         self.plot.is_stormy() && !self.besiegers.is_empty()
     }
 
-    /// Once the liars have gone, each honest server must at some time hold nothing for anyone.
+    /// Checks for leaks. Once the liars have gone, each honest server must have been seen at least
+    /// once to hold no memory for other senders.
     pub fn check_emptied(&self, servers: &[Server]) -> Result<(), Failure> {
         if servers.iter().any(|server| !matches!(server.role, Role::Honest)) {
             return Ok(());
@@ -237,8 +240,9 @@ fn check_leaders(chronicle: &Chronicle, servers: &[Server]) -> Result<u64, Failu
         require!(has_lied, "honest server {leader} was deposed in calm region {region}");
     }
     for leader in chronicle.leaders() {
-        // The first two leave its blocks true. The others may find nothing to leave out or to
-        // repeat, and where they do, the world is not healthy until the liar is gone.
+        // A liar must have been replaced, unless its lie lets it go on leading. `Mislead` and
+        // `Flood` do not touch its blocks. `Censor` and `Replay` may find nothing to leave out or
+        // to repeat. Where they do, the health check fails until the liar is gone.
         if let Role::Liar(LieOrder { how, .. }) = servers[leader.index()].role {
             let may_lead = matches!(how, Lie::Mislead | Lie::Flood | Lie::Censor | Lie::Replay);
             // A siege's blocks are true too. A wedge keeps the lead until it thinks its trap is set.

@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 use super::{Failure, require};
 use crate::server::Repute;
 
-/// A place in which a server may say one thing.
+/// One step of one round, in which an honest server signs at most one vote.
 type Slot = (ServerId, RegionId, Height, Round, mem::Discriminant<VoteKind>);
 
 fn slot(signer: ServerId, vote: &Vote) -> Slot {
@@ -58,7 +58,7 @@ impl Wire {
     }
 
     /// Whether colluders could hold two certificates for one height by now. They are too few to
-    /// make either without an honest precommit.
+    /// make a certificate alone, so that takes honest precommits for two different blocks.
     pub fn may_have_forked(&self, region: RegionId) -> bool {
         let heights = || self.backed.iter().map(|(height, _)| height);
         self.is_doomed(region) && heights().zip(heights().skip(1)).any(|(a, b)| a == b)
@@ -111,7 +111,7 @@ impl Wire {
     ) -> Result<(), Failure> {
         let vote = signed.vote;
         let signer = self.world.edition().group(vote.region)[signed.seat.index()];
-        // A liar's two proposals may each deserve an accusation.
+        // Accusations are not limited to one in a round, since a liar may propose two false blocks.
         if signer != from || vote.kind == VoteKind::Accusation {
             return Ok(());
         }

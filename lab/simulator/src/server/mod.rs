@@ -37,7 +37,8 @@ const TURN: Duration = Duration::from_micros(100);
 const IDLE_TURNS_MAX: u32 = 100;
 /// Enough for every kind of junk to arrive. What a full flood costs is measured on real servers.
 const FLOOD_PER_S: usize = 200;
-/// The same for a siege. The bounds that it aims at are mostly shrunk to match.
+/// The longest frame that a siege sends here. It is small, because most seeds shrink the limits
+/// that the siege attacks.
 pub const JUNK_BYTES: usize = 8 << 10;
 
 /// What the server runs when it next starts.
@@ -90,7 +91,7 @@ pub struct Server {
     jobs: VecDeque<Job>,
     sync_time: Duration,
     idle_turns: u32,
-    /// Of the processes that have ended.
+    /// The counts of this server's earlier processes, which have ended.
     pub tally: Tally,
 }
 

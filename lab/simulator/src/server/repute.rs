@@ -7,9 +7,10 @@ use baton_protocol::{ServerStatus, Standing};
 pub enum Memory {
     #[default]
     Intact,
-    /// It has lost votes and can tell, so it must not contradict them.
+    /// It has lost its record of some votes and knows that, so it must not contradict them.
     Lost,
-    /// It has lost votes, and can tell only if a peer shows it. Until then it counts as a liar.
+    /// Its disk was rolled back. It does not know that it has lost votes until a peer shows it, and
+    /// counts as a liar until then.
     Stale,
 }
 
