@@ -36,7 +36,7 @@ pub struct Quotas {
     /// The most bytes that the live entities may hold.
     pub held_bytes_max: u32,
     /// The most dedup counters and tombstones that the agency's commands may create in a burst. The
-    /// allowance refills over [`COMMAND_LIFETIME_TICKS_MAX`], which is the longest that one lasts.
+    /// quota refills over [`COMMAND_LIFETIME_TICKS_MAX`], which is the longest that one lasts.
     pub records_max: u32,
     /// The most commands in one tick.
     pub commands_max: u32,

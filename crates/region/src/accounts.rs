@@ -15,8 +15,9 @@ pub(crate) struct Accounts {
     left_in_tick: Vec<i64>,
 }
 
-/// Adds to a balance, up to the burst. One that is above the burst, as when a crowd has begun to
-/// leave, stays there: the rest of the crowd needs it.
+/// Adds to a balance, up to the burst. A balance that is already above the burst is not cut. That
+/// happens when a crowd begins to leave and the burst shrinks, and the rest of the crowd still
+/// needs the balance to follow.
 fn top_up(balance: &mut i64, amount: i64, burst: i64) {
     *balance = (*balance + amount).min(burst).max(*balance);
 }
@@ -85,12 +86,13 @@ impl Accounts {
         self.staged[agency.index()].commands -= cost;
     }
 
-    /// For a dedup counter or a tombstone, which outlives its command.
+    /// Charges for one dedup counter or tombstone. These have a quota because they outlive their
+    /// command.
     pub fn charge_record(&mut self, agency: AgencyId) {
         self.staged[agency.index()].records -= 1;
     }
 
-    /// The agency must have one left.
+    /// Takes one id from the agency's share, which must not be empty.
     pub fn use_id(&mut self, agency: AgencyId) {
         self.staged[agency.index()].ids_left -= 1;
     }

@@ -24,7 +24,7 @@ struct Progress {
     keep_from: u64,
 }
 
-/// A frozen copy, where it lies in our stream.
+/// An open release, which is the entity's frozen copy, by its place in our stream.
 pub(crate) struct Frozen {
     pub number: u64,
     batch: Hashed<Batch>,
@@ -58,14 +58,15 @@ pub(crate) struct Border {
     batch_shares: BTreeMap<AgencyId, (usize, usize)>,
 }
 
-/// An agency may take more of something only while it has less than is still free. So alone it
-/// gets half, busy agencies get equal parts, and some is left for one that has none.
+/// Whether an agency may take more of a border's room: only while it has less than is still free.
+/// So one agency alone gets half, busy agencies get equal parts, and some is left for a newcomer.
 fn has_share(own: usize, used: usize, total: usize) -> bool {
     own + used < total
 }
 
 impl Border {
-    /// `None` if its numbers contradict each other, or are too large to count on from.
+    /// Rebuilds a border from a checkpoint. Returns `None` if the state's counts contradict each
+    /// other, or are so large that they could overflow.
     pub fn restore(state: BorderState) -> Option<Self> {
         let counts =
             [state.judged, state.settled, state.outbox_start.count, state.outbox_first_release];
@@ -128,7 +129,7 @@ impl Border {
         self.staged.severed = true;
     }
 
-    /// H5.
+    /// H5: whether the border can take another release of this agency's in this tick.
     pub fn has_room(&self, limits: &Limits, now: Tick, agency: AgencyId) -> bool {
         let open = self.staged_open.get(&agency).copied().unwrap_or(0);
         let (releases, bytes) = self.batch_shares.get(&agency).copied().unwrap_or_default();
@@ -265,7 +266,8 @@ impl Borders {
         self.neighbours.binary_search(&neighbour).ok().map(|index| &self.borders[index])
     }
 
-    /// For a region that is known to be a neighbour.
+    /// The border with a neighbour, marked as changed by the staged block. Panics for any other
+    /// region.
     pub fn with(&mut self, neighbour: RegionId) -> &mut Border {
         let index = self.neighbours.binary_search(&neighbour).expect("it is a neighbour");
         if let Err(place) = self.touched.binary_search(&index) {
@@ -274,7 +276,7 @@ impl Borders {
         &mut self.borders[index]
     }
 
-    /// H1: makes one batch of all that was said on each border in this tick.
+    /// H1: on each border, makes one batch of this tick's releases and verdicts.
     pub fn end_tick(&mut self, tick: Tick) {
         self.touched.iter().for_each(|index| self.borders[*index].end_tick(tick));
     }
@@ -283,7 +285,7 @@ impl Borders {
         self.touched.iter().any(|index| !self.borders[*index].sent.is_empty())
     }
 
-    /// As staged.
+    /// The end of each of our streams, including the staged block's batches.
     pub fn heads(&self) -> Hashed<StreamHeads> {
         let head = |border: &Border| (border.state.neighbour, border.staged.head);
         Hashed::new(StreamHeads(self.iter().map(head).collect()))

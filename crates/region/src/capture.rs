@@ -19,8 +19,8 @@ pub(crate) fn is_due(limits: &Limits, header: &Header) -> bool {
     periods(header.last_tick) > periods(header.first_tick.minus(1))
 }
 
-/// A region's state after one block, frozen. Drop it once it is written: until then the region
-/// keeps a second copy of each entity that changes.
+/// An immutable copy of a region's state after one block. Drop it once it is written: until then
+/// the region keeps a second copy of each entity that changes.
 pub struct Capture {
     height: Height,
     tick: Tick,
@@ -31,7 +31,7 @@ pub struct Capture {
 }
 
 impl Capture {
-    /// Of a state that has just been committed.
+    /// Captures a state that has just been committed.
     pub(crate) fn of(state: &mut State, header: &Hashed<Header>) -> Self {
         let tick = header.last_tick;
         let outline = Checkpoint {
@@ -62,7 +62,8 @@ impl Capture {
         self.tick
     }
 
-    /// Encodes the state to learn it, unless another thread has done so or is doing so.
+    /// The checkpoint's id. Finding it means encoding the whole state, unless another thread has
+    /// done so already. If one is doing so now, this waits for it.
     pub fn id(&self) -> CheckpointId {
         *self.id.get_or_init(|| CheckpointId::of(self.height, self.tick, &self.bytes()))
     }
@@ -116,7 +117,7 @@ impl Unvouched {
         }
     }
 
-    /// Lets go of the frozen state as soon as someone has worked out its id.
+    /// Drops the captured state, and keeps only its id, once some thread has computed that.
     pub fn lighten(&mut self) {
         if let Self::Captured(capture) = self
             && let Some(id) = capture.id.get()

@@ -1,4 +1,4 @@
-//! Randomness that every replica draws alike: SplitMix64, seeded by who asks, where and when.
+//! Randomness that every replica draws alike: SplitMix64, seeded by an entity's id, place and tick.
 
 use baton_protocol::{EntityId, Point, Tick};
 
@@ -26,7 +26,8 @@ impl Dice {
         scatter(self.0)
     }
 
-    /// Uniform over the circle: a point of a square, drawn again until it lies in a ring.
+    /// A direction that is uniform over the circle. It draws points of a square until one lies in a
+    /// ring.
     pub fn heading(&mut self) -> Offset {
         loop {
             let bits = self.roll();
@@ -37,8 +38,8 @@ impl Dice {
         }
     }
 
-    /// At least 1, and `mean` on average. The wait is exponential, so a crowd that all starts at
-    /// once turns at a steady rate from the first tick.
+    /// A wait in ticks that is at least 1, and `mean` on average. It is exponential, so a crowd
+    /// that all starts at once turns at a steady rate from the first tick.
     pub fn wait(&mut self, mean: u32) -> u32 {
         let scaled = u128::from(self.exponential()) * u128::from(mean.saturating_sub(1));
         // Rounding at random keeps the mean exact.
@@ -46,8 +47,8 @@ impl Dice {
         u32::try_from(rounded + 1).unwrap_or(u32::MAX)
     }
 
-    /// With mean 1, in units of 2^-32. Von Neumann's method, which needs no logarithm: a draw is
-    /// kept if the falling run that it starts has odd length.
+    /// An exponential variable with mean 1, in units of 2^-32. This is von Neumann's method, which
+    /// needs no logarithm: a draw is kept if the falling run that it starts has odd length.
     fn exponential(&mut self) -> u64 {
         let mut whole = 0;
         loop {

@@ -45,10 +45,10 @@ fn require(holds: bool, otherwise: InvalidBlock) -> Result<(), InvalidBlock> {
     if holds { Ok(()) } else { Err(otherwise) }
 }
 
-/// A region as committed after `tick`.
+/// What is needed to check the next block of a region whose last committed tick is `tick`.
 pub(crate) struct Check<'a> {
     pub world: &'a World,
-    /// The one that the region has adopted.
+    /// The edition that the region has adopted.
     pub edition: &'a Edition,
     pub region: RegionId,
     pub borders: &'a Borders,
@@ -77,7 +77,7 @@ impl Check<'_> {
             }
             for (from, batch) in &tick.batches {
                 self.open_border(*from, &forked)?;
-                // H2, and H3 for its verdicts.
+                // H2 and H3: a batch is consumed at a later tick than the one that made it.
                 require(batch.tick < now, InvalidBlock::BatchTooEarly(*from))?;
                 bytes += batch.size();
             }
@@ -88,8 +88,8 @@ impl Check<'_> {
         self.command_budgets(inputs)
     }
 
-    /// A block spends only what each agency had before it, so that this needs no execution. The
-    /// last list may overdraw the budget, so that even the largest gets in.
+    /// Checks that the block spends only what each agency had before it, which needs no execution.
+    /// The last list may overdraw the budget, so that even the largest list can get in.
     fn command_budgets(&self, inputs: &Inputs) -> Result<(), InvalidBlock> {
         let mut spent = BTreeMap::<AgencyId, i64>::new();
         for commands in inputs.ticks.iter().flat_map(|tick| &tick.commands) {

@@ -53,7 +53,8 @@ impl<K: Ord + Copy> Ledger<K, Tick> {
         self.entries.get(&key).is_some_and(|expires| now <= *expires)
     }
 
-    /// Frees what has expired, which changes no answer, and lists the rest.
+    /// Frees the expired keys and lists the rest. `remembers` already ignores expired keys, so this
+    /// changes no result.
     pub fn sweep(&mut self, now: Tick) -> Vec<(K, Tick)> {
         self.entries.retain(|_, expires| now <= *expires);
         self.entries.iter().map(|(key, expires)| (*key, *expires)).collect()

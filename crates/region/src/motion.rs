@@ -46,7 +46,8 @@ impl Offset {
         if self.is_zero() {
             return self;
         }
-        // With its longer side at 30 bits, a short offset loses nothing to the square root.
+        // Scale the longer side to 30 bits, so that the integer square root is precise even for a
+        // short offset.
         let spare = (self.x.unsigned_abs() | self.y.unsigned_abs()).leading_zeros();
         let [x, y] = [self.x, self.y].map(|side| (side << (spare - 1)) >> 33);
         let norm = (x * x + y * y).isqrt();

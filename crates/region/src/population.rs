@@ -37,7 +37,8 @@ fn pack(dedup_counters: &[DedupCounter]) -> DedupCounters {
     (!dedup_counters.is_empty()).then(|| Box::new(SmallVec::from_slice(dedup_counters)))
 }
 
-/// A few expired dedup counters may linger for ever. More would be memory that no quota bounds.
+/// Whether an entity has enough dedup counters to be swept for expired ones. Up to two expired
+/// counters may linger for ever, but more would be memory that no quota bounds.
 fn has_many(dedup_counters: &DedupCounters) -> bool {
     dedup_counters.as_ref().is_some_and(|dedup_counters| dedup_counters.len() > 2)
 }
@@ -61,7 +62,7 @@ impl EntityRecord {
 /// How to take back one change.
 enum Undo {
     Added(EntityId),
-    /// Its record is the last in `removed`.
+    /// An entity was removed. Its record is the last in `removed`.
     Removed,
     Moved(EntityId, Motion, Status),
     Marked(EntityId, DedupCounters),
@@ -80,7 +81,7 @@ pub(crate) struct Population {
     queues: Queues,
     /// The entities whose dedup counters are worth sweeping.
     much_marked: BTreeSet<EntityId>,
-    /// Vehicle, then rider.
+    /// Pairs of a vehicle and one of its riders.
     riders: BTreeSet<(EntityId, EntityId)>,
     undo: Vec<Undo>,
     removed: Vec<EntityRecord>,
@@ -150,7 +151,8 @@ impl Population {
         &self.queues
     }
 
-    /// Who must wake at `now`, in order of id. Each must then be moved, put off or removed.
+    /// The entities that must wake at `now`, in order of id. The caller must then move, put off or
+    /// remove each.
     pub fn take_due(&mut self, now: Tick) -> Vec<Slot> {
         assert_eq!(now, self.next_wakes, "every tick has its wakes, once");
         let hints = self.wheel.take(now);
@@ -168,8 +170,8 @@ impl Population {
         waking.into_iter().map(|(_, slot)| slot).collect()
     }
 
-    /// For a pass over `slots` that has come to the `n`th: draws the records ahead into the cache
-    /// a run at a time, so that their misses overlap.
+    /// Prefetches records for a loop over `slots` that has come to the `n`th. They are prefetched a
+    /// run at a time, so that their cache misses overlap.
     pub fn warm(&self, slots: &[Slot], n: usize) {
         const RUN: usize = 64;
         if n.is_multiple_of(RUN) {
@@ -177,7 +179,7 @@ impl Population {
         }
     }
 
-    /// Its id must not be live.
+    /// Adds an entity, whose id must not be live.
     pub fn add(&mut self, record: EntityRecord) {
         self.undo.push(Undo::Added(record.entity.id));
         self.put(record);
@@ -189,7 +191,7 @@ impl Population {
         self.undo.push(Undo::Removed);
     }
 
-    /// Keeps its dedup counters, but not its slot.
+    /// Replaces an entity and keeps its dedup counters. Its slot may change.
     pub fn replace(&mut self, slot: Slot, entity: Entity) {
         let dedup_counters = self.record(slot).dedup_counters.clone();
         self.remove(slot);
@@ -201,7 +203,8 @@ impl Population {
         self.undo.push(undo);
     }
 
-    /// Leaves an entity that is due as it is. It is now overdue, and so joins its agency's queue.
+    /// Skips the wake of an entity that is due. That makes it overdue, so it joins its agency's
+    /// queue.
     pub fn put_off_wake(&mut self, slot: Slot) {
         self.set_motion(slot, self.entity(slot).motion, Status::Free);
     }
@@ -216,7 +219,7 @@ impl Population {
         recycle(&mut self.removed);
     }
 
-    /// Back to the last commit, which was after `tick`.
+    /// Undoes all changes since the last commit, whose last tick was `tick`.
     pub fn undo(&mut self, tick: Tick) {
         self.next_wakes = tick.next();
         while let Some(undo) = self.undo.pop() {
@@ -250,7 +253,8 @@ impl Population {
         }
     }
 
-    /// Whether a free entity's motion ran out inside the region before the wakes that come next.
+    /// Whether a free entity's motion ran out inside the region at an earlier tick, so that its
+    /// wake must have been put off.
     fn is_overdue(&self, motion: &Motion) -> bool {
         motion.until < self.next_wakes
             && self.bounds.contains(motion.position(motion.until, self.tick_hz))
@@ -309,7 +313,7 @@ impl Population {
         undo
     }
 
-    /// Enters an entity wherever its motion and its status call for.
+    /// Enters an entity in the wheel, a queue or the riders, as its motion and status require.
     fn list(&mut self, slot: Slot) {
         let entity @ &Entity { id, agency, ref motion, status, .. } = &self.slab.at(slot).entity;
         self.wheel.add(self.due(entity), slot);
@@ -331,7 +335,8 @@ impl Population {
             Status::Held { to, reached } => {
                 self.queues.leave(Queue { to: Some(to), agency }, (reached, id));
             }
-            // `is_overdue` cannot tell, since undoing a block turns `next_wakes` back.
+            // Try the queue whether or not the entity seems overdue. Undoing a block turns
+            // `next_wakes` back, so `is_overdue` may not say what it said when the entity joined.
             Status::Free => self.queues.leave(Queue { to: None, agency }, (motion.until, id)),
             Status::Aboard(vehicle) => _ = self.riders.remove(&(vehicle, id)),
             Status::Refused { .. } => {}

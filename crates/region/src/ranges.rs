@@ -1,5 +1,5 @@
-//! Which values are in range. Commands, releases and checkpoints all pass through here, so the
-//! rest of the crate can do arithmetic on what it holds.
+//! Checks that values are in range. Commands, releases and checkpoints all pass through here, so
+//! the rest of the crate can do arithmetic on them without overflow.
 
 use baton_protocol::*;
 
@@ -50,7 +50,7 @@ fn invitation(edition: &Edition, agency: Option<AgencyId>) -> bool {
     agency.is_none_or(|agency| agency.index() < edition.agencies().len())
 }
 
-/// Everything but its status, which depends on who else is there.
+/// Checks all of a resident but its status, which depends on the other entities.
 pub(crate) fn resident(
     world: &World,
     edition: &Edition,
@@ -74,7 +74,7 @@ pub(crate) fn can_ride(rider: &Entity, vehicle: &Entity) -> bool {
     rider.kind == Kind::Person && takes_riders(vehicle)
 }
 
-/// No id in it can be repeated: riders rise by id, and none has the traveller's.
+/// Checks a release. Riders must rise by id and differ from the traveller, so no id is repeated.
 pub(crate) fn release(world: &World, edition: &Edition, release: &Release) -> bool {
     let traveller = &release.traveller.entity;
     let aboard = |Resident { entity, .. }: &Resident| {

@@ -31,7 +31,8 @@ pub struct Tip {
 }
 
 impl Tip {
-    /// Replicas must execute alike, so a region reads this edition and never the world's newest.
+    /// The edition that the region has adopted. Execution must use this and never the world's
+    /// newest, or replicas could execute one block differently.
     pub(crate) fn edition_in<'a>(&self, world: &'a World) -> &'a Edition {
         world.edition_named(self.edition).expect("a region adopts only an edition that it knows")
     }
@@ -53,7 +54,8 @@ pub struct Staged {
 /// What a committed block leaves for the server to do.
 #[derive(Debug)]
 pub struct Committed {
-    /// For each neighbour that it spoke to: where that stream ended before, and the new batches.
+    /// For each neighbour that the block sent batches to: where that stream ended before, and the
+    /// new batches.
     pub sent: Vec<(RegionId, Cursor, Vec<Hashed<Batch>>)>,
     /// A checkpoint to encode and write, on another thread.
     pub checkpoint: Option<Arc<Capture>>,
@@ -73,8 +75,9 @@ pub struct Region {
 }
 
 impl Region {
-    /// From an encoded [`Checkpoint`]. Genesis is checked against the world. Any other is checked
-    /// only for sense: the caller must know that the group took it.
+    /// Restores a region from an encoded [`Checkpoint`]. Genesis is checked against the world. Any
+    /// other checkpoint is checked only for consistency, so the caller must know that it is
+    /// certified.
     pub fn restore(
         world: Arc<World>,
         rules: Arc<dyn Rules>,
@@ -203,7 +206,7 @@ impl Region {
         self.state.borders.get(neighbour)?.oldest_open()
     }
 
-    /// A hint: it may reflect a staged block.
+    /// Whether the entity is live, released or retired here. A hint: it may reflect a staged block.
     pub fn locate(&self, id: EntityId) -> Option<Presence> {
         self.state.locate(id, self.tip.tick)
     }

@@ -7,8 +7,8 @@ pub use standard::StandardRules;
 
 use crate::motion::{Offset, SPEED_SLACK};
 
-/// Every replica of a world must run the same rules, and they must be pure functions. They only
-/// look at entities, so they cannot create, copy or drop one.
+/// The motion and admission rules of a world. Every replica must run the same rules, and they must
+/// be pure functions. They only look at entities, so they cannot create, copy or drop one.
 pub trait Rules: Send + Sync {
     /// The motion of an entity that is at `at` at tick `now`, because `entity.motion` has run out
     /// or because its plan starts. When a plan starts, `entity.motion` is still, with `leg` 0.

@@ -1,9 +1,9 @@
 //! Buffers that each block fills and empties.
 
-/// What a buffer may keep however little of it is used.
+/// A buffer may always keep this much capacity, however little of it is used.
 const KEPT_BYTES: usize = 16 << 10;
 
-/// Empties a buffer for the next block, and gives back what a stampede left it with.
+/// Empties a buffer for the next block, and frees the excess capacity that a large block left.
 pub(crate) fn recycle<T>(buffer: &mut Vec<T>) {
     let ample = 4 * buffer.len() + KEPT_BYTES / size_of::<T>();
     buffer.clear();

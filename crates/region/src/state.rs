@@ -9,7 +9,8 @@ use crate::{
     population::Population,
 };
 
-/// One entity in one open release. An entity can be in several (A→B→C→A), and sorts newest last.
+/// One entity in one open release. An entity can be in several at once, as when it goes A→B→C→A and
+/// leaves again before the first is settled. Its newest crossing sorts last.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Crossing {
     id: EntityId,
@@ -38,7 +39,8 @@ pub(crate) struct Registry {
 }
 
 impl Registry {
-    /// Whether no region can have issued this id yet, as far as `region` can tell.
+    /// Whether this id is known not to have been issued: it is one of `region`'s future ids, or it
+    /// names no region at all.
     pub fn is_unissued(&self, world: &World, region: RegionId, id: EntityId) -> bool {
         match id.birth() {
             Some(birth) if birth == region => id.serial() >= self.next_serial,
@@ -53,7 +55,8 @@ pub(crate) struct State {
     pub accounts: Accounts,
     /// An index of the borders' open releases.
     pub crossings: Ledger<Crossing, ()>,
-    /// Spawns and closures that were answered for good.
+    /// Spawns and closures that have had a final answer, each with the tick until which it is
+    /// remembered.
     pub answered: Ledger<CommandId, Tick>,
     pub retired: Ledger<EntityId, Tick>,
     pub registry: Registry,
@@ -84,7 +87,7 @@ impl State {
         self.borders.commit()
     }
 
-    /// Back to the last commit, which was after `tick`.
+    /// Undoes all changes since the last commit, whose last tick was `tick`.
     pub fn undo(&mut self, tick: Tick) {
         self.population.undo(tick);
         self.accounts.undo();

@@ -13,7 +13,7 @@ use crate::{Rules, population::Slot, rules::lawful_motion, state::State};
 
 pub(crate) struct Execution<'a> {
     pub world: &'a World,
-    /// The one that the region has adopted.
+    /// The edition that the region has adopted.
     pub edition: &'a Edition,
     pub rules: &'a dyn Rules,
     pub region: RegionId,
@@ -50,7 +50,8 @@ impl Execution<'_> {
         self.state.population.entity(slot)
     }
 
-    /// Until this tick's wakes, a free entity may be outside the region.
+    /// Where an entity is in this tick. A free entity may be outside the region until this tick's
+    /// wakes have run.
     fn position(&self, entity: &Entity) -> Point {
         match entity.status {
             Status::Free => entity.motion.position(self.now, self.world.tick_hz()),

@@ -13,10 +13,13 @@ const TABLES: u64 = 256;
 
 pub(super) struct Index(Vec<HashTable<Slot>>);
 
-/// The table and the hash. For a uniform u in [0, 1), (2u + u²) / 3 is twice as dense at 0 as at 1.
+/// The table that holds an id, and the id's hash. The choice is skewed so that the first table gets
+/// twice the ids of the last: for a uniform u in [0, 1), (2u + u²) / 3 is twice as dense at 0 as at
+/// 1.
 fn place(id: EntityId) -> (usize, u64) {
     let hash = scatter(id.0);
-    // A table uses the lowest bits of the hash and the highest seven.
+    // Choose the table by the middle bits, since a table itself uses the lowest and the highest
+    // seven.
     let uniform = (hash >> 32) & 0xffff;
     let skewed = (2 * uniform + ((uniform * uniform) >> 16)) / 3;
     (((skewed * TABLES) >> 16) as usize, hash)

@@ -8,7 +8,8 @@ use baton_protocol::*;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Queue {
-    /// The border at which they are held. With none, their motion has run out and they wait to wake.
+    /// The border at which the entities are held. `None` is the queue of those that wait for budget
+    /// to wake.
     pub to: Option<RegionId>,
     pub agency: AgencyId,
 }

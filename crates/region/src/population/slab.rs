@@ -14,7 +14,8 @@ const PAGE_RECORDS: usize = u128::BITS as usize;
 
 type Records = Box<[Option<EntityRecord>]>;
 
-/// Where a record is kept. Replicas may differ in this, so nothing that they agree on shows it.
+/// Where a record is kept. Replicas may use different slots, so a slot must never affect an event
+/// or a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Slot(u32);
 
@@ -55,7 +56,7 @@ impl SharedPage {
 }
 
 enum Page {
-    /// Its memory has been given back, as after a stampede has left.
+    /// A page with no records, whose memory has been freed.
     Empty,
     Own(Records),
     Shared(Box<SharedPage>),

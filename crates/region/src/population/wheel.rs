@@ -1,7 +1,8 @@
-//! Whom to look at in each tick: a timing wheel of slots.
+//! A timing wheel that says which entities to look at in each tick.
 //!
-//! It holds hints. Nothing is ever taken out early, since the record itself says when it is due: a
-//! hint that has gone stale is dropped when its turn comes. That also makes undoing a block easy.
+//! Its entries are only hints, since each entity's record says when it is really due. A hint is
+//! never removed early: one that has gone stale is dropped when its tick comes. That also makes
+//! undoing a block easy.
 
 use std::mem;
 
@@ -9,7 +10,8 @@ use baton_protocol::Tick;
 
 use super::Slot;
 
-/// A hint for further ahead than this is looked at once a revolution.
+/// The ticks in one revolution. A hint for a later tick is looked at, and put back, once a
+/// revolution.
 const SPOKES: u32 = 1_024;
 const UNFILED_MAX: usize = 256;
 

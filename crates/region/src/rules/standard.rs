@@ -100,7 +100,7 @@ impl Walker {
         self.moving(velocity, ticks.try_into().unwrap_or(u32::MAX))
     }
 
-    /// Within a tick's travel is near enough for a point that is only on the way.
+    /// Whether the entity has reached a waypoint, which it has if it is within one tick's travel.
     fn has_passed(self, waypoint: Point) -> bool {
         Offset::between(self.at, waypoint).is_within(self.speed / self.tick_hz)
     }

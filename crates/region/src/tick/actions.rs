@@ -52,7 +52,7 @@ impl Execution<'_> {
             && self.state.population.riders(vehicle.id).count() < RIDERS_MAX
     }
 
-    /// For an action that is in range and possible.
+    /// Applies an action, which must be in range and possible.
     pub(super) fn act(&mut self, slot: Slot, action: &Action) {
         let entity = self.entity(slot);
         let changed = match action {

@@ -85,15 +85,19 @@ impl Execution<'_> {
         caused
     }
 
-    /// A small command can cause a large event, which the check of the block cannot foresee. So
-    /// events may overdraw the agency's budget, but by no more than one burst.
+    /// Whether the agency's commands must wait because they have caused too many bytes of events. A
+    /// small command can cause a large event, which the check of the block cannot foresee. So
+    /// events may overdraw the budget by up to one burst, and may fill only the agency's share of
+    /// the block.
     fn has_used_its_share(&self, agency: AgencyId) -> bool {
         let share = BLOCK_COMMANDED_BYTES_MAX / self.edition.agencies().len();
         self.state.accounts.of(agency).commands <= -self.quotas(agency).command_burst()
             || self.events.commanded.get(&agency).is_some_and(|bytes| *bytes >= share)
     }
 
-    /// An agency that is over its quota, as after a refusal, can still change what does not grow.
+    /// Whether the action would grow the entity past its agency's `held_bytes_max`. An agency can
+    /// be over that quota already, as after a refusal, and may still make changes that add no
+    /// bytes.
     fn outgrows_quota(&self, slot: Slot, action: &Action) -> bool {
         let entity = self.entity(slot);
         let after = match action {
@@ -129,7 +133,8 @@ impl Execution<'_> {
         }
     }
 
-    /// Makes a command for an entity count as answered, wherever the entity goes.
+    /// Checks that a command for an entity is new and in order, and records it as answered. The
+    /// record travels with the entity.
     fn raise_dedup_counter(&mut self, slot: Slot, id: CommandId, command: &Command) -> Attempt {
         let record = self.state.population.record(slot);
         let mut dedup_counters: SmallVec<[DedupCounter; 4]> =

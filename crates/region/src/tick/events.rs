@@ -42,7 +42,8 @@ impl Events {
         self.bytes[self.count_at..][..size_of::<u32>()].copy_from_slice(&self.count.to_le_bytes());
     }
 
-    /// A copy with no spare capacity, since servers keep blocks for minutes.
+    /// The block's encoded changes, copied so as to have no spare capacity, since servers keep
+    /// blocks for minutes.
     pub fn end_block(&mut self) -> Bytes {
         Bytes::copy_from_slice(&self.bytes)
     }

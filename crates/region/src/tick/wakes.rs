@@ -12,8 +12,8 @@ use crate::{
 };
 
 impl Execution<'_> {
-    /// H5: those who have waited go first, and the longest first. A queue that cannot move now
-    /// cannot move later in this tick either, since budgets and room only shrink.
+    /// H5: releases or wakes the entities that have been waiting, longest wait first. A queue that
+    /// is blocked is not tried again in this tick, since budgets and room only shrink within one.
     pub(super) fn serve_queues(&mut self) {
         let mut firsts: BinaryHeap<_> =
             self.state.population.queues().firsts().map(Reverse).collect();
@@ -51,7 +51,8 @@ impl Execution<'_> {
             (true, true) => self.next_motion(entity, at),
             (true, false) => return self.state.population.put_off_wake(slot),
             (false, true) => self.turned_back(entity.motion, at),
-            // It cannot stay outside the world, so it stops at the edge with its motion run out.
+            // The agency has no budget, but the entity cannot stay outside the world. It stops at
+            // the edge with its motion run out, and waits to wake.
             (false, false) => Motion { until: self.now, ..self.turned_back(entity.motion, at) },
         };
         self.state.accounts.charge_motion(agency, WAKE_COST);
