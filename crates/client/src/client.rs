@@ -31,7 +31,7 @@ pub struct Client {
 }
 
 impl Client {
-    /// Returns at once: links are made when a request needs them.
+    /// Starts a client and returns at once. Links are made when a request needs them.
     pub fn connect(world: Arc<World>, key: &SecretKey) -> Result<Self, Error> {
         Self::connect_with(world, key, Options::new(ClientId(rand::random())))
     }
@@ -44,7 +44,7 @@ impl Client {
         Self::start(world, key, std::slice::from_ref(key), options)
     }
 
-    /// One that proves who it is to the servers, but signs no commands.
+    /// Starts a read-only client, which proves who it is to the servers but signs no commands.
     pub fn connect_to_read(world: Arc<World>, key: &SecretKey) -> Result<Self, Error> {
         Self::start(world, key, &[], Options::new(ClientId(0)))
     }
@@ -143,7 +143,8 @@ impl Client {
         let mut shared = lock(&self.shared);
         let time = shared.session.time(now());
         if !time.is_confirmed() {
-            // The clock may have been stepped just now, and then the servers must be asked.
+            // The machine's clock may just have been stepped, so wake the thread to ask the servers
+            // the time.
             self.waker.wake();
         }
         time
@@ -157,7 +158,7 @@ impl Client {
         )
     }
 
-    /// See [`Session::locate`]. [`Client::find`] proves it, too.
+    /// See [`Session::locate`]. [`Client::find`] also proves the answer.
     pub fn locate(&self, id: EntityId) -> Reply<Sighting> {
         self.ask(
             |session| Ok(session.locate(id)),

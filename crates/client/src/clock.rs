@@ -1,10 +1,10 @@
-//! What time it is. The rest of the client, and the gateway, take their time from here alone.
+//! The client's estimate of the time. The rest of the client, and the gateway, use no other.
 //!
 //! Ticks are due by the groups' clocks, and this machine's may be wrong by any amount. So the
-//! client asks each server that it is connected to, and works out [`Bounds`] that no f servers of
-//! a group can move. It reads its own wall clock, and holds the reading within those bounds: a
-//! clock that is right is left alone. The bounds run on the steady clock, so a step of the wall
-//! clock does not move them.
+//! client asks each server that it is connected to, and works out [`Bounds`] that no f servers of a
+//! group can move. It reads its own wall clock and clamps the reading to those bounds, so a clock
+//! that is right is left alone. The bounds run on the steady clock, so a step of the wall clock
+//! does not move them.
 
 mod bounds;
 
@@ -86,10 +86,11 @@ pub(crate) struct Clock {
     groups: BTreeSet<Vec<ServerId>>,
     sources: Vec<Source>,
     has_new_samples: bool,
-    /// The last that the servers agreed on. They are kept while no server can be reached.
+    /// The last bounds that the servers agreed on. They are kept while no server can be reached.
     bounds: Option<Bounds>,
     is_confirmed: bool,
-    /// The wall clock less the steady clock when they were last read, and when it last jumped.
+    /// The wall clock less the steady clock at the last reading. `stepped_at` is when that last
+    /// jumped.
     own_epoch_us: Option<i64>,
     stepped_at: Moment,
     warned_at: Option<Moment>,
@@ -110,7 +111,8 @@ impl Clock {
         }
     }
 
-    /// Call it with each reading of the machine's clocks, before anything else.
+    /// Notices when the wall clock has jumped against the steady clock. Call it with each reading
+    /// of the machine's clocks, before anything else.
     pub fn watch_for_step(&mut self, machine: Now) {
         let epoch_us = machine.unix_us.saturating_sub_unsigned(machine.steady.0);
         let before = self.own_epoch_us.replace(epoch_us);
@@ -156,7 +158,8 @@ impl Clock {
         }
     }
 
-    /// `asked` is the server's word too, but by lying about it a server spoils only its own sample.
+    /// Takes a server's answer about the time. `asked` is echoed by the server and may be a lie,
+    /// but that spoils only the server's own sample.
     pub fn on_answer(&mut self, now: Moment, server: ServerId, asked: Moment, unix_us: i64) {
         let source = &mut self.sources[server.index()];
         if (self.stepped_at..=now).contains(&asked) && mem::take(&mut source.owes_answer) {

@@ -1,10 +1,10 @@
 //! Getting each command applied once, in order, wherever its entity has gone.
 //!
-//! The regions' dedup counters make a second copy harmless, so the client may resend freely. What
-//! it must get right is the last word. `Applied` is final at once. `Replayed`, `Retired` and
-//! `Expired` may each answer a second copy of a command that another region applied, in a block
-//! that has yet to come; so they are in doubt until every region that had a copy has been read that
-//! far.
+//! The regions' dedup counters make a second copy harmless, so the client may resend freely. The
+//! hard part is reporting the right final answer. `Applied` is final at once. But `Replayed`,
+//! `Retired` and `Expired` may each answer a second copy of a command that another region applied,
+//! in a block that we have yet to read. So those answers stay in doubt until every region that had
+//! a copy has been read up to the answer's tick.
 
 mod cadence;
 mod dating;
@@ -24,12 +24,13 @@ use watch::RegionWatches;
 
 use crate::{error::check_region, feed::Feeds, tuning::ENVELOPE_BYTES, update::Updates, *};
 
-/// Commands with one key take effect in order.
+/// Names one queue of commands. The commands in a queue take effect in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Key {
     target: Target,
     agency: AgencyId,
-    /// A replayed command travels alone, by its number, so that no other waits for it.
+    /// A replayed command gets a queue of its own, named by its number, so that no other waits for
+    /// it.
     replay: Option<u64>,
 }
 
@@ -132,7 +133,8 @@ impl Commander {
         Ok(())
     }
 
-    /// What is wrong with a command is for a region to say, so even a bad one must go somewhere.
+    /// The entity or region that an order is for. Even a bad order gets a target, because it is for
+    /// a region to reject it.
     fn target_of(&self, order: &Order) -> Result<Target, Error> {
         Ok(match order {
             Order::Entity(id, _) => Target::Entity(*id),
@@ -161,7 +163,8 @@ impl Commander {
     }
 
     pub fn hint(&mut self, id: EntityId, region: RegionId, tick: Tick) {
-        // An event of the same tick says more: the entity may have been released in it.
+        // A hint does not override an event of the same tick, which may say that the entity was
+        // released.
         if self.places.get(id).is_none_or(|known| known.is_guess() || known.tick < tick) {
             self.settle_on(id, Place::live(region, tick));
         }
@@ -216,7 +219,8 @@ impl Commander {
                         outcome,
                         Outcome::TryAgain(_) | Outcome::Rejected(Rejection::Replayed)
                     ) {
-                        // The copy had waited, and came to nothing.
+                        // The copy waited in the region's queue, and had no effect when its turn
+                        // came.
                         self.watches.on_stale(region, tick, id.agency);
                     }
                     let answer = |result| Answer { id, result, tick, block: block.clone() };
@@ -261,7 +265,8 @@ impl Commander {
         } else if let Some(doubt) = self.doubts.get_mut(&id)
             && answer.tick < doubt.answer.tick
         {
-            // Regions' blocks come in any order, and the first copy's answer has the true reason.
+            // Keep the earliest rejection, which has the true reason. It may come second, since
+            // different regions' blocks come in any order.
             doubt.answer = answer;
         } else {
             return;
@@ -282,7 +287,8 @@ impl Commander {
         use Rejection::{Expired, Replayed, Retired};
         let Some(Doubt { answer, copies }) = self.doubts.get(&id) else { return };
         let may_hide_success = matches!(answer.result, Err(Replayed | Retired | Expired));
-        // A copy that was turned away can still be included again, as long as it lives.
+        // Every region that had a copy must be read, even one that answered `TryAgain`. It could
+        // still include that copy again until its lifetime ends.
         let unread = (copies.last_ticks().map(|(region, last)| (region, last.min(answer.tick))))
             .find(|(region, last)| may_hide_success && self.watches.seen(*region) < *last);
         match unread {
@@ -301,7 +307,7 @@ impl Commander {
             && let (Target::Entity(entity), Obstacle::Crossing(to)) = (key.target, obstacle)
             && self.world.has_region(to)
         {
-            // The release may be much older than this answer, so the place keeps its date.
+            // The place keeps its old tick, because the release may be much older than this answer.
             let known = self.places.of(key.target, &self.world);
             self.redirect(entity, Place::crossing(region, to, known.tick));
         }
@@ -345,7 +351,8 @@ impl Commander {
         self.watches.on_trimmed(region, oldest);
     }
 
-    /// Regions' blocks come in any order, so the later tick wins, not the later block.
+    /// Updates an entity's place from an event. Regions' blocks come in any order, so the place
+    /// with the later tick wins, whichever arrived last.
     fn track(&mut self, id: EntityId, place: Place) {
         let Some(known) = self.places.get_mut(id) else { return };
         if known.place.tick > place.tick || !self.world.has_region(place.region) {

@@ -20,10 +20,10 @@ pub enum Error {
     NotAnswered,
     #[error("region {region} keeps nothing from before tick {oldest}")]
     Trimmed { region: RegionId, oldest: Tick },
-    /// The regions whose ticks or checkpoints were still missing.
+    /// Lists the regions whose ticks or checkpoints were still missing.
     #[error("timed out{}", waiting_for(.0))]
     TimedOut(Vec<RegionId>),
-    /// The regions whose groups were asked.
+    /// Lists the regions whose groups were asked the time.
     #[error("timed out{}: too few servers answer to tell what time it is", waiting_for(.0))]
     TimeUnknown(Vec<RegionId>),
     #[error("no region is known to hold entity {0}")]

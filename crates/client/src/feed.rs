@@ -2,12 +2,12 @@
 //! will keep them punctual.
 //!
 //! A connection carries one stream for a region, and blocks do not say which request they answer.
-//! So a block, whoever sent it, goes to every reader for which it is the next (P4), and any other
-//! is dropped unchecked. A replica that sends nothing useful then simply looks late.
+//! So a block, whoever sent it, goes to every reader for which it is the next (P4). A block that no
+//! reader wants is dropped unchecked, and a replica that sends only those simply looks late.
 //!
-//! The foremost readers are fed by the [`HeadSubscription`](head::HeadSubscription), which hedges.
-//! Readers that are behind it take turns on one other replica until they have caught up, so history
-//! never holds up the present.
+//! The readers that are furthest ahead are fed by the [`HeadSubscription`](head::HeadSubscription),
+//! which hedges. Readers that are behind it take turns on one other replica until they have caught
+//! up, so reading old blocks never delays new ones.
 
 mod head;
 mod lag;
@@ -32,7 +32,7 @@ pub(crate) struct Feeds {
 
 impl Feeds {
     pub fn add(&mut self, region: RegionId, owner: Owner, from: Option<Tick>) {
-        // Genesis is no block: the first one starts at tick 1.
+        // Tick 0 is genesis, which has no block. The first block starts at tick 1.
         let from = from.map(|tick| tick.max(Tick(1)));
         self.feeds.entry(region).or_insert_with(|| Feed::new(region)).add(owner, from);
     }

@@ -212,8 +212,8 @@ impl Fetch {
         self.asked.get(&server).is_some_and(Option::is_some) && !self.answers.contains_key(&server)
     }
 
-    /// As for blocks, it takes a quorum to say that the past is gone. The others' word is no
-    /// help then: they may be liars.
+    /// The error to report if a quorum says that the checkpoint is trimmed, as for blocks. The
+    /// remaining replicas' offers are then ignored, since they may all be liars.
     fn trimmed(&self, world: &World) -> Option<Error> {
         let gone = self.answers.values().filter_map(|answer| match answer {
             Err(Unavailable::Trimmed { oldest }) if *oldest > self.at_most => Some(*oldest),
@@ -241,8 +241,9 @@ impl Fetch {
         self.answers.iter().filter_map(|(by, answer)| Some((*by, answer.as_ref().ok()?)))
     }
 
-    /// The newest offer. But a liar may be alone in having the checkpoint of a starved download, so
-    /// that one comes last if at most f replicas offer it again, and more than f answer otherwise.
+    /// The offer to download, which is normally the newest. The exception is the checkpoint of a
+    /// starved download, which only a liar may have. It ranks last if at most f replicas offer it
+    /// again and more than f answer otherwise.
     fn best_offer(&self, world: &World) -> Option<&Offer> {
         let starved = self.download.as_ref().map(|(download, _)| download.id());
         let backers = self.offers().filter(|(_, offer)| Some(offer.id) == starved).count();
@@ -284,7 +285,7 @@ impl Fetch {
             }
             self.start_download(now, offer, servers);
             self.forget_offers();
-            // A download can be starved from its start, and then has no alarm of its own.
+            // Set an alarm here, because a download that is starved from its start sets none.
             return now.steady + OFFER_TIME;
         }
         if is_over {

@@ -1,7 +1,8 @@
 //! Asking servers where entities are.
 //!
-//! A sighting counts once f+1 replicas of its region agree on it, so it is true or was lately,
-//! and liars can neither invent one nor outbid one. Among those, the most hops is the newest.
+//! A sighting counts once f+1 replicas of its region agree on it. So it is true or was lately, and
+//! liars cannot invent one. Among the sightings that count, the one with the most hops is the
+//! newest.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,9 +20,9 @@ use crate::{
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Seeker {
-    /// Hears of each better sighting as it comes.
+    /// The commander, which is told of each better sighting as it comes.
     Commands,
-    /// Hears once, of the best.
+    /// A caller, which is told once, of the best sighting.
     Caller(Ticket),
 }
 
@@ -45,7 +46,7 @@ struct Trail {
 }
 
 impl Trail {
-    /// Whether this makes a better sighting.
+    /// Adds one server's sighting, and returns whether the best sighting has improved.
     fn add(&mut self, server: ServerId, sighting: Sighting, world: &World) -> bool {
         let agrees = |s: &Sighting| (s.region, s.presence) == (sighting.region, sighting.presence);
         let own = self.claims.iter().filter(|(by, _)| *by == server);
@@ -66,7 +67,7 @@ impl Trail {
     }
 }
 
-/// Rises through an entity's life.
+/// Orders an entity's presences, from the oldest to the newest.
 fn age(presence: Presence) -> (u32, u8) {
     match presence {
         Presence::Live { hops } => (hops, 0),
@@ -86,7 +87,8 @@ struct Query {
 }
 
 impl Query {
-    /// Silence is not absence: an entity is nowhere only if a quorum of every region says so.
+    /// The best sighting. With none, the entity is `NotFound` only if a quorum of every region says
+    /// that it is not there, since a silent region may have it.
     fn conclude(&self, id: EntityId, trail: &Trail, world: &World) -> Result<Sighting, Error> {
         trail.best.ok_or_else(|| {
             let denies = |region, server: ServerId| {
@@ -111,7 +113,7 @@ impl Query {
 
 #[derive(Default)]
 pub(crate) struct Locator {
-    /// Gathered until the next step, so that they share their frames.
+    /// The searches gathered since the last step, so that they can share their frames.
     asked: BTreeMap<Seeker, BTreeMap<EntityId, Reach>>,
     queries: BTreeMap<u64, Query>,
     count: u64,

@@ -18,7 +18,8 @@ pub struct Frozen {
     pub riders: Vec<Entity>,
 }
 
-/// One region as it sees itself. A [`Snapshot`](crate::Snapshot) also says who owns the frozen.
+/// One region's own view of its entities. It cannot say who owns a frozen entity, which takes a
+/// [`Snapshot`](crate::Snapshot).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Mirror {
     region: RegionId,
@@ -29,7 +30,8 @@ pub struct Mirror {
     live: BTreeMap<EntityId, Entity>,
     /// Pairs of a vehicle and a rider.
     aboard: BTreeSet<(EntityId, EntityId)>,
-    /// By border and number: an entity can be back, and even released again, before it is settled.
+    /// The open releases, by border and number. The entity's id would not do as a key, because it
+    /// can come back, and even be released again, before it is settled.
     frozen: BTreeMap<(RegionId, u64), Frozen>,
 }
 
@@ -118,7 +120,7 @@ impl Mirror {
         self.apply_until(block, Tick::NEVER)
     }
 
-    /// The same, but none later than `last`.
+    /// Like `apply`, but leaves out the ticks after `last`.
     pub fn apply_until(&mut self, block: &VerifiedBlock, last: Tick) -> Result<(), Error> {
         let known = self.tick;
         for (tick, events) in block.ticks.iter().filter(|(tick, _)| known < *tick && *tick <= last)
@@ -132,7 +134,7 @@ impl Mirror {
         Ok(())
     }
 
-    /// `None` if the event is about something that is not here.
+    /// Applies one event. Returns `None` if it is about an entity or a release that is not here.
     fn on_event(&mut self, event: &Event) -> Option<()> {
         match event {
             Event::Moved { id, motion } => self.set_motion(*id, *motion, Status::Free)?,
@@ -155,7 +157,9 @@ impl Mirror {
             }
             Event::Settled { to, number, verdict, .. } => {
                 let Frozen { entity, riders, .. } = self.frozen.remove(&(*to, *number))?;
-                // Only a neighbour that lies can refuse what has come back. The live copy stands.
+                // If a refused entity is already live here, keep the live copy, as the region does.
+                // That happens only if a lying neighbour refuses an entity that it has also passed
+                // on.
                 let is_back = riders.iter().chain([&entity]).any(|it| self.get(it.id).is_some());
                 if *verdict != Verdict::Accept && !is_back {
                     riders.into_iter().chain([entity]).for_each(|entity| self.put(entity));

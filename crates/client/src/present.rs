@@ -12,7 +12,7 @@ pub(crate) enum Purpose {
 pub(crate) struct Waiter {
     pub ticket: Ticket,
     pub purpose: Purpose,
-    /// Their groups are asked the time.
+    /// The regions whose groups are asked the time.
     pub regions: Vec<RegionId>,
     pub deadline: Moment,
 }
@@ -25,7 +25,8 @@ impl Waiters {
         self.0.push(waiter);
     }
 
-    /// All of them once the time is confirmed, and until then those that have run out of time.
+    /// Removes and returns every waiter if the time is confirmed, and otherwise those that have
+    /// timed out.
     pub fn take_finished(&mut self, now: Now, is_confirmed: bool) -> Vec<Waiter> {
         self.0.extract_if(.., |waiter| is_confirmed || now.steady >= waiter.deadline).collect()
     }

@@ -7,11 +7,12 @@ use crate::tuning::EVIDENCE_MAX;
 /// One server's account of itself.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
-    /// Its word, for regions in which it has a seat.
+    /// What the server says of its replicas, unproven. Regions in which it has no seat are left
+    /// out.
     pub replicas: Vec<ReplicaStatus>,
-    /// The evidence that holds.
+    /// The server's evidence that passed verification.
     pub convictions: Vec<Conviction>,
-    /// How much of its evidence does not.
+    /// How many pieces of its evidence failed verification.
     pub false_evidence: usize,
 }
 
@@ -29,7 +30,8 @@ impl Report {
     ) -> Self {
         status.replicas.retain(|r| verifier.world().edition().seat_of(r.region, server).is_some());
         for replica in &mut status.replicas {
-            // Or a liar could fill the reader's screen, or blame a server that does not exist.
+            // Keep only the group's own servers, once each. Otherwise a liar could fill the
+            // reader's screen, or blame a server that does not exist.
             let group = verifier.world().edition().group(replica.region);
             if let Some(Stall { servers, .. }) = &mut replica.stall {
                 *servers = group.iter().copied().filter(|it| servers.contains(it)).collect();

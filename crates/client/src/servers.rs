@@ -1,4 +1,5 @@
-//! The servers as this client knows them. What one region teaches about a server holds for all.
+//! What this client knows of each server. A server that lies or lags in one region is distrusted in
+//! all.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -26,7 +27,7 @@ struct Known {
     preferred: bool,
     shunned_until: Moment,
     suspected_at: Option<Moment>,
-    /// Regions that are subscribed to there.
+    /// How many regions are subscribed to at this server.
     load: u32,
 }
 
@@ -116,7 +117,8 @@ impl Servers {
         }
     }
 
-    /// All of them, so that turning to another replica never waits for a handshake.
+    /// Connects to all of a region's servers, so that turning to another replica never waits for a
+    /// handshake.
     pub fn want_group(&mut self, now: Now, region: RegionId) {
         for server in self.world().clone().edition().group(region).iter() {
             self.want(now, *server);
@@ -140,7 +142,8 @@ impl Servers {
         matches!(known.state, State::Down) || now.steady < known.shunned_until
     }
 
-    /// Whether a frame to each of the group would now reach all that it can be expected to.
+    /// Whether it is worth sending to the group now: at least one link is up, and none is still
+    /// within `CONNECT_PATIENCE` of being dialled.
     pub fn reaches_group(&self, now: Now, region: RegionId) -> bool {
         let group = self.world().edition().group(region);
         let is_coming = |server: &ServerId| match self.known[server.index()].state {
@@ -150,7 +153,7 @@ impl Servers {
         group.iter().any(|s| self.connection(*s).is_some()) && !group.iter().any(is_coming)
     }
 
-    /// For a server that sent what no honest one would.
+    /// Ignores a server for a while, because it sent what no honest one would.
     pub fn shun(&mut self, now: Now, server: ServerId, why: &dyn std::fmt::Display) {
         tracing::debug!(%server, %why, "not listening to a server for a while");
         self.known[server.index()].shunned_until = now.steady + SHUN;

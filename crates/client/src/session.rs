@@ -117,7 +117,8 @@ impl Session {
     }
 
     /// Says that an entity was in a region at a tick, which saves a search when it is commanded.
-    /// The newest word counts, and blocks that this session receives keep it up to date.
+    /// The hint with the newest tick counts, and blocks that this session receives keep it up to
+    /// date.
     pub fn hint(&mut self, id: EntityId, region: RegionId, tick: Tick) -> Result<(), Error> {
         check_region(&self.world, region)?;
         self.commander.hint(id, region, tick);

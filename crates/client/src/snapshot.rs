@@ -81,7 +81,9 @@ impl Snapshots {
             Err(error) => return job.failure = Some(error),
         };
         let tick = checkpoint.id().tick;
-        // A verdict stays in the outbox until the source has settled it and said so.
+        // Read the verdicts in the checkpoint's outbox. Each stays there until the source has
+        // acknowledged it, so every release that is still open has its verdict there or in a later
+        // block.
         for border in checkpoint.borders.iter().filter(|border| part.reads(border.neighbour)) {
             let verdicts = job.borders.entry((border.neighbour, part.region)).or_default();
             let newest_first = border.outbox.iter().flat_map(|batch| &batch.verdicts).rev();
@@ -127,7 +129,8 @@ impl Snapshots {
     pub fn on_trimmed(&mut self, part: Part, error: Error, fetches: &mut Fetches) {
         let Some(job) = self.0.get_mut(&part.ticket) else { return };
         match job.verdicts(part).filter(|verdicts| !verdicts.has_checkpoint) {
-            // The border has been cut for longer than blocks are kept.
+            // The border has been cut for longer than blocks are kept, so get the verdicts from a
+            // checkpoint instead.
             Some(verdicts) => {
                 verdicts.has_checkpoint = true;
                 fetches.add(part.region, Orderer::Snapshot(part), job.tick, Moment::NEVER);
@@ -185,7 +188,9 @@ impl Job {
                 let tick = frozen.released_at;
                 return self.failure = Some(Error::Inconsistent { region: source, tick });
             }
-            // Read again after a stall on this side, those ticks could be gone.
+            // If the destination is itself in the snapshot, its verdicts come with its state.
+            // Reading its blocks again could fail, since they may have been trimmed while the
+            // source stalled.
             let state = Part { ticket: self.ticket, region: frozen.to, verdicts_for: None };
             if self.open.contains(&state) || self.mirrors.contains_key(&frozen.to) {
                 continue;

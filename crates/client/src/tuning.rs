@@ -92,13 +92,14 @@ pub const DEAD_HEAT: Duration = Duration::from_millis(12);
 pub const CATCH_UP_PACE: u32 = 4;
 /// In a stall the requests are sent again this often, in case a full queue dropped one.
 pub const RENEWAL: Duration = Duration::from_secs(2);
-/// After a stall this long, what the group makes up is too much to be sent by every replica.
+/// After a stall this long, only one replica is asked for the backlog, which is too large to take
+/// from all.
 pub const LONG_STALL: Duration = Duration::from_secs(1);
 /// A block that is this close to the clock is as good as the newest.
 pub const RECENT_TICKS: u32 = 10;
 /// A fork is noticed if the other header comes within this many heights.
 pub const RECENT_COMMITS: usize = 64;
-// Or a replica could keep a stream behind for ever.
+// At a pace of 1, a replica could keep a stream behind for ever.
 const _: () = assert!(CATCH_UP_PACE > 1);
 
 // ---- Subscribing to older blocks.
@@ -108,8 +109,8 @@ const _: () = assert!(CATCH_UP_PACE > 1);
 pub const REST_MIN: Duration = Duration::from_millis(50);
 /// The longest such rest, so that a replica which has recovered is soon used again.
 pub const REST_MAX: Duration = Duration::from_millis(400);
-/// How long the readers that are behind wait for a replica. Their pace matters less than the load
-/// that they cause.
+/// How long the readers that are behind wait for a replica before trying another. They do not
+/// hedge, because their speed matters less than the load that they cause.
 pub const BACK_PATIENCE: Duration = Duration::from_millis(400);
 /// The time that such a replica earns with each tick that it sends, so that it cannot keep its
 /// place by sending a trickle.
@@ -130,9 +131,11 @@ pub const CONGESTION_CHECK: Duration = Duration::from_millis(10);
 
 // ---- Checkpoints, searches and status.
 
-/// More than a sound region could have. A group that colludes can certify any size.
+/// The largest checkpoint that is downloaded, which is more than a sound region could have. The
+/// limit is needed because a group that colludes can certify any size.
 pub const CHECKPOINT_BYTES_MAX: u64 = 4 << 30;
-/// Downloads share the network, so each is slower, and looks more like silence, the more there are.
+/// The most downloads at once. They share the network, so with more each would be slow enough to
+/// look like silence.
 pub const DOWNLOADS_MAX: usize = 8;
 /// How long to wait for a quorum's offers before making do with fewer, or asking again.
 pub const OFFER_TIME: Duration = Duration::from_millis(500);
@@ -142,8 +145,8 @@ pub const CHUNK_TIME: Duration = Duration::from_millis(500);
 pub const SEARCH_TIME: Duration = Duration::from_secs(2);
 /// How long it waits for them once something is found, in case they know of a later owner.
 pub const LINGER: Duration = Duration::from_millis(250);
-/// More than an honest server could have for one entity, so that a liar cannot fill the client's
-/// memory.
+/// The most sightings of one entity that are kept from one server. An honest server has fewer, and
+/// a liar cannot fill the client's memory.
 pub const SIGHTINGS_PER_ID_MAX: usize = 8;
 /// The most evidence from one answer that is checked, so that a server cannot tie the client up.
 pub const EVIDENCE_MAX: usize = 1_024;
@@ -152,7 +155,8 @@ const _: () = assert!(LINGER.as_micros() < SEARCH_TIME.as_micros());
 
 // ---- When commands leave. The lead is how long before their tick is due, in microseconds.
 
-/// The leader builds its block `PROPOSAL_LEAD` early, and the commands must be there by then.
+/// The shortest lead. The leader builds its block `PROPOSAL_LEAD` early, and the commands must be
+/// there by then.
 pub const LEAD_MIN: i64 = PROPOSAL_LEAD.as_micros() as i64 + 1_000;
 /// The lead before any answer has shown how far away the servers are.
 pub const LEAD_FIRST: i64 = LEAD_MIN + 4_000;
@@ -178,22 +182,24 @@ const _: () = assert!(0 < LEAD_FALL && 100 * LEAD_FALL < LEAD_RISE);
 
 // ---- How many commands are sent.
 
-/// More than the fields of a `Commands` around its list take, with an `after` that is added later.
+/// Bytes reserved for the fields of a `Commands` around its list, and for an `after` that is added
+/// later.
 pub const ENVELOPE_BYTES: usize = 64;
-/// A list is kept to this share of a second of the agency's budget, so that the few which are on
-/// their way when the budget runs out get into a block before they expire.
+/// A list holds at most one second of the agency's budget divided by this, or by the tick rate if
+/// that is lower. So the few lists that are on their way when the budget runs out still get into a
+/// block before they expire.
 pub const LISTS_PER_S_MAX: u32 = 8;
-/// The most that may be unanswered in a region, in ticks of the agency's quota: enough for a round
-/// trip of half a second. A region that has stalled must later spend its quota on all that it was
-/// sent meanwhile, though the entities have moved on, or the copies before them were lost.
+/// The most commands that may be unanswered in a region, in ticks of the agency's quota. It is
+/// enough for a round trip of half a second. It is no larger because a region that has stalled must
+/// later spend quota on all that it was sent meanwhile, even commands that have become useless.
 pub const WINDOW_TICKS: u32 = 12;
 /// The most commands in flight to a place that is not certain: a few ticks of a busy entity's.
 pub const TRIAL_WINDOW: usize = 128;
 /// After one of its lists was lost, a queue has only one list in flight until this many commands
 /// have been answered. With 1 or 8, a mempool that kept dropping lists still wasted much quota.
 pub const STOP_AND_WAIT_COMMANDS: u32 = 32;
-/// The most searches that stalls start in one tick. When servers are overloaded every region looks
-/// stalled, and a search for every entity with a command waiting would keep them so.
+/// The most searches that stalls may start in one tick. When servers are overloaded every region
+/// looks stalled, and a search for every entity with a command waiting would prolong the overload.
 pub const STALL_SEARCHES_MAX: usize = 16;
 /// About how many queues are checked for silence in one flush. With more they take turns, or a
 /// backlog would leave the client no time to read the answers that clear it.
@@ -205,7 +211,8 @@ const _: () = assert!(COMMANDS_BYTES_MAX + ENVELOPE_BYTES < CLIENT_FRAME_BYTES_M
 
 // ---- When commands are sent again.
 
-/// A handoff normally takes this few ticks, so these first tries follow each other at once.
+/// A queue that is turned away is resent at once this many times, since a handoff normally takes no
+/// more ticks than that.
 pub const PROMPT_TRIES: u32 = 3;
 /// Later tries are this far apart, because the entity may stay frozen for a long time.
 pub const PROBE_TICKS: u32 = 20;

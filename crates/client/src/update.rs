@@ -20,7 +20,7 @@ pub enum News {
     /// A command was issued before the servers had confirmed the time, and this machine's clock
     /// turned out to be wrong. It had not been sent. This is the command that will be.
     Redated(Issued),
-    /// The last word on a command.
+    /// The final answer to a command.
     Answer(Answer),
     /// The command may or may not have taken effect: the client was away for so long that the
     /// blocks which would say are gone.
@@ -31,7 +31,7 @@ pub enum News {
     Located(Ticket, Sighting),
     /// Each server that was asked, in order, with its report if it gave one in time.
     Status(Ticket, Vec<(ServerId, Option<Report>)>),
-    /// The servers have confirmed it.
+    /// The time, once the servers have confirmed it.
     Time(Ticket, Time),
     /// Ends the request.
     Failed(Ticket, Error),
@@ -76,7 +76,8 @@ pub struct Issued {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Answer {
     pub id: CommandId,
-    /// It took effect, on this entity (for a spawn, the new one); or it never did and never will.
+    /// `Ok` if the command took effect, with its entity (for a spawn, the new one). `Err` if it
+    /// never did and never will.
     pub result: Result<Option<EntityId>, Rejection>,
     pub tick: Tick,
     /// The acknowledgement: this block holds the `Answered` event, at `tick`.

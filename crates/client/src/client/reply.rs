@@ -19,7 +19,7 @@ impl<T> Reply<T> {
         Self { news, pick }
     }
 
-    /// Blocks until the request ends, which one that was given a timeout is sure to.
+    /// Blocks until the request ends. A request that was given a timeout always ends.
     pub fn wait(self) -> Result<T, Error> {
         open(self.news?.recv().map_err(|_| Error::Stopped)?, self.pick)
     }
@@ -52,7 +52,8 @@ impl Blocks {
         Self { region, news }
     }
 
-    /// The stream goes on after [`Error::TimedOut`], and after no other error.
+    /// Waits for the next block. The stream goes on after [`Error::TimedOut`], and after no other
+    /// error.
     pub fn next(&self, timeout: Duration) -> Result<Arc<VerifiedBlock>, Error> {
         open(receive(&self.news, timeout, &[self.region])?, block_in)
     }

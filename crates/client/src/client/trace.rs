@@ -13,7 +13,7 @@ pub struct Found {
     pub region: RegionId,
     pub tick: Tick,
     pub listed: Listed,
-    /// What it is aboard.
+    /// The vehicle that the entity is aboard, if any.
     pub vehicle: Option<Entity>,
 }
 
@@ -34,13 +34,14 @@ pub struct Handoff {
 
 impl Client {
     /// Asks where an entity is, then proves it with a snapshot. [`Error::NotFound`] and
-    /// [`Error::Retired`] rest on the servers' word.
+    /// [`Error::Retired`] come from the servers' answers, and have no proof.
     pub fn find(&self, id: EntityId, timeout: Duration) -> Result<Found, Error> {
         let deadline = now().steady + timeout;
         let (mut has_slipped, mut was_missed) = (false, false);
         loop {
             let sighting = match self.locate(id).wait_for(deadline - now().steady) {
-                // It may have crossed between one region's answers and the next's.
+                // Try once more, since the entity may have crossed between one region's answer and
+                // the next's.
                 Err(Error::NotFound(_) | Error::TimedOut(_))
                     if !mem::replace(&mut was_missed, true) =>
                 {
@@ -93,7 +94,8 @@ impl Client {
     }
 }
 
-/// Reads the past, newest handoff first, so the first reading of a region covers the later ones.
+/// Reads old blocks to find an entity's handoffs, newest first. Each region is read only once,
+/// because the first reading goes up to the newest tick that is wanted there.
 struct History<'a> {
     client: &'a Client,
     since: Tick,
@@ -161,7 +163,8 @@ impl History<'_> {
                         let matters = block.events().any(|(_, event)| moves(event, id));
                         kept.extend(matters.then_some(block));
                     }
-                    // What came before a gap cannot be joined to what comes after it.
+                    // Those blocks have been trimmed. Start again after the gap, since earlier
+                    // blocks cannot be joined to later ones.
                     Err(Error::Trimmed { oldest, .. }) => {
                         kept.clear();
                         next = oldest;

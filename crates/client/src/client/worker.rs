@@ -21,7 +21,7 @@ impl Session {
     pub fn turn(&mut self, endpoint: &mut Endpoint, until: Moment) {
         let wake = self.act(endpoint);
         let mut events = Vec::new();
-        // Stepping can finish a request, and its update must not wait for the network.
+        // Do not wait if the step has already finished a request.
         endpoint.poll(if self.has_updates() { Moment(0) } else { wake.min(until) }, &mut events);
         self.receive(endpoint, &mut events);
     }

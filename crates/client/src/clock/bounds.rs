@@ -1,4 +1,4 @@
-//! The earliest and the latest that it can be, from one server's answer or from a group's.
+//! Bounds on the present time, from one server's answer or from a group's.
 
 use std::time::Duration;
 
@@ -15,8 +15,8 @@ pub(super) struct Bounds {
 }
 
 impl Bounds {
-    /// The server read its clock at some time between the question and the answer. So a delay in
-    /// either direction can only widen the bounds, and never takes the truth out of them.
+    /// The bounds from one answer. The server read its clock at some time between the question and
+    /// the answer, so a delay in either direction only widens the bounds.
     pub fn measured(asked: Moment, answered: Moment, unix_us: i64) -> Self {
         let round_trip_us = (answered - asked).as_micros() as u64;
         Self {
@@ -34,7 +34,7 @@ impl Bounds {
         Duration::from_micros(self.latest.abs_diff(self.earliest))
     }
 
-    /// The same knowledge at another moment, when it is a little less exact.
+    /// The same bounds carried to another moment, and widened to allow for drift.
     pub fn at(self, moment: Moment) -> Self {
         let elapsed = moment.0.wrapping_sub(self.moment.0) as i64;
         let drift = (elapsed.unsigned_abs() / DRIFT_PARTS) as i64;
@@ -45,8 +45,9 @@ impl Bounds {
         }
     }
 
-    /// What a server said before makes up for an answer that stood in a queue. If the two do not
-    /// fit together, its clock has been set, and only the new one counts.
+    /// Narrows these bounds with the same server's older ones, which helps if this answer waited in
+    /// a queue. If the two do not overlap, the server's clock has been set, and only the new ones
+    /// count.
     pub fn narrowed_by(self, older: Self) -> Self {
         self.overlap(older.at(self.moment)).unwrap_or(self)
     }
@@ -56,11 +57,11 @@ impl Bounds {
         (earliest <= latest).then_some(Self { earliest, latest, ..self })
     }
 
-    /// What one group's servers say about one moment, whatever f of them say.
+    /// Combines one group's samples for one moment, so that no f of them can mislead us.
     ///
     /// Of 2f+1 or more values, the (f+1)th from either end has an honest one on each side of it.
-    /// Fewer servers are believed only about times that f+1 of them all allow, since one of those
-    /// is honest.
+    /// With only f+1 to 2f samples we take the times that all of them allow, since at least one is
+    /// honest.
     pub fn of_group(samples: Vec<Self>, f: usize) -> Option<Self> {
         let first = *samples.first().filter(|_| samples.len() > f)?;
         if samples.len() <= 2 * f {
@@ -68,7 +69,8 @@ impl Bounds {
         }
         let (earliest, latest) = sorted_ends(&samples);
         let (low, high) = (earliest[samples.len() - 1 - f], latest[f]);
-        // They cross if honest servers disagree, and then any time between them will do.
+        // `low` is above `high` if honest servers disagree, and then any time between the two will
+        // do.
         Some(Self { earliest: low.min(high), latest: low.max(high), ..first })
     }
 
@@ -80,8 +82,8 @@ impl Bounds {
         Some(Self { earliest: earliest[(count - 1) / 2], latest: latest[count / 2], ..first })
     }
 
-    /// The time within the bounds that is nearest to what the wall clock says. A clock that is far
-    /// outside them says nothing, and then the middle is the best guess.
+    /// Clamps the wall clock's reading to the bounds. A reading that is far outside them is
+    /// worthless, so the middle of the bounds is used instead.
     pub fn hold(self, now: Now) -> Now {
         let Self { earliest, latest, .. } = self.at(now.steady);
         let nearest = now.unix_us.clamp(earliest, latest);

@@ -14,7 +14,7 @@ pub(super) struct Cadence {
     lead_us: i64,
     /// The tick that the next flush is for.
     aim: Tick,
-    /// The newest certified tick, which a slow clock would put in the future.
+    /// The newest certified tick that we have seen. It is the present if our clock is slow.
     newest: Tick,
     last_miss: Tick,
     hits: i64,
@@ -34,8 +34,9 @@ impl Cadence {
         }
     }
 
-    /// The newest tick that is due or known to have happened, as `seen` has. A claim far ahead of
-    /// the clock is not believed, or one forged block would hold up every command.
+    /// The present tick: the newest that is due by the clock, or certified, or `seen` by the
+    /// caller. A `seen` far ahead of the clock is ignored, or one forged block would hold up every
+    /// command.
     pub fn present(&self, now: Now, seen: Tick) -> Tick {
         let clock = self.world.schedule().tick_at(now.unix_us);
         let seen = Some(seen).filter(|seen| *seen <= clock.plus(COMMANDS_LIFETIME_TICKS));
@@ -54,7 +55,7 @@ impl Cadence {
         }
     }
 
-    /// Aims at the first tick that it is not too late for.
+    /// Aims at the first tick that commands sent now can still reach.
     pub fn resume(&mut self, now: Now) {
         self.aim = self.world.schedule().tick_at(now.unix_us.saturating_add(self.lead_us)).next();
     }
@@ -68,7 +69,7 @@ impl Cadence {
         if self.aim
             > self.world.schedule().tick_at(now.unix_us.saturating_add(2 * LEAD_MAX)).plus(2)
         {
-            // The clock has been set back.
+            // The aim is too far ahead, which means that the clock has been set back.
             self.resume(now);
         }
         if now.steady < self.next_flush(now) {

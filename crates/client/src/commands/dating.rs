@@ -1,7 +1,7 @@
-//! The ticks in which a command is valid, which depend on what time it was issued.
+//! The ticks in which a command is valid, which depend on the time when it was issued.
 //!
-//! No command is signed by a time that the servers have not confirmed. Dated by a slow clock it
-//! would have expired already. Dated by a fast one, a liar could keep it and have it applied hours
+//! No command is signed until the servers have confirmed the time. A command dated by a slow clock
+//! would have expired already. One dated by a fast clock could be kept by a liar, and applied hours
 //! after its sender had given up.
 
 use std::{mem, time::Duration};
@@ -12,16 +12,17 @@ use super::{Commander, Target, Undated};
 use crate::{Issued, News, clock::Clock, update::Updates};
 
 impl Commander {
-    /// The first and the last tick.
+    /// The first and the last tick in which a command issued now is valid.
     pub(super) fn validity(&self, now: Now, target: Target) -> (Tick, Tick) {
-        // A command is for an entity born before it is valid, and it was born by any tick at
-        // which it was seen, whatever the clock says.
+        // A region rejects a command unless its entity was born before `valid_from`. So start after
+        // the tick at which the entity was last seen, even if the clock says earlier.
         let seen_at = self.places.of(target, &self.world).tick;
         let first = self.cadence.present(now, seen_at).next();
         (first, first.plus(self.validity_ticks - 1))
     }
 
-    /// Call it once the time is confirmed. Commands whose dates were right are left as they are.
+    /// Dates again the commands that were issued before the time was confirmed, if the clock was
+    /// wrong then. Call it once the time is confirmed.
     pub(super) fn redate(&mut self, now: Now, clock: &Clock, updates: &mut Updates) {
         let tick_us = (Duration::from_secs(1) / self.world.tick_hz()).as_micros() as u64;
         for Undated { id, issued_at } in mem::take(&mut self.undated) {

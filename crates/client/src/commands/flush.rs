@@ -60,7 +60,8 @@ impl Commander {
             return Moment::NEVER;
         }
         if !servers.clock.is_confirmed() {
-            // Their groups will say what time it is, and the answers will wake the session.
+            // Connect to the commands' groups, to ask them the time. Their answers will wake the
+            // session.
             let regions = BTreeSet::from_iter(self.queues.values().map(|queue| queue.place.region));
             regions.into_iter().for_each(|region| servers.want_group(now, region));
             return Moment::NEVER;
@@ -90,7 +91,8 @@ impl Commander {
             if let (Some(reach), Target::Entity(id)) = (queue.take_search(), key.target) {
                 locator.ask(Seeker::Commands, id, reach);
             }
-            // An early queue waits for the region's own time.
+            // Subscribe to the region of a queue whose command seems not yet valid, so that the
+            // region's own ticks can show when it is.
             let early_in = (has_turn && queue.is_early(aim)).then_some(region);
             for region in queue.awaited_source().into_iter().chain(early_in) {
                 self.watches.cover(region, self.watches.aim(region, aim), feeds);
@@ -98,8 +100,9 @@ impl Commander {
         }
     }
 
-    /// Takes what fits the agencies' quotas, the queue that has waited longest first. Queues with
-    /// commands in flight come last, because what they send is wasted if those are turned away.
+    /// Fills this flush's lists up to the agencies' quotas, taking first the queue that has waited
+    /// longest. Queues with commands in flight come last, because what they send is wasted if those
+    /// are turned away.
     fn load(&mut self, now: Now, by_clock: Tick, servers: &mut Servers) -> Loads {
         let unsent = self.queues.iter_mut().filter(|(_, queue)| queue.has_unsent());
         let ready = unsent.filter_map(|(key, queue)| {

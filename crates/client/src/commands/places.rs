@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Target {
     Entity(EntityId),
-    /// Of spawns and closures.
+    /// The target of spawns and closures.
     Region(RegionId),
 }
 
@@ -14,18 +14,18 @@ pub(super) enum Target {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Place {
     pub region: RegionId,
-    /// When that was so.
+    /// The tick at which the entity was known to be there.
     pub tick: Tick,
     pub basis: Basis,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Basis {
-    /// Nothing is known but where it was born.
+    /// Nothing is known but the region where the entity was born.
     Guess,
     Live,
-    /// It was released by this region. Batches come before commands in a tick, so a command that
-    /// goes straight to the destination usually finds it there.
+    /// The entity was released by this region. Batches come before commands in a tick, so a command
+    /// that goes straight to the destination usually finds it there.
     CrossingFrom(RegionId),
 }
 
@@ -45,8 +45,8 @@ impl Place {
 
 pub(super) struct Known {
     pub place: Place,
-    /// False once the entity has been found to have no commands waiting. Most that cross have none,
-    /// and looking for them was the largest part of reading a busy world.
+    /// False once the entity has been found to have no commands waiting. This saves a search of the
+    /// queues on each crossing, which would be the largest cost of reading a busy world.
     pub may_have_queues: bool,
 }
 
@@ -82,7 +82,8 @@ impl Places {
         }
     }
 
-    /// A forgotten place costs one search, so the full table is simply cleared.
+    /// Records a place. A full table is simply cleared of all but the entities that `is_needed`
+    /// names, since a forgotten place costs only one search.
     pub fn insert(&mut self, id: EntityId, place: Place, is_needed: impl Fn(EntityId) -> bool) {
         if self.known.insert(id, Known { place, may_have_queues: true }).is_none() {
             self.room = self.room.checked_sub(1).unwrap_or_else(|| {

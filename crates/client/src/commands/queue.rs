@@ -1,8 +1,9 @@
 //! One target's unanswered commands, and how many of them to send when.
 //!
 //! They are sent in order, each naming the one before. When one is turned away, so are all behind
-//! it, so the queue starts again from its head. The less sure it is of the place the fewer it
-//! risks, down to one probe a second: an entity can be frozen with thousands waiting.
+//! it, so the queue starts again from its head. The less sure the queue is of the entity's place,
+//! the fewer commands it sends, down to one probe a second. That matters because an entity can be
+//! frozen with thousands waiting.
 //!
 //! A queue may send a list in each tick without waiting for answers. But if one list is lost, all
 //! that follow it are answered `OutOfOrder`, and use up the agency's quota for nothing. So after
@@ -36,7 +37,8 @@ impl Copies {
         self.aims.iter().map(|(region, aim)| (*region, aim.plus(COMMANDS_LIFETIME_TICKS)))
     }
 
-    /// If it was sent only once, so that an answer shows whether it made its tick.
+    /// The tick that the command was aimed at, if it was sent only once. Only then does an answer
+    /// show whether it arrived in time.
     pub fn only_aim(&self) -> Option<Tick> {
         self.newest_aim().filter(|_| self.count == 1)
     }
@@ -69,10 +71,11 @@ pub(super) struct Queue {
     /// How many of the first have been sent to the present place, and not turned away.
     in_flight: usize,
     pub place: Place,
-    /// Times in a row that the queue was turned away, and that it went unanswered.
+    /// `misses` counts the times in a row that the queue was turned away, and `silences` the times
+    /// that it went unanswered.
     misses: u32,
     silences: u32,
-    /// For how many more answers it has only one list in flight.
+    /// Until this many more commands are answered, the queue keeps only one list in flight.
     stop_and_wait: u32,
     not_before: Tick,
     is_searching: bool,
@@ -121,7 +124,7 @@ impl Queue {
         found.expect("a queued command is in its queue")
     }
 
-    /// For a command that has been answered for good.
+    /// Removes a command that has had its final answer.
     pub fn remove(&mut self, number: u64) -> Copies {
         let index = self.index_of(number);
         self.in_flight -= usize::from(index < self.in_flight);
@@ -137,7 +140,7 @@ impl Queue {
         self.place = place;
     }
 
-    /// The place is right after all, or now: send at full speed.
+    /// Ends any search and sends at full speed again, because the place has been confirmed.
     pub fn reassure(&mut self) {
         (self.misses, self.not_before) = (0, Tick(0));
         (self.is_searching, self.next_search) = (false, None);
@@ -155,7 +158,9 @@ impl Queue {
         }
     }
 
-    /// False if the answer is to a copy that has been given up already.
+    /// Handles a `TryAgain` answer by starting again from the head, perhaps after a pause or a
+    /// search. Returns false, and does nothing, if the answer is to a copy that was already given
+    /// up.
     pub fn on_obstacle(
         &mut self,
         number: u64,
@@ -175,7 +180,8 @@ impl Queue {
         }
         let mut pause = if self.misses <= PROMPT_TRIES { 0 } else { PROBE_TICKS };
         if why == Obstacle::NotHere {
-            // One that is crossing is expected here, unless it has come and gone unseen.
+            // An entity that is crossing should arrive soon, so try a few times before searching.
+            // The search is still needed in case it has come and gone unseen.
             let tries_per_search =
                 if self.awaited_source().is_some() { PROMPT_TRIES + 1 } else { 1 };
             if self.misses.is_multiple_of(tries_per_search) {
@@ -189,8 +195,8 @@ impl Queue {
         true
     }
 
-    /// The region took a later copy of ours without a wait, in tick `prompt`. So it is no longer
-    /// overloaded, and a copy that it dropped while it was need not wait out a long backoff.
+    /// Ends the backoff if the region has since taken a later copy of ours without a wait, in tick
+    /// `prompt`. That shows it to be no longer overloaded.
     pub fn forget_silences_before(&mut self, prompt: Tick) {
         let aim = self.pending.front().and_then(|head| head.copies.newest_aim());
         if aim.is_some_and(|aim| aim.plus(FRESH_TICKS) < prompt) {
@@ -198,9 +204,11 @@ impl Queue {
         }
     }
 
-    /// Gives up copies that the region has gone past without a word. `seen` is its newest tick.
-    /// One that has stalled still has them, but it may not have the entity: ask, once.
-    /// Each such search takes one of the `searches` that are left.
+    /// Gives up the copies in flight, so that they are resent, if the region has run for some ticks
+    /// without answering them. `seen` is its newest tick.
+    ///
+    /// A region that has stalled still has the copies, but may not have the entity. In that case
+    /// this starts one search instead, if any `searches` are left.
     ///
     /// Silence counts from the last tick that was `crowded`. Until then the copies may only have
     /// been waiting their turn, and more of them would lengthen the wait.
@@ -260,9 +268,10 @@ impl Queue {
             .then_some(command)
     }
 
-    /// The other regions to send the first command to, along with its place. A client that only
-    /// follows an entity can stay one border behind it for ever. And no event names the riders of
-    /// a vehicle that is refused, so one that does not arrive may be back where it came from.
+    /// The regions to send the first command to besides the entity's present place. There are two
+    /// reasons. An entity that crosses to and fro could stay one border ahead of its command for
+    /// ever. And no event names the riders of a refused vehicle, so a rider that does not arrive
+    /// may be back where it came from.
     pub fn earlier_owners(&self) -> Vec<RegionId> {
         let Some(head) = self.pending.front().filter(|_| self.in_flight == 0) else {
             return Vec::new();

@@ -19,7 +19,7 @@ struct RegionWatch {
     usage: BTreeMap<AgencyId, Usage>,
 }
 
-/// Of one agency's quota, by any of its clients.
+/// How much of one agency's quota in a region is being used, by any of its clients.
 #[derive(Default)]
 struct Usage {
     tick: Tick,
@@ -30,7 +30,8 @@ struct Usage {
     prompt: Tick,
     /// How many of our copies are aimed at each tick that has yet to be seen.
     ahead: Vec<(Tick, usize)>,
-    /// Since when we have sent nothing, so that the region can empty its queue.
+    /// Set while we send nothing so that the region can empty its queue. It is the tick when that
+    /// began.
     draining: Option<Tick>,
 }
 
@@ -74,8 +75,9 @@ impl RegionWatches {
         ahead.push((commands.tick, commands.list.len()));
     }
 
-    /// One of our copies went stale while it waited its turn, so the region has a queue of them.
-    /// Sending a full quota in every tick would keep that queue for ever.
+    /// Stops sending to the region for a while, because one of our copies waited there until it was
+    /// useless. The region has a queue, which would never shrink if we sent a full quota in every
+    /// tick.
     pub fn on_stale(&mut self, region: RegionId, tick: Tick, agency: AgencyId) {
         self.usage(region, agency).draining.get_or_insert(tick);
     }
@@ -95,15 +97,18 @@ impl RegionWatches {
         quota: usize,
         by_clock: Tick,
     ) -> usize {
-        // Only sending subscribes to a region, and only its ticks would make room again.
+        // With no subscription we would see no ticks to make room again, and only sending starts
+        // one. So allow a full quota.
         if self.0.get(&region).is_none_or(|watch| watch.until.is_none()) {
             return quota;
         }
         let (seen, present) = (self.seen(region), self.aim(region, by_clock));
         let Usage { crowded, ahead, draining, .. } = self.usage(region, agency);
-        // Those beyond the present were aimed by a clock that has since been set back.
+        // Forget the copies whose tick has been seen. Forget those beyond the present too, which
+        // were aimed by a clock that has since been set back.
         ahead.retain(|(aim, _)| seen < *aim && *aim <= present);
-        // The agency's other clients may keep the region crowded for ever.
+        // Stop draining once the region is no longer crowded, or after `WINDOW_TICKS`. The agency's
+        // other clients could keep it crowded for ever.
         draining.take_if(|since| *crowded < seen || seen.since(*since) >= WINDOW_TICKS);
         let window = if draining.is_some() { 0 } else { WINDOW_TICKS as usize * quota };
         window.saturating_sub(ahead.iter().map(|(_, count)| count).sum()).min(quota)
@@ -113,7 +118,7 @@ impl RegionWatches {
         self.0.entry(region).or_default().usage.entry(agency).or_default()
     }
 
-    /// The clock's aim, or the region's next tick if the clock is that far behind.
+    /// The tick to aim commands at: the clock's choice, or the region's next tick if that is later.
     pub fn aim(&self, region: RegionId, by_clock: Tick) -> Tick {
         by_clock.max(self.seen(region).next())
     }

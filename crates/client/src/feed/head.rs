@@ -1,4 +1,5 @@
-//! Hedging: one replica feeds the foremost readers until a block is late, then several race.
+//! The head subscription, which brings a region's newest blocks. It uses one replica until a block
+//! is late. Then it hedges: several replicas race for a few blocks, and the fastest is kept.
 
 use std::{mem, time::Duration};
 
@@ -13,7 +14,7 @@ use crate::{
 struct HedgedRequest {
     source: Source,
     has_last_block: bool,
-    /// How long after the first copy of each block its own came, in all, during this race.
+    /// The total time, in this race, by which this replica's blocks came after the first copies.
     delay: Duration,
 }
 
@@ -25,12 +26,14 @@ pub(super) struct HeadSubscription {
     /// In order of joining.
     requests: Vec<HedgedRequest>,
     lag: Lag,
-    /// No block is late before this: a replica needs time to answer, and to catch up.
+    /// No block counts as late before this time, because a replica needs time to answer and to
+    /// catch up.
     grace: Moment,
     chosen_at: Moment,
     /// Blocks since the last hedge; `None` if there has been no hedge since the last race.
     since_hedge: Option<u32>,
-    /// In a long stall each replica is asked for one block, and the first with it sends the rest.
+    /// Set in a long stall. Each replica is then asked for only the next block, and the first to
+    /// send it is asked for the rest, so that the backlog comes only once.
     is_awaiting: bool,
 }
 
@@ -49,7 +52,7 @@ impl HeadSubscription {
         }
     }
 
-    /// Whether a block has come since it was last moved.
+    /// Whether a block has come since the subscription was last moved.
     pub fn has_advanced(&self) -> bool {
         self.last.is_some()
     }
@@ -84,7 +87,8 @@ impl HeadSubscription {
         });
     }
 
-    /// Notes how a slower replica is doing. Only the whole block counts: a header is cheap.
+    /// Notes that a slower replica in the race has also sent the last block. It must send the whole
+    /// block, or it could win by sending cheap headers.
     pub fn on_copy(&mut self, now: Now, server: ServerId, block: &CertifiedBlock) {
         let Some((last, first_at)) = &self.last else { return };
         let request = self.requests.iter_mut().find(|request| request.source.server == server);
@@ -116,7 +120,8 @@ impl HeadSubscription {
                 may_rise,
             );
         }
-        // A long block of a backlog is followed by another, which takes longer than usual to come.
+        // Allow extra time after a long block that is still behind the clock. Another long one will
+        // follow, and take longer than usual to come.
         let behind = now.steady - now.moment_of(world.schedule().due_us(header.last_tick.next()));
         self.grace = (self.grace + span / CATCH_UP_PACE)
             .min(now.steady + self.lag.patience())
@@ -164,7 +169,8 @@ impl HeadSubscription {
         (self.since_hedge, self.chosen_at) = (None, now.steady);
     }
 
-    /// `allowed` says which replicas may be turned to.
+    /// Hedges if the next block is late, sends the requests, and returns when to call again.
+    /// `allowed` says which replicas may be used.
     pub fn step(
         &mut self,
         now: Now,
@@ -209,9 +215,9 @@ impl HeadSubscription {
         self.requests.iter_mut().for_each(|request| request.source.renew());
     }
 
-    /// f+1 replicas include an honest one. Only if none of those has anything are all subscribed
-    /// to, for then the group has stalled, and any of them may be the first to know when it
-    /// resumes.
+    /// How many replicas to subscribe at. The first hedge uses f+1, which includes an honest one.
+    /// If none of those sends a block the group has stalled, so we use all: any of them may be the
+    /// first to know when it resumes.
     fn requests_wanted(&self, servers: &Servers) -> usize {
         let world = servers.world();
         if self.since_hedge == Some(0) { world.group_size() } else { world.f() + 1 }

@@ -15,9 +15,10 @@ pub(crate) enum Owner {
 /// A place in a region's chain.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Position {
-    /// `None` until the newest block, whichever that is, has come.
+    /// The next tick to read. It is `None` for a reader that asked for the newest block and has yet
+    /// to get it.
     pub next: Option<Tick>,
-    /// The header before, once one has been seen.
+    /// The hash of the previous header, once one has been seen.
     pub parent: Option<Hash>,
 }
 
@@ -30,7 +31,7 @@ impl Position {
         self.next.is_some_and(|next| (header.first_tick..=header.last_tick).contains(&next))
     }
 
-    /// P4: no gap, no rewind and no change of branch.
+    /// P4: whether this is the next block, with no gap, no rewind and no change of branch.
     pub fn leads_to(&self, header: &Header) -> bool {
         let joins = |parent| parent == header.parent && self.next == Some(header.first_tick);
         self.is_within(header) && self.parent.is_none_or(joins)

@@ -21,14 +21,15 @@ struct Reader {
     paused: bool,
 }
 
-/// The one replica that feeds the readers behind the head subscription, from where `owner` is.
+/// The subscription for readers that are behind the head subscription. It uses one replica, and
+/// reads from where `owner` is.
 struct Back {
     owner: Owner,
     source: Source,
     deadline: Moment,
 }
 
-/// What a replica has said that it cannot do. It is only its word.
+/// What a replica has said that it cannot serve, and how long we leave it alone. It may be a lie.
 #[derive(Default)]
 struct Excuse {
     rest: Duration,
@@ -43,7 +44,7 @@ pub(crate) struct Feed {
     head: HeadSubscription,
     back: Option<Back>,
     excuses: BTreeMap<ServerId, Excuse>,
-    /// The old blocks that replicas have sent as their newest, by first tick.
+    /// For each replica that sent an old block as its newest, that block's first tick.
     stale_newest: BTreeMap<ServerId, Tick>,
     recent: BTreeMap<Height, Arc<Commit>>,
     has_forked: bool,
@@ -92,7 +93,7 @@ impl Feed {
         self.readers.iter().filter(|reader| !reader.paused)
     }
 
-    /// Evidence, the first time that this commit and an earlier one make a fork.
+    /// Returns evidence the first time that this commit and one that we have seen prove a fork.
     pub fn check_for_fork(
         &mut self,
         now: Now,
@@ -117,14 +118,16 @@ impl Feed {
             self.has_forked = true;
             return Some(Evidence::Fork([rival.clone(), commit.clone()]));
         } else if let Some(parent) = disowned {
-            // The fork is further back. This replica's own block for that height will prove it.
+            // The block's parent is not the one that we have, so the fork is further back. Ask this
+            // replica for its own block at that height, which will prove it.
             let from = Some(parent.header.first_tick);
             servers.send(server, &Request::Subscribe { region: self.region, from });
         }
         None
     }
 
-    /// The block, if it is good, and the readers for which it is the next.
+    /// Verifies a block if some reader wants it, and returns it with the readers for which it is
+    /// the next.
     pub fn on_block(
         &mut self,
         now: Now,
@@ -169,8 +172,9 @@ impl Feed {
         Some((block, owners))
     }
 
-    /// Either the region has stalled, or a liar wants a stream to start where history is gone.
-    /// The newest of f+1 such blocks is no older than an honest replica's.
+    /// Handles an old block that a replica sent as its newest. Either the region has stalled, or a
+    /// liar wants the stream to start at ticks that are trimmed. So we wait for f+1 such blocks and
+    /// start from the newest, which is no older than an honest replica's.
     fn on_stale_newest(
         &mut self,
         now: Now,
@@ -195,7 +199,8 @@ impl Feed {
         unplaced.for_each(|reader| reader.position = position);
     }
 
-    /// The readers that this ends, each with the oldest tick that can still be had.
+    /// Handles a replica's refusal to send blocks. Returns the readers that must end because their
+    /// next tick is trimmed, each with the oldest tick that can still be had.
     pub fn on_unavailable(
         &mut self,
         now: Now,
@@ -216,14 +221,16 @@ impl Feed {
         }
         self.wake = Moment(0);
 
-        // 2f+1 can always be had, and f liars among them cannot hide what f+1 honest ones keep.
+        // A tick counts as trimmed once 2f+1 replicas say so. That many can always be heard, and f
+        // liars among them cannot hide a tick that f+1 honest replicas keep.
         let mut oldest: Vec<_> = self.excuses.values().map(|excuse| excuse.oldest).collect();
         oldest.sort_unstable_by(|a, b| b.cmp(a));
         let Some(&oldest) = oldest.get(servers.world().quorum() - 1) else { return Vec::new() };
         let is_cut_off = |r: &mut Reader| r.position.next.is_some_and(|next| next < oldest);
         let ended: Vec<_> = self.readers.extract_if(.., is_cut_off).collect();
         if !ended.is_empty() {
-            // They were right to refuse, and the readers that are left need them.
+            // The replicas were right to refuse, so end their rests. The remaining readers need
+            // them.
             self.excuses.values_mut().for_each(|excuse| excuse.rest_until = Moment(0));
         }
         ended.into_iter().map(|reader| (reader.owner, oldest)).collect()
@@ -253,7 +260,8 @@ impl Feed {
     fn place_head(&mut self, now: Now, servers: &mut Servers) {
         let head = self.head.position;
         if self.readers.iter().all(|reader| reader.position.next.is_some()) {
-            // What was a replica's newest block for one reader may be ancient for the next.
+            // Forget the stale blocks once no reader waits for the newest. They could be far too
+            // old by the time that the next one asks.
             self.stale_newest.clear();
         }
         if self.head.has_advanced() && head.next.is_some_and(|t| is_recent(now, t, servers)) {
@@ -286,7 +294,7 @@ impl Feed {
         if let Some(back) = self.back.take_if(is_spent) {
             back.source.close(servers);
             if now.steady >= back.deadline {
-                // For long enough that every other seat gets its turn.
+                // Rest this slow replica for long enough that every other seat gets its turn.
                 let rest = BACK_PATIENCE * servers.world().f() as u32 + REST_MAX;
                 self.excuses.entry(back.source.server).or_default().rest_until = now.steady + rest;
             }
@@ -311,7 +319,8 @@ impl Feed {
     }
 }
 
-/// Nothing is recent by a clock that is not confirmed: a slow one makes any old block look new.
+/// Whether a tick is close to the present. None is until the time is confirmed, because a slow
+/// clock makes any old block look new.
 fn is_recent(now: Now, tick: Tick, servers: &Servers) -> bool {
     servers.clock.is_confirmed()
         && tick.plus(RECENT_TICKS) >= servers.world().schedule().tick_at(now.unix_us)

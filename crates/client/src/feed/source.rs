@@ -22,13 +22,13 @@ impl Source {
         servers.ask_once(self.server, &mut self.asked, || Request::Subscribe { region, from });
     }
 
-    /// The same, for only the block that holds this tick.
+    /// Sends an `Await` for the block that holds this tick, once on each connection.
     pub fn await_block(&mut self, tick: Tick, servers: &mut Servers) {
         let region = self.region;
         servers.ask_once(self.server, &mut self.asked, || Request::Await { region, tick });
     }
 
-    /// Makes the next request be sent, whatever went before.
+    /// Makes the next request go out even if this connection has already carried one.
     pub fn renew(&mut self) {
         self.asked = None;
     }

@@ -38,7 +38,7 @@ impl Session {
             self.on_finding(now, finding);
         }
         let Self { servers, feeds, fetches, locator, updates, .. } = self;
-        // Each of these may make work for those after it, and for none before.
+        // The order matters: each step may make work for those after it, and for none before.
         let wakes = [
             congestion_check,
             servers.poll_time(now),

@@ -1,4 +1,4 @@
-//! How a region is doing, from the word of its replicas, of which f may lie.
+//! How a region is doing, from the reports of its replicas, of which f may lie.
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
@@ -14,15 +14,16 @@ pub struct GroupReport<'a> {
     pub replicas: BTreeMap<ServerId, &'a ReplicaStatus>,
 }
 
-/// Each figure is the (f+1)th highest, so at least one honest replica gives as much.
+/// A region's progress. Each figure is the (f+1)th highest reported, so at least one honest replica
+/// reports as much.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Progress {
     pub tick: Tick,
-    /// The one that most replicas name, if more than f do.
+    /// The leader that most replicas name, if more than f do.
     pub leader: Option<ServerId>,
     pub leader_changes: u64,
     pub entities: u64,
-    /// Those that hold an entity, are overdue or are severed.
+    /// The borders that hold an entity, are overdue or are severed.
     pub held_borders: Vec<BorderStatus>,
 }
 
@@ -31,7 +32,7 @@ pub struct Progress {
 pub struct GroupStall {
     /// At least one honest replica has been stalled for this long.
     pub seconds: u32,
-    /// The one that most replicas give, if more than f do.
+    /// The reason that most replicas give, if more than f do.
     pub reason: Option<StallReason>,
 }
 
