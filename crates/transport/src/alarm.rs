@@ -5,7 +5,8 @@ pub use timeout::Alarm;
 #[cfg(target_os = "linux")]
 pub use timer::Alarm;
 
-/// `epoll` rounds its timeout up to a millisecond, which every tick would pay. A timer does not.
+/// On Linux the alarm is a timer, because `epoll` rounds its timeout up to a millisecond and every
+/// tick would pay for that.
 #[cfg(target_os = "linux")]
 mod timer {
     use std::{
@@ -50,7 +51,7 @@ mod timer {
     }
 }
 
-/// `kqueue` takes its timeout in nanoseconds.
+/// Elsewhere a plain timeout will do, because `kqueue` takes it in nanoseconds.
 #[cfg(not(target_os = "linux"))]
 mod timeout {
     use std::{io, time::Duration};

@@ -4,29 +4,31 @@ use std::time::Duration;
 
 use baton_protocol::{PEER_FRAME_BYTES_MAX, Party, SERVER_FRAME_BYTES_MAX};
 
-/// Links are looked over this often. Their timeouts count sweeps and not time, so that a pause
-/// of our own, however long, is one sweep and is never blamed on a peer.
+/// Links are checked for timeouts this often. The timeouts count sweeps and not time, so a pause of
+/// our own, however long, is one sweep and is never blamed on a peer.
 pub const SWEEP: Duration = Duration::from_millis(250);
-/// A link on which we have sent nothing for this many sweeps gets a keepalive,
+/// A link on which we have sent nothing for this many sweeps gets a keepalive.
 pub const IDLE_SWEEPS: u32 = 2;
-/// and one on which we have heard nothing for this many is closed. After a split TCP would back
-/// off for far longer than a new connection takes.
+/// A link on which we have heard nothing for this many sweeps is closed. After a partition, TCP
+/// would back off for far longer than a new connection takes.
 pub const SILENT_SWEEPS: u32 = 9;
 const _: () = assert!(SILENT_SWEEPS > 4 * IDLE_SWEEPS);
 
-/// A handshake that we start gets the first, doubling after each timeout up to the second.
+/// A handshake that we start times out after this many sweeps. That doubles after each timeout, up
+/// to `HANDSHAKE_SWEEPS_MAX`.
 pub const HANDSHAKE_SWEEPS: u32 = 5;
 pub const HANDSHAKE_SWEEPS_MAX: u32 = 20;
 
 pub const REDIAL: Duration = Duration::from_millis(75);
-/// A wrong key, world or host name will not mend soon, and each try costs real work.
+/// The wait before dialling again after a wrong key, world, format or host name. Those will not
+/// mend soon, and each try costs real work.
 pub const REDIAL_MISTAKEN: Duration = Duration::from_secs(1);
 
 /// Connections that the kernel keeps for us to accept. We empty a full queue in under a second, so
 /// a dialler that gets into it is answered before its first timeout.
 pub const ACCEPT_QUEUE: i32 = 512;
-/// Accepted connections that have neither knocked nor proven a key. The oldest makes room for the
-/// next, as it does among the handshakes that one member has knocked for.
+/// The most accepted connections that have neither knocked nor proven a key. When there are more,
+/// the oldest is closed.
 pub const STRANGERS_MAX: usize = 512;
 /// The most links of one agency's clients, and also the most handshakes. Even an idle link costs
 /// four keepalives a second.
@@ -35,7 +37,8 @@ pub const AGENCY_CONNECTIONS_MAX: usize = 256;
 /// What all of one agency's clients may hold, in queues and in frames that are not whole. The
 /// fullest connections are closed until the rest fit.
 pub const AGENCY_CLIENTS_BYTES_MAX: usize = 32 << 20;
-/// That is checked at each sweep, and whenever this much more has been queued for clients.
+/// `AGENCY_CLIENTS_BYTES_MAX` is checked at each sweep, and whenever this much more has been queued
+/// for clients.
 pub const CLIENTS_CHECK_BYTES: usize = 4 << 20;
 /// What one agency's servers may hold in frames that are not whole: one of the longest, and some
 /// ordinary ones. A sweep closes the links whose frames are oldest until the rest fit.
@@ -57,12 +60,12 @@ pub fn server_frame_bytes(receiver: Party) -> usize {
     }
 }
 
-/// One system call reads at most this much. It is paid for before the next, so it is also the most
-/// that can be taken in on credit, however it is crafted.
+/// One system call reads at most this much. Each read is charged before the next, so a sender
+/// cannot cause more uncharged work than one read's worth, whatever it sends.
 pub const READ_BYTES: usize = 32 << 10;
 pub const STRANGER_READ_BYTES: usize = 4 << 10;
-/// A handshake may bring this many bytes: its own, which are under 1 KiB, and the start of the frames
-/// that the same read brings.
+/// The most bytes that may arrive during a handshake. The handshake itself is under 1 KiB, but the
+/// same read may bring the start of the first frames.
 pub const HANDSHAKE_BYTES_MAX: u64 = 8 << 10;
 
 /// What work costs, in nanoseconds of a core. Work is counted and not timed, so that nobody pays
@@ -98,7 +101,8 @@ pub struct Share {
     pub retry: Duration,
 }
 
-/// About 50 MB a second, of which 20 MB may come at once.
+/// The share for reading one agency's servers: about 50 MB a second, of which 20 MB may come at
+/// once.
 pub const SERVERS: Share = Share {
     per_mille: 60,
     burst: 20_000_000,
@@ -106,7 +110,8 @@ pub const SERVERS: Share = Share {
     turn: 550_000,
     retry: Duration::from_millis(2),
 };
-/// About 23 MB a second in long frames, or a thousand small flushes.
+/// The share for reading one agency's clients: about 23 MB a second in long frames, or a thousand
+/// small flushes.
 pub const CLIENTS: Share = Share {
     per_mille: 30,
     burst: 10_000_000,
@@ -114,7 +119,7 @@ pub const CLIENTS: Share = Share {
     turn: 160_000,
     retry: Duration::from_millis(5),
 };
-/// About 9 handshakes a second, and 100 at once.
+/// The share for one payer's handshakes: about 9 a second, and 100 at once.
 pub const HANDSHAKES: Share = Share {
     per_mille: 5,
     burst: 60_000_000,
@@ -122,7 +127,7 @@ pub const HANDSHAKES: Share = Share {
     turn: 0,
     retry: Duration::from_millis(20),
 };
-/// 750 connections a second.
+/// The share for accepting connections: 750 a second.
 pub const LISTENER: Share = Share { per_mille: 30, burst: 40_000_000, ..HANDSHAKES };
 const _: () = assert!(
     SERVERS.per_mille + CLIENTS.per_mille + 3 * HANDSHAKES.per_mille + LISTENER.per_mille <= 150

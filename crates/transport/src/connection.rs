@@ -65,7 +65,8 @@ fn plainly(error: &rustls::Error) -> String {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
-    /// It dialled us, and has yet to prove a key. Its knock, once read, may have named the caller.
+    /// The other end dialled us, and has yet to prove a key. Its knock, once read, may have named
+    /// the caller.
     Stranger {
         caller: Option<Party>,
     },
@@ -85,13 +86,13 @@ pub struct Connection {
     pub phase: Phase,
     pub payer: Payer,
     pub place: Place,
-    /// Whether what it sends has been stopped from waking us, because its payer is in debt.
+    /// Whether incoming data is kept from waking us, because the connection's payer is in debt.
     pub muted: bool,
-    /// Whether it never wakes us: see `passive_links.rs`.
+    /// Whether this is a passive link, whose data never wakes us. See `passive_links.rs`.
     pub passive: bool,
-    /// What we must write before anything else, if we dialled.
+    /// The knock that we must write before anything else, if we dialled.
     pub knock: Option<Knock>,
-    /// Whether the endpoint has it in line to be read, and to be written.
+    /// Whether the connection is in the endpoint's queue for reading, and in its queue for writing.
     pub in_read_line: bool,
     pub in_write_line: bool,
     records: Records,
@@ -99,7 +100,7 @@ pub struct Connection {
     outbox: Outbox,
     /// About how much is encrypted and not yet taken by the socket.
     unsent: usize,
-    /// Readiness is reported only when it changes, so it is remembered.
+    /// The socket's readiness. We remember it because the system reports only changes.
     readable: bool,
     writable: bool,
     hung_up: bool,
@@ -109,7 +110,8 @@ pub struct Connection {
     /// How many sweeps have seen the frame that is arriving.
     frame_sweeps: u32,
     idle_sweeps: u32,
-    /// Since we heard from it; or, until it is up, since it began.
+    /// Sweeps since we last heard from the other end or, until the link is up, since the connection
+    /// began.
     silent_sweeps: u32,
 }
 
@@ -149,7 +151,7 @@ impl Connection {
         }
     }
 
-    /// Left alone, the kernel lets each socket's buffers grow to many megabytes.
+    /// Limits the socket's buffers, which the kernel would otherwise let grow to many megabytes.
     pub fn limit_kernel_buffers(&self) -> io::Result<()> {
         let socket = SockRef::from(&self.socket);
         #[cfg(target_os = "linux")]
@@ -207,8 +209,9 @@ impl Connection {
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
             Err(error) => return Err(error.into()),
         };
-        // A short read has emptied the socket, and asking again would only cost a system call;
-        // unless the end of the stream came with it, for no second event will tell of that.
+        // A short read has emptied the socket, so we need not read again. The exception is when the
+        // other end has hung up: no further event will come, so we must read on to see the end of
+        // the stream.
         self.readable = count == room.len() || (self.hung_up && count > 0);
         self.heard |= count > 0;
         self.began |= count > 0;
@@ -270,7 +273,8 @@ impl Connection {
         self.idle_sweeps = 0;
     }
 
-    /// The first keepalive tells whoever dialled that its key was accepted.
+    /// Marks the connection as a link, and queues a keepalive. That tells whoever dialled that its
+    /// key was accepted.
     pub fn come_up(&mut self, link: Link, payer: Payer) {
         (self.phase, self.payer, self.place) = (Phase::Up(link), payer, Place::default());
         self.records.end_handshake();
@@ -312,7 +316,8 @@ impl Connection {
         self.silent_sweeps += 1;
         let (patience, ending) = match self.phase {
             Phase::Stranger { .. } => (bounds::HANDSHAKE_SWEEPS_MAX, Ending::SlowHandshake),
-            // With no answer even from TCP, a fresh attempt beats the kernel's back-off.
+            // If even TCP has not connected, give up sooner. A fresh attempt is quicker than the
+            // kernel's back-off.
             Phase::Dialled { patience_sweeps, .. } if !self.writable => {
                 (patience_sweeps.min(bounds::SILENT_SWEEPS), Ending::SlowHandshake)
             }

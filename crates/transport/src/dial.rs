@@ -48,7 +48,8 @@ impl Dial {
         }
     }
 
-    /// Where to dial now; or nowhere, with the attempt put off, while the name is looked up.
+    /// The address to dial now. While the name is being looked up, it returns `None` and puts the
+    /// attempt off.
     pub fn next_address(&mut self, now: Moment) -> io::Result<Option<SocketAddr>> {
         let looked_up = self.look_up(now);
         if self.addresses.is_empty() {
@@ -60,7 +61,8 @@ impl Dial {
         Ok(Some(address))
     }
 
-    /// The system's resolver can block for seconds, so it runs on a thread of its own.
+    /// Starts or collects a lookup of the name. The system's resolver can block for seconds, so it
+    /// runs on a thread of its own.
     fn look_up(&mut self, now: Moment) -> io::Result<()> {
         if let Some(lookup) = self.lookup.take_if(|lookup| lookup.is_finished()) {
             self.addresses = lookup.join().expect("a lookup does not panic")?;

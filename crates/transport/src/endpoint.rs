@@ -85,14 +85,15 @@ pub struct Endpoint {
     /// What has happened since `poll` last returned.
     events: Vec<LinkEvent>,
     scratch: Vec<u8>,
-    /// Since the memory that clients hold was last checked.
+    /// Bytes queued for clients since their memory was last checked.
     queued_for_clients: usize,
     wakes: u64,
 
     next_sweep: Moment,
     /// No dial is due before this.
     next_dial: Moment,
-    /// Strangers must not be able to fill the log.
+    /// When the next complaint may be logged. They are spaced out so that strangers cannot fill the
+    /// log.
     next_complaint: Moment,
 }
 
@@ -142,7 +143,7 @@ impl Endpoint {
         })
     }
 
-    /// Where it listens, which is news when it was given port 0.
+    /// The address that it listens on, which has the real port if it was given port 0.
     pub fn address(&self) -> Option<SocketAddr> {
         self.listener.as_ref()?.local_addr().ok()
     }
@@ -224,7 +225,8 @@ impl Endpoint {
 
     fn sweep(&mut self, now: Moment) {
         self.next_sweep = now + bounds::SWEEP;
-        // No event follows an `accept` that failed for want of file descriptors.
+        // Try accepting at each sweep, since no event follows an `accept` that failed for want of
+        // file descriptors.
         self.may_accept = self.listener.is_some();
         let mut ended = Vec::new();
         for (&token, connection) in &mut self.connections {
@@ -280,7 +282,7 @@ fn bind(poll: &Poll, address: SocketAddr) -> Result<TcpListener, EndpointError> 
     registered.map(|()| listener).map_err(EndpointError::Sockets)
 }
 
-/// Puts a connection in each line that it has business in, once.
+/// Queues a connection for reading and for writing, if it is ready and not already queued.
 fn line_up(
     token: Token,
     connection: &mut Connection,

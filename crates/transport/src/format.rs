@@ -8,7 +8,7 @@ use baton_protocol::{AnotherFormat, Format, World};
 use rustls::{AlertDescription, Connection, Error, server::Acceptor};
 
 const PROTOCOL_PREFIX: &str = "baton/";
-/// Follows the alert, and is followed by the listener's format.
+/// Marks the note that the listener writes after the alert. The listener's format follows it.
 const NOTE: &[u8] = b"baton format";
 
 /// The name of the application protocol (ALPN).

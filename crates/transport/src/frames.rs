@@ -15,8 +15,9 @@ pub struct Oversize {
     limit: usize,
 }
 
-/// The frame that is arriving. It takes memory as its bytes come, whatever length it claims, and
-/// leaves with all of it: an inbox keeps no buffer, and a frame pins no other frame's.
+/// The frame that is arriving. Its memory grows as its bytes come, whatever length it claims. A
+/// whole frame takes its buffer with it, so an idle inbox holds no memory and no frame keeps
+/// another's alive.
 #[derive(Default)]
 pub struct Inbox {
     prefix: [u8; PREFIX_BYTES],
@@ -107,7 +108,7 @@ impl Outbox {
         self.bytes.drain(..count);
     }
 
-    /// Gives back the room that a burst took, once the burst is over.
+    /// Frees the memory that a burst needed, once the burst is over.
     pub fn trim(&mut self) {
         let needed = mem::replace(&mut self.peak, self.bytes.len()).max(4 << 10);
         if self.bytes.capacity() > 4 * needed {

@@ -1,9 +1,11 @@
-//! A few bytes ahead of the TLS handshake that say, cheaply and credibly, who is dialling.
+//! The knock: a few bytes ahead of the TLS handshake that say, cheaply and credibly, who is
+//! dialling.
 //!
 //! TLS names the dialler only after we have paid for a key exchange and a signature. Without the
 //! knock all handshakes would share one rate limit, and a flood of them would keep honest servers
-//! out. A knock only decides whose share pays for the handshake, and grants nothing else. So it
-//! need not be fresh: whoever copies one from the wire could as well cut that wire.
+//! out. A knock only decides whose share pays for the handshake, and grants nothing else. So it has
+//! no protection against replay: an attacker who can copy one from the wire could as easily cut the
+//! link.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -14,7 +16,7 @@ use sha2::{Digest, Sha512};
 /// The kind of member, its number, and a tag that only it and the server that it dials can make.
 pub type Knock = [u8; 19];
 
-/// No TLS record begins with either.
+/// A knock's first byte is this or `AGENCY`. No TLS record begins with either.
 const SERVER: u8 = b'S';
 const AGENCY: u8 = b'A';
 
@@ -27,7 +29,7 @@ pub struct Knocks {
     me: Party,
     /// Our Ed25519 key's secret scalar, which serves for X25519 too.
     scalar: [u8; 32],
-    /// Each member's key exchange with us is done once, so a false knock costs only a hash.
+    /// The secret shared with each member. It is computed once, so a false knock costs only a hash.
     secrets: BTreeMap<Party, [u8; 32]>,
 }
 
@@ -48,7 +50,7 @@ impl Knocks {
             SERVER => Party::Server(ServerId(number)),
             _ => Party::Agency(AgencyId(number)),
         };
-        // Hashes are compared in constant time.
+        // Compare the knocks' hashes, because that comparison takes constant time.
         (blake3::hash(&self.knock(caller, caller)?) == blake3::hash(knock)).then_some(caller)
     }
 

@@ -8,9 +8,10 @@ use std::{collections::BTreeSet, io, os::fd::AsRawFd, time::Duration};
 use baton_protocol::{Moment, ServerId};
 use mio::{Events, Interest, Poll, Registry, Token, net::TcpStream, unix::SourceFd};
 
-/// The longest that they go unread,
+/// The longest that passive links go unread.
 const GLANCE: Duration = Duration::from_millis(20);
-/// unless one has lately brought this much at once. Its sender may be waiting for room.
+/// After a link has brought this much at once, passive links are read every `BULK_GLANCE` for
+/// `BULK_LASTS`, because the sender may be waiting for room.
 const BULK_BYTES: usize = 32 << 10;
 const BULK_GLANCE: Duration = Duration::from_millis(1);
 const BULK_LASTS: Duration = Duration::from_millis(10);
@@ -47,7 +48,7 @@ impl PassiveLinks {
     pub fn glance(&mut self, now: Moment) -> &Events {
         self.readiness.clear();
         if !self.servers.is_empty() {
-            // An interrupted glance loses nothing: the next one sees the same.
+            // An interrupted poll loses nothing, since the next one sees the same sockets.
             _ = self.poll.poll(&mut self.readiness, Some(Duration::ZERO));
             self.next_glance = now + if now < self.bulk_until { BULK_GLANCE } else { GLANCE };
         }

@@ -14,8 +14,8 @@ use crate::bounds::{self, Share};
 /// Whose share some work comes out of. Each poll serves them in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Payer {
-    /// What a client reads, all of which it has asked for; and knocks, which were paid for when
-    /// their connections were accepted.
+    /// Work with no rate limit. A client's reading is such, because it asked for all of it. So are
+    /// knocks, which were paid for when their connections were accepted.
     Unlimited,
     Servers(AgencyId),
     Clients(AgencyId),
@@ -24,7 +24,7 @@ pub enum Payer {
     ClientHandshakes(AgencyId),
     /// Handshakes that began without a valid knock.
     Anonymous,
-    /// Accepting connections, when nobody can be told from anybody else.
+    /// Accepting connections, before we know who they are from.
     Listener,
 }
 
@@ -50,7 +50,8 @@ impl Payer {
     }
 }
 
-/// A connection's place in its payer's line, counted in what the line's connections have cost.
+/// A connection's place in its payer's line: its virtual start time in fair queueing. It grows by
+/// what the connection costs, and the lowest goes first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Place(u64);
 
@@ -104,7 +105,8 @@ impl RateLimits {
         self.balance(payer, now).max(bounds::TURN_ON_CREDIT).min(payer.share().turn)
     }
 
-    /// Puts a connection in line: behind those that are due now, however long it has been idle.
+    /// Puts a connection in line. It goes behind those that are due now, so it gains nothing by
+    /// having been idle.
     pub fn join(&mut self, payer: Payer, token: Token, place: &mut Place) {
         let account = self.0.entry(payer).or_default();
         *place = account.front.after(1).max(*place);

@@ -8,8 +8,9 @@ use crate::bounds;
 const HEADER_BYTES: usize = 5;
 /// What TLS 1.3 adds to a record's content: the header, the content's type and the tag.
 const ENVELOPE_BYTES: u64 = HEADER_BYTES as u64 + 1 + 16;
-/// Room for a few key updates and an alert. One more byte is allowed for each 2^20 records, since
-/// an honest peer updates its key, in five bytes, every 2^24.
+/// The most bytes of TLS's own messages after the handshake, which is room for a few key updates
+/// and an alert. One more byte is allowed for each 2^20 records, since an honest peer updates its
+/// key, in five bytes, every 2^24.
 const CONTROL_BYTES_MAX: u64 = 64;
 
 #[derive(Default)]

@@ -37,7 +37,8 @@ pub struct SynFilter {
 }
 
 impl SynFilter {
-    /// An address that several agencies share is never blocked, or one could shut the others out.
+    /// Notes which agency has proven a key at an address. An address that several agencies share is
+    /// never blocked, or one could shut the others out.
     pub fn note_link(&mut self, address: SocketAddr, agency: AgencyId) {
         let source = source_of(address);
         if let Some(only) = self.agencies.get_mut(&source) {
@@ -92,7 +93,7 @@ fn block(listener: &TcpListener, sources: &[Source]) {
     let unless_equal_skip = |value, count| SockFilter::new(0x15, 0, count, value);
 
     let mut program = vec![
-        // Connections that are open go on, and inherit the filter.
+        // Pass every packet but a SYN. Open connections inherit the filter, and must go on working.
         load_byte(TCP_FLAGS),
         if_any_bit(SYN, 1, 0),
         keep_bytes(u32::MAX),

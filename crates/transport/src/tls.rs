@@ -92,7 +92,8 @@ impl Tls {
 
     /// Who finished a handshake.
     pub fn peer_of(&self, session: &Connection) -> Result<Party, Error> {
-        // A peer that names no protocol at all gets through the handshake itself.
+        // Check the protocol here too, because TLS lets a peer that names none finish the
+        // handshake.
         if session.alpn_protocol() != Some(&self.protocol) {
             return Err(Error::NoApplicationProtocol);
         }

@@ -31,7 +31,8 @@ impl Endpoint {
                     self.syn_filter.note_queue_empty(listener);
                     break;
                 }
-                // Most likely out of file descriptors, which strangers must not be able to hoard.
+                // We have most likely run out of file descriptors. Close a stranger's connection,
+                // so that strangers cannot hoard them.
                 Err(error) => {
                     self.may_accept = self.evict_stranger(None);
                     Err(error.into())
@@ -56,14 +57,15 @@ impl Endpoint {
         } else {
             self.poll.registry().register(listener, LISTENER, Interest::READABLE)
         };
-        // After a failure each sweep still accepts, and tries this again.
+        // If that failed, each sweep still accepts connections, and tries it again.
         if changed.is_ok() {
             self.listener_muted = muted;
         }
     }
 
-    /// Reads a new connection's knock, which decides who pays for its handshake. One with a wrong
-    /// knock still gets its handshake, which tells an operator what is wrong with the key or world.
+    /// Reads a new connection's knock, which decides who pays for its handshake. A connection with
+    /// a wrong knock still gets its handshake, because that tells an operator what is wrong with
+    /// the key or world.
     pub(super) fn identify(&mut self, token: Token) -> Result<(), Ending> {
         let connection = self.connections.get_mut(&token).expect("it is its turn");
         let caller = connection.read_knock()?.and_then(|knock| self.knocks.caller(&knock));
@@ -87,7 +89,8 @@ impl Endpoint {
         let most = match caller {
             None => bounds::STRANGERS_MAX,
             Some(Party::Agency(_)) => bounds::AGENCY_CONNECTIONS_MAX,
-            // A server dials again only once it has given up on its last attempt.
+            // One is enough, since a server dials again only once it has given up on its last
+            // attempt.
             Some(Party::Server(_)) => 1,
         };
         let strangers = self.strangers.entry(caller).or_default();

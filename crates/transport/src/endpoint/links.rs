@@ -103,7 +103,8 @@ impl Endpoint {
                 Link::Client { agency, connection: token.0 as u64 }
             }
         };
-        // A server dials again only once it has given up on the old connection.
+        // The new connection replaces any old one, since a server dials again only once it has
+        // given up on that.
         if let Some(&old) = self.links.get(&link) {
             self.close(old, Ending::Replaced);
         }

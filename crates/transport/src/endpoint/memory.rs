@@ -6,8 +6,8 @@ use super::Endpoint;
 use crate::{bounds, connection::Ending};
 
 impl Endpoint {
-    /// Whether another frame may be queued. A server that does not read can use up what its
-    /// agency's servers have in common, but not the part that each of the others has of its own.
+    /// Whether another frame may be queued. An agency's servers share one limit, but each may
+    /// always queue its equal part of it. So one server that does not read cannot block the others.
     pub(super) fn has_room(&self, to: Link) -> bool {
         let (Party::Server(_), Link::Server(server)) = (self.me, to) else {
             return self.backlog(to) < bounds::CLIENT_QUEUE_BYTES;
@@ -18,7 +18,8 @@ impl Endpoint {
             || backlogs.sum::<usize>() < bounds::AGENCY_SERVERS_QUEUE_BYTES
     }
 
-    /// Each agency keeps its emptiest connection, so that a frame of any length can be sent.
+    /// Closes each agency's fullest client connections until the rest fit its limit. The emptiest
+    /// always stays, so that a frame of any length can be sent.
     pub(super) fn evict_hoarding_clients(&mut self) {
         self.queued_for_clients = 0;
         let clients = self.links.iter().filter_map(|(link, token)| {
@@ -37,8 +38,9 @@ impl Endpoint {
         }
     }
 
-    /// The oldest frames go and not the longest, or a liar that kept some frames unfinished could
-    /// have its agency's honest servers cut off whenever they sent a long one.
+    /// Closes links until each agency's unfinished frames fit its limit, starting with the oldest
+    /// frames. If we closed the longest instead, a liar that left some frames unfinished could get
+    /// its agency's honest servers cut off whenever they sent a long one.
     pub(super) fn evict_hoarding_servers(&mut self) {
         let Party::Server(_) = self.me else { return };
         let servers = self.links.iter().filter_map(|(link, token)| {

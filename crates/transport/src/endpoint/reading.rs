@@ -14,7 +14,8 @@ use crate::{
 };
 
 impl Endpoint {
-    /// Returns whether it was interrupted.
+    /// Waits until a socket is ready or something is due. Returns whether a waker or a signal
+    /// interrupted the wait.
     pub(super) fn wait(&mut self, deadline: Moment) -> bool {
         let now = steady();
         let timers = [self.next_sweep, self.next_dial, self.passive.next_glance()];
@@ -56,8 +57,9 @@ impl Endpoint {
         payers.map(due).min().unwrap_or(Moment::NEVER)
     }
 
-    /// Every packet wakes us even if we do not read it, so a socket whose payer is in debt is muted
-    /// until it has been read to its end. A passive one never wakes us anyway.
+    /// Stops or resumes waking for a socket's data. Every packet wakes us even if we do not read
+    /// it, so a socket whose payer is in debt is muted until it has been read to its end. A passive
+    /// link never wakes us anyway.
     fn set_muted(&mut self, token: Token, muted: bool) {
         let Some(connection) = self.connections.get_mut(&token) else { return };
         if connection.passive || mem::replace(&mut connection.muted, muted) == muted {
@@ -101,7 +103,7 @@ impl Endpoint {
         self.scratch = scratch;
     }
 
-    /// Returns what the turn cost.
+    /// Reads one connection until it is empty or its turn is used up, and returns what that cost.
     fn take_turn(&mut self, token: Token, payer: Payer, now: Moment, scratch: &mut [u8]) -> u64 {
         let (phase, mut bytes) = (self.connections[&token].phase, 0);
         if let (Phase::Stranger { .. }, Payer::Unlimited) = (phase, payer) {
@@ -123,7 +125,8 @@ impl Endpoint {
             }
         }
         if let Phase::Up(link) = phase {
-            // Handshakes are served in plain turns, or one that had begun would go to the back.
+            // Only a link moves back in line by what it cost. A handshake keeps its place, or one
+            // that had begun would wait behind all the new ones.
             self.connections.entry(token).and_modify(|it| it.place = it.place.after(cost));
             if let Link::Server(server) = link {
                 self.passive.note_read(server, bytes, steady);
@@ -132,7 +135,8 @@ impl Endpoint {
         cost
     }
 
-    /// Adds to `cost` even when it fails, and returns how many bytes it read.
+    /// Reads once from the socket, and returns how many bytes came. It adds the work to `cost` even
+    /// when it fails.
     fn read_once(
         &mut self,
         token: Token,
