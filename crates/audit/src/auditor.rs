@@ -19,15 +19,17 @@ use crate::{
 
 /// Work is measured in bytes of events. Each entry counts for this much more, for its certificate.
 const ENTRY_WEIGHT: usize = 2 << 10;
-/// Less than this is not worth waking other threads for, so a small world stays on its own core.
+/// Work of less than this weight is done on one thread, so a small world stays on its own core.
 const PARALLEL_WEIGHT: usize = 2 << 20;
-/// Work waits for this many blocks a region, or this much weight, so that threads meet seldom.
+/// Entries are queued until there are this many blocks a region, or `BACKLOG_WEIGHT_MAX` in all.
+/// Large batches mean that threads seldom wait for each other.
 const BACKLOG_BLOCKS: usize = 8;
 const BACKLOG_WEIGHT_MAX: usize = 256 << 20;
 /// How long after servers have dropped a tick a client may still report what it was given.
 const LATENESS_SECONDS: u32 = 60;
 
-/// The findings depend on the entries and their order alone, never on threads or timing.
+/// Checks a stream of entries against the promises. The findings depend on the entries and their
+/// order alone, never on threads or timing.
 pub struct Auditor {
     world: Arc<World>,
     coverage: Coverage,
@@ -47,7 +49,7 @@ pub struct Auditor {
 }
 
 impl Auditor {
-    /// For entries that hold every command that was sent.
+    /// An auditor for entries that hold every command that was sent.
     pub fn new(world: Arc<World>) -> Self {
         Self::with_coverage(world, Coverage::Complete)
     }
@@ -113,7 +115,8 @@ impl Auditor {
         }
     }
 
-    /// So far. It trails what has been fed by a few blocks of each region.
+    /// How many ticks have been checked so far. It trails what has been fed by a few blocks of each
+    /// region.
     pub fn ticks_checked(&self) -> u32 {
         self.checked.map_or(0, |span| span.end.since(span.start))
     }
@@ -224,7 +227,8 @@ impl Auditor {
         self.checked = Some(self.replay_to(self.horizon, parallel));
     }
 
-    /// `None` until every region has begun.
+    /// The ticks that each region has been replayed through, or `None` until every region has
+    /// begun.
     fn spans(&self) -> Option<Vec<Span>> {
         self.regions.iter().map(Region::span).collect()
     }
@@ -286,7 +290,8 @@ impl Auditor {
     pub(crate) fn owned(&self) -> impl Iterator<Item = Owned<'_>> {
         self.regions.iter().flat_map(|region| {
             let owned = region.owned(self.world.tick_hz());
-            // One that was frozen had just stepped outside. Snapshots show it at the border.
+            // A frozen entity had just stepped outside its region, and snapshots show it at the
+            // border.
             let (owner, bounds) = (region.id, self.world.region(region.id).bounds);
             owned.map(move |(entity, at)| Owned { owner, entity, position: bounds.clamp(at) })
         })
@@ -305,7 +310,8 @@ impl Auditor {
             let Some(begun) = begun else { continue };
             total += begun.replay.finish();
             total.open_at_end += crossings.finish(*id, &spans, log);
-            // One who only watches may have missed the evidence.
+            // A border severed without a proven fork is a breach only in a complete recording,
+            // since a passive one may have missed the evidence.
             let complete = self.coverage == Coverage::Complete;
             for near in begun.replay.severed_borders().filter(|near| complete && !has_forked(*near))
             {

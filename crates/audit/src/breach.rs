@@ -42,7 +42,7 @@ pub enum Breach {
     AlteredInTransit,
     /// A jump, or more than the entity's speed.
     Teleport,
-    /// Its motion ran out, and it was left standing.
+    /// An entity's motion ran out, and it was left standing.
     MissedWake,
     AppliedTwice,
     AppliedOutOfOrder,

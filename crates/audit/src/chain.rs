@@ -41,7 +41,8 @@ impl Link {
 pub struct Chain {
     /// The recent blocks, oldest first. Never empty.
     links: VecDeque<Link>,
-    /// Past a hole the region's entities are unknown. Its headers are still checked.
+    /// Whether the chain has had a gap or a bad block. After one, the region's entities are
+    /// unknown, so only its headers are checked.
     broken: bool,
     pub forks: Vec<Conviction>,
 }
@@ -109,7 +110,8 @@ impl Chain {
         !self.broken
     }
 
-    /// Holds a verified commit against the header that the chain has at its height.
+    /// Compares a verified commit with the chain's header at its height, and reports a fork if they
+    /// differ.
     pub fn is_forked_by(&mut self, world: &World, commit: &Commit, log: &mut Log) -> bool {
         let (header, theirs) = (&commit.header, Link::signed(commit));
         let Some(ours) = self.at_height(theirs.height).filter(|ours| ours.hash != theirs.hash)

@@ -1,9 +1,9 @@
-//! Holds each command's three records against each other: what was offered, what history answered
-//! and what the user was told (P3, P6).
+//! Compares each command's three records: what was offered, what history answered and what the user
+//! was told (P3, P6).
 //!
 //! A command can be answered in several regions as its entity travels, so answers are taken in
 //! order of tick, once every region has been replayed that far. A command is forgotten when all
-//! three records are in, except for two bits that outlast any replay.
+//! three records are in. Only two bits remain, "answered" and "applied", to catch a later replay.
 
 use std::collections::{BTreeMap, BTreeSet, hash_map};
 
@@ -20,7 +20,7 @@ use crate::{
 #[derive(Default)]
 struct Records {
     offer: Option<(Command, Intent)>,
-    /// The first answer for good. Later ones answer copies that were sent again.
+    /// The first final answer. Later ones answer copies that were sent again.
     answer: Option<Answer>,
     told: Option<Fate>,
 }
@@ -34,7 +34,7 @@ impl CommandSet {
         (CommandId { number: id.number / 64, ..id }, 1 << (id.number % 64))
     }
 
-    /// Says whether it is new.
+    /// Adds a command, and returns whether it was new.
     fn insert(&mut self, id: CommandId) -> bool {
         let (word, bit) = Self::place(id);
         let word = self.0.entry(word).or_default();
@@ -62,12 +62,12 @@ impl Ledgers {
         self.0[(id.client.0 % self.0.len() as u64) as usize].inbox.push((id, record));
     }
 
-    /// Not all of this agency's offers are recorded.
+    /// Notes that not all of this agency's offers are recorded.
     pub fn excuse(&mut self, agency: AgencyId) {
         self.0.iter_mut().for_each(|ledger| _ = ledger.unrecorded.insert(agency));
     }
 
-    /// Every region has been replayed through `tick`.
+    /// Checks the answers up to `tick`, through which every region must have been replayed.
     pub fn advance(&mut self, tick: Tick, coverage: Coverage, parallel: bool) {
         each(&mut self.0, parallel, |ledger| {
             ledger.read_inbox();
@@ -105,9 +105,9 @@ struct Ledger {
     applied: CommandSet,
     /// The number of each client's last command that was applied to each entity.
     latest: FxHashMap<(ClientId, EntityId), u64>,
-    /// Deliberate replays whose sender has been told nothing yet,
+    /// How many deliberate replays of each command have had no answer reported yet.
     replays: FxHashMap<CommandId, u32>,
-    /// and those whose sender was told that the command had been applied.
+    /// Deliberate replays whose sender was told that the command had been applied.
     replays_acknowledged: Vec<(CommandId, Site)>,
     /// Once the recording is over, each region's last tick in it.
     ends: Vec<Tick>,
@@ -177,7 +177,8 @@ impl Ledger {
 
     fn finish(&mut self, coverage: Coverage) {
         self.read_inbox();
-        // Past the slowest region, a rejection may answer a copy of what was applied out of sight.
+        // Ignore the rejections past the slowest region's last tick. They may answer a second copy
+        // of a command that was applied in ticks which we do not have.
         self.ahead.values_mut().for_each(|answers| answers.retain(|answer| answer.result.is_ok()));
         self.advance(Tick::NEVER, coverage);
         let mut rest: Vec<_> = self.incomplete.drain().collect();
@@ -301,9 +302,11 @@ impl Ledger {
     fn report_lost(&mut self, id: CommandId, site: Site) {
         self.counts.lost += 1;
         let end = site.region.and_then(|region| self.ends.get(region.index()));
-        // One that history has answered for good cannot take effect later, recorded or not.
+        // An acknowledgement after the recording's end cannot be checked. The exception is a
+        // command that history has already answered for good, which cannot take effect later.
         if end.is_some_and(|end| site.tick > Some(*end)) && !self.answered.contains(id) {
-            // The region may have lost it, or whoever recorded may have fallen behind. It is no pass.
+            // Either the region lost the command or the recorder fell behind. We cannot tell which,
+            // so it does not pass.
             let message = format_args!("{} was acknowledged after the recording ends", name(id));
             return self.log.report(Breach::Uncheckable, site, message);
         }

@@ -1,8 +1,9 @@
 //! Matches each of a region's releases with the neighbour's verdict and its own settlement (H2-H4).
 //!
 //! Regions are replayed at their own pace, so the three come in any order. Each pair is checked
-//! when its second half comes, and a crossing is forgotten once it is whole. What never becomes
-//! whole is judged at the end, by how far the other region's history reaches.
+//! when its second half comes, and a crossing is forgotten once all three are in. A crossing that
+//! still lacks a part at the end is a breach only if the other region's history should hold that
+//! part.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -40,7 +41,7 @@ pub enum Grounds {
     Arrived(Vec<Entity>),
     /// The destination's state when it refused, with each agency's live entities.
     Refused { id: EntityId, closed: Kinds, live: Vec<Holding> },
-    /// It is from before the checkpoint at which the destination's replay began.
+    /// The verdict is from before the checkpoint at which the destination's replay began.
     Unknown,
 }
 
@@ -81,8 +82,8 @@ impl Span {
 #[derive(Default)]
 pub struct Crossings {
     incomplete: BTreeMap<(RegionId, u64), Crossing>,
-    /// H6: a frozen copy stops being the source's at its accept, and stops being at all at its
-    /// settlement. The sum up to a tick is the copies that are there and are not the source's.
+    /// H6: by tick, the change in the frozen copies that the source holds and no longer owns. A
+    /// copy is added when it is accepted, and taken away when it is settled.
     departed: BTreeMap<Tick, Digest>,
 }
 
@@ -210,7 +211,8 @@ fn check_verdict(world: &World, release: &Frozen, judgement: &Judgement, log: &m
     }
 }
 
-/// Never `Invalid`: what a sound region releases is in range, and is live nowhere else.
+/// The verdict that the rules call for. It is never `Invalid`, because what a sound region releases
+/// is in range and is live nowhere else.
 pub fn verdict_due(world: &World, party: &[Entity], closed: Kinds, live: &[Holding]) -> Verdict {
     let over_quota = |entity: &Entity| {
         let agency = entity.agency.index();

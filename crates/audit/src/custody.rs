@@ -40,7 +40,7 @@ pub struct Tenure {
 /// How a region came to own an entity.
 #[derive(Clone, Debug)]
 pub enum Title {
-    /// It is in the genesis or checkpoint with which the region's recording begins.
+    /// The entity is in the genesis or checkpoint with which the region's recording begins.
     Found,
     Spawned(Proof),
     Handoff(Handoff),
@@ -65,7 +65,8 @@ pub struct Proof {
     pub block: CertifiedBlock,
 }
 
-/// Reads the recording twice: a rider's release can be known only by its vehicle's arrival.
+/// Finds an entity's chain of owners in a recording. It reads the recording twice, because a
+/// release does not name its riders, who are known only from the vehicle's arrival.
 pub fn custody(world: Arc<World>, dir: &Path, id: EntityId) -> Result<Custody, CustodyError> {
     let mut search = Search {
         id,
@@ -183,7 +184,8 @@ impl Search {
     fn finish(mut self) -> Result<Custody, CustodyError> {
         let tenures = &mut self.custody.tenures;
         tenures.sort_by_key(|tenure| (tenure.entity.hops, tenure.since));
-        // Before every region's recording has begun, there are holes in the story.
+        // Start from the last tenure that began by the time that every region is recorded. Earlier
+        // ones may have gaps between them.
         let start = self.starts.values().copied().max().unwrap_or_default();
         tenures.drain(..tenures.iter().rposition(|tenure| tenure.since <= start).unwrap_or(0));
         if tenures.is_empty() {

@@ -1,8 +1,8 @@
-//! A set of entities in 32 bytes, kept up to date one entity at a time.
+//! A digest of a set of entities in 32 bytes, kept up to date one entity at a time.
 //!
-//! Snapshots and checkpoints reach the audit long after it has replayed their tick. It keeps a
-//! digest of every recent tick in place of the entities. Sums of hashes catch any accident, but are
-//! no commitment against someone who searches for many entities that cancel out.
+//! Snapshots and checkpoints reach the audit long after it has replayed their tick, so it keeps a
+//! digest of every recent tick in place of the entities. The digest is a sum of hashes. That
+//! catches any accident, but an attacker could search for many entities whose hashes cancel out.
 
 use std::{
     iter::Sum,
@@ -16,7 +16,7 @@ pub struct Digest {
     count: u64,
     ids: u64,
     hashes: u64,
-    /// The sum of hash times id, by which a single altered entity gives itself away.
+    /// The sum of hash times id, from which the id of a single altered entity can be worked out.
     weighted: u64,
 }
 

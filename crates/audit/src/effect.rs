@@ -1,11 +1,11 @@
 //! What an applied command was seen to do, and whether that is what was ordered.
 //!
-//! The replay has already held the events to the rules that bind every command, such as that
-//! nothing jumps. It cannot do more, since blocks do not say what was ordered.
+//! The replay has already checked the events against the rules that bind every command, such as
+//! that nothing jumps. It cannot do more, since blocks do not say what was ordered.
 
 use baton_protocol::*;
 
-/// A command's answer for good, as history has it.
+/// A command's final answer, as history has it.
 pub struct Answer {
     pub id: CommandId,
     pub region: RegionId,

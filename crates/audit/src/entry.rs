@@ -11,9 +11,9 @@ use serde::Serialize;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Coverage {
-    /// They do, so a command that took effect and was never offered is a forgery.
+    /// The entries hold every command, so one that took effect and was never offered is a forgery.
     Complete,
-    /// They were made by watching a world that others command.
+    /// The entries were made by watching a world that others command.
     Passive,
 }
 
@@ -61,7 +61,7 @@ pub enum Entry {
         watcher: WatcherId,
         region: RegionId,
     },
-    /// As a server gave it: the audit checks it.
+    /// Evidence as a server gave it. The audit verifies it.
     Evidence(Evidence),
     /// This agency also commands through clients that record nothing, as a hostile one would.
     /// So a command of its own that nobody is known to have offered is no forgery.
@@ -76,7 +76,7 @@ pub struct WatcherId(pub u32);
 pub enum Intent {
     /// It must never be rejected.
     Good,
-    /// It hangs on what its sender cannot know, such as a quota or where a bus will be.
+    /// Its outcome depends on what its sender cannot know, such as a quota or where a bus will be.
     Doubtful,
     /// It must never take effect.
     Bad(Flaw),

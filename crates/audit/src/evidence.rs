@@ -22,7 +22,8 @@ impl Conviction {
         Self { offence, region, agencies: agencies.collect(), servers }
     }
 
-    /// Other lies are within what a group tolerates. A fork means that it has failed.
+    /// Reports a fork as a violation. Other lies are only noted, since a group tolerates them, but
+    /// a fork means that the group has failed.
     pub(crate) fn report_fork(&self, header: &Header, log: &mut Log) {
         let culprits = self.servers.iter().zip(&self.agencies);
         let culprits: Vec<_> = culprits.map(|(id, of)| format!("server {id} of {of}")).collect();

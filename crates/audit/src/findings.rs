@@ -14,7 +14,7 @@ pub struct Findings {
     pub ok: bool,
     /// The earliest few of each kind, in order of tick.
     pub violations: Vec<Violation>,
-    /// How many there were in all.
+    /// How many violations there were in all.
     pub violation_count: u64,
     pub coverage: Coverage,
     /// The entries came from a recording that has no end, and were checked up to the cut.
@@ -23,7 +23,7 @@ pub struct Findings {
     pub start_tick: Tick,
     /// The world ticks after `start_tick` for which every entity's owner was established.
     pub ticks_checked: u32,
-    /// At the last of those ticks.
+    /// How many entities there were at the last of those ticks.
     pub entities: u64,
     pub handoffs: HandoffCounts,
     pub commands: CommandFindings,
@@ -50,7 +50,7 @@ impl Findings {
 pub struct HandoffCounts {
     pub done: u64,
     pub refused: u64,
-    /// Turned away while held.
+    /// Crossings given up because the entity turned away while it was held.
     pub abandoned: u64,
     /// Released, with no verdict among the entries.
     pub open_at_end: u64,

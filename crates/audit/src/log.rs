@@ -53,7 +53,7 @@ impl Log {
     }
 }
 
-/// Says whether the one counted is to be kept.
+/// Counts one violation, and returns whether it is among the first few of its kind, which are kept.
 fn count_one(counts: &mut BTreeMap<Breach, u64>, kind: Breach) -> bool {
     let count = counts.entry(kind).or_default();
     *count += 1;

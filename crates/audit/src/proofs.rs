@@ -8,9 +8,10 @@ use bytes::Bytes;
 
 use crate::each;
 
-/// Each verifier's memory is bounded, so this bounds them all.
+/// The most lanes. Each verifier's memory is bounded, so this bounds the total.
 const LANES_MAX: usize = 64;
-/// Past this, hashing outweighs the shared signatures, and a group is spread over lanes.
+/// The most regions of one patch that share a lane. With more, hashing outweighs the saving on
+/// signatures.
 const PATCH_REGIONS_MAX: usize = 64;
 
 /// An entry that needs a proof.

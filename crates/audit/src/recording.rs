@@ -1,11 +1,11 @@
 //! Entries on disk, so that anyone can check a run again.
 //!
-//! One file: a line that names the format, then frames, each a length, a CRC-32 and bytes. The
-//! first holds the world's id and the coverage, the last is empty, and the others hold an entry
+//! The file has a line that names the format, and then frames, each a length, a CRC-32 and bytes.
+//! The first holds the world's id and the coverage, the last is empty, and the others hold an entry
 //! each. Without that last frame, a file cut between two entries would pass for a shorter run.
 //!
-//! A passive recording can be read up to such a cut, since any part of it from the start is true
-//! by itself. A complete one cannot: the cut would part commands from their answers.
+//! A passive recording can be read up to such a cut, since any prefix of it can be checked by
+//! itself. A complete one cannot, because the cut would separate commands from their answers.
 
 use std::{
     fs::{self, File},
@@ -141,8 +141,9 @@ impl Frames {
         decode(&bytes).map(Some).map_err(|_| damaged)
     }
 
-    /// Reads the rest of the file, for a frame that claims to be longer than that. No sum covers a
-    /// length, but after a real cut the rest is the start of one value, and can be nothing else.
+    /// Tells a cut from a damaged length, for a frame that claims to be longer than the rest of the
+    /// file. The CRC does not cover the length. But after a real cut, the rest of the file is the
+    /// start of one value, so decoding it fails only on reaching the end.
     fn is_part_of<T: BorshDeserialize>(&mut self, sum: u32) -> bool {
         let is_last_frame = self.file.limit() == 0 && sum == crc32fast::hash(&[]);
         !is_last_frame && T::deserialize_reader(&mut self.file).is_err() && self.file.limit() == 0

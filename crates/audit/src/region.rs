@@ -108,7 +108,8 @@ impl Region {
         let Some(Begun { replay, history, blocks, ticks, .. }) = &mut self.begun else { return };
         while replay.now() < last {
             if let Some((tick, events)) = ticks.pop_front() {
-                // The ticks after a block that did not decode have nothing to stand on.
+                // Skip the ticks after a block that did not decode, since the state before them is
+                // unknown.
                 if tick == replay.now().next() {
                     replay.tick(events);
                     history.push(replay.summary());

@@ -43,9 +43,9 @@ impl Repeats {
         self.recorded.insert((id.agency, id.client));
     }
 
-    /// Whether an honest region could have applied this, had its agency reused the id. It cannot
-    /// within one tick, since it remembers an id at least to the end of the tick that applied it.
-    /// Call it for every command that was applied, in order of tick.
+    /// Whether an honest region could have applied this command, if its agency reused the id. That
+    /// is impossible within one tick, since a region remembers an id at least to the end of the
+    /// tick that applied it. Call this for every command that was applied, in order of tick.
     pub fn may_be_reuse(&mut self, answer: &Answer, effect: &Effect, coverage: Coverage) -> bool {
         if coverage == Coverage::Complete {
             return false;

@@ -1,6 +1,6 @@
-//! One region's entities, rebuilt from its certified events. Each event is held to what
-//! `docs/region.md` allows, as far as that region's own history can tell. What takes a neighbour's
-//! history or a client's word goes out as [`Facts`].
+//! One region's entities, rebuilt from its certified events. Each event is checked against
+//! `docs/region.md`, as far as that region's own history can tell. Whatever needs a neighbour's
+//! history or a client's records is passed out as [`Facts`].
 //!
 //! An event that breaks a rule is reported and then applied all the same, where it can be, so that
 //! one forgery does not hide the next.
@@ -127,7 +127,8 @@ impl Replay {
         self.end_tick_for_budgets();
     }
 
-    /// Makes the checks that wait for an entity's next event.
+    /// Ends the replay, and makes the checks that would otherwise wait for each entity's next
+    /// event.
     pub fn finish(&mut self) -> HandoffCounts {
         for slot in self.live.slots() {
             if let Some(lapse) = self.lapse(slot, self.now) {
@@ -137,7 +138,8 @@ impl Replay {
         HandoffCounts { held_at_end: self.live.held_in_all(), ..self.handoffs }
     }
 
-    /// An event that no command caused. Those that one did are taken with its `Answered`.
+    /// Applies an event. Those that a command caused do not come here, but are taken with its
+    /// `Answered`.
     fn apply(&mut self, event: Event, rest: &mut Events) {
         match event {
             Event::Moved { id, motion } => self.woke(id, motion),
@@ -155,7 +157,8 @@ impl Replay {
             Event::Answered { command, outcome } => self.answered(command, outcome, rest),
             Event::BorderSevered(neighbour) => self.sever_border(neighbour),
             Event::Throttled { agency, budget: Budget::Motion } => self.throttled(agency),
-            // That hangs on the size of the commands, which a block does not show to clients.
+            // This cannot be checked. It depends on the size of the commands, which a block does
+            // not show to clients.
             Event::Throttled { budget: Budget::Commands, .. } => {}
             Event::Changed(entity) => {
                 self.report(Breach::Seizure, entity.id, "it was changed with no command");
@@ -193,7 +196,7 @@ impl Replay {
         }
     }
 
-    /// Says whether it took the place of an earlier state.
+    /// Stores an entity, and returns whether that replaced an earlier state of it.
     fn put(&mut self, entity: Entity) -> bool {
         let earlier = self.live.put(entity, self.now);
         earlier.inspect(|slot| self.check_stayed(slot)).is_some()

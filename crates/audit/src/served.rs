@@ -1,4 +1,4 @@
-//! Holds the checkpoints and snapshots that clients were served against one region's replay.
+//! Compares the checkpoints and snapshots that clients were served with one region's replay.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -32,7 +32,8 @@ impl History {
         self.summaries.get(tick.0.checked_sub(self.oldest.0)? as usize)
     }
 
-    /// H6. The neighbours must have been replayed through `tick` too.
+    /// H6: the digest of the entities that the region owned at `tick`. The neighbours must have
+    /// been replayed through `tick` too.
     pub fn owned_at(&self, tick: Tick, crossings: &Crossings) -> Option<Digest> {
         self.at(tick).map(|state| state.live + state.frozen - crossings.departed_at(tick))
     }
@@ -70,7 +71,7 @@ impl Served {
         ]
     }
 
-    /// Checks those up to tick `known`.
+    /// Checks the served checkpoints up to tick `known`.
     pub fn check_checkpoints(
         &mut self,
         world: &Arc<World>,
@@ -100,7 +101,8 @@ impl Served {
         }
     }
 
-    /// Checks those up to tick `known`, against the entities that the region owned at each tick.
+    /// Checks the served snapshots up to tick `known`, against the entities that the region owned
+    /// at each tick.
     pub fn check_snapshots(
         &mut self,
         region: RegionId,

@@ -24,7 +24,8 @@ pub struct Owned<'a> {
     pub position: Point,
 }
 
-/// It follows only certified blocks, but passes no verdict on them: the audit does that.
+/// Steps through a recording. It follows only certified blocks, but does not report whether they
+/// keep the promises, which is the audit's job.
 pub struct Timeline {
     recording: Recording,
     auditor: Auditor,
@@ -41,7 +42,7 @@ impl Timeline {
         self.recording.is_cut_short()
     }
 
-    /// The first tick that every region has. Ask before any other.
+    /// The first tick that every region has. Call this before `at`.
     pub fn first_tick(&mut self) -> Result<Tick, TimelineError> {
         match self.at(Tick(0)) {
             Err(TimelineError::TooEarly { earliest, .. }) => Ok(earliest),

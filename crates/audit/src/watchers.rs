@@ -19,7 +19,7 @@ pub struct Delivery {
 #[derive(Clone, Copy)]
 struct Place {
     last_tick: Tick,
-    /// It has been told that it will miss some ticks.
+    /// The watcher has been told that it will miss some ticks.
     may_skip: bool,
 }
 
@@ -27,7 +27,7 @@ struct Place {
 #[derive(Default)]
 pub struct Watchers {
     places: FxHashMap<WatcherId, Place>,
-    /// Watchers can be ahead of the audit.
+    /// Deliveries that wait for the audit's chain to reach their tick.
     waiting: Vec<Delivery>,
     tally: Tally,
 }

@@ -31,7 +31,8 @@ pub struct Border {
     /// How many of our releases there have been, and those that are not settled.
     released: u64,
     open: VecDeque<Arc<Frozen>>,
-    /// How many of the neighbour's releases have had their verdict, and any that jumped the queue.
+    /// How many of the neighbour's releases have had their verdict. `judged_early` has any that
+    /// were judged out of order.
     judged: u64,
     judged_early: BTreeSet<u64>,
     usage: BTreeMap<AgencyId, Usage>,
@@ -49,7 +50,8 @@ impl Border {
         (self.severed, self.judged, self.released, ends)
     }
 
-    /// An agency has room while it uses less than is free. So its own use counts twice.
+    /// The border's total use, with this agency's counted twice. An agency has room while it uses
+    /// less than is free, which is when this sum is below the limit.
     fn weighed(&self, agency: AgencyId, part: fn(&Usage) -> usize) -> usize {
         self.usage.values().chain(self.usage.get(&agency)).map(part).sum()
     }

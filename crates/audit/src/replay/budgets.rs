@@ -1,6 +1,6 @@
 //! Each agency's motion budget. A release is priced with its dedup counters, which events do not
-//! show, so the audit keeps the least and the most that a balance can be. A region may throttle an
-//! agency only if the least is used up, and must if the most is.
+//! show, so the audit keeps a lower and an upper bound on each balance. A region may throttle an
+//! agency only if the lower bound is used up, and must if the upper one is.
 
 use baton_protocol::*;
 
@@ -43,7 +43,8 @@ pub(super) struct MotionBudget {
 }
 
 impl Replay {
-    /// For a region whose residents are in. Genesis has no accounts: its buckets are full.
+    /// Sets up the budgets, once the region's residents have been added. Genesis has no accounts,
+    /// and its buckets are full.
     pub(super) fn open_budgets(&mut self, accounts: &[Account]) {
         let agencies =
             self.world.edition().agencies().iter().zip(self.live.by_agency()).enumerate();
@@ -75,7 +76,7 @@ impl Replay {
         }
     }
 
-    /// For an entity that has just been put in.
+    /// Credits the agency for an arrival. Call it after the entity has been added.
     pub(super) fn credit_arrival(&mut self, agency: AgencyId) {
         let Some(budget) = self.budgets.get_mut(agency.index()) else { return };
         let holding = self.live.by_agency()[agency.index()];
@@ -92,7 +93,8 @@ impl Replay {
         }
     }
 
-    /// For an entity that is about to be given a new leg, or released.
+    /// Reports an entity that is given a new leg, or is released, although its agency surely has no
+    /// budget left.
     pub(super) fn check_affords(&mut self, entity: &Entity) {
         if self.budgets.get(entity.agency.index()).is_some_and(|it| it.most.is_used_up()) {
             self.report(Breach::WrongHold, entity.id, "it moved on beyond its agency's budget");

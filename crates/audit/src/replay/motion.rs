@@ -1,5 +1,5 @@
-//! Where entities are. Where they go is the `Rules`' business, so long as they do not jump, speed
-//! or leave their region other than by a release.
+//! Checks where entities are. The `Rules` may take them anywhere, so long as they do not jump,
+//! exceed their speed or leave their region other than by a release.
 
 use baton_protocol::*;
 
@@ -37,7 +37,8 @@ impl Replay {
         } else if !ran_out || entity.status != Status::Free {
             self.report(Breach::Seizure, id, "it was turned with no command, and no cause to wake");
         }
-        // One that is stopped at the world's edge gets a motion that has run out already.
+        // Stopping at the world's edge needs no budget. It shows as a motion that has run out
+        // already.
         if motion.until > self.now {
             self.check_affords(&entity);
         }
@@ -59,7 +60,8 @@ impl Replay {
         self.put(entity);
     }
 
-    /// An entity's state has just been replaced, having lasted through the previous tick.
+    /// Checks a state that has just been replaced: the entity must have stayed in its region, and
+    /// missed no wake, through the previous tick.
     pub(super) fn check_stayed(&mut self, slot: &Slot) {
         if slot.written < self.now
             && let Some(lapse) = self.lapse(slot, self.now.minus(1))
@@ -69,8 +71,8 @@ impl Replay {
     }
 
     /// The first tick, up to `last`, at which a free entity was due to wake and did not. A leg is
-    /// straight and a region is convex, so the two ends speak for all the ticks between, and no
-    /// entity needs looking at between its events.
+    /// straight and a region is convex, so if both ends are inside, so is every tick between. No
+    /// entity therefore needs checking between its events.
     pub(super) fn lapse(&self, slot: &Slot, last: Tick) -> Option<Lapse> {
         let Entity { id, agency, motion, status, .. } = slot.entity;
         let outside = |tick| !self.bounds.contains(motion.position(tick, self.world.tick_hz()));
