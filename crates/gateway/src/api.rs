@@ -1,4 +1,4 @@
-//! The messages of `proto/`, and the way between them and the protocol's own types.
+//! The messages of `proto/`, and the conversions between them and the protocol's own types.
 
 pub mod columns;
 pub mod incoming;
@@ -10,7 +10,8 @@ tonic::include_proto!("baton.v1");
 /// For reflection.
 pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
 
-/// gRPC clients refuse a message of over 4 MiB unless they are told otherwise.
+/// A message takes no more entities once it has this many bytes. By default, gRPC clients refuse
+/// one of over 4 MiB.
 const MESSAGE_BYTES_FULL: usize = 1 << 20;
 /// More than an entity takes in any message, apart from its attributes and its agency's name.
 const ENTITY_BYTES: usize = 128;

@@ -24,7 +24,7 @@ use crate::{
 
 const ROUND: Duration = Duration::from_secs(2);
 const STALE_SECONDS: u32 = 10;
-/// A phone slows down with more markers than this.
+/// The default limit on entities. A phone slows down with more markers than this.
 const LIMIT_DEFAULT: u32 = 2_000;
 const LIMIT_MAX: u32 = 20_000;
 /// A client that takes this long over a handshake or a round is dropped.
@@ -53,7 +53,8 @@ impl Feed {
         Ok(present.entities.iter().map(|entity| event(world, entity, present.tick)).collect())
     }
 
-    /// Until the gateway stops. A slow reader gets fewer rounds, each of them current.
+    /// Yields a round of events every `ROUND`, until the gateway stops. A slow reader gets fewer
+    /// rounds, each of them current.
     pub fn rounds(self) -> impl Stream<Item = String> {
         let stopping = self.gateway.stopping.clone().cancelled_owned();
         let rounds = stream::unfold((self, Duration::ZERO), async |(feed, pause)| {
@@ -130,7 +131,8 @@ async fn stream_to(socket: impl AsyncRead + AsyncWrite, feed: Feed) -> io::Resul
         }
         to.shutdown().await
     };
-    // TAK sends its own position and pings. They are not commands, but must not fill the socket.
+    // Discard what TAK sends, which is its own position and pings, so that it does not fill the
+    // socket.
     let mut nowhere = tokio::io::sink();
     tokio::select! {
         ended = write => ended,

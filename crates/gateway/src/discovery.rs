@@ -15,7 +15,8 @@ use std::{
 pub struct TokenLink(PathBuf);
 
 impl TokenLink {
-    /// A service often has no home folder. It goes without a link, and its tools are given tokens.
+    /// Makes the link, or returns `None` if it cannot. A service often has no home folder, and its
+    /// tools must then be given tokens.
     pub fn publish(address: SocketAddr, tokens: &Path) -> Option<Self> {
         let link = Self::create(address, tokens);
         link.inspect_err(|error| tracing::info!(%error, "local tools must be given a token")).ok()
@@ -28,7 +29,8 @@ impl TokenLink {
             state.ok_or(io::Error::other("there is no home folder"))?.join("baton/gateways");
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&links)?;
         let link = links.join(address.to_string());
-        // A gateway that was killed leaves its link behind, often to a world that has been deleted.
+        // Remove any link for this address, and any whose folder is gone. A gateway that was killed
+        // leaves its link behind.
         for old in fs::read_dir(&links)?.flatten().map(|entry| entry.path()) {
             if old == link || !old.exists() {
                 _ = fs::remove_file(old);

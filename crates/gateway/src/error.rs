@@ -1,4 +1,4 @@
-//! What went wrong, once, for HTTP and gRPC alike.
+//! The gateway's errors, each with its form for HTTP and for gRPC.
 
 use axum::{
     Json,
@@ -76,7 +76,8 @@ impl Error {
         Code::Unavailable.because("the gateway is stopping")
     }
 
-    /// Lengthens the path of the field that the message begins with.
+    /// Prefixes `field` to the path that the message begins with, so `at: ...` becomes `spawn.at:
+    /// ...`.
     pub fn under(self, field: &str) -> Self {
         self.code.because(format!("{field}.{self}"))
     }

@@ -11,7 +11,7 @@ use crate::{
 
 #[derive(Clone, Debug)]
 pub struct Filter {
-    /// Cut to the world, so it may be empty.
+    /// The wanted area, clipped to the world, so it may be empty.
     pub area: Rect,
     /// The only ones to read, in rising order.
     pub regions: Vec<RegionId>,
@@ -72,8 +72,8 @@ fn area(world: &World, given: &api::Area) -> Result<Rect> {
     let [mut east, north] = corner("area.north_east", given.north_east)?;
     let lon = |place: Option<api::Place>| place.and_then(|place| place.lon);
     let span = lon(given.south_west).zip(lon(given.north_east)).map(|(from, to)| to - from);
-    // A box such as the whole Earth's passes the meridian opposite the world, where east of the
-    // origin turns into west of it. The end that has been turned is the far one.
+    // A very wide box can cross the meridian opposite the world. Its far corner then wraps round
+    // from east of the origin to west of it, or the reverse, so treat that side as unbounded.
     if span.is_some_and(|span| span >= 360.0) {
         (west, east) = (f64::MIN, f64::MAX);
     } else if span.is_some_and(|span| span > 0.0) && west >= east {

@@ -19,7 +19,8 @@ use crate::{
     work::{Turn, Turns, blocking, produced},
 };
 
-/// Each watch mirrors its own regions, so this many between them all bounds their memory.
+/// The most regions that all watches may span together. Each watch mirrors its own, so this bounds
+/// their memory.
 const WATCHED_REGIONS_MAX: usize = 512;
 const EVERY_TICKS_MAX: u32 = 200;
 const HANDOFFS_MAX: u32 = 100;
@@ -88,7 +89,8 @@ impl Gateway {
 
     async fn past(&self, field: &str, tick: u32, regions: &[RegionId]) -> Result<Tick> {
         let due = self.confirmed_time(regions).await?.tick;
-        // Another gateway's time may be a little ahead of this one's.
+        // Allow a second's margin, since the tick may come from another gateway whose time is a
+        // little ahead.
         if Tick(tick) > due.plus(self.world().tick_hz()) {
             let problem = format!("{field}: {tick} is yet to come: it is now tick {due}");
             return Err(Code::OutOfRange.because(problem));
@@ -121,7 +123,8 @@ impl Gateway {
         }))
     }
 
-    /// It ends only with an error, when the gateway stops.
+    /// Streams updates for a filter. The stream ends only when the gateway stops, and then with an
+    /// error.
     pub(crate) async fn watch(
         &self,
         request: api::WatchRequest,
@@ -185,7 +188,7 @@ impl Gateway {
     }
 }
 
-/// An entity whose own tick is earlier than this one is stale.
+/// The entities at the present tick. One whose own tick is earlier than `tick` is stale.
 pub struct Present {
     pub tick: Tick,
     pub entities: Vec<api::Entity>,

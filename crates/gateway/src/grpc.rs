@@ -97,7 +97,8 @@ impl api::gateway_server::Gateway for Service {
             let gateway = gateway.clone();
             async move { Ok(gateway.send_many(role, batch).await?) }
         });
-        // An error waits its turn, so that each batch before it is answered.
+        // An error stays in order among the answers, so that each batch before it is answered
+        // first.
         let answers = sent.map(async |sent: Result<Sent, Status>| Ok(sent?.answers().await));
         let cut_short = futures_util::stream::once(async move { stopping.is_cancelled() })
             .filter_map(async |stopped| stopped.then(|| Err(Error::stopping().into())));

@@ -72,10 +72,11 @@ async fn admit(State(guard): State<Arc<Guard>>, mut request: Request, next: Next
     response
 }
 
-/// A browser that was given a token as a password attaches it to the requests of any site's pages.
+/// Whether another site's page made this request. It must be refused, because a browser that was
+/// given a token as a password attaches it to any site's requests.
 ///
 /// `Sec-Fetch-Site` is the browser's own verdict, so it holds behind a proxy that rewrites `Host`.
-/// Where it is not sent, `Origin` is compared with `Host`. Either can only refuse a request.
+/// Where it is not sent, `Origin` is compared with `Host`. Neither header can grant access.
 fn is_from_another_site(request: &Request) -> bool {
     let text = |name| header_text(request, name);
     if let Some(site) = text("sec-fetch-site") {
@@ -91,7 +92,8 @@ fn header_text<'a>(request: &'a Request, name: &str) -> Option<&'a str> {
     request.headers().get(name).map(|value| value.to_str().unwrap_or_default())
 }
 
-/// A bearer token, or a password: browsers and GIS tools know how to ask for one of those.
+/// The token, sent as a bearer token or as a Basic password. Browsers and GIS tools know how to ask
+/// their user for a password.
 fn token_in(authorization: &str) -> Option<Vec<u8>> {
     let (scheme, credentials) = authorization.split_once(' ')?;
     if scheme.eq_ignore_ascii_case("bearer") {

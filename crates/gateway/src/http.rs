@@ -164,7 +164,8 @@ async fn cursor_on_target(State(gateway): Shared, mut params: Params) -> Result<
     Ok(([(CONTENT_TYPE, XML)], document).into_response())
 }
 
-/// It fails only if the gateway is of no use: another region's trouble is no reason to restart it.
+/// The health check. It fails only if no region is well, since trouble in some regions is no reason
+/// to restart the gateway.
 async fn health(State(gateway): Shared) -> Result<Response> {
     let status = gateway.status().await?;
     let regions = status.regions.len();

@@ -38,7 +38,8 @@ impl Metrics {
     }
 }
 
-/// The gauges are made anew each time, so that what is no longer known is absent and not old.
+/// Renders the metrics. The gauges are made anew each time, so that a figure which is no longer
+/// known is absent and not out of date.
 pub fn text(
     metrics: &Metrics,
     mirrors: usize,

@@ -60,7 +60,8 @@ impl Params {
             ([], &[west, south, east, north]) => Some(area(metres, [west, south, east, north])),
             _ => return Err(Error::invalid("give one bbox or bbox_m, as west,south,east,north")),
         };
-        // An unknown word becomes the unspecified kind, which the filter refuses by listing them all.
+        // An unknown word becomes the unspecified kind, which the filter refuses with a message
+        // that lists the valid kinds.
         let kind =
             |word: String| api::Kind::from_str_name(&format!("KIND_{}", word.to_uppercase()));
         let kinds =

@@ -45,7 +45,8 @@ impl<S: Clone + Send + Sync + 'static> Routes<S> {
         Self { router: self.router.merge(other.router), access: self.access }
     }
 
-    /// A second declaration would change who may use the handlers of the first.
+    /// Records who may use a route. It panics on a second declaration, which would change who may
+    /// use the handlers of the first.
     fn declare(&mut self, path: String, access: Access) {
         assert!(!self.access.contains_key(&path), "the route {path} is declared twice");
         self.access.insert(path, access);

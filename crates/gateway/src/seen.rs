@@ -17,7 +17,7 @@ pub struct Seen<'a> {
 }
 
 impl<'a> Seen<'a> {
-    /// `carrier` is its vehicle, or else itself.
+    /// An entity from a snapshot. `carrier` is its vehicle, or else the entity itself.
     pub fn listed(listed: &'a Listed, carrier: &Entity, region: RegionId, tick: Tick) -> Self {
         let Listed { ref entity, position, crossing_to } = *listed;
         let velocity = crossing_to.map_or(velocity(carrier, tick), |_| Velocity::default());
@@ -38,7 +38,7 @@ impl<'a> Seen<'a> {
         vehicle(self.entity)
     }
 
-    /// With the region beyond the border that it is at, if any.
+    /// The entity's state, and the region beyond the border that it is at, if any.
     pub fn state(&self) -> (api::State, Option<RegionId>) {
         match (self.entity.status, self.crossing_to) {
             (Status::Aboard(_), to) => (api::State::Aboard, to),

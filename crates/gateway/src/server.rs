@@ -22,7 +22,8 @@ use crate::{
 
 /// How long the requests that are in hand get to finish.
 const GRACE: Duration = Duration::from_secs(3);
-/// They only shuffle bytes: the work is done on other threads.
+/// The async runtime's threads. A few are enough, since they only move bytes and other threads do
+/// the work.
 const WORKER_THREADS: usize = 4;
 
 pub struct Settings {
@@ -35,7 +36,7 @@ pub struct Settings {
     /// GeoJSON for the map to draw under the entities.
     pub backdrop: Option<serde_json::Value>,
     pub cot: Option<Cot>,
-    /// The caller's own, behind the same guard.
+    /// The caller's own routes, which are served behind the same guard.
     pub routes: Routes,
 }
 
@@ -153,7 +154,7 @@ impl Server {
     /// Blocks until [`Gateway::stop`] has been called and the requests in hand are done.
     pub fn wait(self) -> io::Result<()> {
         let ended = self.runtime.block_on(self.serving);
-        // A search that is still waiting for a region has nobody left to tell.
+        // Do not wait for background searches, whose requests are gone.
         self.runtime.shutdown_background();
         ended?
     }

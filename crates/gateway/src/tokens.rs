@@ -44,7 +44,8 @@ impl Role {
         folder.join(format!("{}.token", self.name()))
     }
 
-    /// The match has no catch-all, so a new kind of command does not compile until it has a role.
+    /// The role that a command needs. The match has no catch-all, so a new kind of command does not
+    /// compile until it has a role.
     pub(crate) fn needed_for(command: &api::Command) -> Self {
         match command.order {
             Some(Order::Close(_)) => Self::Control,
@@ -115,7 +116,8 @@ impl Tokens {
         &self.0[role as usize]
     }
 
-    /// Hashes compare in constant time, so the time taken says nothing about a token.
+    /// The role of an offered token. It compares hashes, in constant time, so the time taken says
+    /// nothing about a token.
     pub(crate) fn role_of(&self, offered: &[u8]) -> Option<Role> {
         let offered = blake3::hash(offered);
         Role::ALL.into_iter().find(|role| blake3::hash(self.get(*role).as_bytes()) == offered)
@@ -123,14 +125,15 @@ impl Tokens {
 }
 
 fn read(path: &Path) -> io::Result<String> {
-    // The group may read it, since that is how service managers hand over credentials.
+    // The file's group may read it, since that is how service managers hand over credentials.
     if fs::metadata(path)?.permissions().mode() & 0o006 != 0 {
         return Err(io::Error::other("every user can read or change this token: `chmod 600` it"));
     }
     Ok(fs::read_to_string(path)?.trim().to_owned())
 }
 
-/// The file appears complete or not at all, so gateways that start together agree on one token.
+/// Generates a token file unless one exists. The file appears complete or not at all, so gateways
+/// that start together agree on one token.
 fn create(folder: &Path, path: &Path) -> io::Result<()> {
     fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     let mut file = tempfile::NamedTempFile::new_in(folder)?;

@@ -17,7 +17,8 @@ use tokio::{
 
 use crate::error::{Code, Result};
 
-/// Each may hold a copy of a large part of the world. Others wait their turn.
+/// The most large reads at once, since each may hold a copy of much of the world. Others wait their
+/// turn.
 const READS_MAX: usize = 8;
 /// A reader that takes nothing for this long is cut off, so that it cannot keep its turn for good.
 const READER_TIME: Duration = Duration::from_secs(30);
@@ -42,7 +43,8 @@ impl Turns {
 }
 
 impl Turn {
-    /// The parts that `produce` hands over, for as long as it is told that they are being read.
+    /// Runs `produce` on a thread, and streams the parts that it hands over. The callback returns
+    /// false once the reader has gone or is too slow.
     pub fn stream<T: Send + 'static>(
         self,
         produce: impl FnOnce(&mut dyn FnMut(T) -> bool) + Send + 'static,
@@ -67,7 +69,7 @@ impl Turn {
     }
 }
 
-/// What a thread of its own makes, no faster than it is read.
+/// Runs `produce` on a thread of its own, and streams what it sends, no faster than that is read.
 pub fn produced<T: Send + 'static>(
     produce: impl FnOnce(mpsc::Sender<T>) + Send + 'static,
 ) -> BoxStream<'static, T> {
@@ -76,7 +78,7 @@ pub fn produced<T: Send + 'static>(
     stream::poll_fn(move |context| receiver.poll_recv(context)).boxed()
 }
 
-/// For work that would hold up other requests.
+/// Runs work on a blocking thread, so that it does not hold up other requests.
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
         Ok(result) => result,

@@ -118,7 +118,7 @@ impl api::Entity {
     /// Its attributes, if they are a short line of text.
     pub fn name(&self) -> Option<&str> {
         const NAME_BYTES_MAX: usize = 64;
-        // XML has no way to write the two that are not characters.
+        // U+FFFE and U+FFFF are left out too, because XML has no way to write them.
         let is_plain = |c: char| !c.is_control() && !matches!(c, '\u{fffe}' | '\u{ffff}');
         let text = str::from_utf8(&self.attributes).ok()?;
         ((1..=NAME_BYTES_MAX).contains(&text.len()) && text.chars().all(is_plain)).then_some(text)
@@ -127,7 +127,7 @@ impl api::Entity {
 
 /// When a tick was due, such as `2027-03-01T09:00:00.050Z`.
 pub fn time(world: &World, tick: Tick) -> String {
-    // The last that four digits of year can hold.
+    // The end of the year 9999, the last time that RFC 3339 can write.
     const LATEST_US: u64 = 253_402_300_799_000_000;
     let due =
         std::time::Duration::from_micros((world.schedule().due_us(tick) as u64).min(LATEST_US));

@@ -106,7 +106,7 @@ pub async fn regions(State(gateway): Shared, params: Params) -> Result<Response>
     Ok(([(CONTENT_TYPE, GEOJSON)], Json(body)).into_response())
 }
 
-/// Closed, and anticlockwise.
+/// A rectangle as a GeoJSON ring: closed, and anticlockwise.
 fn ring(world: &World, Rect { min, max }: Rect) -> [[f64; 2]; 5] {
     let corners = [min, Point { x: max.x, y: min.y }, max, Point { x: min.x, y: max.y }, min];
     corners.map(|corner| Projection::new(world.origin()).lon_lat(corner))

@@ -33,7 +33,7 @@ const VIEW_LIMIT_DEFAULT: u32 = 50_000;
 const VIEW_LIMIT_MAX: u32 = 500_000;
 const CELLS_DEFAULT: u32 = 128;
 const CELLS_MAX: u32 = 512;
-/// Added to an entity's state.
+/// The bit that is added to an entity's state when its region is stale.
 const STALE: u8 = 128;
 
 pub fn files<S: Clone + Send + Sync + 'static>(folder: Option<PathBuf>) -> MethodRouter<S> {
@@ -47,14 +47,15 @@ pub fn files<S: Clone + Send + Sync + 'static>(folder: Option<PathBuf>) -> Metho
     }
 }
 
-/// With none given, it has no features.
+/// Serves the map's backdrop, or an empty collection if none was given.
 pub fn backdrop<S: Clone + Send + Sync + 'static>(given: Option<Value>) -> MethodRouter<S> {
     let features = given.unwrap_or_else(|| json!({"type": "FeatureCollection", "features": []}));
     let bytes = Bytes::from(features.to_string());
     get(async move || ([(CONTENT_TYPE, "application/geo+json")], bytes))
 }
 
-/// The program is `target/PROFILE/baton` in a checkout, or has a `web` folder next to it.
+/// Finds the map's files. The program is `target/PROFILE/baton` in a checkout, or has a `web`
+/// folder next to it.
 fn beside_the_build() -> Option<PathBuf> {
     let program = std::env::current_exe().ok()?;
     let mut near = program.ancestors().skip(1).take(3).map(|folder| folder.join("web"));
@@ -71,7 +72,7 @@ pub async fn view(State(gateway): Shared, mut params: Params) -> Result<Response
     Ok(([(CONTENT_TYPE, "application/octet-stream")], bytes.await).into_response())
 }
 
-/// The widest columns come first, so that each is aligned.
+/// Encodes the entities in view as binary columns. The widest come first, so that each is aligned.
 fn packed(world: &World, picture: &Picture, filter: &Filter, limit: usize) -> Vec<u8> {
     let (mut rows, total) = picture.entities(filter, limit);
     let tick = picture.tick();

@@ -24,7 +24,8 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Payload<T> {
     type Rejection = Error;
 
     async fn from_request(request: Request, state: &S) -> Result<Self> {
-        // No page can send this type to another site without asking first, and none is told yes.
+        // Requiring this type also stops cross-site requests. A browser sends it to another site
+        // only after a CORS preflight, which the gateway never grants.
         let content_type = request.headers().get(CONTENT_TYPE);
         if !content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/json")) {
             return Err(Code::NotJson.because("send the header Content-Type: application/json"));

@@ -9,7 +9,8 @@ use futures_util::Stream;
 
 use crate::error::Result;
 
-/// An error cuts the connection, so that part of an answer is never taken for all of it.
+/// A response that is sent in parts. An error cuts the connection, so that part of an answer is
+/// never taken for all of it.
 pub fn streamed(
     content_type: &'static str,
     parts: impl Stream<Item = Result<String>> + Send + 'static,

@@ -1,5 +1,5 @@
-//! The present, for all who poll it: one picture of just the regions that someone has asked for
-//! lately.
+//! The atlas: one picture of the present, which all polling readers share. It holds only the
+//! regions that someone has asked for lately.
 
 use std::{
     collections::BTreeMap,
@@ -19,7 +19,7 @@ use crate::error::{Code, Result};
 
 /// A region is let go this long after it was last asked for.
 const IDLE: Duration = Duration::from_secs(30);
-/// At 10,000 entities each, this is about 1.5 GB.
+/// The most regions that the atlas mirrors. At 10,000 entities each, this is about 1.5 GB.
 const MIRRORS_MAX: usize = 512;
 
 #[derive(Default)]
@@ -34,7 +34,7 @@ struct Wanted {
 }
 
 impl Atlas {
-    /// Its thread ends when it is dropped.
+    /// Starts the atlas's thread, which ends when the atlas is dropped.
     pub fn start(client: Arc<Client>) -> Arc<Self> {
         let atlas = Arc::new(Self::default());
         let weak = Arc::downgrade(&atlas);
@@ -77,7 +77,8 @@ impl Atlas {
         Ok(())
     }
 
-    /// Blocks while a tick is applied, and holds up the next.
+    /// Locks the picture for reading. This waits while a tick is applied, and the next tick waits
+    /// for the guard.
     pub fn picture(&self) -> RwLockReadGuard<'_, Picture> {
         self.picture.read().expect("the atlas has not panicked")
     }
@@ -110,8 +111,9 @@ fn keep_up(atlas: &Weak<Atlas>, client: &Arc<Client>) {
     let mut pump = Pump::new(client.clone());
     let (mut tick, mut knows_time) = (Tick(0), false);
     while let Some(atlas) = atlas.upgrade() {
-        // The picture never goes back, so it must not start by a clock that may be hours ahead.
-        // Asking at once also puts a wrong clock in the log before any request comes.
+        // Wait for the servers to confirm the time. The picture never goes back, so it must not
+        // start by a clock that may be hours ahead. Asking at once also puts a wrong clock in the
+        // log before any request comes.
         if !knows_time {
             let regions = Vec::from_iter(atlas.wanted().keys().copied());
             knows_time = client.confirm_time(&regions, 5 * GLANCE).wait().is_ok();

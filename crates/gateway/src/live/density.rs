@@ -19,7 +19,8 @@ use crate::{filter::Filter, work::blocking};
 
 const IDLE: Duration = Duration::from_secs(60);
 const RETRY: Duration = Duration::from_secs(5);
-/// Downloads take turns, and a whole world's may be asked for at once.
+/// The timeout for one checkpoint. It is long because downloads take turns, and a whole world's may
+/// be asked for at once.
 const CHECKPOINT_TIME: Duration = Duration::from_secs(120);
 
 /// Where everything was at each wanted region's newest checkpoint.
@@ -33,7 +34,7 @@ struct Entry {
 
 struct Count {
     tick: Tick,
-    /// Each with its place, in 65,536ths of the region's sides.
+    /// Each entity's kind and place, in 65,536ths of the region's sides.
     dots: Vec<(Kind, [u16; 2])>,
 }
 

@@ -1,9 +1,11 @@
 //! Several regions side by side, with each entity in one of them.
 //!
-//! While they all keep up they are at one tick, and this is H6 exactly, except that a release to a
-//! region outside the picture stays until it is settled. A region that falls behind is *stale*. Then
-//! an entity can be in two sheets, and the copy with more hops is shown; or in none, and the source
-//! goes on showing it until the destination's sheet has it.
+//! While they all keep up they are at one tick, and ownership follows H6 exactly. The exception is
+//! a release to a region outside the picture, which stays until it is settled.
+//!
+//! A region that falls behind is *stale*. An entity can then be in two sheets, and the copy with
+//! more hops is shown. It can also be in none, and the source goes on showing it until the
+//! destination's sheet has it.
 
 use std::{collections::BTreeMap, mem, sync::Arc};
 
@@ -17,7 +19,7 @@ use crate::{api, filter::Filter, seen::Seen};
 /// What has come for one region. While it is loading, that is nothing.
 pub struct Delivery {
     pub region: RegionId,
-    /// It joins the picture.
+    /// The region's sheet, if it has just loaded and now joins the picture.
     pub sheet: Option<Sheet>,
     pub blocks: Result<Vec<Arc<VerifiedBlock>>, Error>,
 }
@@ -26,7 +28,7 @@ pub struct Delivery {
 pub struct Picture {
     tick: Tick,
     sheets: BTreeMap<RegionId, Sheet>,
-    /// Those that a region outside the picture took for good, in the last advance.
+    /// The entities that a region outside the picture accepted, as settled in the last advance.
     left: FxHashSet<EntityId>,
 }
 
@@ -64,7 +66,9 @@ impl Picture {
         broken
     }
 
-    /// A destination that is still loading will have them later, so they are kept for it too.
+    /// Forgets each departed entity once its destination's sheet has it, or if the destination is
+    /// outside the picture. `expected` includes the regions that are still loading, whose entities
+    /// are kept.
     fn forget_departed(&mut self, expected: &[RegionId]) {
         self.left.clear();
         for region in Vec::from_iter(self.sheets.keys().copied()) {
@@ -85,7 +89,7 @@ impl Picture {
         self.left.contains(&id) || self.sheets.values().any(|sheet| sheet.has_retired(id))
     }
 
-    /// Any live copy.
+    /// The entity's newest live copy in any sheet.
     pub(super) fn find(&self, id: EntityId) -> Option<Seen<'_>> {
         self.sheets.values().filter_map(|sheet| sheet.get(id)).max_by_key(|seen| seen.entity.hops)
     }
@@ -130,7 +134,8 @@ impl Picture {
         let mut frozen = self.frozen(filter);
         for sheet in filter.regions.iter().filter_map(|region| self.sheet(*region)) {
             for seen in sheet.live() {
-                // It has left through a region outside the picture, and is back.
+                // Drop a frozen copy that is older than the live one. The entity has left through a
+                // region outside the picture, and is back.
                 let Entity { id, hops, .. } = seen.entity;
                 if frozen.get(id).is_some_and(|older| older.entity.hops < *hops) {
                     frozen.remove(id);

@@ -12,12 +12,14 @@ use baton_protocol::*;
 
 use super::{picture::Delivery, sheet::Sheet};
 
-/// How long all regions wait for one: enough for a change of leader, too little to look frozen.
+/// How long the other regions wait for a late one. It is enough for a change of leader, and too
+/// short for the map to look frozen.
 const PATIENCE: Duration = Duration::from_millis(500);
 /// A region that is loading, and says nothing for this long, joins as it is.
 const LOAD_PATIENCE: Duration = Duration::from_secs(2);
 const CHECKPOINT_TIME: Duration = Duration::from_secs(30);
-/// A load that has failed takes this long to say so, since it will be tried again at once.
+/// A load that has failed waits this long before it reports that, since it is then tried again at
+/// once.
 const RETRY: Duration = Duration::from_millis(500);
 /// How often a waiting thread looks whether it is still wanted.
 pub const GLANCE: Duration = Duration::from_millis(20);
@@ -30,7 +32,8 @@ pub struct Pump {
     feeds: BTreeMap<RegionId, Feed>,
 }
 
-/// Replaying up to a minute of blocks must not hold up the live regions, so it has a thread too.
+/// A region that is being loaded. It has its own thread, so that replaying up to a minute of blocks
+/// does not hold up the live regions.
 struct Load {
     thread: JoinHandle<Option<(Sheet, Feed)>>,
     /// The thread gives up when this is dropped.
@@ -42,7 +45,8 @@ struct Feed {
     /// The last block read. It may reach beyond the picture's tick.
     newest: Option<Arc<VerifiedBlock>>,
     read_to: Tick,
-    /// It has kept the others waiting, and will not be waited for until it is nearly level again.
+    /// The region has kept the others waiting, and is not waited for again until it has nearly
+    /// caught up.
     is_late: bool,
 }
 
@@ -152,7 +156,8 @@ fn load(
     let mut sheet = loop {
         match reply.wait_for(5 * GLANCE) {
             _ if !is_wanted() => return Ok(None),
-            // The request itself names the region when it times out.
+            // With no region named, only our short wait has ended, so wait again. The request's own
+            // timeout names the region.
             Err(Error::TimedOut(regions)) if regions.is_empty() => {}
             checkpoint => break Sheet::new(client.world(), checkpoint?),
         }

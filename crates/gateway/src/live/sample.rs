@@ -1,4 +1,4 @@
-//! At most so many of the entities that are offered, in memory for no more than twice that.
+//! A sample of up to a given number of entities, which keeps no more than twice that in memory.
 //!
 //! Fire and aircraft come first, then those whose ids hash lowest. So the sample is even, an entity
 //! stays in it from one request to the next, and two copies of one entity sort side by side.
@@ -11,7 +11,8 @@ type Rank = (bool, u64);
 
 pub struct Sample<'a> {
     limit: usize,
-    /// With their ranks, so that sorting does not visit entities all over memory.
+    /// The entities kept so far. Each has its rank beside it, so that sorting does not visit
+    /// entities all over memory.
     kept: Vec<(Rank, Seen<'a>)>,
     /// Nothing that ranks after this can be in the sample.
     cutoff: Rank,
@@ -40,7 +41,8 @@ impl<'a> Sample<'a> {
         }
     }
 
-    /// Drops all copies of an entity or none, so that an old one is never left to stand for it.
+    /// Drops the entities that rank past the limit. It drops all copies of an entity or none, so
+    /// that an old copy is never left to stand for it.
     fn thin(&mut self) {
         self.cutoff = self.kept.select_nth_unstable_by_key(self.limit, |(rank, _)| *rank).1.0;
         self.kept.retain(|(rank, _)| *rank <= self.cutoff);

@@ -1,4 +1,5 @@
-//! One region's mirror, with what it takes to lay it beside its neighbours'.
+//! A sheet: one region's mirror, with the verdicts and departures that are needed to combine it
+//! with its neighbours'.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -16,8 +17,8 @@ pub struct Sheet {
     open_releases: u64,
     /// By source.
     verdicts: BTreeMap<RegionId, Verdicts>,
-    /// Settled as accepted, and so gone from the mirror, perhaps before the destination's sheet
-    /// has them. Oldest first.
+    /// Releases that were settled as accepted, oldest first. They are gone from the mirror, and are
+    /// kept here until the destination's sheet has them.
     departed: VecDeque<Frozen>,
     /// Those retired here lately, each with the tick at which it can be forgotten.
     retired: FxHashMap<EntityId, Tick>,
@@ -79,7 +80,8 @@ impl Sheet {
                 let Verdicts { judged, refused } = self.verdicts.entry(from).or_default();
                 *judged = number.saturating_add(1);
                 refused.extend(matches!(event, Event::Refused { .. }).then_some(number));
-                // H5: the source cannot have had more than this many open.
+                // Forget the refusals of releases that must be settled by now, since the source
+                // cannot have more than `open_releases` open (H5).
                 let oldest_open = number.saturating_sub(self.open_releases);
                 while refused.first().is_some_and(|old| *old < oldest_open) {
                     refused.pop_first();
@@ -96,7 +98,7 @@ impl Sheet {
         }
     }
 
-    /// A vehicle's riders change with it.
+    /// Calls `touch` for each entity that the event changes, which includes a vehicle's riders.
     fn name_changed(&self, event: &Event, touch: &mut impl FnMut(EntityId)) {
         let id = match event {
             Event::Moved { id, .. } | Event::Waiting { id, .. } | Event::Retired(id) => *id,

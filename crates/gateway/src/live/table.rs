@@ -13,8 +13,8 @@ pub struct Table {
     cut: Vec<RegionId>,
     /// Which copy of each entity the watcher has.
     shown: FxHashMap<EntityId, Version>,
-    /// Those that are shown as frozen, or that no sheet has. They can lose their place with no
-    /// event that names them.
+    /// Entities that are shown as frozen, or that no sheet has. They are checked at every update,
+    /// because their owner can change with no event that names them.
     unsure: Vec<EntityId>,
     /// What has changed since the watcher was last told, and where.
     touched: FxHashMap<EntityId, SmallVec<[RegionId; 4]>>,
@@ -73,7 +73,9 @@ impl Table {
             let newest = newest.map(|seen| self.newer_beyond_the_edge(picture, seen));
             let in_doubt = || shown.is_some() && !picture.has_seen_off(id);
             let newest = newest.or_else(|| in_doubt().then(|| picture.find(id))?);
-            // A sheet that joins late does not show whom its region has passed on to a stale one.
+            // No sheet has the entity, but some region is stale, so keep it for now. A sheet that
+            // joins late does not show the entities that its region has already passed to a stale
+            // one.
             if newest.is_none() && !is_level && in_doubt() {
                 self.unsure.push(id);
                 continue;
@@ -91,8 +93,8 @@ impl Table {
         (put, gone)
     }
 
-    /// A stale or frozen copy may have been overtaken by one that is now just outside the area. The
-    /// old copy must not be shown, or the new one would not be noticed when it walked in.
+    /// For a stale or frozen copy, returns any newer copy that is just outside the area. If we
+    /// showed the old copy, we would not notice when the new one walked in.
     fn newer_beyond_the_edge<'a>(&self, picture: &'a Picture, seen: Seen<'a>) -> Seen<'a> {
         if seen.tick == picture.tick() && seen.crossing_to.is_none() {
             return seen;

@@ -65,7 +65,7 @@ impl WatchStream {
         run.advance(tick);
         match resume {
             None => self.tell(&mut run, true)?,
-            // The reader's table is the picture at that tick, so it needs no telling.
+            // The reader already has the table as of that tick, so fill our copy and send nothing.
             Some(_) if run.picture.stale(&self.filter.regions).is_empty() => {
                 run.table.take(&run.picture);
             }
@@ -113,7 +113,7 @@ impl WatchStream {
 }
 
 impl Run {
-    /// Whether every region could go on.
+    /// Advances the picture to `tick`, and returns false if a region had to be dropped.
     fn advance(&mut self, tick: Tick) -> bool {
         let touch = |region, id| self.table.touch(region, id);
         self.picture.advance(tick, self.pump.gather(tick), touch).is_empty()
