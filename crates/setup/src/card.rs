@@ -54,7 +54,8 @@ macro_rules! checked_text {
 }
 
 checked_text!(
-    /// Others choose it, and it ends up in our file names and on our terminal.
+    /// An agency's name. Its characters are restricted because others choose it, and it ends up in
+    /// our file names and on our terminal.
     AgencyName,
     is_agency_name,
     "must be 1 to 64 letters, digits, hyphens and underscores"

@@ -58,7 +58,7 @@ pub(crate) fn create(path: &Path, readers: Readers, bytes: &[u8]) -> Result<File
     })
 }
 
-/// The same, for a file that must survive a power cut.
+/// Like `create`, for a file that must survive a power cut.
 pub(crate) fn create_synced(path: &Path, readers: Readers, text: &str) -> Result<(), FileError> {
     create(path, readers, text.as_bytes())?.sync_all().map_err(|error| FileError::new(path, error))
 }

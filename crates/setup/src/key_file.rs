@@ -20,12 +20,12 @@ pub fn write_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
     file::create_synced(path, Readers::Owner, &format!("{LABEL}{}\n", hex::encode(key.seed())))
 }
 
-/// Its errors never quote the file.
+/// Reads a private key. Errors never quote the file, so they cannot leak the key.
 pub fn read_key(path: &Path) -> Result<SecretKey, FileError> {
     let text = file::read_text(path)?;
     let seed = text.trim().strip_prefix(LABEL).and_then(|digits| FromHex::from_hex(digits).ok());
     let seed = seed.ok_or_else(|| FileError::new(path, "is not a private key file"))?;
-    // The group may read it, since that is how service managers hand over credentials.
+    // The file's group may read it, since that is how service managers hand over credentials.
     if fs::metadata(path).is_ok_and(|about| about.permissions().mode() & 0o004 != 0) {
         return Err(FileError::new(path, "every user can read this private key: `chmod 600` it"));
     }

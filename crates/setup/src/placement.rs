@@ -67,8 +67,8 @@ pub fn place(
     Ok(seat(sites, &crews))
 }
 
-/// The same, but a server works with other servers in each of its patches. That shares less work,
-/// and in return fewer regions stand or fall together.
+/// Like `place`, but a server has different mates in each of its patches. That shares less work,
+/// and in return fewer regions fail together.
 pub fn place_mingled(
     sites: &[Site],
     agencies: &[AgencyId],

@@ -8,12 +8,12 @@ use std::{
 
 const BLOCK: u16 = 64;
 
-/// Below where the system picks the ports of outgoing connections, which could otherwise take a
-/// server's port before it starts.
+/// The ports to choose from. They lie below the range that the system uses for outgoing
+/// connections, one of which could otherwise take a server's port before it starts.
 fn ports() -> Range<u16> {
     let outgoing = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok();
     let lowest = outgoing.and_then(|range| range.split_whitespace().next()?.parse::<u16>().ok());
-    // A system that leaves too few has to be risked.
+    // If that would leave too few ports, use the usual range and risk a clash.
     10_240..lowest.filter(|lowest| *lowest >= 12_288).unwrap_or(32_768).min(32_768) / BLOCK * BLOCK
 }
 
@@ -28,7 +28,7 @@ pub struct Ports {
 }
 
 impl Ports {
-    /// Up to 63 of them have consecutive ports.
+    /// Reserves `count` addresses. Up to 63 of them have consecutive ports.
     pub fn reserve(count: usize) -> io::Result<Self> {
         let mut blocks = Vec::from_iter(ports().step_by(BLOCK.into()));
         let first = rand::random_range(0..blocks.len());

@@ -57,7 +57,7 @@ impl Projection {
     }
 }
 
-/// A world may lie across the date line.
+/// Wraps a longitude to within 180 degrees, since a world may lie across the date line.
 fn wrapped(longitude: f64) -> f64 {
     longitude - 360.0 * (longitude / 360.0).round()
 }

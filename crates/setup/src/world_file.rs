@@ -12,7 +12,8 @@ use crate::{
     toml_file::quoted,
 };
 
-/// Read before the rest, whose keys may differ in another format. Format 1 did not name itself.
+/// The format alone. It is read before the rest, whose keys may differ in another format. Format 1
+/// has no such key.
 #[derive(Deserialize)]
 struct WrittenFormat {
     format: Option<Format>,
@@ -143,7 +144,7 @@ impl WrittenRegion {
     }
 }
 
-/// A world as the text of its file. Written by hand for the sake of the comments.
+/// A world as the text of its file. It is formatted by hand so that the file can have comments.
 pub struct WorldText<'a>(pub &'a World);
 
 impl fmt::Display for WorldText<'_> {

@@ -36,7 +36,8 @@ pub fn for_patches(
     let servers = agencies.len();
     let even = (1..size).find(|each| (each * servers).is_multiple_of(size)).unwrap_or(size);
     let wanted = patches_per_server.map_or(even, |each| each.max(1).into());
-    // Where it is as even, the same crews take several patches each, and so share more work.
+    // If that loads the servers just as evenly, form fewer crews and give each several patches, so
+    // that they share more work.
     let (each, turns) = if teaming == Teaming::Steady && wanted.is_multiple_of(even) {
         (even, wanted / even)
     } else {
@@ -48,8 +49,8 @@ pub fn for_patches(
     Ok(crews.iter().cycle().take((count * turns).min(regions)).cloned().collect())
 }
 
-/// Each crew takes the agencies that have the most seats left to fill, which never strands an
-/// agency with two seats for one crew. An agency's servers take its seats in turn.
+/// Forms the crews. Each takes the agencies that have the most seats left to fill, so no agency is
+/// left needing two seats in one crew. An agency's servers take its seats in turn.
 fn form(fleets: &[Vec<ServerId>], size: usize, count: usize, teaming: Teaming) -> Vec<Crew> {
     let seats = share_seats(fleets, size, count);
     let mut filled = vec![0; fleets.len()];
@@ -70,7 +71,8 @@ fn form(fleets: &[Vec<ServerId>], size: usize, count: usize, teaming: Teaming) -
     (0..count).map(next_crew).collect()
 }
 
-/// Each agency's seats: dealt to all servers in turn, but at most one in each crew to an agency.
+/// How many seats each agency gets. They are dealt to all servers in turn, but an agency gets no
+/// more than there are crews.
 fn share_seats(fleets: &[Vec<ServerId>], size: usize, count: usize) -> Vec<usize> {
     let owners =
         fleets.iter().enumerate().flat_map(|(n, fleet)| fleet.iter().map(move |s| (*s, n)));

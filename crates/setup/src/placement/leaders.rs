@@ -18,7 +18,8 @@ pub fn choose(sites: &[Site], patch_of: &[usize], crews: &[Crew]) -> Vec<Seat> {
     }
     let size = crews.first().map_or(0, Vec::len);
     let seat_of = |server: ServerId, site: usize| crews[patch_of[site]].binary_search(&server).ok();
-    // By seat: for each site, the neighbours that it leads; for each patch, the regions.
+    // `clashes[site][seat]` counts the site's neighbours that the seat's server leads, and
+    // `led[patch][seat]` the patch's regions that it leads.
     let mut clashes = vec![vec![0; size]; sites.len()];
     let mut led = vec![vec![0; size]; crews.len()];
     let choices = |clashes: &[u32]| clashes.iter().filter(|count| **count == 0).count();

@@ -4,8 +4,9 @@ use baton_protocol::Rect;
 
 use super::Site;
 
-/// What it costs to cut a piece the long way, for each time that it is longer than wide, as a
-/// share of the heavier side's load. Only a much better balance is worth thin patches.
+/// The penalty for a cut along a piece's longer side. It is this share of the heavier side's load
+/// for each unit by which the ratio of the sides exceeds 1. So thin patches are made only for a
+/// much better balance.
 const THINNESS_COST: f64 = 0.1;
 
 /// Each site's patch. There must be at least as many sites as patches, and none is left empty.
@@ -46,7 +47,8 @@ impl Axis {
     }
 }
 
-/// It may fall part of the way up a column, as a step.
+/// A division of some sites in two. It need not be straight: it may fall part of the way up a
+/// column, as a step.
 struct Cut {
     order: Vec<usize>,
     sites_before: usize,
