@@ -77,7 +77,8 @@ impl Blueprint {
         3 * u16::from(self.f) + 1
     }
 
-    /// `agencies` has each server's. Without a population file, `invented` people are made up.
+    /// Draws the map and places its groups. `agencies` has each server's agency. Without a
+    /// population file, `invented` people are made up.
     pub fn draft(&self, agencies: &[AgencyId], invented: u32) -> Result<Draft<'_>> {
         let (sites, population) = self.map.draw(invented)?;
         let groups = place(&sites, agencies, self.f, self.patches_per_server)?;
@@ -124,7 +125,8 @@ fn room_for(population: &[Settlement]) -> Point {
 }
 
 impl Draft<'_> {
-    /// The population served only to cut the map and to balance the load.
+    /// Leaves the world empty, when the population served only to cut the map and to balance the
+    /// load.
     pub fn without_people(self) -> Self {
         Self { population: Vec::new(), ..self }
     }

@@ -48,7 +48,8 @@ pub enum Command {
 }
 
 impl Command {
-    /// A server's log is all that it says. The other commands' results speak for them.
+    /// The default level of logging. A server and a gateway report only through their logs, so they
+    /// log more than the commands that print a result.
     pub fn log_level(&self) -> LevelFilter {
         if matches!(self, Self::Serve(_) | Self::Gateway(_)) {
             LevelFilter::INFO

@@ -15,7 +15,7 @@ use std::process::ExitCode;
 use baton_console::{Logs, output, stop};
 use clap::Parser;
 
-// A fifth less CPU than the system allocator: see `journal/allocator.md`.
+// This allocator uses a fifth less CPU than the system's: see `journal/allocator.md`.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

@@ -1,5 +1,6 @@
-//! A server's metrics and health. Once a second its own thread leaves a copy of its status here,
-//! and never waits to do so. All else happens on another thread, and only when someone asks.
+//! A server's metrics and health. Once a second the server's thread leaves a copy of its status
+//! here, without ever waiting for the lock. All else happens on another thread, and only when
+//! someone asks.
 
 mod http;
 mod metrics;

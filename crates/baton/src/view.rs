@@ -33,7 +33,8 @@ impl fmt::Display for ServerView {
     }
 }
 
-/// More than f colluders can certify an agency that does not exist.
+/// An agency's name, or its number if the world has no such agency. More than f colluders can
+/// certify one that does not exist.
 pub fn agency_name(world: &World, agency: AgencyId) -> String {
     world
         .edition()

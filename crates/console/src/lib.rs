@@ -17,7 +17,8 @@ pub fn run(
     command: impl FnOnce() -> anyhow::Result<ExitCode>,
 ) -> ExitCode {
     logs.start(level);
-    // The usual limit of 1,024 is fewer than a server's clients, or a client's servers.
+    // Raise the limit on open files. The usual 1,024 is too few for a server's clients, or for a
+    // client's servers.
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!("cannot raise the limit on open files: {error}");
     }

@@ -19,13 +19,15 @@ pub struct Logs {
 impl Logs {
     pub(crate) fn start(&self, default: LevelFilter) {
         let filter = self.log.clone().unwrap_or_else(|| Targets::new().with_default(default));
-        // The log may be on the very disk that is full, and complaining of that would panic.
+        // Ignore failures to write the log. It may be on the very disk that is full, and reporting
+        // that would panic.
         let lines = fmt::layer().with_writer(io::stderr).log_internal_errors(false);
         let lines = if self.log_json { lines.json().boxed() } else { lines.boxed() };
         tracing_subscriber::registry().with(lines).with(filter).init();
     }
 
-    /// Says why the command failed. A program that reads JSON must not lose that line of all.
+    /// Says why the command failed. With JSON logs this line is JSON too, so that a program reading
+    /// them does not miss it.
     pub(crate) fn last_words(&self, error: &anyhow::Error) {
         if self.log_json && tracing::enabled!(tracing::Level::ERROR) {
             tracing::error!("{error:#}");

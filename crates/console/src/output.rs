@@ -17,7 +17,7 @@ pub struct Output {
 }
 
 impl Output {
-    /// Says whether anyone is still reading.
+    /// Prints a result, and returns whether anyone is still reading.
     pub fn show(&self, result: &(impl Serialize + Display)) -> io::Result<bool> {
         was_read(self.write(result))
     }

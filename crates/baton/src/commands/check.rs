@@ -43,7 +43,8 @@ struct Checked {
     world: WorldView,
     /// The agencies for which we have neither a card nor the key.
     unconfirmed: Vec<String>,
-    /// The clerk chose them, and an absurd one can fill an agency's disks or keep a slow leader.
+    /// Limits and quotas that differ from the defaults. Whoever assembled the world chose them, and
+    /// an absurd one can fill an agency's disks or keep a slow leader.
     unusual_limits: Vec<String>,
 }
 

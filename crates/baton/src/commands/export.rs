@@ -76,7 +76,7 @@ impl Export {
             };
         let file = File::create_new(&self.file).with_context(|| name.to_string())?;
         let exported = open(&world, file).and_then(|sink| self.write(&world, timeline, sink));
-        // Part of a file is of no use, and would be in the way of the next try.
+        // On failure, remove the partial file, which would be in the way of the next try.
         self.output.show(&exported.inspect_err(|_| _ = fs::remove_file(&self.file))?)?;
         Ok(ExitCode::SUCCESS)
     }

@@ -47,7 +47,8 @@ impl InitDisks {
 
 pub fn init_disk(server: &OwnServer, folder: &WorldFolder) -> Result<()> {
     let OwnServer { world, id, key, .. } = server;
-    // Kept beside the key, because it must outlast the disk.
+    // A marker file records that this server has had a disk. It is kept beside the key, because it
+    // must outlast the disk.
     let mark = folder.key_file(world, Party::Server(*id));
     let mark = mark.with_extension(format!("disk-made-for-{:.16}", world.id()));
     ensure!(

@@ -119,7 +119,8 @@ impl Send {
             Err(error @ Error::TimedOut(_)) => Err(error).with_context(|| {
                 let time = client.time();
                 let Command { valid_from, valid_until, .. } = issued.command;
-                // It may have been dated again since, but from no later than now.
+                // The command may have been dated again since it was issued, but its validity
+                // begins no later than the next tick.
                 let last = time.tick.next().plus(valid_until.since(valid_from));
                 format!("no answer; the command may have taken effect, or yet may, by tick {last}")
             })?,

@@ -57,7 +57,8 @@ impl Serve {
             stop::on_end_of_input(stop.clone())?;
         }
         stop::on_signal(stop)?;
-        // So that passing a limit on file size is a failed write, and not a silent death.
+        // Handle this signal, so that passing a limit on file size is a failed write and does not
+        // kill the process silently.
         signal_hook::flag::register(SIGXFSZ, Arc::default())?;
         let monitor = Monitor::new(world.clone(), server.id);
         let metrics = self.metrics.map(|address| monitor.listen(address)).transpose()?;

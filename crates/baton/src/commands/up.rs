@@ -86,14 +86,15 @@ impl Process {
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .stderr(log_file.with_context(|| log.display().to_string())?)
-            // Ctrl-C then reaches only us, and no server is reported as having failed.
+            // With each server in its own process group, Ctrl-C reaches only us, and no server is
+            // reported as having failed.
             .process_group(0)
             .spawn()
             .context("cannot start a server's process")?;
         Ok(Self { name: ServerView::new(world, server), log, child })
     }
 
-    /// The line that it prints when it is listening.
+    /// Waits for the line that the server prints when it is listening, and returns it.
     fn await_ready(&mut self) -> Result<String> {
         let output = self.child.stdout.take().expect("its output is piped");
         if let Some(line) = BufReader::new(output).lines().next() {

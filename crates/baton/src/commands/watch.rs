@@ -45,7 +45,8 @@ impl WatchCommand {
     pub fn run(self) -> Result<ExitCode> {
         let client = self.connection.open()?;
         let present = || client.confirm_time(&[self.region], self.connection.timeout).wait();
-        // The newest block of a region that has stalled is not the present, so it is not shown.
+        // Start from the tick that is due, and not from the newest block, which is old if the
+        // region has stalled.
         let from = self.from.map_or_else(|| present().map(|time| time.tick), Ok)?;
         let blocks = client.subscribe(self.region, Some(from))?;
         let mut left = self.ticks.unwrap_or(u64::MAX);

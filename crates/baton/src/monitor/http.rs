@@ -1,5 +1,6 @@
 //! Just enough HTTP for a scraper: one request at a time, bounded in size and in time. The small
-//! server libraries start a thread for each connection, which a stranger could turn on the ticks.
+//! server libraries start a thread for each connection, so a stranger could use them to starve the
+//! server's own thread.
 
 use std::{
     io::{self, Read, Write},
@@ -11,7 +12,7 @@ use std::{
 const REQUEST_BYTES_MAX: usize = 8 << 10;
 const HEADERS_MAX: usize = 64;
 const PATIENCE: Duration = Duration::from_secs(2);
-/// Between requests, so that a flood costs a small part of one core.
+/// The pause between requests, so that a flood costs a small part of one core.
 const REST: Duration = Duration::from_millis(20);
 
 pub struct Page {

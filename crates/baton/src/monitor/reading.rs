@@ -7,7 +7,8 @@ use baton_protocol::*;
 
 use crate::output::word;
 
-/// Far more than a change of leader costs.
+/// A replica that lags by more than this is unhealthy. It is far more than a change of leader
+/// costs.
 const LAG_MAX: Duration = Duration::from_secs(2);
 const AGE_MAX: Duration = Duration::from_secs(5);
 
@@ -26,7 +27,8 @@ impl Reading {
         Duration::from_micros(late_us.try_into().unwrap_or(0))
     }
 
-    /// None means that every group can count on this server, so another may be stopped.
+    /// What is wrong with this server. An empty list means that every group can count on it, so
+    /// another server may be stopped.
     pub fn troubles(&self, world: &World, now: Moment) -> Vec<String> {
         let age = now - self.taken.steady;
         if age > AGE_MAX {

@@ -21,7 +21,8 @@ pub struct Row {
     /// When the tick was due.
     #[serde(rename = "time", serialize_with = "as_date")]
     pub unix_us: i64,
-    /// GDAL takes a property named `id` for the feature's own, which must not repeat.
+    /// This is not called `id`, because GDAL takes a property of that name for the feature's own
+    /// id, which must not repeat.
     pub entity: EntityId,
     pub kind: String,
     pub agency: String,

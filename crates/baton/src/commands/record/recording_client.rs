@@ -19,14 +19,16 @@ const GLANCE: Duration = Duration::from_millis(50);
 const SYNC_EVERY: Duration = Duration::from_secs(1);
 const SURVEY_EVERY: Duration = Duration::from_secs(5);
 const SURVEY_TIME: Duration = Duration::from_secs(2);
-/// The client turns from one replica to the next by itself. This only starts it afresh.
+/// The timeout for one checkpoint. It can be long, since the client turns from one replica to the
+/// next by itself. When it expires we only ask again.
 const CHECKPOINT_TIME: Duration = Duration::from_secs(600);
 
 /// How far one region has got.
 struct Track {
     /// The tick at or before which its checkpoint is sought.
     at_most: Tick,
-    /// Written only with the block after it: the servers may drop that block at any moment.
+    /// The checkpoint, held back until the block after it has come. If the servers trim that block
+    /// first, we must start from a later checkpoint.
     checkpoint: Option<(Tick, Entry)>,
     /// The first and the last tick that are written.
     ticks: Option<[Tick; 2]>,
@@ -40,7 +42,8 @@ pub struct RecordingClient {
     recorder: Recorder,
     tracks: Vec<Track>,
     requests: BTreeMap<Ticket, RegionId>,
-    /// Every server repeats its evidence, and one proof of each offence is enough.
+    /// The offences that are recorded. Every server repeats its evidence, and one proof of each is
+    /// enough.
     offences: BTreeSet<(RegionId, &'static str, Vec<ServerId>)>,
     surveys_open: usize,
     next_survey: Moment,
@@ -179,7 +182,8 @@ impl RecordingClient {
         match (error, track.ticks) {
             (Error::TimedOut(_), None) => {}
             (Error::Trimmed { oldest, .. }, None) => {
-                // `oldest` may be a liar's word, which must not make us creep up a tick at a time.
+                // Move on by at least one checkpoint interval. `oldest` may come from a liar, who
+                // could otherwise make us advance a tick at a time.
                 let stride = self.session.world().limits().checkpoint_ticks;
                 track.at_most = oldest.max(track.at_most.plus(stride));
             }
