@@ -9,7 +9,8 @@ use baton_protocol::{Moment, Now};
 /// incarnation may have counted on after the stamp that we were shown, but not this far.
 const LEAP: u64 = 1 << 32;
 /// For how long after a blank start one forgotten sequence number is put down to the lost disk. One
-/// that comes later, or a second one, may be from a copy of this server that ran alongside it.
+/// that comes later, or a second one, may mean that another process has our key, or that we were
+/// restored from a snapshot of memory.
 const BLANK_FOR: Duration = Duration::from_secs(60);
 
 pub(super) struct SequenceNumbers {
