@@ -126,6 +126,7 @@ pub const SWEEP_TICKS: u32 = 32;
 /// before.
 pub const OVERTAKEN_TICKS: u32 = 30;
 const _: () = assert!(BLOCK_INPUT_BYTES_MAX / INPUT_BYTES_LEAST <= BLOCK_INPUTS_MAX);
+const _: () = assert!(BLOCK_BYTES_FULL < BLOCK_INPUT_BYTES_MAX);
 const _: () = assert!(BORDER_BYTES_FULL + BATCH_BYTES_FULL < BLOCK_BYTES_FULL);
 const _: () = assert!(OVERTAKEN_TICKS < COMMANDS_LIFETIME_TICKS);
 

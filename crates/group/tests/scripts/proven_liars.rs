@@ -72,3 +72,14 @@ fn a_liar_may_lead_for_ten_seconds_once_a_whole_lap_has_failed_and_its_block_was
     assert_eq!(passed_over_at(B, 1), 2);
     assert_eq!(passed_over_at(C, 6), 3);
 }
+
+#[test]
+fn a_deposed_leader_cannot_depose_its_successor_by_lying_again() {
+    let mut story = Story::of(&F1, &[B, C, D]);
+    story.run_until(|story| story[C].leader() == B);
+    let first = Vote { height: Height(2), ..prevote(0, &story.first_block(A)) };
+    let pair = [first, nil(first)].map(|vote| story.sign(A, vote));
+    story.say(A, Message::Evidence(Evidence::Equivocation(pair.into()))).unwrap();
+    story.run_ticks(4);
+    assert_eq!((story[C].leader(), story[C].convicted.contains(&A)), (B, true));
+}

@@ -137,5 +137,5 @@ fn a_client_pays_for_what_is_read_from_the_disk_for_it_and_not_for_what_was_read
     let answers = [CLIENT, OTHER_AGENCY]
         .map(|client| times(2_000, |_| !cluster.ask(client, chunk.clone()).is_empty()));
     // Half of 20 ms may be spent at once, and a small chunk costs about 22 microseconds.
-    assert!(answers[0] > 300 && answers[1] == answers[0], "{answers:?}");
+    assert!((300..500).contains(&answers[0]) && answers[1] == answers[0], "{answers:?}");
 }
