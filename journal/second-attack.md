@@ -31,10 +31,9 @@ and `Nudge`; messages of 128,000 fields in three lanes; floods of `Follow` from 
 the leader; and many small lists to the leader alone. None of them added a line to the logs. Reading found no way to have an honest server penalised, no
 false blame for censorship, and no hole in [`liveness.md`](../docs/liveness.md). The hostile server was always a mate, never only a neighbour, and told no lies as a leader.
 
-**What still works.** All the floods at once, aimed at one server, get an honest leader replaced once or twice in 10 s.
+**What was left open.** All the floods at once, aimed at one server, got an honest leader replaced once or twice in 10 s. [`floods.md`](floods.md) has the cause and the fix.
 
-*A wrong guess.* Each lane has a burst, and together they come to some 40 ms, so that looked like the cause. We tried a time slice: an agency's frames waited for the next step
-once they had been charged 2 ms, even in the middle of a frame. Over eight runs each, at f = 1 and 2, honest leaders were replaced 13 times without it and 12 times with it.
-So it was not kept. In some runs only one or two ticks were late, while the server's memory grew by tens of megabytes, so the first touch of fresh pages may be the cause. That is not proven.
+*A time slice alone did not help.* An agency's frames waited for the next step once they had been charged 2 ms, even in the middle of a frame.
+Over eight runs each, at f = 1 and 2, honest leaders were replaced 13 times without it and 12 times with it.
 
 *A trap.* A flood that is too fast defeats itself, since the questions alone keep the bucket too low for any answer. The clients' attacks did harm only at about the rate that the bucket allows.

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use baton_protocol::*;
 
 use crate::tuning::{
-    COMMANDS_PROPOSED, FORWARDS_SENT, FORWARDS_SENT_FOR_ONE_AGENCY, SIGNATURES_REMEMBERED,
+    COMMANDS_PROPOSED, FORWARDS_SENT, SIGNATURES_REMEMBERED, forwards_sent_for_one_agency,
 };
 
 /// One server's rate limits, shared by all its replicas.
@@ -52,8 +52,8 @@ impl ForwardLimit {
 
     /// Whether these commands may be forwarded now. If so, they are charged at the most that they
     /// can cost the receiver.
-    pub(crate) fn admits(&mut self, now: Moment, signed: &SignedCommands) -> bool {
-        let fresh = || (TokenBucket::new(FORWARDS_SENT_FOR_ONE_AGENCY), VecDeque::new());
+    pub(crate) fn admits(&mut self, now: Moment, f: usize, signed: &SignedCommands) -> bool {
+        let fresh = || (TokenBucket::new(forwards_sent_for_one_agency(f as u32)), VecDeque::new());
         let (own, signatures) = self.agencies.entry(signed.commands.agency).or_insert_with(fresh);
         if !own.allows(now) || !self.all.allows(now) {
             return false;

@@ -137,10 +137,11 @@ pub const FORWARDS_TAKEN: Share = Share { per_thousand: 30, burst: Work::micros(
 /// The rate limit on forwarding commands. It is half of `FORWARDS_TAKEN`, so that a leader never
 /// has to drop what an honest server forwards.
 pub const FORWARDS_SENT: Share = Share { per_thousand: 15, burst: Work::micros(2_000) };
-/// The part of `FORWARDS_SENT` that one agency's commands may use. It is about half, so that no
-/// agency can keep us from forwarding the others' commands.
-pub const FORWARDS_SENT_FOR_ONE_AGENCY: Share =
-    Share { per_thousand: 7, burst: Work::micros(1_000) };
+/// The part of `FORWARDS_SENT` that one agency's commands may use. It is so small that f agencies
+/// together cannot keep us from forwarding the others' commands.
+pub const fn forwards_sent_for_one_agency(f: u32) -> Share {
+    Share { per_thousand: FORWARDS_SENT.per_thousand / (f + 1), burst: Work::micros(1_000) }
+}
 /// How many of an agency's recent signatures the forward limit remembers, so as to charge for each
 /// only once. A client signs once for all regions, and a receiver checks each signature once.
 pub const SIGNATURES_REMEMBERED: usize = 8;
@@ -151,7 +152,7 @@ pub const SIGNATURES_REMEMBERED: usize = 8;
 pub(crate) const COMMANDS_PROPOSED: Share =
     Share { per_thousand: 5, burst: Work::bytes(COMMANDS_BYTES_MAX) };
 const _: () = assert!(FORWARDS_TAKEN.per_thousand >= 2 * FORWARDS_SENT.per_thousand);
-const _: () = assert!(FORWARDS_SENT.per_thousand >= 2 * FORWARDS_SENT_FOR_ONE_AGENCY.per_thousand);
+const _: () = assert!(forwards_sent_for_one_agency(F_MAX as u32).per_thousand > 0);
 
 // Borders.
 

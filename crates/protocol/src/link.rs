@@ -34,4 +34,8 @@ pub trait Outlet {
 
     /// Bytes queued for `to` and not yet taken by the network.
     fn backlog(&self, to: Link) -> usize;
+
+    /// Asks that nothing more be read, before the next step, from the agency's servers or clients of
+    /// which this link is one. What they send then waits in the sockets, and takes none of our memory.
+    fn pause(&mut self, _from: Link) {}
 }

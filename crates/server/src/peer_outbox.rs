@@ -63,19 +63,33 @@ fn bytes_max(kind: MessageKind) -> usize {
     }
 }
 
+/// The envelopes at the end of a frame that have yet to be read.
+#[derive(Clone, Copy)]
+pub(crate) struct Unread {
+    offset: usize,
+    pub count: u32,
+}
+
+impl Unread {
+    pub fn next<'a>(&mut self, frame: &'a [u8]) -> Option<io::Result<Unopened<'a>>> {
+        self.count = self.count.checked_sub(1)?;
+        let mut rest = &frame[self.offset..];
+        let envelope = Unopened::take(&mut rest);
+        self.offset = frame.len() - rest.len();
+        Some(envelope)
+    }
+}
+
 impl PeerFrame {
     /// Finds the envelopes without decoding them, so that the reader can skip those that their
     /// sender cannot pay for. After an error the rest of the frame means nothing.
-    pub(crate) fn open(
-        mut frame: &[u8],
-    ) -> io::Result<(Option<Heartbeat>, impl ExactSizeIterator<Item = io::Result<Unopened<'_>>>)>
-    {
+    pub(crate) fn open(mut frame: &[u8]) -> io::Result<(Option<Heartbeat>, Unread)> {
         let length = frame.len();
         let (heartbeat, count) = <(Option<Heartbeat>, u32)>::deserialize(&mut frame)?;
         if length > PEER_FRAME_BYTES_MAX || count > FRAME_ENVELOPES_MAX {
             return Err(io::ErrorKind::InvalidData.into());
         }
-        Ok((heartbeat, (0..count).map(move |_| Unopened::take(&mut frame))))
+        Ok((heartbeat, Unread { offset: length - frame.len(), count }))
     }
 }
 

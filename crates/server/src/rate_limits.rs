@@ -1,17 +1,18 @@
-//! How much of a server's time each other server and each agency's clients may take (P7).
+//! How much of a server's time and link each other server and each agency's clients may take (P7).
 //!
 //! A sender has several lanes, each with a token bucket of its own. So one that sends too much bulk
 //! loses that bulk and keeps its votes, and nothing that a third party can make it send uses up the
 //! lane that its votes need. The shares are for a whole agency: its servers divide them. The
 //! transport limits the bytes that are read, which are not charged here unless they are decoded.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use baton_group::{FORWARDS_TAKEN, MessageKind};
 use baton_protocol::*;
 
 use crate::tuning::{
-    BORDERS, CATCH_UP, COMMANDS, EVIDENCE, LANE_LEAST, PENALTY, PROPOSALS, READS, VOTES, WANTED,
+    BORDERS, BULK_FOR_CLIENTS, BULK_FOR_SERVERS, CATCH_UP, COMMANDS, EVIDENCE, LANE_LEAST, PENALTY,
+    PROPOSALS, READS, VOTES, WANTED,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::EnumIter)]
@@ -86,11 +87,24 @@ impl From<Link> for Account {
     }
 }
 
-pub(crate) struct RateLimits(BTreeMap<Account, TokenBucket>);
+/// All of one agency's servers, or all of its clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Sender {
+    Servers(AgencyId),
+    Clients(AgencyId),
+}
+
+pub(crate) struct RateLimits {
+    world: Arc<World>,
+    time: BTreeMap<Account, TokenBucket>,
+    /// For the bytes of bulk answers: checkpoints, old blocks, statuses and entities' whereabouts.
+    bytes: BTreeMap<Sender, TokenBucket>,
+    charged: Work,
+}
 
 impl RateLimits {
     /// Only `contacts` get a share: other servers have nothing to tell us.
-    pub fn new(world: &World, me: ServerId, contacts: &[ServerId]) -> Self {
+    pub fn new(world: &Arc<World>, me: ServerId, contacts: &[ServerId]) -> Self {
         let mates = Vec::from_iter(world.edition().mates_of(me));
         let mut shares = Vec::new();
         for &server in contacts {
@@ -106,25 +120,53 @@ impl RateLimits {
                 (Account::Server(server, it), it.share(world.f() as u32, mates, contacts))
             }));
         }
+        let mut bytes = BTreeMap::new();
         for agency in world.edition().agency_ids() {
+            bytes.insert(Sender::Servers(agency), TokenBucket::new(BULK_FOR_SERVERS));
+            bytes.insert(Sender::Clients(agency), TokenBucket::new(BULK_FOR_CLIENTS));
             shares.extend([(Account::Reads(agency), READS), (Account::Commands(agency), COMMANDS)]);
         }
-        Self(
-            shares.into_iter().map(|(account, share)| (account, TokenBucket::new(share))).collect(),
-        )
+        let time = shares.into_iter().map(|(account, share)| (account, TokenBucket::new(share)));
+        Self { world: world.clone(), time: time.collect(), bytes, charged: Work::default() }
+    }
+
+    pub fn sender(&self, link: Link) -> Sender {
+        match link {
+            Link::Server(server) => Sender::Servers(self.world.edition().agency_of(server)),
+            Link::Client { agency, .. } => Sender::Clients(agency),
+        }
+    }
+
+    /// The time that has been charged to all senders since the start.
+    pub fn charged(&self) -> Work {
+        self.charged
     }
 
     pub fn allows(&mut self, payer: impl Into<Account>, now: Moment) -> bool {
-        self.0.get_mut(&payer.into()).is_some_and(|bucket| bucket.allows(now))
+        self.time.get_mut(&payer.into()).is_some_and(|bucket| bucket.allows(now))
     }
 
     /// A client's bulk stops early, so that it never costs its agency the newest ticks.
     pub fn allows_bulk(&mut self, payer: impl Into<Account>, now: Moment) -> bool {
-        self.0.get_mut(&payer.into()).is_some_and(|bucket| bucket.has_spare(now))
+        self.time.get_mut(&payer.into()).is_some_and(|bucket| bucket.has_spare(now))
     }
 
     pub fn charge(&mut self, payer: impl Into<Account>, now: Moment, work: Work) {
-        self.0.entry(payer.into()).and_modify(|bucket| bucket.charge(now, work));
+        self.charged = self.charged + work;
+        self.time.entry(payer.into()).and_modify(|bucket| bucket.charge(now, work));
+    }
+
+    pub fn allows_bytes(&mut self, sender: Sender, now: Moment) -> bool {
+        self.bytes.get_mut(&sender).is_some_and(|bucket| bucket.allows(now))
+    }
+
+    /// A long download stops early, so that it never costs its agency the small, urgent answers.
+    pub fn has_spare_bytes(&mut self, sender: Sender, now: Moment) -> bool {
+        self.bytes.get_mut(&sender).is_some_and(|bucket| bucket.has_spare(now))
+    }
+
+    pub fn charge_bytes(&mut self, sender: Sender, now: Moment, bytes: usize) {
+        self.bytes.entry(sender).and_modify(|bucket| bucket.charge(now, Work::bytes(bytes)));
     }
 
     pub fn penalise(&mut self, link: Link, now: Moment) {
@@ -133,7 +175,7 @@ impl RateLimits {
             Link::Client { agency, .. } => vec![Account::Reads(agency), Account::Commands(agency)],
         };
         for account in accounts {
-            self.0.entry(account).and_modify(|bucket| bucket.suspend(now, PENALTY));
+            self.time.entry(account).and_modify(|bucket| bucket.suspend(now, PENALTY));
         }
     }
 }

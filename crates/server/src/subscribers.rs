@@ -9,7 +9,10 @@ use baton_protocol::*;
 use crate::{
     rate_limits::RateLimits,
     store::Store,
-    tuning::{BACKLOG_BYTES_MAX, BLOCKED_RETRY, SPURT_BLOCKS, SPURT_EVERY},
+    tuning::{
+        BACKLOG_BYTES_MAX, BLOCKED_RETRY, RECENT_TICKS, SPURT_BLOCKS, SPURT_EVERY,
+        time_slices::SLICE,
+    },
 };
 
 type Subscriber = (Link, RegionId);
@@ -22,16 +25,25 @@ pub(crate) enum Owed {
     One(Tick),
 }
 
-impl Owed {
+#[derive(Clone, Copy)]
+struct Subscription {
+    owed: Owed,
+    /// The region's newest tick when it was made. Later blocks are not bulk even when they are sent
+    /// late, or a subscriber that fell behind a busy region could never catch up.
+    began: Tick,
+}
+
+impl Subscription {
     fn next(self) -> Tick {
-        let (Self::AllFrom(tick) | Self::One(tick)) = self;
+        let (Owed::AllFrom(tick) | Owed::One(tick)) = self.owed;
         // Genesis is no block.
         tick.max(Tick(1))
     }
 
     /// What is left once the block that ends with this tick has been sent.
     fn after(self, last_tick: Tick) -> Option<Self> {
-        matches!(self, Self::AllFrom(_)).then_some(Self::AllFrom(last_tick.next()))
+        let owed = Owed::AllFrom(last_tick.next());
+        matches!(self.owed, Owed::AllFrom(_)).then_some(Self { owed, ..self })
     }
 }
 
@@ -39,10 +51,10 @@ impl Owed {
 #[derive(Default)]
 pub(crate) struct Subscribers {
     /// Those that wait for a new block.
-    level: BTreeMap<RegionId, BTreeMap<Link, Owed>>,
+    level: BTreeMap<RegionId, BTreeMap<Link, Subscription>>,
     /// Those that are owed a committed one. An agency's lie together, and cost nothing while it
     /// has used up its rate limit, however many they are.
-    behind: BTreeMap<Subscriber, Owed>,
+    behind: BTreeMap<Subscriber, Subscription>,
     /// The last one served in the previous spurt, so that all get their turn.
     served: Option<Subscriber>,
     next_spurt: Moment,
@@ -51,11 +63,11 @@ pub(crate) struct Subscribers {
 impl Subscribers {
     /// `tip` is the region's newest tick.
     pub fn subscribe(&mut self, link: Link, region: RegionId, owed: Owed, tip: Tick) {
-        self.place((link, region), Some(owed), tip);
+        self.place((link, region), Some(Subscription { owed, began: tip }), tip);
         self.next_spurt = Moment(0);
     }
 
-    fn place(&mut self, (link, region): Subscriber, owed: Option<Owed>, tip: Tick) {
+    fn place(&mut self, (link, region): Subscriber, owed: Option<Subscription>, tip: Tick) {
         self.unsubscribe(link, region);
         let Some(owed) = owed else { return };
         if owed.next() > tip {
@@ -115,11 +127,12 @@ impl Subscribers {
         out: &mut dyn Outlet,
     ) -> Moment {
         if now >= self.next_spurt && !self.behind.is_empty() {
-            let mut blocks = 0;
+            let (mut blocks, until) = (0, limits.charged() + SLICE);
             // Those after the last one served, and then those up to it.
             let laps = [(self.served, None), (None, self.served)];
             for (mut after, last) in laps.into_iter().take(1 + usize::from(self.served.is_some())) {
                 while blocks < SPURT_BLOCKS
+                    && (blocks == 0 || limits.charged() < until)
                     && let Some(subscriber @ (link, region)) = self.first_behind(after)
                     && last.is_none_or(|last| subscriber <= last)
                 {
@@ -152,16 +165,22 @@ impl Subscribers {
         limits: &mut RateLimits,
         out: &mut dyn Outlet,
     ) -> bool {
-        if out.backlog(link) >= BACKLOG_BYTES_MAX {
+        let (owed, sender) = (self.behind[&subscriber], limits.sender(link));
+        let is_bulk = owed.next() <= owed.began;
+        let is_affordable = match owed.next().plus(RECENT_TICKS) > owed.began {
+            true => !is_bulk || limits.allows_bytes(sender, now),
+            false => limits.has_spare_bytes(sender, now),
+        };
+        if out.backlog(link) >= BACKLOG_BYTES_MAX || !is_affordable {
             limits.charge(link, now, Work::micros(1));
             return false;
         }
-        let owed = self.behind[&subscriber];
         match store.block_at(region, owed.next()) {
             Ok(block) => {
                 self.place(subscriber, owed.after(block.header().last_tick), tip);
                 let frame = encode(&Response::Block(block));
                 limits.charge(link, now, Work::micros(10) + Work::bytes(2 * frame.len()));
+                limits.charge_bytes(sender, now, if is_bulk { frame.len() } else { 0 });
                 out.send(link, &frame);
                 true
             }

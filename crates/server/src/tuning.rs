@@ -41,6 +41,34 @@ pub const FREE_FIELDS: usize = 1 << 10;
 // An honest leader must be able to prove all the commands that one agency can get into its mempool.
 const _: () = assert!(WANTED.per_thousand > COMMANDS.per_thousand + FORWARDS_TAKEN.per_thousand);
 
+// What one agency may take of the link, in bulk answers. Votes, proposals, batches and a
+// subscriber's new blocks do not count. Together the two are a fifth of 1 Gbit/s.
+
+const fn megabytes(per_second: u32, burst: usize) -> Share {
+    // A byte counts as a nanosecond, so a thousandth of a core is a megabyte a second.
+    Share { per_thousand: per_second, burst: Work::bytes(burst * 1_000_000) }
+}
+
+pub const BULK_FOR_SERVERS: Share = megabytes(15, 16);
+pub const BULK_FOR_CLIENTS: Share = megabytes(10, 16);
+/// Requests for chunks that may wait for either of those. A download has one with each server.
+pub const CHUNK_REQUESTS_MAX: usize = 256;
+/// A subscription that begins this few ticks back, as after a fail-over, goes before downloads.
+pub const RECENT_TICKS: u32 = 40;
+
+/// How long a sender may keep the server from its votes. `node/time_slices.rs` says why.
+pub mod time_slices {
+    use super::*;
+
+    /// The work that is done for one sender in a row. The last message may go beyond it.
+    pub const SLICE: Work = Work::micros(1_000);
+    /// An event that has waited this long needs no slice, however busy the server is.
+    pub const WAIT_MAX: Duration = ms(250);
+    /// Further frames are dropped. The transport does not read a sender that has something waiting,
+    /// so it never brings this much.
+    pub const QUEUE_BYTES_MAX: usize = PEER_FRAME_BYTES_MAX;
+}
+
 // Frames for other servers.
 
 /// A frame is sent once it is this full.
@@ -61,7 +89,7 @@ pub const ANSWER_BACKLOG_BYTES_MAX: usize = 4 << 20;
 /// Old blocks are read this many at a time and this far apart, so that new ones are not delayed.
 pub const SPURT_BLOCKS: usize = 48;
 pub const SPURT_EVERY: Duration = ms(2);
-/// How soon to look again when no client that is behind could be served.
+/// How soon to look again when no client that is behind, or no request for a chunk, could be served.
 pub const BLOCKED_RETRY: Duration = ms(20);
 /// An agency's postdated commands may take this many times `mempool_bytes` on one server.
 pub const POSTDATED_MEMPOOLS: usize = 8;

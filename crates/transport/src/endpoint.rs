@@ -22,8 +22,16 @@ use rustc_hash::FxHashMap;
 use socket2::SockRef;
 
 use crate::{
-    alarm::Alarm, bounds, clock::steady, connection::Connection, dial::Dial, knock::Knocks,
-    passive_links::PassiveLinks, rate_limit::RateLimits, syn_filter::SynFilter, tls::Tls,
+    alarm::Alarm,
+    bounds,
+    clock::steady,
+    connection::Connection,
+    dial::Dial,
+    knock::Knocks,
+    passive_links::PassiveLinks,
+    rate_limit::{Payer, RateLimits},
+    syn_filter::SynFilter,
+    tls::Tls,
 };
 
 const LISTENER: Token = Token(0);
@@ -81,6 +89,8 @@ pub struct Endpoint {
     dials: BTreeMap<ServerId, Dial>,
 
     limits: RateLimits,
+    /// Those who are not read in the next poll.
+    paused: BTreeSet<Payer>,
     write_line: Vec<Token>,
     /// What has happened since `poll` last returned.
     events: Vec<LinkEvent>,
@@ -131,6 +141,7 @@ impl Endpoint {
             agency_connections: vec![0; world.edition().agencies().len()],
             dials: BTreeMap::new(),
             limits: RateLimits::default(),
+            paused: BTreeSet::new(),
             write_line: Vec::new(),
             events: Vec::new(),
             scratch: vec![0; bounds::READ_BYTES],
@@ -264,6 +275,10 @@ impl Outlet for Endpoint {
                 self.evict_hoarding_clients();
             }
         }
+    }
+
+    fn pause(&mut self, from: Link) {
+        self.paused.extend(self.links.get(&from).map(|token| self.connections[token].payer));
     }
 
     fn backlog(&self, to: Link) -> usize {

@@ -35,6 +35,22 @@ fn frames_of_every_size_arrive_in_order_both_ways() {
 }
 
 #[test]
+fn a_paused_agency_is_not_read_while_another_is_and_loses_nothing() {
+    let (stage, mut server) = Stage::listening(1);
+    let [(mut paused, link), (mut other, _)] = [2, 3].map(|it| stage.client_of(&mut server, it));
+    for (client, frame) in [(&mut paused, b"later"), (&mut other, b"first")] {
+        client.endpoint.send(S1, frame);
+        client.endpoint.flush();
+    }
+    while server.frames().is_empty() {
+        server.endpoint.pause(link);
+        server.endpoint.poll(Moment(0), &mut server.events);
+    }
+    assert_eq!(server.frames(), [b"first"]);
+    until(&mut [&mut server], |all| all[0].frames() == [b"first", b"later"]);
+}
+
+#[test]
 fn a_client_is_known_by_its_agency_and_each_connection_is_new() {
     let (stage, mut server) = Stage::listening(1);
     let mut links = Vec::new();

@@ -13,7 +13,7 @@ fn list(agency: u16, signature: u8, bytes: usize) -> SignedCommands {
 /// How many of these are passed on at one moment.
 fn passed_on(lists: impl Iterator<Item = SignedCommands>) -> usize {
     let mut limit = ForwardLimit::default();
-    lists.filter(|signed| limit.admits(Moment(0), signed)).count()
+    lists.filter(|signed| limit.admits(Moment(0), 1, signed)).count()
 }
 
 #[test]

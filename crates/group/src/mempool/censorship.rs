@@ -118,7 +118,7 @@ impl Mempool {
             }
             let bytes = outstanding.entry(commands.agency).or_default();
             if (*passed_on || *bytes < forward_room(world))
-                && turn.forward_limit.admits(turn.now, signed)
+                && turn.forward_limit.admits(turn.now, world.f(), signed)
             {
                 *bytes += if mem::replace(passed_on, true) { 0 } else { signed.footprint() };
                 forwards.push(Message::Commands(signed.clone()));

@@ -9,4 +9,5 @@ mod land;
 mod motion;
 mod properties;
 mod quotas;
+mod riders;
 mod view;

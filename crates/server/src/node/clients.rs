@@ -4,7 +4,11 @@ use baton_group::{History, Replica};
 use baton_protocol::*;
 
 use super::{Node, peers::Offence};
-use crate::{rate_limits::Account, subscribers::Owed, tuning::ANSWER_BACKLOG_BYTES_MAX};
+use crate::{
+    rate_limits::{Account, Sender},
+    subscribers::Owed,
+    tuning::ANSWER_BACKLOG_BYTES_MAX,
+};
 
 /// The most fields that a client's frame may have. No command has more than one for every three
 /// bytes.
@@ -43,7 +47,7 @@ impl Node {
         request: Request,
         out: &mut dyn Outlet,
     ) {
-        let reads = self.store.reads();
+        let (reads, sender) = (self.store.reads(), Sender::Clients(agency));
         let response = match request {
             Request::Commands(all) => {
                 let refused = self.on_commands(now, agency, all, out).err();
@@ -70,8 +74,10 @@ impl Node {
             // The requests below count as bulk. An agency that asks too much loses them first, and
             // can still send commands and receive ticks.
             _ if !self.limits.allows_bulk(link, now) => return,
-            Request::FindCheckpoint { region, at_most } => self.find_checkpoint(region, at_most),
+            Request::Chunk(request) if self.defer_chunk(now, link, request) => return,
             Request::Chunk(request) => self.chunk(request),
+            _ if !self.limits.allows_bytes(sender, now) => return,
+            Request::FindCheckpoint { region, at_most } => self.find_checkpoint(region, at_most),
             Request::Locate { query, mut ids } => {
                 ids.truncate(LOCATE_IDS_MAX);
                 self.limits.charge(link, now, Work::micros(ids.len() * self.replicas.len() / 4));
@@ -82,7 +88,34 @@ impl Node {
                 Response::Status(Box::new(self.status()))
             }
         };
-        let frame = encode(&response);
+        self.answer(now, link, &response, reads, out);
+    }
+
+    /// Answers a request that has waited for its agency's share of the link.
+    pub(super) fn send_chunk_to_client(
+        &mut self,
+        now: Moment,
+        link: Link,
+        request: ChunkRequest,
+        out: &mut dyn Outlet,
+    ) {
+        if out.backlog(link) <= ANSWER_BACKLOG_BYTES_MAX && self.limits.allows_bulk(link, now) {
+            let reads = self.store.reads();
+            self.answer(now, link, &self.chunk(request), reads, out);
+        }
+    }
+
+    /// `reads` is what the store had read before the answer was made.
+    fn answer(
+        &mut self,
+        now: Moment,
+        link: Link,
+        response: &Response,
+        reads: usize,
+        out: &mut dyn Outlet,
+    ) {
+        let frame = encode(response);
+        self.limits.charge_bytes(self.limits.sender(link), now, frame.len());
         let bytes = frame.len() + (self.store.reads() - reads);
         self.limits.charge(link, now, Work::micros(5) + Work::bytes(bytes));
         out.send(link, &frame);

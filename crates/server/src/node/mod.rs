@@ -2,14 +2,17 @@
 //! all their votes durable with one sync, seal them with one signature, and send one frame to each
 //! peer.
 //!
-//! Frames come in through `peers` and `clients`, and reach the replicas through `turns`.
+//! Frames come in through `events`, and then `peers` and `clients`, and reach the replicas through `turns`.
 
+mod chunk_requests;
 mod clients;
 mod convictions;
+mod events;
 mod past;
 mod peers;
 mod postdated;
 mod sequence_numbers;
+mod time_slices;
 mod turns;
 
 use std::{
@@ -23,8 +26,10 @@ use baton_group::{
 };
 use baton_protocol::*;
 use baton_region::Rules;
+use chunk_requests::ChunkRequests;
 use postdated::Postdated;
 use sequence_numbers::SequenceNumbers;
+use time_slices::{TimeSlices, link_of};
 
 use crate::{
     Disk, Job, Machine, ServerError,
@@ -69,6 +74,8 @@ pub struct Node {
     backfill: Backfill,
     postdated: Postdated,
     limits: RateLimits,
+    slices: TimeSlices,
+    chunk_requests: ChunkRequests,
     forward_limit: ForwardLimit,
     effects: Vec<Effect>,
     /// Messages from one of our replicas to another.
@@ -132,6 +139,8 @@ impl Node {
             store,
             verifier: Verifier::new(world.clone()),
             limits: RateLimits::new(&world, me, &Vec::from_iter(contacts.iter().copied())),
+            slices: TimeSlices::default(),
+            chunk_requests: ChunkRequests::default(),
             contacts,
             peers,
             outbox: PeerOutbox::default(),
@@ -196,7 +205,7 @@ impl Node {
     /// The memory taken by what others have sent and no quorum has yet accepted.
     pub fn held_bytes(&self) -> usize {
         let replicas = self.replicas.values().map(|hosted| hosted.replica.held_bytes());
-        replicas.sum::<usize>() + self.postdated.held_bytes()
+        replicas.sum::<usize>() + self.postdated.held_bytes() + self.slices.held_bytes()
     }
 
     /// How often each of the rarer paths has been taken since the start.
@@ -233,21 +242,9 @@ impl Machine for Node {
 
     fn handle(&mut self, now: Now, event: LinkEvent, out: &mut dyn Outlet) {
         self.needed = self.needed.min(now.steady);
-        match event {
-            LinkEvent::Frame(Link::Server(from), frame) => {
-                self.on_peer_frame(now, from, &frame, out)
-            }
-            LinkEvent::Frame(Link::Client { agency, connection }, frame) => {
-                self.on_request(now.steady, (agency, connection), &frame, out)
-            }
-            LinkEvent::Up(Link::Server(server)) => {
-                self.heartbeat(now, server);
-                self.remind_of_liars(server, out);
-            }
-            LinkEvent::Up(Link::Client { .. }) => {}
-            LinkEvent::Down(Link::Server(server)) => self.on_peer_down(server),
-            LinkEvent::Down(client) => self.subscribers.forget(client),
-        }
+        let sender = self.limits.sender(link_of(&event));
+        self.slices.push(now.steady, sender, event);
+        self.use_slice(now, sender, out);
     }
 
     fn step(&mut self, now: Now, out: &mut dyn Outlet) -> Result<Moment, ServerError> {
@@ -267,7 +264,8 @@ impl Machine for Node {
         let spurt = self.subscribers.advance(now.steady, tip, &self.store, &mut self.limits, out);
         self.ask_for_past(now.steady, out);
         self.needed = alarm.min(spurt).min(self.backfill.alarm()).min(self.next_heartbeat);
-        if must_flush || !self.unsealed.is_empty() {
+        let is_voting = must_flush || !self.unsealed.is_empty();
+        if is_voting {
             // One more look at the sockets first: what needs no sync leaves before it, and votes
             // that have come meanwhile share it.
             self.yielded = self.must_sync && !self.yielded && !must_flush;
@@ -277,6 +275,7 @@ impl Machine for Node {
             }
             self.needed = now.steady;
         }
+        self.needed = self.serve_waiting(now, is_voting, out).min(self.needed);
         self.outbox.send(out);
         Ok(self.needed)
     }

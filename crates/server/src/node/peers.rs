@@ -1,12 +1,12 @@
 //! What a server does with other servers' frames.
 
-use baton_group::{HEARTBEAT_EVERY, Heartbeat, MessageKind, Path};
+use baton_group::{HEARTBEAT_EVERY, Heartbeat, Message, MessageKind, Path};
 use baton_protocol::*;
 
 use super::Node;
 use crate::{
     PeerFrame,
-    peer_outbox::Unopened,
+    peer_outbox::{Unopened, Unread},
     rate_limits::{Account, Lane},
     tuning::{BULK_BACKLOG_BYTES_MAX, FREE_FIELDS},
 };
@@ -33,40 +33,64 @@ fn asks_for_bulk(kind: MessageKind) -> bool {
     matches!(kind, Want | RetransmitRequest | Fetch | FetchChunk | FetchPast)
 }
 
+fn asks_for_old_blocks(kind: MessageKind) -> bool {
+    matches!(kind, MessageKind::Fetch | MessageKind::FetchPast)
+}
+
 impl Node {
+    /// Reads a frame, or what is `unread` of it. It stops once the work charged to all senders has
+    /// reached `until`, and then returns what is left.
     pub(super) fn on_peer_frame(
         &mut self,
         now: Now,
         from: ServerId,
-        frame: &[u8],
+        (frame, unread): (&[u8], Option<Unread>),
+        until: Work,
         out: &mut dyn Outlet,
-    ) {
-        if let Err(why) = self.read_frame(now, from, frame, out) {
-            self.penalise(Link::Server(from), now.steady, why);
-        }
+    ) -> Option<Unread> {
+        let unread =
+            unread.map_or_else(|| self.open_frame(now, from, frame, out), |it| Ok(Some(it)));
+        let left = unread.and_then(|unread| match unread {
+            Some(unread) => self.read_envelopes(now, from, (frame, unread), until, out),
+            None => Ok(None),
+        });
+        left.map_err(|why| self.penalise(Link::Server(from), now.steady, why)).ok()?
     }
 
-    fn read_frame(
+    /// Takes in the heartbeat and returns the envelopes, unless the sender cannot pay for a frame.
+    fn open_frame(
         &mut self,
         now: Now,
         from: ServerId,
         frame: &[u8],
         out: &mut dyn Outlet,
-    ) -> Result<(), Offence> {
-        let is_mate = self.peers.is_mate(from);
-        let account = |kind| Account::Server(from, Lane::of(kind, is_mate));
+    ) -> Result<Option<Unread>, Offence> {
         // The frame itself, with its heartbeat, is paid for as a vote is.
-        let postage = account(MessageKind::Vote);
+        let postage = Account::Server(from, Lane::of(MessageKind::Vote, self.peers.is_mate(from)));
         if !self.limits.allows(postage, now.steady) {
-            return Ok(());
+            return Ok(None);
         }
-        let (heartbeat, envelopes) = PeerFrame::open(frame).map_err(|_| Offence::Undecodable)?;
+        let (heartbeat, unread) = PeerFrame::open(frame).map_err(|_| Offence::Undecodable)?;
         self.peers.on_frame(from, now.steady);
         let checks = self.verifier.checks();
         heartbeat.map_or(Ok(()), |heartbeat| self.on_heartbeat(now, from, &heartbeat, out))?;
         let checking = Work::signatures(self.verifier.checks() - checks);
-        self.limits.charge(postage, now.steady, checking + Work::micros(5 + envelopes.len() / 32));
-        for envelope in envelopes {
+        let skipping = Work::micros(5 + unread.count as usize / 32);
+        self.limits.charge(postage, now.steady, checking + skipping);
+        Ok(Some(unread))
+    }
+
+    fn read_envelopes(
+        &mut self,
+        now: Now,
+        from: ServerId,
+        (frame, mut unread): (&[u8], Unread),
+        until: Work,
+        out: &mut dyn Outlet,
+    ) -> Result<Option<Unread>, Offence> {
+        let (is_mate, sender) = (self.peers.is_mate(from), self.limits.sender(Link::Server(from)));
+        let account = |kind| Account::Server(from, Lane::of(kind, is_mate));
+        while let Some(envelope) = unread.next(frame) {
             let envelope = envelope.map_err(|_| Offence::Undecodable)?;
             let (kind, link) = (envelope.kind, Link::Server(from));
             let for_signatures = match kind {
@@ -76,13 +100,39 @@ impl Node {
             if self.limits.allows(account(kind), now.steady)
                 && self.limits.allows(for_signatures, now.steady)
                 && !(asks_for_bulk(kind) && out.backlog(link) > BULK_BACKLOG_BYTES_MAX)
+                && (!asks_for_old_blocks(kind) || self.limits.allows_bytes(sender, now.steady))
             {
                 let bill = self.on_envelope(now.steady, from, &envelope, out)?;
                 self.limits.charge(account(kind), now.steady, bill.handling);
                 self.limits.charge(for_signatures, now.steady, bill.signatures);
             }
+            if unread.count > 0 && self.limits.charged() >= until {
+                return Ok(Some(unread));
+            }
         }
-        Ok(())
+        Ok(None)
+    }
+
+    /// Answers a request that has waited for its agency's share of the link.
+    pub(super) fn send_chunk_to_peer(
+        &mut self,
+        now: Moment,
+        to: ServerId,
+        request: ChunkRequest,
+        out: &mut dyn Outlet,
+    ) {
+        let (link, reads, queued) = (Link::Server(to), self.store.reads(), self.outbox.bytes);
+        if out.backlog(link) <= BULK_BACKLOG_BYTES_MAX && self.limits.allows(link, now) {
+            let called = self.with_replica(request.region, now, out, |replica, context| {
+                replica.on_message(context, to, Message::FetchChunk(request))
+            });
+            if let Some(Err(why)) = called {
+                self.penalise(link, now, why.into());
+            }
+            let sent = self.outbox.bytes - queued;
+            self.limits.charge_bytes(self.limits.sender(link), now, sent);
+            self.limits.charge(link, now, Work::bytes(sent + (self.store.reads() - reads)));
+        }
     }
 
     fn on_envelope(
@@ -97,6 +147,11 @@ impl Node {
         let before = progress(self).ok_or(ProofError::Stranger)?;
         let (message, decoding) = envelope.open();
         let message = message.map_err(|_| Offence::Undecodable)?;
+        if let Message::FetchChunk(request) = message
+            && self.defer_chunk(now, Link::Server(from), request)
+        {
+            return Ok(Bill { handling: Work::micros(1) + decoding, ..Bill::default() });
+        }
         let (checks, reads, queued) =
             (self.verifier.checks(), self.store.reads(), self.outbox.bytes);
         if let Some(message) = self.on_past_message(now, (region, from), message, out)? {
@@ -112,7 +167,11 @@ impl Node {
             let free = Work::decoding(gained as usize * FREE_FIELDS, envelope.size());
             return Ok(Bill { handling: decoding.beyond(free), ..Bill::default() });
         }
-        let bytes = (self.outbox.bytes - queued) + (self.store.reads() - reads);
+        let sent = self.outbox.bytes - queued;
+        if asks_for_old_blocks(envelope.kind) || envelope.kind == MessageKind::FetchChunk {
+            self.limits.charge_bytes(self.limits.sender(Link::Server(from)), now, sent);
+        }
+        let bytes = sent + (self.store.reads() - reads);
         Ok(Bill {
             handling: Work::micros(1) + decoding + Work::bytes(bytes),
             signatures: Work::signatures(self.verifier.checks() - checks),

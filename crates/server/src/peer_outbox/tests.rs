@@ -14,7 +14,7 @@ fn frame(kind: MessageKind, length: usize) -> Vec<u8> {
 
 /// The size of the frame's first envelope, unless it is refused.
 fn size_read(frame: &[u8]) -> Option<usize> {
-    Some(PeerFrame::open(frame).ok()?.1.next()?.ok()?.size())
+    Some(PeerFrame::open(frame).ok()?.1.next(frame)?.ok()?.size())
 }
 
 #[test]
@@ -44,7 +44,7 @@ fn frames_for(message: Message, copies: usize) -> Vec<usize> {
     assert_eq!(outbox.bytes, copies * encoded_len(&envelope));
     outbox.send(&mut sent);
     outbox.send(&mut sent);
-    sent.0.iter().map(|(_, frame)| PeerFrame::open(frame).unwrap().1.len()).collect()
+    sent.0.iter().map(|(_, frame)| PeerFrame::open(frame).unwrap().1.count as usize).collect()
 }
 
 /// Otherwise the peer would refuse the frame, and ignore an honest server for it.

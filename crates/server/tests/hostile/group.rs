@@ -1,6 +1,6 @@
 //! A few servers that a test can switch off, and speak for.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_group::{Envelope, Message, Path};
 use baton_protocol::{testing::Fixture, *};
@@ -13,10 +13,15 @@ pub const TICK: Duration = Duration::from_millis(50);
 /// Server 0 leads it at first.
 pub const REGION: RegionId = RegionId(0);
 
+/// How long a frame from this server takes, if it is sent now.
+type Delay = Box<dyn Fn(Moment, ServerId, &[u8]) -> Duration>;
+
 pub struct Switched {
     pub node: Node,
     pub is_on: bool,
     disk: Arc<MemoryDisk>,
+    delay: Option<Delay>,
+    in_flight: BTreeMap<Moment, Vec<LinkEvent>>,
 }
 
 impl Machine for Switched {
@@ -25,13 +30,23 @@ impl Machine for Switched {
     }
 
     fn handle(&mut self, now: Now, event: LinkEvent, out: &mut dyn Outlet) {
-        if self.is_on {
+        if let (Some(delay), LinkEvent::Frame(Link::Server(from), frame)) = (&self.delay, &event) {
+            let arrives = now.steady + delay(now.steady, *from, frame);
+            self.in_flight.entry(arrives).or_default().push(event);
+        } else if self.is_on {
             self.node.handle(now, event, out);
         }
     }
 
     fn step(&mut self, now: Now, out: &mut dyn Outlet) -> Result<Moment, ServerError> {
-        if self.is_on { self.node.step(now, out) } else { Ok(Moment::NEVER) }
+        if !self.is_on {
+            return Ok(Moment::NEVER);
+        }
+        for (_, events) in self.in_flight.extract_if(..=now.steady, |_, _| true) {
+            events.into_iter().for_each(|event| self.node.handle(now, event, out));
+        }
+        let arrival = self.in_flight.keys().next().copied().unwrap_or(Moment::NEVER);
+        Ok(self.node.step(now, out)?.min(arrival))
     }
 
     fn take_job(&mut self) -> Option<Job> {
@@ -52,7 +67,7 @@ impl Group {
             let disk = Arc::new(MemoryDisk::default());
             testing::init_disk(&fixture, server, disk.clone());
             let node = testing::start(&fixture, server, disk.clone(), Moment(0)).unwrap();
-            Switched { node, is_on: true, disk }
+            Switched { node, is_on: true, disk, delay: None, in_flight: BTreeMap::new() }
         });
         let mut group = Self { fixture, testnet, numbers: 0 };
         group.run(10);
@@ -61,6 +76,15 @@ impl Group {
 
     pub fn run(&mut self, ticks: u32) {
         self.testnet.run_for(ticks * TICK, |_, _, _| {});
+    }
+
+    /// From now on, frames between servers take this long.
+    pub fn delay(&mut self, delay: impl Fn(Moment, ServerId, &[u8]) -> Duration + Copy + 'static) {
+        self.testnet.machines.iter_mut().for_each(|it| it.delay = Some(Box::new(delay)));
+    }
+
+    pub fn request(&mut self, client: Link, to: ServerId, request: &Request) {
+        self.testnet.deliver(to, LinkEvent::Frame(client, encode(request).into()));
     }
 
     pub fn switch(&mut self, server: u16, is_on: bool) {
@@ -125,9 +149,27 @@ impl Group {
             .collect()
     }
 
+    /// One list for the next tick.
+    pub fn sign_orders(
+        &mut self,
+        agency: u16,
+        region: RegionId,
+        orders: impl IntoIterator<Item = Order>,
+    ) -> SignedCommands {
+        let (tick, agency) = (self.present().next(), AgencyId(agency));
+        let command = |order| {
+            self.numbers += 1;
+            let (valid_from, valid_until) = (tick, tick.plus(100));
+            Command { number: self.numbers, after: None, valid_from, valid_until, order }
+        };
+        let list = orders.into_iter().map(command).collect();
+        let commands = Hashed::new(Commands { region, agency, client: ClientId(0), tick, list });
+        let (key, world) = (&self.fixture.agency_keys[agency.index()], self.fixture.world.id());
+        SignedCommands { seal: Seal::all(key, world, 1, &[commands.hash()]).remove(0), commands }
+    }
+
     pub fn submit(&mut self, to: u16, all: Vec<SignedCommands>) {
         let client = Link::Client { agency: all[0].commands.agency, connection: 0 };
-        let frame = encode(&Request::Commands(all));
-        self.testnet.deliver(ServerId(to), LinkEvent::Frame(client, frame.into()));
+        self.request(client, ServerId(to), &Request::Commands(all));
     }
 }

@@ -4,4 +4,7 @@ mod bulk;
 mod convictions;
 mod group;
 mod lanes;
+mod link_share;
+mod measured;
 mod mempool;
+mod time_slices;

@@ -125,6 +125,8 @@ fn envelopes_that_are_skipped_are_paid_for_with_their_frame() {
     // Each frame costs a millisecond, and the lane for votes has six.
     let read = times(10, |_| {
         cluster.answer_to(Link::Server(MATE), frame.clone());
+        // The frame takes several time slices, and no time passes between them.
+        (0..20).for_each(|_| _ = cluster.step());
         cluster.listens_to(MATE)
     });
     assert_eq!(read, 5);

@@ -79,7 +79,8 @@ impl Endpoint {
     /// Gives each connection in line at most one turn. Those whose turn did not come keep their places.
     pub(super) fn read(&mut self) {
         let (now, mut scratch, mut served) = (steady(), mem::take(&mut self.scratch), Vec::new());
-        for payer in Vec::from_iter(self.limits.waiting()) {
+        let paused = mem::take(&mut self.paused);
+        for payer in Vec::from_iter(self.limits.waiting().filter(|it| !paused.contains(it))) {
             let mut spent = 0;
             while spent < payer.share().poll
                 && let Some(token) = self.limits.next_turn(payer, now)

@@ -1,0 +1,106 @@
+//! The most that an agency can do with riders. `docs/limits.md` quotes these figures.
+
+use baton_protocol::{Kind::*, Outcome::*, *};
+
+use crate::land::*;
+
+const GUEST: AgencyId = AgencyId(1);
+
+fn heavy() -> Attributes {
+    vec![7; ATTRIBUTE_BYTES_MAX][..].into()
+}
+
+fn guests(count: usize) -> Vec<Entity> {
+    vec![Entity { agency: GUEST, ..entity(Person, metres(99, 50), Plan::Stop) }; count]
+}
+
+fn bus(agency: AgencyId) -> Entity {
+    Entity { agency, invited: Some(GUEST), ..entity(Vehicle, metres(99, 50), Plan::Stop) }
+}
+
+fn guest_does(land: &mut Land, id: usize, action: Action) -> Outcome {
+    let command = land.command(Order::Entity(EntityId(id as u64), action));
+    land.send_as(A, GUEST.0, 2, &command)
+}
+
+fn drive_east() -> Action {
+    Action::Drive { speed: 40_000, plan: Plan::Coast(EAST) }
+}
+
+fn lift_command_quota(charter: &mut Charter) {
+    charter.agencies[GUEST.index()].quotas.command_bytes_per_s = u32::MAX;
+}
+
+#[test]
+fn guests_can_fill_the_seats_and_grow_at_their_hosts_cost_until_the_vehicle_is_retired() {
+    let entities = [vec![bus(AgencyId(0))], guests(RIDERS_MAX + 1)].concat();
+    let mut land = Land::with(&entities, lift_command_quota);
+    let board = |land: &mut Land, id| guest_does(land, id, Action::Board { vehicle: FIRST });
+    let seated = (1..=RIDERS_MAX + 1).filter(|id| matches!(board(&mut land, *id), Applied(_)));
+    assert_eq!(seated.count(), 128);
+
+    land.act(FIRST, Action::Invite(None));
+    (1..=RIDERS_MAX).for_each(|id| _ = guest_does(&mut land, id, Action::Set(heavy())));
+    let alight = land.attempt(SECOND, Action::Alight);
+    assert_eq!(alight, Rejected(Rejection::WrongAgency));
+
+    let before = land.regions[0].accounts()[0].motion;
+    land.act(FIRST, drive_east());
+    land.run(1);
+    let release = &land.history[A.index()].iter().flat_map(|step| &step.events);
+    assert!(release.clone().any(|event| matches!(event, Event::Released { .. })));
+    let paid = before - land.regions[0].accounts()[0].motion;
+    assert_eq!((paid + 50_000) / 100_000, 16, "{paid} bytes of the host's motion budget");
+
+    land.run(2);
+    land.act(FIRST, Action::Retire);
+    assert_eq!(land.entity(SECOND).status, Status::Free);
+}
+
+#[test]
+fn one_guest_has_a_vehicle_refused_where_the_guests_agency_is_at_its_quota() {
+    for (boards, home) in [(false, B), (true, A)] {
+        let resident = Entity { agency: GUEST, ..entity(Person, metres(150, 50), Plan::Stop) };
+        let entities = [vec![bus(AgencyId(0))], guests(1), vec![resident]].concat();
+        let mut land =
+            Land::with(&entities, |it| it.agencies[GUEST.index()].quotas.entities_max = 1);
+        if boards {
+            guest_does(&mut land, 1, Action::Board { vehicle: FIRST });
+        }
+        land.act(FIRST, drive_east());
+        land.run(10);
+        assert_eq!(land.home(FIRST), Some(home));
+    }
+}
+
+#[test]
+fn vehicles_full_of_large_riders_leave_room_in_the_batch_for_another_agency() {
+    const BUSES: usize = 4;
+    for (quotas, buses_in_batch) in [(Quotas::default_for(208), 1), (Quotas::LIFTED, 2)] {
+        let riders = guests(BUSES * RIDERS_MAX).into_iter();
+        let riders = riders.map(|rider| Entity { attributes: heavy(), ..rider }).collect();
+        // It has the highest id, so it reaches the border last of all.
+        let other = entity(Person, metres(99, 50), Plan::Stop);
+        let entities = [vec![bus(GUEST); BUSES], riders, vec![other]].concat();
+        let mut land = Land::with(&entities, |charter| {
+            charter.agencies[GUEST.index()].quotas = quotas;
+            charter.limits.checkpoint_ticks = 1_200;
+            lift_command_quota(charter);
+        });
+        let queue = |land: &mut Land, agency, id: usize, action| {
+            let command = land.command(Order::Entity(EntityId(id as u64), action));
+            land.queue(A, agency, 2, &command);
+        };
+        for rider in 0..BUSES * RIDERS_MAX {
+            let vehicle = EntityId((rider % BUSES) as u64);
+            queue(&mut land, GUEST.0, BUSES + rider, Action::Board { vehicle });
+        }
+        land.run(1);
+        (0..BUSES).for_each(|bus| queue(&mut land, GUEST.0, bus, drive_east()));
+        queue(&mut land, 0, entities.len() - 1, drive_east());
+        land.run(2);
+        let releases = &land.regions[0].border(B).unwrap().outbox[0].releases;
+        let riders = Vec::from_iter(releases.iter().map(|release| release.riders.len()));
+        assert_eq!(riders, [vec![RIDERS_MAX; buses_in_batch], vec![0]].concat());
+    }
+}

@@ -1,0 +1,176 @@
+//! The figures that `docs/limits.md` quotes for what an agency can do to commands and to leaders.
+//! Time is made up, so they are the same on every machine. `--nocapture` shows them.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_group::{Message, Path};
+use baton_protocol::{testing::Fixture, *};
+use baton_server::PeerFrame;
+
+use crate::group::{Group, REGION, TICK};
+
+const WATCHER: Link = Link::Client { agency: AgencyId(1), connection: 1 };
+
+fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+fn watch(group: &mut Group) {
+    group.request(WATCHER, ServerId(1), &Request::Subscribe { region: REGION, from: None });
+}
+
+/// Runs for a tick. Returns the blocks that the watcher gets, each with the millisecond of the run.
+fn blocks_of_a_tick(group: &mut Group) -> Vec<(u64, CertifiedBlock)> {
+    let mut blocks = Vec::new();
+    for _ in 0..TICK.as_millis() {
+        let now = group.testnet.now.0 / 1_000;
+        group.testnet.run_for(ms(1), |_, to, frame| {
+            if let (WATCHER, Ok(Response::Block(block))) = (to, decode(frame)) {
+                blocks.push((now, block));
+            }
+        });
+    }
+    blocks
+}
+
+fn answers(blocks: &[(u64, CertifiedBlock)]) -> usize {
+    let ticks = blocks.iter().flat_map(|(_, block)| block.ticks().unwrap());
+    ticks.flat_map(|(_, events)| events).filter(|it| matches!(it, Event::Answered { .. })).count()
+}
+
+#[test]
+fn commands_given_to_a_distant_leader_alone_make_ticks_late_and_do_not_depose_it() {
+    let worst_lag_ms = |round_trip: u64, servers: u16| {
+        let mut group = Group::new(Fixture::grid(1, 1, 1));
+        group.delay(move |_, _, _| ms(round_trip / 2));
+        group.run(100);
+        let changes = group.status(1).leader_changes;
+        let leader = u16::from(group.status(1).leader.0);
+        watch(&mut group);
+        group.run(1);
+        let mut worst = 0;
+        for _ in 0..200 {
+            let list = group.sign(3, group.present().next(), 1);
+            (0..servers).for_each(|n| group.submit((leader + n) % 4, list.clone()));
+            for (at, block) in blocks_of_a_tick(&mut group) {
+                worst = worst.max(at - 50 * u64::from(block.header().first_tick.0));
+            }
+        }
+        assert_eq!(group.status(1).leader_changes, changes);
+        worst
+    };
+    let lags = [30, 70].map(|round_trip| [4, 1].map(|servers| worst_lag_ms(round_trip, servers)));
+    assert_eq!(lags, [[22, 115], [135, 275]]);
+}
+
+#[test]
+fn a_leader_can_hold_each_command_back_for_a_few_ticks() {
+    let stays = |ticks: &u32| {
+        let (mut group, ticks) = (Group::new(Fixture::grid(1, 1, 1)), *ticks);
+        group.testnet.machines[0].node.build_blocks_with(Arc::new(move |region, seat, inputs| {
+            for (n, tick) in (1..).zip(&mut inputs.ticks) {
+                let now = region.tip().tick.plus(n);
+                tick.commands.retain(|commands| commands.tick.plus(ticks) <= now);
+            }
+            region.stage(seat, inputs)
+        }));
+        for _ in 0..100 {
+            let list = group.sign(3, group.present().next(), 1);
+            (0..4).for_each(|server| group.submit(server, list.clone()));
+            group.run(1);
+        }
+        group.status(1).leader_changes == 0
+    };
+    assert_eq!((0..10).take_while(stays).last(), Some(1));
+}
+
+#[test]
+fn a_leader_can_be_later_when_its_mates_are_overloaded() {
+    let stays = |queue_ms: u64, late_ms: u64| {
+        let mut group = Group::new(Fixture::grid(1, 1, 1));
+        // Every server reads its sockets only this often, as if its steps took that long.
+        let queued = move |now: Moment| {
+            let step = 1_000 * queue_ms.max(1);
+            Duration::from_micros(step - now.0 % step)
+        };
+        group.delay(move |now, _, _| queued(now));
+        group.run(100);
+        let ReplicaStatus { leader, leader_changes, .. } = group.status(1);
+        group.delay(move |now, from, frame| {
+            let envelopes = decode::<PeerFrame>(frame).unwrap().envelopes;
+            let proposes = envelopes.iter().any(|it| matches!(it.message, Message::Outline(_)));
+            let late = ms(if proposes && from.index() == leader.index() { late_ms } else { 0 });
+            late + queued(now + late)
+        });
+        group.run(200);
+        group.status(1).leader_changes == leader_changes
+    };
+    let latest = |queue_ms| (0..2_000).step_by(10).take_while(|it| stays(queue_ms, *it)).last();
+    assert_eq!([0, 70, 150].map(latest), [Some(10), Some(270), Some(740)]);
+}
+
+/// A leader leaves out agency 0's commands, while some agencies give its mates long lists that it
+/// lacks. Returns after how many ticks it is replaced.
+fn censor_lasts(f: u8, flooders: u16) -> Option<u32> {
+    let lifted = |charter: &mut Charter| {
+        charter.agencies.iter_mut().for_each(|agency| agency.quotas = Quotas::LIFTED)
+    };
+    let mut group = Group::new(Fixture::with(2, 1, f, |_, _| Vec::new(), lifted));
+    let (censored, censor) = (RegionId(1), 1);
+    group.testnet.machines[censor].node.build_blocks_with(Arc::new(|region, seat, inputs| {
+        for tick in &mut inputs.ticks {
+            tick.commands.retain(|commands| commands.agency != AgencyId(0));
+        }
+        region.stage(seat, inputs)
+    }));
+    let servers = 0..=3 * u16::from(f);
+    let order = |bytes| Order::Entity(EntityId(0), Action::Set(vec![0; bytes][..].into()));
+    (0..240).find_map(|tick| {
+        for agency in 1..=flooders {
+            // The first region's replicas have their turns first, and so take the rate first.
+            let list = group.sign_orders(agency, REGION, [order(25_000)]);
+            servers.clone().skip(1).for_each(|server| group.submit(server, vec![list.clone()]));
+        }
+        if tick >= 40 {
+            let list = group.sign_orders(0, censored, [order(1)]);
+            servers.clone().for_each(|server| group.submit(server, vec![list.clone()]));
+        }
+        group.run(1);
+        let status = group.node(2).status().replicas.remove(censored.index());
+        (status.leader_changes > 0).then(|| tick - 40)
+    })
+}
+
+#[test]
+fn f_agencies_cannot_shelter_a_censor_by_using_up_the_rate_of_forwarding() {
+    let lasts = [0, 2, 3].map(|flooders| censor_lasts(3, flooders));
+    assert_eq!(lasts, [Some(2); 3]);
+}
+
+/// The commands of one agency that are answered in the fourth second of offering too many.
+fn answered_in_a_second(mut offer: impl FnMut(&mut Group) -> Vec<Vec<SignedCommands>>) -> usize {
+    let lifted = |charter: &mut Charter| charter.agencies[3].quotas = Quotas::LIFTED;
+    let mut group = Group::new(Fixture::with(1, 1, 1, |_, _| Vec::new(), lifted));
+    watch(&mut group);
+    let mut answered = 0;
+    for tick in 0..80 {
+        for frame in offer(&mut group) {
+            (0..4).for_each(|server| group.submit(server, frame.clone()));
+        }
+        answered += usize::from(tick >= 60) * answers(&blocks_of_a_tick(&mut group));
+    }
+    assert_eq!(group.took(1, Path::LeaderChanged), 0);
+    answered
+}
+
+#[test]
+fn the_rates_at_which_one_agencys_lists_are_answered() {
+    let sign = |group: &mut Group, lists| group.sign(3, group.present().next(), lists);
+    let signed_singly = answered_in_a_second(|it| (0..100).map(|_| sign(it, 1)).collect());
+    let signed_together = answered_in_a_second(|it| vec![sign(it, 100)]);
+    let long = Order::Entity(EntityId(0), Action::Set(vec![0; 50_000][..].into()));
+    let of_50_kb = answered_in_a_second(|group| {
+        (0..10).map(|_| vec![group.sign_orders(3, REGION, [long.clone()])]).collect()
+    });
+    assert_eq!([signed_singly, signed_together, of_50_kb], [853, 1_280, 100]);
+}
