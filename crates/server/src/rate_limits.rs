@@ -160,7 +160,8 @@ impl RateLimits {
         self.bytes.get_mut(&sender).is_some_and(|bucket| bucket.allows(now))
     }
 
-    /// A long download stops early, so that it never costs its agency the small, urgent answers.
+    /// Whether more than half of the sender's burst of bytes is left. Long downloads stop there, so
+    /// that they never cost an agency its small, urgent answers.
     pub fn has_spare_bytes(&mut self, sender: Sender, now: Moment) -> bool {
         self.bytes.get_mut(&sender).is_some_and(|bucket| bucket.has_spare(now))
     }

@@ -28,15 +28,16 @@ pub(crate) enum Owed {
 #[derive(Clone, Copy)]
 struct Subscription {
     owed: Owed,
-    /// The region's newest tick when it was made. Later blocks are not bulk even when they are sent
-    /// late, or a subscriber that fell behind a busy region could never catch up.
+    /// The region's newest tick when the subscription was made. Later blocks do not count as bulk
+    /// even when they are sent late. Otherwise a subscriber that fell behind a busy region could
+    /// never catch up.
     began: Tick,
 }
 
 impl Subscription {
     fn next(self) -> Tick {
         let (Owed::AllFrom(tick) | Owed::One(tick)) = self.owed;
-        // Genesis is no block.
+        // Tick 0 is genesis, which has no block.
         tick.max(Tick(1))
     }
 
@@ -50,10 +51,10 @@ impl Subscription {
 /// Each subscriber is in one of the two maps.
 #[derive(Default)]
 pub(crate) struct Subscribers {
-    /// Those that wait for a new block.
+    /// The subscribers that are up to date, and wait for a new block.
     level: BTreeMap<RegionId, BTreeMap<Link, Subscription>>,
-    /// Those that are owed a committed one. An agency's lie together, and cost nothing while it
-    /// has used up its rate limit, however many they are.
+    /// The subscribers that are owed a block which is already committed. One agency's are adjacent
+    /// in this map, so all of them can be skipped at once while it is over its rate limit.
     behind: BTreeMap<Subscriber, Subscription>,
     /// The last one served in the previous spurt, so that all get their turn.
     served: Option<Subscriber>,
@@ -117,7 +118,8 @@ impl Subscribers {
         });
     }
 
-    /// Serves those that are behind the tick that `tip` gives, and returns when to do so again.
+    /// Sends a spurt of old blocks to the subscribers that are behind, and returns when to call
+    /// again. `tip` gives each region's newest tick.
     pub fn advance(
         &mut self,
         now: Moment,
@@ -128,7 +130,7 @@ impl Subscribers {
     ) -> Moment {
         if now >= self.next_spurt && !self.behind.is_empty() {
             let (mut blocks, until) = (0, limits.charged() + SLICE);
-            // Those after the last one served, and then those up to it.
+            // Serve the subscribers after the last one served, and then wrap round to the rest.
             let laps = [(self.served, None), (None, self.served)];
             for (mut after, last) in laps.into_iter().take(1 + usize::from(self.served.is_some())) {
                 while blocks < SPURT_BLOCKS

@@ -51,7 +51,8 @@ const fn megabytes(per_second: u32, burst: usize) -> Share {
 
 pub const BULK_FOR_SERVERS: Share = megabytes(15, 16);
 pub const BULK_FOR_CLIENTS: Share = megabytes(10, 16);
-/// Requests for chunks that may wait for either of those. A download has one with each server.
+/// The most requests for chunks that may wait from one agency's servers, or from its clients. A
+/// download has one with each server.
 pub const CHUNK_REQUESTS_MAX: usize = 256;
 /// A subscription that begins this few ticks back, as after a fail-over, goes before downloads.
 pub const RECENT_TICKS: u32 = 40;
@@ -64,8 +65,8 @@ pub mod time_slices {
     pub const SLICE: Work = Work::micros(1_000);
     /// An event that has waited this long needs no slice, however busy the server is.
     pub const WAIT_MAX: Duration = ms(250);
-    /// Further frames are dropped. The transport does not read a sender that has something waiting,
-    /// so it never brings this much.
+    /// The most bytes that may wait from one sender, beyond which its frames are dropped. The
+    /// transport does not read a sender that has something waiting, so it never brings this much.
     pub const QUEUE_BYTES_MAX: usize = PEER_FRAME_BYTES_MAX;
 }
 

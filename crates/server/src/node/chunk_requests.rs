@@ -13,7 +13,7 @@ use crate::{rate_limits::Sender, tuning::CHUNK_REQUESTS_MAX};
 pub(super) struct ChunkRequests(BTreeMap<Sender, VecDeque<(Link, ChunkRequest)>>);
 
 impl ChunkRequests {
-    /// One that is asked again while it waits is answered once.
+    /// Queues a request, unless the sender's queue is full or already holds the same one.
     pub fn push(&mut self, sender: Sender, link: Link, request: ChunkRequest) {
         let queue = self.0.entry(sender).or_default();
         if queue.len() < CHUNK_REQUESTS_MAX && !queue.contains(&(link, request)) {
@@ -21,7 +21,8 @@ impl ChunkRequests {
         }
     }
 
-    /// The oldest request of some sender who can pay. Each soon cannot, so all get their turn.
+    /// Takes the oldest request of the first sender that can pay. That sender soon uses up its
+    /// share, so the others get their turn.
     pub fn pop(&mut self, mut can_pay: impl FnMut(Sender) -> bool) -> Option<(Link, ChunkRequest)> {
         let mut queues = self.0.iter_mut();
         queues.find_map(|(sender, queue)| queue.pop_front_if(|_| can_pay(*sender)))

@@ -6,7 +6,7 @@ use super::{Node, time_slices::Waiting};
 use crate::{peer_outbox::Unread, rate_limits::Sender, tuning::BLOCKED_RETRY};
 
 impl Node {
-    /// Handles what waits from one sender, until its time slice is spent.
+    /// Handles one sender's waiting events, until its time slice is spent.
     pub(super) fn use_slice(&mut self, now: Now, sender: Sender, out: &mut dyn Outlet) {
         while let Some((waiting, left)) = self.slices.pop(now.steady, sender) {
             let before = self.limits.charged();
@@ -16,7 +16,8 @@ impl Node {
         }
     }
 
-    /// Returns what is left of a frame, if the work charged reached `until` in the middle of it.
+    /// Handles one event. If the work charged reaches `until` in the middle of a server's frame, it
+    /// stops and returns what is left of the frame.
     fn on_event(
         &mut self,
         now: Now,
@@ -47,7 +48,8 @@ impl Node {
         None
     }
 
-    /// The last part of a step: a turn for all that had to wait. Returns when to come back.
+    /// The last part of a step: serves the events and chunk requests that had to wait. Returns when
+    /// to call again.
     pub(super) fn serve_waiting(
         &mut self,
         now: Now,
@@ -56,7 +58,7 @@ impl Node {
     ) -> Moment {
         let is_idle = !is_voting && !self.slices.renew();
         let next = if is_idle { self.send_waiting_chunk(now.steady, out) } else { now.steady };
-        // Only the one whose turn it is has a slice, but any may have something that is overdue.
+        // Try every waiting sender. At most one has a new slice, but any may have an overdue event.
         for sender in Vec::from_iter(self.slices.waiting()) {
             self.use_slice(now, sender, out);
         }

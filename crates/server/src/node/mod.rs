@@ -266,8 +266,8 @@ impl Machine for Node {
         self.needed = alarm.min(spurt).min(self.backfill.alarm()).min(self.next_heartbeat);
         let is_voting = must_flush || !self.unsealed.is_empty();
         if is_voting {
-            // One more look at the sockets first: what needs no sync leaves before it, and votes
-            // that have come meanwhile share it.
+            // Put off the sync for one step, so that the shell looks at the sockets once more. What
+            // needs no sync then leaves before it, and votes that have come meanwhile share it.
             self.yielded = self.must_sync && !self.yielded && !must_flush;
             self.must_sync |= must_flush;
             if !self.yielded {

@@ -52,7 +52,8 @@ pub(super) struct TimeSlices {
 }
 
 impl TimeSlices {
-    /// A link's coming and going is never dropped, or a client would be subscribed for ever.
+    /// Queues an event. A frame is dropped if the sender's queue is full. `Up` and `Down` never
+    /// are, because a lost `Down` would leave a client subscribed for ever.
     pub fn push(&mut self, now: Moment, sender: Sender, event: LinkEvent) {
         let queue = self.queues.entry(sender).or_default();
         if queue.bytes < QUEUE_BYTES_MAX || !matches!(event, LinkEvent::Frame(..)) {
@@ -71,7 +72,8 @@ impl TimeSlices {
         Some((waiting, SLICE.beyond(queue.spent)))
     }
 
-    /// `unfinished` is a frame in the middle of which the slice ran out.
+    /// Charges work to the sender's slice. `unfinished` is a frame in the middle of which the slice
+    /// ran out, and it goes back to the front of the queue.
     pub fn spend(&mut self, sender: Sender, work: Work, unfinished: Option<Waiting>) {
         let queue = self.queues.entry(sender).or_default();
         queue.spent = queue.spent + work;
