@@ -486,3 +486,11 @@
 - **Found** by a test that restarts `baton up` as soon as the ports are free. Once it failed with "another server is using the data folder".
 - **Cause,** by reading: the shell closed its sockets first, and never waited for the thread that writes checkpoints, which shares the folder's lock.
 - **Fix.** It now ends that thread and lets go of the disk before it closes the port.
+
+## A watch kept moving the entities that a quota had stopped
+
+- **Found** by the outsider's seed 301, in its first run under `bloat`: G3 broke in 448 of 4,757 cases. Nothing was lost, and snapshots were exact.
+- **Cause.** With no motion budget an entity stops at the end of its leg, and no event names it. The gateway sent only the entities that an event
+  named, so a watcher went on moving this one at its old velocity.
+- **Fix.** After a tick that ends with a motion budget used up, the gateway also sends those whose leg ended in it. That is one pass over the region's entities.
+- **Test.** `a_watcher_is_told_when_an_entity_stops_for_lack_of_budget`.

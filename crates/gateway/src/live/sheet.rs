@@ -67,6 +67,7 @@ impl Sheet {
             events.iter().for_each(|event| self.note(event));
             self.mirror.apply_until(block, *tick)?;
             events.iter().for_each(|event| self.name_changed(event, touch));
+            self.name_halted(events, touch);
             if tick.0.is_multiple_of(COMMAND_LIFETIME_TICKS_MAX) {
                 self.retired.retain(|_, until| *until >= *tick);
             }
@@ -113,6 +114,20 @@ impl Sheet {
             _ => return,
         };
         self.mirror.riders(id).chain([id]).for_each(touch);
+    }
+
+    /// An entity whose agency has no motion budget stops at the end of its leg, and no event names
+    /// it. A watcher must be told, or it would go on moving the entity at its old velocity.
+    fn name_halted(&self, events: &[Event], touch: &mut impl FnMut(EntityId)) {
+        let is_throttled =
+            |event: &Event| matches!(event, Event::Throttled { budget: Budget::Motion, .. });
+        if !events.iter().any(is_throttled) {
+            return;
+        }
+        let has_halted = |it: &&Entity| it.status == Status::Free && it.motion.until == self.tick();
+        for Entity { id, .. } in self.mirror.entities().filter(has_halted) {
+            self.mirror.riders(*id).chain([*id]).for_each(&mut *touch);
+        }
     }
 
     /// H6: whether this region had accepted a neighbour's release by its tick.

@@ -30,7 +30,7 @@ struct History {
 }
 
 /// Fast wanderers, and a quota that they often fill, so that some are refused.
-fn crowded_world() -> Fixture {
+fn crowded_world(motion_bytes_per_s: u32) -> Fixture {
     let populate = |region, bounds: Rect| {
         let wanderer = |serial| {
             let entity = Entity {
@@ -45,11 +45,15 @@ fn crowded_world() -> Fixture {
     };
     Fixture::with(2, 2, 1, populate, |charter| {
         (charter.agencies[0].quotas.entities_max, charter.limits.open_ticks) = (EACH as u32, 10);
+        charter.agencies[0].quotas.motion_bytes_per_s = motion_bytes_per_s;
     })
 }
 
 fn play(dice: &mut Dice) -> History {
-    let fixture = crowded_world();
+    play_in(crowded_world(Quotas::LIFTED.motion_bytes_per_s), dice)
+}
+
+fn play_in(fixture: Fixture, dice: &mut Dice) -> History {
     let world = fixture.world.clone();
     let rules: Arc<dyn Rules> = Arc::new(StandardRules);
     let restore = |id: RegionId| {
@@ -247,4 +251,25 @@ fn a_watch_of_an_area_is_exact_whenever_it_can_be_resumed() {
         });
         assert!(shown > 100, "seed {seed} tried too little");
     }
+}
+
+#[test]
+fn a_watcher_is_told_when_an_entity_stops_for_lack_of_budget() {
+    let history = play_in(crowded_world(500), &mut Dice::seed_from_u64(0));
+    let History { fixture: Fixture { world, genesis, .. }, blocks, .. } = &history;
+    let first = VerifiedCheckpoint::genesis(world, RegionId(0), genesis[0].clone()).unwrap();
+    let (mut sheet, mut stops) = (Sheet::new(world, first), 0);
+    for block in &blocks[0] {
+        let before = Vec::from_iter(sheet.live().map(|seen| (seen.entity.id, seen.velocity)));
+        let mut named = Vec::new();
+        sheet.apply(block, Tick::NEVER, &mut |id| named.push(id)).unwrap();
+        for (id, velocity) in before {
+            let Some(seen) = sheet.get(id).filter(|seen| seen.velocity != velocity) else {
+                continue;
+            };
+            assert!(named.contains(&id), "{id} changed its velocity at tick {}", sheet.tick());
+            stops += usize::from(seen.entity.motion.until == sheet.tick());
+        }
+    }
+    assert!(stops > 5, "only {stops} stopped");
 }
