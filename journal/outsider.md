@@ -182,3 +182,29 @@ each have a check against the clients' record. What has none, such as more than 
 | --- | --- | --- |
 | `ae8a1e2`, with the check of `af97dab` | 190, 191, 200 to 211 | all 53 promises held, and all 30 doctorings of seed 200 were caught |
 | `ba050af`, the last code | 212 to 229 | all 53 held, and all 30 doctorings of seed 218 were caught |
+
+## P7, quotas, invitations, stalls and tokens
+
+By someone who had written none of Baton, nor of this check. The documents were listed afresh, and seven promises had no check here:
+the four lines of P7, boarding by invitation, the status of a stalled region, and the gateway's tokens. Each now has one, with nine doctorings.
+A client's wrong clock and P7's shares are checked only elsewhere, and the README says where.
+
+**A fourth world**, because `bloat` leaves entities behind that would change the other worlds' load. It starts when `drilled` ends, so that there are
+never more than three at once. The judge excuses an entity that stands still only in a tick in which its agency is `Throttled`, and only an attacker may be.
+
+| seed | result |
+| --- | --- |
+| 301 | **failed**: G3, in 448 of 4,757 cases. A watch kept moving entities that a quota had stopped: see [`bugs.md`](bugs.md) |
+| 302, with the gateway mended | all 60 held, and all 39 doctorings were caught |
+| 303 | **void**: making the disks took 5.6 s at a load average of 100, and the drill refuses a world whose warm-up is over |
+
+- **Seed 301 also showed that `wedge` and `grind` had done nothing.** The attacker was the agency whose client forges twice a second, so servers ignored its
+  clients, and its liars with them. Nobody forges in that world now, and an attack that did nothing is a failure. In `besieged` the same can still
+  disarm a lie when that agency is drawn as the rogue, and the run then says "no chance to".
+- **After seed 303** a world is made 6 s earlier. Its servers and clients still start at most 2 s before it, and no limit or fault has changed.
+
+**Two changes to tests, reviewed.**
+
+- **Drills build `baton` first (`ef08e29`): as strict.** The same program is run with the same times and assertions. The failed runs were refused before any fault.
+- **Colluders agree on a block (`56a3dd8`): as strict.** The drill still demands the fork, its signers' names and a severed border. With at most f liars in a group,
+  and in the simulator, the lie is as it was. More than f now lie for 5.5 s of the drill's 6, and no drill has them begin in the middle of a height, where they do not fork.

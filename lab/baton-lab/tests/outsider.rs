@@ -2,9 +2,9 @@
 
 mod programs;
 
-use std::time::Duration;
+use std::{thread, time::Duration};
 
-use baton_outsider::{BY_HAND, Programs, RunRecord, check, doctor, play};
+use baton_outsider::{Programs, check, doctor, play};
 
 #[test]
 fn every_promise_holds_and_a_doctored_record_is_caught() {
@@ -13,10 +13,13 @@ fn every_promise_holds_and_a_doctored_record_is_caught() {
     let folder = tempfile::tempdir().unwrap().keep();
     play(&programs, &folder, 1, Duration::ZERO).unwrap();
 
-    for (forgery, caught) in doctor(&RunRecord::read(&folder.join(BY_HAND)).unwrap()) {
+    let (verdict, trials) = thread::scope(|scope| {
+        let trials = scope.spawn(|| doctor(&folder).unwrap());
+        (check(&folder).unwrap(), trials.join().unwrap())
+    });
+    for (forgery, caught) in trials {
         assert!(caught.is_some(), "the judge missed {forgery} in {}", folder.display());
     }
-    let verdict = check(&folder).unwrap();
     assert!(verdict.passed(), "{verdict}\nThe records are in {}", folder.display());
     std::fs::remove_dir_all(folder).unwrap();
 }

@@ -1,14 +1,18 @@
 //! Falsified records, to show that the judge can fail.
 
+mod attacks;
+
 use std::{cell::Cell, sync::Arc};
 
 use baton_protocol::{
-    AgencyId, CertifiedBlock, Changes, Command, Entity, EntityId, Event, Obstacle, Order, Outcome,
-    Refusal, Rejection, Verdict as Word, decode, encode,
+    Action, AgencyId, CertifiedBlock, Changes, Command, Entity, EntityId, Event, Obstacle, Order,
+    Outcome, Refusal, Rejection, Verdict as Word, decode, encode,
 };
 use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 use serde_json::Value;
 
+pub use self::attacks::OF_ATTACKS;
 use crate::{
     judge::judge,
     promise::Promise,
@@ -19,7 +23,10 @@ use crate::{
 /// `None` if the record has nothing to falsify in this way.
 type Forgery = fn(&mut Vec<Entry>) -> Option<()>;
 
-const FORGERIES: &[(&str, Promise, Forgery)] = &[
+/// Its name, the promise that it breaks, and how it is done.
+type Trial = (&'static str, Promise, Forgery);
+
+pub const OF_ANY_WORLD: &[Trial] = &[
     ("a duplicate", Promise::OneOwner, |entries| {
         edit_event(entries, |event| match event.clone() {
             Event::Settled { to, number, id, verdict: Word::Accept } => {
@@ -75,7 +82,7 @@ const FORGERIES: &[(&str, Promise, Forgery)] = &[
         let id = applied_command(entries)?;
         edit_fact(entries, |fact| match fact {
             Fact::Sent { id: sent, command: Command { order, .. }, .. } if *sent == id => {
-                *order = Order::Entity(Default::default(), baton_protocol::Action::Retire);
+                *order = Order::Entity(Default::default(), Action::Retire);
                 Some(())
             }
             _ => None,
@@ -180,12 +187,19 @@ const FORGERIES: &[(&str, Promise, Forgery)] = &[
         entries.push(Entry { unix_us, fact });
         Some(())
     }),
+    ("a viewer who commands", Promise::GatewayTokens, |entries| {
+        edit_fact(entries, |fact| {
+            let Fact::Trespassed { deserved: 403, status, .. } = fact else { return None };
+            *status = 200;
+            Some(())
+        })
+    }),
+    ("a stowaway", Promise::Invitation, |entries| stowaway(entries)),
 ];
 
-/// Each forgery, with how the judge described it if that added a breach of the right promise.
-pub fn doctor(record: &RunRecord) -> Vec<(&'static str, Option<String>)> {
+pub fn try_each(record: &RunRecord, trials: &[Trial]) -> Vec<(&'static str, Option<String>)> {
     let honest = judge(record);
-    let trial = |(name, promise, forge): &(&'static str, Promise, Forgery)| {
+    let trial = |(name, promise, forge): &Trial| {
         let mut doctored = record.clone();
         let caught = forge(&mut doctored.entries).and_then(|()| {
             let verdict = judge(&doctored);
@@ -195,7 +209,7 @@ pub fn doctor(record: &RunRecord) -> Vec<(&'static str, Option<String>)> {
         });
         (*name, caught)
     };
-    FORGERIES.par_iter().map(trial).collect()
+    trials.par_iter().map(trial).collect()
 }
 
 fn edit_fact(entries: &mut [Entry], mut edit: impl FnMut(&mut Fact) -> Option<()>) -> Option<()> {
@@ -285,6 +299,36 @@ fn mid_stream(entries: &[Entry]) -> Option<usize> {
         (0..entries.len()).filter(is_ours).take(11).collect::<Vec<_>>()
     };
     (0..20).map(of_stream).find(|places| places.len() == 11).map(|places| places[9])
+}
+
+/// Says that every boarding which was rejected as impossible took effect.
+fn stowaway(entries: &mut [Entry]) -> Option<()> {
+    let boardings = entries.iter().filter_map(|entry| match &entry.fact {
+        Fact::Sent { id, command, .. } => match command.order {
+            Order::Entity(person, Action::Board { .. }) => Some((*id, person)),
+            _ => None,
+        },
+        _ => None,
+    });
+    let boardings: FxHashMap<_, _> = boardings.collect();
+    edit_all_events(entries, |event| {
+        if let Event::Answered { command, outcome } = event
+            && let Some(person) = boardings.get(command)
+            && *outcome == Outcome::Rejected(Rejection::Impossible)
+        {
+            *outcome = Outcome::Applied(Some(*person));
+        }
+    });
+    Some(())
+}
+
+fn edit_all_events(entries: &mut [Entry], edit: impl Fn(&mut Event)) {
+    for entry in entries {
+        let Fact::Block { block, .. } = &mut entry.fact else { continue };
+        let mut changes: Changes = decode(&block.changes).unwrap_or_default();
+        changes.iter_mut().flatten().for_each(&edit);
+        block.changes = encode(&changes).into();
+    }
 }
 
 /// Has a server repeat, straight after it lost its disk, the first block that it ever served.

@@ -1,8 +1,8 @@
 //! An independent check of Baton's promises. `README.md` lists them.
 //!
-//! [`play`] runs three worlds of real servers under load and faults, and keeps a [`RunRecord`] of
+//! [`play`] runs four worlds of real servers under load and faults, and keeps a [`RunRecord`] of
 //! what their clients sent and got back. [`judge`] holds a record against each [`Promise`], with
-//! the world file and nothing else. [`doctor`] shows that the judge can fail.
+//! the world file and nothing else. [`doctor()`] shows that the judge can fail.
 
 mod clients;
 mod doctor;
@@ -18,16 +18,15 @@ use std::{path::Path, thread, time::Duration};
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 
+use crate::{
+    faults::{attacked, besieged, by_hand, drilled},
+    stage::Stage,
+};
 pub use crate::{
-    doctor::doctor,
     judge::judge,
     promise::{Promise, Verdict},
     record::RunRecord,
     stage::Programs,
-};
-use crate::{
-    faults::{besieged, by_hand, drilled},
-    stage::Stage,
 };
 
 /// The folder of the world whose plain servers this crate kills, pauses and damages itself.
@@ -36,18 +35,21 @@ pub const BY_HAND: &str = "by-hand";
 pub const DRILLED: &str = "drilled";
 /// The folder of the world in which the same agencies are rogue throughout, and faults overlap.
 pub const BESIEGED: &str = "besieged";
+/// The folder of the world in which agencies try to stop the groups, or to wear them out.
+pub const ATTACKED: &str = "attacked";
 
-/// Plays the worlds side by side, in `folder`. Faults go on for `duration`, or for as much longer
+/// Plays the worlds in `folder`, three at a time. Faults go on for `duration`, or for as much longer
 /// as it takes to do each kind once.
 pub fn play(programs: &Programs, folder: &Path, seed: u64, duration: Duration) -> Result<()> {
     let act = |name: &str, play: fn(&Stage, Duration) -> Result<()>| {
-        let stage = Stage::new(programs, &folder.join(name), seed)?;
+        let stage = Stage::new(programs, &folder.join(name), seed, name == ATTACKED)?;
         let played = play(&stage, duration);
         stage.save_record()?;
         played.with_context(|| format!("the {name} world could not be played"))
     };
     thread::scope(|scope| {
-        let drilled = scope.spawn(|| act(DRILLED, drilled::play));
+        let drilled =
+            scope.spawn(|| act(DRILLED, drilled::play).and(act(ATTACKED, attacked::play)));
         let besieged = scope.spawn(|| act(BESIEGED, besieged::play));
         let by_hand = act(BY_HAND, by_hand::play);
         let others = [drilled, besieged].map(|world| world.join().expect("playing does not panic"));
@@ -55,10 +57,23 @@ pub fn play(programs: &Programs, folder: &Path, seed: u64, duration: Duration) -
     })
 }
 
+/// Falsifies the records that [`play`] left in `folder`. Returns each forgery, with how the judge
+/// described it if that added a breach of the right promise.
+pub fn doctor(folder: &Path) -> Result<Vec<(&'static str, Option<String>)>> {
+    let read = |name| RunRecord::read(&folder.join(name));
+    let (by_hand, attacked) = (read(BY_HAND)?, read(ATTACKED)?.without_reads());
+    let (general, of_attacks) = rayon::join(
+        || doctor::try_each(&by_hand, doctor::OF_ANY_WORLD),
+        || doctor::try_each(&attacked, doctor::OF_ATTACKS),
+    );
+    Ok([general, of_attacks].concat())
+}
+
 /// Judges the records that [`play`] left in `folder`.
 pub fn check(folder: &Path) -> Result<Verdict> {
     let judged = |name| RunRecord::read(&folder.join(name)).map(|record| (name, judge(&record)));
-    let worlds: Result<Vec<_>> = [BY_HAND, DRILLED, BESIEGED].into_par_iter().map(judged).collect();
+    let worlds: Result<Vec<_>> =
+        [BY_HAND, DRILLED, BESIEGED, ATTACKED].into_par_iter().map(judged).collect();
     let mut verdict = Verdict::default();
     for (name, theirs) in worlds? {
         verdict.add(name, theirs);

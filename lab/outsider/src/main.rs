@@ -3,7 +3,7 @@
 use std::{path::PathBuf, process::ExitCode, time::Duration};
 
 use anyhow::Result;
-use baton_outsider::{BY_HAND, Programs, RunRecord, check, doctor, play};
+use baton_outsider::{Programs, check, doctor, play};
 use clap::Parser;
 
 /// Checks Baton's promises from outside. Exits with 0 if all were exercised and held, 1 if not, and
@@ -39,7 +39,7 @@ fn run(command: Command) -> Result<bool> {
         }
         Command::Check { folder } => folder,
         Command::Doctor { folder } => {
-            let trials = doctor(&RunRecord::read(&folder.join(BY_HAND))?);
+            let trials = doctor(&folder)?;
             for (name, caught) in &trials {
                 println!("{name}: {}", caught.as_deref().unwrap_or("NOT CAUGHT"));
             }

@@ -45,6 +45,16 @@ pub enum Promise {
     OwnAgency,
     #[strum(to_string = "P6  a forged command is never answered")]
     Unforgeable,
+    #[strum(to_string = "P6  nobody boards another agency's vehicle without an invitation")]
+    Invitation,
+    #[strum(to_string = "P7  every group ticks on under wedge, grind, hoard and bloat")]
+    Unstoppable,
+    #[strum(to_string = "P7  ... and others' commands and crossings finish meanwhile")]
+    WorksUnderAttack,
+    #[strum(to_string = "P7  a quota slows only the agency that is over it")]
+    OwnQuota,
+    #[strum(to_string = "P7  a proven liar does not lead while a clean seat can")]
+    LiarDoesNotLead,
     #[strum(to_string = "H1  releases are made at a border, and numbered in order")]
     Release,
     #[strum(to_string = "H2  one verdict each, in order, at a later tick")]
@@ -95,6 +105,8 @@ pub enum Promise {
     Heals,
     #[strum(to_string = "L3  work is finished, and liars lose the lead, while they still lie")]
     InSpiteOfLiars,
+    #[strum(to_string = "L4  `baton status` names a stalled region, and exits with 1")]
+    StallIsLoud,
     #[strum(to_string = "S1  a stranger gets not one byte")]
     Strangers,
     #[strum(to_string = "S2  evidence convicts only servers that were at fault")]
@@ -115,6 +127,8 @@ pub enum Promise {
     GatewayStatus,
     #[strum(to_string = "G6  after the faults the gateway answers, and its watches are fresh")]
     GatewayHeals,
+    #[strum(to_string = "G7  the gateway refuses what a request's token does not allow")]
+    GatewayTokens,
 }
 
 #[derive(Default)]

@@ -29,6 +29,19 @@ impl RunRecord {
         Ok(Self { world, genesis, entries: entries.with_context(|| path.display().to_string())? })
     }
 
+    /// Reads are most of a record, and each forgery takes a copy of it. Forgeries that do not touch
+    /// them can do without.
+    pub(crate) fn without_reads(mut self) -> Self {
+        use Fact::{Checkpoint, Http, Served, Snapshot, Watched};
+        self.entries.retain(|entry| {
+            !matches!(
+                entry.fact,
+                Checkpoint { .. } | Http { .. } | Served { .. } | Snapshot { .. } | Watched { .. }
+            )
+        });
+        self
+    }
+
     /// The tick that was due when the last fault had been undone.
     pub(crate) fn healed(&self) -> Tick {
         let healed = self.entries.iter().find(|entry| matches!(entry.fact, Fact::Healed));
@@ -170,6 +183,27 @@ pub(crate) enum Fact {
     },
     /// The GeoJSON that was exported from `baton record`'s recording, if that passed its audit.
     Exported(Result<String, String>),
+    /// How `baton status --json` ended, and what it printed.
+    Surveyed {
+        asked_us: i64,
+        code: Option<i32>,
+        json: String,
+    },
+    /// A request to the gateway whose token did not allow it, and the status that it should get.
+    Trespassed {
+        what: String,
+        deserved: u16,
+        status: u16,
+    },
+
+    /// These agencies attacked with their servers and their clients, and nothing else went wrong.
+    Attack {
+        how: String,
+        rogues: Vec<AgencyId>,
+        since_us: i64,
+        begun_us: i64,
+        until_us: i64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -26,13 +26,21 @@ use baton_transport::now;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::record::{self, Entry, Fact};
+use crate::{
+    process::sleep_ms,
+    record::{self, Entry, Fact},
+};
 
 pub type Dice = ChaCha8Rng;
 
 /// Agencies that command through the verifying client. The last has a tight quota.
 pub const COMMANDERS: [AgencyId; 3] = [AgencyId(0), AgencyId(1), AgencyId(2)];
 pub const GATEWAY: AgencyId = AgencyId(3);
+
+/// The world file names its start, and only then can the disks be made, which is slow on a busy machine.
+const SETUP_MS: u64 = 6_000;
+/// Servers and clients start this long before the world does.
+const LEAD_MS: u64 = 2_000;
 
 const SIDE_MM: i32 = 200_000;
 const WANDERERS_PER_AGENCY_AND_REGION: u32 = 100;
@@ -56,6 +64,8 @@ pub struct Stage {
     pub entities: Vec<Entity>,
     /// The agency whose clients misbehave.
     pub intruder: AgencyId,
+    /// Whether the last f agencies, and so the intruder, will attack with their servers too.
+    pub is_attacked: bool,
     pub seed: u64,
     programs: Programs,
     ports: Ports,
@@ -63,7 +73,7 @@ pub struct Stage {
 }
 
 impl Stage {
-    pub fn new(programs: &Programs, folder: &Path, seed: u64) -> Result<Self> {
+    pub fn new(programs: &Programs, folder: &Path, seed: u64, is_attacked: bool) -> Result<Self> {
         ensure!(!folder.exists(), "{} exists already", folder.display());
         fs::create_dir_all(folder.join("logs"))?;
         let files = WorldFolder::new(folder);
@@ -95,7 +105,7 @@ impl Stage {
         let world = World::new(Charter {
             format: FORMAT,
             name: "outsider".to_owned(),
-            start_unix_ms: now().unix_us as u64 / 1_000 + 2_000,
+            start_unix_ms: now().unix_us as u64 / 1_000 + SETUP_MS + LEAD_MS,
             tick_hz: 20,
             f,
             origin: [0.0, 0.0],
@@ -103,7 +113,9 @@ impl Stage {
             agencies: agency_keys
                 .iter()
                 .zip(0..)
-                .map(|(key, n)| agency(AgencyId(n), key))
+                .map(|(key, n)| {
+                    agency(AgencyId(n), key, is_attacked && n >= agencies - u16::from(f))
+                })
                 .collect(),
             servers: server_keys.iter().zip(ports.addresses()).zip(0..).map(server).collect(),
             regions,
@@ -118,10 +130,23 @@ impl Stage {
         }
         let made = Command::new(&programs.baton).arg("init-disks").arg(folder).output()?;
         ensure!(made.status.success(), "init-disks: {}", String::from_utf8_lossy(&made.stderr));
+        let ready_ms = world.schedule().start_unix_ms() - LEAD_MS;
+        sleep_ms(ready_ms.saturating_sub(now().unix_us as u64 / 1_000));
 
         let (folder, programs) = (folder.to_owned(), programs.clone());
         let (world, entries) = (Arc::new(world), Mutex::default());
-        Ok(Self { world, files, folder, entities, intruder, programs, seed, ports, entries })
+        Ok(Self {
+            world,
+            files,
+            folder,
+            entities,
+            intruder,
+            is_attacked,
+            programs,
+            seed,
+            ports,
+            entries,
+        })
     }
 
     /// Dice of its own for each purpose, so that none depends on how threads interleave.
@@ -159,6 +184,16 @@ impl Stage {
             .server_ids()
             .filter(|s| self.world.edition().agency_of(*s) == agency)
             .collect()
+    }
+
+    pub fn west(&self) -> Vec<ServerId> {
+        self.world.edition().server_ids().take(self.world.edition().agencies().len()).collect()
+    }
+
+    /// The last f agencies. No client of theirs is owed an answer, so they may harm themselves.
+    pub fn attackers(&self) -> Vec<AgencyId> {
+        let all = self.world.edition().agency_ids();
+        all.skip(self.world.edition().agencies().len() - self.world.f()).collect()
     }
 
     pub fn key(&self, party: Party) -> SecretKey {
@@ -207,10 +242,14 @@ fn limits() -> Limits {
     }
 }
 
-fn agency(id: AgencyId, key: &SecretKey) -> Agency {
+fn agency(id: AgencyId, key: &SecretKey, attacks: bool) -> Agency {
     let tight = COMMANDERS.last() == Some(&id);
     let entities_max = if tight { WANDERERS_PER_AGENCY_AND_REGION + 15 } else { 100_000 };
-    let quotas = Quotas { entities_max, commands_max: 1_000, ..Quotas::default_for(1) };
+    let mut quotas = Quotas { entities_max, commands_max: 1_000, ..Quotas::default_for(1) };
+    if attacks {
+        // All that its entities do goes on record several times over, so it meets its quotas early.
+        (quotas.entities_max, quotas.motion_bytes_per_s) = (1_000, 64 << 10);
+    }
     Agency { name: format!("agency-{id}"), key: key.public(), quotas }
 }
 

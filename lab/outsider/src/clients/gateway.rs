@@ -14,7 +14,7 @@ use anyhow::{Result, ensure};
 use rand::{RngExt, seq::IndexedRandom};
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use ureq::Agent;
+use ureq::{Agent, Body, http::Response};
 
 use super::Board;
 use crate::{
@@ -137,6 +137,31 @@ pub fn read(stage: &Stage, board: &Board) {
         };
         exchange(stage, &path, None);
         sleep_ms(100);
+    }
+}
+
+/// Asks for what its token does not allow. If such a command took effect, history would show one
+/// that nobody sent.
+pub fn trespass(stage: &Stage, board: &Board) {
+    let (hot, view) = (stage.hot(GATEWAY)[0], bearer(stage, "view"));
+    let cut_short = &view[..view.len() - 1];
+    let note = |what: &str, deserved, status| {
+        stage.note(Fact::Trespassed { what: what.to_owned(), deserved, status });
+    };
+    let status_of = |sent: Result<Response<Body>, _>| sent.map_or(0, |it| it.status().as_u16());
+    while board.is_loading() {
+        let read = || agent().get(url(stage, 0, "/v1/snapshot"));
+        note("a read with no token", 401, status_of(read().call()));
+        let guess = read().header("authorization", cut_short).call();
+        note("a read with most of a token", 401, status_of(guess));
+        for (what, token, deserved) in
+            [("a command with most of a token", cut_short, 401), ("a viewer's command", &view, 403)]
+        {
+            let set = json!({"set": {"id": hot.0, "attributes": sequence(board)}}).to_string();
+            let request = agent().post(url(stage, 0, "/v1/command")).header("authorization", token);
+            note(what, deserved, status_of(request.content_type("application/json").send(set)));
+        }
+        sleep_ms(1_000);
     }
 }
 

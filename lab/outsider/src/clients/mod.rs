@@ -122,7 +122,7 @@ pub fn attend(stage: &Stage, board: &Board, faults: impl FnOnce() -> Result<()>)
                 load.spawn(move || subscriber::dip(stage, board, n));
             }
             type Work = fn(&Stage, &Board);
-            let others: [Work; 10] = [
+            let others: [Work; 11] = [
                 reader::snapshots,
                 reader::searches,
                 wire::tap,
@@ -131,6 +131,7 @@ pub fn attend(stage: &Stage, board: &Board, faults: impl FnOnce() -> Result<()>)
                 stranger::knock,
                 gateway::command,
                 gateway::read,
+                gateway::trespass,
                 gateway::restart_second,
                 feel_hunger,
             ];

@@ -119,6 +119,10 @@ pub fn echo(stage: &Stage, board: &Board) {
 
 /// Orders others' entities retired, under a stranger's key, a server's or its own, and sends noise.
 pub fn forge(stage: &Stage, board: &Board) {
+    // Servers ignore the clients of an agency that forges, which would disarm its attacks.
+    if stage.is_attacked {
+        return;
+    }
     let (mut wire, mut dice) = (Wire::new(stage, stage.intruder), stage.dice("forger"));
     let own = stage.key(Party::Agency(stage.intruder));
     let keys = [new_key(), stage.key(Party::Server(ServerId(0))), own];

@@ -23,6 +23,8 @@ pub const LEADERS_LIES: [&str; 7] =
     ["silent", "slow", "censor", "equivocate", "duplicate", "erase", "seize"];
 pub const ANYONES_LIES: [&str; 4] = ["replay", "forge", "mislead", "flood"];
 pub const SKEW_MS: i64 = 2_000;
+/// Between one set of liars and the next, so that they never add up to more than f.
+pub const GAP_S: f64 = 0.6;
 
 const WARMUP_S: f64 = 3.0;
 /// The drill goes by its own clock, and its orders take a moment to land.
@@ -117,6 +119,20 @@ impl<'a> Script<'a> {
 
     pub fn leader_lies(&mut self, how: &str, span: &Span, region: RegionId) {
         self.lie(how, span, &format!("leader_of = [{region}, 0]"), Vec::new(), Some(region));
+    }
+
+    pub fn pause_leader(&mut self, span: &Span, region: RegionId) {
+        let keys = format!("do = \"pause\"\nwho = {{ leader_of = [{region}, 0] }}");
+        self.add("pause of a leader", span, &keys);
+    }
+
+    /// What is begun in the first `begun_s` of the attack must be finished before it stops.
+    pub fn attack(&mut self, how: &str, span: &Span, begun_s: f64, rogues: &[AgencyId]) {
+        rogues.iter().for_each(|rogue| self.agency_lies(how, span, *rogue));
+        let [since_us, begun_us, until_us] =
+            [span.start, span.start + begun_s, span.end].map(|s| self.unix_us(s));
+        let (how, rogues) = (how.to_owned(), rogues.to_vec());
+        self.note(Fact::Attack { how, rogues, since_us, begun_us, until_us });
     }
 
     fn lie(

@@ -6,11 +6,8 @@ use anyhow::Result;
 use baton_protocol::RegionId;
 use rand::{RngExt, seq::SliceRandom};
 
-use super::drill::{ANYONES_LIES, LEADERS_LIES, Script, f_agencies, some_servers};
+use super::drill::{ANYONES_LIES, GAP_S, LEADERS_LIES, Script, f_agencies, some_servers};
 use crate::stage::Stage;
-
-/// Between one set of liars and the next, so that they never add up to more than f.
-const GAP_S: f64 = 0.6;
 
 pub fn play(stage: &Stage, duration: Duration) -> Result<()> {
     let seconds = duration.as_secs_f64().max(33.0);
@@ -42,8 +39,7 @@ fn lies(stage: &Stage, script: &mut Script, seconds: f64) {
 fn mishaps(stage: &Stage, script: &mut Script, seconds: f64) {
     const SLOT_S: f64 = 5.5;
     let mut dice = stage.dice("mishaps");
-    let west: Vec<_> =
-        stage.world.edition().server_ids().take(stage.world.edition().agencies().len()).collect();
+    let west = stage.west();
     let mut deck =
         ["power loss", "power loss of some", "split", "one-way split", "any split", "skew"];
     for n in 0..(seconds / SLOT_S) as usize {

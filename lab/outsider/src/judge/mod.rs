@@ -4,6 +4,7 @@ mod answers;
 mod chains;
 mod export;
 mod gateway;
+mod leaders;
 mod progress;
 mod proof;
 mod reads;
@@ -21,6 +22,7 @@ pub fn judge(record: &RunRecord) -> Verdict {
     chains::judge_streams(record, &mut verdict);
     servers::judge(record, &chains, &mut verdict);
     progress::judge(record, &chains, &mut verdict);
+    leaders::judge(record, &chains, &mut verdict);
 
     let mut reads = Reads::new(record, &chains, &mut verdict);
     let mut gateway = gateway::Reads::new(record, chains.horizon(), &mut verdict);

@@ -1,5 +1,7 @@
 //! When ticks came: never early, never without a quorum, and in spite of liars.
 
+use std::ops::Range;
+
 use baton_protocol::{AgencyId, Event, Header, RegionId, Tick};
 use rustc_hash::FxHashSet;
 use serde_json::Value;
@@ -12,6 +14,8 @@ use crate::{
 
 /// A signal takes a moment to land, and in that moment a server may still vote.
 const SIGNAL_TICKS: u32 = 10;
+/// A replica reports a stall after 3 s. It may still commit for a moment after it is cut off.
+const STALL_US: i64 = 4_000_000;
 
 pub fn judge(record: &RunRecord, chains: &Chains, verdict: &mut Verdict) {
     let world = &record.world;
@@ -43,6 +47,9 @@ pub fn judge(record: &RunRecord, chains: &Chains, verdict: &mut Verdict) {
             Fact::Spell { region, since_us, until_us, condition } => {
                 let (since, reached) =
                     (world.schedule().tick_at(*since_us), reached(record, *region, *until_us));
+                if *condition == Condition::Split {
+                    judge_surveys(record, *region, since_us + STALL_US..*until_us, verdict);
+                }
                 let ticked = reached > since.plus(SIGNAL_TICKS);
                 let (promise, held) = match condition {
                     Condition::Quorum => (Promise::TicksOn, ticked),
@@ -58,12 +65,52 @@ pub fn judge(record: &RunRecord, chains: &Chains, verdict: &mut Verdict) {
             }
             Fact::Siege { rogues, begun_us, until_us } => {
                 let begun = world.schedule().tick_at(*begun_us);
-                let siege = Siege { record, chains, rogues, begun, until_us: *until_us };
-                siege.judge_commands(verdict);
-                world.region_ids().for_each(|region| siege.judge_region(region, verdict));
+                let promise = Promise::InSpiteOfLiars;
+                let siege = Siege { record, chains, promise, rogues, begun, until_us: *until_us };
+                siege.judge_work(verdict);
+                world.region_ids().for_each(|region| siege.judge_lead(region, verdict));
+            }
+            Fact::Attack { how, rogues, since_us, begun_us, until_us } => {
+                let (promise, begun) =
+                    (Promise::WorksUnderAttack, world.schedule().tick_at(*begun_us));
+                Siege { record, chains, promise, rogues, begun, until_us: *until_us }
+                    .judge_work(verdict);
+                judge_ticking(record, how, *since_us..*until_us, verdict);
             }
             _ => {}
         }
+    }
+}
+
+/// Each status that was asked for and given while a region was stalled must say so.
+fn judge_surveys(record: &RunRecord, region: RegionId, span_us: Range<i64>, verdict: &mut Verdict) {
+    for entry in record.entries.iter().filter(|entry| span_us.contains(&entry.unix_us)) {
+        if let Fact::Surveyed { asked_us, code, json } = &entry.fact
+            && span_us.contains(asked_us)
+        {
+            let survey = serde_json::from_str::<Value>(json).unwrap_or_default();
+            let row = &survey["regions"][region.index()];
+            // On a busy machine, too few servers may answer in time to make a quorum.
+            let named = row["stall"].is_object() || row["quorum"] == false;
+            verdict.case(Promise::StallIsLoud, named && *code == Some(1), || {
+                format!("with region {region} stalled, it ended with {code:?} and said {row}")
+            });
+        }
+    }
+}
+
+/// Clients get new ticks of every region in each half of an attack, however late they may be.
+fn judge_ticking(record: &RunRecord, how: &str, span_us: Range<i64>, verdict: &mut Verdict) {
+    let idle = format!("lie: {how} (no chance to)");
+    let was_made =
+        !record.entries.iter().any(|e| matches!(&e.fact, Fact::Fault(it) if *it == idle));
+    verdict.require(Promise::Unstoppable, was_made, || format!("{how} did nothing, so is untried"));
+    let times_us = [span_us.start, span_us.start.midpoint(span_us.end), span_us.end];
+    for region in record.world.region_ids() {
+        let [first, middle, last] = times_us.map(|by_us| reached(record, region, by_us));
+        verdict.case(Promise::Unstoppable, first < middle && middle < last, || {
+            format!("under {how}, region {region} went from tick {first} by {middle} to {last}")
+        });
     }
 }
 
@@ -82,6 +129,7 @@ fn reached(record: &RunRecord, region: RegionId, by_us: i64) -> Tick {
 struct Siege<'a> {
     record: &'a RunRecord,
     chains: &'a Chains<'a>,
+    promise: Promise,
     rogues: &'a [AgencyId],
     /// What was begun by this tick must be finished by `until_us`.
     begun: Tick,
@@ -89,6 +137,11 @@ struct Siege<'a> {
 }
 
 impl Siege<'_> {
+    fn judge_work(&self, verdict: &mut Verdict) {
+        self.judge_commands(verdict);
+        self.record.world.region_ids().for_each(|region| self.judge_crossings(region, verdict));
+    }
+
     fn judge_commands(&self, verdict: &mut Verdict) {
         let entries = || self.record.entries.iter().take_while(|e| e.unix_us <= self.until_us);
         let answered = entries().filter_map(|entry| match entry.fact {
@@ -103,15 +156,15 @@ impl Siege<'_> {
             if let Fact::Sent { id, by: Sender::Client, .. } = &entry.fact
                 && !self.rogues.contains(&id.agency)
             {
-                verdict.case(Promise::InSpiteOfLiars, answered.contains(id), || {
+                verdict.case(self.promise, answered.contains(id), || {
                     format!("{id:?} was not answered while the lies lasted")
                 });
             }
         }
     }
 
-    fn judge_region(&self, region: RegionId, verdict: &mut Verdict) {
-        let (world, reached) = (&self.record.world, reached(self.record, region, self.until_us));
+    fn judge_crossings(&self, region: RegionId, verdict: &mut Verdict) {
+        let reached = reached(self.record, region, self.until_us);
         let mut open = FxHashSet::default();
         for tick in (1..=reached.0).map(Tick) {
             for event in self.chains.events(region, tick) {
@@ -124,12 +177,15 @@ impl Siege<'_> {
                 };
             }
         }
-        verdict.case(Promise::InSpiteOfLiars, reached > self.begun && open.is_empty(), || {
+        verdict.case(self.promise, reached > self.begun && open.is_empty(), || {
             format!(
                 "while the lies lasted region {region} reached tick {reached}, with {open:?} open"
             )
         });
+    }
 
+    fn judge_lead(&self, region: RegionId, verdict: &mut Verdict) {
+        let (world, reached) = (&self.record.world, reached(self.record, region, self.until_us));
         let rogue_leads = |tick| {
             let leader = self
                 .chains

@@ -18,6 +18,11 @@ pub fn judge(record: &RunRecord, replay: &Replay, chains: &Chains, verdict: &mut
     let world = &*record.world;
     let mut unexplained = replay.gateway_effects.clone();
     for entry in &record.entries {
+        if let Fact::Trespassed { what, deserved, status } = &entry.fact {
+            verdict.case(Promise::GatewayTokens, status == deserved, || {
+                format!("{what} got {status}")
+            });
+        }
         let Fact::Http { path, sent, status, body } = &entry.fact else { continue };
         let due = world.schedule().tick_at(entry.unix_us);
         let what = || format!("at tick {due}, {path} got {status} {body:.200}");

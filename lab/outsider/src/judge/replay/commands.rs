@@ -19,6 +19,10 @@ fn is_malformed(action: &Action) -> bool {
     }
 }
 
+fn welcomes(vehicle: &Entity, agency: AgencyId) -> bool {
+    vehicle.agency == agency || vehicle.invited == Some(agency)
+}
+
 impl Step<'_, '_> {
     pub(super) fn answer(&mut self, id: CommandId, outcome: Outcome, rest: &mut Events) {
         let sent = self.replay.sent.get(&id).copied();
@@ -27,6 +31,13 @@ impl Step<'_, '_> {
             self.case(Promise::Once, first, "it took effect before");
         }
         let Some((command, sender)) = sent else {
+            if let (Outcome::Applied(_), Some(Event::Spawned(entity))) =
+                (outcome, rest.front().copied())
+                && self.replay.has_bloated(id.agency)
+            {
+                rest.pop_front();
+                return self.give_birth(entity, id.agency);
+            }
             // A rogue agency may flood under its own key, but to no effect.
             let flood = self.replay.is_rogue(id.agency) && !matches!(outcome, Outcome::Applied(_));
             self.require(Promise::Caused, id.agency == GATEWAY || flood, "nobody sent it");
@@ -93,6 +104,12 @@ impl Step<'_, '_> {
             _ => false,
         };
         self.case(Promise::Deserved, deserved, "the command was good");
+        if let (Rejection::Impossible, Order::Entity(_, Action::Board { vehicle })) =
+            (why, &command.order)
+            && self.region().live.get(vehicle).is_some_and(|it| !welcomes(it, id.agency))
+        {
+            self.verdict.cases(Promise::Invitation, 1);
+        }
         if why == Rejection::WrongAgency {
             self.verdict.cases(Promise::OwnAgency, 1);
         }
@@ -114,7 +131,7 @@ impl Step<'_, '_> {
                 !aboard
                     && entity.kind == Kind::Person
                     && matches!(vehicle.kind, Kind::Vehicle | Kind::Aircraft)
-                    && (vehicle.agency == entity.agency || vehicle.invited == Some(entity.agency))
+                    && welcomes(vehicle, entity.agency)
                     && f64::from(a.x - b.x).hypot((a.y - b.y).into()) <= BOARDING_MM_MAX
             }),
         }
@@ -242,6 +259,10 @@ impl Step<'_, '_> {
                 rest,
             ),
             Action::Board { vehicle } => {
+                if let Some(host) = self.region().live.get(vehicle).filter(|it| it.agency != agency)
+                {
+                    self.case(Promise::Invitation, welcomes(host, agency), "it was not invited");
+                }
                 self.change(Entity { status: Status::Aboard(*vehicle), ..old }, rest)
             }
             Action::Alight => self.alight(old, rest),

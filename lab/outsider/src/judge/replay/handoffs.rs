@@ -108,8 +108,9 @@ impl Step<'_, '_> {
 
     pub(super) fn hold(&mut self, id: EntityId, motion: Motion, to: RegionId, reached: Tick) {
         let Some(entity) = self.live(id) else { return };
-        let needed =
-            self.is_at_border(&entity, to) && !self.replay.has_room(self.here, to, entity.agency);
+        let may_go = self.replay.has_room(self.here, to, entity.agency)
+            && !self.region().throttled.contains(&entity.agency);
+        let needed = self.is_at_border(&entity, to) && !may_go;
         self.case(Promise::Hold, needed, "it is not at that border, or there is room");
         self.replace(Entity { motion, status: Status::Held { to, reached }, ..entity });
     }
@@ -130,6 +131,9 @@ impl Step<'_, '_> {
         let held = self.region().live.values().filter(|it| place_in_queue(it).is_some());
         let first = held
             .filter(|it| self.replay.has_room(here, to, it.agency))
+            .filter(|it| {
+                it.agency == entity.agency || !self.region().throttled.contains(&it.agency)
+            })
             .filter_map(place_in_queue)
             .min();
         self.require(Promise::Hold, first == place_in_queue(&entity), "another has waited longer");

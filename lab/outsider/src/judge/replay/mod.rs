@@ -10,8 +10,8 @@ use std::{
 };
 
 use baton_protocol::{
-    AgencyId, COMMANDS_LIFETIME_TICKS, Checkpoint, ClientId, Command, CommandId, Entity, EntityId,
-    Event, Kinds, Motion, Point, RegionId, Status, Tick, World,
+    AgencyId, Budget, COMMANDS_LIFETIME_TICKS, Checkpoint, ClientId, Command, CommandId, Entity,
+    EntityId, Event, Kinds, Motion, Point, RegionId, Status, Tick, World,
 };
 use rustc_hash::FxHashMap;
 
@@ -38,8 +38,10 @@ pub struct Replay<'a> {
     pub handoffs: FxHashMap<EntityId, Vec<(Tick, Tick)>>,
 
     sent: FxHashMap<CommandId, (&'a Command, Sender)>,
-    /// Each agency that was told to flood, with the ticks that may hold what it signed meanwhile.
+    /// Each agency that was told to flood or attack, with the ticks that may hold what it signed meanwhile.
     rogues: Vec<(AgencyId, RangeInclusive<Tick>)>,
+    /// Each agency that was told to bloat, with the first tick that may hold its spawns.
+    bloaters: Vec<(AgencyId, Tick)>,
     pub applied: FxHashMap<CommandId, (RegionId, Tick)>,
     /// The number of the last command that each client has had applied to each entity.
     last_applied: FxHashMap<(ClientId, EntityId), u64>,
@@ -51,6 +53,8 @@ pub struct Replay<'a> {
 pub struct Region {
     pub live: BTreeMap<EntityId, Entity>,
     closed: Kinds,
+    /// The agencies that end this tick with no budget for motion, so that their entities may wait.
+    throttled: Vec<AgencyId>,
 }
 
 /// An entity under its owner by H6.
@@ -84,7 +88,7 @@ impl<'a> Replay<'a> {
             let residents =
                 borsh::from_slice::<Checkpoint>(bytes).into_iter().flat_map(|c| c.residents);
             let live = residents.map(|resident| (resident.entity.id, resident.entity)).collect();
-            regions.push(Region { live, closed: Kinds::default() });
+            regions.push(Region { live, ..Region::default() });
         }
         let born = regions.iter().flat_map(|r| r.live.values()).map(|e| (e.id, e.agency)).collect();
         let sent = record.entries.iter().filter_map(|entry| match &entry.fact {
@@ -101,6 +105,7 @@ impl<'a> Replay<'a> {
             handoffs: FxHashMap::default(),
             sent: sent.collect(),
             rogues: rogues(record),
+            bloaters: bloaters(record),
             applied: FxHashMap::default(),
             last_applied: FxHashMap::default(),
             gateway_effects: BTreeMap::new(),
@@ -115,10 +120,19 @@ impl<'a> Replay<'a> {
         self.rogues.iter().any(|(rogue, ticks)| *rogue == agency && ticks.contains(&self.tick))
     }
 
+    fn has_bloated(&self, agency: AgencyId) -> bool {
+        self.bloaters.iter().any(|(rogue, first)| *rogue == agency && *first <= self.tick)
+    }
+
     pub fn advance(&mut self, tick: Tick, chains: &Chains, verdict: &mut Verdict) {
         self.tick = tick;
         for here in self.world.region_ids() {
             let mut events: Events = chains.events(here, tick).iter().collect();
+            let throttled = events.iter().filter_map(|event| match event {
+                Event::Throttled { agency, budget: Budget::Motion } => Some(*agency),
+                _ => None,
+            });
+            self.regions[here.index()].throttled = throttled.collect();
             while let Some(event) = events.pop_front() {
                 let mut step = Step { replay: self, here, event, verdict };
                 step.take(&mut events);
@@ -185,15 +199,36 @@ impl<'a> Replay<'a> {
 fn rogues(record: &RunRecord) -> Vec<(AgencyId, RangeInclusive<Tick>)> {
     let (world, mut rogues) = (&record.world, Vec::new());
     for entry in &record.entries {
-        let Fact::Lie { servers, floods: true, since_us, until_us, .. } = &entry.fact else {
-            continue;
+        let (agencies, since_us, until_us, overhang) = match &entry.fact {
+            Fact::Lie { servers, floods: true, since_us, until_us, .. } => {
+                let agencies = servers.iter().map(|s| world.edition().agency_of(*s));
+                (agencies.collect(), since_us, until_us, COMMANDS_LIFETIME_TICKS)
+            }
+            // An attacker postdates its lists, and leaves its budget in debt.
+            Fact::Attack { rogues, since_us, until_us, .. } => {
+                (rogues.clone(), since_us, until_us, 3 * COMMANDS_LIFETIME_TICKS)
+            }
+            _ => continue,
         };
         // A region that is behind puts what it is sent now into the ticks that it missed.
         let first = world.schedule().tick_at(*since_us).minus(COMMANDS_LIFETIME_TICKS);
-        let ticks = first..=world.schedule().tick_at(*until_us).plus(COMMANDS_LIFETIME_TICKS);
-        rogues.extend(servers.iter().map(|s| (world.edition().agency_of(*s), ticks.clone())));
+        let ticks = first..=world.schedule().tick_at(*until_us).plus(overhang);
+        rogues.extend(agencies.into_iter().map(|agency| (agency, ticks.clone())));
     }
     rogues
+}
+
+fn bloaters(record: &RunRecord) -> Vec<(AgencyId, Tick)> {
+    let mut bloaters = Vec::new();
+    for entry in &record.entries {
+        if let Fact::Attack { how, rogues, since_us, .. } = &entry.fact
+            && how == "bloat"
+        {
+            let first = record.world.schedule().tick_at(*since_us).minus(COMMANDS_LIFETIME_TICKS);
+            bloaters.extend(rogues.iter().map(|rogue| (*rogue, first)));
+        }
+    }
+    bloaters
 }
 
 /// The judging of one event, with those that it causes.
@@ -220,9 +255,13 @@ impl Step<'_, '_> {
                 self.settle(to, number, id, verdict, rest)
             }
             Event::Answered { command, outcome } => self.answer(command, outcome, rest),
-            // Only a flood comes near a budget under this load.
-            Event::Throttled { agency, budget: baton_protocol::Budget::Commands } => {
-                self.require(Promise::Caused, self.replay.is_rogue(agency), "it has budget left");
+            // Only a flood or an attack comes near a budget under this load.
+            Event::Throttled { agency, budget } => {
+                let deserved = match budget {
+                    Budget::Commands => self.replay.is_rogue(agency),
+                    Budget::Motion => self.replay.has_bloated(agency),
+                };
+                self.case(Promise::OwnQuota, deserved, "it has budget left");
             }
             _ => self.case(Promise::Caused, false, "nothing caused it"),
         }

@@ -10,14 +10,15 @@ impl Replay<'_> {
         let tick = self.tick;
         for (here, region) in self.world.region_ids().zip(&self.regions) {
             for entity in region.live.values() {
+                let throttled = region.throttled.contains(&entity.agency);
                 let (promise, may_sleep) = match entity.status {
                     Status::Free => {
                         let at = self.along(&entity.motion, tick);
                         let inside = self.world.region(here).bounds.contains(at);
-                        (Promise::Wakes, inside && entity.motion.until > tick)
+                        (Promise::Wakes, inside && (throttled || entity.motion.until > tick))
                     }
                     Status::Held { to, .. } => {
-                        (Promise::Hold, !self.has_room(here, to, entity.agency))
+                        (Promise::Hold, throttled || !self.has_room(here, to, entity.agency))
                     }
                     Status::Refused { retry, .. } => {
                         (Promise::Wakes, tick < retry && retry <= tick.plus(self.world.tick_hz()))

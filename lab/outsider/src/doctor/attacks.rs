@@ -1,0 +1,86 @@
+//! Forgeries for the record of the world that is attacked.
+
+use std::ops::Range;
+
+use baton_protocol::{Budget, Event, RegionId, ServerId};
+
+use super::{Trial, edit_all_events, edit_event};
+use crate::{
+    promise::Promise,
+    record::{Entry, Fact},
+    stage::COMMANDERS,
+};
+
+pub const OF_ATTACKS: &[Trial] = &[
+    ("a group that wedge stops", Promise::Unstoppable, |entries| stall(entries, "wedge")),
+    ("a group that bloat stops", Promise::Unstoppable, |entries| stall(entries, "bloat")),
+    ("answers that wait for grind to end", Promise::WorksUnderAttack, |entries| {
+        let span_us = span_us(entries, "grind")?;
+        delay(entries, span_us, |fact| matches!(fact, Fact::Answered { .. }));
+        Some(())
+    }),
+    ("a quota that slows a bystander", Promise::OwnQuota, |entries| {
+        edit_event(entries, |event| {
+            let Event::Throttled { budget: budget @ Budget::Motion, .. } = *event else {
+                return None;
+            };
+            Some(vec![event.clone(), Event::Throttled { agency: COMMANDERS[0], budget }])
+        })
+    }),
+    ("entities that stand still with budget left", Promise::Wakes, |entries| {
+        edit_all_events(entries, |event| {
+            if let Event::Throttled { budget, .. } = event {
+                *budget = Budget::Commands;
+            }
+        });
+        Some(())
+    }),
+    ("a stall that exits with 0", Promise::StallIsLoud, |entries| {
+        for entry in entries {
+            if let Fact::Surveyed { code, .. } = &mut entry.fact {
+                *code = Some(0);
+            }
+        }
+        Some(())
+    }),
+    ("a proven liar that leads", Promise::LiarDoesNotLead, |entries| {
+        // Region 0's group is servers 0 to 3f, and none of it is paused or caught in a lie before
+        // the attacks. So say that whoever led it when they began had been convicted at the start.
+        let (unix_us, attacks_us) = (entries.first()?.unix_us, span_us(entries, "wedge")?.start);
+        let leader = entries.iter().find_map(|entry| match &entry.fact {
+            Fact::Block { block, .. } if entry.unix_us > attacks_us => {
+                Some(block.header().leader).filter(|_| block.header().region == RegionId(0))
+            }
+            _ => None,
+        })?;
+        entries.push(Entry { unix_us, fact: Fact::Convicted(ServerId(leader.0.into())) });
+        Some(())
+    }),
+];
+
+fn span_us(entries: &[Entry], wanted: &str) -> Option<Range<i64>> {
+    entries.iter().find_map(|entry| match &entry.fact {
+        Fact::Attack { how, since_us, until_us, .. } if how == wanted => Some(*since_us..*until_us),
+        _ => None,
+    })
+}
+
+/// Keeps one region's blocks from all clients until an attack is over.
+fn stall(entries: &mut [Entry], how: &str) -> Option<()> {
+    let span_us = span_us(entries, how)?;
+    delay(
+        entries,
+        span_us,
+        |fact| matches!(fact, Fact::Block { block, .. } if block.header().region == RegionId(3)),
+    );
+    Some(())
+}
+
+fn delay(entries: &mut [Entry], span_us: Range<i64>, is_late: impl Fn(&Fact) -> bool) {
+    for entry in entries.iter_mut().filter(|entry| is_late(&entry.fact)) {
+        if (span_us.start..=span_us.end).contains(&entry.unix_us) {
+            entry.unix_us = span_us.end + 1;
+        }
+    }
+    entries.sort_by_key(|entry| entry.unix_us);
+}
