@@ -41,12 +41,36 @@ The client was measured in two parts. Its files for the clock, commands and a gr
 Of the 393 in its files for blocks, checkpoints, snapshots and searches, 320 were tried, and each survivor has since been given a test or a reason.
 The end of `feed/region.rs` has not been tried.
 
+### The replica, the server and the region
+
+| crate | mutants | tried | do not build | caught | hang | survive, with a reason | survive, with none |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| `group` | 1,429 | 1,429 | 264 | 1,093 | 8 | 64 | 0 |
+| `server`: `node/`, `subscribers.rs`, `rate_limits.rs`, `peer_outbox.rs` and `tuning.rs` | 346 | 346 | 66 | 233 | 16 | 31 | 0 |
+| `region` | 971 | 971 | 114 | 839 | 5 | 13 | 0 |
+
+`group` was run whole with `make mutants CRATES=group`. Four survivors of that run were then given a test or a constant assertion, and tried again.
+The other two rows are built up from several runs with `ITERATE=1`. Some of those came before the code took the glossary's words,
+and their results were matched to the new names by their order in each file. A mutant that found no match was tried again.
+The machine was overloaded, so the hangs are less certain than the rest.
+
+**Not in the table** are the server's other 408 mutants. The store, `disk.rs` and `backfill.rs` have 392 of them. They were run earlier
+and their survivors are listed, but no figures were kept. Nothing shows that the 16 in `shell.rs` and `error.rs` were ever tried.
+`testing.rs` is left out on purpose. Twenty of the server's 31 survivors were not tried again after they were listed.
+
 ## What it found
 
 - The audit accepted a served checkpoint that had a border with a region which is no neighbour, whatever entities were frozen at it.
 - The audit let a region take a rider off its vehicle with no command, in the tick in which the vehicle turned at the world's edge.
 - The transport's test of an oversize frame sent only the length, after which silence closes a link in any case. The new test sends the whole frame.
 
-No bug was found in `protocol`.
+No bug was found in `protocol`, `group`, `region` or the server's node. But in the last three, these changes passed the crate's tests, and now do not:
+
+- An entity never woke from a leg of more than 1,024 ticks, and rules could move one at three times its speed.
+- A replica passed on commands with no rate limit, or one list more than the leader keeps room for. Either lets an agency have an honest leader blamed.
+- A leader filled a block past its limit, or past an agency's budget.
+- A deposed leader could depose its successor by lying again.
+- An agency's share of a server grew with the number of its servers, where they should divide it.
+- A server took the sequence number of its own last sync for proof that its disk was old.
 
 **A wrong guess:** that the audit's existing tests would do for mutation. They were too slow, and that run was given up after about 70 mutants.

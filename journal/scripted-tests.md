@@ -45,15 +45,4 @@ the store, the server's serials or the simulator itself.
 **A wrong guess.** The first test of an old disk took every vote in the server's name for a new one. A restarted server also passes on its own old
 votes, which its mates send back to it, and that is harmless. The test now tells them apart by their serials.
 
-## Mutation figures
-
-Both are partial, and were built up with `ITERATE=1` on a crowded machine while the code was still changing.
-
-| | mutants | tried | do not build | caught | hang | survived, listed | survived, not listed |
-| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
-| `group` | about 1,400 | 947 | 135 | 760 | 8 | 41 | 3 |
-| the server's `node/` and `followers.rs` | 272 | 205 | 41 | 118 | 13 | 21 | 12 |
-
-Not tried in `group`: `timetable.rs`, `turn.rs`, `watch.rs`, most of `stall.rs`, `agreement/malachite.rs`, and the mempool, assembly, censorship, relays and room in `supply/`.
-The three in `group` and six of the twelve have since been given tests, which have not been run against them. The server's mutants did not meet
-`history.rs`, `downloads.rs`, `durability.rs` or `overload.rs`.
+[`mutants.md`](mutants.md) has the figures of mutation testing for `group` and the server.

@@ -112,14 +112,25 @@ fn a_replica_has_no_more_passed_on_at_one_time_than_the_leader_keeps_room_for() 
     let mut chain = story.branch(HOME);
     judge(&mut story, &chain.push(A, idle()));
     // They share one signature, so that the rate limit lets them all through.
-    let lists = Vec::from_iter((0..150).map(|number| Hashed::new(commands(number, 1))));
+    let lists = (0..150).map(|number| {
+        let mut list = commands(number, 1);
+        let with = |bytes| Order::Entity(EntityId(0), Action::Set(vec![0; bytes][..].into()));
+        list.list[0].order = with(0);
+        // At these sizes, the first 122 fill the room to the byte.
+        let size = if number == 0 { 448 } else { 64 };
+        list.list[0].order = with(size - encoded_len(&list));
+        Hashed::new(list)
+    });
+    let lists = Vec::from_iter(lists);
     let hashes = Vec::from_iter(lists.iter().map(Hashed::hash));
     let seals = Seal::all(&F1.agency_keys[0], F1.world.id(), 1, &hashes);
     let all =
         lists.into_iter().zip(seals).map(|(commands, seal)| SignedCommands { commands, seal });
     let all = Vec::from_iter(all);
     all.iter().for_each(|signed| story.command(D, signed).unwrap());
-    let fit = (Limits::default().mempool_bytes as usize / 4).div_ceil(all[0].footprint());
+    let fit = 122;
+    let filled: usize = all[..fit].iter().map(SignedCommands::footprint).sum();
+    assert_eq!(filled, Limits::default().mempool_bytes as usize / 4);
 
     let mut next = |inputs| {
         story.run_ticks(4);
@@ -128,5 +139,5 @@ fn a_replica_has_no_more_passed_on_at_one_time_than_the_leader_keeps_room_for() 
     assert_eq!(next(idle()), all[..fit]);
     assert_eq!(next(idle()), all[..fit]);
     next(holding(&all[..10]));
-    assert_eq!(next(idle()), all[10..fit + 10]);
+    assert_eq!(next(idle()), all[10..fit + 11]);
 }
