@@ -45,14 +45,18 @@ The end of `feed/region.rs` has not been tried.
 
 | crate | mutants | tried | do not build | caught | hang | survive, with a reason | survive, with none |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
-| `group` | 1,429 | 1,429 | 264 | 1,093 | 8 | 64 | 0 |
-| `server`: `node/`, `subscribers.rs`, `rate_limits.rs`, `peer_outbox.rs` and `tuning.rs` | 346 | 346 | 66 | 233 | 16 | 31 | 0 |
+| `group` | 1,434 | 1,434 | 265 | 1,097 | 8 | 64 | 0 |
+| `server`: `node/`, `subscribers.rs`, `rate_limits.rs`, `peer_outbox.rs` and `tuning.rs`, before time slices | 346 | 346 | 66 | 233 | 16 | 31 | 0 |
 | `region` | 971 | 971 | 114 | 839 | 5 | 13 | 0 |
 
-`group` was run whole with `make mutants CRATES=group`. Four survivors of that run were then given a test or a constant assertion, and tried again.
-The other two rows are built up from several runs with `ITERATE=1`. Some of those came before the code took the glossary's words,
+`group` was run whole with `make mutants CRATES=group`. Four survivors of that run were then given a test or a constant assertion, and tried again,
+as were the eight mutants that were added or changed afterwards. The other two rows are built up from several runs with `ITERATE=1`. Some of those came before the code took the glossary's words,
 and their results were matched to the new names by their order in each file. A mutant that found no match was tried again.
 The machine was overloaded, so the hangs are less certain than the rest.
+
+**Never tried** is what time slices have since added to those files of the server, or changed in them. They now have 500 mutants, and 203 have no result:
+all of `node/time_slices.rs`, `node/events.rs` and `node/chunk_requests.rs`, and parts of `node/peers.rs`, `node/clients.rs`, `node/mod.rs`,
+`subscribers.rs`, `rate_limits.rs`, `peer_outbox.rs` and `tuning.rs`. So `make mutants CRATES=server` may find survivors that are not listed.
 
 **Not in the table** are the server's other 408 mutants. The store, `disk.rs` and `backfill.rs` have 392 of them. They were run earlier
 and their survivors are listed, but no figures were kept. Nothing shows that the 16 in `shell.rs` and `error.rs` were ever tried.
