@@ -6,7 +6,7 @@ use baton_protocol::*;
 use rayon::prelude::*;
 
 use crate::{
-    Breach, Conviction, Coverage, Entry, Findings, HandoffCounts, Owned,
+    Breach, Conviction, Coverage, Entry, Findings, HandoffCounts,
     commands::{CommandRecord, Ledgers},
     crossings::Span,
     each,
@@ -27,6 +27,15 @@ const BACKLOG_BLOCKS: usize = 8;
 const BACKLOG_WEIGHT_MAX: usize = 256 << 20;
 /// How long after servers have dropped a tick a client may still report what it was given.
 const LATENESS_SECONDS: u32 = 60;
+
+/// An entity at one tick, with the region that owns it.
+#[derive(Clone, Copy, Debug)]
+pub struct Owned<'a> {
+    pub owner: RegionId,
+    pub entity: &'a Entity,
+    /// A rider is where its vehicle is, and a frozen entity where it was released.
+    pub position: Point,
+}
 
 /// Checks a stream of entries against the promises. The findings depend on the entries and their
 /// order alone, never on threads or timing.

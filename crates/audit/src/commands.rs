@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use crate::{
     Breach, CommandCounts, CommandFindings, Coverage, Fate, Flaw, Intent, each,
     effect::{Answer, Effect},
-    log::{Log, Site},
+    log::{Log, Site, name},
     repeats::{Repeat, Repeats},
 };
 
@@ -313,8 +313,4 @@ impl Ledger {
         let message = format_args!("{} was acknowledged there, and is not in that tick", name(id));
         self.log.report(Breach::LostCommand, site, message);
     }
-}
-
-pub fn name(CommandId { agency, client, number }: CommandId) -> String {
-    format!("command {number} of client {client} of agency {agency}")
 }

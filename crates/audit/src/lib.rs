@@ -39,7 +39,7 @@ mod served;
 mod timeline;
 mod watchers;
 
-pub use auditor::Auditor;
+pub use auditor::{Auditor, Owned};
 pub use breach::Breach;
 pub use custody::*;
 pub use entry::*;

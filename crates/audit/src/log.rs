@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt::Display};
 
-use baton_protocol::{EntityId, RegionId, Tick};
+use baton_protocol::{CommandId, EntityId, RegionId, Tick};
 
 use crate::{Breach, Violation};
 
@@ -58,4 +58,9 @@ fn count_one(counts: &mut BTreeMap<Breach, u64>, kind: Breach) -> bool {
     let count = counts.entry(kind).or_default();
     *count += 1;
     *count <= KEPT_PER_KIND
+}
+
+/// How a report names a command.
+pub fn name(CommandId { agency, client, number }: CommandId) -> String {
+    format!("command {number} of client {client} of agency {agency}")
 }

@@ -11,9 +11,8 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     Breach, Coverage,
-    commands::name,
     effect::{Answer, Effect},
-    log::{Log, Site},
+    log::{Log, Site, name},
 };
 
 /// What a region remembers an id for: an entity, or itself for spawns and closures.

@@ -4,7 +4,7 @@ use std::{path::Path, sync::Arc};
 
 use baton_protocol::*;
 
-use crate::{Auditor, Coverage, Entry, Recording, RecordingError};
+use crate::{Auditor, Coverage, Entry, Owned, Recording, RecordingError};
 
 #[derive(Debug, thiserror::Error)]
 pub enum TimelineError {
@@ -14,14 +14,6 @@ pub enum TimelineError {
     TooEarly { wanted: Tick, earliest: Tick },
     #[error("the recording does not reach tick {0} in every region")]
     TooLate(Tick),
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct Owned<'a> {
-    pub owner: RegionId,
-    pub entity: &'a Entity,
-    /// A rider is where its vehicle is, and a frozen entity where it was released.
-    pub position: Point,
 }
 
 /// Steps through a recording. It follows only certified blocks, but does not report whether they

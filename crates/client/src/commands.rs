@@ -8,9 +8,9 @@
 
 mod cadence;
 mod dating;
-mod flush;
 mod places;
 mod queue;
+mod sending;
 mod watch;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -64,7 +64,7 @@ pub(crate) struct Commander {
     watches: RegionWatches,
     cadence: Cadence,
     undated: Vec<Undated>,
-    flushes: usize,
+    sends: usize,
 }
 
 impl Commander {
@@ -84,7 +84,7 @@ impl Commander {
             watches: RegionWatches::default(),
             cadence: Cadence::new(world.clone()),
             undated: Vec::new(),
-            flushes: 0,
+            sends: 0,
             world,
         })
     }

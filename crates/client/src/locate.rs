@@ -41,7 +41,7 @@ pub(crate) struct Finding {
 
 #[derive(Default)]
 struct Trail {
-    claims: Vec<(ServerId, Sighting)>,
+    sightings: Vec<(ServerId, Sighting)>,
     best: Option<Sighting>,
 }
 
@@ -49,15 +49,15 @@ impl Trail {
     /// Adds one server's sighting, and returns whether the best sighting has improved.
     fn add(&mut self, server: ServerId, sighting: Sighting, world: &World) -> bool {
         let agrees = |s: &Sighting| (s.region, s.presence) == (sighting.region, sighting.presence);
-        let own = self.claims.iter().filter(|(by, _)| *by == server);
+        let own = self.sightings.iter().filter(|(by, _)| *by == server);
         if world.edition().seat_of(sighting.region, server).is_none()
             || own.clone().count() >= SIGHTINGS_PER_ID_MAX
-            || own.clone().any(|(_, claim)| agrees(claim))
+            || own.clone().any(|(_, seen)| agrees(seen))
         {
             return false;
         }
-        self.claims.push((server, sighting));
-        let ticks = self.claims.iter().filter(|(_, claim)| agrees(claim)).map(|(_, s)| s.tick);
+        self.sightings.push((server, sighting));
+        let ticks = self.sightings.iter().filter(|(_, seen)| agrees(seen)).map(|(_, s)| s.tick);
         let is_better = ticks.clone().count() > world.f()
             && self.best.is_none_or(|best| age(best.presence) < age(sighting.presence));
         if is_better {
@@ -93,7 +93,7 @@ impl Query {
         trail.best.ok_or_else(|| {
             let denies = |region, server: ServerId| {
                 let saw =
-                    trail.claims.iter().any(|(by, seen)| (*by, seen.region) == (server, region));
+                    trail.sightings.iter().any(|(by, seen)| (*by, seen.region) == (server, region));
                 !saw && self.searched.contains(&(region, server))
             };
             let in_doubt = |region: &RegionId| {

@@ -89,7 +89,7 @@ pub const RACE_BLOCKS: u32 = 4;
 /// the replicas.
 pub const DEAD_HEAT: Duration = Duration::from_millis(12);
 /// A stream that is behind must gain on the clock: this many ticks in the time of one.
-pub const CATCH_UP_PACE: u32 = 4;
+pub const CATCH_UP_SPEEDUP: u32 = 4;
 /// In a stall the requests are sent again this often, in case a full queue dropped one.
 pub const RENEWAL: Duration = Duration::from_secs(2);
 /// After a stall this long, only one replica is asked for the backlog, which is too large to take
@@ -100,7 +100,7 @@ pub const RECENT_TICKS: u32 = 10;
 /// A fork is noticed if the other header comes within this many heights.
 pub const RECENT_COMMITS: usize = 64;
 // At a pace of 1, a replica could keep a stream behind for ever.
-const _: () = assert!(CATCH_UP_PACE > 1);
+const _: () = assert!(CATCH_UP_SPEEDUP > 1);
 
 // ---- Subscribing to older blocks.
 
@@ -201,7 +201,7 @@ pub const STOP_AND_WAIT_COMMANDS: u32 = 32;
 /// The most searches that stalls may start in one tick. When servers are overloaded every region
 /// looks stalled, and a search for every entity with a command waiting would prolong the overload.
 pub const STALL_SEARCHES_MAX: usize = 16;
-/// About how many queues are checked for silence in one flush. With more they take turns, or a
+/// About how many queues are checked for silence in one send. With more they take turns, or a
 /// backlog would leave the client no time to read the answers that clear it.
 pub const REVIEWS_MAX: usize = 1 << 14;
 // A region can work through a full window before any of it expires.

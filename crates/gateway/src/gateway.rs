@@ -16,7 +16,7 @@ use crate::{
     metrics::{self, Metrics},
     seen::Seen,
     status::Surveyor,
-    work::{Turn, Turns, blocking, produced},
+    work::{ReadPermit, ReadPermits, blocking, produced},
 };
 
 /// The most regions that all watches may span together. Each watch mirrors its own, so this bounds
@@ -36,7 +36,7 @@ pub struct Gateway {
     pub(crate) metrics: Metrics,
     pub(crate) stopping: CancellationToken,
     pub(crate) watched_regions: Arc<Semaphore>,
-    turns: Turns,
+    read_permits: ReadPermits,
 }
 
 impl Gateway {
@@ -50,7 +50,7 @@ impl Gateway {
             metrics: Metrics::new(),
             stopping: CancellationToken::new(),
             watched_regions: Arc::new(Semaphore::new(WATCHED_REGIONS_MAX)),
-            turns: Turns::new(),
+            read_permits: ReadPermits::new(),
             client,
         })
     }
@@ -109,10 +109,10 @@ impl Gateway {
             Some(tick) => Some(self.past("tick", tick, &filter.regions).await?),
             None => None,
         };
-        let turn = self.turns.take(self.timeout).await?;
+        let permit = self.read_permits.take(self.timeout).await?;
         let snapshot = self.client.snapshot(&filter.regions, tick, self.timeout).await?;
         let world = self.world().clone();
-        Ok(turn.stream(move |send| {
+        Ok(permit.stream(move |send| {
             let mut rest = Seen::all_in(&snapshot).filter(|seen| filter.passes(seen)).peekable();
             loop {
                 let part = api::take_part(&mut rest, |seen| seen.entity.attributes.len());
@@ -153,10 +153,10 @@ impl Gateway {
     pub(crate) async fn find(&self, request: api::FindRequest) -> Result<api::Found> {
         let limit = request.handoffs.unwrap_or(5);
         within("handoffs", limit.into(), 0.0, HANDOFFS_MAX.into(), "handoffs")?;
-        let turn = self.turns.take(self.timeout).await?;
+        let permit = self.read_permits.take(self.timeout).await?;
         let (client, timeout) = (self.client.clone(), self.timeout);
         blocking(move || {
-            let (_turn, world) = (turn, client.world());
+            let (_permit, world) = (permit, client.world());
             let found = client.find(EntityId(request.id), timeout)?;
             let carrier = found.vehicle.as_ref().unwrap_or(&found.listed.entity);
             let seen = Seen::listed(&found.listed, carrier, found.region, found.tick);
@@ -179,12 +179,16 @@ impl Gateway {
     }
 
     /// The entities now, from the live mirrors, once those have had time to load.
-    pub(crate) async fn present(&self, filter: &Filter, limit: usize) -> Result<(Present, Turn)> {
+    pub(crate) async fn present(
+        &self,
+        filter: &Filter,
+        limit: usize,
+    ) -> Result<(Present, ReadPermit)> {
         let due = self.confirmed_time(&filter.regions).await?.tick;
         self.atlas.ready(&filter.regions, due, self.timeout).await?;
         let (atlas, world, filter) = (self.atlas.clone(), self.world().clone(), filter.clone());
-        let turn = self.turns.take(self.timeout).await?;
-        Ok(blocking(move || (Present::new(&world, &atlas.picture(), &filter, limit), turn)).await)
+        let permit = self.read_permits.take(self.timeout).await?;
+        Ok(blocking(move || (Present::new(&world, &atlas.picture(), &filter, limit), permit)).await)
     }
 }
 

@@ -17,32 +17,32 @@ use tokio::{
 
 use crate::error::{Code, Result};
 
-/// The most large reads at once, since each may hold a copy of much of the world. Others wait their
-/// turn.
+/// The most large reads at once, since each may hold a copy of much of the world. Others wait for a
+/// permit.
 const READS_MAX: usize = 8;
-/// A reader that takes nothing for this long is cut off, so that it cannot keep its turn for good.
+/// A reader that takes nothing for this long is cut off, so that it cannot keep its permit.
 const READER_TIME: Duration = Duration::from_secs(30);
 
-/// The right to read the world, for a snapshot, a search or an export.
-pub struct Turns(Arc<Semaphore>);
+pub struct ReadPermits(Arc<Semaphore>);
 
-pub struct Turn {
+/// The right to read the world, for a snapshot, a search or an export.
+pub struct ReadPermit {
     _permit: OwnedSemaphorePermit,
 }
 
-impl Turns {
+impl ReadPermits {
     pub fn new() -> Self {
         Self(Arc::new(Semaphore::new(READS_MAX)))
     }
 
-    pub async fn take(&self, wait: Duration) -> Result<Turn> {
+    pub async fn take(&self, wait: Duration) -> Result<ReadPermit> {
         let permit = timeout(wait, self.0.clone().acquire_owned()).await.ok().and_then(Result::ok);
         let busy = || format!("{READS_MAX} snapshots or searches are in hand: try again later");
-        permit.map(|_permit| Turn { _permit }).ok_or_else(|| Code::Exhausted.because(busy()))
+        permit.map(|_permit| ReadPermit { _permit }).ok_or_else(|| Code::Exhausted.because(busy()))
     }
 }
 
-impl Turn {
+impl ReadPermit {
     /// Runs `produce` on a thread, and streams the parts that it hands over. The callback returns
     /// false once the reader has gone or is too slow.
     pub fn stream<T: Send + 'static>(

@@ -21,7 +21,7 @@ pub(crate) struct Relayer {
     next_retransmit_request: Moment,
     /// Whether any border may need a retransmit request. It saves looking at them all on every
     /// turn.
-    uneasy: bool,
+    may_need_request: bool,
 }
 
 /// Sends a neighbour the batches that `commit` has just certified, which begin at `from`.
@@ -57,11 +57,11 @@ fn slice(region: &Region, commit: &Arc<Commit>, to: RegionId, from: u64) -> Opti
 impl Relayer {
     /// Something has happened that could leave a border waiting.
     pub fn check_borders(&mut self) {
-        self.uneasy = true;
+        self.may_need_request = true;
     }
 
     pub fn advance(&mut self, turn: &mut Turn, region: &Region, mempool: &Mempool) {
-        if !self.uneasy || !turn.timer.wait_until(self.next_retransmit_request) {
+        if !self.may_need_request || !turn.timer.wait_until(self.next_retransmit_request) {
             return;
         }
         let tick = Duration::from_secs(1) / turn.me.world.tick_hz();
@@ -71,7 +71,7 @@ impl Relayer {
                     + turn.timeouts.step()),
         );
         let overdue = overdue.min(region.tip().tick.minus(SETTLEMENT_TICKS));
-        self.uneasy = false;
+        self.may_need_request = false;
         for inbox in &mempool.inboxes {
             if inbox.lacks_more
                 || region.oldest_open(inbox.neighbour).is_some_and(|released| released < overdue)

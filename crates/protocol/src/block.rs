@@ -21,42 +21,6 @@ pub const BLOCK_INPUTS_MAX: usize = 12 << 10;
 /// and a block must fit in a frame.
 pub const BLOCK_COMMANDED_BYTES_MAX: usize = 16 << 20;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Header {
-    /// The edition whose keys certify the block, and whose quotas it was executed with.
-    pub edition: EditionId,
-    pub region: RegionId,
-    pub height: Height,
-    /// The previous header's hash; zero at height 1.
-    pub parent: Hash,
-    /// Who built the block, and so who leads the next height.
-    pub leader: Seat,
-    pub first_tick: Tick,
-    pub last_tick: Tick,
-    /// [`Inputs::hash`].
-    pub inputs: Hash,
-    /// The hash of the encoded [`Changes`].
-    pub changes: Hash,
-    /// The hash of the [`StreamHeads`] after the block.
-    pub streams: Hash,
-    /// The newest checkpoint that the group vouches for.
-    pub checkpoint: CheckpointId,
-}
-
-impl Header {
-    /// Whether the two headers cannot be on one chain: they differ, yet share a height or a tick.
-    pub fn rivals(&self, other: &Header) -> bool {
-        let share_a_tick = self.first_tick <= other.last_tick && other.first_tick <= self.last_tick;
-        self.region == other.region
-            && (self.height == other.height || share_a_tick)
-            && self != other
-    }
-}
-
-impl Hashable for Header {
-    const DOMAIN: Domain = Domain::Header;
-}
-
 /// What enters a region from outside in one tick, in the order in which it is applied.
 ///
 /// The proofs are not part of the block. A replica votes only for inputs whose proofs it has

@@ -94,11 +94,3 @@ pub struct RegionPlan {
     pub steward: AgencyId,
     pub genesis: CheckpointId,
 }
-
-/// What is wrong with a charter. `key` is a path such as `region.3.servers`.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{key}: {problem}")]
-pub struct CharterError {
-    pub key: String,
-    pub problem: String,
-}

@@ -4,30 +4,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::*;
 
-/// Names the bytes of one encoded [`Checkpoint`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct CheckpointId {
-    pub height: Height,
-    pub tick: Tick,
-    pub size: u64,
-    pub hash: Hash,
-}
-
-impl CheckpointId {
-    pub fn of(height: Height, tick: Tick, bytes: &[u8]) -> Self {
-        Self {
-            height,
-            tick,
-            size: bytes.len() as u64,
-            hash: Hash::of_bytes(Domain::Checkpoint, bytes),
-        }
-    }
-
-    pub fn names(&self, bytes: &[u8]) -> bool {
-        *self == Self::of(self.height, self.tick, bytes)
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Checkpoint {
     pub region: RegionId,

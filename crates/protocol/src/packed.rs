@@ -95,39 +95,3 @@ impl From<SignedCommands> for PackedCommands {
         Self { commands: commands.into(), seal }
     }
 }
-
-/// A block's inputs as they travel, when the receiver cannot put them together for itself.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct PackedInputs {
-    pub outline: Outline,
-    /// The batches, and below them the commands, in the order in which the outline names them.
-    pub batches: Vec<Packed<Batch>>,
-    pub commands: Vec<Packed<Commands>>,
-}
-
-impl From<&Inputs> for PackedInputs {
-    fn from(inputs: &Inputs) -> Self {
-        let ticks = || inputs.ticks.iter();
-        Self {
-            outline: inputs.outline(),
-            batches: ticks().flat_map(|it| &it.batches).map(|(_, it)| it.clone().into()).collect(),
-            commands: ticks().flat_map(|it| &it.commands).map(|it| it.clone().into()).collect(),
-        }
-    }
-}
-
-impl PackedInputs {
-    /// Decodes them if they are the inputs of `header`, for which a quorum must have vouched.
-    pub fn unpack(&self, header: &Header) -> Result<Inputs, ProofError> {
-        let Self { outline, batches, commands } = self;
-        let are_the_inputs = outline.hash() == header.inputs
-            && outline.batches().map(|(_, hash)| hash).eq(batches.iter().map(Packed::hash))
-            && outline.commands().eq(commands.iter().map(Packed::hash));
-        if !are_the_inputs {
-            return Err(ProofError::WrongContent);
-        }
-        let batches: Result<_, _> = batches.iter().map(Packed::unpack).collect();
-        let commands: Result<_, _> = commands.iter().map(Packed::unpack).collect();
-        Ok(outline.filled_with(batches?, commands?))
-    }
-}

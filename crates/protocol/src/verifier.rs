@@ -9,22 +9,6 @@ use crate::{
     *,
 };
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ProofError {
-    #[error("the world has no such region, seat or agency")]
-    Stranger,
-    #[error("it names edition {0} of the world, which is not known here")]
-    UnknownEdition(EditionId),
-    #[error("a signature is false")]
-    BadSignature,
-    #[error("{got} signers where {needed} are needed")]
-    TooFewSigners { got: usize, needed: usize },
-    #[error("a signer is repeated or out of order")]
-    RepeatedSigner,
-    #[error("the content is not what was signed")]
-    WrongContent,
-}
-
 /// A value whose proof has been checked. Only a [`Verifier`] makes one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Verified<T>(T);

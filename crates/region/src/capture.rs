@@ -24,8 +24,8 @@ pub(crate) fn is_due(limits: &Limits, header: &Header) -> bool {
 pub struct Capture {
     height: Height,
     tick: Tick,
-    /// All but the residents, who are in `pages`.
-    outline: Checkpoint,
+    /// The residents are in `pages`.
+    without_residents: Checkpoint,
     pages: Vec<SharedPage>,
     id: OnceLock<CheckpointId>,
 }
@@ -34,7 +34,7 @@ impl Capture {
     /// Captures a state that has just been committed.
     pub(crate) fn of(state: &mut State, header: &Hashed<Header>) -> Self {
         let tick = header.last_tick;
-        let outline = Checkpoint {
+        let without_residents = Checkpoint {
             region: header.region,
             header: Some(header.clone()),
             next_serial: state.registry.next_serial,
@@ -47,11 +47,11 @@ impl Capture {
         };
         state.population.drop_expired_dedup_counters(tick);
         let pages = state.population.share();
-        Self { height: header.height, tick, outline, pages, id: OnceLock::new() }
+        Self { height: header.height, tick, without_residents, pages, id: OnceLock::new() }
     }
 
     pub fn region(&self) -> RegionId {
-        self.outline.region
+        self.without_residents.region
     }
 
     pub fn height(&self) -> Height {
@@ -81,9 +81,9 @@ impl Capture {
         let records = self.pages.iter().flat_map(SharedPage::records);
         let mut records: Vec<_> = records.map(|record| (record.entity.id, record)).collect();
         records.sort_unstable_by_key(|(id, _)| *id);
-        // The residents come last, so they can take the place of the outline's empty list without
+        // The residents come last, so they can take the place of the empty list without
         // being copied into one first.
-        let mut bytes = encode(&self.outline);
+        let mut bytes = encode(&self.without_residents);
         bytes.truncate(bytes.len() - size_of::<u32>());
         encode_into(&(records.len() as u32), &mut bytes);
         for (_, record) in records {

@@ -19,9 +19,11 @@ mod rules;
 mod scratch;
 mod state;
 mod tick;
+mod tip;
 
 pub use capture::Capture;
 pub use inputs::InvalidBlock;
-pub use region::{Committed, Region, Staged, Tip};
+pub use region::{Committed, Region, Staged};
 pub use restore::RestoreError;
 pub use rules::{Gate, Rules, StandardRules};
+pub use tip::Tip;

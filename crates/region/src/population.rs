@@ -65,7 +65,7 @@ enum Undo {
     /// An entity was removed. Its record is the last in `removed`.
     Removed,
     Moved(EntityId, Motion, Status),
-    Marked(EntityId, DedupCounters),
+    DedupCounters(EntityId, DedupCounters),
 }
 
 pub(crate) struct Population {
@@ -80,7 +80,7 @@ pub(crate) struct Population {
     holdings: Vec<Holding>,
     queues: Queues,
     /// The entities whose dedup counters are worth sweeping.
-    much_marked: BTreeSet<EntityId>,
+    with_many_counters: BTreeSet<EntityId>,
     /// Pairs of a vehicle and one of its riders.
     riders: BTreeSet<(EntityId, EntityId)>,
     undo: Vec<Undo>,
@@ -105,7 +105,7 @@ impl Population {
             next_wakes: tick.next(),
             holdings: vec![Holding::default(); edition.agencies().len()],
             queues: Queues::default(),
-            much_marked: BTreeSet::new(),
+            with_many_counters: BTreeSet::new(),
             riders: BTreeSet::new(),
             undo: Vec::new(),
             removed: Vec::new(),
@@ -211,7 +211,7 @@ impl Population {
 
     pub fn set_dedup_counters(&mut self, slot: Slot, dedup_counters: &[DedupCounter]) {
         let before = self.swap_dedup_counters(slot, pack(dedup_counters));
-        self.undo.push(Undo::Marked(self.entity(slot).id, before));
+        self.undo.push(Undo::DedupCounters(self.entity(slot).id, before));
     }
 
     pub fn commit(&mut self) {
@@ -232,7 +232,7 @@ impl Population {
                 Undo::Moved(id, motion, status) => {
                     self.swap_motion(self.slot_of(id), motion, status);
                 }
-                Undo::Marked(id, dedup_counters) => {
+                Undo::DedupCounters(id, dedup_counters) => {
                     _ = self.swap_dedup_counters(self.slot_of(id), dedup_counters)
                 }
             }
@@ -246,7 +246,7 @@ impl Population {
     /// Frees the dedup counters that have expired on entities that have many. It changes nothing
     /// that can be seen, and is for a state that has just been committed.
     pub fn drop_expired_dedup_counters(&mut self, now: Tick) {
-        for id in mem::take(&mut self.much_marked) {
+        for id in mem::take(&mut self.with_many_counters) {
             let slot = self.slot_of(id);
             let dedup_counters: Vec<_> = self.record(slot).dedup_counters(now).collect();
             self.swap_dedup_counters(slot, pack(&dedup_counters));
@@ -274,7 +274,7 @@ impl Population {
         let holding = &mut self.holdings[agency.index()];
         *holding = holding.plus(Holding::of(&record.entity));
         if has_many(&record.dedup_counters) {
-            self.much_marked.insert(id);
+            self.with_many_counters.insert(id);
         }
         let slot = self.slab.insert(record);
         self.index.insert(id, slot, &self.slab);
@@ -289,7 +289,7 @@ impl Population {
         let holding = &mut self.holdings[agency.index()];
         *holding = holding.minus(Holding::of(&record.entity));
         if has_many(&record.dedup_counters) {
-            self.much_marked.remove(&id);
+            self.with_many_counters.remove(&id);
         }
         record
     }
@@ -297,9 +297,9 @@ impl Population {
     fn swap_dedup_counters(&mut self, slot: Slot, dedup_counters: DedupCounters) -> DedupCounters {
         let record = self.slab.at_mut(slot);
         if has_many(&dedup_counters) {
-            self.much_marked.insert(record.entity.id);
+            self.with_many_counters.insert(record.entity.id);
         } else if has_many(&record.dedup_counters) {
-            self.much_marked.remove(&record.entity.id);
+            self.with_many_counters.remove(&record.entity.id);
         }
         mem::replace(&mut record.dedup_counters, dedup_counters)
     }

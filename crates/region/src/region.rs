@@ -6,7 +6,7 @@ use baton_protocol::*;
 use bytes::Bytes;
 
 use crate::{
-    Capture, InvalidBlock, RestoreError, Rules,
+    Capture, InvalidBlock, RestoreError, Rules, Tip,
     border::Border,
     capture::{self, Unvouched},
     inputs::Check,
@@ -14,34 +14,6 @@ use crate::{
     state::State,
     tick::{Events, Execution},
 };
-
-/// The newest committed block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Tip {
-    /// The edition that the region has adopted, which its next block must name.
-    pub edition: EditionId,
-    pub height: Height,
-    pub tick: Tick,
-    /// Its header's hash; zero at genesis.
-    pub hash: Hash,
-    /// Who built it; the region's first leader at genesis.
-    pub leader: Seat,
-    /// The newest checkpoint that the group vouches for; genesis at first.
-    pub checkpoint: CheckpointId,
-}
-
-impl Tip {
-    /// The edition that the region has adopted. Execution must use this and never the world's
-    /// newest, or replicas could execute one block differently.
-    pub(crate) fn edition_in<'a>(&self, world: &'a World) -> &'a Edition {
-        world.edition_named(self.edition).expect("a region adopts only an edition that it knows")
-    }
-
-    pub(crate) fn after(header: &Hashed<Header>) -> Self {
-        let Header { edition, height, last_tick: tick, leader, checkpoint, .. } = **header;
-        Self { edition, height, tick, hash: header.hash(), leader, checkpoint }
-    }
-}
 
 /// What a block would do.
 #[derive(Clone, Debug, PartialEq, Eq)]

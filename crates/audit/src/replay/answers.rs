@@ -5,9 +5,9 @@ use baton_protocol::*;
 use super::{Events, Replay};
 use crate::{
     Breach,
-    commands::name,
     crossings::verdict_due,
     effect::{Answer, Effect, alighted},
+    log::name,
 };
 
 const BOARDING_REACH_MM: i128 = 100_000;

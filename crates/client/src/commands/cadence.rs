@@ -12,7 +12,7 @@ use crate::tuning::{
 pub(super) struct Cadence {
     world: Arc<World>,
     lead_us: i64,
-    /// The tick that the next flush is for.
+    /// The tick that the next send is for.
     aim: Tick,
     /// The newest certified tick that we have seen. It is the present if our clock is slow.
     newest: Tick,
@@ -60,19 +60,19 @@ impl Cadence {
         self.aim = self.world.schedule().tick_at(now.unix_us.saturating_add(self.lead_us)).next();
     }
 
-    pub fn next_flush(&self, now: Now) -> Moment {
+    pub fn next_send(&self, now: Now) -> Moment {
         now.moment_of(self.world.schedule().due_us(self.aim) - self.lead_us)
     }
 
-    /// The tick to aim at, if it is time to flush.
-    pub fn take_flush(&mut self, now: Now) -> Option<Tick> {
+    /// The tick to aim at, if it is time to send.
+    pub fn take_send(&mut self, now: Now) -> Option<Tick> {
         if self.aim
             > self.world.schedule().tick_at(now.unix_us.saturating_add(2 * LEAD_MAX)).plus(2)
         {
             // The aim is too far ahead, which means that the clock has been set back.
             self.resume(now);
         }
-        if now.steady < self.next_flush(now) {
+        if now.steady < self.next_send(now) {
             return None;
         }
         let (hits, misses) = (mem::take(&mut self.hits), mem::take(&mut self.misses));
@@ -83,9 +83,9 @@ impl Cadence {
         let is_calm = self.aim.since(self.last_miss) > CALM_TICKS;
         let fading = if is_calm { (self.lead_us - LEAD_USUAL).max(0) / LEAD_FADE_PARTS } else { 0 };
         self.lead_us = (self.lead_us + change - fading).clamp(LEAD_MIN, LEAD_MAX);
-        let flushed = self.aim;
+        let sent_for = self.aim;
         self.resume(now);
-        self.aim = self.aim.max(flushed.next());
-        Some(flushed.max(self.present(now, Tick(0)).next()))
+        self.aim = self.aim.max(sent_for.next());
+        Some(sent_for.max(self.present(now, Tick(0)).next()))
     }
 }

@@ -89,7 +89,7 @@ impl RegionWatches {
         self.on_stale(region, tick, agency);
     }
 
-    /// How many commands to send in the flush that the clock aims at this tick.
+    /// How many commands go out in the send that the clock aims at this tick.
     pub fn room(
         &mut self,
         region: RegionId,

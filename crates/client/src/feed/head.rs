@@ -8,7 +8,7 @@ use baton_protocol::*;
 use super::{lag::Lag, position::Position, source::Source};
 use crate::{
     servers::Servers,
-    tuning::{CATCH_UP_PACE, CONNECT_PATIENCE, DEAD_HEAT, LONG_STALL, RACE_BLOCKS, RENEWAL},
+    tuning::{CATCH_UP_SPEEDUP, CONNECT_PATIENCE, DEAD_HEAT, LONG_STALL, RACE_BLOCKS, RENEWAL},
 };
 
 struct HedgedRequest {
@@ -123,9 +123,9 @@ impl HeadSubscription {
         // Allow extra time after a long block that is still behind the clock. Another long one will
         // follow, and take longer than usual to come.
         let behind = now.steady - now.moment_of(world.schedule().due_us(header.last_tick.next()));
-        self.grace = (self.grace + span / CATCH_UP_PACE)
+        self.grace = (self.grace + span / CATCH_UP_SPEEDUP)
             .min(now.steady + self.lag.patience())
-            .max(now.steady + span.min(behind) / CATCH_UP_PACE);
+            .max(now.steady + span.min(behind) / CATCH_UP_SPEEDUP);
         for request in &mut self.requests {
             if !request.has_last_block {
                 request.delay += gap;

@@ -265,7 +265,7 @@ fn a_long_backoff_ends_once_the_region_answers_a_later_command_promptly() {
 }
 
 #[test]
-fn a_dropped_command_is_sent_again_behind_a_backlog_too_long_to_review_in_one_flush() {
+fn a_dropped_command_is_sent_again_behind_a_backlog_too_long_to_review_in_one_send() {
     let mut bench = Bench::new(row(2, vec![vehicle(50, 0, Plan::Stop); 20_000], |_| {}));
     (bench.groups[0].is_stalled, bench.groups[1].drops_commands) = (true, true);
     (0..20_000).for_each(|serial| _ = bench.send(set(EntityId(serial))));

@@ -48,7 +48,7 @@ pub async fn entities(State(gateway): Shared, mut params: Params) -> Result<Resp
     let filter = Filter::new(gateway.world(), params.filter()?)?;
     let limit = params.count("limit", FEATURES_MAX)?.unwrap_or(FEATURES_MAX + 1);
     params.finish()?;
-    let (Present { tick, entities, stale }, turn) =
+    let (Present { tick, entities, stale }, permit) =
         gateway.present(&filter, limit as usize).await?;
     if entities.len() > FEATURES_MAX as usize {
         let problem = format!("that is over {FEATURES_MAX} entities: give a filter or a limit");
@@ -58,7 +58,7 @@ pub async fn entities(State(gateway): Shared, mut params: Params) -> Result<Resp
     let head = format!(
         r#"{{"type":"FeatureCollection","name":"entities","tick":{tick},"stale":{stale},"features":["#
     );
-    let parts = turn.stream(move |send| {
+    let parts = permit.stream(move |send| {
         let features = entities.chunks(FEATURES_AT_ONCE).enumerate().map(|(n, part)| {
             let features = joined(part.iter().map(|entity| point(gateway.world(), entity, tick)));
             if n == 0 { features } else { format!(",{features}") }

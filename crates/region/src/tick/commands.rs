@@ -12,12 +12,12 @@ use crate::{
 /// An error is the answer to a command that has had no effect.
 type Attempt<T = ()> = Result<T, Outcome>;
 
-fn reject_if(fits: bool, rejection: Rejection) -> Attempt {
-    if fits { Err(Outcome::Rejected(rejection)) } else { Ok(()) }
+fn reject_if(condition: bool, rejection: Rejection) -> Attempt {
+    if condition { Err(Outcome::Rejected(rejection)) } else { Ok(()) }
 }
 
-fn defer_if(fits: bool, obstacle: Obstacle) -> Attempt {
-    if fits { Err(Outcome::TryAgain(obstacle)) } else { Ok(()) }
+fn defer_if(condition: bool, obstacle: Obstacle) -> Attempt {
+    if condition { Err(Outcome::TryAgain(obstacle)) } else { Ok(()) }
 }
 
 impl Execution<'_> {

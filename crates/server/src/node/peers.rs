@@ -66,8 +66,9 @@ impl Node {
         out: &mut dyn Outlet,
     ) -> Result<Option<Unread>, Offence> {
         // The frame itself, with its heartbeat, is paid for as a vote is.
-        let postage = Account::Server(from, Lane::of(MessageKind::Vote, self.peers.is_mate(from)));
-        if !self.limits.allows(postage, now.steady) {
+        let frame_account =
+            Account::Server(from, Lane::of(MessageKind::Vote, self.peers.is_mate(from)));
+        if !self.limits.allows(frame_account, now.steady) {
             return Ok(None);
         }
         let (heartbeat, unread) = PeerFrame::open(frame).map_err(|_| Offence::Undecodable)?;
@@ -76,7 +77,7 @@ impl Node {
         heartbeat.map_or(Ok(()), |heartbeat| self.on_heartbeat(now, from, &heartbeat, out))?;
         let checking = Work::signatures(self.verifier.checks() - checks);
         let skipping = Work::micros(5 + unread.count as usize / 32);
-        self.limits.charge(postage, now.steady, checking + skipping);
+        self.limits.charge(frame_account, now.steady, checking + skipping);
         Ok(Some(unread))
     }
 

@@ -6,7 +6,7 @@ use std::io;
 use baton_protocol::*;
 
 use super::{
-    jobs::write_whole,
+    files::write_whole,
     log::{ENTRY_HEAD_BYTES, entry_len, parse_entry, push_entry},
 };
 use crate::{Disk, tuning::PIECE_BYTES};

@@ -7,7 +7,7 @@ use baton_group::{Fence, LogRecord};
 use baton_protocol::*;
 use borsh::BorshDeserialize;
 
-use super::{Store, checkpoint_file, jobs::write_whole, stored_region::StoredRegion};
+use super::{Store, checkpoint_file, files::write_whole, stored_region::StoredRegion};
 use crate::{Disk, ServerError, tuning::SEGMENT_BYTES};
 
 const IDENTITY: &str = "identity";

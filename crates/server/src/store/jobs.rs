@@ -8,10 +8,12 @@ use std::{
 use baton_protocol::{Height, RegionId};
 use baton_region::Capture;
 
-use super::{checkpoint_file, log::segment_name};
-use crate::{Disk, disk::PAGE, tuning::PIECE_BYTES};
-
-const UNFINISHED: &str = "unfinished";
+use super::{
+    checkpoint_file,
+    files::{remove_if_there, write_whole},
+    log::segment_name,
+};
+use crate::{Disk, tuning::PIECE_BYTES};
 
 pub(super) enum Task {
     Capture(Arc<Capture>),
@@ -85,32 +87,4 @@ impl Task {
             Self::Remove(name) => remove_if_there(disk, &name).map(|()| Done::Removal),
         }
     }
-}
-
-fn remove_if_there(disk: &dyn Disk, name: &str) -> io::Result<()> {
-    disk.remove(name)
-        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
-}
-
-/// Writes a file so that it has its name only once it is whole and durable.
-pub(super) fn write_whole<'a>(
-    disk: &dyn Disk,
-    name: &str,
-    pieces: impl Iterator<Item = &'a [u8]>,
-    rest: &mut dyn FnMut(),
-) -> io::Result<()> {
-    remove_if_there(disk, UNFINISHED)?;
-    let mut offset = 0;
-    for piece in pieces {
-        // Write one page at a time. The kernel caches a file in units as large as the writes that
-        // made it, and a later write dirties a whole unit. A log flush is only a few pages, so
-        // large units would make it write far more than it needs to.
-        for page in piece.chunks(PAGE) {
-            disk.write_at(UNFINISHED, offset, page)?;
-            offset += page.len() as u64;
-        }
-        disk.sync(UNFINISHED)?;
-        rest();
-    }
-    disk.rename(UNFINISHED, name)
 }

@@ -6,6 +6,7 @@
 
 mod checkpoint_file;
 mod compaction;
+mod files;
 mod identity;
 mod index;
 mod jobs;

@@ -77,7 +77,7 @@ impl ThreadContext {
         let round = block.commit.certificate.round;
         if round > Round(0) || last_tick > first_tick {
             let late_ms = (held_us - self.stage().world.schedule().due_us(first_tick)) / 1_000;
-            tracing::debug!(%region, %first_tick, %last_tick, ?round, ?leader, late_ms, "an uneasy block");
+            tracing::debug!(%region, %first_tick, %last_tick, ?round, ?leader, late_ms, "a late or contested block");
         }
         let events = ticks.iter().flat_map(|(_, events)| events);
         self.shared.ledger().enter(block.header(), events, held_us);

@@ -93,7 +93,7 @@ fn a_disk_of_another_format_is_refused_with_both_numbers_and_left_as_it_is() {
     let marks = [(1, encode(&owner)), (300, encode(&(owner, Format(300), "more to come")))];
     for (theirs, mark) in marks {
         let parts = [&mark[..], &crc32fast::hash(&mark).to_le_bytes()];
-        jobs::write_whole(&*rig.disk, "identity", parts.into_iter(), &mut || {}).unwrap();
+        files::write_whole(&*rig.disk, "identity", parts.into_iter(), &mut || {}).unwrap();
         let before = rig.disk.cache.files().clone();
         let error = Store::open(world.clone(), &server_keys[0], rig.disk.clone(), SEGMENT).err();
         let due = format!("uses format {theirs}, and this version of Baton uses format {FORMAT}");

@@ -67,22 +67,22 @@ impl Commander {
             return Moment::NEVER;
         }
         self.redate(now, &servers.clock, updates);
-        if let Some(aim) = self.cadence.take_flush(now) {
+        if let Some(aim) = self.cadence.take_send(now) {
             self.review_queues(aim, feeds, locator);
             let loads = self.load(now, aim, servers);
             let sealed = self.seal(aim, loads, feeds);
             send(sealed, servers);
         }
-        self.cadence.next_flush(now)
+        self.cadence.next_send(now)
     }
 
     fn review_queues(&mut self, aim: Tick, feeds: &mut Feeds, locator: &mut Locator) {
         let mut searches = STALL_SEARCHES_MAX;
         let turns = self.queues.len().div_ceil(REVIEWS_MAX);
-        self.flushes += 1;
+        self.sends += 1;
         for (index, (key, queue)) in self.queues.iter_mut().enumerate() {
             let (region, has_turn) =
-                (queue.place.region, index / REVIEWS_MAX == self.flushes % turns);
+                (queue.place.region, index / REVIEWS_MAX == self.sends % turns);
             if has_turn {
                 let crowded = self.watches.crowded(region, key.agency);
                 queue.forget_silences_before(self.watches.prompt(region, key.agency));
@@ -100,7 +100,7 @@ impl Commander {
         }
     }
 
-    /// Fills this flush's lists up to the agencies' quotas, taking first the queue that has waited
+    /// Fills this send's lists up to the agencies' quotas, taking first the queue that has waited
     /// longest. Queues with commands in flight come last, because what they send is wasted if those
     /// are turned away.
     fn load(&mut self, now: Now, by_clock: Tick, servers: &mut Servers) -> Loads {

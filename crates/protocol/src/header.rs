@@ -1,0 +1,65 @@
+//! A block's header, which is what a group signs, and the name of the checkpoint that it vouches for.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::*;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    /// The edition whose keys certify the block, and whose quotas it was executed with.
+    pub edition: EditionId,
+    pub region: RegionId,
+    pub height: Height,
+    /// The previous header's hash; zero at height 1.
+    pub parent: Hash,
+    /// Who built the block, and so who leads the next height.
+    pub leader: Seat,
+    pub first_tick: Tick,
+    pub last_tick: Tick,
+    /// [`Inputs::hash`].
+    pub inputs: Hash,
+    /// The hash of the encoded [`Changes`].
+    pub changes: Hash,
+    /// The hash of the [`StreamHeads`] after the block.
+    pub streams: Hash,
+    /// The newest checkpoint that the group vouches for.
+    pub checkpoint: CheckpointId,
+}
+
+impl Header {
+    /// Whether the two headers cannot be on one chain: they differ, yet share a height or a tick.
+    pub fn rivals(&self, other: &Header) -> bool {
+        let share_a_tick = self.first_tick <= other.last_tick && other.first_tick <= self.last_tick;
+        self.region == other.region
+            && (self.height == other.height || share_a_tick)
+            && self != other
+    }
+}
+
+impl Hashable for Header {
+    const DOMAIN: Domain = Domain::Header;
+}
+
+/// Names the bytes of one encoded [`Checkpoint`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CheckpointId {
+    pub height: Height,
+    pub tick: Tick,
+    pub size: u64,
+    pub hash: Hash,
+}
+
+impl CheckpointId {
+    pub fn of(height: Height, tick: Tick, bytes: &[u8]) -> Self {
+        Self {
+            height,
+            tick,
+            size: bytes.len() as u64,
+            hash: Hash::of_bytes(Domain::Checkpoint, bytes),
+        }
+    }
+
+    pub fn names(&self, bytes: &[u8]) -> bool {
+        *self == Self::of(self.height, self.tick, bytes)
+    }
+}
