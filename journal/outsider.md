@@ -197,6 +197,9 @@ never more than three at once. The judge excuses an entity that stands still onl
 | 301 | **failed**: G3, in 448 of 4,757 cases. A watch kept moving entities that a quota had stopped: see [`bugs.md`](bugs.md) |
 | 302, with the gateway mended | all 60 held, and all 39 doctorings were caught |
 | 303 | **void**: making the disks took 5.6 s at a load average of 100, and the drill refuses a world whose warm-up is over |
+| 1 (the test), 306, and 301 with the gateway mended | all held. The test took 161 s on a busy machine, where it had taken 113 to 137 s |
+| 303, made earlier | **failed**: P5, once. Under `bloat` a GeoJSON reply passed 10 MiB, which the check's own HTTP client would not read. It now reads and judges a reply of any size |
+| 304, on servers changed so that they never pass a liar over | caught: a proven liar led in 1,027 blocks, and nothing else broke |
 
 - **Seed 301 also showed that `wedge` and `grind` had done nothing.** The attacker was the agency whose client forges twice a second, so servers ignored its
   clients, and its liars with them. Nobody forges in that world now, and an attack that did nothing is a failure. In `besieged` the same can still

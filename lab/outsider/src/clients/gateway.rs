@@ -84,7 +84,9 @@ fn exchange(stage: &Stage, path: &str, body: Option<Value>) -> bool {
             .send(sent),
         None => agent().get(url).header("authorization", bearer(stage, "view")).call(),
     };
-    let read = response.and_then(|mut r| Ok((r.status().as_u16(), r.body_mut().read_to_string()?)));
+    // With no limit on the body, since under `bloat` a whole world is over the usual 10 MiB.
+    let read = response
+        .and_then(|mut r| Ok((r.status().as_u16(), r.body_mut().with_config().read_to_string()?)));
     let (status, body) = read.unwrap_or_else(|error| (0, error.to_string()));
     stage.note(Fact::Http { path: path.to_owned(), sent: sent.unwrap_or_default(), status, body });
     status == 200
