@@ -31,6 +31,7 @@ With floods on every server, the p99 tick lag fell from between 41 and 115 ms to
 **The share of the link** is a second token bucket, of bytes, for an agency's servers and for its clients.
 
 - A request for a chunk waits for it, since a downloader doubles its pause after each request that is lost. Other requests are dropped, as before.
+- One waiting chunk is sent in each step that has no vote to send, and the agencies take turns. At first they were sent only when no sender had events waiting, and to the first agency that could pay. Either let one agency stop the downloads of others: 19 of 60 chunks came (`tests/hostile/waiting_chunks.rs`).
 - Chunks and old history stop when half of the burst is left, so they do not starve the same agency's small questions or its fail-overs.
 - Blocks that were committed after a subscription began never count. Otherwise a subscriber that fell behind a region busier than the share could never catch up.
 

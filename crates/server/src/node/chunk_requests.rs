@@ -10,33 +10,40 @@ use baton_protocol::*;
 use crate::{rate_limits::Sender, tuning::CHUNK_REQUESTS_MAX};
 
 #[derive(Default)]
-pub(super) struct ChunkRequests(BTreeMap<Sender, VecDeque<(Link, ChunkRequest)>>);
+pub(super) struct ChunkRequests {
+    queues: BTreeMap<Sender, VecDeque<(Link, ChunkRequest)>>,
+    /// The last one to have had a turn.
+    served: Option<Sender>,
+}
 
 impl ChunkRequests {
     /// Queues a request, unless the sender's queue is full or already holds the same one.
     pub fn push(&mut self, sender: Sender, link: Link, request: ChunkRequest) {
-        let queue = self.0.entry(sender).or_default();
+        let queue = self.queues.entry(sender).or_default();
         if queue.len() < CHUNK_REQUESTS_MAX && !queue.contains(&(link, request)) {
             queue.push_back((link, request));
         }
     }
 
-    /// Takes the oldest request of the first sender that can pay. That sender soon uses up its
-    /// share, so the others get their turn.
+    /// Takes the oldest request of the next sender in turn that can pay. They must take turns,
+    /// because a sender that asks for chunks which do not exist never uses up its share.
     pub fn pop(&mut self, mut can_pay: impl FnMut(Sender) -> bool) -> Option<(Link, ChunkRequest)> {
-        let mut queues = self.0.iter_mut();
-        queues.find_map(|(sender, queue)| queue.pop_front_if(|_| can_pay(*sender)))
+        let ready =
+            self.queues.iter_mut().filter(|(sender, queue)| !queue.is_empty() && can_pay(**sender));
+        let (sender, queue) = ready.min_by_key(|(sender, _)| Some(**sender) <= self.served)?;
+        self.served = Some(*sender);
+        queue.pop_front()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.values().all(VecDeque::is_empty)
+        self.queues.values().all(VecDeque::is_empty)
     }
 
     pub fn has_any(&self, sender: Sender) -> bool {
-        self.0.get(&sender).is_some_and(|queue| !queue.is_empty())
+        self.queues.get(&sender).is_some_and(|queue| !queue.is_empty())
     }
 
     pub fn forget(&mut self, sender: Sender, link: Link) {
-        self.0.entry(sender).and_modify(|queue| queue.retain(|(asker, _)| *asker != link));
+        self.queues.entry(sender).and_modify(|queue| queue.retain(|(asker, _)| *asker != link));
     }
 }

@@ -56,8 +56,13 @@ impl Node {
         is_voting: bool,
         out: &mut dyn Outlet,
     ) -> Moment {
-        let is_idle = !is_voting && !self.slices.renew();
-        let next = if is_idle { self.send_waiting_chunk(now.steady, out) } else { now.steady };
+        let mut next = now.steady;
+        if !is_voting {
+            // A chunk is sent even while events are waiting. Otherwise an agency that always had
+            // one waiting would stop every other agency's downloads.
+            let next_chunk = self.send_waiting_chunk(now.steady, out);
+            next = if self.slices.renew() { now.steady } else { next_chunk };
+        }
         // Try every waiting sender. At most one has a new slice, but any may have an overdue event.
         for sender in Vec::from_iter(self.slices.waiting()) {
             self.use_slice(now, sender, out);

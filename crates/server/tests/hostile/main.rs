@@ -8,3 +8,4 @@ mod link_share;
 mod measured;
 mod mempool;
 mod time_slices;
+mod waiting_chunks;
