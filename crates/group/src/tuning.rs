@@ -80,7 +80,7 @@ const _: () = assert!(WANT_AFTER.as_millis() < STEP_TIMEOUT_LEAST.as_millis());
 
 /// Votes are kept for this many rounds past the highest that an honest member is known to be in.
 pub const ROUNDS_AHEAD: u32 = 2;
-/// Before this round, f+1 votes for no block end a step at once. From it on, every timeout runs its
+/// Before this round, f+1 votes for no block end a step at once. From it on, a timeout runs its
 /// full length, because Tendermint's proof of progress needs late polkas to be seen.
 pub const FIRST_PATIENT_ROUND: Round = Round(2);
 /// The wait for a proposer grows with each round up to this one.

@@ -267,13 +267,15 @@ fn ours(round: m::Round) -> Option<Round> {
 
 /// Whether to end this timeout at once because f+1 seats have voted for no block. No block can then
 /// reach a quorum, so waiting only delays the next leader. From `FIRST_PATIENT_ROUND` on we wait
-/// anyway, because Tendermint's proof of progress needs late polkas to be seen.
+/// anyway while a polka is possible, because Tendermint's proof of progress needs late ones to be seen.
 fn is_hopeless(turn: &Turn, vote_set: &VoteSet, timeout: &Timeout) -> bool {
     let kind =
         if timeout.kind == TimeoutKind::Prevote { VoteKind::Prevote } else { VoteKind::Precommit };
-    let early_round = ours(timeout.round).filter(|round| *round < FIRST_PATIENT_ROUND);
-    early_round
-        .is_some_and(|round| vote_set.count(&vote_set.vote(round, kind, None)) > turn.me.world.f())
+    let Some(round) = ours(timeout.round) else { return false };
+    let nil_votes = |kind| vote_set.count(&vote_set.vote(round, kind, None));
+    // Once a quorum has prevoted for no block, this round can have no polka, so none can be late.
+    nil_votes(VoteKind::Prevote) >= turn.me.world.quorum()
+        || (round < FIRST_PATIENT_ROUND && nil_votes(kind) > turn.me.world.f())
 }
 
 fn polka_input(value: Hash, polka: &Certificate) -> Input<Tendermint> {

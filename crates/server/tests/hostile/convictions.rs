@@ -120,3 +120,14 @@ fn a_lie_in_one_group_costs_the_lead_of_another_that_shares_no_other_server() {
     });
     assert_eq!(group.status(9).leader, Seat(1));
 }
+
+#[test]
+fn a_lap_past_three_liars_costs_only_the_two_waits_for_the_clean_seat() {
+    let mut group = Group::new(Fixture::grid(1, 1, 1));
+    (1..4).for_each(|seat| expose(&mut group, seat, (1, 2)));
+    group.run(20);
+    // It still seems to be up, as a leader that proposes nothing would.
+    group.switch(0, false);
+    group.run(6);
+    assert_eq!((group.status(1).leader, group.status(1).tick), (Seat(1), group.present().minus(1)));
+}
