@@ -48,6 +48,7 @@ def drill(folder, *arguments):
     recorded = subprocess.check_output([BATON, "audit", folder / "recording", "--json"])
     for audit in (report["audit"], json.loads(recorded)):
         assert audit["ok"] and audit["ticks_checked"] >= outcome.roll["ticks"]
+        assert audit["reused_ids"] == {}, "a command was replayed"
         assert audit["entities"] == sum(outcome.spawned.values())
         assert audit["commands"]["applied"] == outcome.commands
         assert {name for proof in audit["evidence"] for name in proof["agencies"]} == {"aviation"}
