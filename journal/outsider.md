@@ -200,6 +200,7 @@ never more than three at once. The judge excuses an entity that stands still onl
 | 1 (the test), 306, and 301 with the gateway mended | all held. The test took 161 s on a busy machine, where it had taken 113 to 137 s |
 | 303, made earlier | **failed**: P5, once. Under `bloat` a GeoJSON reply passed 10 MiB, which the check's own HTTP client would not read. It now reads and judges a reply of any size |
 | 304, on servers changed so that they never pass a liar over | caught: a proven liar led in 1,027 blocks, and nothing else broke |
+| 307, 309 and 303 at `1a7ba05`, after the last fixes | all 60 held |
 
 - **Seed 301 also showed that `wedge` and `grind` had done nothing.** The attacker was the agency whose client forges twice a second, so servers ignored its
   clients, and its liars with them. Nobody forges in that world now, and an attack that did nothing is a failure. In `besieged` the same can still
