@@ -23,6 +23,8 @@ pub(super) struct Voting {
     asking: Duration,
     /// We gave up on the leader before its block came.
     pub missed_leader: bool,
+    /// How many of this height's rounds we ended at once, because their proposers are proven liars.
+    passed_over: u32,
 }
 
 impl Consensus {
@@ -42,6 +44,7 @@ impl Consensus {
             let round = voting.voter.round;
             if voting.voter.awaits_proposal() && self.passes_over(turn, parts, round) {
                 turn.outbox.took(Path::LiarPassedOver);
+                voting.passed_over += 1;
                 voting.voter.give_up_on_proposal(turn, &self.vote_set);
             }
             self.propose(turn, parts, &mut voting.voter, logged_votes);
@@ -77,6 +80,7 @@ impl Consensus {
             checked: None,
             asking: Duration::ZERO,
             missed_leader: false,
+            passed_over: 0,
         }
     }
 
@@ -255,9 +259,11 @@ impl Consensus {
         let nil = self.vote_set.vote(voter.round, VoteKind::Prevote, None);
         let outvoted =
             self.vote_set.count(&nil) > turn.me.world.f() && voter.round < FIRST_PATIENT_ROUND;
+        // Timeouts grow in case the last was too short, and a round that was passed over had none.
+        let waits = voter.round.minus(voting.passed_over).max(voter.round.min(Round(1)));
         if hopeless
             || outvoted
-            || turn.timer.wait_until(parts.watch.deadline(turn, voter.round, expected))
+            || turn.timer.wait_until(parts.watch.deadline(turn, waits, expected))
         {
             voting.missed_leader |= voter.round == Round(0) && voting.checked.is_none();
             turn.outbox.took(Path::LeaderLate);

@@ -128,6 +128,6 @@ fn a_lap_past_three_liars_costs_only_the_two_waits_for_the_clean_seat() {
     group.run(20);
     // It still seems to be up, as a leader that proposes nothing would.
     group.switch(0, false);
-    group.run(6);
+    group.run(3);
     assert_eq!((group.status(1).leader, group.status(1).tick), (Seat(1), group.present().minus(1)));
 }
