@@ -88,4 +88,6 @@ With the small budgets and mempools back, two of the first 6,000 seeds miss thei
 - **2,834.** At 1,500 bytes a second the client keeps the mempool's queue full. By its turn a copy is often a repeat, or its entity has
   left, so most of the budget buys nothing, and commands are still waiting after 60 s. Pausing for 32 ticks after the last answer, in
   place of 12 after the first, shortened the queue and was not enough, so it was not kept.
+- **20,833,** the one failure in seeds 10000..22000 at `1a7ba05`, looks like 2,834. A minute after the healing an agency was still throttled, and 44 of the
+  last 81 answers were `Replayed`.
 - **4,087.** A mempool with room for one list passed about seven of one agency's commands a second, and 36 were left after 15 s.
