@@ -25,5 +25,5 @@ each killed for 3 s in turn, and server 0 then led all four regions.
 were passed over, and it then had a second and longer round. Those regions stalled for 507 to 910 ms, against a bound of 500. Much of that was the wait for a
 late polka, at the end of each round from round 2. A round in which a quorum has prevoted for no block can have no polka, so it now ends at once.
 That was not enough: the next run stalled for 836 ms. The logs showed the clean seat being waited for four times as long in round 4, since timeouts grow with the round.
-Rounds that were passed over no longer count towards that.
+Rounds that were passed over no longer count towards that. Three runs then stalled for 262, 458 and 478 ms, which meets the bound with little to spare.
 We first tried not going back to a clean seat that had failed. That lets a liar lead after one hiccup of an honest leader, which two tests forbid, so we dropped it.
