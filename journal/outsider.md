@@ -212,3 +212,10 @@ never more than three at once. The judge excuses an entity that stands still onl
 - **Drills build `baton` first (`ef08e29`): as strict.** The same program is run with the same times and assertions. The failed runs were refused before any fault.
 - **Colluders agree on a block (`56a3dd8`): as strict.** The drill still demands the fork, its signers' names and a severed border. With at most f liars in a group,
   and in the simulator, the lie is as it was. More than f now lie for 5.5 s of the drill's 6, and no drill has them begin in the middle of a height, where they do not fork.
+
+## An honest agency can be throttled
+
+One run reported that an agency which had attacked nobody was throttled "with budget left", in three ticks. The judge had assumed that only an attack
+comes near a budget. But the record shows 4,770 of that agency's commands answered in one region within 20 ticks, as a backlog drained after an outage,
+and that does use up the default 768 KiB. The servers were right. The judge now keeps the most that each agency's answered commands can have cost, and
+accepts a throttling only if that would empty its bucket. A new doctored record throttles a bystander that has spent little.

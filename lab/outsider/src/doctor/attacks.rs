@@ -27,6 +27,13 @@ pub const OF_ATTACKS: &[Trial] = &[
             Some(vec![event.clone(), Event::Throttled { agency: COMMANDERS[0], budget }])
         })
     }),
+    ("a bystander's commands throttled with budget left", Promise::OwnQuota, |entries| {
+        edit_event(entries, |event| {
+            let Event::Throttled { budget: Budget::Motion, .. } = *event else { return None };
+            let (agency, budget) = (COMMANDERS[0], Budget::Commands);
+            Some(vec![event.clone(), Event::Throttled { agency, budget }])
+        })
+    }),
     ("entities that stand still with budget left", Promise::Wakes, |entries| {
         edit_all_events(entries, |event| {
             if let Event::Throttled { budget, .. } = event {

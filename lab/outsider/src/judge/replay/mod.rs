@@ -11,7 +11,7 @@ use std::{
 
 use baton_protocol::{
     AgencyId, Budget, COMMANDS_LIFETIME_TICKS, Checkpoint, ClientId, Command, CommandId, Entity,
-    EntityId, Event, Kinds, Motion, Point, RegionId, Status, Tick, World,
+    EntityId, Event, Kinds, Motion, Outcome, Point, RegionId, Status, Tick, World,
 };
 use rustc_hash::FxHashMap;
 
@@ -42,6 +42,8 @@ pub struct Replay<'a> {
     rogues: Vec<(AgencyId, RangeInclusive<Tick>)>,
     /// Each agency that was told to bloat, with the first tick that may hold its spawns.
     bloaters: Vec<(AgencyId, Tick)>,
+    /// The most that each agency can be short of a full command budget, in each region.
+    spent: BTreeMap<(RegionId, AgencyId), i64>,
     pub applied: FxHashMap<CommandId, (RegionId, Tick)>,
     /// The number of the last command that each client has had applied to each entity.
     last_applied: FxHashMap<(ClientId, EntityId), u64>,
@@ -106,6 +108,7 @@ impl<'a> Replay<'a> {
             sent: sent.collect(),
             rogues: rogues(record),
             bloaters: bloaters(record),
+            spent: BTreeMap::new(),
             applied: FxHashMap::default(),
             last_applied: FxHashMap::default(),
             gateway_effects: BTreeMap::new(),
@@ -120,12 +123,34 @@ impl<'a> Replay<'a> {
         self.rogues.iter().any(|(rogue, ticks)| *rogue == agency && ticks.contains(&self.tick))
     }
 
+    /// Counts an answered command at the most that `docs/region.md` lets it cost: a list of its own,
+    /// its bytes twice, and if it was applied, an event that shows its entity.
+    fn note_spending(&mut self, region: RegionId, id: CommandId, outcome: Outcome) {
+        let bytes = self.sent.get(&id).map_or(64, |(sent, _)| baton_protocol::encoded_len(*sent));
+        let events = if matches!(outcome, Outcome::Applied(_)) { 200 + bytes } else { 0 };
+        let most = 256 + 64 + 2 * (32 + bytes) + events;
+        // A bucket goes at most one burst into debt, and then by one more list.
+        let burst = self.world.edition().agency(id.agency).quotas.command_burst();
+        let deepest = 2 * burst + 2 * baton_protocol::COMMANDS_BYTES_MAX as i64;
+        let spent = self.spent.entry((region, id.agency)).or_default();
+        *spent = (*spent + most as i64).min(deepest);
+    }
+
+    fn may_have_spent_its_budget(&self, region: RegionId, agency: AgencyId) -> bool {
+        let spent = self.spent.get(&(region, agency));
+        spent.is_some_and(|it| *it >= self.world.edition().agency(agency).quotas.command_burst())
+    }
+
     fn has_bloated(&self, agency: AgencyId) -> bool {
         self.bloaters.iter().any(|(rogue, first)| *rogue == agency && *first <= self.tick)
     }
 
     pub fn advance(&mut self, tick: Tick, chains: &Chains, verdict: &mut Verdict) {
         self.tick = tick;
+        for ((_, agency), spent) in &mut self.spent {
+            let per_s = self.world.edition().agency(*agency).quotas.command_bytes_per_s;
+            *spent = (*spent - i64::from(per_s / self.world.tick_hz())).max(0);
+        }
         for here in self.world.region_ids() {
             let mut events: Events = chains.events(here, tick).iter().collect();
             let throttled = events.iter().filter_map(|event| match event {
@@ -254,11 +279,18 @@ impl Step<'_, '_> {
             Event::Settled { to, number, id, verdict } => {
                 self.settle(to, number, id, verdict, rest)
             }
-            Event::Answered { command, outcome } => self.answer(command, outcome, rest),
-            // Only a flood or an attack comes near a budget under this load.
+            Event::Answered { command, outcome } => {
+                self.replay.note_spending(self.here, command, outcome);
+                self.answer(command, outcome, rest);
+            }
+            // Only an attack comes near the budget for motion under this load. A backlog after a
+            // long stall can use up the one for commands, and then the answers show it.
             Event::Throttled { agency, budget } => {
                 let deserved = match budget {
-                    Budget::Commands => self.replay.is_rogue(agency),
+                    Budget::Commands => {
+                        self.replay.is_rogue(agency)
+                            || self.replay.may_have_spent_its_budget(self.here, agency)
+                    }
                     Budget::Motion => self.replay.has_bloated(agency),
                 };
                 self.case(Promise::OwnQuota, deserved, "it has budget left");
