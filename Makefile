@@ -68,7 +68,9 @@ demo: build
 	target/release/baton-lab demo $(if $(STAY),--stay)
 
 # The standard scenarios that fit on one machine. Every one is run, whatever became of those before.
-BENCH = small evacuation wan stampede split rogue-agency blackout siege
+# Those from `field` on imitate links with real packets, and need root: see docs/scenarios.md.
+BENCH = small evacuation wan stampede split rogue-agency blackout siege shelter backlog \
+	field field-stampede field-siege field-rogue overrun brownout
 
 bench: build
 	@mkdir -p target/bench; status=0; for name in $(BENCH); do \

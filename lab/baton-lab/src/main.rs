@@ -29,7 +29,8 @@ Examples:
   baton-lab run scenarios/small.toml --report small.json
   baton-lab simulate --seeds 0..1000
 
-Exit codes: 0 if every promise held, 1 if one broke, 2 if it could not be done.";
+Exit codes: 0 if every promise held, 1 if one broke, 2 if it could not be done, 3 if a run left
+something unfinished.";
 
 fn main() -> ExitCode {
     let Cli { command, logs } = Cli::parse();

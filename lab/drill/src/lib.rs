@@ -9,14 +9,17 @@
 //! These do it for real:
 //! - [`run`] directs a run, on one machine or several;
 //! - `fleet` starts, signals and meters the servers' processes, and damages their disks;
+//! - `links` carries their packets over links of finite size;
 //! - [`faulty_server`] is such a process when the harm must be done from inside it;
 //! - `clients` observe, command, watch and sample, and feed the audit.
 
+mod apart;
 mod clients;
 pub mod faults;
 pub mod faulty_server;
 mod fleet;
 pub mod lies;
+mod links;
 pub mod measure;
 pub mod population;
 pub mod report;

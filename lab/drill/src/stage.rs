@@ -12,6 +12,7 @@ use bytes::Bytes;
 use rayon::prelude::*;
 
 use crate::{
+    apart,
     faults::{self, Cast},
     measure::Window,
     population::{self, Census},
@@ -138,8 +139,10 @@ fn placement(scenario: &Scenario, map: &Map, census: &Census) -> Result<(Vec<Gro
         |region| Site { bounds: map.rect(region), entities: census.head_count(region).into() };
     let sites: Vec<_> = map.regions().map(site).collect();
     let agencies: Vec<_> = (0..setting.servers).map(|n| AgencyId(n % setting.agencies)).collect();
-    let with_cast =
-        |groups: Vec<_>| faults::cast(scenario, map, &groups).map(|cast| (groups, cast));
+    let with_cast = |mut groups: Vec<_>| {
+        apart::separate(scenario, map, &sites, &mut groups)?;
+        faults::cast(scenario, map, &groups).map(|cast| (groups, cast))
+    };
     with_cast(place(&sites, &agencies, setting.f, setting.patches_per_server)?).or_else(|error| {
         let mut finer = setting.patches_per_server.map_or(2..=PATCHES_PER_SERVER_MAX, |n| n..=n);
         let mingled = |patches| place_mingled(&sites, &agencies, setting.f, patches).ok();

@@ -14,6 +14,8 @@ pub struct DrillServer {
     #[arg(long)]
     listen: SocketAddr,
     #[arg(long)]
+    namespace: Option<PathBuf>,
+    #[arg(long)]
     runner: u32,
     #[arg(long)]
     plain: Option<PathBuf>,
@@ -21,8 +23,8 @@ pub struct DrillServer {
 
 impl DrillServer {
     pub fn run(self) -> Result<ExitCode> {
-        let Self { root, server, listen, runner, plain } = self;
-        faulty_server::serve(&Role { root, server, listen, runner, plain })
+        let Self { root, server, listen, namespace, runner, plain } = self;
+        faulty_server::serve(&Role { root, server, listen, namespace, runner, plain })
             .map(|()| ExitCode::SUCCESS)
     }
 }

@@ -34,6 +34,9 @@ pub struct Share {
     /// Leave the scenario's faults to be done to the real network and machines
     #[arg(long)]
     no_faults: bool,
+    /// Leave the scenario's `[network]` and its throttles to the real network
+    #[arg(long)]
+    real_links: bool,
     #[command(flatten)]
     baton: BatonPath,
 }
@@ -46,6 +49,7 @@ impl Share {
             machine: self.machine,
             folder: self.dir,
             plays_faults: !self.no_faults,
+            has_real_links: self.real_links,
         };
         let publish = |report: &_| self.report.publish(report);
         let report = run::run_share(self.script.read()?, &share, &*stop::flag()?, publish)?;

@@ -5,6 +5,7 @@ mod borders;
 mod crashes;
 mod drill;
 mod lies;
+mod links;
 mod machines;
 #[path = "../programs/mod.rs"]
 mod programs;

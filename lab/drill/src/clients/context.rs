@@ -51,7 +51,7 @@ impl ThreadContext {
     pub fn open(stage: &Arc<Stage>) -> (Self, mpsc::Receiver<Entry>) {
         let shared = Arc::new(Shared {
             stage: stage.clone(),
-            ledger: Mutex::new(Ledger::new(stage.world.clone())),
+            ledger: Mutex::new(Ledger::for_stage(stage)),
             busy_commanders: AtomicU64::new(0),
             answers: AtomicU64::new(0),
             improvised: Mutex::default(),
@@ -79,8 +79,7 @@ impl ThreadContext {
             let late_ms = (held_us - self.stage().world.schedule().due_us(first_tick)) / 1_000;
             tracing::debug!(%region, %first_tick, %last_tick, ?round, ?leader, late_ms, "a late or contested block");
         }
-        let events = ticks.iter().flat_map(|(_, events)| events);
-        self.shared.ledger().enter(block.header(), events, held_us);
+        self.shared.ledger().enter(block.header(), ticks, held_us);
         self.record(Entry::Block(block));
     }
 

@@ -1,5 +1,5 @@
 //! What the faults that are on at some moment mean for each server and each group.
-//! This is reckoning only: `fleet` and `faulty_server` carry it out.
+//! This is reckoning only: `fleet`, `links` and `faulty_server` carry it out.
 
 mod cut;
 mod orders;
@@ -10,7 +10,7 @@ mod who;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use baton_protocol::{RegionId, ServerId, World};
+use baton_protocol::{AgencyId, RegionId, ServerId, World};
 pub use orders::{Act, LieOrder, Orders};
 pub use schedule::{Cue, Schedule};
 pub use who::{Cast, cast};
@@ -46,6 +46,13 @@ impl Episode {
     fn takes_seat_of(&self, server: ServerId) -> bool {
         !matches!(self.fault.harm, Harm::Split | Harm::Skew) && self.who.contains(&server)
     }
+}
+
+/// The least that any of these faults leaves of an agency's link.
+pub fn throttle_mbit_s(world: &World, agency: AgencyId, on: &[&Episode]) -> Option<f64> {
+    let is_its = |server: &ServerId| world.edition().agency_of(*server) == agency;
+    let suffered = on.iter().filter(|episode| episode.who.iter().any(is_its));
+    suffered.filter_map(|episode| episode.fault.mbit_s).reduce(f64::min)
 }
 
 /// The members of a group that are up, honest and in touch with each other, if they are a quorum.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::Episode;
 use crate::{
     Stage,
-    scenario::{Fault, Harm, Lie, Scenario},
+    scenario::{Fault, Harm, Lie, Network, Scenario},
 };
 
 /// How late a slow liar sends when the scenario does not say.
@@ -57,6 +57,11 @@ fn first_tick(world: &World, episode: &Episode) -> Option<Tick> {
     may_fork.then(|| world.schedule().tick_at(episode.window.start_us + COLLUDERS_MUSTER_US))
 }
 
+/// What the servers' processes imitate themselves: nothing, if links carry their packets.
+fn inner_network(scenario: &Scenario) -> Network {
+    scenario.network.filter(|_| !scenario.has_links()).unwrap_or_default()
+}
+
 /// One line of JSON on a liar's standard output: so many more things forged, delayed or withheld.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Act {
@@ -68,7 +73,8 @@ impl Orders {
     /// Whether this server can play its part with no orders, and so can be `baton serve` itself.
     pub fn unneeded_for(me: ServerId, stage: &Stage) -> bool {
         let scenario = &stage.scenario;
-        let instant = scenario.network.is_none_or(|net| net.rtt_ms + net.jitter_ms == 0.0);
+        let network = inner_network(scenario);
+        let instant = network.rtt_ms + network.jitter_ms == 0.0;
         // A server drops what it should not hear, so a split needs the servers on both sides.
         let needs_me = |(number, fault): (usize, &Fault)| {
             fault.harm == Harm::Split
@@ -97,7 +103,7 @@ impl Orders {
             })
         };
         let skew_ms: f64 = to_me(Harm::Skew).filter_map(|episode| episode.fault.skew_ms).sum();
-        let network = scenario.network.unwrap_or_default();
+        let network = inner_network(scenario);
         Self {
             delay: millis(network.rtt_ms / 2.0),
             jitter: millis(network.jitter_ms / 2.0),

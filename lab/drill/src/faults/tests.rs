@@ -44,6 +44,7 @@ fn a_server_is_baton_serve_unless_it_may_be_given_orders() {
     }
     assert!(plain(&to_server_1("do = 'split'")).is_empty());
     assert!(plain("[network]\nrtt_ms = 10\njitter_ms = 0\n").is_empty());
+    assert_eq!(plain("[network]\nrtt_ms = 10\nagency_mbit_s = 9\n[disk]\nsync_ms = 2").len(), 4);
     let whoever_leads = fault(1, "do = 'lie'\nhow = 'slow'\nwho = { leader_of = [1, 0] }");
     assert!(plain(&whoever_leads).is_empty());
 }

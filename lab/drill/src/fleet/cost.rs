@@ -1,11 +1,10 @@
 //! What the servers cost, by the kernel's own accounts.
 
-use std::{collections::HashMap, net::SocketAddr};
+use std::collections::HashMap;
 
-use netlink_packet_sock_diag::inet::{InetResponse, nlas::Nla};
 use procfs::process::Process;
 
-use super::sockets::each_tcp_socket;
+use super::{Pids, net_cost::NetMeter};
 use crate::report::{Cost, ServerCost};
 
 /// The sum of how far some counters have risen, when each may come and go.
@@ -69,90 +68,33 @@ impl ProcessMeter {
     }
 }
 
-/// All the servers' processes and sockets. A socket's counters die with it too.
+/// All the servers' processes and sockets.
 pub struct Meter {
-    listeners: Vec<SocketAddr>,
     pub processes: ProcessMeter,
     /// `None` if this kernel does not account for its sockets.
-    net_bytes: Option<Rises>,
+    net: Option<NetMeter>,
 }
 
 impl Meter {
-    pub fn start(listeners: Vec<SocketAddr>, pids: &[u32], now_us: i64) -> Self {
-        let processes = ProcessMeter::start(pids, now_us);
-        let mut meter = Self { listeners, processes, net_bytes: Some(Rises::default()) };
-        meter.read_sockets();
-        meter.net_bytes.iter_mut().for_each(|rises| rises.total = 0);
-        meter
+    pub(super) fn start(net: Option<NetMeter>, pids: &Pids, now_us: i64) -> Self {
+        let processes = ProcessMeter::start(&Vec::from_iter(pids.values().copied()), now_us);
+        Self { processes, net }
     }
 
-    pub fn read(&mut self, pids: &[u32]) {
-        self.processes.read(pids);
-        self.read_sockets();
+    pub fn read(&mut self, pids: &Pids) {
+        self.processes.read(&Vec::from_iter(pids.values().copied()));
+        self.net.take_if(|net| net.read(pids).is_err());
     }
 
-    fn read_sockets(&mut self) {
-        self.net_bytes = self.net_bytes.take().and_then(|mut rises| {
-            each_tcp_socket(|socket| self.note_socket(socket, &mut rises)).ok().map(|()| rises)
-        });
-    }
-
-    /// Every connection has exactly one end that a server accepted. Counting both directions at
-    /// that end counts each byte to or from a server once.
-    fn note_socket(&self, socket: &InetResponse, rises: &mut Rises) {
-        let id = &socket.header.socket_id;
-        let accepted_by = |listener: &SocketAddr| {
-            listener.port() == id.source_port
-                && (listener.ip().is_unspecified() || listener.ip() == id.source_address)
-        };
-        if !self.listeners.iter().any(accepted_by) {
-            return;
-        }
-        for attribute in &socket.nlas {
-            if let Nla::TcpInfo(info) = attribute {
-                rises.note(u64::from_ne_bytes(id.cookie), info.bytes_acked + info.bytes_received);
-            }
-        }
-    }
-
-    pub fn finish(mut self, pids: &[u32], now_us: i64) -> Cost {
+    pub fn finish(mut self, pids: &Pids, now_us: i64) -> Cost {
         self.read(pids);
         let ServerCost { cores, rss_mb, disk_mb_per_s } = self.processes.cost(now_us);
-        let seconds = self.processes.seconds(now_us);
+        let net = self.net.map(|net| net.cost(self.processes.seconds(now_us)));
         Cost {
             server_cores: cores,
             server_rss_mb: rss_mb,
-            net_mb_per_s: self.net_bytes.map(|rises| rises.total as f64 / 1e6 / seconds),
             disk_mb_per_s,
+            ..net.unwrap_or_default()
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::{
-        io::{Read, Write},
-        net::{TcpListener, TcpStream},
-    };
-
-    use super::*;
-
-    #[test]
-    fn bytes_through_a_listener_are_counted_once_and_only_after_the_start() {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let address = listener.local_addr().unwrap();
-        let mut client = TcpStream::connect(address).unwrap();
-        let (mut accepted, _) = listener.accept().unwrap();
-        let mut send = || {
-            client.write_all(&[7; 10_000]).unwrap();
-            accepted.read_exact(&mut [0; 10_000]).unwrap();
-        };
-        let me = [std::process::id()];
-        send();
-        let meter = Meter::start(vec![address], &me, 0);
-        send();
-        let cost = meter.finish(&me, 1_000_000);
-        assert_eq!(cost.net_mb_per_s, Some(0.01));
-        assert!(cost.server_rss_mb > Some(0.0));
     }
 }

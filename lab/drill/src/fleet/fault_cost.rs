@@ -4,11 +4,8 @@ use std::collections::BTreeMap;
 
 use baton_protocol::ServerId;
 
-use super::cost::ProcessMeter;
+use super::{Pids, cost::ProcessMeter};
 use crate::{faults::Episode, report::ServerCost};
-
-/// Each running server's process.
-pub type Pids = BTreeMap<ServerId, u32>;
 
 #[derive(Default)]
 pub struct FaultMeters {

@@ -4,7 +4,9 @@ mod baton;
 mod cost;
 mod damage;
 mod fault_cost;
+mod net_cost;
 mod process;
+mod slow_disk;
 mod sockets;
 
 use std::{
@@ -16,23 +18,30 @@ use std::{
     thread::{self, JoinHandle},
 };
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 pub use baton::Baton;
 use baton_protocol::{Party, ServerId};
 use baton_setup::WorldFolder;
 use bytes::Bytes;
 use cost::Meter;
-use fault_cost::{FaultMeters, Pids};
+use fault_cost::FaultMeters;
+use net_cost::{Directory, NetMeter};
 use process::{Launch, Process};
 use rayon::prelude::*;
+use slow_disk::SlowDisk;
+use sockets::SocketTable;
 
 use crate::{
     Stage,
-    faults::{Act, Episode, Orders, Schedule},
-    report::{Cost, ServerCost},
+    faults::{self, Act, Episode, Orders, Schedule},
+    links::{Links, Site},
+    report::{Cost, LinksReport, ServerCost},
     scenario::Harm,
     seed::Purpose,
 };
+
+/// Each running server's process.
+type Pids = BTreeMap<ServerId, u32>;
 
 /// Gives each of these servers its key and a disk with its regions' genesis.
 pub fn provision(
@@ -61,6 +70,8 @@ pub struct Fleet<'a> {
     baton: &'a Baton,
     root: PathBuf,
     listeners: BTreeMap<ServerId, SocketAddr>,
+    links: Option<&'a Links>,
+    slow_disk: Option<SlowDisk>,
     running: BTreeMap<ServerId, Process>,
     /// Servers that ended by themselves, with how. They stay down.
     crashed: BTreeMap<ServerId, String>,
@@ -76,24 +87,32 @@ impl<'a> Fleet<'a> {
         baton: &'a Baton,
         root: &Path,
         listeners: BTreeMap<ServerId, SocketAddr>,
-    ) -> Self {
+        links: Option<&'a Links>,
+    ) -> Result<Self> {
+        let sync_ms = stage.scenario.disk.map(|disk| disk.sync_ms).filter(|ms| *ms > 0.0);
+        let slow_disk = sync_ms.map(SlowDisk::new).transpose().context("cannot slow the disks")?;
         let (running, crashed, copying, meter, fault_meters) = Default::default();
-        Self {
+        Ok(Self {
             stage,
             baton,
             root: root.into(),
             listeners,
+            links,
+            slow_disk,
             running,
             crashed,
             copying,
             meter,
             fault_meters,
-        }
+        })
     }
 
     fn launch(&self, server: ServerId) -> Launch<'_> {
         let plain = Orders::unneeded_for(server, self.stage).then_some(self.baton);
-        Launch { root: &self.root, server, listen: self.listeners[&server], plain }
+        let site = Site::of(self.stage.world.edition().agency_of(server));
+        let namespace = self.links.map(|links| links.namespace(site));
+        let (listen, slow_disk) = (self.listeners[&server], self.slow_disk.as_ref());
+        Launch { root: &self.root, server, listen, plain, namespace, slow_disk }
     }
 
     /// Makes every process what these faults call for: gone, paused, under orders, or well.
@@ -102,11 +121,14 @@ impl<'a> Fleet<'a> {
         // Look for crashes first. Otherwise a server that had just crashed would pass for killed.
         self.notice_crashes();
         let Stage { scenario, world, .. } = self.stage;
+        if let Some(links) = self.links {
+            links.throttle(|agency| faults::throttle_mbit_s(world, agency, on));
+        }
         let victims = |of: fn(Harm) -> bool| -> BTreeSet<ServerId> {
             on.iter().filter(|e| of(e.fault.harm)).flat_map(|e| e.who.iter().copied()).collect()
         };
         let (down, paused) = (victims(Harm::ends_process), victims(|harm| harm == Harm::Pause));
-        let living = self.pids_by_server();
+        let living = self.pids();
         let mut dying: Vec<_> =
             down.iter().filter_map(|server| self.running.remove(server)).collect();
         dying.iter_mut().for_each(Process::kill);
@@ -178,19 +200,27 @@ impl<'a> Fleet<'a> {
     }
 
     pub fn start_meter(&mut self, now_us: i64) {
-        self.meter =
-            Some(Meter::start(self.listeners.values().copied().collect(), &self.pids(), now_us));
+        let tables = match self.links {
+            Some(links) => links.namespaces().iter().map(|it| it.run(SocketTable::open)?).collect(),
+            None => SocketTable::open().map(|table| vec![table]),
+        };
+        let (directory, pids) = (Directory::new(&self.stage.world, &self.listeners), self.pids());
+        let net = tables.and_then(|tables| NetMeter::start(directory, tables, &pids));
+        self.meter = Some(Meter::start(net.ok(), &pids, now_us));
+        self.links.map(Links::take_report);
     }
 
-    pub fn stop_meter(&mut self, now_us: i64) -> Cost {
-        self.meter.take().map(|meter| meter.finish(&self.pids(), now_us)).unwrap_or_default()
+    pub fn stop_meter(&mut self, now_us: i64) -> Result<(Cost, Option<LinksReport>)> {
+        let pids = self.pids();
+        let cost = self.meter.take().map(|meter| meter.finish(&pids, now_us));
+        ensure!(
+            self.slow_disk.is_none() || !pids.values().any(|pid| SlowDisk::is_ignored_by(*pid)),
+            "sync_ms needs servers that are linked dynamically, and /proc"
+        );
+        Ok((cost.unwrap_or_default(), self.links.map(Links::take_report)))
     }
 
-    fn pids(&self) -> Vec<u32> {
-        self.running.values().map(Process::id).collect()
-    }
-
-    fn pids_by_server(&self) -> Pids {
+    fn pids(&self) -> Pids {
         self.running.iter().map(|(server, process)| (*server, process.id())).collect()
     }
 
@@ -203,7 +233,7 @@ impl<'a> Fleet<'a> {
     pub fn look(&mut self) {
         let pids = self.pids();
         self.meter.iter_mut().for_each(|meter| meter.read(&pids));
-        self.fault_meters.read(&self.pids_by_server());
+        self.fault_meters.read(&pids);
         self.notice_crashes();
     }
 

@@ -14,8 +14,8 @@ use baton_protocol::ServerId;
 use baton_setup::WorldFolder;
 use rustix::process::{Pid, Signal, kill_process};
 
-use super::Baton;
-use crate::faults::Orders;
+use super::{Baton, SlowDisk};
+use crate::{faults::Orders, links::Namespace};
 
 pub(super) struct Launch<'a> {
     pub root: &'a Path,
@@ -23,6 +23,8 @@ pub(super) struct Launch<'a> {
     pub listen: SocketAddr,
     /// The program to run, if the server is to be `baton serve` itself, which takes no orders.
     pub plain: Option<&'a Baton>,
+    pub namespace: Option<&'a Namespace>,
+    pub slow_disk: Option<&'a SlowDisk>,
 }
 
 pub(super) struct Process {
@@ -43,12 +45,15 @@ impl Launch<'_> {
     pub fn start(&self) -> io::Result<Process> {
         self.log_file().parent().map(fs::create_dir_all).transpose()?;
         let append = |path| File::options().create(true).append(true).open(path);
-        let child = Command::new(env::current_exe()?)
+        let mut command = Command::new(env::current_exe()?);
+        self.slow_disk.iter().for_each(|disk| disk.impose(&mut command));
+        let child = command
             .arg("drill-server")
             .arg(self.root)
             .args(["--server", &self.server.to_string(), "--listen", &self.listen.to_string()])
             .args(["--runner", &std::process::id().to_string()])
             .args(self.plain.iter().flat_map(|baton| [Path::new("--plain"), baton.path()]))
+            .args(self.namespace.iter().flat_map(|it| ["--namespace".into(), it.path()]))
             .stdin(Stdio::piped())
             .stdout(append(self.acts_file())?)
             .stderr(append(self.log_file())?)

@@ -5,7 +5,11 @@ use std::{collections::BTreeMap, sync::Arc};
 use baton_protocol::*;
 use rustc_hash::FxHashMap;
 
-use super::Sieges;
+use super::{
+    Sieges,
+    closures::{Closures, any_kind},
+};
+use crate::Stage;
 
 /// A block's arrival at a client. Times are microseconds of Unix time, on the client's clock.
 #[derive(Clone, Copy, Debug)]
@@ -23,7 +27,23 @@ pub(super) struct Crossing {
     pub to: RegionId,
     pub id: EntityId,
     pub reached: Tick,
+    /// `None` while it is held.
+    pub released: Option<Tick>,
+    /// Since when it has waited because the other side was closed to it, and to which of its kinds.
+    pub barred: Option<(Tick, Kinds)>,
     pub ending: Ending,
+}
+
+impl Crossing {
+    fn unreleased(
+        from: RegionId,
+        to: RegionId,
+        id: EntityId,
+        reached: Tick,
+        ending: Ending,
+    ) -> Self {
+        Self { from, to, id, reached, released: None, barred: None, ending }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,11 +76,23 @@ struct Border {
 struct ReleaseReceipt {
     id: EntityId,
     reached: Tick,
+    released: Tick,
+    /// When it was first refused for a closure, if this is another try.
+    turned_back: Option<Tick>,
     at_us: i64,
 }
 
+/// An entity that a closure has refused, and that has neither got across nor turned away.
+#[derive(Clone, Copy)]
+struct TurnedBack {
+    to: RegionId,
+    since: Tick,
+    is_released: bool,
+}
+
 struct VerdictReceipt {
-    accepted: bool,
+    /// The kinds of the entity and its riders, or `None` if they were refused.
+    accepted: Option<Kinds>,
     at_us: i64,
 }
 
@@ -69,7 +101,9 @@ struct RegionLog {
     receipts: Vec<Receipt>,
     /// H5: who waits for room, to where and since when.
     held: FxHashMap<EntityId, (RegionId, Tick)>,
+    turned_back: FxHashMap<EntityId, TurnedBack>,
     abandoned: Vec<Crossing>,
+    closures: Closures,
 }
 
 pub struct Ledger {
@@ -95,13 +129,22 @@ impl Ledger {
         }
     }
 
+    pub fn for_stage(stage: &Stage) -> Self {
+        let mut ledger = Self::new(stage.world.clone());
+        for closure in &stage.scenario.closures {
+            let end_us = stage.unix_us(stage.scenario.span(closure.at_s, closure.for_s).end);
+            let kinds = closure.kinds.iter().copied().collect();
+            ledger.plan_reopening(stage.map.region(closure.region), kinds, end_us);
+        }
+        ledger
+    }
+
+    pub(super) fn plan_reopening(&mut self, region: RegionId, kinds: Kinds, at_us: i64) {
+        self.regions[region.index()].closures.plan_end(at_us, kinds);
+    }
+
     /// Takes each region's verified blocks in order, with the events of all their ticks.
-    pub fn enter<'a>(
-        &mut self,
-        header: &Header,
-        events: impl Iterator<Item = &'a Event>,
-        at_us: i64,
-    ) {
+    pub fn enter(&mut self, header: &Header, ticks: &[(Tick, Vec<Event>)], at_us: i64) {
         let &Header { region, first_tick, last_tick, .. } = header;
         let Some(leader) = self.world.edition().server_at(region, header.leader) else { return };
         self.regions[region.index()].receipts.push(Receipt {
@@ -110,26 +153,44 @@ impl Ledger {
             leader,
             at_us,
         });
-        events.for_each(|event| self.enter_event(region, event, at_us));
+        for (tick, events) in ticks {
+            events.iter().for_each(|event| self.enter_event(region, *tick, event, at_us));
+        }
     }
 
-    fn enter_event(&mut self, here: RegionId, event: &Event, at_us: i64) {
+    fn enter_event(&mut self, here: RegionId, tick: Tick, event: &Event, at_us: i64) {
         let log = &mut self.regions[here.index()];
         match *event {
-            Event::Released { to, id, reached, .. } => {
+            Event::Released { to, id, reached, motion, .. } => {
                 if log.held.get(&id) == Some(&(to, reached)) {
                     log.held.remove(&id);
                 }
+                let retry = log.turned_back.get(&id).copied().filter(|it| it.to == to);
                 log.note_status(here, id, Status::Free, at_us);
-                let border = self.borders.entry((here, to)).or_default();
-                border.releases.push(ReleaseReceipt { id, reached, at_us });
+                log.turned_back
+                    .extend(retry.map(|it| (id, TurnedBack { is_released: true, ..it })));
+                let reached = first_reached(&self.world, here, tick, reached, &motion);
+                let turned_back = retry.map(|it| it.since);
+                let receipt = ReleaseReceipt { id, reached, released: tick, turned_back, at_us };
+                self.borders.entry((here, to)).or_default().releases.push(receipt);
             }
-            Event::Arrived { from, .. } | Event::Refused { from, .. } => {
-                let accepted = matches!(event, Event::Arrived { .. });
-                self.accepted += u64::from(accepted);
+            Event::Arrived { from, ref entity, ref riders, .. } => {
+                self.accepted += 1;
+                let accepted = Some(riders.iter().chain([&**entity]).map(|it| it.kind).collect());
                 let border = self.borders.entry((from, here)).or_default();
                 border.verdicts.push(VerdictReceipt { accepted, at_us });
             }
+            Event::Refused { from, .. } => {
+                let border = self.borders.entry((from, here)).or_default();
+                border.verdicts.push(VerdictReceipt { accepted: None, at_us });
+            }
+            Event::Settled { to, id, verdict, .. } => {
+                let since = log.turned_back.remove(&id).map_or(tick, |it| it.since);
+                if verdict == Verdict::Refuse(Refusal::Closed) {
+                    log.turned_back.insert(id, TurnedBack { to, since, is_released: false });
+                }
+            }
+            Event::Closed(kinds) => log.closures.note_change(tick, kinds),
             Event::Waiting { id, status, .. } => log.note_status(here, id, status, at_us),
             Event::Changed(ref entity) => log.note_status(here, entity.id, entity.status, at_us),
             Event::Spawned(ref entity) => self.sieges.note_entity(entity),
@@ -166,8 +227,24 @@ impl Ledger {
         let unjudged = self.borders.values().flat_map(|b| b.releases.iter().skip(b.verdicts.len()));
         let held = self.regions.iter().flat_map(|log| &log.held);
         let open = (unjudged.map(|release| (release.id, release.reached)))
-            .chain(held.map(|(id, (_, since))| (*id, *since)));
+            .chain(held.map(|(id, (_, since))| (*id, *since)))
+            .chain(
+                self.world
+                    .region_ids()
+                    .flat_map(|from| self.turned_back(from))
+                    .map(|(id, it)| (id, it.since)),
+            );
         open.filter(|(id, due)| *due <= tick && self.sieges.counts_entity(*id, None)).count()
+    }
+
+    /// Those whom a closure has refused, and who will get across once it has ended.
+    fn turned_back(&self, from: RegionId) -> impl Iterator<Item = (EntityId, TurnedBack)> {
+        let all = self.regions[from.index()].turned_back.iter().map(|(id, it)| (*id, *it));
+        all.filter(|(_, it)| self.closures(it.to).are_sure_to_end())
+    }
+
+    pub(super) fn closures(&self, region: RegionId) -> &Closures {
+        &self.regions[region.index()].closures
     }
 
     /// Whether a crossing counts in latencies and among those that are open.
@@ -197,31 +274,59 @@ impl Ledger {
     }
 
     pub(super) fn crossings(&self) -> impl Iterator<Item = Crossing> {
-        let released = self.borders.iter().flat_map(|(&(from, to), border)| {
-            border.releases.iter().enumerate().map(move |(number, release)| {
-                let ending = border.verdicts.get(number).map_or(Ending::Open, |verdict| {
-                    let at_us = verdict.at_us.max(release.at_us);
-                    if verdict.accepted {
-                        Ending::Done { at_us }
-                    } else {
-                        Ending::Refused { at_us }
-                    }
-                });
-                Crossing { from, to, id: release.id, reached: release.reached, ending }
-            })
+        let released = self.borders.iter().flat_map(move |(&(from, to), border)| {
+            let verdicts = border.verdicts.iter().map(Some).chain(std::iter::repeat(None));
+            let pairs = border.releases.iter().zip(verdicts);
+            pairs.map(move |(release, verdict)| self.released(from, to, release, verdict))
         });
-        let unreleased = self.world.region_ids().zip(&self.regions).flat_map(|(from, log)| {
-            let open = move |(&id, &(to, reached))| Crossing {
-                from,
-                to,
-                id,
-                reached,
-                ending: Ending::Open,
-            };
-            log.held.iter().map(open).chain(log.abandoned.iter().copied())
-        });
-        released.chain(unreleased)
+        released.chain(self.world.region_ids().flat_map(|from| self.unreleased(from)))
     }
+
+    fn released(
+        &self,
+        from: RegionId,
+        to: RegionId,
+        release: &ReleaseReceipt,
+        verdict: Option<&VerdictReceipt>,
+    ) -> Crossing {
+        let &ReleaseReceipt { id, reached, released, turned_back, at_us } = release;
+        let ending = verdict.map_or(Ending::Open, |verdict| {
+            let at_us = verdict.at_us.max(at_us);
+            verdict.accepted.map_or(Ending::Refused { at_us }, |_| Ending::Done { at_us })
+        });
+        let kinds = verdict.and_then(|verdict| verdict.accepted);
+        // A source that knows of a closure may hold an entity without asking.
+        let was_held_for = |kinds: &Kinds| {
+            reached < released && self.closures(to).barred(*kinds, reached, released)
+        };
+        let barred = match turned_back {
+            Some(since) => Some((since, kinds.unwrap_or_else(any_kind))),
+            None => kinds.filter(was_held_for).map(|kinds| (reached, kinds)),
+        };
+        Crossing { from, to, id, reached, released: Some(released), barred, ending }
+    }
+
+    fn unreleased(&self, from: RegionId) -> impl Iterator<Item = Crossing> {
+        let log = &self.regions[from.index()];
+        let open = move |id, to, reached| Crossing {
+            barred: log.turned_back.get(&id).map(|it| (it.since, any_kind())),
+            ..Crossing::unreleased(from, to, id, reached, Ending::Open)
+        };
+        let held = log.held.iter().map(move |(id, (to, reached))| open(*id, *to, *reached));
+        let resting = (self.turned_back(from))
+            .filter(|(id, it)| !it.is_released && !log.held.contains_key(id))
+            .map(move |(id, it)| open(id, it.to, it.since));
+        held.chain(resting).chain(log.abandoned.iter().copied())
+    }
+}
+
+/// The tick in which an entity that is released in tick `now` first reaches the border. The region's
+/// word is taken only for a tick that is past. That it is released ahead, its own motion must show.
+fn first_reached(world: &World, region: RegionId, now: Tick, said: Tick, motion: &Motion) -> Tick {
+    let bounds = world.regions()[region.index()].bounds;
+    let is_inside = |tick| bounds.contains(motion.position(tick, world.tick_hz()));
+    let is_ahead = said >= now && is_inside(now) && !is_inside(now.next());
+    if is_ahead { now.next() } else { said.min(now) }
 }
 
 impl RegionLog {
@@ -234,13 +339,11 @@ impl RegionLog {
             _ => (self.held.remove(&id), None),
         };
         if let Some((to, reached)) = before.filter(|_| before != now) {
-            self.abandoned.push(Crossing {
-                from,
-                to,
-                id,
-                reached,
-                ending: Ending::Abandoned { at_us },
-            });
+            let ending = Ending::Abandoned { at_us };
+            self.abandoned.push(Crossing::unreleased(from, to, id, reached, ending));
+        }
+        if matches!(status, Status::Free | Status::Aboard(_)) {
+            self.turned_back.remove(&id);
         }
     }
 }

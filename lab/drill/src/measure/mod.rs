@@ -3,9 +3,11 @@
 //! Every wait counts from when the thing was due. What never came counts as having waited until
 //! the clients stopped listening, so that a stall cannot hide by lasting.
 
+mod closures;
 mod fault;
 mod ledger;
 mod sieges;
+mod stampede;
 #[cfg(test)]
 mod tests;
 
@@ -47,6 +49,8 @@ impl Measure<'_> {
         Flow {
             handoffs: self.handoffs(timed),
             handoff_ms: self.handoff_ms(timed, |_| true),
+            transfer_ms: self.transfer_ms(timed),
+            reopened_ms: self.reopened_ms(timed),
             handoff_ms_by_second: self.handoff_ms_by_second(timed),
             stampede_handoff_ms: self.handoff_ms(timed, |crossing| in_stampede(crossing.id)),
             background_handoff_ms: self.handoff_ms(timed, |crossing| !in_stampede(crossing.id)),
@@ -59,13 +63,19 @@ impl Measure<'_> {
         self.ledger.world.schedule().due_us(crossing.reached)
     }
 
+    /// A try after a closure carries on the wait of the tries before it.
+    fn began_us(&self, crossing: &Crossing) -> i64 {
+        let since = crossing.barred.map_or(crossing.reached, |(since, _)| since);
+        self.ledger.world.schedule().due_us(since.min(crossing.reached))
+    }
+
     fn handoffs(&self, timed: Window) -> Handoffs {
         let mut counts = Handoffs::default();
         let mut by_second = BTreeMap::<i64, u64>::new();
         for crossing in self.ledger.crossings() {
             let due_us = self.due_us(&crossing);
             match crossing.ending {
-                Ending::Open if due_us <= timed.end_us => {
+                Ending::Open if self.began_us(&crossing) <= timed.end_us => {
                     counts.open_at_end += u64::from(self.ledger.counts(&crossing));
                 }
                 _ if !timed.holds(due_us) => {}
@@ -83,13 +93,39 @@ impl Measure<'_> {
         counts
     }
 
-    fn wait_us(&self, crossing: Crossing) -> Option<i64> {
+    /// When its wait ended, if it is one that is timed.
+    fn end_us(&self, crossing: &Crossing) -> Option<i64> {
         match crossing.ending {
-            _ if !self.ledger.counts(&crossing) => None,
-            Ending::Done { at_us } => Some(at_us - self.due_us(&crossing)),
-            Ending::Open => Some(self.closed_us - self.due_us(&crossing)),
+            _ if !self.ledger.counts(crossing) => None,
+            Ending::Done { at_us } => Some(at_us),
+            Ending::Open => Some(self.closed_us),
             Ending::Refused { .. } | Ending::Abandoned { .. } => None,
         }
+    }
+
+    /// A wait for a closure counts only in `reopened_ms`.
+    fn wait_us(&self, crossing: Crossing) -> Option<i64> {
+        let end_us = self.end_us(&crossing).filter(|_| crossing.barred.is_none())?;
+        Some(end_us - self.due_us(&crossing))
+    }
+
+    fn transfer_ms(&self, due: Window) -> Latency {
+        let schedule = self.ledger.world.schedule();
+        let wait_us = |crossing: Crossing| {
+            let start = crossing.released.map_or(crossing.reached, |it| it.min(crossing.reached));
+            Some(self.wait_us(crossing)? + self.due_us(&crossing) - schedule.due_us(start))
+        };
+        self.ledger.crossings().filter(|c| due.holds(self.due_us(c))).filter_map(wait_us).collect()
+    }
+
+    fn reopened_ms(&self, timed: Window) -> Latency {
+        let wait_us = |crossing: Crossing| {
+            let ((_, kinds), end_us) = (crossing.barred?, self.end_us(&crossing)?);
+            let closures = self.ledger.closures(crossing.to);
+            Some(end_us - closures.end_us(kinds, end_us, self.ledger.world.schedule())?)
+        };
+        let due = self.ledger.crossings().filter(|c| self.began_us(c) <= timed.end_us);
+        due.filter_map(wait_us).collect()
     }
 
     fn handoff_ms(&self, due: Window, counts: impl Fn(&Crossing) -> bool) -> Latency {
@@ -108,14 +144,14 @@ impl Measure<'_> {
     }
 
     fn tick_lag_ms(&self, due: Window, regions: impl Iterator<Item = RegionId>) -> Latency {
-        let lags = |region| {
-            let ticks = self.ledger.ticks(region);
-            ticks
-                .map(|(tick, at_us)| (self.ledger.world.schedule().due_us(tick), at_us))
-                .take_while(|(due_us, _)| *due_us <= due.end_us)
-                .filter(|(due_us, _)| due.holds(*due_us))
-                .map(|(due_us, at_us)| at_us.unwrap_or(self.closed_us) - due_us)
-        };
-        regions.flat_map(lags).collect()
+        regions.flat_map(|region| self.tick_lags_us(due, region)).collect()
+    }
+
+    fn tick_lags_us(&self, due: Window, region: RegionId) -> impl Iterator<Item = i64> {
+        (self.ledger.ticks(region))
+            .map(|(tick, at_us)| (self.ledger.world.schedule().due_us(tick), at_us))
+            .take_while(move |(due_us, _)| *due_us <= due.end_us)
+            .filter(move |(due_us, _)| due.holds(*due_us))
+            .map(|(due_us, at_us)| at_us.unwrap_or(self.closed_us) - due_us)
     }
 }

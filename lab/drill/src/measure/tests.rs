@@ -20,7 +20,7 @@ impl Story {
         let (first_tick, last_tick) = (self.0.newest_tick(region).next(), Tick(last));
         let header =
             Header { region, leader: Seat(leader), first_tick, last_tick, ..Header::default() };
-        self.0.enter(&header, events.iter(), at_ms * 1_000);
+        self.0.enter(&header, &[(last_tick, events.to_vec())], at_ms * 1_000);
     }
 
     /// Each tick up to `last` comes 5 ms after it is due.
@@ -170,4 +170,69 @@ fn from_the_start_of_its_siege_an_agencys_own_crossings_count_in_no_figure() {
     assert_eq!(figures(&story), (3, (1, 1), 4, Some(3_505.0), None));
     story.0.sieges.start(AgencyId(3), 1_000_000);
     assert_eq!(figures(&story), (3, (0, 0), 2, Some(70.0), Some(0.0)));
+}
+
+/// Released from the west, on a motion that is first outside it in tick `crosses`.
+fn leaving(story: &Story, id: u64, said: u32, crosses: u32) -> Event {
+    let edge = story.0.world.regions()[WEST.index()].bounds.max.x;
+    let from = Point { x: edge - 1_000 * crosses as i32, y: 0 };
+    let motion = Motion { velocity: Velocity { x: 20_000, y: 0 }, ..Motion::still(from, Tick(0)) };
+    Event::Released { to: MIDDLE, number: 0, id: EntityId(id), reached: Tick(said), motion }
+}
+
+#[test]
+fn a_release_ahead_of_the_border_lowers_handoff_ms_by_one_tick_at_most_and_never_transfer_ms() {
+    let figures = |said, crosses| {
+        let mut story = Story::new();
+        story.block(WEST, 10, 0, 505, &[leaving(&story, 1, said, crosses)]);
+        story.block(MIDDLE, 11, 1, 560, &[arrived(WEST)]);
+        let flow = story.measure().flow(window(0, 1_000), |_| false);
+        [flow.handoff_ms, flow.transfer_ms].map(|latency| latency.max.unwrap())
+    };
+    assert_eq!(figures(10, 10), [60.0, 60.0]);
+    assert_eq!(figures(11, 11), [10.0, 60.0]);
+    assert_eq!(figures(10, 11), [10.0, 60.0]);
+    assert_eq!(figures(11, 10), [60.0, 60.0], "its motion shows that it was there already");
+    assert_eq!(figures(12, 12), [60.0, 60.0], "two ticks of notice earn nothing");
+    assert_eq!(figures(8, 10), [160.0, 160.0], "it was held");
+}
+
+#[test]
+fn a_wait_for_a_closure_counts_from_its_end_and_in_no_other_latency() {
+    let mut story = Story::new();
+    let people = Kinds::from_iter([Kind::Person]);
+    story.0.plan_reopening(MIDDLE, people, 1_000_000);
+    let verdict = Verdict::Refuse(Refusal::Closed);
+    let refused = |id| Event::Refused { from: WEST, number: 0, id, reason: Refusal::Closed };
+    let settled = |id, verdict| Event::Settled { to: MIDDLE, number: 0, id, verdict };
+    let ids = [1, 2, 3].map(EntityId);
+    story.block(MIDDLE, 2, 1, 105, &[Event::Closed(people)]);
+    story.block(WEST, 4, 0, 205, &ids.map(|id| released(MIDDLE, id.0, 4)));
+    story.block(MIDDLE, 5, 1, 255, &ids.map(refused));
+    story.block(WEST, 6, 0, 305, &ids.map(|id| settled(id, verdict)));
+    story.block(WEST, 7, 0, 355, &[Event::Retired(ids[2]), held(4, 7)]);
+    story.block(MIDDLE, 22, 1, 1_105, &[Event::Closed(Kinds::default())]);
+    let events = [released(MIDDLE, 1, 26), released(MIDDLE, 4, 7), released(MIDDLE, 5, 26)];
+    story.block(WEST, 26, 0, 1_305, &events);
+    story.block(MIDDLE, 27, 1, 1_360, &[arrived(WEST), arrived(WEST), arrived(WEST)]);
+    story.block(WEST, 28, 0, 1_405, &[settled(ids[0], Verdict::Accept)]);
+
+    let flow = story.measure().flow(window(0, 2_000), |_| false);
+    let Latency { p50, max, count, .. } = flow.reopened_ms;
+    assert_eq!((p50, max, count), (Some(360.0), Some(4_005.0), 3), "the second never tried again");
+    assert_eq!((flow.handoffs.open_at_end, story.0.open_by(Tick(40))), (1, 1));
+    assert_eq!((flow.handoff_ms.count, flow.transfer_ms.count), (1, 1));
+    assert_eq!(flow.handoff_ms.max, Some(60.0));
+}
+
+#[test]
+fn a_throttle_hits_the_regions_whose_leader_it_has_or_more_than_f_seats() {
+    let mut story = Story::new();
+    [WEST, MIDDLE, EAST].into_iter().for_each(|region| story.calm(region, 100, region.0 as u8));
+    let hit = |who: &[u16]| {
+        let mut throttle = episode("kill", who, window(1_000, 2_000));
+        throttle.fault.harm = crate::scenario::Harm::Throttle;
+        story.measure().fault(&throttle, std::slice::from_ref(&throttle)).regions_hit
+    };
+    assert_eq!([hit(&[3]), hit(&[0]), hit(&[0, 3])], [0, 1, 3]);
 }

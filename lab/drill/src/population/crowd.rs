@@ -39,7 +39,7 @@ pub(crate) fn newcomer(
         }
     };
     let speed = rng.random_range(slowest..=fastest) as u32;
-    Spawn { kind: crowd.kind, at, speed, plan, attributes: attributes(crowd, rng) }
+    Spawn { kind: crowd.kind, at, speed, plan, attributes: attributes(crowd.attribute_bytes, rng) }
 }
 
 /// A member that is there at genesis, already on its first leg or waiting for the crowd's start.
@@ -55,8 +55,8 @@ pub(super) fn founder(
     StandardRules::set_off(entity, start, scenario.world.tick_hz)
 }
 
-pub(crate) fn attributes(crowd: &Crowd, rng: &mut impl Rng) -> Attributes {
-    let mut bytes = vec![0; crowd.attribute_bytes];
+pub(crate) fn attributes(length: usize, rng: &mut impl Rng) -> Attributes {
+    let mut bytes = vec![0; length];
     rng.fill_bytes(&mut bytes);
     bytes[..].into()
 }

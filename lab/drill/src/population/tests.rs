@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_protocol::*;
 
@@ -80,5 +80,39 @@ fn a_stampede_crosses_once_at_its_rate_in_any_direction() {
             *by_tick.entry(crosses).or_default() += 1;
         }
         assert_eq!(by_tick, (61..=120).map(|tick| (tick, 5)).collect());
+    }
+}
+
+#[test]
+fn a_stampedes_people_differ_and_their_ids_say_nothing_of_their_turn() {
+    let table = "[[stampede]]\nfrom = [1, 0]\nto = [2, 0]\nper_s = 500\nat_s = 2\nfor_s = 2";
+    let people = entities(&stage(table, &["stampede.0.attribute_bytes=40"]));
+    assert!(
+        people.iter().all(|it| (1_000..=2_000).contains(&it.speed) && it.attributes.len() == 40)
+    );
+    assert!(BTreeSet::from_iter(people.iter().map(|it| it.speed)).len() > 500);
+    assert_eq!(BTreeSet::from_iter(people.iter().map(|it| &it.attributes[..])).len(), 1_000);
+    let overtaking = people.windows(2).filter(|two| two[1].motion.since < two[0].motion.since);
+    assert!(overtaking.count() > 400);
+}
+
+#[test]
+fn the_sides_of_a_stampede_that_is_apart_have_no_agency_in_common() {
+    let stampede = |from, to| {
+        format!(
+            "[[stampede]]\nfrom = {from}\nto = {to}\napart = true\nper_s = 1\nat_s = 2\nfor_s = 2\n"
+        )
+    };
+    let chain = stampede("[0, 0]", "[1, 0]") + &stampede("[2, 0]", "[1, 0]");
+    for (agencies, servers) in [(12, 12), (12, 13), (12, 40), (8, 8), (9, 9), (9, 20)] {
+        let sets = [format!("world.agencies={agencies}"), format!("world.servers={servers}")];
+        let tables = if agencies == 12 { chain.clone() } else { stampede("[0, 0]", "[1, 0]") };
+        let stage = stage(&tables, &[&sets[0], &sets[1]]);
+        for stampede in &stage.scenario.stampedes {
+            let groups = [stampede.from, stampede.to]
+                .map(|cell| stage.world.edition().group(stage.map.region(cell)));
+            let seated = groups.into_iter().flatten().map(|server| server.0 % agencies);
+            assert_eq!(BTreeSet::from_iter(seated).len(), 8, "{sets:?}");
+        }
     }
 }

@@ -26,12 +26,15 @@ pub struct Report {
     pub ticks_checked: u64,
     #[serde(flatten)]
     pub flow: Flow,
+    pub stampede_bystander_tick_lag_ms: Latency,
     pub commands: CommandCounts,
     pub command_ms: Latency,
     /// By agency: how often a region ended a tick with one of its budgets used up.
     pub throttled: std::collections::BTreeMap<baton_protocol::AgencyId, u64>,
     pub faults: Vec<FaultReport>,
     pub cost: Cost,
+    /// Absent unless links were imitated.
+    pub links: Option<LinksReport>,
     pub expect: Vec<Expectation>,
     /// The audit's own counts, which take in the warm-up and the drain.
     pub audit: Option<baton_audit::Findings>,
@@ -42,6 +45,8 @@ pub struct Report {
 pub struct Flow {
     pub handoffs: Handoffs,
     pub handoff_ms: Latency,
+    pub transfer_ms: Latency,
+    pub reopened_ms: Latency,
     /// By the second of the timed part in which each crossing was due.
     pub handoff_ms_by_second: Vec<Latency>,
     pub stampede_handoff_ms: Latency,
@@ -102,7 +107,28 @@ pub struct Cost {
     pub server_cores: Option<f64>,
     pub server_rss_mb: Option<f64>,
     pub net_mb_per_s: Option<f64>,
+    pub net: NetCost,
+    pub busiest_agency_mbit_s: Option<f64>,
+    /// What each agency's servers sent to clients and to other agencies.
+    pub agency_mbit_s: BTreeMap<baton_protocol::AgencyId, f64>,
     pub disk_mb_per_s: Option<f64>,
+}
+
+/// The parts of `net_mb_per_s`.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct NetCost {
+    pub between_servers: Option<f64>,
+    pub to_clients: Option<f64>,
+    pub from_clients: Option<f64>,
+}
+
+/// The imitated links' own account of the timed part.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct LinksReport {
+    /// Packets that found a queue full.
+    pub dropped: u64,
+    /// For each packet that arrived, the most that the imitation can have added to its journey.
+    pub late_ms: Latency,
 }
 
 /// One bound of `[expect]`, held against the report.
@@ -122,17 +148,21 @@ impl Report {
         Self { name, seed, problems: vec![problem.to_owned()], ..Self::default() }
     }
 
-    /// 0 if every promise held, 1 if one broke, 2 if the run could not be made or checked.
+    /// 0 if every promise held, 1 if one broke, 2 if the run could not be made or checked, and
+    /// 3 if the promises held but something was still unfinished after the drain.
     pub fn exit_code(&self) -> u8 {
+        let unfinished = self.flow.handoffs.open_at_end + self.commands.unanswered;
         match (self.violations.is_empty(), self.problems.is_empty()) {
             (false, _) => 1,
             (true, false) => 2,
+            (true, true) if unfinished > 0 => 3,
             (true, true) => 0,
         }
     }
 
     pub(crate) fn has_figure(key: &str, faults: usize) -> bool {
-        let blank = Self { faults: vec![FaultReport::default(); faults], ..Self::default() };
+        let (faults, links) = (vec![FaultReport::default(); faults], Some(LinksReport::default()));
+        let blank = Self { faults, links, ..Self::default() };
         let is_figure = |v: &Value| v.is_number() || v.is_null() || v.is_boolean() || v.is_array();
         at(&blank.json(), key).is_some_and(is_figure)
     }
@@ -178,5 +208,15 @@ mod tests {
         let met: Vec<_> = report.expect.iter().map(|bound| bound.met).collect();
         assert_eq!(met, [true, false]);
         assert_eq!(report.exit_code(), 0, "a missed bound is not a broken promise");
+    }
+
+    #[test]
+    fn anything_unfinished_exits_with_3_unless_there_is_worse() {
+        let [mut open, mut unanswered] = [(); 2].map(|()| Report::default());
+        open.flow.handoffs.open_at_end = 1;
+        unanswered.commands.unanswered = 1;
+        assert_eq!([open.exit_code(), unanswered.exit_code()], [3, 3]);
+        open.problems.push("a server crashed".into());
+        assert_eq!(open.exit_code(), 2);
     }
 }

@@ -2,7 +2,10 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{Expectation, FaultReport, Latency, Report};
+use super::{Expectation, FaultReport, Latency, LinksReport, NetCost, Report};
+
+/// Links that were later than this at the 99th percentile have spoilt the run's latencies.
+const LINKS_LATE_MS_MAX: f64 = 2.0;
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -29,7 +32,12 @@ impl Report {
             rows.push(("  stampede", flow.stampede_handoff_ms));
             rows.push(("  background", flow.background_handoff_ms));
         }
-        rows.extend([("tick lag", flow.tick_lag_ms), ("command", self.command_ms)]);
+        rows.push(("transfer", flow.transfer_ms));
+        rows.extend(Some(("reopened", flow.reopened_ms)).filter(|(_, it)| it.count > 0));
+        rows.push(("tick lag", flow.tick_lag_ms));
+        let bystanders = ("  bystanders", self.stampede_bystander_tick_lag_ms);
+        rows.extend(Some(bystanders).filter(|(_, it)| it.count > 0));
+        rows.push(("command", self.command_ms));
         writeln!(
             f,
             "{:<12} {:>9} {:>9} {:>9} {:>9} {:>10}",
@@ -55,7 +63,14 @@ impl Report {
         for (agency, ticks) in &self.throttled {
             writeln!(f, "throttled  agency {agency}, in {ticks} ticks of its regions")?;
         }
-        writeln!(f, "servers    {}", self.cost)
+        writeln!(f, "servers    {}", self.cost)?;
+        if let Some(busiest) = self.cost.busiest_agency_mbit_s {
+            let NetCost { between_servers, to_clients, from_clients } = self.cost.net;
+            let [between, to, from] = [between_servers, to_clients, from_clients].map(figure);
+            write!(f, "network    MB/s: {between} between servers, {to} to clients, ")?;
+            writeln!(f, "{from} from them; the busiest agency sent {busiest:.1} Mbit/s")?;
+        }
+        self.links.map_or(Ok(()), |links| writeln!(f, "links      {links}"))
     }
 
     fn verdict(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -70,6 +85,7 @@ impl Report {
         let verdict = match self.exit_code() {
             0 => "every promise held",
             1 => "A PROMISE WAS BROKEN",
+            3 => "every promise held, BUT NOT EVERYTHING FINISHED",
             _ => "THE RUN COULD NOT BE MADE OR CHECKED AS ASKED",
         };
         write!(
@@ -86,6 +102,18 @@ impl Display for super::Cost {
         let [rss, net, disk] =
             [self.server_rss_mb, self.net_mb_per_s, self.disk_mb_per_s].map(figure);
         write!(f, "{cores:.2} cores, {rss} MB, network {net} MB/s, disk {disk} MB/s")
+    }
+}
+
+impl Display for LinksReport {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Self { dropped, late_ms: Latency { p99, max, count, .. } } = *self;
+        write!(f, "{count} packets carried, {dropped} dropped; ")?;
+        write!(f, "late by {} ms at p99, {} at most", figure(p99), figure(max))?;
+        if p99 > Some(LINKS_LATE_MS_MAX) {
+            write!(f, ": THIS MACHINE WAS TOO BUSY TO TRUST THE LATENCIES")?;
+        }
+        Ok(())
     }
 }
 

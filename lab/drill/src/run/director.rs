@@ -10,7 +10,7 @@ use crate::{
     Stage,
     faults::{Cue, Episode, Schedule},
     fleet::Fleet,
-    report::Cost,
+    report::{Cost, LinksReport},
 };
 
 /// How often the servers are looked at. The peak of their memory is the highest of these looks.
@@ -31,6 +31,7 @@ pub(super) struct Director<'a> {
     pub fleet: Option<Fleet<'a>>,
     pub phase: Phase,
     pub cost: Cost,
+    pub links: Option<LinksReport>,
     next_look_us: i64,
 }
 
@@ -41,7 +42,7 @@ impl<'a> Director<'a> {
         fleet.iter_mut().try_for_each(|fleet| fleet.obey(&[], &[]))?;
         let schedule = Schedule::new(stage, from_us);
         let (phase, cost) = (Phase::WarmUp, Cost::default());
-        Ok(Self { stage, schedule, fleet, phase, cost, next_look_us: 0 })
+        Ok(Self { stage, schedule, fleet, phase, cost, links: None, next_look_us: 0 })
     }
 
     /// Does what is due, and returns the cues that it took.
@@ -57,7 +58,9 @@ impl<'a> Director<'a> {
         }
         if self.phase == Phase::Timed && due_by_us >= timed.end_us {
             self.phase = Phase::Drain;
-            self.cost = self.fleet.as_mut().map(|f| f.stop_meter(due_by_us)).unwrap_or_default();
+            if let Some(fleet) = &mut self.fleet {
+                (self.cost, self.links) = fleet.stop_meter(due_by_us)?;
+            }
         }
         let until_turn_us = self.schedule.next_due_us().map_or(i64::MAX, |at| at - due_by_us);
         if until_turn_us > 0 {

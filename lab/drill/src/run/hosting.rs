@@ -31,6 +31,11 @@ pub fn host(
     record: Option<&Path>,
     stop: &AtomicBool,
 ) -> Result<Report> {
+    ensure!(
+        !scenario.has_links(),
+        "guests could not reach servers behind imitated links: with --world, leave out \
+         clients_remote, agency_mbit_s and throttle"
+    );
     let folder = WorldFolder::new(root);
     let stage = Arc::new(Stage::adopt(scenario, world.clone(), &folder)?);
     ensure!(
@@ -46,7 +51,7 @@ pub fn host(
     };
     let listeners = world.edition().server_ids().map(listener).collect::<Result<_>>()?;
     let recorder = recorder(&stage, record)?;
-    let fleet = Fleet::new(&stage, baton, root, listeners);
+    let fleet = Fleet::new(&stage, baton, root, listeners, None)?;
     let director = Director::new(&stage, Some(fleet), i64::MIN)?;
     let progress = Progress::new();
     progress.say(&format!("{}: open to guests, until SIGTERM or Ctrl-C", stage.scenario.name));

@@ -8,16 +8,16 @@ mod play;
 mod progress;
 mod reporting;
 mod share;
+mod venue;
 
 use std::{
     path::{Path, PathBuf},
     sync::{Arc, atomic::AtomicBool},
-    time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use baton_audit::Recorder;
-use baton_setup::{Ports, WorldFolder};
+use baton_setup::WorldFolder;
 use bytes::Bytes;
 pub use demo::{Demo, run_demo};
 use director::{Director, Phase};
@@ -26,11 +26,11 @@ pub use machines::Machines;
 use play::{DRAIN, play};
 use progress::Progress;
 pub use share::{Share, ShareReport, run_share};
+use venue::Venue;
 
 use crate::{
     Draft, Stage,
     clients::{self, Clients},
-    fleet::{self, Fleet},
     report::Report,
     scenario::Scenario,
 };
@@ -67,14 +67,15 @@ pub fn run(scenario: Scenario, options: &Options, stop: &AtomicBool) -> Result<R
         Servers::Here { baton, keep } => {
             let temporary = tempfile::Builder::new().prefix("baton-run-").tempdir()?;
             let root = keep.as_deref().unwrap_or(temporary.path());
-            let count = scenario.world.servers;
-            let here = set_up_here(count, root, || Draft::new(scenario, |_| true))?;
-            let Here { stage, genesis, ports } = here;
+            let venue = Venue::for_scenario(&scenario)?;
+            let (stage, genesis) = venue.set_up(root, || Draft::new(scenario, |_| true))?;
             let recorder = recorder(&stage, options.record.as_deref())?;
-            let fleet = fleet_on(&ports, &stage, baton, root);
-            let director = Director::new(&stage, Some(fleet), i64::MIN)?;
-            let clients = Clients::start(&stage, genesis, recorder, Vec::new())?;
-            play(&stage, director, clients, progress, stop, |_, _| Ok(stage.timed().end_us))
+            venue.among_clients(|| {
+                let director =
+                    Director::new(&stage, Some(venue.fleet(&stage, baton, root)?), i64::MIN)?;
+                let clients = Clients::start(&stage, genesis, recorder, Vec::new())?;
+                play(&stage, director, clients, progress, stop, |_, _| Ok(stage.timed().end_us))
+            })
         }
     }
 }
@@ -100,43 +101,6 @@ fn stage_on(
     let stage = Arc::new(draft.open(machines.start_unix_ms, addresses)?);
     ensure!(now_us() < stage.timed().start_us, "the warm-up is over already: start later");
     Ok((stage, genesis))
-}
-
-/// A world whose servers' disks are ready on this machine.
-struct Here {
-    stage: Arc<Stage>,
-    genesis: Vec<Bytes>,
-    ports: Ports,
-}
-
-fn set_up_here(
-    count: u16,
-    root: &Path,
-    draft: impl FnOnce() -> Result<(Draft, Vec<Bytes>)>,
-) -> Result<Here> {
-    let ports = Ports::reserve(count.into()).context("cannot find ports for the servers")?;
-    let began = Instant::now();
-    let (draft, genesis) = draft()?;
-    let start_us = now_us() + head_start(count, began.elapsed()).as_micros() as i64;
-    let addresses = ports.addresses().iter().map(ToString::to_string).collect();
-    let stage = Arc::new(draft.open(start_us as u64 / 1_000, addresses)?);
-    fleet::provision(&stage, root, &Vec::from_iter(stage.world.edition().server_ids()), &genesis)?;
-    Ok(Here { stage, genesis, ports })
-}
-
-fn fleet_on<'a>(ports: &Ports, stage: &'a Stage, baton: &'a Baton, root: &Path) -> Fleet<'a> {
-    Fleet::new(
-        stage,
-        baton,
-        root,
-        stage.world.edition().server_ids().zip(ports.addresses().iter().copied()).collect(),
-    )
-}
-
-/// The start is part of the world's id, and so must be chosen before the disks are written and
-/// the servers load them. The time that the entities took to make says how long that will take.
-fn head_start(servers: u16, making: Duration) -> Duration {
-    Duration::from_secs(1) + Duration::from_millis(10) * servers.into() + 6 * making
 }
 
 fn recorder(stage: &Stage, dir: Option<&Path>) -> Result<Option<Recorder>> {

@@ -50,12 +50,12 @@ pub(super) fn play(
     }
     progress.say("checking what the clients saw");
     let closing = clients.close();
-    let Director { schedule, mut fleet, cost, .. } = director;
+    let Director { schedule, mut fleet, cost, links, .. } = director;
     fleet.iter_mut().for_each(Fleet::look);
     let crashes = fleet.iter().flat_map(Fleet::crashes).collect();
     let inside = fleet.map(|fleet| (fleet.acts(&schedule), fleet.worst_honest_servers(&schedule)));
     let harvest = closing.harvest(stop)?;
-    Ok(reporting::report(stage, harvest, schedule.episodes(), cost, crashes, inside))
+    Ok(reporting::report(stage, harvest, schedule.episodes(), cost, links, crashes, inside))
 }
 
 /// Whether all that was due by the end is finished, and every region is back with the clock.

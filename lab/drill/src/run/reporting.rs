@@ -7,7 +7,7 @@ use crate::{
     clients::Harvest,
     faults::Episode,
     measure::Measure,
-    report::{Cost, FaultReport, Report, ServerCost},
+    report::{Cost, FaultReport, LinksReport, Report, ServerCost},
     scenario::Harm,
 };
 
@@ -18,6 +18,7 @@ pub(super) fn report(
     harvest: Harvest,
     episodes: &[Episode],
     cost: Cost,
+    links: Option<LinksReport>,
     mut problems: Vec<String>,
     inside: Option<(Vec<u64>, Vec<ServerCost>)>,
 ) -> Report {
@@ -51,6 +52,7 @@ pub(super) fn report(
         servers: stage.world.edition().servers().len(),
         ticks_checked: findings.ticks_checked.into(),
         flow: measure.flow(stage.timed(), |id| stage.census.in_stampede(id)),
+        stampede_bystander_tick_lag_ms: measure.stampede_bystander_tick_lag_ms(stage),
         commands: CommandCounts {
             lost: findings.commands.sent.lost,
             ..commands.counts(&ledger.sieges)
@@ -59,6 +61,7 @@ pub(super) fn report(
         throttled: ledger.throttled.clone(),
         faults,
         cost,
+        links,
         expect: Vec::new(),
         audit: Some(findings),
     };

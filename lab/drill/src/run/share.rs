@@ -40,6 +40,8 @@ pub struct Share {
     pub folder: PathBuf,
     /// Whether it plays the scenario's faults. If not, they can be done to the machine instead.
     pub plays_faults: bool,
+    /// Whether the machines' own network stands for the scenario's, and for its throttles.
+    pub has_real_links: bool,
 }
 
 /// What only the machine itself can know of a run.
@@ -66,11 +68,17 @@ pub fn run_share(
     let seats = share.machines.share(share.machine, &scenario.world)?;
     let servers: Vec<_> = seats.iter().map(|(server, _)| *server).collect();
     ensure!(!servers.is_empty(), "machine {} has no server in this scenario", share.machine);
+    ensure!(
+        share.has_real_links || !scenario.has_links(),
+        "links cannot be imitated between machines: give their network this scenario's delay and \
+         caps, and say so with --real-links"
+    );
     let mut stage = set_up(scenario, share, &servers)?;
+    stage.scenario.network.take_if(|_| share.has_real_links);
     stage.scenario.faults.retain(|_| share.plays_faults);
     let everywhere = |(server, port)| (server, SocketAddr::from((Ipv4Addr::UNSPECIFIED, port)));
     let listeners = seats.into_iter().map(everywhere).collect();
-    let fleet = Fleet::new(&stage, &share.baton, &share.folder, listeners);
+    let fleet = Fleet::new(&stage, &share.baton, &share.folder, listeners, None)?;
     let mut director = Director::new(&stage, Some(fleet), now_us())?;
 
     let led = stage.scenario.faults.iter().filter_map(|fault| match fault.who {

@@ -13,6 +13,7 @@ const SIDE_M_MAX: f64 = WORLD_SIDE_MM_MAX as f64 / 1e3;
 const ENTITIES_MAX: f64 = 1e9;
 const PER_S_MAX: f64 = 1e7;
 const ZIPF_MAX: f64 = 20.0;
+const MBIT_S: RangeInclusive<f64> = 0.001..=1e6;
 
 pub(super) struct Impossible {
     pub key: String,
@@ -35,8 +36,10 @@ pub(super) fn check(scenario: &Scenario) -> Checked {
     table("world.").members(&scenario.world)?;
     table("world.").lengths(&scenario.world)?;
     if let Some(network) = scenario.network {
-        table("network.").within("rtt_ms", network.rtt_ms, 0.0..=60_000.0)?;
-        table("network.").within("jitter_ms", network.jitter_ms, 0.0..=60_000.0)?;
+        table("network.").network(network)?;
+    }
+    if let Some(disk) = scenario.disk {
+        table("disk.").within("sync_ms", disk.sync_ms, 0.0..=60_000.0)?;
     }
     for (n, crowd) in scenario.crowds.iter().enumerate() {
         let first = scenario.crowd_named(&crowd.name) == Some(n);
@@ -158,6 +161,13 @@ impl Table<'_> {
         self.require(fits, key, format!("the world is at most {SIDE_M_MAX} m across"))
     }
 
+    fn network(&self, network: Network) -> Checked {
+        self.within("rtt_ms", network.rtt_ms, 0.0..=60_000.0)?;
+        self.within("jitter_ms", network.jitter_ms, 0.0..=60_000.0)?;
+        self.within("buffer_ms", network.buffer_ms, 0.001..=60_000.0)?;
+        network.agency_mbit_s.map_or(Ok(()), |mbit_s| self.within("agency_mbit_s", mbit_s, MBIT_S))
+    }
+
     fn crowd(&self, crowd: &Crowd) -> Checked {
         self.within("count", crowd.count, 0.0..=ENTITIES_MAX)?;
         if let Some([west, south, east, north]) = crowd.area {
@@ -204,6 +214,12 @@ impl Table<'_> {
         let touch = map.touch(map.region(stampede.from), map.region(stampede.to));
         self.require(touch, "to", "must be a neighbour of `from`")?;
         self.span(stampede.at_s, Some(stampede.for_s))?;
+        let bytes = stampede.attribute_bytes as f64;
+        self.within("attribute_bytes", bytes, 0.0..=ATTRIBUTE_BYTES_MAX as f64)?;
+        let Setting { agencies, servers, f, .. } = self.scenario.world;
+        let needed = 2 * (3 * u16::from(f) + 1);
+        let problem = format!("two groups with no agency in common need servers of {needed}");
+        self.require(!stampede.apart || agencies.min(servers) >= needed, "apart", problem)?;
         self.within("per_s", stampede.per_s, 0.001..=PER_S_MAX.min(ENTITIES_MAX / stampede.for_s))
     }
 
@@ -235,6 +251,9 @@ impl Table<'_> {
         };
         paired("how", fault.how.is_some(), fault.harm == Harm::Lie, r#"do = "lie""#)?;
         paired("skew_ms", fault.skew_ms.is_some(), fault.harm == Harm::Skew, r#"do = "skew""#)?;
+        let throttles = fault.harm == Harm::Throttle;
+        paired("mbit_s", fault.mbit_s.is_some(), throttles, r#"do = "throttle""#)?;
+        self.within("mbit_s", fault.mbit_s.unwrap_or(1.0), MBIT_S)?;
         let slow = fault.how == Some(Lie::Slow);
         self.require(
             fault.delay_ms.is_none() || slow,

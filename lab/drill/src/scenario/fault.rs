@@ -21,6 +21,7 @@ pub struct Fault {
     pub delay_ms: Option<f64>,
     pub skew_ms: Option<f64>,
     pub one_way: Option<bool>,
+    pub mbit_s: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
@@ -35,6 +36,7 @@ pub enum Harm {
     Split,
     Skew,
     Lie,
+    Throttle,
 }
 
 impl Harm {

@@ -28,6 +28,7 @@ pub struct Scenario {
     pub duration_s: f64,
     pub world: Setting,
     pub network: Option<Network>,
+    pub disk: Option<Disk>,
     #[serde(default, rename = "crowd")]
     pub crowds: Vec<Crowd>,
     #[serde(default, rename = "stampede")]
@@ -70,11 +71,32 @@ pub struct Setting {
     pub quotas: baton_setup::ChosenQuotas,
 }
 
-#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Network {
     pub rtt_ms: f64,
     pub jitter_ms: f64,
+    pub clients_remote: bool,
+    pub agency_mbit_s: Option<f64>,
+    pub buffer_ms: f64,
+}
+
+impl Default for Network {
+    fn default() -> Self {
+        Self {
+            rtt_ms: 0.0,
+            jitter_ms: 0.0,
+            clients_remote: false,
+            agency_mbit_s: None,
+            buffer_ms: 100.0,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Disk {
+    pub sync_ms: f64,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -118,9 +140,18 @@ pub struct Stampede {
     pub per_s: f64,
     pub at_s: f64,
     pub for_s: f64,
+    #[serde(default)]
+    pub apart: bool,
+    #[serde(default = "Stampede::usual_attribute_bytes")]
+    pub attribute_bytes: usize,
 }
 
 impl Stampede {
+    /// As much as a resident of the standard scenarios carries.
+    fn usual_attribute_bytes() -> usize {
+        16
+    }
+
     pub fn count(&self) -> u32 {
         (self.per_s * self.for_s).round() as u32
     }
@@ -203,6 +234,12 @@ impl Scenario {
     pub fn tick_at(&self, at_s: f64) -> Tick {
         let ticks = self.elapsed(at_s).as_micros() * u128::from(self.world.tick_hz) / 1_000_000;
         Tick(ticks as u32)
+    }
+
+    /// Whether its network takes more than a delay between servers, and so must carry real packets.
+    pub fn has_links(&self) -> bool {
+        self.network.is_some_and(|it| it.clients_remote || it.agency_mbit_s.is_some())
+            || self.faults.iter().any(|fault| fault.harm == Harm::Throttle)
     }
 
     pub fn crowd_named(&self, name: &str) -> Option<usize> {

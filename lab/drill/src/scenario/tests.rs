@@ -80,6 +80,9 @@ fn an_error_names_the_file_the_line_and_the_key() {
         (fault("do = 'kill'\nwho = { boss = 1 }"), "t.toml:15: fault.0.who.boss: unknown"),
         (fault("do = 'kill'\nwho = { leader_of = [3, 0] }"), "t.toml:15: fault.0.who.leader_of:"),
         (fault("do = 'kill'\nwho = { agency = 0, servers = [1] }"), "t.toml:15: fault.0.who:"),
+        (fault("do = 'throttle'\nwho = 'all'"), "t.toml:12: fault.0.mbit_s: is needed"),
+        ("[network]\nagency_mbit_s = 0".to_owned(), "t.toml:13: network.agency_mbit_s: must be"),
+        ("[disk]\nsync_ms = -1".to_owned(), "t.toml:13: disk.sync_ms: must be"),
         ("[expect]\n'faults.0.acts' = { min = 1 }".to_owned(), "t.toml:13: expect.faults.0.acts:"),
         (
             "[[stampede]]\nfrom = [0, 0]\nto = [2, 0]\nper_s = 1\nat_s = 0\nfor_s = 1".to_owned(),

@@ -98,7 +98,8 @@ impl<'a> Flow<'a> {
         if draw < mix.retire {
             offer.order = Order::Entity(id, Action::Retire);
         } else if draw < mix.retire + mix.set {
-            offer.order = Order::Entity(id, Action::Set(attributes(crowd, &mut self.rng)));
+            offer.order =
+                Order::Entity(id, Action::Set(attributes(crowd.attribute_bytes, &mut self.rng)));
         } else if draw < mix.retire + mix.set + mix.spawn {
             let spawn = newcomer(crowd, offer.home, scenario, map, &mut self.rng);
             offer.order = Order::Spawn(Box::new(spawn));

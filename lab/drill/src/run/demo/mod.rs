@@ -25,7 +25,7 @@ use baton_gateway::{Gateway, Role, Routes, Server, Settings, TokenLink, Tokens};
 use baton_setup::Projection;
 use routes::{Board, Conclusion};
 
-use super::{Baton, Director, Here, Phase, Progress, fleet_on, now_us, play, set_up_here};
+use super::{Baton, Director, Phase, Progress, Venue, now_us, play};
 use crate::{
     Draft, Stage,
     clients::Clients,
@@ -60,12 +60,11 @@ pub fn run_demo(demo: &Demo, stop: &AtomicBool) -> Result<Report> {
     progress.say(&format!("{}: making the world", scenario.name));
     let (town, root) =
         (Town::new(&scenario), tempfile::Builder::new().prefix("baton-demo-").tempdir()?);
-    let servers = scenario.world.servers;
-    let Here { stage, genesis, ports } = set_up_here(servers, root.path(), || {
-        Draft::with_extras(scenario, &town.entities, |_| true)
-    })?;
+    let venue = Venue::for_scenario(&scenario)?;
+    let (stage, genesis) =
+        venue.set_up(root.path(), || Draft::with_extras(scenario, &town.entities, |_| true))?;
     let stage = &stage;
-    let fleet = fleet_on(&ports, stage, &demo.baton, root.path());
+    let fleet = venue.fleet(stage, &demo.baton, root.path())?;
     let director = Director::new(stage, Some(fleet), i64::MIN)?;
     let clients = Clients::start(stage, genesis, None, Vec::new())?;
 
