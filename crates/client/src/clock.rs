@@ -21,7 +21,7 @@ use crate::{
 /// The groups' time, as well as the client knows it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Time {
-    /// The newest tick that is due.
+    /// The newest tick that is due, and never earlier than an answer that this client has had.
     pub tick: Tick,
     pub unix_us: i64,
     /// How wrong this machine's clock is. It is `None` until the servers have confirmed the time,

@@ -171,7 +171,10 @@ impl Session {
     /// The groups' time at this reading of the machine's clocks, as far as it is known already.
     pub fn time(&mut self, now: Now) -> Time {
         self.servers.read_clock(now);
-        self.servers.clock.time(now)
+        let time = self.servers.clock.time(now);
+        // More than f slow clocks can set the time back. A read of "now" must still see the
+        // caller's own commands.
+        Time { tick: time.tick.max(self.updates.newest_answer()), ..time }
     }
 
     /// A [`News::Time`] as soon as the time is confirmed, or [`Error::TimeUnknown`]. If need be, it

@@ -89,12 +89,15 @@ pub struct Answer {
 pub(crate) struct Updates {
     queue: VecDeque<Update>,
     block_bytes: usize,
+    newest_answer: Tick,
 }
 
 impl Updates {
     pub fn push(&mut self, at: Now, news: News) {
-        if let News::Block(_, block) = &news {
-            self.block_bytes += block.weight();
+        match &news {
+            News::Block(_, block) => self.block_bytes += block.weight(),
+            News::Answer(answer) => self.newest_answer = self.newest_answer.max(answer.tick),
+            _ => {}
         }
         self.queue.push_back(Update { at, news });
     }
@@ -113,5 +116,10 @@ impl Updates {
 
     pub fn block_bytes(&self) -> usize {
         self.block_bytes
+    }
+
+    /// The latest tick at which the caller has been told that a command was answered.
+    pub fn newest_answer(&self) -> Tick {
+        self.newest_answer
     }
 }
