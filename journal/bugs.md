@@ -494,3 +494,24 @@
   named, so a watcher went on moving this one at its old velocity.
 - **Fix.** After a tick that ends with a motion budget used up, the gateway also sends those whose leg ended in it. That is one pass over the region's entities.
 - **Test.** `a_watcher_is_told_when_an_entity_stops_for_lack_of_budget`.
+
+## A region halted for good after a checkpoint was downloaded twice
+
+- **Found** by seed 910026193.
+- **Cause.** A replica downloaded a checkpoint, committed and voted, and was killed before the checkpoint's file was written. It downloaded one
+  again, but it replayed its own log only at a start. So it never reached the block that only it had committed, and it may not vote below its
+  logged votes. With one other member silent, the group waited for ever.
+- **Fix.** A replica that is below its logged votes takes the next block from its own log, whenever that block follows its tip. Holding back
+  votes until the file is written would also do, but would keep a returning replica out of its group for as long as its disk is busy.
+- **Test.** `a_block_that_only_its_own_log_holds_is_replayed_after_a_checkpoint_is_downloaded_again`.
+
+## A read of "now" missed the reader's own command
+
+- **Found** by seed 912026979: tick 38, after an answer at tick 49. Two of the group's four clocks were slow.
+- **Cause.** "Now" was the tick that is due by the groups' time, and more than f slow clocks set that time back.
+- **Fix.** It is never earlier than the newest answer that the client has given its caller. `docs/promises.md` had said that clocks affect only speed,
+  and now says what they can do.
+- **The judge changed too.** It demanded that "now" be at most 2 s old whatever the clocks did, which no client can know when more than f are
+  slow. It now adds the error of a group's (f+1)th slowest clock, and nothing when at most f are wrong. It also demands, as it did not before,
+  that no read is older than an earlier answer to the same client.
+- **Test.** `a_read_of_now_is_never_older_than_an_answer_that_the_client_has_had`.

@@ -1,0 +1,37 @@
+//! How old a snapshot of "now" may be.
+
+use std::time::Duration;
+
+use baton_protocol::Tick;
+
+use crate::{
+    judge::{Failure, require},
+    stage::Stage,
+};
+
+/// The most by which a client may be unsure of the time, while the groups know it.
+const STALE_MAX: Duration = Duration::from_secs(2);
+
+/// What was true when a client asked.
+pub struct ReadOfNow {
+    /// The newest tick that was due, by the true time.
+    pub due: Tick,
+    /// The tick of the newest answer that the client had had.
+    pub answered: Tick,
+}
+
+impl ReadOfNow {
+    /// `time_doubt` is how far more than f slow clocks may have set a group's time back.
+    pub fn check(&self, given: Tick, stage: &Stage, time_doubt: Duration) -> Result<(), Failure> {
+        let Self { due, answered } = *self;
+        require!(
+            stage.due(due) - stage.due(given) <= STALE_MAX + time_doubt,
+            "tick {given} was given as the present at tick {due}"
+        );
+        require!(
+            given >= answered,
+            "tick {given} was given as the present after an answer at tick {answered}"
+        );
+        Ok(())
+    }
+}
