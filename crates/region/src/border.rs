@@ -41,6 +41,7 @@ impl Frozen {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct Border {
     state: BorderState,
     committed: Progress,
@@ -244,6 +245,7 @@ impl Border {
 pub(crate) type Sent = (RegionId, Cursor, Vec<Hashed<Batch>>);
 
 /// All of a region's borders. Those that a block leaves alone cost it nothing.
+#[derive(Clone)]
 pub(crate) struct Borders {
     neighbours: Vec<RegionId>,
     borders: Vec<Border>,

@@ -1,14 +1,17 @@
 //! An ordered map whose changes since the last commit can be undone.
 
-use std::{collections::BTreeMap, ops::Deref};
+use std::{collections::BTreeMap, mem, ops::Deref};
 
 use baton_protocol::Tick;
 
 use crate::scratch::recycle;
 
+/// Each key that was changed, with its value before.
+pub(crate) type UndoLog<K, V> = Vec<(K, Option<V>)>;
+
 pub(crate) struct Ledger<K, V> {
     entries: BTreeMap<K, V>,
-    undo: Vec<(K, Option<V>)>,
+    undo: UndoLog<K, V>,
 }
 
 impl<K: Ord, V> FromIterator<(K, V)> for Ledger<K, V> {
@@ -35,6 +38,10 @@ impl<K: Ord + Copy, V> Ledger<K, V> {
 
     pub fn commit(&mut self) {
         recycle(&mut self.undo);
+    }
+
+    pub fn swap_undo_log(&mut self, other: &mut UndoLog<K, V>) {
+        mem::swap(&mut self.undo, other);
     }
 
     pub fn undo(&mut self) {

@@ -1,8 +1,9 @@
 //! The deterministic execution of one region, as `docs/region.md` specifies it.
 //!
 //! A [`Region`] stages a block, which gives its header and its events, and then commits it or
-//! stages another. There is no IO, clock or ambient randomness here, and a tick costs only what
-//! changed in it. To follow one crossing from release to settlement, read `tick/handoff.rs`.
+//! stages another. It can also pin the staged block, and stage the next on top of it. There is no
+//! IO, clock or ambient randomness here, and a tick costs only what changed in it. To follow one
+//! crossing from release to settlement, read `tick/handoff.rs`.
 
 mod accounts;
 mod border;

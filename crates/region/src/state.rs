@@ -5,8 +5,8 @@ use baton_protocol::*;
 use crate::{
     accounts::Accounts,
     border::{Borders, Sent},
-    ledger::Ledger,
-    population::Population,
+    ledger::{self, Ledger},
+    population::{self, Population},
 };
 
 /// One entity in one open release. An entity can be in several at once, as when it goes A→B→C→A and
@@ -63,6 +63,18 @@ pub(crate) struct State {
     pub committed_registry: Registry,
 }
 
+/// All that is needed to take back a commit. The small parts of the state are copies from just
+/// before it, and the large parts have their undo logs here.
+pub(crate) struct Retraction {
+    pub borders: Borders,
+    pub accounts: Accounts,
+    committed_registry: Registry,
+    population: population::UndoLog,
+    crossings: ledger::UndoLog<Crossing, ()>,
+    answered: ledger::UndoLog<CommandId, Tick>,
+    retired: ledger::UndoLog<EntityId, Tick>,
+}
+
 impl State {
     pub fn locate(&self, id: EntityId, now: Tick) -> Option<Presence> {
         if let Some(slot) = self.population.find(id) {
@@ -85,6 +97,53 @@ impl State {
         self.retired.commit();
         self.committed_registry = self.registry;
         self.borders.commit()
+    }
+
+    /// Commits in a way that [`State::retract`] can take back.
+    pub fn commit_retractably(&mut self) -> (Vec<Sent>, Retraction) {
+        let (population, crossings, answered, retired) = Default::default();
+        let mut retraction = Retraction {
+            borders: self.borders.clone(),
+            accounts: self.accounts.clone(),
+            committed_registry: self.committed_registry,
+            population,
+            crossings,
+            answered,
+            retired,
+        };
+        self.swap_undo_logs(&mut retraction);
+        (self.commit(), retraction)
+    }
+
+    /// Undoes all changes since the last commit, whose last tick was `tick`, and then takes back
+    /// that commit. What it had committed is staged again.
+    pub fn retract(&mut self, tick: Tick, mut retraction: Retraction) {
+        self.undo(tick);
+        self.swap_undo_logs(&mut retraction);
+        Retraction {
+            borders: self.borders,
+            accounts: self.accounts,
+            committed_registry: self.committed_registry,
+            ..
+        } = retraction;
+    }
+
+    fn swap_undo_logs(&mut self, retraction: &mut Retraction) {
+        // Every field is named, so that a new one cannot be forgotten here.
+        let Self {
+            population,
+            crossings,
+            answered,
+            retired,
+            borders: _,
+            accounts: _,
+            registry: _,
+            committed_registry: _,
+        } = self;
+        population.swap_undo_log(&mut retraction.population);
+        crossings.swap_undo_log(&mut retraction.crossings);
+        answered.swap_undo_log(&mut retraction.answered);
+        retired.swap_undo_log(&mut retraction.retired);
     }
 
     /// Undoes all changes since the last commit, whose last tick was `tick`.

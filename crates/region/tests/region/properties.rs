@@ -1,7 +1,7 @@
 //! However a history is reached, it is the same history.
 
 use baton_protocol::*;
-use baton_region::Region;
+use baton_region::{Committed, Region};
 use proptest::{collection::vec, prelude::*, sample::select};
 
 use crate::land::*;
@@ -105,8 +105,19 @@ fn play((first, happenings, budget): Story) -> Land {
     land
 }
 
-fn replay(region: &mut Region, step: &Step) {
+fn stage_step(region: &mut Region, step: &Step) {
     assert_eq!(region.stage(Seat(0), &block([step.inputs.clone()])).as_ref(), Ok(&step.staged));
+}
+
+/// All that the region shows of its tip.
+fn as_committed(region: &Region, world: &World) -> impl PartialEq + std::fmt::Debug + use<> {
+    let border = |it: &RegionId| (region.border(*it).cloned(), region.oldest_open(*it));
+    let borders = Vec::from_iter(world.neighbours(region.id()).iter().map(border));
+    (region.tip(), region.accounts().to_vec(), region.heads().clone(), borders)
+}
+
+fn replay(region: &mut Region, step: &Step) {
+    stage_step(region, step);
     let checkpoint = region.commit().checkpoint.map(|capture| capture.encode().1);
     assert_eq!(checkpoint, step.checkpoint);
 }
@@ -126,6 +137,58 @@ proptest! {
                     region.stage(Seat(1), other).unwrap();
                 }
                 replay(&mut region, step);
+            }
+        }
+    }
+
+    #[test]
+    fn each_block_can_be_staged_before_the_last_is_committed(story in story()) {
+        let Land { fixture, history, .. } = play(story);
+        for (steps, id) in history.iter().zip([A, B, C, D]) {
+            let [mut region, mut plain] = [(); 2].map(|()| restore(&fixture, id, &fixture.genesis[id.index()]));
+            stage_step(&mut region, &steps[0]);
+            for (step, next) in steps.iter().zip(&steps[1..]) {
+                let is_pinned = region.pin();
+                prop_assert_eq!(is_pinned, step.checkpoint.is_none());
+                if is_pinned {
+                    stage_step(&mut region, next);
+                    prop_assert!(!region.pin(), "only the block after the tip is pinned");
+                }
+                prop_assert_eq!(as_committed(&region, &fixture.world), as_committed(&plain, &fixture.world));
+                prop_assert_eq!(region.check(Seat(0), &block([step.inputs.clone()])), Ok(()));
+                stage_step(&mut plain, step);
+                let Committed { sent, checkpoint } = region.commit();
+                prop_assert_eq!(sent, plain.commit().sent);
+                prop_assert_eq!(&checkpoint.map(|capture| capture.encode().1), &step.checkpoint);
+                if !is_pinned {
+                    stage_step(&mut region, next);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn two_staged_blocks_are_undone_without_a_trace(story in story(), ahead in 1..20_usize) {
+        let Land { fixture, history, .. } = play(story);
+        for (steps, id) in history.iter().zip([A, B, C, D]) {
+            let mut region = restore(&fixture, id, &fixture.genesis[id.index()]);
+            for (n, step) in steps.iter().enumerate() {
+                // Every other time the first block is the true one, which is then only committed.
+                let is_true = n % 2 == 0;
+                let mut future = steps[n..].iter().map(|step| step.inputs.clone());
+                let first = block(future.by_ref().take(if is_true { 1 } else { ahead }));
+                region.stage(Seat(0), &first).unwrap();
+                if region.pin() {
+                    let second = block(future.take(ahead).chain([TickInputs::default()]));
+                    region.stage(Seat(0), &second).unwrap();
+                    region.unpin();
+                }
+                if !is_true {
+                    stage_step(&mut region, step);
+                }
+                let checkpoint = region.commit().checkpoint.map(|capture| capture.encode().1);
+                prop_assert_eq!(&checkpoint, &step.checkpoint);
+                prop_assert_eq!(region.tip().hash, step.staged.header.hash());
             }
         }
     }
