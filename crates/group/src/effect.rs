@@ -85,6 +85,8 @@ pub enum Path {
     LiarPassedOver,
     FalseBlock,
     ProposedAgain,
+    /// The leader proposed a height before the last had ended. That is usual between distant sites.
+    ProposedAhead,
     ProposalForgone,
     LockRestored,
     RoundsSkipped,

@@ -5,6 +5,8 @@ use std::{io, sync::Arc};
 use baton_protocol::*;
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::agreement::is_proposal;
+
 /// A message, and the region of the replica that it is for. On the wire the message follows its
 /// length, so that a receiver can skip it without decoding it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -117,6 +119,16 @@ impl Message {
             Self::Polka { height, .. } => Some(*height),
             _ => None,
         }
+    }
+
+    /// The height that the sender has committed, if it is honest. A leader may propose one height
+    /// further ahead than it votes.
+    pub(crate) fn implied_commit(&self) -> Option<Height> {
+        let is_proposal = match self {
+            Self::Vote(signed) => is_proposal(&signed.vote),
+            other => matches!(other, Self::Outline(_)),
+        };
+        Some(self.height()?.minus(1 + u32::from(is_proposal)))
     }
 }
 

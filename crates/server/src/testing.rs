@@ -1,9 +1,9 @@
-//! A fixture's servers on one thread, with time made up and a network that is instant and perfect.
+//! A fixture's servers on one thread, with time made up and a network that loses nothing.
 
 mod cached_disk;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     io, mem,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
@@ -111,6 +111,9 @@ pub fn start(
 pub struct TestNet<M> {
     pub machines: Vec<M>,
     pub now: Moment,
+    /// How long a frame takes between servers. It is zero at first, and may only grow.
+    pub one_way: Duration,
+    in_flight: VecDeque<(Moment, ServerId, LinkEvent)>,
     world: Arc<World>,
     sent: Vec<Sent>,
 }
@@ -121,6 +124,8 @@ impl<M: Machine> TestNet<M> {
         Self {
             machines: world.edition().server_ids().map(machine).collect(),
             now: Moment(0),
+            one_way: Duration::ZERO,
+            in_flight: VecDeque::new(),
             world,
             sent,
         }
@@ -156,10 +161,14 @@ impl<M: Machine> TestNet<M> {
                 for (link, mut frame) in mem::take(&mut self.sent[from.index()].0) {
                     tap(from, link, &mut frame);
                     if let Link::Server(to) = link {
-                        self.deliver(to, LinkEvent::Frame(Link::Server(from), frame));
-                        next = self.now;
+                        let event = LinkEvent::Frame(Link::Server(from), frame);
+                        self.in_flight.push_back((self.now + self.one_way, to, event));
                     }
                 }
+            }
+            next = self.in_flight.front().map_or(next, |(at, ..)| next.min(*at));
+            while let Some((_, to, event)) = self.in_flight.pop_front_if(|it| it.0 <= self.now) {
+                self.deliver(to, event);
             }
             self.now = next.max(self.now);
         }

@@ -21,7 +21,7 @@ pub struct LoggedVotes {
     pub(crate) heard: Vec<SignedVote>,
     /// The height after that of our newest vote which is known to be on disk.
     reserved: Option<Height>,
-    /// The height at which an earlier incarnation may have proposed, and left no trace.
+    /// The highest height at which we may have proposed in round 0, and left no trace in the log.
     in_doubt: Option<Height>,
 }
 
@@ -85,8 +85,16 @@ impl LoggedVotes {
         is_proposal(vote) && (Some(vote.height), vote.round) == (self.reserved, Round(0))
     }
 
+    /// Notes a proposal that is signed before it can be logged, so that no other takes its slot.
+    pub(crate) fn note_unlogged(&mut self, proposal: &Vote) {
+        assert!(self.has_reserved(proposal), "a crash would let us propose again");
+        self.in_doubt = Some(proposal.height);
+    }
+
+    /// This covers the lower heights too. A proposal that was made ahead is never logged if its
+    /// round is skipped, and a crash can leave a later round's first record without its vote.
     pub(crate) fn may_have_proposed(&self, height: Height, round: Round) -> bool {
-        (Some(height), round) == (self.in_doubt, Round(0))
+        round == Round(0) && Some(height) <= self.in_doubt
     }
 
     /// Whether we have signed anything in this vote's slot, that is, at its height, round and step.

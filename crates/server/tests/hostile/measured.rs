@@ -60,7 +60,7 @@ fn commands_given_to_a_distant_leader_alone_make_ticks_late_and_do_not_depose_it
         worst
     };
     let lags = [30, 70].map(|round_trip| [4, 1].map(|servers| worst_lag_ms(round_trip, servers)));
-    assert_eq!(lags, [[22, 115], [135, 275]]);
+    assert_eq!(lags, [[15, 100], [95, 239]]);
 }
 
 #[test]
@@ -69,7 +69,7 @@ fn a_leader_can_hold_each_command_back_for_a_few_ticks() {
         let (mut group, ticks) = (Group::new(Fixture::grid(1, 1, 1)), *ticks);
         group.testnet.machines[0].node.build_blocks_with(Arc::new(move |region, seat, inputs| {
             for (n, tick) in (1..).zip(&mut inputs.ticks) {
-                let now = region.tip().tick.plus(n);
+                let now = region.base().tick.plus(n);
                 tick.commands.retain(|commands| commands.tick.plus(ticks) <= now);
             }
             region.stage(seat, inputs)
@@ -106,7 +106,7 @@ fn a_leader_can_be_later_when_its_mates_are_overloaded() {
         group.status(1).leader_changes == leader_changes
     };
     let latest = |queue_ms| (0..2_000).step_by(10).take_while(|it| stays(queue_ms, *it)).last();
-    assert_eq!([0, 70, 150].map(latest), [Some(10), Some(270), Some(740)]);
+    assert_eq!([0, 70, 150].map(latest), [Some(10), Some(340), Some(740)]);
 }
 
 /// A leader leaves out agency 0's commands, while some agencies give its mates long lists that it

@@ -236,7 +236,7 @@ impl Adversary {
         seat: Seat,
         inputs: &mut Inputs,
     ) -> Result<Staged, InvalidBlock> {
-        let (id, first) = (region.id(), region.tip().tick.next());
+        let (id, first) = (region.id(), region.base().tick.next());
         self.each_strategy(|strategy, scene, _| strategy.edit(scene, id, first, inputs));
         let mut staged = region.stage(seat, inputs)?;
         self.each_strategy(|strategy, scene, _| {

@@ -11,8 +11,9 @@ use super::strategy::{Scene, Strategy};
 
 #[derive(Default)]
 pub(super) struct Equivocate {
-    /// The hash of each region's newest block by an accomplice, and its twin.
-    twins: BTreeMap<RegionId, (Hash, Arc<BlockOutline>)>,
+    /// The hashes of each region's last two blocks by accomplices, with their twins. A leader may
+    /// propose the next block before it has precommitted the last.
+    twins: BTreeMap<RegionId, Vec<(Hash, Arc<BlockOutline>)>>,
     /// The height of each region's first twin.
     began: BTreeMap<RegionId, Height>,
 }
@@ -35,14 +36,13 @@ impl Strategy for Equivocate {
     fn hear(&mut self, scene: &mut Scene, Envelope { region, message }: &Envelope) {
         let Message::Outline(block) = message else { return };
         let hash = block.header.hash();
-        let known = self
-            .twins
-            .get(region)
-            .is_some_and(|(first, twin)| *first == hash || twin.header == block.header);
+        let twins = self.twins.entry(*region).or_default();
+        let known = twins.iter().any(|(first, twin)| *first == hash || twin.header == block.header);
         let is_time = scene.order.from.is_none_or(|from| block.header.last_tick >= from);
         if !known && is_time && scene.is_accomplice(*region, block.header.leader) {
             self.began.entry(*region).or_insert(block.header.height);
-            self.twins.insert(*region, (hash, Arc::new(twin_of(block))));
+            twins.truncate(1);
+            twins.insert(0, (hash, Arc::new(twin_of(block))));
         }
     }
 
@@ -55,7 +55,8 @@ impl Strategy for Equivocate {
             return Some(envelope);
         }
         let twin = |value: Option<Hash>| {
-            self.twins.get(&region).filter(|(first, _)| Some(*first) == value).map(|(_, twin)| twin)
+            let twins = self.twins.get(&region)?;
+            twins.iter().find(|(first, _)| Some(*first) == value).map(|(_, twin)| twin)
         };
         let message = match &envelope.message {
             Message::Outline(block) => {

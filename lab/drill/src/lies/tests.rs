@@ -1,5 +1,6 @@
 //! Each lie against real nodes in made-up time, where nothing but the lie can depose a leader.
 
+mod ahead;
 mod bloat;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};

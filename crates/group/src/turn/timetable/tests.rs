@@ -30,9 +30,9 @@ fn each_step_comes_earlier_in_a_group_whose_members_are_far_apart() {
 }
 
 #[test]
-fn a_proposal_waits_for_the_last_ticks_batches_but_not_past_the_time_to_prevote() {
+fn a_proposal_waits_for_the_last_ticks_batches_only_if_they_come_by_the_time_to_prevote() {
     let proposal = |it: Timetable| it.proposal_time(TICK, Weight::default()).0 / 1_000;
-    assert_eq!([20, 40].map(|ms| with_round_trip(ms, proposal)), [480, 472]);
+    assert_eq!([20, 21, 22, 30].map(|ms| with_round_trip(ms, proposal)), [480, 481, 467, 459]);
 }
 
 #[test]
@@ -45,7 +45,11 @@ fn a_heavy_region_is_proposed_up_to_three_steps_earlier() {
 
 #[test]
 fn a_block_takes_in_every_tick_that_is_due_by_the_time_it_can_be_decided() {
-    let last = |ms: u64| with_round_trip(10, |it| it.last_tick_to_propose(Moment(ms * 1_000)));
+    let last = |ms: u64| {
+        with_round_trip(10, |it| {
+            it.last_tick_to_propose(Moment(ms * 1_000), Tick(1), Weight::default())
+        })
+    };
     assert_eq!([481, 482].map(last), [TICK.minus(1), TICK]);
 }
 
