@@ -4,7 +4,7 @@
 //! limit must never drop those. An honest server therefore forwards at half the rate that others
 //! accept, however many commands an agency hands it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use baton_protocol::*;
 
@@ -30,24 +30,15 @@ impl Default for ForwardLimit {
 }
 
 impl ForwardLimit {
-    /// Whether these commands may go in our proposal now. They are charged to their agency's rate
-    /// limit. If that is used up, they are charged to a mate that forwarded them, since that mate
-    /// will blame us for leaving them out.
-    pub(crate) fn admits_proposal(
-        &mut self,
-        now: Moment,
-        commands: &Hashed<Commands>,
-        forwarded_by: &BTreeSet<ServerId>,
-    ) -> bool {
-        let mates = forwarded_by.iter().copied().map(Party::Server);
-        [Party::Agency(commands.agency)].into_iter().chain(mates).any(|payer| {
-            let bucket = self.proposed.entry(payer).or_insert(TokenBucket::new(COMMANDS_PROPOSED));
-            let pays = bucket.allows(now);
-            if pays {
-                bucket.charge(now, Work::bytes(commands.size()));
-            }
-            pays
-        })
+    /// Charges `payer` for the chance that we must send these commands to every mate, once we have
+    /// proposed them. Returns false, and charges nothing, if its limit is used up.
+    pub(crate) fn pays(&mut self, now: Moment, payer: Party, commands: &Hashed<Commands>) -> bool {
+        let bucket = self.proposed.entry(payer).or_insert(TokenBucket::new(COMMANDS_PROPOSED));
+        let pays = bucket.allows(now);
+        if pays {
+            bucket.charge(now, Work::bytes(commands.size()));
+        }
+        pays
     }
 
     /// Whether these commands may be forwarded now. If so, they are charged at the most that they

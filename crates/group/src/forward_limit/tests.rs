@@ -37,14 +37,13 @@ fn a_signature_is_counted_once_while_it_is_among_the_last_eight() {
 }
 
 #[test]
-fn a_proposal_is_paid_for_by_the_agency_and_then_by_each_mate_that_passed_its_commands_on() {
+fn each_payer_has_a_limit_of_its_own() {
     let mut limit = ForwardLimit::default();
-    let mut proposed = |ms: u64, agency, mates: &[u16]| {
-        let (commands, mates) = (list(agency, 0, 100_000).commands, mates.iter().copied());
-        let mates = mates.map(ServerId).collect();
-        (0..20).filter(|_| limit.admits_proposal(Moment(ms * 1_000), &commands, &mates)).count()
+    let commands = list(0, 0, 100_000).commands;
+    let mut paid = |ms: u64, payer| {
+        (0..20).filter(|_| limit.pays(Moment(ms * 1_000), payer, &commands)).count()
     };
-    // Each payer has 256 KB and one list at once, and 5 MB a second.
-    assert_eq!([proposed(0, 0, &[]), proposed(0, 1, &[]), proposed(0, 0, &[1, 2])], [3, 3, 6]);
-    assert_eq!([proposed(0, 1, &[1, 2]), proposed(20, 0, &[])], [0, 1]);
+    let (agency, mate) = (Party::Agency(AgencyId(0)), Party::Server(ServerId(0)));
+    // Each has 256 KB and one list at once, and 5 MB a second.
+    assert_eq!([paid(0, agency), paid(0, mate), paid(0, agency), paid(20, agency)], [3, 3, 0, 1]);
 }

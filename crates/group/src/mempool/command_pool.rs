@@ -22,9 +22,9 @@ pub(crate) struct Entry {
     /// Whether we have forwarded the entry. If so, it counts against `forward_room` while it is
     /// here.
     pub passed_on: bool,
-    /// The mates that have forwarded the entry to us. They will blame us if we lead and leave it
-    /// out.
-    pub forwarded_by: BTreeSet<ServerId>,
+    /// A mate has forwarded the entry within its rate limit, and will blame us if we lead and leave
+    /// it out. That is settled as it arrives, in the order in which the mate kept to the limit.
+    pub is_backed: bool,
     /// The mate from which the entry first came, or `None` if it came from its client.
     via: Option<ServerId>,
     /// Rises in order of arrival, from 1.
@@ -143,8 +143,10 @@ impl CommandPool {
             && commands.size() <= COMMANDS_BYTES_MAX;
         let timely =
             commands.last_tick() > tip && turn.now >= turn.timetable.pooling_time(commands.tick);
+        let is_backed = via
+            .is_some_and(|mate| turn.forward_limit.pays(turn.now, Party::Server(mate), commands));
         if let Some(place) = self.place_of(&commands.hash()) {
-            self.entries[place].forwarded_by.extend(via);
+            self.entries[place].is_backed |= is_backed;
         }
         if !sound || !timely || self.known.contains_key(&commands.hash()) {
             return Ok(());
@@ -160,8 +162,7 @@ impl CommandPool {
         self.arrivals += 1;
         let (number, wait) = (self.arrivals, Wait::from(turn.now));
         self.known.insert(signed.commands.hash(), Known::Waiting { number });
-        let forwarded_by = BTreeSet::from_iter(via);
-        self.entries.push(Entry { signed, wait, passed_on: false, forwarded_by, via, number });
+        self.entries.push(Entry { signed, wait, passed_on: false, is_backed, via, number });
         Ok(())
     }
 

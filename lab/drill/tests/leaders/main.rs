@@ -1,0 +1,8 @@
+//! Leaders that plan, and agencies that plan against leaders, on real nodes in made-up time. Each
+//! test asserts what `docs/liveness.md` promises.
+
+mod announcing;
+mod frame;
+mod framing;
+mod net;
+mod prophet;

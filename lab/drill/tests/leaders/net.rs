@@ -1,0 +1,144 @@
+//! Real nodes in made-up time, with a delay between servers. Any may be replaced by a liar.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use baton_group::Path;
+use baton_protocol::{testing::Fixture, *};
+use baton_server::{
+    Job, Machine, Node, ServerError,
+    testing::{self, MemoryDisk, TestNet},
+};
+
+pub const TICK: Duration = Duration::from_millis(50);
+
+pub enum Host {
+    Honest(Box<Node>),
+    Other(Box<dyn Machine>),
+}
+
+pub struct Distant {
+    pub host: Host,
+    one_way: Duration,
+    in_flight: BTreeMap<Moment, Vec<LinkEvent>>,
+}
+
+impl Distant {
+    fn machine(&mut self) -> &mut dyn Machine {
+        match &mut self.host {
+            Host::Honest(node) => &mut **node,
+            Host::Other(other) => &mut **other,
+        }
+    }
+}
+
+impl Machine for Distant {
+    fn peers(&self) -> Vec<ServerId> {
+        Vec::new()
+    }
+
+    fn handle(&mut self, now: Now, event: LinkEvent, out: &mut dyn Outlet) {
+        match event {
+            LinkEvent::Frame(Link::Server(_), _) => {
+                self.in_flight.entry(now.steady + self.one_way).or_default().push(event)
+            }
+            event => self.machine().handle(now, event, out),
+        }
+    }
+
+    fn step(&mut self, now: Now, out: &mut dyn Outlet) -> Result<Moment, ServerError> {
+        let arrived = Vec::from_iter(self.in_flight.extract_if(..=now.steady, |_, _| true));
+        for event in arrived.into_iter().flat_map(|(_, events)| events) {
+            self.machine().handle(now, event, out);
+        }
+        let arrival = self.in_flight.keys().next().copied().unwrap_or(Moment::NEVER);
+        Ok(self.machine().step(now, out)?.min(arrival))
+    }
+
+    fn take_job(&mut self) -> Option<Job> {
+        self.machine().take_job()
+    }
+}
+
+pub struct Net {
+    pub fixture: Fixture,
+    pub testnet: TestNet<Distant>,
+    numbers: u64,
+}
+
+/// Gives every agency the quotas that `baton init` would.
+pub fn default_quotas(charter: &mut Charter) {
+    let quotas = Quotas::default_for(charter.regions.len());
+    charter.agencies.iter_mut().for_each(|agency| agency.quotas = quotas);
+}
+
+impl Net {
+    pub fn new(fixture: Fixture, round_trip_ms: u64) -> Self {
+        let testnet = TestNet::new(fixture.world.clone(), |server| {
+            let disk = Arc::new(MemoryDisk::default());
+            testing::init_disk(&fixture, server, disk.clone());
+            let node = testing::start(&fixture, server, disk, Moment(0)).unwrap();
+            let (host, one_way) =
+                (Host::Honest(Box::new(node)), Duration::from_micros(500 * round_trip_ms));
+            Distant { host, one_way, in_flight: BTreeMap::new() }
+        });
+        Self { fixture, testnet, numbers: 0 }
+    }
+
+    /// Returns the events that subscribers were sent meanwhile.
+    pub fn run(&mut self, time: Duration) -> Vec<(RegionId, Tick, Event)> {
+        let mut seen = Vec::new();
+        self.testnet.run_for(time, |_, to, frame| {
+            if let (Link::Client { .. }, Ok(Response::Block(block))) = (to, decode(frame)) {
+                for (tick, events) in block.ticks().unwrap() {
+                    seen.extend(events.into_iter().map(|it| (block.header().region, tick, it)));
+                }
+            }
+        });
+        seen
+    }
+
+    pub fn present(&self) -> Tick {
+        Tick((self.testnet.now.0 / TICK.as_micros() as u64) as u32)
+    }
+
+    pub fn node(&self, server: u16) -> &Node {
+        let Host::Honest(node) = &self.testnet.machines[usize::from(server)].host else { panic!() };
+        node
+    }
+
+    pub fn took(&self, server: u16, path: Path) -> u64 {
+        self.node(server).paths().get(&path).copied().unwrap_or(0)
+    }
+
+    pub fn request(&mut self, agency: u16, to: u16, request: &Request) {
+        let client = Link::Client { agency: AgencyId(agency), connection: 0 };
+        self.testnet.deliver(ServerId(to), LinkEvent::Frame(client, encode(request).into()));
+    }
+
+    pub fn submit(&mut self, to: u16, signed: &SignedCommands) {
+        self.request(signed.commands.agency.0, to, &Request::Commands(vec![signed.clone()]));
+    }
+
+    /// A list of one command, from a client of its own. The command's number is the list's tick.
+    pub fn sign(
+        &mut self,
+        agency: u16,
+        region: RegionId,
+        tick: Tick,
+        order: Order,
+    ) -> SignedCommands {
+        self.numbers += 1;
+        let (valid_from, valid_until) = (tick, tick.plus(6_000));
+        let list =
+            vec![Command { number: tick.0.into(), after: None, valid_from, valid_until, order }];
+        let (agency, client) = (AgencyId(agency), ClientId(self.numbers));
+        let commands = Hashed::new(Commands { region, agency, client, tick, list });
+        let (key, world) = (&self.fixture.agency_keys[agency.index()], self.fixture.world.id());
+        SignedCommands { seal: Seal::all(key, world, 1, &[commands.hash()]).remove(0), commands }
+    }
+}
+
+/// An order of about this many bytes, for an entity that does not exist.
+pub fn padding(bytes: usize) -> Order {
+    Order::Entity(EntityId(u64::MAX), Action::Set(vec![0; bytes][..].into()))
+}
