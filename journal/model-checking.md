@@ -1,4 +1,4 @@
-# Model checking the handoff and the rejoin
+# Model checking the handoff, the rejoin and proposing on the polka
 
 Tendermint has published proofs. The two things that we put around it have none: the handoff rules, and
 the rules by which a replica that lost its disk votes again. Both fail only in rare orders of events,
@@ -81,3 +81,30 @@ rollback with no liar is not searched apart, since the liar can do all that such
 
 The model has one group, whereas a server's serial covers all its groups. By reasoning alone: votes in
 one group must not raise the serial against which another group's replies are still to be compared.
+
+## Proposing on the polka
+
+The rejoin's model has no proposals, since its liar leads every round. This one has an honest leader, two honest followers and a liar.
+The leader's steps are fine: logging a record, syncing, proposing, proposing ahead and taking that proposal up. It may restart between any two.
+
+| rounds at each height | a wipe | states | all four invariants hold |
+| --- | --- | --- | --- |
+| 2, 1 | yes | 2,857,821 | yes |
+| 1, 1, 1 | yes | 303,365 | yes |
+| 1, 2 (once; not in the suite) | no | 3,534,648 | yes |
+
+| flaw | what breaks | steps |
+| --- | --- | --- |
+| logs the proposal at once | it can no longer vote at the open height | 11 |
+| proposes ahead with nothing of this height on disk | two proposals | 12 |
+| proposes again on another parent | two proposals | 11 |
+| proposes again after a restart | two proposals | 10 |
+| after a restart, doubts only the height after its last record | two proposals | 12 |
+| a block may name another seat as its builder, and the leader is wiped | two proposals | 14 |
+| a replica does not check the parent | the chain | 14 |
+| a replica votes on the parent's polka too | the chain | 15 |
+
+The fifth was the rule as it stood, and was enough while every proposal was logged before any other record of its height. The sixth shows that
+a wiped leader's safety now rests on a check that used to bear only on who leads. The last is why only the proposal may come early.
+
+**Left out:** nil votes, accusations, the mempool, checkpoints, old disks, and progress beyond the one invariant that the leader's log never passes an open height.

@@ -1,7 +1,9 @@
 //! Small models of the rules that Baton's safety rests on, for the `stateright` checker.
 //!
 //! Each model can be given one *flaw*, a rule dropped or bent. The tests search the sound models to
-//! the end, and demand a counter-example for every flaw, so that neither invariant holds vacuously.
+//! the end, and demand a counter-example for every flaw, so that no invariant holds vacuously.
 
+pub mod ahead;
 pub mod handoff;
 pub mod rejoin;
+mod vote;

@@ -6,12 +6,12 @@
 //! it received, and may leave a round, or a committed height, whenever it likes.
 
 mod replica;
-mod vote;
 
 use stateright::{Model, Property};
 
 use replica::{Replica, Standing};
-pub use vote::{Block, Kind, Vote};
+
+use crate::vote::{self, Block, Kind, Vote};
 
 pub const AGREEMENT: &str = "no two blocks are committed at one height";
 pub const ONE_VOTE: &str = "no honest replica signs two blocks for one slot";

@@ -1,7 +1,7 @@
 //! One honest replica: its memory, its disk, and how it starts from the one to rebuild the other.
 
 use super::Flaw;
-use super::vote::{Block, Kind, Vote, Votes};
+use crate::vote::{Block, Kind, Vote, Votes};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum Standing {

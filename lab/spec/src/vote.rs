@@ -1,6 +1,6 @@
 //! Votes, and sets of them packed into one word so that states are cheap to copy and hash.
 
-pub(super) const ROUNDS_MAX: u8 = 3;
+pub(crate) const ROUNDS_MAX: u8 = 3;
 
 /// Two rival blocks at each height are enough to break either invariant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -10,7 +10,7 @@ pub enum Block {
 }
 
 impl Block {
-    pub(super) const BOTH: [Self; 2] = [Self::A, Self::B];
+    pub(crate) const BOTH: [Self; 2] = [Self::A, Self::B];
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,7 +29,7 @@ pub struct Vote {
 }
 
 impl Vote {
-    pub(super) fn all(height: u8, rounds: u8) -> impl Iterator<Item = Self> {
+    pub(crate) fn all(height: u8, rounds: u8) -> impl Iterator<Item = Self> {
         (0..rounds).flat_map(move |round| {
             [Kind::Prevote, Kind::Precommit]
                 .into_iter()
@@ -45,7 +45,7 @@ impl Vote {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) struct Votes(u64);
+pub(crate) struct Votes(u64);
 
 impl Votes {
     pub fn insert(&mut self, vote: Vote) {
@@ -79,6 +79,15 @@ impl Votes {
 
     pub fn mentions(self, height: u8, block: Block) -> bool {
         self.at(height).any(|vote| vote.block == block)
+    }
+
+    /// The last precommit at this height, which is its signer's lock.
+    pub fn lock(self, height: u8) -> Option<Vote> {
+        self.at(height).filter(|vote| vote.kind == Kind::Precommit).last()
+    }
+
+    pub fn union(self, other: Self) -> Self {
+        Self(self.0 | other.0)
     }
 
     pub fn precommits_both(self, height: u8) -> bool {

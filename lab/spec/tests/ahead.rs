@@ -1,0 +1,70 @@
+//! Proposing on the polka costs no safety and halts nothing, and each rule is needed for that.
+
+mod search;
+
+use baton_spec::ahead::*;
+use stateright::{Checker, Model};
+
+const fn group(rounds: &'static [u8], wipe: bool) -> Ahead {
+    Ahead { rounds, wipe, flaw: None }
+}
+
+fn assert_sound(model: Ahead, reached: &[&'static str]) {
+    let checker = model.checker().threads(2).symmetry_fn(State::sorted).spawn_dfs().join();
+    search::assert_sound(&checker, &[ONE_CHAIN, ONE_PROPOSAL, ONE_VOTE, MAY_VOTE], reached);
+}
+
+fn assert_breaks(flaw: Flaw, model: Ahead, invariant: &'static str) {
+    search::counter_example(Ahead { flaw: Some(flaw), ..model }, invariant);
+}
+
+#[test]
+fn a_leader_may_restart_or_lose_its_disk_between_any_two_steps() {
+    let reached = [AHEAD_COMMITTED, PARENT_LOST, RESTARTED_AHEAD, REJOINED_AHEAD];
+    assert_sound(group(&[2, 1], true), &reached);
+}
+
+#[test]
+fn it_may_propose_ahead_on_a_block_that_it_proposed_ahead() {
+    assert_sound(group(&[1, 1, 1], true), &[AHEAD_COMMITTED, RESTARTED_AHEAD]);
+}
+
+#[test]
+fn logging_the_proposal_at_once_shuts_the_leader_out_of_the_open_height() {
+    assert_breaks(Flaw::LoggedAtOnce, group(&[1, 1], false), MAY_VOTE);
+}
+
+#[test]
+fn proposing_ahead_with_nothing_on_disk_proposes_twice() {
+    assert_breaks(Flaw::NotReserved, group(&[1, 1, 1], false), ONE_PROPOSAL);
+}
+
+#[test]
+fn proposing_again_on_another_parent_proposes_twice() {
+    assert_breaks(Flaw::AgainOnAnotherParent, group(&[2, 1], false), ONE_PROPOSAL);
+}
+
+#[test]
+fn a_restart_without_doubt_proposes_twice() {
+    assert_breaks(Flaw::AgainAfterRestart, group(&[1, 1], false), ONE_PROPOSAL);
+}
+
+#[test]
+fn a_restart_that_doubts_one_height_proposes_twice() {
+    assert_breaks(Flaw::DoubtsOneHeight, group(&[1, 1], false), ONE_PROPOSAL);
+}
+
+#[test]
+fn voting_for_a_block_on_a_losing_parent_breaks_the_chain() {
+    assert_breaks(Flaw::ParentUnchecked, group(&[2, 1], false), ONE_CHAIN);
+}
+
+#[test]
+fn voting_on_the_polka_too_breaks_the_chain() {
+    assert_breaks(Flaw::VoteOnPolka, group(&[2, 1], false), ONE_CHAIN);
+}
+
+#[test]
+fn a_block_that_names_a_wiped_leader_as_its_builder_makes_it_propose_twice() {
+    assert_breaks(Flaw::BuilderUnchecked, group(&[2, 1], true), ONE_PROPOSAL);
+}
