@@ -82,13 +82,14 @@ impl Commit {
 
     /// What each seal of the certificate signs.
     pub fn vote(&self) -> Vote {
-        Vote {
-            edition: self.header.edition,
-            region: self.header.region,
-            height: self.header.height,
-            round: self.certificate.round,
-            kind: VoteKind::Precommit,
-            value: Some(self.header.hash()),
-        }
+        self.header.vote(self.certificate.round, VoteKind::Precommit)
+    }
+}
+
+impl Hashed<Header> {
+    /// A vote for this header.
+    pub fn vote(&self, round: Round, kind: VoteKind) -> Vote {
+        let Header { edition, region, height, .. } = **self;
+        Vote { edition, region, height, round, kind, value: Some(self.hash()) }
     }
 }

@@ -170,6 +170,12 @@ pub enum Status {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Attributes(SmallVec<[u8; 16]>);
 
+impl Attributes {
+    /// Attributes over `ATTRIBUTE_BYTES_MAX` must still decode, so that only their command is
+    /// rejected and not the whole list.
+    pub(crate) const DECODED_MAX: usize = 1 << 20;
+}
+
 impl From<&[u8]> for Attributes {
     fn from(bytes: &[u8]) -> Self {
         Self(SmallVec::from_slice(bytes))
@@ -191,11 +197,8 @@ impl BorshSerialize for Attributes {
 
 impl BorshDeserialize for Attributes {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        // Attributes over `ATTRIBUTE_BYTES_MAX` must still decode, so that only their command is
-        // rejected and not the whole list.
-        const DECODED_MAX: usize = 1 << 20;
         let len = u32::deserialize_reader(reader)? as usize;
-        if len > DECODED_MAX {
+        if len > Self::DECODED_MAX {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "attributes are over 1 MiB"));
         }
         let mut bytes = SmallVec::from_elem(0, len);

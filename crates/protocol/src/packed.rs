@@ -43,6 +43,14 @@ impl<T: Hashable> Packed<T> {
         }
     }
 
+    /// The value, if it is at hand without decoding.
+    pub fn whole(&self) -> Option<&Hashed<T>> {
+        match &self.0 {
+            Form::Whole(value) => Some(value),
+            Form::Bytes(..) => None,
+        }
+    }
+
     /// Decodes it. Call this only if it is short, or a quorum has vouched for its hash.
     pub fn unpack(&self) -> Result<Hashed<T>, ProofError>
     where

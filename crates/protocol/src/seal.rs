@@ -1,6 +1,8 @@
 //! One signature for many statements: the signer signs the root of a Merkle tree over them, and
 //! each statement travels with its own path, so it can be checked and passed on alone.
 
+use std::cell::RefCell;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Domain, Hash, SecretKey, Signature};
@@ -51,38 +53,22 @@ impl Seal {
     }
 }
 
-/// A cache of the last Merkle node computed at each depth. Statements that were sealed together
-/// tend to arrive together and in order, and then each shares nearly all its path with the one
-/// before.
-#[derive(Clone, Default)]
-pub(crate) struct LastPath(Vec<[Hash; 3]>);
-
-impl LastPath {
-    /// The same as [`Seal::stamp`], for a path of bounded length.
-    pub fn stamp(&mut self, seal: &Seal, leaf: Hash) -> Stamp {
-        let mut node = leaf;
-        for (depth, sibling) in seal.path.iter().enumerate() {
-            let (low, high) = (node.min(*sibling), node.max(*sibling));
-            node = match self.0.get_mut(depth) {
-                Some([a, b, above]) if (*a, *b) == (low, high) => *above,
-                held => {
-                    let above = parent(&low, &high);
-                    match held {
-                        Some(held) => *held = [low, high, above],
-                        None => self.0.push([low, high, above]),
-                    }
-                    above
-                }
-            };
-        }
-        Stamp { sequence: seal.sequence, root: node, signature: seal.signature }
-    }
-}
-
 /// Only membership matters, so children are sorted and a path needs no left-or-right bits.
 /// Leaves are hashed in other domains, so an inner node cannot pass for one.
-fn parent(a: &Hash, b: &Hash) -> Hash {
-    Hash::of_pair(Domain::TreeNode, a.min(b), a.max(b))
+///
+/// The same node is wanted many times in a row: for each leaf below it, for each connection that
+/// its stamp goes to, and again by the verifier. So the latest are kept, each in a slot that its
+/// children choose. Whoever makes slots collide only makes us hash as we otherwise would.
+pub(crate) fn parent(a: &Hash, b: &Hash) -> Hash {
+    const SLOTS: usize = 256;
+    thread_local! {
+        static LATEST: RefCell<[Option<[Hash; 3]>; SLOTS]> = const { RefCell::new([None; SLOTS]) };
+    }
+    let (low, high) = (a.min(b), a.max(b));
+    LATEST.with_borrow_mut(|latest| match &mut latest[usize::from(a.0[31] ^ b.0[31])] {
+        Some([left, right, above]) if (&*left, &*right) == (low, high) => *above,
+        slot => slot.insert([*low, *high, Hash::of_pair(Domain::TreeNode, low, high)])[2],
+    })
 }
 
 /// What a stamp's signature covers. It includes the world's id, which is the hash of the charter,

@@ -4,10 +4,7 @@ use std::{mem, ops::Deref, sync::Arc};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::{
-    seal::{LastPath, signed_bytes},
-    *,
-};
+use crate::{seal::signed_bytes, *};
 
 /// A value whose proof has been checked. Only a [`Verifier`] makes one.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,9 +31,6 @@ pub struct Verifier {
     older: FxHashSet<(Party, Stamp)>,
     highest: FxHashMap<Party, Stamp>,
     checks: u64,
-    /// Merkle path caches, chosen by the signer's id. There are several because the seals in a
-    /// certificate come from different signers, and would evict each other from one.
-    last_paths: [LastPath; 4],
 }
 
 impl Verifier {
@@ -46,7 +40,7 @@ impl Verifier {
 
     pub fn new(world: Arc<World>) -> Self {
         let (recent, older, highest) = Default::default();
-        Self { world, recent, older, highest, checks: 0, last_paths: Default::default() }
+        Self { world, recent, older, highest, checks: 0 }
     }
 
     pub fn world(&self) -> &Arc<World> {
@@ -110,9 +104,7 @@ impl Verifier {
         if seal.path.len() > Seal::PATH_MAX {
             return Err(ProofError::BadSignature);
         }
-        let (Party::Server(ServerId(number)) | Party::Agency(AgencyId(number))) = signer;
-        let stamp = self.last_paths[usize::from(number) % self.last_paths.len()].stamp(seal, leaf);
-        self.stamp_in(edition, signer, stamp)
+        self.stamp_in(edition, signer, seal.stamp(leaf))
     }
 
     /// The server that has this seat in the region and the edition that the vote names.

@@ -31,6 +31,11 @@ impl Work {
         Self(fields as i64 * 50 + bytes as i64 / 4)
     }
 
+    /// For unpacking, and hashing, what would take this many bytes in Borsh.
+    pub const fn unpacking(bytes: usize) -> Self {
+        Self(bytes as i64 * 4)
+    }
+
     /// The part of it that exceeds `limit`.
     pub fn beyond(self, limit: Self) -> Self {
         Self((self.0 - limit.0).max(0))

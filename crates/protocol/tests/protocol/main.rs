@@ -7,6 +7,7 @@ mod charters;
 mod evidence;
 mod hashes;
 mod packed;
+mod packing;
 mod quotas;
 mod samples;
 mod slices;

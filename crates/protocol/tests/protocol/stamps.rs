@@ -73,7 +73,8 @@ fn a_remembered_path_vouches_for_no_other_statement() {
     let mut verifier = verifier(&fixture);
     for (seal, round) in seals.into_iter().zip(0..) {
         let genuine = SignedVote { vote: vote(round), seat: Seat(0), seal };
-        for other in 8..24 {
+        // Enough forgeries that some fall on the slots that the genuine path has filled.
+        for other in 8..520 {
             assert_eq!(verifier.vote(&genuine), Ok(()));
             let forged = SignedVote { vote: vote(other), ..genuine.clone() };
             // The second time, what is remembered is the forgery's own path.

@@ -1,0 +1,147 @@
+//! A block in each of its three forms: with its inputs, with their outline, and with its events.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::{Field, Implied, Pack, Packer, Unpacked, Unpacker};
+use crate::*;
+
+impl Packer<'_> {
+    fn rare_list<T: borsh::BorshSerialize>(&mut self, items: &[T]) {
+        self.list(items, Self::plain);
+    }
+
+    /// A header with the outline of its inputs.
+    pub fn outlined(&mut self, header: &Hashed<Header>, outline: &Outline) {
+        let Outline { ticks, rejoins } = outline;
+        self.position_of(header);
+        self.list(ticks, |to, TickOutline { forks, batches, commands }| {
+            to.rare_list(forks);
+            to.list(batches, |to, (from, hash)| {
+                to.out.offset(Field::Neighbour, from.0, header.region.0);
+                to.plain(hash);
+            });
+            to.list(commands, Self::plain);
+        });
+        self.rare_list(rejoins);
+        self.rest_of(header, Implied { inputs: Some(outline.hash()), ..Implied::default() });
+    }
+
+    /// A header with its inputs.
+    pub fn filled(&mut self, header: &Hashed<Header>, inputs: &Inputs) {
+        let Inputs { ticks, rejoins } = inputs;
+        self.position_of(header);
+        self.list(ticks, |to, TickInputs { forks, batches, commands }| {
+            to.rare_list(forks);
+            to.list(batches, |to, (from, batch)| {
+                to.region(*from);
+                batch.pack(to);
+            });
+            commands.pack(to);
+        });
+        self.rare_list(rejoins);
+        self.rest_of(header, Implied { inputs: Some(inputs.hash()), ..Implied::default() });
+    }
+}
+
+impl Unpacker<'_> {
+    pub fn outlined(&mut self) -> Unpacked<(Hashed<Header>, Outline)> {
+        let at = self.position()?;
+        let ticks = self.list(|from| {
+            let forks = from.list(Self::plain)?;
+            let batches = from.list(|from| {
+                Ok((RegionId(from.input.offset(Field::Neighbour, at.region.0)?), from.plain()?))
+            })?;
+            Ok(TickOutline { forks, batches, commands: from.list(Self::plain)? })
+        })?;
+        let outline = Outline { ticks, rejoins: self.list(Self::plain)? };
+        let implied = Implied { inputs: Some(outline.hash()), ..Implied::default() };
+        Ok((self.header_at(at, implied)?, outline))
+    }
+
+    pub fn filled(&mut self) -> Unpacked<(Hashed<Header>, Inputs)> {
+        let at = self.position()?;
+        let ticks = self.list(|from| {
+            let forks = from.list(Self::plain)?;
+            let batches = from.list(|from| Ok((from.region()?, Pack::unpack(from)?)))?;
+            Ok(TickInputs { forks, batches, commands: Pack::unpack(from)? })
+        })?;
+        let inputs = Inputs { ticks, rejoins: self.list(Self::plain)? };
+        let implied = Implied { inputs: Some(inputs.hash()), ..Implied::default() };
+        Ok((self.header_at(at, implied)?, inputs))
+    }
+}
+
+impl Pack for Block {
+    fn pack(&self, to: &mut Packer) {
+        to.filled(&self.header, &self.inputs);
+    }
+
+    fn unpack(from: &mut Unpacker) -> Unpacked<Self> {
+        from.filled().map(|(header, inputs)| Self { header, inputs })
+    }
+}
+
+/// A [`CertifiedBlock`] whose events have been packed, once for all who are to get it.
+#[derive(Clone, Debug)]
+pub struct PackedBlock {
+    commit: Arc<Commit>,
+    events: Bytes,
+    /// The hash and the length of the events in Borsh.
+    hash: Hash,
+    size: usize,
+}
+
+impl PackedBlock {
+    pub fn new(world: &World, block: &CertifiedBlock) -> Self {
+        let Header { region, first_tick, .. } = **block.header();
+        Self {
+            commit: block.commit.clone(),
+            events: pack_changes(world, region, first_tick, &block.changes).into(),
+            hash: Hash::of_bytes(Domain::Changes, &block.changes),
+            size: encoded_len(block),
+        }
+    }
+
+    pub fn header(&self) -> &Hashed<Header> {
+        &self.commit.header
+    }
+
+    /// The length of the whole block in Borsh.
+    pub fn size(&self) -> usize {
+        self.size
+    }
+
+    /// Writes what [`CertifiedBlock`] unpacks from.
+    pub fn pack(&self, to: &mut Packer) {
+        to.position_of(self.header());
+        to.out.number(Field::Length, self.events.len());
+        to.out.bytes(&self.events);
+        to.rest_of(self.header(), Implied { changes: Some(self.hash), ..Implied::default() });
+        to.certificate_of(&self.commit);
+    }
+}
+
+impl Pack for CertifiedBlock {
+    fn pack(&self, to: &mut Packer) {
+        PackedBlock::new(to.world, self).pack(to);
+    }
+
+    fn unpack(from: &mut Unpacker) -> Unpacked<Self> {
+        let at = from.position()?;
+        let length = from.input.number(Field::Length)?;
+        let (events, room) = (from.input.bytes(length)?, from.input.allowance());
+        let changes = unpack_changes(from.world, at.region, at.first_tick, events, room);
+        // Events that fail to unpack may have taken any amount of work.
+        from.charge(changes.as_ref().map_or(room, Vec::len))?;
+        let changes = Bytes::from(changes?);
+        let hash = Hash::of_bytes(Domain::Changes, &changes);
+        let header = from.header_at(at, Implied { changes: Some(hash), ..Implied::default() })?;
+        Ok(Self { commit: Arc::new(from.commit_of(header)?), changes })
+    }
+
+    fn each_seal(&mut self, visit: &mut dyn FnMut(&mut Seal)) {
+        self.commit.each_seal(visit);
+    }
+}

@@ -1,0 +1,244 @@
+//! A block's events. They are packed alone, with no memory, so that one packing serves every
+//! subscriber. Both directions take one event at a time, between this form and Borsh.
+
+use borsh::BorshDeserialize;
+
+use super::{Field, Memory, Packer, Unpacked, Unpacker, guesses::corners_of};
+use crate::*;
+
+const MOVED: u64 = 0;
+const RELEASED: u64 = 1;
+const ARRIVED: u64 = 2;
+const ACCEPTED: u64 = 3;
+const APPLIED: u64 = 4;
+const CHANGED: u64 = 5;
+const SPAWNED: u64 = 6;
+const HELD: u64 = 7;
+/// The rarer events stay in Borsh.
+const PLAIN: u64 = 8;
+const TAG_BITS: u32 = 4;
+
+/// Packs the encoded [`Changes`] of a block of this region, which begins at this tick. Bytes that
+/// are not `Changes` at all are kept as they are.
+pub fn pack_changes(world: &World, region: RegionId, first_tick: Tick, changes: &[u8]) -> Vec<u8> {
+    let (mut memory, mut packed) = (Memory::default(), Vec::new());
+    let mut to = Packer::new(world, &mut memory);
+    to.guess.enter(world, region);
+    to.guess.tick = first_tick;
+    to.flag(true);
+    if to.changes(changes).is_none() {
+        to.out = Default::default();
+        to.flag(false);
+        to.out.number(Field::Length, changes.len());
+        to.out.bytes(changes);
+    }
+    to.out.finish(&mut packed);
+    packed
+}
+
+/// The encoded [`Changes`] again, unless they are longer than `bytes_max`.
+pub fn unpack_changes(
+    world: &World,
+    region: RegionId,
+    first_tick: Tick,
+    packed: &[u8],
+    bytes_max: usize,
+) -> Unpacked<Vec<u8>> {
+    let mut memory = Memory::default();
+    let mut from = Unpacker::new(world, &mut memory, packed, bytes_max);
+    from.guess.enter(world, region);
+    from.guess.tick = first_tick;
+    let mut changes = Vec::with_capacity((3 * packed.len()).min(bytes_max));
+    if from.flag()? {
+        from.changes(&mut changes, bytes_max)?;
+    } else {
+        let length = from.input.number(Field::Length)?;
+        from.charge(length)?;
+        changes.extend_from_slice(from.input.bytes(length)?);
+    }
+    from.input.finish().map(|()| changes)
+}
+
+impl Packer<'_> {
+    fn changes(&mut self, mut changes: &[u8]) -> Option<()> {
+        let ticks = u32::deserialize(&mut changes).ok()?;
+        self.small(ticks.into());
+        for _ in 0..ticks {
+            let events = u32::deserialize(&mut changes).ok()?;
+            self.out.number(Field::Events, events);
+            for _ in 0..events {
+                self.event(&Event::deserialize(&mut changes).ok()?);
+            }
+            self.guess.tick = self.guess.tick.next();
+        }
+        changes.is_empty().then_some(())
+    }
+
+    fn event_tag(&mut self, tag: u64) {
+        if !self.flag(tag == self.guess.event_tag) {
+            self.out.bits(tag, TAG_BITS);
+        }
+        self.guess.event_tag = tag;
+    }
+
+    fn neighbour(&mut self, neighbour: RegionId) {
+        if !self.flag(neighbour == self.guess.neighbour) {
+            self.out.offset(Field::Neighbour, neighbour.0, self.guess.region.0);
+        }
+        self.guess.neighbour = neighbour;
+    }
+
+    /// A crossing's number usually follows the last one at that border, in an event of that kind.
+    fn crossing(&mut self, tag: u64, neighbour: RegionId, number: u64) {
+        self.event_tag(tag);
+        self.neighbour(neighbour);
+        match self.guess.crossings.place_of(&(tag, neighbour)) {
+            Some(place) => {
+                let last = std::mem::replace(self.guess.crossings.number_at(place), number);
+                self.out.near(Field::Count, number, last.wrapping_add(1));
+            }
+            None => {
+                self.guess.crossings.add((tag, neighbour), number);
+                self.out.number(Field::FirstNumber, number);
+            }
+        }
+    }
+
+    fn event(&mut self, event: &Event) {
+        match event {
+            Event::Moved { id, motion } => {
+                self.event_tag(MOVED);
+                self.id(*id);
+                self.motion(motion, None);
+            }
+            Event::Released { to, number, id, reached, motion } => {
+                self.crossing(RELEASED, *to, *number);
+                self.id(*id);
+                self.out.near(Field::Tick, reached.0, self.guess.tick.0);
+                self.motion(motion, None);
+            }
+            Event::Arrived { from, number, entity, riders } => {
+                self.crossing(ARRIVED, *from, *number);
+                let here =
+                    std::mem::replace(&mut self.guess.corners, corners_of(self.world, *from));
+                self.entity(entity);
+                self.list(riders, Self::entity);
+                self.guess.corners = here;
+            }
+            Event::Settled { to, number, id, verdict: Verdict::Accept } => {
+                self.crossing(ACCEPTED, *to, *number);
+                self.id(*id);
+            }
+            Event::Answered { command, outcome: Outcome::Applied(Some(id)) } => {
+                self.event_tag(APPLIED);
+                self.agency(command.agency);
+                let client = self.client(command.client);
+                self.command_number(client, command.number);
+                self.id(*id);
+            }
+            Event::Changed(entity) | Event::Spawned(entity) => {
+                self.event_tag(if matches!(event, Event::Changed(_)) { CHANGED } else { SPAWNED });
+                self.entity(entity);
+            }
+            Event::Waiting { id, motion, status: Status::Held { to, reached } } => {
+                self.event_tag(HELD);
+                self.id(*id);
+                self.motion(motion, None);
+                self.neighbour(*to);
+                self.out.near(Field::Tick, reached.0, self.guess.tick.0);
+            }
+            other => {
+                self.event_tag(PLAIN);
+                self.plain(other);
+            }
+        }
+    }
+}
+
+impl Unpacker<'_> {
+    /// An event's parts are charged for as they are made, and the whole once it has been encoded.
+    fn changes(&mut self, changes: &mut Vec<u8>, bytes_max: usize) -> Unpacked<()> {
+        let settle = |from: &mut Self, changes: &[u8]| {
+            from.charge(changes.len().saturating_sub(bytes_max - from.input.allowance()))
+        };
+        let ticks: u32 = self.input.number(Field::Small)?;
+        encode_into(&ticks, changes);
+        for _ in 0..ticks {
+            let events: u32 = self.input.number(Field::Events)?;
+            encode_into(&events, changes);
+            settle(self, changes)?;
+            for _ in 0..events {
+                encode_into(&self.event()?, changes);
+                settle(self, changes)?;
+            }
+            self.guess.tick = self.guess.tick.next();
+        }
+        settle(self, changes)
+    }
+
+    fn neighbour(&mut self) -> Unpacked<RegionId> {
+        if !self.flag()? {
+            self.guess.neighbour.0 = self.input.offset(Field::Neighbour, self.guess.region.0)?;
+        }
+        Ok(self.guess.neighbour)
+    }
+
+    fn crossing(&mut self) -> Unpacked<(RegionId, u64)> {
+        let key = (self.guess.event_tag, self.neighbour()?);
+        let number = match self.guess.crossings.place_of(&key) {
+            Some(place) => {
+                let last = self.guess.crossings.number_at(place);
+                *last = self.input.near(Field::Count, last.wrapping_add(1))?;
+                *last
+            }
+            None => {
+                let number = self.input.number(Field::FirstNumber)?;
+                self.guess.crossings.add(key, number);
+                number
+            }
+        };
+        Ok((key.1, number))
+    }
+
+    fn reached(&mut self) -> Unpacked<Tick> {
+        self.input.near(Field::Tick, self.guess.tick.0).map(Tick)
+    }
+
+    fn event(&mut self) -> Unpacked<Event> {
+        if !self.flag()? {
+            self.guess.event_tag = self.input.bits(TAG_BITS)?;
+        }
+        Ok(match self.guess.event_tag {
+            MOVED => Event::Moved { id: self.id()?, motion: self.motion(None)? },
+            RELEASED => {
+                let ((to, number), id, reached) = (self.crossing()?, self.id()?, self.reached()?);
+                Event::Released { to, number, id, reached, motion: self.motion(None)? }
+            }
+            ARRIVED => {
+                let (from, number) = self.crossing()?;
+                let here = std::mem::replace(&mut self.guess.corners, corners_of(self.world, from));
+                let (entity, riders) = (self.entity()?.into(), self.list(Self::entity)?);
+                self.guess.corners = here;
+                Event::Arrived { from, number, entity, riders }
+            }
+            ACCEPTED => {
+                let (to, number) = self.crossing()?;
+                Event::Settled { to, number, id: self.id()?, verdict: Verdict::Accept }
+            }
+            APPLIED => {
+                let (agency, (client, place)) = (self.agency()?, self.client()?);
+                let command = CommandId { agency, client, number: self.command_number(place)? };
+                Event::Answered { command, outcome: Outcome::Applied(Some(self.id()?)) }
+            }
+            CHANGED => Event::Changed(self.entity()?.into()),
+            SPAWNED => Event::Spawned(self.entity()?.into()),
+            HELD => {
+                let (id, motion) = (self.id()?, self.motion(None)?);
+                let status = Status::Held { to: self.neighbour()?, reached: self.reached()? };
+                Event::Waiting { id, motion, status }
+            }
+            PLAIN => self.plain()?,
+            _ => return Err(UnpackError::Malformed),
+        })
+    }
+}

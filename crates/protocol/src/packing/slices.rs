@@ -1,0 +1,111 @@
+//! Stream slices. A slice usually starts where the last one to that neighbour ended, ends at its
+//! stream's head, and finds most of the region's other streams where they were.
+
+use std::sync::Arc;
+
+use super::{Field, Implied, Pack, Packer, Unpacked, Unpacker};
+use crate::*;
+
+/// A neighbour and a cursor, in Borsh.
+const HEAD_BYTES: usize = 42;
+
+type KnownHeads = [Option<Hashed<StreamHeads>>; 2];
+
+fn cursor_in(heads: &Option<Hashed<StreamHeads>>, neighbour: RegionId) -> Cursor {
+    let mut all = heads.iter().flat_map(|heads| &heads.0);
+    all.find(|(to, _)| *to == neighbour).map(|(_, cursor)| *cursor).unwrap_or_default()
+}
+
+/// The neighbour that is expected at this place in a region's stream heads.
+fn usual_neighbour(world: &World, region: RegionId, place: usize) -> u16 {
+    let neighbours = if world.has_region(region) { world.neighbours(region) } else { &[] };
+    neighbours.get(place).unwrap_or(&region).0
+}
+
+fn end_of(start: Cursor, batches: &[Packed<Batch>], rest: &[Hash]) -> Cursor {
+    batches.iter().map(Packed::hash).chain(rest.iter().copied()).fold(start, Cursor::after)
+}
+
+impl Packer<'_> {
+    fn cursor(&mut self, cursor: Cursor, guess: Cursor) {
+        if !self.flag(cursor == guess) {
+            self.out.offset(Field::Height, cursor.count, guess.count);
+            self.out.bytes(&cursor.chain.0);
+        }
+    }
+}
+
+impl Unpacker<'_> {
+    fn cursor(&mut self, guess: Cursor) -> Unpacked<Cursor> {
+        self.charge(HEAD_BYTES)?;
+        if self.flag()? {
+            return Ok(guess);
+        }
+        let count = self.input.offset(Field::Height, guess.count)?;
+        Ok(Cursor { count, chain: Hash(self.input.array()?) })
+    }
+}
+
+impl Pack for StreamSlice {
+    fn pack(&self, to: &mut Packer) {
+        let Self { commit, heads, to: receiver, start, batches, rest } = self;
+        let source = commit.header.region;
+        to.position_of(&commit.header);
+        to.out.offset(Field::Neighbour, receiver.0, source.0);
+        // If a slice to another neighbour has just brought these heads, the start is in the older.
+        let [newer, older]: KnownHeads = to.memory.of(source).heads.clone();
+        let is_older = to.flag(*start == cursor_in(&older, *receiver));
+        to.cursor(*start, cursor_in(if is_older { &older } else { &newer }, *receiver));
+        to.list(batches, |to, batch| {
+            to.flag(batch.whole().is_some());
+            match batch.whole() {
+                Some(whole) => whole.pack(to),
+                None => to.plain(batch),
+            }
+        });
+        to.list(rest, Packer::plain);
+        let (end, mut places) = (end_of(*start, batches, rest), 0..);
+        to.list(&heads.0, |to, &(neighbour, cursor)| {
+            let usual = usual_neighbour(to.world, source, places.next().unwrap_or(0));
+            to.out.near(Field::Neighbour, neighbour.0, usual);
+            to.cursor(
+                cursor,
+                if neighbour == *receiver { end } else { cursor_in(&newer, neighbour) },
+            );
+        });
+        to.memory.of(source).note_heads(heads);
+        to.rest_of(&commit.header, Implied { streams: Some(heads.hash()), ..Implied::default() });
+        to.certificate_of(commit);
+    }
+
+    fn unpack(from: &mut Unpacker) -> Unpacked<Self> {
+        let at = from.position()?;
+        let receiver = RegionId(from.input.offset(Field::Neighbour, at.region.0)?);
+        let [newer, older]: KnownHeads = from.memory.of(at.region).heads.clone();
+        let is_older = from.flag()?;
+        let start = from.cursor(cursor_in(if is_older { &older } else { &newer }, receiver))?;
+        let batches = from.list(|from| match from.flag()? {
+            true => Hashed::<Batch>::unpack(from).map(Packed::from),
+            false => from.plain(),
+        })?;
+        let rest = from.list(Unpacker::plain)?;
+        let (end, mut places) = (end_of(start, &batches, &rest), 0..);
+        let heads = from.list(|from| {
+            let usual = usual_neighbour(from.world, at.region, places.next().unwrap_or(0));
+            let neighbour = RegionId(from.input.near(Field::Neighbour, usual)?);
+            let guess = if neighbour == receiver { end } else { cursor_in(&newer, neighbour) };
+            Ok((neighbour, from.cursor(guess)?))
+        })?;
+        let again = newer.filter(|newer| newer.0 == heads);
+        let heads = again.unwrap_or_else(|| Hashed::new(StreamHeads(heads)));
+        from.memory.of(at.region).note_heads(&heads);
+        let implied = Implied { streams: Some(heads.hash()), ..Implied::default() };
+        let header = from.header_at(at, implied)?;
+        let commit = Arc::new(from.commit_of(header)?);
+        Ok(Self { commit, heads, to: receiver, start, batches, rest })
+    }
+
+    fn each_seal(&mut self, visit: &mut dyn FnMut(&mut Seal)) {
+        self.commit.each_seal(visit);
+    }
+}
