@@ -27,7 +27,13 @@ impl Forks {
         let period = |tick: Tick| tick.plus(turn.me.region.0.into()).0 / SHOWN_EVERY;
         if period(commit.header.first_tick.minus(1)) < period(commit.header.last_tick) {
             let head = Message::Head { commit: Some(commit.clone()), ask: false };
-            turn.outbox.tell_neighbours(&head);
+            // A mate's server is shown it once, whichever neighbours it also hosts. Its replica of
+            // our region compares it, and tells those neighbours of any fork.
+            for &neighbour in turn.me.neighbours() {
+                let servers = turn.me.world.edition().group(neighbour).iter().copied();
+                let others = servers.filter(|server| !turn.me.mates.contains(server));
+                turn.outbox.send(others.collect(), neighbour, head.clone());
+            }
             turn.outbox.tell_group(head);
         }
     }
