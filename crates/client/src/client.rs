@@ -46,7 +46,7 @@ impl Client {
 
     /// Starts a read-only client, which proves who it is to the servers but signs no commands.
     pub fn connect_to_read(world: Arc<World>, key: &SecretKey) -> Result<Self, Error> {
-        Self::start(world, key, &[], Options::new(ClientId(0)))
+        Self::start(world, key, &[], Options::new(ClientId(rand::random())))
     }
 
     fn start(

@@ -8,7 +8,8 @@ use crate::tuning::{
 
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// Draw it at random: two sessions of one agency must never share one.
+    /// Draw it at random, even to read: two sessions of one agency must never share one, and it
+    /// also decides which replicas are asked first.
     pub client: ClientId,
     /// How long a command stays valid. At most [`COMMAND_LIFETIME_TICKS_MAX`].
     pub validity_ticks: u32,

@@ -156,8 +156,13 @@ impl Commander {
             self.watches.on_sent(&commands);
             Hashed::new(commands)
         });
+        // A server's lists are side by side in the tree, so that little else is needed to prove them.
+        let mut commands: Vec<_> = commands.collect();
+        commands.sort_by_cached_key(|it| {
+            (it.agency, BTreeSet::from_iter(self.world.edition().group(it.region)))
+        });
         let mut sealed = Vec::new();
-        for all in commands.collect::<Vec<_>>().chunk_by(|a, b| a.agency == b.agency) {
+        for all in commands.chunk_by(|a, b| a.agency == b.agency) {
             let leaves: Vec<_> = all.iter().map(Hashed::hash).collect();
             let key = &self.signers[&all[0].agency].key;
             let seals = Seal::all(key, self.world.id(), aim.0.into(), &leaves);

@@ -21,7 +21,8 @@ pub(super) struct Station {
 impl Station {
     /// One that only reads, from `prefer` first if that is given.
     pub fn reader(stage: &Stage, agency: AgencyId, prefer: Option<ServerId>) -> Result<Self> {
-        let options = Options { prefer: Vec::from_iter(prefer), ..Options::new(ClientId(0)) };
+        let drawn = Options::new(ClientId(rand::random()));
+        let options = Options { prefer: Vec::from_iter(prefer), ..drawn };
         Self::new(stage, agency, &[], options)
     }
 
