@@ -22,9 +22,9 @@ pub(crate) struct Entry {
     /// Whether we have forwarded the entry. If so, it counts against `forward_room` while it is
     /// here.
     pub passed_on: bool,
-    /// The mates that have forwarded the entry to us. They will blame us if we lead and leave it
-    /// out.
-    pub forwarded_by: BTreeSet<ServerId>,
+    /// A mate has forwarded the entry within its rate limit, and will blame us if we lead and leave
+    /// it out. That is settled as it arrives, in the order in which the mate kept to the limit.
+    pub is_backed: bool,
     /// The mate from which the entry first came, or `None` if it came from its client.
     via: Option<ServerId>,
     /// Rises in order of arrival, from 1.
@@ -46,6 +46,25 @@ enum Known {
     Included {
         last_tick: Tick,
     },
+}
+
+/// The tick of each client's newest list in one block.
+struct Newest(BTreeMap<(AgencyId, ClientId), Tick>);
+
+impl Newest {
+    fn in_block(inputs: &Inputs) -> Self {
+        let mut newest = BTreeMap::<_, Tick>::new();
+        for commands in inputs.ticks.iter().flat_map(|tick| &tick.commands) {
+            let tick = newest.entry((commands.agency, commands.client)).or_default();
+            *tick = commands.tick.max(*tick);
+        }
+        Self(newest)
+    }
+
+    fn overtakes(&self, commands: &Commands) -> bool {
+        let newest = self.0.get(&(commands.agency, commands.client));
+        newest.is_some_and(|newest| newest.since(commands.tick) >= OVERTAKEN_TICKS)
+    }
 }
 
 pub(crate) struct CommandPool {
@@ -124,8 +143,10 @@ impl CommandPool {
             && commands.size() <= COMMANDS_BYTES_MAX;
         let timely =
             commands.last_tick() > tip && turn.now >= turn.timetable.pooling_time(commands.tick);
+        let is_backed = via
+            .is_some_and(|mate| turn.forward_limit.pays(turn.now, Party::Server(mate), commands));
         if let Some(place) = self.place_of(&commands.hash()) {
-            self.entries[place].forwarded_by.extend(via);
+            self.entries[place].is_backed |= is_backed;
         }
         if !sound || !timely || self.known.contains_key(&commands.hash()) {
             return Ok(());
@@ -141,23 +162,30 @@ impl CommandPool {
         self.arrivals += 1;
         let (number, wait) = (self.arrivals, Wait::from(turn.now));
         self.known.insert(signed.commands.hash(), Known::Waiting { number });
-        let forwarded_by = BTreeSet::from_iter(via);
-        self.entries.push(Entry { signed, wait, passed_on: false, forwarded_by, via, number });
+        self.entries.push(Entry { signed, wait, passed_on: false, is_backed, via, number });
         Ok(())
     }
 
+    /// The entries that a block of these inputs neither takes nor overtakes.
+    pub fn left_after(&self, inputs: &Inputs) -> Vec<&Entry> {
+        let in_block = inputs.ticks.iter().flat_map(|tick| &tick.commands);
+        let (taken, newest) =
+            (BTreeSet::from_iter(in_block.map(Hashed::hash)), Newest::in_block(inputs));
+        let is_left = |Entry { signed: SignedCommands { commands, .. }, .. }: &&Entry| {
+            !taken.contains(&commands.hash()) && !newest.overtakes(commands)
+        };
+        self.entries.iter().filter(is_left).collect()
+    }
+
     pub fn on_commit(&mut self, tip: Tick, inputs: &Inputs) {
-        let mut newest = BTreeMap::<(AgencyId, ClientId), Tick>::new();
+        let newest = Newest::in_block(inputs);
         for commands in inputs.ticks.iter().flat_map(|tick| &tick.commands) {
-            let tick = newest.entry((commands.agency, commands.client)).or_default();
-            *tick = commands.tick.max(*tick);
             self.known.insert(commands.hash(), Known::Included { last_tick: commands.last_tick() });
         }
         self.entries.retain(|Entry { signed, via, .. }| {
             let commands = &signed.commands;
             let waiting = matches!(self.known.get(&commands.hash()), Some(Known::Waiting { .. }));
-            let newest = newest.get(&(commands.agency, commands.client));
-            let overtaken = newest.is_some_and(|it| it.since(commands.tick) >= OVERTAKEN_TICKS);
+            let overtaken = newest.overtakes(commands);
             let expired = waiting && (commands.last_tick() <= tip || overtaken);
             if expired {
                 self.known.remove(&commands.hash());
