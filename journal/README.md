@@ -8,6 +8,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [commit-protocol](commit-protocol.md): a crossing is a two-party commit on certified streams, and the destination's verdict decides it.
 - [consensus-library](consensus-library.md): consensus is Malachite's Tendermint driver, because it leaves signing, IO and timers to us.
 - [ahead-of-the-tick](ahead-of-the-tick.md): a group agrees before a tick is due, and holds only its precommits until then.
+- [release-ahead](release-ahead.md): an entity is released in its last tick inside a region, which hides a tick of its handoff.
 - [one-signature](one-signature.md): a server signs one Merkle root for each flush, and not each vote.
 - [signatures](signatures.md): the library checks every signature. Our own tables saved too little, and were removed.
 - [proofs-outside-blocks](proofs-outside-blocks.md): a block holds its inputs without their proofs, and a proposal only names them.

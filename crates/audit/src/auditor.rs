@@ -33,7 +33,7 @@ const LATENESS_SECONDS: u32 = 60;
 pub struct Owned<'a> {
     pub owner: RegionId,
     pub entity: &'a Entity,
-    /// A rider is where its vehicle is, and a frozen entity where it was released.
+    /// A rider is where its vehicle is, and a frozen entity goes no further than the border.
     pub position: Point,
 }
 
@@ -299,8 +299,7 @@ impl Auditor {
     pub(crate) fn owned(&self) -> impl Iterator<Item = Owned<'_>> {
         self.regions.iter().flat_map(|region| {
             let owned = region.owned(self.world.tick_hz());
-            // A frozen entity had just stepped outside its region, and snapshots show it at the
-            // border.
+            // A frozen entity stops just outside its region, and snapshots show it at the border.
             let (owner, bounds) = (region.id, self.world.region(region.id).bounds);
             owned.map(move |(entity, at)| Owned { owner, entity, position: bounds.clamp(at) })
         })

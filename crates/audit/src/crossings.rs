@@ -20,6 +20,8 @@ pub struct Frozen {
     pub to: RegionId,
     pub number: u64,
     pub tick: Tick,
+    /// The tick from which it stands at the border: the next, if it was released ahead.
+    pub stops: Tick,
     pub id: EntityId,
     /// The entity, then its riders. Empty if the source released what it did not own.
     pub party: Vec<Entity>,
@@ -245,7 +247,7 @@ fn check_arrival(
         let message = format_args!("vehicle {id} left with {left} riders, and {came} others came");
         return log.report(Breach::RiderUnaccounted, site.of(rider.map(|r| r.id)), message);
     }
-    let passed = judgement.tick.since(release.tick);
+    let passed = judgement.tick.since(release.stops);
     for (sent, came) in release.party.iter().zip(arrived) {
         let late = sent.id == release.id && passed > world.limits().prompt_ticks;
         let motion = if late { sent.motion.delayed(passed) } else { sent.motion };

@@ -146,14 +146,15 @@ impl Region {
     }
 
     /// H6: each entity that the region owns, and where it is. The neighbours must have been
-    /// replayed to the same tick. A frozen entity waits at the point where it was released.
+    /// replayed to the same tick. A frozen entity goes as far as the border, and waits there.
     pub fn owned(&self, tick_hz: u32) -> impl Iterator<Item = (&Entity, Point)> {
         let live = self.begun.iter().flat_map(|Begun { replay, .. }| {
             replay.live().map(|entity| (entity, replay.place(entity)))
         });
+        let now = self.begun.as_ref().map_or(Tick(0), |begun| begun.replay.now());
         let frozen = self.crossings.unaccepted().flat_map(move |release| {
-            let party = &release.party;
-            party.iter().map(move |one| (one, party[0].motion.position(release.tick, tick_hz)))
+            let (party, tick) = (&release.party, release.stops.min(now));
+            party.iter().map(move |one| (one, party[0].motion.position(tick, tick_hz)))
         });
         live.chain(frozen)
     }

@@ -15,6 +15,7 @@ pub struct Snapshot {
 pub struct Listed {
     pub entity: Entity,
     pub position: Point,
+    pub velocity: Velocity,
     /// It is frozen: released to this neighbour, which has not accepted it.
     pub crossing_to: Option<RegionId>,
 }

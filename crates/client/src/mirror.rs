@@ -12,8 +12,9 @@ pub struct Frozen {
     pub to: RegionId,
     pub number: u64,
     pub released_at: Tick,
-    /// Where it stands: the point of the region nearest to where it was released.
-    pub position: Point,
+    /// The tick from which it stands at the border. That is the tick after its release, unless it
+    /// was at the border already.
+    pub stops_at: Tick,
     pub entity: Entity,
     pub riders: Vec<Entity>,
 }
@@ -105,13 +106,36 @@ impl Mirror {
 
     /// Where it will be at a later tick, if nothing happens to it before.
     pub fn position_at(&self, entity: &Entity, tick: Tick) -> Point {
-        let carrier = match entity.status {
-            Status::Aboard(vehicle) => self.get(vehicle).unwrap_or(entity),
-            _ => entity,
-        };
+        let carrier = self.carrier(entity);
         match carrier.status {
             Status::Free => carrier.motion.position(tick, self.tick_hz),
             _ => self.bounds.clamp(carrier.motion.from),
+        }
+    }
+
+    /// Where a release and its riders are at the mirror's tick, if the neighbour has not accepted
+    /// them. They keep to their path as far as the border.
+    pub fn frozen_position(&self, frozen: &Frozen) -> Point {
+        let tick = self.tick.min(frozen.stops_at);
+        self.bounds.clamp(frozen.entity.motion.position(tick, self.tick_hz))
+    }
+
+    /// How a live entity is moving at the mirror's tick. A rider moves as its vehicle does.
+    pub fn velocity(&self, entity: &Entity) -> Velocity {
+        let Entity { motion, status, .. } = self.carrier(entity);
+        let moves = *status == Status::Free && (motion.since..motion.until).contains(&self.tick);
+        if moves { motion.velocity } else { Velocity::default() }
+    }
+
+    pub fn frozen_velocity(&self, frozen: &Frozen) -> Velocity {
+        let moves = self.tick < frozen.stops_at;
+        if moves { frozen.entity.motion.velocity } else { Velocity::default() }
+    }
+
+    fn carrier<'a>(&'a self, entity: &'a Entity) -> &'a Entity {
+        match entity.status {
+            Status::Aboard(vehicle) => self.get(vehicle).unwrap_or(entity),
+            _ => entity,
         }
     }
 
@@ -197,8 +221,8 @@ impl Mirror {
 
     fn freeze(&mut self, key: (RegionId, u64), at: Tick, entity: Entity, riders: Vec<Entity>) {
         let (to, number) = key;
-        let position = self.bounds.clamp(entity.motion.position(at, self.tick_hz));
-        self.frozen.insert(key, Frozen { to, number, released_at: at, position, entity, riders });
+        let stops_at = entity.motion.reached(at, self.bounds, self.tick_hz);
+        self.frozen.insert(key, Frozen { to, number, released_at: at, stops_at, entity, riders });
     }
 }
 

@@ -219,6 +219,7 @@ impl Job {
         let live = |entity: &Entity| Listed {
             entity: entity.clone(),
             position: mirror.position(entity),
+            velocity: mirror.velocity(entity),
             crossing_to: None,
         };
         let mut owned: Vec<_> = mirror.entities().map(live).collect();
@@ -227,7 +228,8 @@ impl Job {
             if !verdicts.is_some_and(|verdicts| verdicts.accepted.contains(&frozen.number)) {
                 owned.extend(frozen.riders.iter().chain([&frozen.entity]).map(|entity| Listed {
                     entity: entity.clone(),
-                    position: frozen.position,
+                    position: mirror.frozen_position(frozen),
+                    velocity: mirror.frozen_velocity(frozen),
                     crossing_to: Some(frozen.to),
                 }));
             }

@@ -158,8 +158,7 @@ impl Gateway {
         blocking(move || {
             let (_permit, world) = (permit, client.world());
             let found = client.find(EntityId(request.id), timeout)?;
-            let carrier = found.vehicle.as_ref().unwrap_or(&found.listed.entity);
-            let seen = Seen::listed(&found.listed, carrier, found.region, found.tick);
+            let seen = Seen::listed(&found.listed, found.region, found.tick);
             let proof =
                 |block, tick| Some(outgoing::certificate(world, block, tick, request.proofs));
             let handoffs = client.handoffs(&found, limit as usize, timeout)?;

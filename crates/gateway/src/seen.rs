@@ -17,25 +17,20 @@ pub struct Seen<'a> {
 }
 
 impl<'a> Seen<'a> {
-    /// An entity from a snapshot. `carrier` is its vehicle, or else the entity itself.
-    pub fn listed(listed: &'a Listed, carrier: &Entity, region: RegionId, tick: Tick) -> Self {
-        let Listed { ref entity, position, crossing_to } = *listed;
-        let velocity = crossing_to.map_or(velocity(carrier, tick), |_| Velocity::default());
+    /// An entity from a snapshot.
+    pub fn listed(listed: &'a Listed, region: RegionId, tick: Tick) -> Self {
+        let Listed { ref entity, position, velocity, crossing_to } = *listed;
         Self { entity, region, tick, position, velocity, crossing_to }
     }
 
     pub fn all_in(snapshot: &'a Snapshot) -> impl Iterator<Item = Self> {
         snapshot.regions.iter().flat_map(move |(region, owned)| {
-            owned.iter().map(move |listed| {
-                let place = |id| owned.binary_search_by_key(&id, |other| other.entity.id).ok();
-                let carrier = vehicle(&listed.entity).and_then(place).map_or(listed, |n| &owned[n]);
-                Self::listed(listed, &carrier.entity, *region, snapshot.tick)
-            })
+            owned.iter().map(move |listed| Self::listed(listed, *region, snapshot.tick))
         })
     }
 
     pub fn vehicle(&self) -> Option<EntityId> {
-        vehicle(self.entity)
+        if let Status::Aboard(vehicle) = self.entity.status { Some(vehicle) } else { None }
     }
 
     /// The entity's state, and the region beyond the border that it is at, if any.
@@ -48,15 +43,4 @@ impl<'a> Seen<'a> {
             (Status::Refused { to, .. }, None) => (api::State::Refused, Some(to)),
         }
     }
-}
-
-pub fn vehicle(entity: &Entity) -> Option<EntityId> {
-    if let Status::Aboard(vehicle) = entity.status { Some(vehicle) } else { None }
-}
-
-/// How a live entity that is not a rider is moving.
-pub fn velocity(entity: &Entity, tick: Tick) -> Velocity {
-    let Motion { velocity, since, until, .. } = entity.motion;
-    let moves = entity.status == Status::Free && (since..until).contains(&tick);
-    if moves { velocity } else { Velocity::default() }
 }

@@ -34,7 +34,7 @@ pub struct Limits {
     pub open_releases: u32,
     /// H5: a border also holds entities while one of its open releases is this many ticks old.
     pub open_ticks: u32,
-    /// An entity accepted at most this long after its release keeps its path unbroken.
+    /// An entity accepted at most this long after it reached the border keeps its path unbroken.
     pub prompt_ticks: u32,
     /// Ticks between a region's checkpoints.
     pub checkpoint_ticks: u32,

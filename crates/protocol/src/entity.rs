@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{AgencyId, EntityId, Point, RegionId, Tick, Velocity};
+use crate::{AgencyId, EntityId, Point, Rect, RegionId, Tick, Velocity};
 
 pub const ATTRIBUTE_BYTES_MAX: usize = 4_096;
 pub const WAYPOINTS_MAX: usize = 1_024;
@@ -139,6 +139,12 @@ impl Motion {
             moved.saturating_add(from.into()).clamp(i32::MIN.into(), i32::MAX.into()) as i32
         };
         Point { x: along(self.from.x, self.velocity.x), y: along(self.from.y, self.velocity.y) }
+    }
+
+    /// H1: the tick at which an entity that was released from `bounds` with this motion reaches
+    /// the border. That is the tick of its release, or the next if it was released ahead.
+    pub fn reached(&self, released: Tick, bounds: Rect, tick_hz: u32) -> Tick {
+        released.plus(bounds.contains(self.position(released, tick_hz)).into())
     }
 
     /// The same path, travelled `ticks` later.

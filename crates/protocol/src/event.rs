@@ -24,7 +24,8 @@ pub enum Event {
     Spawned(Box<Entity>),
     Retired(EntityId),
     /// H1: the entity is frozen with this motion and the status `Free`, and so are its riders.
-    /// `reached` is the tick at which this attempt first reached the border.
+    /// `reached` is the tick at which this attempt first reaches the border: the next tick if it is
+    /// released ahead, and an earlier one if it was held.
     Released {
         to: RegionId,
         number: u64,

@@ -54,7 +54,9 @@ pub(crate) fn restore(
     let mut crossings = Vec::new();
     for border in borders.iter().map(Border::state) {
         for (number, tick, release) in border.open() {
-            let frozen_at = release.traveller.entity.motion.position(tick, world.tick_hz());
+            let motion = release.traveller.entity.motion;
+            let reached = motion.reached(tick, world.region(region).bounds, world.tick_hz());
+            let frozen_at = motion.position(reached, world.tick_hz());
             let sound =
                 ranges::release(world, edition, release) && world.bounds().contains(frozen_at);
             if !sound || !release.residents().all(issued) {

@@ -6,7 +6,7 @@ use std::{cell::Cell, sync::Arc};
 
 use baton_protocol::{
     Action, AgencyId, CertifiedBlock, Changes, Command, Entity, EntityId, Event, Obstacle, Order,
-    Outcome, Refusal, Rejection, Verdict as Word, decode, encode,
+    Outcome, Refusal, Rejection, Tick, Verdict as Word, decode, encode,
 };
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -40,6 +40,13 @@ pub const OF_ANY_WORLD: &[Trial] = &[
     }),
     ("a release left out", Promise::BothCertificates, |entries| {
         edit_event(entries, |event| matches!(event, Event::Released { .. }).then(Vec::new))
+    }),
+    ("a release two ticks ahead", Promise::Release, |entries| early_release(entries)),
+    ("a release that misdates its crossing", Promise::Release, |entries| {
+        edit_event(entries, |event| {
+            let Event::Released { to, number, id, reached, motion } = *event else { return None };
+            Some(vec![Event::Released { to, number, id, reached: reached.next(), motion }])
+        })
     }),
     ("a seizure", Promise::BothCertificates, |entries| {
         edit_event(entries, |event| {
@@ -299,6 +306,40 @@ fn mid_stream(entries: &[Entry]) -> Option<usize> {
         (0..entries.len()).filter(is_ours).take(11).collect::<Vec<_>>()
     };
     (0..20).map(of_stream).find(|places| places.len() == 11).map(|places| places[9])
+}
+
+/// Moves a border's first release to the end of the tick before, with all else about it true.
+fn early_release(entries: &mut [Entry]) -> Option<()> {
+    let mut blocks = entries.iter().filter_map(|entry| match &entry.fact {
+        Fact::Block { block, .. } => {
+            Some((block.header(), decode::<Changes>(&block.changes).ok()?))
+        }
+        _ => None,
+    });
+    let (region, tick, release) = blocks.find_map(|(header, changes)| {
+        let ticks = changes.into_iter().zip((header.first_tick.0..).map(Tick));
+        let mut events = ticks.flat_map(|(all, tick)| all.into_iter().map(move |it| (tick, it)));
+        events.find_map(|(tick, event)| match event {
+            Event::Released { number: 0, reached, motion, .. }
+                if motion.since.next() < tick && tick < reached =>
+            {
+                Some((header.region, tick, event))
+            }
+            _ => None,
+        })
+    })?;
+    for entry in entries {
+        let Fact::Block { block, .. } = &mut entry.fact else { continue };
+        if block.header().region == region {
+            let mut changes: Changes = decode(&block.changes).ok()?;
+            for (events, at) in changes.iter_mut().zip((block.header().first_tick.0..).map(Tick)) {
+                events.retain(|event| *event != release);
+                events.extend((at.next() == tick).then(|| release.clone()));
+            }
+            block.changes = encode(&changes).into();
+        }
+    }
+    Some(())
 }
 
 /// Says that every boarding which was rejected as impossible took effect.

@@ -2,6 +2,7 @@
 //! for one thing, and the audit must report that thing and nothing else. So no check can hide behind
 //! another, as it can in a doctored run.
 
+mod ahead;
 mod borders;
 mod chains;
 mod commands;

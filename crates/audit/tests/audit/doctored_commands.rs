@@ -48,8 +48,13 @@ fn tell(doctor: &mut Doctor, command: CommandId, fate: Option<Fate>) {
 fn an_acknowledgement_past_the_end_of_the_recording_is_no_pass() {
     let mut doctor = Doctor::new();
     let Applied { id: command, answer, effect } = a_set(&doctor);
-    doctor.replace(&answer, []);
     doctor.replace(&effect, []);
+    // The answers to its other copies go too, or they would show that it took effect before.
+    let answers =
+        |spot: &Spot| matches!(spot.event, Event::Answered { command: id, .. } if id == command);
+    for spot in Vec::from_iter(doctor.spots().filter(answers)) {
+        doctor.replace(&spot, []);
+    }
     tell(
         &mut doctor,
         command,

@@ -290,8 +290,23 @@ fn a_jump_or_a_dash() {
 fn an_entity_that_is_never_released_is_astray_from_the_tick_it_left() {
     let mut doctor = Doctor::new();
     let [release, ..] = first_handoff(&doctor);
+    let Event::Released { id, reached, .. } = release.event else { unreachable!() };
     doctor.replace(&release, []);
-    doctor.assert_at(Breach::Astray, &release);
+    doctor.assert_named(Breach::Astray, id, (release.region, reached));
+}
+
+#[test]
+fn a_release_two_ticks_ahead_of_the_border() {
+    let mut doctor = Doctor::new();
+    let is_ahead = |spot: &Spot| {
+        matches!(spot.event, Event::Released { number: 0, reached, motion, .. }
+            if motion.since.next() < spot.tick && spot.tick < reached)
+    };
+    let release = doctor.spots().find(is_ahead).unwrap();
+    let early = Spot { tick: release.tick.minus(1), ..release.clone() };
+    doctor.replace(&release, []);
+    doctor.add(early.region, early.tick, [early.event.clone()]);
+    doctor.assert_at(Breach::WrongRelease, &early);
 }
 
 #[test]

@@ -41,7 +41,7 @@ impl EntityView {
     pub const HEADING: &str = "id\tkind\tagency\tregion\teast m\tnorth m\tm/s\thops\tstatus";
 
     pub fn new(world: &World, region: RegionId, listed: &Listed) -> Self {
-        let Listed { entity, position, crossing_to } = listed;
+        let Listed { entity, position, crossing_to, .. } = listed;
         Self {
             id: entity.id,
             kind: entity.kind,

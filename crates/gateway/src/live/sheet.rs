@@ -7,7 +7,7 @@ use baton_client::{Error, Frozen, Mirror, VerifiedBlock, VerifiedCheckpoint};
 use baton_protocol::*;
 use rustc_hash::FxHashMap;
 
-use crate::seen::{self, Seen};
+use crate::seen::Seen;
 
 /// The most accepted releases that are kept for a neighbour that has not been heard from.
 const DEPARTED_MAX: usize = 1 << 18;
@@ -157,13 +157,12 @@ impl Sheet {
     }
 
     fn see<'a>(&self, entity: &'a Entity) -> Seen<'a> {
-        let carrier = seen::vehicle(entity).and_then(|id| self.mirror.get(id)).unwrap_or(entity);
         Seen {
             entity,
             region: self.mirror.region(),
             tick: self.tick(),
-            position: self.mirror.position(carrier),
-            velocity: seen::velocity(carrier, self.tick()),
+            position: self.mirror.position(entity),
+            velocity: self.mirror.velocity(entity),
             crossing_to: None,
         }
     }
@@ -171,12 +170,14 @@ impl Sheet {
     /// The traveller and its riders.
     pub fn see_release<'a>(&self, frozen: &'a Frozen) -> impl Iterator<Item = Seen<'a>> + use<'a> {
         let (region, tick) = (self.mirror.region(), self.tick());
+        let position = self.mirror.frozen_position(frozen);
+        let velocity = self.mirror.frozen_velocity(frozen);
         frozen.riders.iter().chain([&frozen.entity]).map(move |entity| Seen {
             entity,
             region,
             tick,
-            position: frozen.position,
-            velocity: Velocity::default(),
+            position,
+            velocity,
             crossing_to: Some(frozen.to),
         })
     }

@@ -25,11 +25,15 @@ struct Version {
     region: RegionId,
     hops: u32,
     crossing_to: Option<RegionId>,
+    /// One that was released ahead stops at the border if its verdict is late, and no event says so.
+    has_stopped: bool,
 }
 
 impl Version {
     fn of(seen: &Seen) -> Self {
-        Self { region: seen.region, hops: seen.entity.hops, crossing_to: seen.crossing_to }
+        let Seen { region, entity, crossing_to, velocity, .. } = *seen;
+        let has_stopped = crossing_to.is_some() && velocity == Velocity::default();
+        Self { region, hops: entity.hops, crossing_to, has_stopped }
     }
 }
 

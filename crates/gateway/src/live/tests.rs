@@ -273,3 +273,47 @@ fn a_watcher_is_told_when_an_entity_stops_for_lack_of_budget() {
     }
     assert!(stops > 5, "only {stops} stopped");
 }
+
+/// A watcher moves each entity on at the velocity that it was last told.
+#[test]
+fn a_watcher_follows_a_release_to_the_border_and_is_told_if_it_must_stop_there() {
+    let history = play(&mut Dice::seed_from_u64(0));
+    let History { fixture: Fixture { world, genesis, .. }, blocks, .. } = &history;
+    let filter = Filter::new(world, None).unwrap();
+    let (mut picture, mut changes) = (Picture::default(), Table::new(world, filter.clone()));
+    let (mut told, mut ahead, mut stopped) = (BTreeMap::new(), 0, 0);
+    for tick in (1..=TICKS).map(Tick) {
+        let deliver = |region: RegionId| {
+            let first = VerifiedCheckpoint::genesis(world, region, genesis[region.index()].clone());
+            let sheet = (tick == Tick(1)).then(|| Sheet::new(world, first.unwrap()));
+            let block = blocks[region.index()][tick.0 as usize - 1].clone();
+            Delivery { region, sheet, blocks: Ok(vec![block]) }
+        };
+        picture
+            .advance(tick, world.region_ids().map(deliver).collect(), |r, id| changes.touch(r, id));
+        for Seen { entity, position: from, velocity, .. } in changes.take(&picture).0 {
+            told.insert(entity.id, Motion { velocity, ..Motion::still(from, tick) });
+        }
+        for seen @ Seen { entity, position, .. } in picture.entities(&filter, 1_000).0 {
+            let (bounds, reckoned) =
+                (world.region(seen.region).bounds, told[&entity.id].position(tick, 20));
+            let error = position.x.abs_diff(reckoned.x).max(position.y.abs_diff(reckoned.y));
+            assert!(
+                error <= 1 && bounds.contains(position),
+                "{seen:?} is reckoned at {reckoned:?}"
+            );
+            let on_its_path = entity.motion.position(tick, 20);
+            if seen.crossing_to.is_some() && bounds.contains(on_its_path) {
+                assert_eq!((position, seen.velocity), (on_its_path, entity.motion.velocity));
+                ahead += 1;
+            } else if seen.crossing_to.is_some() {
+                let is_at_border = bounds.min.x == position.x
+                    || bounds.min.y == position.y
+                    || !bounds.contains(Point { x: position.x + 1, y: position.y + 1 });
+                assert!(is_at_border && seen.velocity == Velocity::default(), "{seen:?}");
+                stopped += 1;
+            }
+        }
+    }
+    assert!(ahead > 50 && stopped > 50, "only {ahead} ahead and {stopped} stopped");
+}

@@ -95,7 +95,7 @@ fn a_staged_block_does_not_show_in_what_is_sent() {
 
 #[test]
 fn a_neighbour_cannot_trim_an_open_release() {
-    let Land { mut regions, .. } = Land::new(&[eastbound(Person, 1), eastbound(Person, 2)]);
+    let Land { mut regions, .. } = Land::new(&[eastbound(Person, 1), eastbound(Person, 3)]);
     let region = &mut regions[0];
     advance(region, 2);
     let verdicts = vec![Verdict::Accept];

@@ -85,7 +85,7 @@ fn commands_apply_in_their_clients_order() {
 
 #[test]
 fn a_command_applies_once_across_a_border() {
-    let mut land = Land::new(&[eastbound(Person, 2)]);
+    let mut land = Land::new(&[eastbound(Person, 3)]);
     let first = land.command(set(FIRST, 1));
     let second = Command { after: Some(first.number), ..land.command(set(FIRST, 2)) };
     assert_eq!(land.send(A, &first), Applied(Some(FIRST)));

@@ -76,7 +76,7 @@ fn edit_frozen(state: &mut Checkpoint, change: impl FnOnce(&mut Entity)) {
 
 #[test]
 fn a_checkpoint_is_restored_up_to_each_bound_and_no_further() {
-    let changes: [fn(&mut Checkpoint, u32); 10] = [
+    let changes: [fn(&mut Checkpoint, u32); 11] = [
         |it, over| it.region = RegionId(over as u16),
         |it, over| edit_header(it, |header| header.region = RegionId(over as u16)),
         |it, over| edit_header(it, |header| header.height = Height(7 + over)),
@@ -89,7 +89,15 @@ fn a_checkpoint_is_restored_up_to_each_bound_and_no_further() {
         |it, over| it.borders[0].judged = u64::MAX / 2 + u64::from(over),
         |it, over| edit_frozen(it, |entity| entity.speed = SPEED_MAX + over),
         |it, over| edit_frozen(it, |entity| entity.id = EntityId::new(A, 2 * over)),
-        |it, over| edit_frozen(it, |entity| entity.motion.from.x = 194_999 + over as i32),
+        |it, over| edit_frozen(it, |entity| entity.motion.from.x = 195_999 + over as i32),
+        // It is inside when it is released, and its next step ends at the world's edge.
+        |it, over| {
+            let (from, velocity) =
+                (metres(99, 50), Velocity { x: 2_019_980 + 20 * over as i32, y: 0 });
+            edit_frozen(it, |entity| {
+                entity.motion = Motion { velocity, ..Motion::still(from, Tick(4)) }
+            })
+        },
     ];
     for (n, change) in changes.into_iter().enumerate() {
         assert!(restored(|it| change(it, 0)).is_ok(), "{n}");
@@ -125,7 +133,7 @@ fn a_command_budget_of_one_byte_lets_a_list_in_and_none_does_not() {
 
 #[test]
 fn the_oldest_open_release_is_known_after_earlier_batches_are_forgotten() {
-    let mut land = Land::new(&[eastbound(Person, 1), eastbound(Person, 6)]);
+    let mut land = Land::new(&[eastbound(Person, 1), eastbound(Person, 7)]);
     land.run(5);
     assert_eq!(land.regions[0].oldest_open(B), None);
     land.run(1);

@@ -32,7 +32,7 @@ fn jammed() -> Land {
 
 #[test]
 fn a_prompt_crossing_takes_three_ticks_and_leaves_the_path_unbroken() {
-    let mut land = Land::new(&[eastbound(Vehicle, 3)]);
+    let mut land = Land::new(&[eastbound(Vehicle, 4)]);
     land.run(4);
     assert_eq!(land.regions[0].oldest_open(B), Some(Tick(3)));
     assert_eq!(land.regions[0].locate(FIRST), Some(Presence::Released { hops: 0, to: B }));
@@ -40,7 +40,7 @@ fn a_prompt_crossing_takes_three_ticks_and_leaves_the_path_unbroken() {
     assert_eq!(land.seen(A, released), [(3, (FIRST, B))]);
     assert_eq!(land.seen(B, arrived), [(4, FIRST)]);
     assert_eq!(land.seen(A, settled), [(5, (FIRST, Verdict::Accept))]);
-    assert_eq!(land.position(FIRST), metres(107, 50));
+    assert_eq!(land.position(FIRST), metres(106, 50));
     assert_eq!(land.regions[1].locate(FIRST), Some(Presence::Live { hops: 1 }));
     assert_eq!((land.regions[0].locate(FIRST), land.regions[0].oldest_open(B)), (None, None));
     assert_eq!(land.regions[0].border(B).unwrap().outbox, []);
@@ -50,7 +50,7 @@ fn a_prompt_crossing_takes_three_ticks_and_leaves_the_path_unbroken() {
 fn a_corner_leads_straight_to_the_diagonal_neighbour() {
     let mut land = Land::new(&[entity(Person, metres(99, 99), Plan::Goto(metres(110, 110)))]);
     land.run(20);
-    assert_eq!(land.seen(A, released), [(2, (FIRST, D))]);
+    assert_eq!(land.seen(A, released), [(1, (FIRST, D))]);
     assert_eq!((land.home(FIRST), land.entity(FIRST).hops), (Some(D), 1));
 }
 
@@ -83,7 +83,7 @@ fn an_entity_comes_round_while_its_first_release_is_open() {
     land.cut.insert((B, A));
     land.run(50);
     assert_eq!(land.regions[0].locate(FIRST), Some(Presence::Live { hops: 3 }));
-    assert_eq!(land.regions[0].oldest_open(B), Some(Tick(5)));
+    assert_eq!(land.regions[0].oldest_open(B), Some(Tick(4)));
 
     land.act(FIRST, Action::Drive { speed: 20_000, plan: Plan::Goto(metres(94, 101)) });
     land.run(10);
@@ -95,7 +95,7 @@ fn an_entity_comes_round_while_its_first_release_is_open() {
 
 #[test]
 fn one_refusal_does_not_hold_up_its_batch_and_is_tried_again_each_second() {
-    let mut land = Land::new(&[Person, Aircraft, Person].map(|kind| eastbound(kind, 3)));
+    let mut land = Land::new(&[Person, Aircraft, Person].map(|kind| eastbound(kind, 4)));
     land.close(B, &[Aircraft]);
     land.run(29);
     assert_eq!(land.seen(B, arrived), [(4, FIRST), (4, THIRD)]);
@@ -111,7 +111,7 @@ fn one_refusal_does_not_hold_up_its_batch_and_is_tried_again_each_second() {
 fn a_vehicle_is_refused_with_its_riders_if_they_do_not_all_fit() {
     let rider = entity(Person, metres(90, 50), Plan::Stop);
     let local = entity(Person, metres(150, 50), Plan::Stop);
-    let entities = [eastbound(Vehicle, 3), rider, local];
+    let entities = [eastbound(Vehicle, 4), rider, local];
     let mut land = Land::with(&entities, |charter| charter.agencies[0].quotas.entities_max = 2);
     land.act(SECOND, Action::Board { vehicle: FIRST });
     land.run(4);
@@ -163,7 +163,7 @@ fn a_held_entity_crosses_when_there_is_room_and_does_not_teleport() {
 
 #[test]
 fn an_old_release_holds_the_border_and_the_longest_held_goes_first() {
-    let entities = [12, 11, 10, 1].map(|tick| eastbound(Person, tick));
+    let entities = [13, 12, 11, 1].map(|tick| eastbound(Person, tick));
     let mut land = Land::with(&entities, |charter| charter.limits.open_ticks = 10);
     land.cut.insert((B, A));
     land.run(20);

@@ -49,7 +49,7 @@ pub fn at_speed(kind: Kind, at: Point, speed: u32, plan: Plan) -> Entity {
     StandardRules::set_off(entity, Tick(0), HZ)
 }
 
-/// It leaves A for B at tick `tick`.
+/// It is first outside A, and in B, at tick `tick`. With room it is released a tick before.
 pub fn eastbound(kind: Kind, tick: i32) -> Entity {
     entity(kind, metres(100 - tick, 50), Plan::Coast(EAST))
 }

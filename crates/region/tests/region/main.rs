@@ -1,5 +1,6 @@
 //! Regions driven through their public interface, with no consensus in between.
 
+mod ahead;
 mod blocks;
 mod commands;
 mod edges;

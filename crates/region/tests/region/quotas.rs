@@ -121,7 +121,7 @@ fn a_crowd_crosses_once_and_stops_at_full_speed_whatever_the_rate() {
     let crowd = vec![entity(Person, metres(98, 50), Plan::Goto(metres(103, 50))); 500];
     let mut land = with_quotas(&crowd, |quotas| quotas.motion_bytes_per_s = 1);
     land.run(10);
-    assert!(releases(&land, A).iter().all(|(tick, _)| *tick == 2));
+    assert!(releases(&land, A).iter().all(|(tick, _)| *tick == 1));
     assert_eq!(land.views[B.index()].live.len(), 500);
     assert!(throttles(&land, A).is_empty() && throttles(&land, B).is_empty());
 }
@@ -263,7 +263,7 @@ fn one_agency_cannot_take_all_of_a_borders_open_releases() {
     let mut land = Land::with(&entities, |charter| charter.limits.open_releases = 8);
     land.cut.insert((A, B));
     land.run(5);
-    let expected = [(2, 1), (2, 2), (2, 3), (2, 4), (5, 0)].map(|(tick, id)| (tick, EntityId(id)));
+    let expected = [(1, 1), (1, 2), (1, 3), (1, 4), (4, 0)].map(|(tick, id)| (tick, EntityId(id)));
     assert_eq!(releases(&land, A), expected);
     land.cut.clear();
     land.run(12);
@@ -316,7 +316,7 @@ fn another_agencys_people_board_only_while_they_are_invited() {
 #[test]
 fn a_vehicles_agency_pays_for_its_riders() {
     let rider = others(entity(Person, metres(90, 50), Plan::Stop));
-    let bus = Entity { invited: Some(AgencyId(1)), ..eastbound(Vehicle, 2) };
+    let bus = Entity { invited: Some(AgencyId(1)), ..eastbound(Vehicle, 3) };
     let mut land = Land::new(&[bus, rider]);
     let board = land.command(Order::Entity(SECOND, Action::Board { vehicle: FIRST }));
     land.send_as(A, 1, 2, &board);

@@ -46,7 +46,6 @@ fn guests_can_fill_the_seats_and_grow_at_their_hosts_cost_until_the_vehicle_is_r
 
     let before = land.regions[0].accounts()[0].motion;
     land.act(FIRST, drive_east());
-    land.run(1);
     let release = &land.history[A.index()].iter().flat_map(|step| &step.events);
     assert!(release.clone().any(|event| matches!(event, Event::Released { .. })));
     let paid = before - land.regions[0].accounts()[0].motion;

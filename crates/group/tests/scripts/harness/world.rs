@@ -62,9 +62,9 @@ fn fixture(f: u8) -> Fixture {
     Fixture { server_keys: keys, ..fixture }
 }
 
-/// A person who walks 100 mm a tick, and so passes `border` in `tick`.
+/// A person who walks 100 mm a tick, and is released in `tick`, the last before it passes `border`.
 fn walker(border: i32, direction: i32, tick: u32) -> Entity {
-    let at = Point { x: border - direction * (100 * tick as i32 - 50), y: 50_000 };
+    let at = Point { x: border - direction * (100 * tick as i32 + 50), y: 50_000 };
     let velocity = Velocity { x: direction * 2_000, y: 0 };
     Entity {
         speed: 2_000,

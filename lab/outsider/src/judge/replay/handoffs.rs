@@ -21,6 +21,10 @@ pub struct Border {
 #[derive(Clone)]
 struct Frozen {
     tick: Tick,
+    /// Where it was when it was released.
+    start: Point,
+    /// When and where it stops, at the border.
+    stops: Tick,
     position: Point,
     traveller: Entity,
     riders: Vec<Entity>,
@@ -44,7 +48,8 @@ impl Replay<'_> {
         let waiting =
             self.frozen().filter(|(.., open)| !matches!(open.word, Some((_, Word::Accept))));
         waiting.flat_map(|(region, to, open)| {
-            let (position, crossing_to) = (open.position, Some(to));
+            let position = if self.tick < open.stops { open.start } else { open.position };
+            let crossing_to = Some(to);
             open.everyone().map(move |entity| Owned {
                 region,
                 entity,
@@ -62,6 +67,14 @@ impl Replay<'_> {
             own + open.len() < limits.open_releases as usize
                 && open.front().is_none_or(|first| self.tick.since(first.tick) < limits.open_ticks)
         })
+    }
+
+    /// The neighbour into which a free entity's motion has taken it by `tick`, if any.
+    pub(super) fn beyond(&self, here: RegionId, entity: &Entity, tick: Tick) -> Option<RegionId> {
+        let (at, bounds) = (self.along(&entity.motion, tick), self.world.region(here).bounds);
+        let left = !bounds.contains(at) && self.world.bounds().contains(at);
+        let to = self.world.region_at(bounds.widened().clamp(at));
+        to.filter(|_| left && entity.status == Status::Free)
     }
 
     /// Where the newest open release of an entity from this region is bound.
@@ -97,12 +110,7 @@ impl Step<'_, '_> {
         match entity.status {
             Status::Held { to: beyond, .. } => beyond == to,
             Status::Refused { to: beyond, retry } => beyond == to && retry <= self.replay.tick,
-            _ => {
-                let world = self.replay.world;
-                let at = self.replay.along(&entity.motion, self.replay.tick);
-                let beyond = world.region(self.here).bounds.widened().clamp(at);
-                self.is_outside(entity) && world.region_at(beyond) == Some(to)
-            }
+            _ => self.replay.beyond(self.here, entity, self.replay.tick) == Some(to),
         }
     }
 
@@ -115,13 +123,25 @@ impl Step<'_, '_> {
         self.replace(Entity { motion, status: Status::Held { to, reached }, ..entity });
     }
 
-    pub(super) fn release(&mut self, to: RegionId, number: u64, id: EntityId, motion: Motion) {
+    pub(super) fn release(
+        &mut self,
+        to: RegionId,
+        number: u64,
+        id: EntityId,
+        reached: Tick,
+        motion: Motion,
+    ) {
         let Some(entity) = self.live(id) else { return };
         let (here, tick) = (self.here, self.replay.tick);
         let border = self.border(here, to);
         let next = number == border.settled + border.open.len() as u64;
-        let lawful = next && self.is_at_border(&entity, to);
-        self.case(Promise::Release, lawful, "it is out of turn, or not at that border");
+        let ahead =
+            !self.is_outside(&entity) && self.replay.beyond(here, &entity, tick.next()) == Some(to);
+        let lawful = next && (ahead || self.is_at_border(&entity, to));
+        self.case(Promise::Release, lawful, "it is out of turn, or over a tick from that border");
+        let stops = tick.plus(ahead.into());
+        let truly = if let Status::Held { reached, .. } = entity.status { reached } else { stops };
+        self.require(Promise::Release, reached == truly, "that is not when it reaches the border");
         let room = self.replay.has_room(here, to, entity.agency);
         self.require(Promise::Hold, room, "the border has no room");
         let place_in_queue = |entity: &Entity| match entity.status {
@@ -140,8 +160,11 @@ impl Step<'_, '_> {
 
         let traveller = Entity { motion, status: Status::Free, ..entity };
         self.replace(traveller.clone());
-        let position = self.replay.position(here, &traveller);
-        let frozen = Frozen { tick, position, traveller, riders: self.riders_of(id), word: None };
+        let start = self.replay.position(here, &traveller);
+        let bounds = self.replay.world.region(here).bounds;
+        let (position, riders) =
+            (bounds.clamp(self.replay.along(&motion, stops)), self.riders_of(id));
+        let frozen = Frozen { tick, start, stops, position, traveller, riders, word: None };
         frozen.everyone().for_each(|entity| drop(self.region_mut().live.remove(&entity.id)));
         self.border(here, to).open.push_back(frozen);
     }
@@ -211,7 +234,7 @@ impl Step<'_, '_> {
             Some(mut frozen) => {
                 let welcome = self.grounds_to_refuse(&frozen).is_none();
                 self.require(Promise::Refusal, welcome, "it should have been refused");
-                let waited = now.since(frozen.tick);
+                let waited = now.since(frozen.stops);
                 if waited > self.replay.world.limits().prompt_ticks {
                     frozen.traveller.motion = frozen.traveller.motion.delayed(waited);
                 }
@@ -253,7 +276,7 @@ impl Step<'_, '_> {
         if word == Word::Accept {
             return;
         }
-        // It stands where it was frozen, as the `Waiting` that must follow says.
+        // It stands where it stopped, as the `Waiting` that must follow says.
         let mut traveller = frozen.traveller;
         match rest.pop_front_if(|next| matches!(next, Event::Waiting { id: who, .. } if *who == id))
         {

@@ -271,7 +271,9 @@ impl Step<'_, '_> {
             Event::Waiting { id, motion, status: Status::Held { to, reached } } => {
                 self.hold(id, motion, to, reached);
             }
-            Event::Released { to, number, id, motion, .. } => self.release(to, number, id, motion),
+            Event::Released { to, number, id, reached, motion } => {
+                self.release(to, number, id, reached, motion);
+            }
             Event::Arrived { from, number, ref entity, ref riders } => {
                 self.arrive(from, number, entity, riders);
             }

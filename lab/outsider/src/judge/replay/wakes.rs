@@ -15,7 +15,10 @@ impl Replay<'_> {
                     Status::Free => {
                         let at = self.along(&entity.motion, tick);
                         let inside = self.world.region(here).bounds.contains(at);
-                        (Promise::Wakes, inside && (throttled || entity.motion.until > tick))
+                        let ahead = self.beyond(here, entity, tick.next());
+                        let due = entity.motion.until <= tick
+                            || ahead.is_some_and(|to| self.has_room(here, to, entity.agency));
+                        (Promise::Wakes, inside && (throttled || !due))
                     }
                     Status::Held { to, .. } => {
                         (Promise::Hold, throttled || !self.has_room(here, to, entity.agency))
