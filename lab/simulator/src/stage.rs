@@ -13,7 +13,7 @@ pub const SPEED_MOST: u32 = 60_000;
 /// A quota of held bytes so small that a command which enlarges an entity may be rejected.
 pub const HELD_BYTES_LEAST: u32 = 500;
 /// A budget for commands of about three a second, which is far less than the clients offer.
-pub const COMMAND_BYTES_LEAST: u32 = 1_500;
+const COMMAND_BYTES_LEAST: u32 = 1_500;
 /// The servers have this long to find each other before tick 0.
 const PRELUDE_MS: u64 = 300;
 /// One seed in this many signs with Ed25519, which makes it several times dearer.

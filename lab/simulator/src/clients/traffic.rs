@@ -56,7 +56,9 @@ impl Traffic {
     ) -> Result<(), Error> {
         if let Some(issued) = self.applied.take_if(|_| self.is_steady && self.dice.percent(5)) {
             let (id, command) = (issued.id, issued.command.clone());
-            auditor.feed(Entry::Offered { id, command, intent: Intent::Bad(Flaw::Replay) });
+            let intent = Intent::Bad(Flaw::Replay);
+            auditor.feed(Entry::Offered { id, command, intent });
+            self.unanswered.insert(id, (issued.clone(), intent));
             return session.replay(now, issued);
         }
         let target = self.dice.roll(0..self.entities.len());
@@ -167,6 +169,14 @@ impl Traffic {
     pub fn on_redated(&mut self, issued: Issued, auditor: &mut Auditor) {
         let (_, intent) = self.unanswered[&issued.id];
         self.note(issued, intent, auditor);
+    }
+
+    pub fn unanswered(&self) -> impl Iterator<Item = &Issued> {
+        self.unanswered.values().map(|(issued, _)| issued)
+    }
+
+    pub fn on_unknown(&mut self, id: CommandId) {
+        self.unanswered.remove(&id);
     }
 
     pub fn on_answer(&mut self, answer: &Answer) {

@@ -5,11 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use baton_client::VerifiedBlock;
 use baton_protocol::*;
 
-use crate::{
-    Tally,
-    stage::{COMMAND_BYTES_LEAST, COMMANDING_AGENCIES},
-    tally::Seen,
-};
+use crate::{Tally, tally::Seen};
 
 pub struct Chronicle {
     world: Arc<World>,
@@ -20,9 +16,6 @@ pub struct Chronicle {
     open: BTreeMap<(RegionId, RegionId, u64), Tick>,
     severed: Vec<(RegionId, RegionId)>,
     pub has_release: bool,
-    /// Set whenever one of the clients' agencies is throttled in a world that has the smallest
-    /// budget for commands.
-    pub is_rationed: bool,
     pub tally: Tally,
 }
 
@@ -31,7 +24,7 @@ impl Chronicle {
         let first = |region| (Tick(0), world.edition().first_led_by(region));
         let tips = world.region_ids().map(first).collect();
         let (deposed, open, severed, tally) = Default::default();
-        Self { world, tips, deposed, open, severed, has_release: false, is_rationed: false, tally }
+        Self { world, tips, deposed, open, severed, has_release: false, tally }
     }
 
     pub fn on_block(&mut self, block: &VerifiedBlock) {
@@ -73,11 +66,7 @@ impl Chronicle {
             Event::Answered { outcome: Outcome::Applied(_), .. } => Seen::CommandsApplied,
             Event::Answered { outcome: Outcome::Rejected(_), .. } => Seen::CommandsRejected,
             Event::Answered { outcome: Outcome::TryAgain(_), .. } => Seen::CommandsRetried,
-            Event::Throttled { agency, budget: Budget::Commands } => {
-                let rate = self.world.edition().agency(agency).quotas.command_bytes_per_s;
-                self.is_rationed |= agency.0 < COMMANDING_AGENCIES && rate == COMMAND_BYTES_LEAST;
-                Seen::CommandsThrottled
-            }
+            Event::Throttled { budget: Budget::Commands, .. } => Seen::CommandsThrottled,
             Event::Throttled { budget: Budget::Motion, .. } => Seen::MotionThrottled,
             _ => return,
         };
