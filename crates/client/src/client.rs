@@ -99,6 +99,11 @@ impl Client {
         })
     }
 
+    /// See [`Session::progress`].
+    pub fn progress(&self, id: CommandId) -> Option<Tick> {
+        lock(&self.shared).session.progress(id)
+    }
+
     /// See [`Session::hint`].
     pub fn hint(&self, id: EntityId, region: RegionId, tick: Tick) -> Result<(), Error> {
         self.request(|shared| shared.session.hint(id, region, tick))

@@ -77,6 +77,8 @@ struct Source {
     asked: Option<(Connection, Moment)>,
     /// One answer is taken for each question, so that a liar cannot keep the client calculating.
     owes_answer: bool,
+    /// When the newest question that it has answered was asked.
+    answered: Moment,
     sample: Option<Bounds>,
 }
 
@@ -134,6 +136,13 @@ impl Clock {
         self.is_confirmed
     }
 
+    /// About how many whole ticks a frame takes to reach the servers. The time is uncertain by the
+    /// quickest round trip of late, so a queue on the way does not count.
+    pub fn distance_ticks(&self) -> u32 {
+        let one_way = self.bounds.map_or(Duration::ZERO, |bounds| bounds.width() / 2);
+        (one_way * self.world.tick_hz()).as_secs() as u32
+    }
+
     pub fn time(&self, machine: Now) -> Time {
         let unix_us = self.correct(machine).unix_us;
         let error = ClockError { ahead_us: machine.unix_us.saturating_sub(unix_us) };
@@ -158,11 +167,22 @@ impl Clock {
         }
     }
 
+    /// Makes a server's next question due at once, unless it has yet to answer the last.
+    pub fn hurry(&mut self, server: ServerId) {
+        let source = &mut self.sources[server.index()];
+        source.asked = source.asked.filter(|_| source.owes_answer);
+    }
+
+    pub fn newest_answered(&self, server: ServerId) -> Moment {
+        self.sources[server.index()].answered
+    }
+
     /// Takes a server's answer about the time. `asked` is echoed by the server and may be a lie,
     /// but that spoils only the server's own sample.
     pub fn on_answer(&mut self, now: Moment, server: ServerId, asked: Moment, unix_us: i64) {
         let source = &mut self.sources[server.index()];
         if (self.stepped_at..=now).contains(&asked) && mem::take(&mut source.owes_answer) {
+            source.answered = asked;
             let sample = Bounds::measured(asked, now, unix_us);
             source.sample = Some(source.sample.map_or(sample, |older| sample.narrowed_by(older)));
             self.has_new_samples = true;

@@ -99,14 +99,27 @@ impl Servers {
 
     /// Asks the time of each connected server whose turn it is, and says when to call again.
     pub fn poll_time(&mut self, now: Now) -> Moment {
-        let mut wake = Moment::NEVER;
-        for server in self.world().clone().edition().server_ids() {
-            let Some(connection) = self.connection(server) else { continue };
-            let (question, next) = self.clock.poll(now.steady, server, connection);
-            question.and_then(|question| self.send(server, &question));
-            wake = wake.min(next);
+        let world = self.world().clone();
+        let wakes = world.edition().server_ids().map(|server| self.poll(now, server));
+        wakes.fold(Moment::NEVER, Moment::min)
+    }
+
+    fn poll(&mut self, now: Now, server: ServerId) -> Moment {
+        let Some(connection) = self.connection(server) else { return Moment::NEVER };
+        let (question, next) = self.clock.poll(now.steady, server, connection);
+        question.and_then(|question| self.send(server, &question));
+        next
+    }
+
+    /// Whether nothing that was sent to a server by `sent_at` is still on its way, as its answer to
+    /// a later question about the time shows. If that is not known, this asks it now.
+    pub fn has_read(&mut self, now: Now, server: ServerId, sent_at: Moment) -> bool {
+        let has_read = self.clock.newest_answered(server) > sent_at;
+        if !has_read {
+            self.clock.hurry(server);
+            self.poll(now, server);
         }
-        wake
+        has_read
     }
 
     pub fn want(&mut self, now: Now, server: ServerId) {

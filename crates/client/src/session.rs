@@ -130,6 +130,13 @@ impl Session {
         self.commander.unresolved()
     }
 
+    /// The newest tick in which an unanswered command was only waiting its turn: its region was
+    /// taking the commands ahead of it, or its agency was throttled there. This falls behind the
+    /// present while its region has stalled or its entity is frozen.
+    pub fn progress(&self, id: CommandId) -> Option<Tick> {
+        self.commander.progress(id)
+    }
+
     /// Fetches the region's newest checkpoint at or before `at_most`, as a [`News::Checkpoint`].
     /// [`Tick::NEVER`] asks for the newest of all.
     pub fn checkpoint(

@@ -185,27 +185,33 @@ const _: () = assert!(0 < LEAD_FALL && 100 * LEAD_FALL < LEAD_RISE);
 /// Bytes reserved for the fields of a `Commands` around its list, and for an `after` that is added
 /// later.
 pub const ENVELOPE_BYTES: usize = 64;
-/// A list holds at most one second of the agency's budget divided by this, or by the tick rate if
-/// that is lower. So the few lists that are on their way when the budget runs out still get into a
-/// block before they expire.
-pub const LISTS_PER_S_MAX: u32 = 8;
-/// The most commands that may be unanswered in a region, in ticks of the agency's quota. It is
-/// enough for a round trip of half a second. It is no larger because a region that has stalled must
-/// later spend quota on all that it was sent meanwhile, even commands that have become useless.
-pub const WINDOW_TICKS: u32 = 12;
-/// The most commands in flight to a place that is not certain: a few ticks of a busy entity's.
-pub const TRIAL_WINDOW: usize = 128;
-/// After one of its lists was lost, a queue has only one list in flight until this many commands
-/// have been answered. With 1 or 8, a mempool that kept dropping lists still wasted much quota.
-pub const STOP_AND_WAIT_COMMANDS: u32 = 32;
+/// A window starts at one second of the agency's budget divided by this. A byte of a command costs
+/// about four of the budget, so that is about what the region takes in a second.
+pub const FIRST_WINDOW_PARTS: usize = 4;
+/// It starts with no more than this for each command that a tick may hold: a few ticks' worth.
+pub const FIRST_WINDOW_BYTES_EACH: usize = 256;
+/// A window shrinks to no less than its first size divided by this. So some 50 clients of an agency
+/// can share a budget that is used up, and their lists still get into a block before they expire.
+pub const LEAST_WINDOW_PARTS: usize = 16;
+/// However small the budget, a list may hold a few commands, since each list has a cost of its own.
+pub const WINDOW_BYTES_LEAST: usize = 256;
+/// A window keeps its size while its lists wait this long for a block. That is long enough not to
+/// mistake a late packet for a queue, and short enough that few entities move on meanwhile.
+pub const TARGET_WAIT_TICKS: u32 = 2;
+/// The most lists in a window, which is enough for a round trip of half a second. Commands for a
+/// region that is slower than that are gathered into longer lists, which take less of a full link.
+pub const LISTS_IN_FLIGHT_MAX: usize = 12;
+/// After a lost list has put commands out of order, this many lists go one at a time. Otherwise a
+/// mempool that keeps dropping lists turns most of the budget into `OutOfOrder` answers.
+pub const LISTS_AFTER_LOSS: u32 = 16;
 /// The most searches that stalls may start in one tick. When servers are overloaded every region
 /// looks stalled, and a search for every entity with a command waiting would prolong the overload.
 pub const STALL_SEARCHES_MAX: usize = 16;
-/// About how many queues are checked for silence in one send. With more they take turns, or a
+/// About how many queues are checked for a stall in one send. With more they take turns, or a
 /// backlog would leave the client no time to read the answers that clear it.
 pub const REVIEWS_MAX: usize = 1 << 14;
-// A region can work through a full window before any of it expires.
-const _: () = assert!(WINDOW_TICKS < COMMANDS_LIFETIME_TICKS);
+// A window has shrunk long before its lists begin to expire.
+const _: () = assert!(4 * TARGET_WAIT_TICKS < COMMANDS_LIFETIME_TICKS);
 // The largest list fits in a frame.
 const _: () = assert!(COMMANDS_BYTES_MAX + ENVELOPE_BYTES < CLIENT_FRAME_BYTES_MAX);
 
@@ -223,18 +229,11 @@ pub const SEARCH_TICKS: u32 = 4;
 pub const CHASE_COPIES: u32 = 2 * PROMPT_TRIES;
 /// The most such regions. Four can meet at a corner, and one of them is the present place.
 pub const EARLIER_OWNERS_MAX: usize = 3;
-/// A copy that is answered later than this has stood in a queue.
-pub const FRESH_TICKS: u32 = 2;
-/// The region's ticks, not the clock's, after which an unanswered command counts as lost.
+/// The region's ticks, not the clock's, after which an unanswered list may be lost.
 pub const SILENCE_TICKS: u32 = 4;
-/// That wait doubles each time, up to this many times, so that resending does not feed an overload.
-pub const SILENCE_DOUBLINGS_MAX: u32 = 4;
-/// The longest wait.
-pub const SILENCE_TICKS_MAX: u32 = SILENCE_TICKS << SILENCE_DOUBLINGS_MAX;
-// The region is subscribed to only while a copy lives, and silence is counted in the ticks that
-// arrive.
-const _: () = assert!(SILENCE_TICKS_MAX < COMMANDS_LIFETIME_TICKS);
-// A copy is not given up while an answer to it would still be fresh.
-const _: () = assert!(FRESH_TICKS < SILENCE_TICKS);
+/// That wait doubles with each repeat that brings no answer, up to this many times.
+pub const SILENCE_DOUBLINGS_MAX: u32 = 3;
+// A list is sent several times before it expires.
+const _: () = assert!(2 * (SILENCE_TICKS << SILENCE_DOUBLINGS_MAX) < COMMANDS_LIFETIME_TICKS);
 // Waiting for a search never spaces the tries more widely than probing does.
 const _: () = assert!(SEARCH_TICKS <= PROBE_TICKS);

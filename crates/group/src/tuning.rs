@@ -120,15 +120,9 @@ pub const LISTS_OF_ONE_AGENCY_MAX: usize = 64;
 pub const BORDER_BYTES_FULL: usize = 3 << 19;
 /// The hashes of expired commands are forgotten in one pass, this often, which is cheaper than singly.
 pub const SWEEP_TICKS: u32 = 32;
-/// A list of commands is dropped once a block holds one from the same client that is this many
-/// ticks newer. The leader never got the old list, so the client has sent those commands again, and
-/// the old list would only use up quota. A leader that leaves it out on purpose is found out long
-/// before.
-pub const OVERTAKEN_TICKS: u32 = 30;
 const _: () = assert!(BLOCK_INPUT_BYTES_MAX / INPUT_BYTES_LEAST <= BLOCK_INPUTS_MAX);
 const _: () = assert!(BLOCK_BYTES_FULL < BLOCK_INPUT_BYTES_MAX);
 const _: () = assert!(BORDER_BYTES_FULL + BATCH_BYTES_FULL < BLOCK_BYTES_FULL);
-const _: () = assert!(OVERTAKEN_TICKS < COMMANDS_LIFETIME_TICKS);
 
 // Forwarding commands that a leader has left out.
 

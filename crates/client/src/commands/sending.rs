@@ -12,7 +12,7 @@ use crate::{
     feed::Feeds,
     locate::{Locator, Seeker},
     servers::Servers,
-    tuning::{ENVELOPE_BYTES, LISTS_PER_S_MAX, REVIEWS_MAX, STALL_SEARCHES_MAX},
+    tuning::{ENVELOPE_BYTES, REVIEWS_MAX, STALL_SEARCHES_MAX},
     update::Updates,
 };
 
@@ -27,9 +27,20 @@ struct Load {
 }
 
 impl Load {
-    fn new(room: usize, quotas: &Quotas, tick_hz: u32) -> Self {
-        let bytes_full = quotas.command_bytes_per_s.div_ceil(tick_hz.min(LISTS_PER_S_MAX)) as usize;
-        Self { list: Vec::new(), bytes: 0, room, bytes_full }
+    fn new(
+        world: &World,
+        watches: &mut RegionWatches,
+        to: (AgencyId, RegionId),
+        aim: Tick,
+    ) -> Self {
+        let (agency, region) = to;
+        let aim = watches.aim(region, aim);
+        Self {
+            list: Vec::new(),
+            bytes: 0,
+            room: world.edition().agency(agency).quotas.commands_max as usize,
+            bytes_full: watches.open_window(world, region, agency).list_bytes(aim),
+        }
     }
 
     fn fits(&self, command: &Command) -> bool {
@@ -70,8 +81,23 @@ impl Commander {
         if let Some(aim) = self.cadence.take_send(now) {
             self.review_queues(aim, feeds, locator);
             let loads = self.load(now, aim, servers);
-            let sealed = self.seal(aim, loads, feeds);
-            send(sealed, servers);
+            let mut frames = Frames::default();
+            for (seen, window) in self.watches.windows() {
+                for (signed, to) in window.take_lost(now, (seen, aim), servers) {
+                    frames.add(&signed, &to, servers);
+                }
+            }
+            let distance = servers.clock.distance_ticks();
+            for signed in self.seal(aim, loads, feeds) {
+                // Every replica gets each list, so that they can all see if the leader leaves it
+                // out.
+                let Commands { region, agency, .. } = *signed.commands;
+                frames.add(&signed, self.world.edition().group(region), servers);
+                self.watches
+                    .open_window(&self.world, region, agency)
+                    .on_sent(now.steady, distance, signed);
+            }
+            frames.send(servers);
         }
         self.cadence.next_send(now)
     }
@@ -83,10 +109,8 @@ impl Commander {
         for (index, (key, queue)) in self.queues.iter_mut().enumerate() {
             let (region, has_turn) =
                 (queue.place.region, index / REVIEWS_MAX == self.sends % turns);
-            if has_turn {
-                let crowded = self.watches.crowded(region, key.agency);
-                queue.forget_silences_before(self.watches.prompt(region, key.agency));
-                queue.check_silence(self.watches.seen(region), crowded, aim, &mut searches);
+            if has_turn && let Some(seen) = self.watches.seen_if_watched(region) {
+                queue.check_stall(seen, aim, &mut searches);
             }
             if let (Some(reach), Target::Entity(id)) = (queue.take_search(), key.target) {
                 locator.ask(Seeker::Commands, id, reach);
@@ -100,40 +124,40 @@ impl Commander {
         }
     }
 
-    /// Fills this send's lists up to the agencies' quotas, taking first the queue that has waited
+    /// Fills this send's lists as far as their windows allow, taking first the queue that has waited
     /// longest. Queues with commands in flight come last, because what they send is wasted if those
     /// are turned away.
     fn load(&mut self, now: Now, by_clock: Tick, servers: &mut Servers) -> Loads {
+        let (world, watches, mut loads) = (&self.world, &mut self.watches, Loads::new());
         let unsent = self.queues.iter_mut().filter(|(_, queue)| queue.has_unsent());
         let ready = unsent.filter_map(|(key, queue)| {
-            let aim = self.watches.aim(queue.place.region, by_clock);
-            Some((queue.next(aim)?.number, aim, key, queue))
+            let to @ (_, region) = (key.agency, queue.place.region);
+            let load = loads.entry(to).or_insert_with(|| {
+                servers.want_group(now, region);
+                let load = Load::new(world, watches, to, by_clock);
+                if servers.reaches_group(now, region) { load } else { Load { room: 0, ..load } }
+            });
+            let aim = watches.aim(region, by_clock);
+            Some((queue.next(aim).filter(|command| load.fits(command))?.number, aim, key, queue))
         });
         let mut ready: Vec<_> = ready.collect();
         ready.sort_by_key(|(number, _, _, queue)| (queue.has_in_flight(), *number));
-        let mut loads = Loads::new();
         for (_, aim, key, queue) in ready {
-            servers.want_group(now, queue.place.region);
-            if !servers.reaches_group(now, queue.place.region) {
+            let to = (key.agency, queue.place.region);
+            if !queue.next(aim).is_some_and(|command| loads[&to].fits(command)) {
                 continue;
             }
-            let quotas = &self.world.edition().agency(key.agency).quotas;
-            let empty_load = |watches: &mut RegionWatches, region| {
-                let room = watches.room(region, key.agency, quotas.commands_max as usize, by_clock);
-                Load::new(room, quotas, self.world.tick_hz())
-            };
             for region in queue.earlier_owners() {
-                let load = loads.entry((key.agency, region));
-                let load = load.or_insert_with(|| empty_load(&mut self.watches, region));
+                let to = (key.agency, region);
+                let load =
+                    loads.entry(to).or_insert_with(|| Load::new(world, watches, to, by_clock));
                 if let Some(command) = queue.next(aim).filter(|command| load.fits(command)) {
                     let after = key.replay.and(command.after);
                     load.push(Command { after, ..command.clone() });
-                    queue.sent_to_earlier_owner(region, self.watches.aim(region, by_clock));
+                    queue.sent_to_earlier_owner(region, watches.aim(region, by_clock));
                 }
             }
-            let region = queue.place.region;
-            let load = loads.entry((key.agency, region));
-            let load = load.or_insert_with(|| empty_load(&mut self.watches, region));
+            let load = loads.get_mut(&to).expect("a ready queue has its load");
             while let Some(command) = queue.next(aim).filter(|command| load.fits(command)) {
                 let mut command = command.clone();
                 let before = queue.advance(aim);
@@ -152,9 +176,7 @@ impl Commander {
         let commands = loads.into_iter().map(|((agency, region), Load { list, .. })| {
             let tick = self.watches.aim(region, aim);
             self.watches.cover(region, tick, feeds);
-            let commands = Commands { region, agency, client, tick, list };
-            self.watches.on_sent(&commands);
-            Hashed::new(commands)
+            Hashed::new(Commands { region, agency, client, tick, list })
         });
         // A server's lists are side by side in the tree, so that little else is needed to prove them.
         let mut commands: Vec<_> = commands.collect();
@@ -173,15 +195,15 @@ impl Commander {
     }
 }
 
-/// Sends each list to every replica of its region, so that they can all see if the leader leaves it
-/// out.
-fn send(sealed: Vec<SignedCommands>, servers: &mut Servers) {
-    let world = servers.world().clone();
-    let mut frames = BTreeMap::<ServerId, (Vec<SignedCommands>, usize)>::new();
-    for signed in sealed {
+/// The lists that each server is about to be sent, and their size.
+#[derive(Default)]
+struct Frames(BTreeMap<ServerId, (Vec<SignedCommands>, usize)>);
+
+impl Frames {
+    fn add(&mut self, signed: &SignedCommands, to: &[ServerId], servers: &mut Servers) {
         let size = signed.commands.size() + encoded_len(&signed.seal);
-        for server in world.edition().group(signed.commands.region) {
-            let (list, bytes) = frames.entry(*server).or_default();
+        for server in to {
+            let (list, bytes) = self.0.entry(*server).or_default();
             if *bytes + size + ENVELOPE_BYTES > CLIENT_FRAME_BYTES_MAX {
                 servers.send(*server, &Request::Commands(mem::take(list)));
                 *bytes = 0;
@@ -190,7 +212,10 @@ fn send(sealed: Vec<SignedCommands>, servers: &mut Servers) {
             *bytes += size;
         }
     }
-    for (server, (list, _)) in frames {
-        servers.send(server, &Request::Commands(list));
+
+    fn send(self, servers: &mut Servers) {
+        for (server, (list, _)) in self.0 {
+            servers.send(server, &Request::Commands(list));
+        }
     }
 }

@@ -7,10 +7,10 @@ use baton_protocol::*;
 
 use crate::fake::*;
 
-const TRUCK: EntityId = EntityId(0);
+pub const TRUCK: EntityId = EntityId(0);
 type Verdict = Result<Option<EntityId>, Rejection>;
 
-fn parked() -> Bench {
+pub fn parked() -> Bench {
     Bench::new(row(3, vec![vehicle(50, 0, Plan::Stop)], |_| {}))
 }
 
@@ -19,7 +19,7 @@ fn driving_to(x_m: i32) -> Bench {
     Bench::new(row(5, vec![vehicle(50, 50, Plan::Goto(at(x_m)))], |_| {}))
 }
 
-fn set(id: EntityId) -> Order {
+pub fn set(id: EntityId) -> Order {
     Order::Entity(id, Action::Set(b"new"[..].into()))
 }
 
@@ -29,12 +29,12 @@ fn spawn(at: Point, attribute_bytes: usize) -> Order {
 }
 
 impl Bench {
-    fn send(&mut self, order: Order) -> Issued {
+    pub fn send(&mut self, order: Order) -> Issued {
         self.ask(|session, now| session.send(now, US, order)).unwrap()
     }
 
     /// Sends this many commands for the truck in each tick.
-    fn pester(&mut self, per_tick: usize, ticks: u64) -> Vec<CommandId> {
+    pub fn pester(&mut self, per_tick: usize, ticks: u64) -> Vec<CommandId> {
         let mut ids = Vec::new();
         for _ in 0..ticks {
             ids.extend((0..per_tick).map(|_| self.send(set(TRUCK)).id));
@@ -49,7 +49,7 @@ impl Bench {
     }
 
     /// Runs until every command has its answer, and says how many ticks that took.
-    fn finish(&mut self) -> u32 {
+    pub fn finish(&mut self) -> u32 {
         let start = self.tick();
         while self.ask(|session, _| session.unresolved()) > 0 {
             assert!(self.tick().since(start) < 1_000, "commands are still unanswered");
@@ -59,7 +59,7 @@ impl Bench {
     }
 
     /// Every `Answered` event in the world, in order of tick.
-    fn history(&self) -> Vec<(Tick, CommandId, Outcome)> {
+    pub fn history(&self) -> Vec<(Tick, CommandId, Outcome)> {
         let events = self.groups.iter().flat_map(Group::events);
         let answered = events.filter_map(|(tick, event)| match event {
             Event::Answered { command, outcome } => Some((tick, command, outcome)),
@@ -71,7 +71,7 @@ impl Bench {
     }
 
     /// The regions applied exactly these, in this order, and the client said so of each.
-    fn assert_applied(&self, ids: &[CommandId]) {
+    pub fn assert_applied(&self, ids: &[CommandId]) {
         let mut history = self.history();
         history.retain(|(.., outcome)| matches!(outcome, Outcome::Applied(_)));
         assert!(history.iter().map(|(_, id, _)| id).eq(ids), "not once each, in order");
@@ -82,7 +82,7 @@ impl Bench {
     }
 
     /// Copies of commands that were sent, counting those for one server.
-    fn copies_sent(&self) -> usize {
+    pub fn copies_sent(&self) -> usize {
         let frames = self.requests.iter().filter_map(|request| match request {
             (ServerId(1), Request::Commands(frame)) => Some(frame),
             _ => None,

@@ -6,3 +6,4 @@ mod fake;
 mod forgeries;
 mod reading;
 mod subscribing;
+mod window;

@@ -10,11 +10,7 @@ use baton_protocol::*;
 use foldhash::fast::FixedState;
 
 use super::wait::Wait;
-use crate::{
-    effect::Path,
-    tuning::{OVERTAKEN_TICKS, SWEEP_TICKS},
-    turn::Turn,
-};
+use crate::{effect::Path, tuning::SWEEP_TICKS, turn::Turn};
 
 pub(crate) struct Entry {
     pub signed: SignedCommands,
@@ -46,25 +42,6 @@ enum Known {
     Included {
         last_tick: Tick,
     },
-}
-
-/// The tick of each client's newest list in one block.
-struct Newest(BTreeMap<(AgencyId, ClientId), Tick>);
-
-impl Newest {
-    fn in_block(inputs: &Inputs) -> Self {
-        let mut newest = BTreeMap::<_, Tick>::new();
-        for commands in inputs.ticks.iter().flat_map(|tick| &tick.commands) {
-            let tick = newest.entry((commands.agency, commands.client)).or_default();
-            *tick = commands.tick.max(*tick);
-        }
-        Self(newest)
-    }
-
-    fn overtakes(&self, commands: &Commands) -> bool {
-        let newest = self.0.get(&(commands.agency, commands.client));
-        newest.is_some_and(|newest| newest.since(commands.tick) >= OVERTAKEN_TICKS)
-    }
 }
 
 pub(crate) struct CommandPool {
@@ -166,27 +143,21 @@ impl CommandPool {
         Ok(())
     }
 
-    /// The entries that a block of these inputs neither takes nor overtakes.
+    /// The entries that a block of these inputs does not take.
     pub fn left_after(&self, inputs: &Inputs) -> Vec<&Entry> {
         let in_block = inputs.ticks.iter().flat_map(|tick| &tick.commands);
-        let (taken, newest) =
-            (BTreeSet::from_iter(in_block.map(Hashed::hash)), Newest::in_block(inputs));
-        let is_left = |Entry { signed: SignedCommands { commands, .. }, .. }: &&Entry| {
-            !taken.contains(&commands.hash()) && !newest.overtakes(commands)
-        };
-        self.entries.iter().filter(is_left).collect()
+        let taken = BTreeSet::from_iter(in_block.map(Hashed::hash));
+        self.entries.iter().filter(|it| !taken.contains(&it.signed.commands.hash())).collect()
     }
 
     pub fn on_commit(&mut self, tip: Tick, inputs: &Inputs) {
-        let newest = Newest::in_block(inputs);
         for commands in inputs.ticks.iter().flat_map(|tick| &tick.commands) {
             self.known.insert(commands.hash(), Known::Included { last_tick: commands.last_tick() });
         }
         self.entries.retain(|Entry { signed, via, .. }| {
             let commands = &signed.commands;
             let waiting = matches!(self.known.get(&commands.hash()), Some(Known::Waiting { .. }));
-            let overtaken = newest.overtakes(commands);
-            let expired = waiting && (commands.last_tick() <= tip || overtaken);
+            let expired = waiting && commands.last_tick() <= tip;
             if expired {
                 self.known.remove(&commands.hash());
             }

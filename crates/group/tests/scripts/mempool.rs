@@ -76,18 +76,15 @@ fn a_list_as_long_as_any_may_be_is_taken_from_a_client_and_from_a_proposer() {
 }
 
 #[test]
-fn a_list_is_dropped_once_a_block_holds_one_from_its_client_that_is_thirty_ticks_newer() {
-    for (client, tick, is_kept) in [(0, 30, true), (0, 31, false), (1, 31, true)] {
-        let mut story = Story::solo(D);
-        story.command(D, &story.seal(AgencyId(0), commands(1, 1))).unwrap();
-        let newer = Commands { client: ClientId(client), ..commands(2, tick) };
-        let mut inputs = idle_for(31);
-        inputs.ticks[30].commands.push(Hashed::new(newer));
-        let block = story.branch(HOME).draft(A, inputs);
-        story.cast(&[A, B, C], precommit(0, &block));
-        story.say(A, wire::wanted_block(&block)).unwrap();
-        assert_eq!((story[D].height(), story[D].replica.held_bytes() > 0), (1, is_kept));
-    }
+fn a_list_is_kept_though_a_block_holds_a_much_newer_one_from_its_client() {
+    let mut story = Story::solo(D);
+    story.command(D, &story.seal(AgencyId(0), commands(1, 1))).unwrap();
+    let mut inputs = idle_for(40);
+    inputs.ticks[39].commands.push(Hashed::new(commands(2, 40)));
+    let block = story.branch(HOME).draft(A, inputs);
+    story.cast(&[A, B, C], precommit(0, &block));
+    story.say(A, wire::wanted_block(&block)).unwrap();
+    assert!(story[D].height() == 1 && story[D].replica.held_bytes() > 0);
 }
 
 #[test]

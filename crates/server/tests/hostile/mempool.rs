@@ -81,10 +81,12 @@ fn a_leader_is_not_blamed_for_more_signatures_than_it_will_check_for_one_followe
 }
 
 #[test]
-fn a_list_that_its_client_has_long_overtaken_is_dropped_and_a_recent_one_is_not() {
-    for (age, dropped) in [(29, false), (30, true)] {
+fn a_list_that_its_client_has_overtaken_is_kept_until_it_expires() {
+    for (age, dropped) in
+        [(COMMANDS_LIFETIME_TICKS - 10, false), (COMMANDS_LIFETIME_TICKS - 1, true)]
+    {
         let mut group = cramped(1);
-        group.run(40);
+        group.run(110);
         let tick = group.present().next();
         let new = group.sign(2, tick, 1).remove(0);
         let old = Hashed::new(Commands { tick: tick.minus(age), ..Commands::clone(&new.commands) });

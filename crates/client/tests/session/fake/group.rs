@@ -19,7 +19,7 @@ pub struct Group {
     /// It commits, but no server says so.
     pub is_hidden: bool,
     pub drops_commands: bool,
-    /// It drops the lists that are aimed at odd ticks, as a mempool with room for one list does.
+    /// It drops the lists that come in odd ticks, as a mempool with room for one list does.
     pub drops_every_other_list: bool,
     /// The neighbours whose batches do not get through.
     pub deaf_to: BTreeSet<RegionId>,
@@ -48,10 +48,15 @@ impl Group {
     }
 
     pub fn offer(&mut self, commands: Hashed<Commands>, ms: u64) {
-        let is_dropped = self.drops_every_other_list && commands.tick.0 % 2 == 1;
+        let is_dropped = self.drops_every_other_list && ms / TICK_MS % 2 == 1;
         if !self.drops_commands && !is_dropped && self.pooled.insert(commands.hash()) {
             self.pool.push((ms, commands));
         }
+    }
+
+    /// How many lists wait for a block.
+    pub fn waiting(&self) -> usize {
+        self.pool.len()
     }
 
     /// Every event so far, with its tick.
@@ -72,9 +77,11 @@ impl Group {
             return Vec::new();
         }
         let is_punctual = ms < u64::from(tip.plus(2).0) * TICK_MS;
+        let mut budgets = Vec::from_iter(self.region.accounts().iter().map(|it| it.commands));
         let ticks = (1..=due.since(tip).min(BLOCK_TICKS_MAX)).map(|n| {
             let proposed_ms = u64::from(tip.0 + n) * TICK_MS - PROPOSAL_LEAD.as_millis() as u64;
-            self.inputs(tip.plus(n), if is_punctual { proposed_ms } else { ms }, &fixture.world)
+            let proposed_ms = if is_punctual { proposed_ms } else { ms };
+            self.inputs(tip.plus(n), proposed_ms, &mut budgets, &fixture.world)
         });
         let inputs = Inputs { ticks: ticks.collect(), rejoins: Vec::new() };
         let staged = self.region.stage(Seat(0), &inputs).unwrap();
@@ -89,7 +96,13 @@ impl Group {
             .collect()
     }
 
-    fn inputs(&mut self, tick: Tick, proposed_ms: u64, world: &World) -> TickInputs {
+    fn inputs(
+        &mut self,
+        tick: Tick,
+        proposed_ms: u64,
+        budgets: &mut [i64],
+        world: &World,
+    ) -> TickInputs {
         let mut inputs = TickInputs::default();
         for (from, batches) in
             self.inbox.iter_mut().filter(|(from, _)| !self.deaf_to.contains(from))
@@ -105,9 +118,11 @@ impl Group {
             if commands.last_tick() < tick {
                 return false;
             }
-            let fits =
-                commands.tick <= tick && *came_ms <= proposed_ms && commands.list.len() <= *room;
+            let budget = &mut budgets[commands.agency.index()];
+            let is_due = commands.tick <= tick && *came_ms <= proposed_ms;
+            let fits = is_due && commands.list.len() <= *room && *budget > 0;
             if fits {
+                *budget -= commands_cost(commands);
                 *room -= commands.list.len();
                 inputs.commands.push(commands.clone());
             }

@@ -1,0 +1,205 @@
+//! The lists that one agency has sent to one region and that are not answered yet, and how much more
+//! it may send.
+//!
+//! A region takes an agency's commands only as fast as its budget, the block and the network allow,
+//! and the agency's other clients share all three. The window need not know which of them is the
+//! limit. It grows while its lists are answered promptly, and shrinks when they wait. So a backlog
+//! waits in the client, where it costs nothing and can follow an entity that moves.
+//!
+//! A list stays in the window until it is answered or has expired. If it seems lost, the same signed
+//! list is sent again. A replica knows a list by its hash, so that never costs any budget.
+
+use baton_protocol::*;
+
+use crate::servers::Servers;
+use crate::tuning::{
+    FIRST_WINDOW_BYTES_EACH, FIRST_WINDOW_PARTS, LEAST_WINDOW_PARTS, LISTS_AFTER_LOSS,
+    LISTS_IN_FLIGHT_MAX, SILENCE_DOUBLINGS_MAX, SILENCE_TICKS, TARGET_WAIT_TICKS,
+    WINDOW_BYTES_LEAST,
+};
+
+/// One list that a block could still take.
+struct Flight {
+    signed: SignedCommands,
+    /// The tick in which it should reach the replicas. That is its aim, unless they are far away.
+    expected: Tick,
+    /// When it was last sent.
+    sent_at: Moment,
+    /// The first tick whose block is built after the replicas have read it, once that is known.
+    read_by: Option<Tick>,
+    answered_at: Option<Tick>,
+    /// The newest tick in which it had a reason to be unanswered.
+    excused_to: Tick,
+    /// A later list has been answered, so this one is not waiting its turn.
+    is_overtaken: bool,
+    /// Whether the window was at least half full with it. Only then is a larger one of any use.
+    was_pressed: bool,
+}
+
+impl Flight {
+    fn aim(&self) -> Tick {
+        self.signed.commands.tick
+    }
+}
+
+pub(super) struct Window {
+    /// How many bytes of lists may be unanswered.
+    bytes: usize,
+    first_bytes: usize,
+    mempool_bytes: usize,
+    commands_max: usize,
+    /// In the order of sending.
+    flights: Vec<Flight>,
+    /// The sends that have repeated a list since one was last answered.
+    silences: u32,
+    /// Until this many more lists are answered, only one is sent at a time.
+    one_at_a_time: u32,
+    /// The newest tick that answered one of its lists, or in which the agency's budget was used up.
+    pub progress: Tick,
+}
+
+impl Window {
+    pub fn new(world: &World, agency: AgencyId) -> Self {
+        let mempool_bytes = world.limits().mempool_bytes as usize;
+        let quotas = &world.edition().agency(agency).quotas;
+        let commands_max = quotas.commands_max as usize;
+        let bytes = (quotas.command_bytes_per_s as usize / FIRST_WINDOW_PARTS)
+            .min(commands_max.saturating_mul(FIRST_WINDOW_BYTES_EACH))
+            .min(most(mempool_bytes))
+            .max(WINDOW_BYTES_LEAST);
+        let (flights, silences, one_at_a_time, progress) = Default::default();
+        Self {
+            bytes,
+            first_bytes: bytes,
+            mempool_bytes,
+            commands_max,
+            flights,
+            silences,
+            one_at_a_time,
+            progress,
+        }
+    }
+
+    /// The size at which a new list for tick `aim` is full, or 0 if none may be sent.
+    ///
+    /// A list may always take half the window, however little of it is free. Otherwise each short
+    /// list would be followed by one as short, and a backlog would pay for a list per command.
+    pub fn list_bytes(&self, aim: Tick) -> usize {
+        // A list beyond `aim` was aimed by a clock that has since been set back.
+        let due = self.flights.iter().filter(|flight| flight.aim() <= aim).map(|it| &it.signed);
+        let lists_max = if self.one_at_a_time > 0 { 1 } else { LISTS_IN_FLIGHT_MAX };
+        let is_open = due.clone().count() < lists_max
+            && due.clone().map(|signed| signed.commands.size()).sum::<usize>() < self.bytes
+            // A replica drops what it is sent while this much of the agency's is waiting.
+            && due.map(SignedCommands::footprint).sum::<usize>() < self.mempool_bytes;
+        if is_open { self.bytes / 2 } else { 0 }
+    }
+
+    /// Whether it holds a full list. Then an answer that is late may have waited for room.
+    pub fn has_backlog(&self) -> bool {
+        let mut lists = self.flights.iter().map(|flight| &flight.signed.commands);
+        lists.any(|it| it.list.len() >= self.commands_max || it.size() >= self.bytes / 2)
+    }
+
+    /// `distance` is how many whole ticks a frame takes to reach the servers.
+    pub fn on_sent(&mut self, now: Moment, distance: u32, signed: SignedCommands) {
+        let all = self.flights.iter().map(|flight| &flight.signed).chain([&signed]);
+        let used: usize = all.map(|signed| signed.commands.size()).sum();
+        self.flights.push(Flight {
+            expected: signed.commands.tick.plus(distance),
+            sent_at: now,
+            read_by: None,
+            answered_at: None,
+            excused_to: signed.commands.tick,
+            is_overtaken: false,
+            was_pressed: used >= self.bytes / 2,
+            signed,
+        });
+    }
+
+    /// Notes an answer to one of our commands. A block takes a list whole, and no two lists in the
+    /// window share a command, so the answer to a list's first command stands for the list.
+    pub fn on_answer(&mut self, number: u64, tick: Tick) {
+        let begins = |flight: &Flight| {
+            flight.signed.commands.list[0].number == number && flight.aim() <= tick
+        };
+        let Some(index) = self.flights.iter().position(begins) else { return };
+        self.flights[index].answered_at.get_or_insert(tick);
+        self.flights[..index].iter_mut().for_each(|earlier| earlier.is_overtaken = true);
+        (self.silences, self.one_at_a_time) = (0, self.one_at_a_time.saturating_sub(1));
+        self.on_busy(tick);
+    }
+
+    /// Notes that a command came out of order. If that is because a list was lost, the next may be
+    /// lost too, and all that is sent behind it would use up budget for nothing.
+    pub fn on_out_of_order(&mut self) {
+        if self.flights.iter().any(|flight| flight.is_overtaken && flight.answered_at.is_none()) {
+            self.one_at_a_time = LISTS_AFTER_LOSS;
+        }
+    }
+
+    /// Notes a tick in which the region may have had no room for the lists that it left out.
+    pub fn on_busy(&mut self, tick: Tick) {
+        self.progress = tick;
+        for flight in self.flights.iter_mut().filter(|flight| !flight.is_overtaken) {
+            flight.excused_to = flight.excused_to.max(tick);
+        }
+    }
+
+    /// The lists to send again in the send for tick `aim`, each with the replicas to send it to.
+    ///
+    /// A list can be lost with a connection, or dropped by a replica that is catching up or whose
+    /// mempool is full. But silence may also mean that the link is full, and a repeat would make that
+    /// worse. So a list is lost only if f+1 replicas have read past it, and a block that was built
+    /// after that still lacks it.
+    pub fn take_lost(
+        &mut self,
+        now: Now,
+        (seen, aim): (Tick, Tick),
+        servers: &mut Servers,
+    ) -> Vec<(SignedCommands, Vec<ServerId>)> {
+        let patience = SILENCE_TICKS << self.silences.min(SILENCE_DOUBLINGS_MAX);
+        let mut lost = Vec::new();
+        for flight in self.flights.iter_mut().filter(|it| seen >= it.excused_to.plus(patience)) {
+            let mut readers =
+                servers.world().edition().group(flight.signed.commands.region).to_vec();
+            readers.retain(|server| servers.has_read(now, *server, flight.sent_at));
+            if readers.len() > servers.world().f() && seen >= *flight.read_by.get_or_insert(aim) {
+                (flight.sent_at, flight.read_by) = (now.steady, None);
+                (flight.excused_to, flight.is_overtaken) = (aim.max(seen), false);
+                lost.push((flight.signed.clone(), readers));
+            }
+        }
+        self.silences = self.silences.saturating_add((!lost.is_empty()).into());
+        lost
+    }
+
+    /// Removes the lists that no block after `seen` can take, and resizes the window by how they
+    /// fared. `on_spent` is told of each, and says how many of its commands still need an answer.
+    pub fn take_spent(&mut self, seen: Tick, mut on_spent: impl FnMut(&Commands) -> usize) {
+        let is_spent = |flight: &mut Flight| {
+            flight.answered_at.is_some() || flight.signed.commands.last_tick() <= seen
+        };
+        for flight in self.flights.extract_if(.., is_spent) {
+            let commands = &flight.signed.commands;
+            let (size, count) = (commands.size(), commands.list.len());
+            let useful = size * (count - on_spent(commands)) / count;
+            // A prompt list makes room for half as much again. If the window doubled, it would be
+            // as large as the agency's savings when those ran out, and its lists would expire.
+            let earned = match flight.answered_at.unwrap_or(seen).since(flight.expected) {
+                ..TARGET_WAIT_TICKS => useful + useful / 2,
+                wait => useful * TARGET_WAIT_TICKS as usize / wait as usize,
+            };
+            let ceiling =
+                if flight.was_pressed { most(self.mempool_bytes) } else { self.first_bytes };
+            let least = (self.first_bytes / LEAST_WINDOW_PARTS).max(WINDOW_BYTES_LEAST);
+            self.bytes =
+                (self.bytes + earned).saturating_sub(size).min(ceiling.max(self.bytes)).max(least);
+        }
+    }
+}
+
+/// The largest window whose lists fit in a replica's mempool once they are decoded.
+fn most(mempool_bytes: usize) -> usize {
+    mempool_bytes / 4
+}

@@ -1,0 +1,158 @@
+//! A backlog waits in the client, costs nothing while it waits, and goes as fast as it is taken.
+
+use baton_protocol::*;
+
+use crate::{
+    commands::{TRUCK, parked, set},
+    fake::*,
+};
+
+/// Parked trucks of an agency that has this budget for commands, and nothing to borrow.
+fn rationed(trucks: usize, bytes_per_s: u32) -> Bench {
+    let trucks = vec![vehicle(50, 0, Plan::Stop); trucks];
+    Bench::new(row(1, trucks, |charter| {
+        charter.agencies[0].quotas.command_bytes_per_s = bytes_per_s;
+    }))
+}
+
+/// The ticks that a budget needs for this many commands like `set`, in lists that cost nothing.
+fn ticks_needed(commands: usize, bytes_per_s: u32) -> u32 {
+    const COST_WITH_ITS_EVENT: usize = 160;
+    (commands * COST_WITH_ITS_EVENT * 20 / bytes_per_s as usize) as u32
+}
+
+impl Bench {
+    /// Checks that every command was applied, and that no block held any other copy.
+    fn assert_nothing_wasted(&self, commands: usize) {
+        assert_eq!(self.answers().filter(|answer| answer.result.is_ok()).count(), commands);
+        assert_eq!(self.history().len(), commands);
+    }
+}
+
+#[test]
+fn a_throttled_backlog_spends_its_budget_on_nothing_but_its_commands() {
+    // The smaller budget takes one list in about 20 ticks, with one tick unthrottled after each.
+    for (commands, bytes_per_s) in [(20_000, 192 << 10), (200, 1_500)] {
+        let mut bench = rationed(100, bytes_per_s);
+        (0..commands).for_each(|n| _ = bench.send(set(EntityId(n as u64 % 100))));
+        let (ticks, copies) = (bench.finish(), bench.copies_sent());
+        println!("{bytes_per_s} B/s: {copies} copies of {commands}, in {ticks} ticks");
+        bench.assert_nothing_wasted(commands);
+        assert_eq!(copies, commands);
+        assert!(ticks <= ticks_needed(commands, bytes_per_s) * 3 / 2);
+    }
+}
+
+#[test]
+fn a_throttled_backlog_keeps_only_a_short_queue_in_its_region() {
+    let mut bench = rationed(101, 192 << 10);
+    (0..20_000).for_each(|n| _ = bench.send(set(EntityId(n % 100))));
+    bench.run_ticks(200);
+    assert!(bench.ask(|session, _| session.unresolved()) > 1_000);
+    assert!((1..=4).contains(&bench.group(WEST).waiting()));
+}
+
+#[test]
+fn a_backlog_from_a_long_outage_is_cleared_in_a_few_ticks() {
+    let mut bench = Bench::new(row(1, vec![vehicle(50, 0, Plan::Stop); 250], |_| {}));
+    bench.send(set(TRUCK));
+    bench.finish();
+    (bench.group(WEST).is_stalled, bench.group(WEST).drops_commands) = (true, true);
+    for tick in 0..600 {
+        (0..25).for_each(|n| _ = bench.send(set(EntityId((25 * tick + n) % 250))));
+        bench.run_ticks(1);
+    }
+    assert!(bench.copies_sent() < 500, "{} copies went to a dead region", bench.copies_sent());
+    (bench.group(WEST).is_stalled, bench.group(WEST).drops_commands) = (false, false);
+    let ticks = bench.finish();
+    println!("15,000 commands cleared in {ticks} ticks");
+    bench.assert_nothing_wasted(15_001);
+    assert!(ticks <= 20);
+}
+
+#[test]
+fn nothing_is_repeated_onto_a_link_that_has_yet_to_carry_the_first_copy() {
+    let mut bench = parked();
+    let mut ids = bench.pester(1, 10);
+    bench.uplink_ms = 3_000;
+    ids.extend(bench.pester(1, 200));
+    bench.finish();
+    bench.assert_applied(&ids);
+    assert_eq!(bench.copies_sent(), ids.len());
+    let frames = bench.count_requests(|request| matches!(request, Request::Commands(_)));
+    assert!(frames / 4 < ids.len() / 3, "{frames} frames: the commands were not gathered");
+}
+
+#[test]
+fn one_server_that_answers_at_once_cannot_have_a_slow_list_repeated() {
+    let mut bench = parked();
+    bench.pester(1, 10);
+    bench.finish();
+    (1..4).for_each(|server| bench.set(ServerId(server), Conduct::Silent));
+    bench.group(WEST).drops_commands = true;
+    bench.send(set(TRUCK));
+    bench.run_ticks(50);
+    let sent = |bench: &Bench| bench.count_requests(|it| matches!(it, Request::Commands(_)));
+    let before = sent(&bench);
+    assert_eq!(before, 4 * 11);
+    bench.set(ServerId(1), Conduct::Honest);
+    bench.group(WEST).drops_commands = false;
+    bench.finish();
+    assert_eq!(sent(&bench), before + 2);
+}
+
+#[test]
+fn a_list_that_was_lost_is_sent_again_unchanged() {
+    let mut bench = parked();
+    bench.group(WEST).drops_commands = true;
+    let id = bench.send(set(TRUCK)).id;
+    bench.run_ticks(3);
+    bench.group(WEST).drops_commands = false;
+    assert!(bench.finish() <= 10);
+    bench.assert_applied(&[id]);
+    let frames = bench.requests.iter().filter(|(_, it)| matches!(it, Request::Commands(_)));
+    let frames = Vec::from_iter(frames.map(|(_, request)| request));
+    assert!(frames.len() == 8 && frames.iter().all(|frame| *frame == frames[0]));
+}
+
+#[test]
+fn no_more_is_sent_than_a_mempool_has_room_for() {
+    let truck = vec![vehicle(50, 0, Plan::Stop)];
+    let mut bench = Bench::new(row(1, truck, |charter| charter.limits.mempool_bytes = 1_000));
+    bench.send(set(TRUCK));
+    bench.finish();
+    bench.group(WEST).is_stalled = true;
+    bench.pester(1, 10);
+    assert_eq!(bench.group(WEST).waiting(), 1);
+}
+
+#[test]
+fn a_far_client_is_not_slowed_as_if_its_lists_stood_in_a_queue() {
+    let mut bench = rationed(100, 4 << 20);
+    bench.uplink_ms = 300;
+    (0..4).for_each(|server| bench.set(ServerId(server), Conduct::Slow(300)));
+    (0..60_000).for_each(|n| _ = bench.send(set(EntityId(n % 100))));
+    let ticks = bench.finish();
+    bench.assert_nothing_wasted(60_000);
+    assert!(ticks < 150, "{ticks} ticks");
+}
+
+#[test]
+fn a_command_makes_progress_behind_a_backlog_but_not_in_a_stall_or_while_its_entity_is_frozen() {
+    let behind = |bench: &mut Bench, id| {
+        bench.run_ticks(100);
+        let progress = bench.ask(|session, _| session.progress(id)).expect("it is unanswered");
+        bench.tick().since(progress)
+    };
+    let mut bench = rationed(1, 16_000);
+    let last = (0..3_000).map(|_| bench.send(set(TRUCK)).id).last().unwrap();
+    assert!(behind(&mut bench, last) <= 2);
+    bench.group(WEST).is_stalled = true;
+    assert!(behind(&mut bench, last) >= 100);
+
+    let mut bench = Bench::new(row(2, vec![vehicle(99, 50, Plan::Goto(at(150)))], |_| {}));
+    bench.group(MIDDLE).deaf_to.insert(WEST);
+    bench.run_ticks(10);
+    let id = bench.send(set(TRUCK)).id;
+    assert!(behind(&mut bench, id) >= 90);
+}
