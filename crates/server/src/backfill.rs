@@ -156,8 +156,9 @@ pub(crate) fn blocks_below(store: &Store, region: RegionId, below: Height) -> Me
     let mut bytes = 0;
     let blocks = (1..=BLOCKS as u32).map_while(|step| {
         let height = below.minus(step);
-        let fits = bytes < BYTES && store.logged_bytes(region, height)? <= BLOCK_BYTES_MAX;
-        let block = fits.then(|| store.block(region, height))??;
+        let may_fit = bytes < BYTES && store.logged_bytes(region, height)? <= BLOCK_BYTES_MAX;
+        let block = may_fit.then(|| store.block(region, height))??;
+        let block = Some(block).filter(|block| block.changes.len() <= BLOCK_BYTES_MAX)?;
         bytes += block.changes.len();
         Some(block)
     });

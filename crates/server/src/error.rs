@@ -2,7 +2,7 @@
 
 use std::io;
 
-use baton_protocol::{AnotherFormat, DecodeError, Hash, PublicKey, RegionId, ServerId};
+use baton_protocol::{AnotherFormat, Hash, PublicKey, RegionId, ServerId};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ServerError {
@@ -14,8 +14,8 @@ pub enum ServerError {
     AnotherFormat(AnotherFormat),
     #[error("the data folder belongs to server {0}")]
     AnotherServer(ServerId),
-    #[error("the log was written by a version of Baton that this one cannot read: {0}")]
-    AnotherVersion(DecodeError),
+    #[error("the log was written by a version of Baton that this one cannot read")]
+    AnotherVersion,
     #[error(
         "the data folder has been initialised already; a server that has lost its disk starts on an empty one"
     )]

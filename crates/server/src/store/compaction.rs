@@ -9,7 +9,7 @@ use std::io;
 
 use baton_protocol::*;
 
-use super::Store;
+use super::{Store, entry::Body, reading::Logged};
 use crate::tuning::{COPY_BYTES, READ_OVERHEAD_BYTES};
 
 impl Store {
@@ -50,15 +50,19 @@ impl Store {
             if *bytes_left == 0 {
                 break;
             }
-            *bytes_left = bytes_left.saturating_sub(extent.len + READ_OVERHEAD_BYTES);
-            let blocks = &mut self.index.regions.get_mut(&region).expect("it was just read").blocks;
-            let Some(copy) = self.log.copy(extent)? else {
+            let Some(Logged { commit, inputs, events }) = self.read_logged(extent)? else {
                 tracing::warn!(%region, %height, "a block in the log has rotted, and is dropped");
-                blocks.remove(&height);
+                self.index.regions.entry(region).and_modify(|it| _ = it.blocks.remove(&height));
                 continue;
             };
-            blocks.insert(height, copy);
-            self.index.note_height(region, height, copy);
+            let body = match inputs {
+                Some(inputs) => Body::packed(&self.world, &commit.header, &inputs),
+                None => Body::Past(commit.header.clone()),
+            };
+            let before = self.log.pending_bytes();
+            self.append_commit(&commit, body, events);
+            let copied = self.log.pending_bytes() - before;
+            *bytes_left = bytes_left.saturating_sub(copied + READ_OVERHEAD_BYTES);
             self.note_copy(from);
         }
         Ok(*bytes_left > 0)

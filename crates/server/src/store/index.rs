@@ -1,28 +1,20 @@
 //! What the log says, kept in memory. A start rebuilds it by reading every entry.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use baton_group::{Fence, LogRecord};
 use baton_protocol::*;
-use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
-    log::{Extent, Log, Place},
+    certificates::{Certificates, unpack_alone},
+    entry::{Body, Entry},
+    log::{Extent, Flush, Log, Place},
     stored_region::StoredRegion,
 };
 use crate::ServerError;
-
-/// One entry of the log. `R` lets a record be written from a reference and read back as a value.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(super) enum Entry<R = LogRecord> {
-    Replica(RegionId, R),
-    Evidence(Evidence, Vec<ServerId>),
-    /// The damage before this place has been dealt with: every replica forgot its votes because of
-    /// it.
-    DamageSeen(Place),
-    /// A block that this server never executed, kept only for clients.
-    Past(CertifiedBlock),
-}
 
 /// The key of a stored proof. One is kept for each set of culprits and kind of offence, and for
 /// each forked region.
@@ -60,47 +52,86 @@ impl Index {
         }
     }
 
-    /// Takes an entry that an earlier incarnation wrote.
-    pub fn replay(&mut self, extent: Extent, bytes: &[u8]) -> Result<(), ServerError> {
-        match decode(bytes).map_err(ServerError::AnotherVersion)? {
+    /// Takes a flush that an earlier incarnation wrote. Its checksum is good, so whatever cannot be
+    /// read was written by another version.
+    pub fn replay(&mut self, world: &World, flush: Flush) -> Result<(), ServerError> {
+        let certificates = Certificates::unpack(world, flush.trailer);
+        let replayed = certificates.and_then(|certificates| {
+            flush.entries().try_for_each(|(extent, bytes)| {
+                self.replay_entry(world, &certificates, extent, decode(bytes).ok()?)
+            })
+        });
+        replayed.ok_or(ServerError::AnotherVersion)
+    }
+
+    fn replay_entry(
+        &mut self,
+        world: &World,
+        certificates: &Certificates,
+        extent: Extent,
+        entry: Entry,
+    ) -> Option<()> {
+        match entry {
             Entry::Replica(region, record) => self.note_record(region, &record, extent),
             Entry::Evidence(evidence, servers) => {
                 self.evidence.insert(offence(&evidence, servers), evidence);
             }
-            Entry::DamageSeen(place) => {
-                self.damage_seen.insert(place);
+            Entry::DamageSeen(place) => _ = self.damage_seen.insert(place),
+            Entry::Lock { block, polka } => {
+                let block: Arc<Block> = unpack_alone(world, &block)?;
+                let (region, polka) = (block.header.region, certificates.get(polka)?);
+                self.note_record(region, &LogRecord::Lock { block, polka }, extent);
             }
-            Entry::Past(block) => self.note_past(&block, extent),
+            Entry::Commit { body, certificate, .. } => {
+                let header = match body {
+                    Body::Locked { region, offset, .. } => {
+                        let place = Place { offset: offset.into(), ..extent.place };
+                        match &self.regions.get(&region)?.last_lock {
+                            Some((header, lock)) if lock.place == place => header.clone(),
+                            // The lock was in a damaged flush, and the block is lost with it.
+                            _ => return Some(()),
+                        }
+                    }
+                    Body::Packed(block) => unpack_alone::<Block>(world, &block)?.header,
+                    Body::Past(header) => header,
+                };
+                let certificate = certificates.get(certificate)?;
+                self.note_commit(&Arc::new(Commit { header, certificate }), extent);
+            }
         }
-        Ok(())
+        Some(())
     }
 
+    /// Takes any record but a commit.
     pub fn note_record(&mut self, region: RegionId, record: &LogRecord, extent: Extent) {
         let stored = self.regions.get_mut(&region).expect("only hosted regions write to the log");
-        let height = match record {
+        match record {
             LogRecord::Fence(fence) => return stored.fence = *fence,
-            LogRecord::Commit { decided, .. } => {
-                stored.add_block(&decided.commit, extent);
-                Some(decided.commit.header.height)
+            LogRecord::Lock { block, .. } => {
+                stored.last_lock = Some((block.header.clone(), extent))
             }
-            vote_record => {
-                if vote_record.logged_height() > Some(stored.logged_votes.height()) {
-                    stored.votes_logged_since = extent.place.segment;
-                }
-                stored.logged_votes.note(vote_record);
-                vote_record.logged_height()
-            }
-        };
-        self.note_height(region, height.unwrap_or_default(), extent);
+            _ => {}
+        }
+        if record.logged_height() > Some(stored.logged_votes.height()) {
+            stored.votes_logged_since = extent.place.segment;
+        }
+        stored.logged_votes.note(record);
+        self.note_height(region, record.logged_height().unwrap_or_default(), extent);
     }
 
-    pub fn note_past(&mut self, block: &CertifiedBlock, extent: Extent) {
-        let Header { region, height, .. } = **block.header();
-        self.regions.entry(region).and_modify(|stored| stored.add_block(&block.commit, extent));
+    pub fn note_commit(&mut self, commit: &Arc<Commit>, extent: Extent) {
+        let Header { region, height, .. } = *commit.header;
+        self.regions.entry(region).and_modify(|stored| stored.add_block(commit, extent));
         self.note_height(region, height, extent);
     }
 
-    pub fn note_height(&mut self, region: RegionId, height: Height, extent: Extent) {
+    /// Where the region's last lock is, if it is on this block.
+    pub fn lock_on(&self, header: &Hashed<Header>) -> Option<Extent> {
+        let (locked, extent) = self.regions.get(&header.region)?.last_lock.as_ref()?;
+        (locked == header).then_some(*extent)
+    }
+
+    fn note_height(&mut self, region: RegionId, height: Height, extent: Extent) {
         let segment = self.segments.entry(extent.place.segment).or_default();
         let highest = segment.heights.entry(region).or_default();
         *highest = height.max(*highest);
@@ -137,11 +168,11 @@ impl Index {
             log.append(&Entry::Replica(*region, LogRecord::Fence(stored.fence)));
         }
         for ((servers, ..), evidence) in &self.evidence {
-            log.append(&Entry::<LogRecord>::Evidence(evidence.clone(), servers.clone()));
+            log.append(&Entry::Evidence(evidence.clone(), servers.clone()));
         }
         self.damage_seen.retain(|place| self.segments.contains_key(&place.segment));
         for place in &self.damage_seen {
-            log.append(&Entry::<LogRecord>::DamageSeen(*place));
+            log.append(&Entry::DamageSeen(*place));
         }
     }
 }

@@ -4,6 +4,8 @@
 //! So a bad flush at the very end is a torn write, on which no vote relied. A bad flush with a good
 //! one after it is damage.
 //!
+//! A flush is a head, its entries, and a trailer that holds what those entries have in common.
+//!
 //! Each flush's checksum is keyed with a secret. Bytes that a client chose may be left over in a
 //! torn flush or a recycled segment, and must never pass for a flush.
 
@@ -15,16 +17,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{Disk, ServerError, disk::PAGE};
 
 const CHECK_BYTES: usize = 16;
-const HEAD_BYTES: usize = CHECK_BYTES + 4 * 8;
+const HEAD_BYTES: usize = CHECK_BYTES + 4 * 8 + 4;
 /// Each entry has its length and a CRC, for when it is read back alone.
 pub(super) const ENTRY_HEAD_BYTES: usize = 8;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct FlushHead {
     segment: u64,
+    /// Of the entries and the trailer together.
     len: u64,
     previous: u64,
     sequence: u64,
+    trailer_len: u32,
 }
 
 /// Where an entry, or a flush, starts.
@@ -39,7 +43,37 @@ pub(super) struct Place {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Extent {
     pub place: Place,
-    pub len: usize,
+    pub len: u32,
+    /// How far into its flush the entry starts.
+    depth: u32,
+}
+
+/// A sound flush, as a start finds it.
+#[derive(Clone, Copy)]
+pub(super) struct Flush<'a> {
+    place: Place,
+    entries: &'a [u8],
+    pub trailer: &'a [u8],
+}
+
+impl<'a> Flush<'a> {
+    pub fn entries(self) -> impl Iterator<Item = (Extent, &'a [u8])> {
+        let mut at = 0;
+        std::iter::from_fn(move || {
+            let entry = parse_entry(&self.entries[at..])?;
+            let extent = Extent::new(self.place, HEAD_BYTES + at, ENTRY_HEAD_BYTES + entry.len());
+            at += extent.len as usize;
+            Some((extent, entry))
+        })
+    }
+}
+
+impl Extent {
+    fn new(flush: Place, depth: usize, len: usize) -> Self {
+        let small = |n: usize| n.try_into().expect("a flush is far smaller than 4 GB");
+        let place = Place { offset: flush.offset + depth as u64, ..flush };
+        Self { place, len: small(len), depth: small(depth) }
+    }
 }
 
 pub(super) fn segment_name(segment: u64) -> String {
@@ -64,12 +98,12 @@ pub(super) struct Log {
 }
 
 impl Log {
-    /// Gives `visit` every sound entry in order. Also returns the flushes that come after damage.
+    /// Gives `visit` every sound flush in order. Also returns the flushes that come after damage.
     pub fn open(
         disk: Arc<dyn Disk>,
         secret: [u8; 32],
         segments: &BTreeSet<u64>,
-        mut visit: impl FnMut(Extent, &[u8]) -> Result<(), ServerError>,
+        mut visit: impl FnMut(Flush) -> Result<(), ServerError>,
     ) -> Result<(Self, Vec<Place>), ServerError> {
         let end = Place { segment: segments.first().copied().unwrap_or(0), offset: 0 };
         let mut log = Self { disk, secret, end, sequence: 0, pending: vec![0; HEAD_BYTES] };
@@ -88,12 +122,8 @@ impl Log {
                 if head.previous != log.sequence && place != first {
                     damage.push(place);
                 }
-                let mut at = 0;
-                while let Some(entry) = parse_entry(&body[at..]) {
-                    let place = Place { segment, offset: (offset + HEAD_BYTES + at) as u64 };
-                    visit(Extent { place, len: ENTRY_HEAD_BYTES + entry.len() }, entry)?;
-                    at += ENTRY_HEAD_BYTES + entry.len();
-                }
+                let (entries, trailer) = body.split_at(body.len() - head.trailer_len as usize);
+                visit(Flush { place, entries, trailer: &trailer[ENTRY_HEAD_BYTES..] })?;
                 offset += (HEAD_BYTES + body.len()).next_multiple_of(PAGE);
                 (log.sequence, log.end) = (head.sequence, Place { segment, offset: offset as u64 });
             }
@@ -118,6 +148,7 @@ impl Log {
         let whole = bytes.get(..HEAD_BYTES.checked_add(head.len.try_into().ok()?)?)?;
         let sound = head.segment == segment
             && head.sequence > 0
+            && (ENTRY_HEAD_BYTES as u64..=head.len).contains(&head.trailer_len.into())
             && self.check(&whole[CHECK_BYTES..]) == whole[..CHECK_BYTES];
         sound.then_some((head, &whole[HEAD_BYTES..]))
     }
@@ -127,33 +158,21 @@ impl Log {
     }
 
     pub fn append(&mut self, entry: &impl BorshSerialize) -> Extent {
-        self.append_with(|pending| push_entry(entry, pending))
-    }
-
-    /// Appends a copy of an entry that is on disk. Returns `None` if the entry is corrupt.
-    pub fn copy(&mut self, Extent { place, len }: Extent) -> io::Result<Option<Extent>> {
-        let bytes = self.disk.read_at(&segment_name(place.segment), place.offset, len)?;
-        let is_sound = entry_len(&bytes) == Some(len) && parse_entry(&bytes).is_some();
-        Ok(is_sound.then(|| self.append_with(|pending| pending.extend(bytes))))
-    }
-
-    fn append_with(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Extent {
-        let start = self.pending.len();
-        write(&mut self.pending);
-        Extent {
-            place: Place { offset: self.end.offset + start as u64, ..self.end },
-            len: self.pending.len() - start,
-        }
+        let depth = self.pending.len();
+        push_entry(entry, &mut self.pending);
+        Extent::new(self.end, depth, self.pending.len() - depth)
     }
 
     /// Writes and syncs all that was appended, under a sequence number higher than any before.
-    pub fn flush(&mut self, sequence: u64) -> io::Result<()> {
+    pub fn flush(&mut self, sequence: u64, trailer: &[u8]) -> io::Result<()> {
         assert!(sequence > self.sequence, "sequence numbers must rise");
+        let trailer_len = self.append(&Raw(trailer)).len;
         let head = FlushHead {
             segment: self.end.segment,
             len: self.pending_bytes() as u64,
             previous: self.sequence,
             sequence,
+            trailer_len,
         };
         self.pending[CHECK_BYTES..HEAD_BYTES].copy_from_slice(&encode(&head));
         let check = self.check(&self.pending[CHECK_BYTES..]);
@@ -174,14 +193,45 @@ impl Log {
         self.end = Place { segment, offset: 0 };
     }
 
+    pub fn is_pending(&self, place: Place) -> bool {
+        place >= self.end
+    }
+
     /// Reads one entry, from the disk or from the pending flush. Returns `None` if it is corrupt.
-    pub fn read<T: BorshDeserialize>(&self, Extent { place, len }: Extent) -> Option<T> {
-        if place >= self.end {
-            let entry = parse_entry(&self.pending[(place.offset - self.end.offset) as usize..])?;
-            return decode(entry).ok();
+    pub fn read<T: BorshDeserialize>(&self, place: Place, len: u32) -> io::Result<Option<T>> {
+        let decoded = |bytes| decode(parse_entry(bytes)?).ok();
+        if self.is_pending(place) {
+            return Ok(decoded(&self.pending[(place.offset - self.end.offset) as usize..]));
         }
-        let bytes = self.disk.read_at(&segment_name(place.segment), place.offset, len).ok()?;
-        decode(parse_entry(&bytes)?).ok()
+        Ok(decoded(&self.read_at(place, len as usize)?))
+    }
+
+    /// Reads the trailer of the flush on disk that holds this entry. Returns `None` if it is corrupt.
+    pub fn read_trailer(&self, Extent { place, depth, .. }: Extent) -> io::Result<Option<Vec<u8>>> {
+        let flush = Place { offset: place.offset - u64::from(depth), ..place };
+        let head = self.read_at(flush, HEAD_BYTES)?;
+        let found = decode(head.get(CHECK_BYTES..).unwrap_or_default()).ok().and_then(
+            |FlushHead { len, trailer_len, .. }| {
+                let before = len.checked_sub(trailer_len.into())?;
+                let offset = (flush.offset + HEAD_BYTES as u64).checked_add(before)?;
+                Some((Place { offset, ..flush }, trailer_len as usize))
+            },
+        );
+        let Some((place, len)) = found else { return Ok(None) };
+        Ok(parse_entry(&self.read_at(place, len)?).map(<[u8]>::to_vec))
+    }
+
+    fn read_at(&self, place: Place, len: usize) -> io::Result<Vec<u8>> {
+        self.disk.read_at(&segment_name(place.segment), place.offset, len)
+    }
+}
+
+/// Bytes that are encoded as they are, with no length before them.
+struct Raw<'a>(&'a [u8]);
+
+impl BorshSerialize for Raw<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(self.0)
     }
 }
 
@@ -216,8 +266,9 @@ mod tests {
         let segments =
             disk.list().unwrap().iter().filter_map(|name| segment_number(name)).collect();
         let mut entries = Vec::new();
-        let (log, damage) = Log::open(disk.clone(), [7; 32], &segments, |_, entry| {
-            entries.push(decode(entry).unwrap());
+        let (log, damage) = Log::open(disk.clone(), [7; 32], &segments, |flush| {
+            assert_eq!(flush.trailer, b"trailer");
+            entries.extend(flush.entries().map(|(_, entry)| decode::<u32>(entry).unwrap()));
             Ok(())
         })
         .unwrap();
@@ -231,9 +282,9 @@ mod tests {
         let (mut log, ..) = reopen(&disk);
         for n in 1..=3u32 {
             let extent = log.append(&n);
-            assert_eq!(log.read(extent), Some(n));
-            log.flush(n.into()).unwrap();
-            assert_eq!(log.read(extent), Some(n));
+            assert_eq!(log.read(extent.place, extent.len).unwrap(), Some(n));
+            log.flush(n.into(), b"trailer").unwrap();
+            assert_eq!(log.read(extent.place, extent.len).unwrap(), Some(n));
         }
         disk.write_at(
             &segment_name(0),
@@ -251,7 +302,7 @@ mod tests {
         let disk: Arc<dyn Disk> = Arc::new(Folder::open(folder.path()).unwrap());
         let (mut log, ..) = reopen(&disk);
         log.append(&1u32);
-        log.flush(1).unwrap();
+        log.flush(1, b"trailer").unwrap();
         disk.write_at("log-7", 0, b"notes").unwrap();
         let (_, entries, damage) = reopen(&disk);
         assert_eq!((entries, damage), (vec![1], 0));

@@ -1,18 +1,36 @@
 //! Reading blocks and checkpoints back: for a start, for mates and for clients.
 
-use std::ops::Bound;
+use std::{io, ops::Bound, sync::Arc};
 
-use baton_group::{Decided, History, LogRecord};
+use baton_group::{Decided, History};
 use baton_protocol::*;
+use bytes::Bytes;
 
 use super::{
     Store,
+    certificates::{Certificates, unpack_alone},
     checkpoint_file::{self, checkpoint_name},
-    index::Entry,
+    entry::{Body, Entry, unpack_events},
     jobs::Task,
+    log::{Extent, Place},
     stored_region::{Gap, StoredRegion, Vouched},
 };
 use crate::tuning::READ_OVERHEAD_BYTES;
+
+/// Reads are charged in bytes, at about a nanosecond each. Unpacking takes this many times as long
+/// for each byte that comes out.
+const UNPACKING_FACTOR: usize = 2;
+/// Rebuilding a flush's Merkle paths takes this many times as long for each packed byte.
+const CERTIFICATES_FACTOR: usize = 8;
+
+/// A committed block as it comes back from the log.
+pub(super) struct Logged {
+    pub commit: Arc<Commit>,
+    /// `None` for a block that this server never executed.
+    pub inputs: Option<Inputs>,
+    /// They are still packed.
+    pub events: Bytes,
+}
 
 impl Store {
     /// Loads the newest checkpoint on disk that matches its certified hash, and removes newer ones
@@ -57,18 +75,15 @@ impl Store {
     }
 
     pub fn block(&self, region: RegionId, height: Height) -> Option<CertifiedBlock> {
-        match self.read_entry(region, height)? {
-            Entry::Replica(_, LogRecord::Commit { decided, changes }) => {
-                Some(CertifiedBlock { commit: decided.commit, changes })
-            }
-            Entry::Past(block) => Some(block),
-            _ => None,
-        }
+        let Logged { commit, events, .. } = self.logged(region, height)?;
+        let changes = unpack_events(&self.world, &commit.header, &events)?;
+        self.count_read(UNPACKING_FACTOR * changes.len());
+        Some(CertifiedBlock { commit, changes })
     }
 
-    /// What a block takes in the log, which is known without reading it.
+    /// What a block's commit takes in the log, which is known without reading it.
     pub fn logged_bytes(&self, region: RegionId, height: Height) -> Option<usize> {
-        Some(self.index.regions.get(&region)?.blocks.get(&height)?.len)
+        Some(self.index.regions.get(&region)?.blocks.get(&height)?.len as usize)
     }
 
     pub fn gap(&self, region: RegionId) -> Option<Gap> {
@@ -95,20 +110,58 @@ impl Store {
         self.reads.update(|reads| reads + bytes + READ_OVERHEAD_BYTES);
     }
 
-    fn read_entry(&self, region: RegionId, height: Height) -> Option<Entry> {
-        let extent = *self.index.regions.get(&region)?.blocks.get(&height)?;
-        // The bytes count twice, because decoding a block takes about as long as reading it.
-        self.count_read(2 * extent.len + READ_OVERHEAD_BYTES);
-        self.log.read(extent)
+    fn logged(&self, region: RegionId, height: Height) -> Option<Logged> {
+        self.read_logged(*self.index.regions.get(&region)?.blocks.get(&height)?).ok()?
+    }
+
+    /// Returns `None` if any part of the block has rotted.
+    pub(super) fn read_logged(&self, extent: Extent) -> io::Result<Option<Logged>> {
+        self.count_read(extent.len as usize);
+        let Some(Entry::Commit { body, certificate, events }) =
+            self.log.read(extent.place, extent.len)?
+        else {
+            return Ok(None);
+        };
+        let certificate = if self.log.is_pending(extent.place) {
+            self.certificates.get(certificate)
+        } else {
+            let trailer = self.log.read_trailer(extent)?;
+            self.count_read(CERTIFICATES_FACTOR * trailer.as_ref().map_or(0, Vec::len));
+            trailer.and_then(|it| Certificates::unpack(&self.world, &it)?.get(certificate))
+        };
+        let parts = self.read_body(body, extent.place.segment)?.zip(certificate);
+        Ok(parts.map(|((header, inputs), certificate)| Logged {
+            commit: Arc::new(Commit { header, certificate }),
+            inputs,
+            events,
+        }))
+    }
+
+    fn read_body(
+        &self,
+        body: Body,
+        segment: u64,
+    ) -> io::Result<Option<(Hashed<Header>, Option<Inputs>)>> {
+        let packed = match body {
+            Body::Past(header) => return Ok(Some((header, None))),
+            Body::Packed(block) => block,
+            Body::Locked { offset, len, .. } => {
+                match self.log.read(Place { segment, offset: offset.into() }, len)? {
+                    Some(Entry::Lock { block, .. }) => block,
+                    _ => return Ok(None),
+                }
+            }
+        };
+        let block = unpack_alone::<Block>(&self.world, &packed);
+        self.count_read(UNPACKING_FACTOR * block.as_ref().map_or(packed.len(), encoded_len));
+        Ok(block.map(|Block { header, inputs }| (header, Some(inputs))))
     }
 }
 
 impl History for Store {
     fn decided(&self, region: RegionId, height: Height) -> Option<Decided> {
-        match self.read_entry(region, height)? {
-            Entry::Replica(_, LogRecord::Commit { decided, .. }) => Some(decided),
-            _ => None,
-        }
+        let Logged { commit, inputs, .. } = self.logged(region, height)?;
+        Some(Decided { commit, inputs: inputs? })
     }
 
     fn height_at(&self, region: RegionId, tick: Tick) -> Option<Height> {

@@ -30,6 +30,8 @@ pub(super) struct StoredRegion {
     pub logged_votes: LoggedVotes,
     /// The log from this segment on holds all of the logged votes.
     pub votes_logged_since: u64,
+    /// The newest lock in the log, and the header of its block.
+    pub last_lock: Option<(Hashed<Header>, Extent)>,
     pub blocks: BTreeMap<Height, Extent>,
     /// By each block's last tick: its first tick and its height.
     ticks: BTreeMap<Tick, (Tick, Height)>,
@@ -49,6 +51,7 @@ impl StoredRegion {
             fence: Fence::Forgotten,
             logged_votes: LoggedVotes::default(),
             votes_logged_since: 0,
+            last_lock: None,
             blocks: BTreeMap::new(),
             ticks: BTreeMap::new(),
             runs: BTreeMap::new(),

@@ -99,7 +99,7 @@ fn a_sound_entry_that_this_version_cannot_read_stops_the_start() {
     rig.store.log.append(&u8::MAX);
     rig.flush();
     let refusal = open(&rig.fixture, rig.disk.clone()).err();
-    assert!(matches!(refusal, Some(ServerError::AnotherVersion(_))));
+    assert!(matches!(refusal, Some(ServerError::AnotherVersion)));
 }
 
 #[test]
@@ -118,7 +118,7 @@ fn a_block_that_rots_after_the_start_is_not_served() {
     let extent = rig.store.index.regions[&WEST].blocks[&Height(5)];
     let start = extent.place.offset as usize;
     // Its length, its CRC, and a byte of its changes, with which it would still decode.
-    for offset in [start, start + 4, start + extent.len - 1] {
+    for offset in [start, start + 4, start + extent.len as usize - 1] {
         rig.rot(&segment_name(1), offset);
         assert_eq!(rig.store.decided(WEST, Height(5)), None);
         assert_eq!(rig.store.block_at(WEST, Tick(1_000)).err(), Some(Unavailable::CatchingUp));

@@ -173,7 +173,7 @@ fn a_block_that_has_rotted_is_not_copied_and_holds_up_nothing() {
     let mut rig = halted(300);
     let extent = rig.store.index.regions[&WEST].blocks[&Height(30)];
     let name = segment_name(extent.place.segment);
-    rig.rot(&name, extent.place.offset as usize + extent.len - 1);
+    rig.rot(&name, extent.place.offset as usize + extent.len as usize - 1);
     rig.run(2 * OVERDUE_STEPS, &[EAST]);
     assert!(!rig.files("log-").contains(&name));
     let restarted = rig.after_power_loss();

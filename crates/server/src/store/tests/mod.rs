@@ -2,13 +2,14 @@
 
 mod checkpoints;
 mod damage;
+mod entries;
 mod halts;
 mod identity;
 mod trimming;
 
 use std::time::Duration;
 
-use baton_group::{Decided, History};
+use baton_group::{Decided, History, LogRecord};
 use baton_protocol::testing::{Fixture, noise};
 
 use super::*;

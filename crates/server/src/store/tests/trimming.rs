@@ -160,8 +160,17 @@ fn each_read_is_counted_with_its_bytes() {
     rig.run(1, &[WEST]);
     let logged = rig.store.logged_bytes(WEST, Height(1)).unwrap();
     assert!((300..700).contains(&logged));
-    for reads in 1..3 {
-        assert!(rig.store.block(WEST, Height(1)).is_some());
-        assert_eq!(rig.store.reads(), reads * 2 * (logged + 4_096));
-    }
+    let cost = |rig: &Rig, height| {
+        let before = rig.store.reads();
+        assert!(rig.store.block(WEST, Height(height)).is_some());
+        rig.store.reads() - before
+    };
+    // The commit, the certificates, the lock and the events each have the overhead of a read.
+    let small = cost(&rig, 1);
+    assert!((4 * 4_096 + 3 * 300..5 * 4_096).contains(&small), "{small}");
+    assert_eq!(cost(&rig, 1), small);
+    rig.block_bytes += 10_000;
+    rig.run(1, &[WEST]);
+    // Each byte of the events is read once, and counts twice more for being unpacked.
+    assert_eq!((cost(&rig, 2) - small + 500) / 1_000, 30);
 }

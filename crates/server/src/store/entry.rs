@@ -1,0 +1,69 @@
+//! What the log's entries look like on disk. Blocks and events are packed as they are on a link,
+//! and a block is written once: with its lock, which its commit then points back to.
+
+use baton_group::LogRecord;
+use baton_protocol::*;
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use super::{
+    certificates::{Held, pack_alone},
+    log::{Extent, Place},
+};
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) enum Entry {
+    /// Any record but a lock or a commit. These are small or rare, and stay in Borsh.
+    Replica(RegionId, LogRecord),
+    Evidence(Evidence, Vec<ServerId>),
+    /// The damage before this place has been dealt with: every replica forgot its votes because of
+    /// it.
+    DamageSeen(Place),
+    Lock {
+        block: Bytes,
+        polka: Held,
+    },
+    Commit {
+        body: Body,
+        certificate: Held,
+        events: Bytes,
+    },
+}
+
+/// The header of a committed block, and its inputs if we ever had them.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) enum Body {
+    /// They are in the region's last lock, which is at this offset in the same segment. No entry
+    /// points into another segment, so each segment can be trimmed or compacted by itself.
+    Locked {
+        region: RegionId,
+        offset: u32,
+        len: u32,
+    },
+    Packed(Bytes),
+    /// This server never executed the block, and keeps it only for clients.
+    Past(Hashed<Header>),
+}
+
+impl Body {
+    pub fn packed(world: &World, header: &Hashed<Header>, inputs: &Inputs) -> Self {
+        let block = Block { header: header.clone(), inputs: inputs.clone() };
+        Self::Packed(pack_alone(world, &block).into())
+    }
+
+    /// `None` unless an entry in `segment` can point to the lock.
+    pub fn locked(region: RegionId, lock: Extent, segment: u64) -> Option<Self> {
+        let offset = lock.place.offset.try_into().ok().filter(|_| lock.place.segment == segment)?;
+        Some(Self::Locked { region, offset, len: lock.len })
+    }
+}
+
+pub(super) fn pack_events(world: &World, header: &Header, changes: &[u8]) -> Bytes {
+    pack_changes(world, header.region, header.first_tick, changes).into()
+}
+
+pub(super) fn unpack_events(world: &World, header: &Header, events: &[u8]) -> Option<Bytes> {
+    let changes =
+        unpack_changes(world, header.region, header.first_tick, events, u32::MAX as usize);
+    changes.ok().map(Bytes::from)
+}

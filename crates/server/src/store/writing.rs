@@ -1,0 +1,59 @@
+//! Appending to the log, and keeping the index in step with it.
+
+use std::sync::Arc;
+
+use baton_group::LogRecord;
+use baton_protocol::*;
+
+use super::{
+    Store,
+    certificates::pack_alone,
+    entry::{Body, Entry, pack_events},
+    index::offence,
+};
+
+impl Store {
+    pub fn append(&mut self, region: RegionId, record: &LogRecord) {
+        let entry = match record {
+            LogRecord::Commit { decided, changes } => {
+                let header = &decided.commit.header;
+                let lock = self.index.lock_on(header);
+                let body = lock
+                    .and_then(|lock| Body::locked(region, lock, self.log.end.segment))
+                    .unwrap_or_else(|| Body::packed(&self.world, header, &decided.inputs));
+                let events = pack_events(&self.world, header, changes);
+                return self.append_commit(&decided.commit, body, events);
+            }
+            LogRecord::Lock { block, polka } => {
+                let prevote = block.header.vote(polka.round, VoteKind::Prevote);
+                let polka = self.certificates.hold(prevote, polka);
+                Entry::Lock { block: pack_alone(&self.world, &**block).into(), polka }
+            }
+            other => Entry::Replica(region, other.clone()),
+        };
+        let extent = self.log.append(&entry);
+        self.index.note_record(region, record, extent);
+    }
+
+    pub fn append_past(&mut self, CertifiedBlock { commit, changes }: CertifiedBlock) {
+        let events = pack_events(&self.world, &commit.header, &changes);
+        self.append_commit(&commit, Body::Past(commit.header.clone()), events);
+    }
+
+    pub(super) fn append_commit(&mut self, commit: &Arc<Commit>, body: Body, events: bytes::Bytes) {
+        let certificate = self.certificates.hold(commit.vote(), &commit.certificate);
+        let extent = self.log.append(&Entry::Commit { body, certificate, events });
+        self.index.note_commit(commit, extent);
+    }
+
+    /// Stores a proof unless we have one of the same offence, and returns whether it was new.
+    pub fn add_evidence(&mut self, evidence: Evidence, servers: Vec<ServerId>) -> bool {
+        let offence = offence(&evidence, servers.clone());
+        let new = !self.index.evidence.contains_key(&offence);
+        if new {
+            self.log.append(&Entry::Evidence(evidence.clone(), servers));
+            self.index.evidence.insert(offence, evidence);
+        }
+        new
+    }
+}
