@@ -1,9 +1,10 @@
-//! A checkpoint on disk: a head with its [`ChunkTree`], and then its bytes. The tree lets a server
+//! A checkpoint on disk: a [`Head`], and then its chunks, each compressed by itself. So a server can
 //! prove one chunk, and notice that the chunk is corrupt, without reading the rest of the file.
 
 use std::io;
 
 use baton_protocol::*;
+use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
     files::write_whole,
@@ -13,7 +14,16 @@ use crate::{Disk, tuning::PIECE_BYTES};
 
 /// The longest head, which is enough for a checkpoint of 16 GB. The limit keeps a corrupt length
 /// from making us read a whole file.
-const HEAD_BYTES_MAX: usize = 1 << 20;
+const HEAD_BYTES_MAX: usize = 2 << 20;
+/// Zstandard's quickest ordinary level, which about halves a checkpoint.
+const COMPRESSION_LEVEL: i32 = 1;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Head {
+    tree: ChunkTree,
+    /// What each chunk takes in the file.
+    lengths: Vec<u32>,
+}
 
 pub(super) fn checkpoint_name(region: RegionId, height: Height) -> String {
     format!("checkpoint-{region}-{height}")
@@ -31,28 +41,30 @@ pub(super) fn write(
     checkpoint: &[u8],
     rest: &mut dyn FnMut(),
 ) -> io::Result<()> {
-    let mut head = Vec::new();
-    push_entry(&ChunkTree::of(checkpoint), &mut head);
-    // The head is written together with the checkpoint's first bytes, so that it needs no sync of
-    // its own and every write starts on a page boundary.
-    let fill = head.len().next_multiple_of(PIECE_BYTES) - head.len();
-    let (first, others) = checkpoint.split_at(fill.min(checkpoint.len()));
-    let first = [&head, first].concat();
-    let pieces = [&first[..]].into_iter().chain(others.chunks(PIECE_BYTES));
-    write_whole(disk, &checkpoint_name(region, height), pieces, rest)
+    let compress = |chunk| zstd::bulk::compress(chunk, COMPRESSION_LEVEL);
+    let chunks =
+        checkpoint.chunks(CHUNK_BYTES_MAX).map(compress).collect::<io::Result<Vec<_>>>()?;
+    let lengths = chunks.iter().map(|chunk| chunk.len() as u32).collect();
+    let mut file = Vec::new();
+    push_entry(&Head { tree: ChunkTree::of(checkpoint), lengths }, &mut file);
+    file.extend(chunks.into_iter().flatten());
+    write_whole(disk, &checkpoint_name(region, height), file.chunks(PIECE_BYTES), rest)
 }
 
 /// `None` unless the file is sound, and holds the checkpoint that `id` names.
 pub(super) fn read(disk: &dyn Disk, region: RegionId, id: CheckpointId) -> Option<Vec<u8>> {
-    let mut bytes = disk.read_at(&checkpoint_name(region, id.height), 0, usize::MAX).ok()?;
-    let head_len = ENTRY_HEAD_BYTES + parse_entry(&bytes)?.len();
-    bytes.drain(..head_len);
-    id.names(&bytes).then_some(bytes)
+    let file = disk.read_at(&checkpoint_name(region, id.height), 0, usize::MAX).ok()?;
+    let head = parse_entry(&file)?;
+    let (mut rest, mut bytes) = (&file[ENTRY_HEAD_BYTES + head.len()..], Vec::new());
+    for length in decode::<Head>(head).ok()?.lengths {
+        bytes.extend(decompress(rest.split_off(..length as usize)?)?);
+    }
+    (rest.is_empty() && id.names(&bytes)).then_some(bytes)
 }
 
 /// Reads one chunk with its proof. Returns `None` if there is no such chunk or it is corrupt, since
-/// a receiver would take a corrupt one for a lie. `count` is told the length of each read, whether
-/// or not a chunk comes of it.
+/// a receiver would take a corrupt one for a lie. `count` is told the bytes that were read and
+/// decompressed, whether or not a chunk comes of them.
 pub(super) fn read_chunk(
     disk: &dyn Disk,
     request: ChunkRequest,
@@ -61,7 +73,15 @@ pub(super) fn read_chunk(
     let name = checkpoint_name(request.region, request.height);
     let read = |offset, len| disk.read_at(&name, offset, len).ok().inspect(|it| count(it.len()));
     let head = read(0, entry_len(&read(0, ENTRY_HEAD_BYTES)?)?.min(HEAD_BYTES_MAX))?;
-    let tree: ChunkTree = decode(parse_entry(&head)?).ok()?;
-    let bytes = read(request.offset.checked_add(head.len() as u64)?, CHUNK_BYTES_MAX)?;
+    let Head { tree, lengths } = decode(parse_entry(&head)?).ok()?;
+    let number = usize::try_from(request.offset).ok()? / CHUNK_BYTES_MAX;
+    let (length, before) = lengths.get(..=number)?.split_last()?;
+    let offset = head.len() as u64 + before.iter().copied().map(u64::from).sum::<u64>();
+    let bytes = decompress(&read(offset, *length as usize)?)?;
+    count(bytes.len());
     tree.prove(request, bytes.into())
+}
+
+fn decompress(chunk: &[u8]) -> Option<Vec<u8>> {
+    zstd::bulk::decompress(chunk, CHUNK_BYTES_MAX).ok()
 }
