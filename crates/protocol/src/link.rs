@@ -2,12 +2,16 @@
 
 use bytes::Bytes;
 
-use crate::{AgencyId, ServerId};
+use crate::{AgencyId, Party, ServerId};
 
 /// The longest frames: from a server to a client, from a server to a peer, and from a client.
 pub const SERVER_FRAME_BYTES_MAX: usize = 64 << 20;
 pub const PEER_FRAME_BYTES_MAX: usize = 16 << 20;
 pub const CLIENT_FRAME_BYTES_MAX: usize = 1 << 20;
+
+/// A server is handed more bulk only while less than this is queued on its link. The rest waits as
+/// messages, which can still be overtaken.
+pub const BULK_ROOM_BYTES: usize = 64 << 10;
 
 /// The other end of a connection, as proven by its key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -20,6 +24,34 @@ pub enum Link {
     },
 }
 
+impl Link {
+    pub fn party(self) -> Party {
+        match self {
+            Self::Server(server) => Party::Server(server),
+            Self::Client { agency, .. } => Party::Agency(agency),
+        }
+    }
+}
+
+/// The two kinds of traffic between servers. Each keeps its own order, and votes never wait behind
+/// bulk. All that passes between a server and a client is bulk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Class {
+    Votes,
+    Bulk,
+}
+
+impl Class {
+    /// Set in the first byte of a frame of bulk between servers.
+    pub const BULK_MARK: u8 = 0x80;
+
+    /// The class of a frame on one of a server's links.
+    pub fn of(link: Link, frame: &[u8]) -> Self {
+        let is_marked = frame.first().is_some_and(|first| first & Self::BULK_MARK != 0);
+        if matches!(link, Link::Server(_)) && !is_marked { Self::Votes } else { Self::Bulk }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LinkEvent {
     Up(Link),
@@ -29,13 +61,16 @@ pub enum LinkEvent {
 }
 
 pub trait Outlet {
-    /// Queues a frame. It is dropped if the link is down or its queue is full.
+    /// Queues a frame. It is lost only if the link is down, or goes down.
     fn send(&mut self, to: Link, frame: &[u8]);
 
-    /// Bytes queued for `to` and not yet taken by the network.
+    /// Bytes of bulk queued for `to` and not yet taken by the network.
     fn backlog(&self, to: Link) -> usize;
 
-    /// Asks that nothing more be read, before the next step, from the agency's servers or clients of
-    /// which this link is one. What they send then waits in the sockets, and takes none of our memory.
-    fn pause(&mut self, _from: Link) {}
+    /// Asks that no more of this class be read from a link before the next step. What is sent then
+    /// waits in the sockets, and takes none of our memory.
+    fn pause(&mut self, _from: Link, _class: Class) {}
+
+    /// Hangs up. A `Down` follows, and a link between servers is then dialled again.
+    fn close(&mut self, _link: Link) {}
 }

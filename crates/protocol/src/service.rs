@@ -49,13 +49,6 @@ pub enum Request {
     },
 }
 
-impl Request {
-    /// Whether an encoded request is [`Request::Commands`], so that it can be dropped undecoded.
-    pub fn holds_commands(frame: &[u8]) -> bool {
-        frame.first() == Some(&2)
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Response {
     Block(CertifiedBlock),
@@ -159,15 +152,4 @@ pub struct BorderStatus {
     /// H5: a release has waited so long for its verdict that any further entity is held.
     pub overdue: bool,
     pub severed: bool,
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn commands_are_told_from_other_requests_by_their_first_byte() {
-        assert!(Request::holds_commands(&encode(&Request::Commands(Vec::new()))));
-        assert!(!Request::holds_commands(&encode(&Request::Status)));
-    }
 }

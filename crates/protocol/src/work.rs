@@ -70,10 +70,14 @@ impl TokenBucket {
         Self { share, balance: share.burst, filled: Moment(0) }
     }
 
-    fn balance(&mut self, now: Moment) -> Work {
-        let micros = (now - self.filled).min(Duration::from_secs(3_600)).as_micros() as i64;
-        let earned = Work(micros * i64::from(self.share.per_thousand));
-        self.balance = (self.balance + earned).min(self.share.burst);
+    /// What the share adds up to in this time.
+    pub fn earned_in(&self, time: Duration) -> Work {
+        let micros = time.min(Duration::from_secs(3_600)).as_micros() as i64;
+        Work(micros * i64::from(self.share.per_thousand))
+    }
+
+    pub fn balance(&mut self, now: Moment) -> Work {
+        self.balance = (self.balance + self.earned_in(now - self.filled)).min(self.share.burst);
         self.filled = self.filled.max(now);
         self.balance
     }
@@ -82,19 +86,14 @@ impl TokenBucket {
         self.balance(now) > Work(0)
     }
 
-    /// Whether more than half of the burst is left, for work that must give way to other work.
-    pub fn has_spare(&mut self, now: Moment) -> bool {
-        self.balance(now).0 > self.share.burst.0 / 2
+    /// When the balance will have reached `work`, or a moment in the past if it already has.
+    pub fn holds_at(&self, work: Work) -> Moment {
+        let micros = (work.0 - self.balance.0).div_euclid(self.share.per_thousand.into());
+        Moment(self.filled.0.saturating_add_signed(micros))
     }
 
     pub fn charge(&mut self, now: Moment, work: Work) {
         self.balance = Work(self.balance(now).0 - work.0);
-    }
-
-    /// Allows nothing for at least this long.
-    pub fn suspend(&mut self, now: Moment, time: Duration) {
-        let debt = time.as_micros() as i64 * i64::from(self.share.per_thousand);
-        self.balance = Work(self.balance(now).0.min(0) - debt);
     }
 }
 
@@ -107,18 +106,11 @@ mod tests {
     #[test]
     fn a_debt_is_repaid_at_the_rate_of_the_share_and_only_a_burst_is_saved_up() {
         let (mut bucket, idle) = (TokenBucket::new(TENTH), Moment(60_000_000));
-        assert!(bucket.has_spare(idle));
+        assert_eq!(bucket.balance(idle), TENTH.burst);
         bucket.charge(idle, Work::micros(3_000));
         let after = |micros| idle + Duration::from_micros(micros);
         assert!(!bucket.allows(after(20_000)));
-        assert!(bucket.allows(after(20_001)) && !bucket.has_spare(after(25_000)));
-        assert!(bucket.has_spare(after(25_001)));
-    }
-
-    #[test]
-    fn a_suspension_lasts_as_long_whatever_was_saved_up() {
-        let mut bucket = TokenBucket::new(TENTH);
-        bucket.suspend(Moment(0), Duration::from_millis(500));
-        assert!(!bucket.allows(Moment(500_000)) && bucket.allows(Moment(500_001)));
+        assert!(bucket.allows(after(20_001)));
+        assert_eq!(bucket.holds_at(Work::micros(500)), after(25_000));
     }
 }

@@ -7,19 +7,19 @@ mod backfill;
 mod disk;
 mod error;
 mod node;
-mod peer_outbox;
-mod rate_limits;
+mod peer_frame;
 mod shell;
 mod store;
 mod subscribers;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod traffic;
 mod tuning;
 
 pub use disk::{Disk, Folder};
 pub use error::ServerError;
 pub use node::{Config, Node};
-pub use peer_outbox::PeerFrame;
+pub use peer_frame::PeerFrame;
 pub use shell::{Machine, serve};
 pub use store::{Job, init, trust_disk};
 pub use tuning::SEGMENT_BYTES;

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use baton_group::FORWARDS_TAKEN;
 use baton_protocol::*;
 
 const fn ms(millis: u64) -> Duration {
@@ -16,85 +15,49 @@ const fn share(per_thousand: u32, burst_micros: usize) -> Share {
     Share { per_thousand, burst: Work::micros(burst_micros) }
 }
 
-// What one agency may take of a core. `rate_limits.rs` says what each lane carries.
+// What one agency may take of a core. `traffic/shares.rs` says what each share pays for.
 
 pub const VOTES: Share = share(80, 6_000);
-pub const PROPOSALS: Share = share(40, 3_000);
-/// This share is multiplied by f, the number of agencies that may be hostile.
-pub const WANTED: Share = share(80, 250_000);
-pub const CATCH_UP: Share = share(100, 8_000);
-pub const BORDERS: Share = share(50, 3_000);
-pub const EVIDENCE: Share = share(2, 2_000);
-/// The least that a server gets of a lane, in thousandths of a core, however many of its agency's
-/// servers divide it.
-pub const LANE_LEAST: u32 = 10;
-/// For sending an agency's clients their ticks, and answering their questions.
-pub const READS: Share = share(250, 20_000);
-/// For taking in an agency's commands. This is separate from `READS` so that a flood of commands
-/// cannot shut out the blocks that answer them.
-pub const COMMANDS: Share = share(40, 4_000);
+/// An honest leader must be able to prove all the commands that f hostile agencies can get into its
+/// mempools, through their clients and their servers, and in one go.
+pub const fn bulk(f: u32) -> Share {
+    share(120 + f * 2 * REQUESTS.per_thousand, 250_000)
+}
+pub const REQUESTS: Share = share(40, 4_000);
+pub const INPUTS: Share = share(60, 30_000);
+pub const TICKS: Share = share(150, 20_000);
+pub const ANSWERS: Share = share(150, 10_000);
+pub const HISTORY: Share = share(100, 8_000);
+/// These two also have a limit in bytes, however large the link. A byte counts as a nanosecond, so
+/// they are 10 and 15 MB a second, of which 4 MB may go at once.
+pub const ANSWER_BYTES: Share = share(10, 4_000);
+pub const HISTORY_BYTES: Share = share(15, 4_000);
+/// The work that is done for one payer in a row. The last message may go beyond it.
+pub const TURN: Work = Work::micros(1_000);
+/// A payer that has waited this long gets a turn even in a step that has votes to send.
+pub const TURN_OVERDUE: Duration = ms(50);
 /// A sender of something that no honest member would send is ignored for this long.
 pub const PENALTY: Duration = ms(500);
-/// A message may have this many fields free of charge for each new batch or block that it brings. A
-/// certificate of the largest group has about half as many.
-pub const FREE_FIELDS: usize = 1 << 10;
-// An honest leader must be able to prove all the commands that one agency can get into its mempool.
-const _: () = assert!(WANTED.per_thousand > COMMANDS.per_thousand + FORWARDS_TAKEN.per_thousand);
-
-// What one agency may take of the link, in bulk answers. Votes, proposals, batches and a
-// subscriber's new blocks do not count. Together the two are a fifth of 1 Gbit/s.
-
-const fn megabytes(per_second: u32, burst: usize) -> Share {
-    // A byte counts as a nanosecond, so a thousandth of a core is a megabyte a second.
-    Share { per_thousand: per_second, burst: Work::bytes(burst * 1_000_000) }
-}
-
-pub const BULK_FOR_SERVERS: Share = megabytes(15, 16);
-pub const BULK_FOR_CLIENTS: Share = megabytes(10, 16);
-/// The most requests for chunks that may wait from one agency's servers, or from its clients. A
-/// download has one with each server.
-pub const CHUNK_REQUESTS_MAX: usize = 256;
 /// A subscription that begins this few ticks back, as after a fail-over, goes before downloads.
 pub const RECENT_TICKS: u32 = 40;
 
-/// How long a sender may keep the server from its votes. `node/time_slices.rs` says why.
-pub mod time_slices {
-    use super::*;
+// What may wait.
 
-    /// The work that is done for one sender in a row. The last message may go beyond it.
-    pub const SLICE: Work = Work::micros(1_000);
-    /// An event that has waited this long needs no slice, however busy the server is.
-    pub const WAIT_MAX: Duration = ms(250);
-    /// The most bytes that may wait from one sender, beyond which its frames are dropped. The
-    /// transport does not read a sender that has something waiting, so it never brings this much.
-    pub const QUEUE_BYTES_MAX: usize = PEER_FRAME_BYTES_MAX;
-}
-
-// Frames for other servers.
-
-/// A frame is sent once it is this full.
+/// A link is closed when this much waits to be read for one payer, or to be sent to one server.
+pub const QUEUE_BYTES_MAX: usize = PEER_FRAME_BYTES_MAX;
+/// The most requests that may wait from one link, and the ids that a client's may name.
+pub const REQUESTS_MAX: usize = 256;
+pub const QUESTIONS_BYTES_FULL: usize = 64 << 10;
+/// A client is sent more only while less than this is queued for it.
+pub const CLIENT_ROOM_BYTES: usize = 512 << 10;
+/// How soon to look again at a link that had no room.
+pub const BLOCKED_RETRY: Duration = ms(10);
+/// A frame for another server takes no more messages once it is this full.
 pub const FRAME_BYTES_FULL: usize = 1 << 20;
-/// While this much is queued for a peer, its requests for bulk are ignored. What it asks for is
-/// probably in the queue already.
-pub const BULK_BACKLOG_BYTES_MAX: usize = 2 << 20;
-// A frame that is nearly full must still have room for the longest message, which is fetched blocks.
-const _: () = assert!(PEER_FRAME_BYTES_MAX >= BLOCK_INPUT_BYTES_MAX + 4 * FRAME_BYTES_FULL);
-const _: () = assert!(BULK_BACKLOG_BYTES_MAX >= 2 * CHUNK_BYTES_MAX);
-
-// Clients.
-
-/// No more blocks are queued for a client that has this many bytes unread.
-pub const BACKLOG_BYTES_MAX: usize = 512 << 10;
-/// No more requests are answered for a client that has this many bytes unread.
-pub const ANSWER_BACKLOG_BYTES_MAX: usize = 4 << 20;
-/// Old blocks are read this many at a time and this far apart, so that new ones are not delayed.
-pub const SPURT_BLOCKS: usize = 48;
-pub const SPURT_EVERY: Duration = ms(2);
-/// How soon to look again when no client that is behind, or no request for a chunk, could be served.
-pub const BLOCKED_RETRY: Duration = ms(20);
 /// An agency's postdated commands may take this many times `mempool_bytes` on one server.
 pub const POSTDATED_MEMPOOLS: usize = 8;
-const _: () = assert!(ANSWER_BACKLOG_BYTES_MAX > BACKLOG_BYTES_MAX + CHUNK_BYTES_MAX);
+// A frame that is nearly full must still have room for the longest message, which is fetched blocks.
+const _: () = assert!(PEER_FRAME_BYTES_MAX >= BLOCK_INPUT_BYTES_MAX + 4 * FRAME_BYTES_FULL);
 
 // The disk.
 

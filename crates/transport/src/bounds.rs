@@ -43,13 +43,13 @@ pub const CLIENTS_CHECK_BYTES: usize = 4 << 20;
 /// What one agency's servers may hold in frames that are not whole: one of the longest, and some
 /// ordinary ones. A sweep closes the links whose frames are oldest until the rest fit.
 pub const AGENCY_SERVERS_INBOX_BYTES_MAX: usize = PEER_FRAME_BYTES_MAX + (8 << 20);
-/// Frames for a server are dropped while this much is queued for its agency's servers together,
+/// A link to a server is closed when this much is queued for its agency's servers together,
 /// unless it has less than an equal part of this queued itself.
 pub const AGENCY_SERVERS_QUEUE_BYTES: usize = 24 << 20;
 /// What the kernel may hold for one client's connection, unread or unsent. At a round trip of 30 ms
 /// that still lets in some megabytes a second.
 pub const CLIENT_KERNEL_BYTES: usize = 512 << 10;
-/// Frames are dropped while this much is queued on a link between a client and a server.
+/// A link between a client and a server is closed when this much is queued on it.
 pub const CLIENT_QUEUE_BYTES: usize = 16 << 20;
 
 /// The longest frame that a server may send to this receiver.

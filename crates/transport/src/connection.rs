@@ -43,6 +43,12 @@ pub enum Ending {
     Crowded,
     #[error("its agency's connections hold too much memory")]
     Hoarding,
+    #[error("it does not read what it is sent")]
+    NotReading,
+    #[error("we had a frame of {0} bytes for it, which it would refuse")]
+    TooLongToSend(usize),
+    #[error("we hung up")]
+    HungUp,
     #[error("it sent too many of TLS's own messages")]
     Chatter,
     #[error("that server shares no region and no border with this one")]
@@ -88,6 +94,8 @@ pub struct Connection {
     pub place: Place,
     /// Whether incoming data is kept from waking us, because the connection's payer is in debt.
     pub muted: bool,
+    /// Whether it is left unread in this poll, because its last frames have yet to be dealt with.
+    pub paused: bool,
     /// Whether this is a passive link, whose data never wakes us. See `passive_links.rs`.
     pub passive: bool,
     /// The knock that we must write before anything else, if we dialled.
@@ -132,6 +140,7 @@ impl Connection {
             payer,
             place: Place::default(),
             muted: false,
+            paused: false,
             passive: false,
             knock: None,
             in_read_line: false,

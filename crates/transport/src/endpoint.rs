@@ -14,8 +14,8 @@ use std::{
 };
 
 use baton_protocol::{
-    AgencyId, CLIENT_FRAME_BYTES_MAX, Link, LinkEvent, Moment, Outlet, Party, PublicKey, SecretKey,
-    ServerId, World,
+    AgencyId, CLIENT_FRAME_BYTES_MAX, Class, Link, LinkEvent, Moment, Outlet, Party, PublicKey,
+    SecretKey, ServerId, World,
 };
 use mio::{Events, Interest, Poll, Token, net::TcpListener};
 use rustc_hash::FxHashMap;
@@ -25,11 +25,11 @@ use crate::{
     alarm::Alarm,
     bounds,
     clock::steady,
-    connection::Connection,
+    connection::{Connection, Ending},
     dial::Dial,
     knock::Knocks,
     passive_links::PassiveLinks,
-    rate_limit::{Payer, RateLimits},
+    rate_limit::RateLimits,
     syn_filter::SynFilter,
     tls::Tls,
 };
@@ -89,8 +89,8 @@ pub struct Endpoint {
     dials: BTreeMap<ServerId, Dial>,
 
     limits: RateLimits,
-    /// Those who are not read in the next poll.
-    paused: BTreeSet<Payer>,
+    /// The connections that are not read in the next poll.
+    paused: Vec<Token>,
     write_line: Vec<Token>,
     /// What has happened since `poll` last returned.
     events: Vec<LinkEvent>,
@@ -141,7 +141,7 @@ impl Endpoint {
             agency_connections: vec![0; world.edition().agencies().len()],
             dials: BTreeMap::new(),
             limits: RateLimits::default(),
-            paused: BTreeSet::new(),
+            paused: Vec::new(),
             write_line: Vec::new(),
             events: Vec::new(),
             scratch: vec![0; bounds::READ_BYTES],
@@ -212,6 +212,7 @@ impl Endpoint {
             }
             self.flush();
             if interrupted || now >= deadline || !self.events.is_empty() {
+                self.resume_paused();
                 return events.append(&mut self.events);
             }
         }
@@ -224,10 +225,18 @@ impl Endpoint {
             let Some(connection) = self.connections.get_mut(&token) else { continue };
             connection.in_write_line = false;
             if let Err(ending) = connection.write() {
-                self.close(token, ending);
+                self.end(token, ending);
             }
         }
         self.write_line = line;
+    }
+
+    fn resume_paused(&mut self) {
+        for token in self.paused.drain(..) {
+            let Some(connection) = self.connections.get_mut(&token) else { continue };
+            connection.paused = false;
+            line_up(token, connection, &mut self.limits, &mut self.write_line);
+        }
     }
 
     fn agency_of(&self, server: ServerId) -> AgencyId {
@@ -247,7 +256,7 @@ impl Endpoint {
             }
         }
         for (token, ending) in ended {
-            self.close(token, ending);
+            self.end(token, ending);
         }
         self.evict_hoarding_clients();
         self.evict_hoarding_servers();
@@ -262,10 +271,13 @@ impl Outlet for Endpoint {
             (_, Link::Server(server)) => bounds::server_frame_bytes(Party::Server(server)),
             (_, Link::Client { agency, .. }) => bounds::server_frame_bytes(Party::Agency(agency)),
         };
+        let Some(&token) = self.links.get(&to) else { return };
+        // Skipping a frame would leave the other end with a gap that it cannot know of.
         if frame.len() > longest {
-            return tracing::error!(?to, bytes = frame.len(), "dropped a frame that is too long");
+            return self.end(token, Ending::TooLongToSend(frame.len()));
+        } else if !self.has_room(to) {
+            return self.end(token, Ending::NotReading);
         }
-        let Some(&token) = self.links.get(&to).filter(|_| self.has_room(to)) else { return };
         let connection = self.connections.get_mut(&token).expect("a link has its connection");
         connection.queue(frame);
         line_up(token, connection, &mut self.limits, &mut self.write_line);
@@ -277,8 +289,16 @@ impl Outlet for Endpoint {
         }
     }
 
-    fn pause(&mut self, from: Link) {
-        self.paused.extend(self.links.get(&from).map(|token| self.connections[token].payer));
+    fn pause(&mut self, from: Link, _: Class) {
+        let Some(&token) = self.links.get(&from) else { return };
+        self.connections.entry(token).and_modify(|connection| connection.paused = true);
+        self.paused.push(token);
+    }
+
+    fn close(&mut self, link: Link) {
+        if let Some(&token) = self.links.get(&link) {
+            self.end(token, Ending::HungUp);
+        }
     }
 
     fn backlog(&self, to: Link) -> usize {
@@ -304,7 +324,10 @@ fn line_up(
     read: &mut RateLimits,
     write: &mut Vec<Token>,
 ) {
-    if connection.wants_read() && !mem::replace(&mut connection.in_read_line, true) {
+    if connection.wants_read()
+        && !connection.paused
+        && !mem::replace(&mut connection.in_read_line, true)
+    {
         read.join(connection.payer, token, &mut connection.place);
     }
     if connection.wants_write() && !mem::replace(&mut connection.in_write_line, true) {

@@ -35,15 +35,15 @@ fn frames_of_every_size_arrive_in_order_both_ways() {
 }
 
 #[test]
-fn a_paused_agency_is_not_read_while_another_is_and_loses_nothing() {
+fn a_paused_connection_is_not_read_while_another_is_and_loses_nothing() {
     let (stage, mut server) = Stage::listening(1);
-    let [(mut paused, link), (mut other, _)] = [2, 3].map(|it| stage.client_of(&mut server, it));
+    let [(mut paused, link), (mut other, _)] = [2, 2].map(|it| stage.client_of(&mut server, it));
     for (client, frame) in [(&mut paused, b"later"), (&mut other, b"first")] {
         client.endpoint.send(S1, frame);
         client.endpoint.flush();
     }
     while server.frames().is_empty() {
-        server.endpoint.pause(link);
+        server.endpoint.pause(link, Class::Bulk);
         server.endpoint.poll(Moment(0), &mut server.events);
     }
     assert_eq!(server.frames(), [b"first"]);
@@ -197,13 +197,14 @@ fn a_server_gives_no_link_to_its_own_key() {
 }
 
 #[test]
-fn a_frame_that_its_receiver_would_refuse_is_dropped_and_the_link_goes_on() {
+fn a_frame_that_its_receiver_would_refuse_ends_the_link_and_leaves_no_gap() {
     let (stage, mut server) = Stage::listening(1);
     let (mut client, link) = stage.client_of(&mut server, 0);
     client.endpoint.send(S1, &vec![7; CLIENT_FRAME_BYTES_MAX + 1]);
     client.endpoint.send(S1, b"next");
-    until(&mut [&mut server, &mut client], |all| !all[0].events.is_empty());
-    assert_eq!(server.events, [Frame(link, b"next"[..].into())]);
+    until(&mut [&mut server, &mut client], |all| all[1].events.len() == 2);
+    assert_eq!(client.events, [Down(S1), Up(S1)]);
+    assert!(server.saw(&Down(link)) && server.frames().is_empty());
 }
 
 #[test]
@@ -224,7 +225,7 @@ fn garbage_and_idle_sockets_are_dropped_and_members_still_get_in() {
 }
 
 #[test]
-fn a_reader_that_stalls_costs_a_bounded_queue_of_whole_frames() {
+fn a_reader_that_stalls_costs_a_bounded_queue_and_then_its_link_and_sees_no_gap() {
     let (stage, mut server) = Stage::listening(1);
     let (mut client, link) = stage.client_of(&mut server, 0);
     for n in 0..=255 {
@@ -232,12 +233,10 @@ fn a_reader_that_stalls_costs_a_bounded_queue_of_whole_frames() {
         server.endpoint.flush();
         assert!(server.endpoint.backlog(link) < 17 << 20);
     }
-    until(&mut [&mut server, &mut client], |all| all[0].endpoint.backlog(link) == 0);
     server.endpoint.send(link, b"end");
-    until(&mut [&mut client, &mut server], |all| all[0].frames().last() == Some(&&b"end"[..]));
-    let frames = client.frames();
-    assert!((30..200).contains(&frames.len()), "{}", frames.len());
-    assert!(frames[..frames.len() - 1].iter().all(|frame| **frame == [frame[0]; 500_000]));
+    until(&mut [&mut client, &mut server], |all| all[0].saw(&Down(S1)));
+    assert!(server.saw(&Down(link)));
+    assert!(client.frames().iter().zip(0..).all(|(frame, n)| **frame == [n; 500_000]));
 }
 
 #[test]

@@ -5,9 +5,9 @@ use baton_protocol::*;
 
 use super::{Node, peers::Offence};
 use crate::{
-    rate_limits::{Account, Sender},
     subscribers::Owed,
-    tuning::ANSWER_BACKLOG_BYTES_MAX,
+    traffic::{Payer, Task, Waiting},
+    tuning::CLIENT_ROOM_BYTES,
 };
 
 /// The most fields that a client's frame may have. No command has more than one for every three
@@ -15,110 +15,104 @@ use crate::{
 const FIELDS_MAX: usize = CLIENT_FRAME_BYTES_MAX / 3;
 
 impl Node {
-    pub(super) fn on_request(
+    /// Reads a request, or what is left of one, and adds what that costs to `work`. It stops once
+    /// that is all that is `allowed`, and then returns what is left.
+    pub(super) fn read_request(
         &mut self,
         now: Moment,
-        (agency, connection): (AgencyId, u64),
-        frame: &[u8],
+        link: Link,
+        waiting: Waiting,
+        (work, allowed): (&mut Work, Work),
         out: &mut dyn Outlet,
-    ) {
-        let link = Link::Client { agency, connection };
-        let account = match Request::holds_commands(frame) {
-            true => Account::Commands(agency),
-            false => Account::Reads(agency),
+    ) -> Result<Option<Waiting>, Offence> {
+        *work = *work + Work::micros(5);
+        let (Link::Client { agency, .. }, false) = (link, self.reader.ignores(now, link)) else {
+            return Ok(None);
         };
-        if !self.limits.allows(account, now) {
-            return;
+        let mut commands = match waiting {
+            Waiting::Frame(frame) => {
+                let (request, decoding) = decode_metered(&frame, FIELDS_MAX);
+                *work = *work + decoding;
+                match request.map_err(|_| Offence::Undecodable)? {
+                    Request::Commands(all) => all.into_iter(),
+                    request => {
+                        self.on_request(now, (agency, link), request, out);
+                        return Ok(None);
+                    }
+                }
+            }
+            Waiting::Commands(left) => left,
+            Waiting::Envelopes(..) => return Ok(None),
+        };
+        while let Some(signed) = commands.next() {
+            *work = *work + Work::micros(1);
+            self.billed(work, |node| node.on_commands(now, agency, signed, out))?;
+            if commands.len() > 0 && *work >= allowed {
+                return Ok(Some(Waiting::Commands(commands)));
+            }
         }
-        let (request, decoding) = decode_metered(frame, FIELDS_MAX);
-        let Ok(request) = request else {
-            return self.penalise(link, now, Offence::Undecodable);
-        };
-        self.serve_request(now, (agency, link), request, out);
-        // Decoding is charged after the request is served. Otherwise one long frame of commands
-        // would use up the rate limit that its own commands need.
-        self.limits.charge(account, now, Work::micros(5) + decoding);
+        Ok(None)
     }
 
-    fn serve_request(
+    /// Deals at once with a request that takes no time, and files any other.
+    fn on_request(
         &mut self,
         now: Moment,
         (agency, link): (AgencyId, Link),
         request: Request,
         out: &mut dyn Outlet,
     ) {
-        let (reads, sender) = (self.store.reads(), Sender::Clients(agency));
-        let response = match request {
-            Request::Commands(all) => {
-                let refused = self.on_commands(now, agency, all, out).err();
-                return refused.into_iter().for_each(|why| self.penalise(link, now, why.into()));
-            }
+        let (region, owed) = match request {
+            Request::Subscribe { region, from } => (region, from.map(Owed::AllFrom)),
+            Request::Await { region, tick } => (region, Some(Owed::One(tick))),
             Request::Unsubscribe { region } => return self.subscribers.unsubscribe(link, region),
-            // A client that is not reading its answers gets no more.
-            _ if out.backlog(link) > ANSWER_BACKLOG_BYTES_MAX => return,
-            Request::Subscribe { region, from } => match self.tip(region) {
-                Ok(tip) => {
-                    let owed = Owed::AllFrom(from.unwrap_or(tip));
-                    return self.subscribers.subscribe(link, region, owed, tip);
-                }
-                Err(why) => Response::Unavailable { region, topic: Topic::Blocks, why },
-            },
-            Request::Await { region, tick } => match self.tip(region) {
-                Ok(tip) => return self.subscribers.subscribe(link, region, Owed::One(tick), tip),
-                Err(why) => Response::Unavailable { region, topic: Topic::Blocks, why },
-            },
-            Request::Time { asked_us } => match self.groups_time(now) {
-                Some(unix_us) => Response::Time { asked_us, unix_us },
-                None => return,
-            },
-            // The requests below count as bulk. An agency that asks too much loses them first, and
-            // can still send commands and receive ticks.
-            _ if !self.limits.allows_bulk(link, now) => return,
-            Request::Chunk(request) if self.defer_chunk(now, link, request) => return,
-            Request::Chunk(request) => self.chunk(request),
-            _ if !self.limits.allows_bytes(sender, now) => return,
-            Request::FindCheckpoint { region, at_most } => self.find_checkpoint(region, at_most),
-            Request::Locate { query, mut ids } => {
-                ids.truncate(LOCATE_IDS_MAX);
-                self.limits.charge(link, now, Work::micros(ids.len() * self.replicas.len() / 4));
-                self.locate(now, query, &ids)
+            Request::Time { asked_us } => {
+                let time =
+                    self.groups_time(now).map(|unix_us| Response::Time { asked_us, unix_us });
+                return time.into_iter().for_each(|time| out.send(link, &encode(&time)));
             }
-            Request::Status => {
-                self.limits.charge(link, now, Work::micros(self.replicas.len()));
-                Response::Status(Box::new(self.status()))
+            question => {
+                self.requests.file_question(link, question);
+                return self.shares.line_up(now, Payer::Answers(agency), Task::Answer(link));
             }
         };
-        self.answer(now, link, &response, reads, out);
-    }
-
-    /// Answers a request that has waited for its agency's share of the link.
-    pub(super) fn send_chunk_to_client(
-        &mut self,
-        now: Moment,
-        link: Link,
-        request: ChunkRequest,
-        out: &mut dyn Outlet,
-    ) {
-        if out.backlog(link) <= ANSWER_BACKLOG_BYTES_MAX && self.limits.allows_bulk(link, now) {
-            let reads = self.store.reads();
-            self.answer(now, link, &self.chunk(request), reads, out);
+        match self.tip(region) {
+            Ok(tip) => {
+                let owed = owed.unwrap_or(Owed::AllFrom(tip));
+                self.subscribers.subscribe(now, (link, region), owed, tip, &mut self.shares);
+            }
+            Err(why) => out
+                .send(link, &encode(&Response::Unavailable { region, topic: Topic::Blocks, why })),
         }
     }
 
-    /// `reads` is what the store had read before the answer was made.
-    fn answer(
+    /// Answers one of a client's questions and returns what that cost, unless its link has no room.
+    pub(super) fn answer_client(
         &mut self,
         now: Moment,
+        payer: Payer,
         link: Link,
-        response: &Response,
-        reads: usize,
         out: &mut dyn Outlet,
-    ) {
-        let frame = encode(response);
-        self.limits.charge_bytes(self.limits.sender(link), now, frame.len());
-        let bytes = frame.len() + (self.store.reads() - reads);
-        self.limits.charge(link, now, Work::micros(5) + Work::bytes(bytes));
+    ) -> Option<Work> {
+        let has_room = out.backlog(link) < CLIENT_ROOM_BYTES;
+        let question = has_room.then(|| self.requests.take_question(link))??;
+        let (mut work, replicas) = (Work::micros(10), self.replicas.len());
+        let (response, looks) = self.billed(&mut work, |node| match question {
+            Request::Chunk(request) => Some((node.chunk(request), 0)),
+            Request::FindCheckpoint { region, at_most } => {
+                Some((node.find_checkpoint(region, at_most), 0))
+            }
+            Request::Locate { query, ids } => {
+                let ids = &ids[..ids.len().min(LOCATE_IDS_MAX)];
+                Some((node.locate(now, query, ids), ids.len() * replicas / 4))
+            }
+            Request::Status => Some((Response::Status(Box::new(node.status())), 2 * replicas)),
+            _ => None,
+        })?;
+        let frame = encode(&response);
         out.send(link, &frame);
+        self.shares.charge_bytes(now, payer, frame.len());
+        Some(work + Work::micros(looks))
     }
 
     /// The time by the first of our groups. Any one will do, since each group's time already leaves
@@ -165,37 +159,26 @@ impl Node {
         Ok(self.serving(region)?.tip().map_or(Tick(0), |tip| tip.tick))
     }
 
-    pub(super) fn take_postdated(&mut self, now: Moment, out: &mut dyn Outlet) {
-        while let Some((agency, signed)) = self.postdated.take_due(now) {
-            if let Err(why) = self.on_commands(now, agency, [signed], out) {
-                self.penalise(Link::Client { agency, connection: 0 }, now, why.into());
-            }
+    pub(super) fn take_postdated(&mut self, now: Now, out: &mut dyn Outlet) {
+        while let Some((agency, signed)) = self.postdated.take_due(now.steady) {
+            let from = (Link::Client { agency, connection: 0 }, Class::Bulk);
+            self.take_in(now, from, Waiting::Commands(vec![signed].into_iter()), out);
         }
     }
 
-    /// Offers commands to their regions' replicas, until the sending agency's rate limit is used
-    /// up.
+    /// Offers commands to their region's replica.
     fn on_commands(
         &mut self,
         now: Moment,
         agency: AgencyId,
-        all: impl IntoIterator<Item = SignedCommands>,
+        signed: SignedCommands,
         out: &mut dyn Outlet,
     ) -> Result<(), ProofError> {
-        let account = Account::Commands(agency);
-        for signed in all {
-            if !self.limits.allows(account, now) {
-                break;
-            }
-            let (checks, region) = (self.verifier.checks(), signed.commands.region);
-            let result = self.with_replica(region, now, out, |replica, context| {
-                replica.on_commands(context, &signed)
-            });
-            let checking = Work::signatures(self.verifier.checks() - checks);
-            self.limits.charge(account, now, Work::micros(1) + checking);
-            if let Some(until) = result.transpose()?.flatten() {
-                self.postdated.keep(until, agency, signed);
-            }
+        let result = self.with_replica(signed.commands.region, now, out, |replica, context| {
+            replica.on_commands(context, &signed)
+        });
+        if let Some(until) = result.transpose()?.flatten() {
+            self.postdated.keep(until, agency, signed);
         }
         Ok(())
     }

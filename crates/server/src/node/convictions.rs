@@ -10,25 +10,20 @@ use baton_protocol::*;
 use super::Node;
 
 impl Node {
-    pub(super) fn convict(
-        &mut self,
-        evidence: Evidence,
-        servers: Vec<ServerId>,
-        out: &mut dyn Outlet,
-    ) {
+    pub(super) fn convict(&mut self, evidence: Evidence, servers: Vec<ServerId>) {
         let (offence, region) = (evidence.name(), evidence.region());
         if self.store.add_evidence(evidence.clone(), servers.clone()) {
             tracing::warn!(%region, offence, ?servers, "misbehaviour is proven");
         }
         if servers.into_iter().filter(|server| self.peers.convict(*server)).count() > 0 {
             for contact in self.contacts.clone() {
-                self.show(contact, evidence.clone(), out);
+                self.show(contact, evidence.clone());
             }
         }
     }
 
     /// Sends a contact one proof against each liar with which that contact shares a group.
-    pub(super) fn remind_of_liars(&mut self, server: ServerId, out: &mut dyn Outlet) {
+    pub(super) fn remind_of_liars(&mut self, server: ServerId) {
         if self.store.convictions().next().is_none() || !self.contacts.contains(&server) {
             return;
         }
@@ -38,18 +33,18 @@ impl Node {
             .convictions()
             .filter(|(liars, _)| liars.iter().filter(|liar| unproven.remove(*liar)).count() > 0);
         for evidence in Vec::from_iter(proofs.map(|(_, evidence)| evidence.clone())) {
-            self.show(server, evidence, out);
+            self.show(server, evidence);
         }
     }
 
-    fn show(&mut self, to: ServerId, evidence: Evidence, out: &mut dyn Outlet) {
+    fn show(&mut self, to: ServerId, evidence: Evidence) {
         // Address the evidence to the region that it concerns, if the server hosts that, since that
         // replica acts on it at once. Otherwise any of its replicas can check it.
         let concerned =
             self.world.edition().seat_of(evidence.region(), to).map(|_| evidence.region());
         if let Some(region) = concerned.or_else(|| self.world.edition().hosted_by(to).next()) {
             let envelope = Envelope { region, message: Message::Evidence(evidence) };
-            self.outbox.add([to].into_iter(), &envelope, out);
+            self.sender.add([to], envelope);
         }
     }
 }

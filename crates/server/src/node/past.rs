@@ -7,12 +7,12 @@ use super::Node;
 use crate::backfill::blocks_below;
 
 impl Node {
-    pub(super) fn ask_for_past(&mut self, now: Moment, out: &mut dyn Outlet) {
+    pub(super) fn ask_for_past(&mut self, now: Moment) {
         let votes = |region| self.replicas[&region].replica.standing() == Standing::Voting;
         if let Some((mate, envelope)) =
             self.backfill.ask(now, (&self.world, self.me), &self.store, votes)
         {
-            self.outbox.add([mate].into_iter(), &envelope, out);
+            self.sender.add([mate], envelope);
         }
     }
 
@@ -23,17 +23,11 @@ impl Node {
         now: Moment,
         sender @ (region, from): (RegionId, ServerId),
         message: Message,
-        out: &mut dyn Outlet,
     ) -> Result<Option<Message>, ProofError> {
         match message {
             Message::FetchPast { below } => {
-                if !self.replicas.contains_key(&region)
-                    || self.world.edition().seat_of(region, from).is_none()
-                {
-                    return Err(ProofError::Stranger);
-                }
                 let answer = Envelope { region, message: blocks_below(&self.store, region, below) };
-                self.outbox.add([from].into_iter(), &answer, out);
+                self.sender.add([from], answer);
             }
             Message::Past(blocks) => {
                 let Self { backfill, store, verifier, .. } = self;

@@ -1,14 +1,13 @@
 //! What a server does with other servers' frames.
 
-use baton_group::{HEARTBEAT_EVERY, Heartbeat, Message, MessageKind, Path};
+use baton_group::{Envelope, HEARTBEAT_EVERY, Heartbeat, Message, Path};
 use baton_protocol::*;
 
 use super::Node;
 use crate::{
     PeerFrame,
-    peer_outbox::{Unopened, Unread},
-    rate_limits::{Account, Lane},
-    tuning::{BULK_BACKLOG_BYTES_MAX, FREE_FIELDS},
+    peer_frame::{Unopened, Unread},
+    traffic::{Payer, Requests, Task, Waiting},
 };
 
 /// Why a sender is ignored for a while.
@@ -20,168 +19,150 @@ pub(super) enum Offence {
     Unproven(#[from] ProofError),
 }
 
-/// The work that one message caused, which is charged to its sender.
-#[derive(Default)]
-struct Bill {
-    handling: Work,
-    signatures: Work,
-}
-
-/// Whether answering this kind of message may cost far more than sending it.
-fn asks_for_bulk(kind: MessageKind) -> bool {
-    use MessageKind::*;
-    matches!(kind, Want | RetransmitRequest | Fetch | FetchChunk | FetchPast)
-}
-
-fn asks_for_old_blocks(kind: MessageKind) -> bool {
-    matches!(kind, MessageKind::Fetch | MessageKind::FetchPast)
-}
-
 impl Node {
-    /// Reads a frame, or what is `unread` of it. It stops once the work charged to all senders has
-    /// reached `until`, and then returns what is left.
-    pub(super) fn on_peer_frame(
+    /// Reads a frame, or what is left of one, and adds what that costs to `work`. It stops once that
+    /// is all that is `allowed`, and then returns what is left.
+    pub(super) fn read_frame(
         &mut self,
         now: Now,
         from: ServerId,
-        (frame, unread): (&[u8], Option<Unread>),
-        until: Work,
+        waiting: Waiting,
+        (work, allowed): (&mut Work, Work),
         out: &mut dyn Outlet,
-    ) -> Option<Unread> {
-        let unread =
-            unread.map_or_else(|| self.open_frame(now, from, frame, out), |it| Ok(Some(it)));
-        let left = unread.and_then(|unread| match unread {
-            Some(unread) => self.read_envelopes(now, from, (frame, unread), until, out),
-            None => Ok(None),
-        });
-        left.map_err(|why| self.penalise(Link::Server(from), now.steady, why)).ok()?
-    }
-
-    /// Takes in the heartbeat and returns the envelopes, unless the sender cannot pay for a frame.
-    fn open_frame(
-        &mut self,
-        now: Now,
-        from: ServerId,
-        frame: &[u8],
-        out: &mut dyn Outlet,
-    ) -> Result<Option<Unread>, Offence> {
-        // The frame itself, with its heartbeat, is paid for as a vote is.
-        let frame_account =
-            Account::Server(from, Lane::of(MessageKind::Vote, self.peers.is_mate(from)));
-        if !self.limits.allows(frame_account, now.steady) {
-            return Ok(None);
-        }
-        let (heartbeat, unread) = PeerFrame::open(frame).map_err(|_| Offence::Undecodable)?;
-        self.peers.on_frame(from, now.steady);
-        let checks = self.verifier.checks();
-        heartbeat.map_or(Ok(()), |heartbeat| self.on_heartbeat(now, from, &heartbeat, out))?;
-        let checking = Work::signatures(self.verifier.checks() - checks);
-        let skipping = Work::micros(5 + unread.count as usize / 32);
-        self.limits.charge(frame_account, now.steady, checking + skipping);
-        Ok(Some(unread))
-    }
-
-    fn read_envelopes(
-        &mut self,
-        now: Now,
-        from: ServerId,
-        (frame, mut unread): (&[u8], Unread),
-        until: Work,
-        out: &mut dyn Outlet,
-    ) -> Result<Option<Unread>, Offence> {
-        let (is_mate, sender) = (self.peers.is_mate(from), self.limits.sender(Link::Server(from)));
-        let account = |kind| Account::Server(from, Lane::of(kind, is_mate));
-        while let Some(envelope) = unread.next(frame) {
-            let envelope = envelope.map_err(|_| Offence::Undecodable)?;
-            let (kind, link) = (envelope.kind, Link::Server(from));
-            let for_signatures = match kind {
-                MessageKind::Wanted if is_mate => Account::Server(from, Lane::Wanted),
-                _ => account(kind),
-            };
-            if self.limits.allows(account(kind), now.steady)
-                && self.limits.allows(for_signatures, now.steady)
-                && !(asks_for_bulk(kind) && out.backlog(link) > BULK_BACKLOG_BYTES_MAX)
-                && (!asks_for_old_blocks(kind) || self.limits.allows_bytes(sender, now.steady))
-            {
-                let bill = self.on_envelope(now.steady, from, &envelope, out)?;
-                self.limits.charge(account(kind), now.steady, bill.handling);
-                self.limits.charge(for_signatures, now.steady, bill.signatures);
+    ) -> Result<Option<Waiting>, Offence> {
+        let is_heeded = !self.reader.ignores(now.steady, Link::Server(from));
+        let (frame, mut unread) = match waiting {
+            Waiting::Frame(frame) => {
+                let unread = self.open_frame(now, (from, is_heeded), &frame, work, out)?;
+                (frame, unread)
             }
-            if unread.count > 0 && self.limits.charged() >= until {
-                return Ok(Some(unread));
+            Waiting::Envelopes(frame, unread) if is_heeded => (frame, unread),
+            _ => return Ok(None),
+        };
+        while is_heeded && let Some(envelope) = unread.next(&frame) {
+            let envelope = envelope.map_err(|_| Offence::Undecodable)?;
+            self.read_envelope(now, from, &envelope, work, out)?;
+            if unread.count > 0 && *work >= allowed {
+                return Ok(Some(Waiting::Envelopes(frame, unread)));
             }
         }
         Ok(None)
     }
 
-    /// Answers a request that has waited for its agency's share of the link.
-    pub(super) fn send_chunk_to_peer(
+    /// Takes in the heartbeat, and returns the envelopes.
+    fn open_frame(
+        &mut self,
+        now: Now,
+        (from, is_heeded): (ServerId, bool),
+        frame: &[u8],
+        work: &mut Work,
+        out: &mut dyn Outlet,
+    ) -> Result<Unread, Offence> {
+        *work = *work + Work::micros(5);
+        let (heartbeat, unread) = PeerFrame::open(frame).map_err(|_| Offence::Undecodable)?;
+        if is_heeded {
+            self.peers.on_frame(from, now.steady);
+            if let Some(heartbeat) = heartbeat {
+                self.billed(work, |node| node.on_heartbeat(now, from, &heartbeat, out))?;
+            }
+        }
+        Ok(unread)
+    }
+
+    fn read_envelope(
+        &mut self,
+        now: Now,
+        from: ServerId,
+        unopened: &Unopened,
+        work: &mut Work,
+        out: &mut dyn Outlet,
+    ) -> Result<(), Offence> {
+        let (message, decoding) = unopened.open();
+        *work = *work + Work::micros(1) + decoding;
+        let envelope = Envelope {
+            region: unopened.region,
+            message: message.map_err(|_| Offence::Undecodable)?,
+        };
+        if !self.replicas.contains_key(&envelope.region) {
+            return Err(ProofError::Stranger.into());
+        }
+        let Some(payer) = Requests::payer(&envelope, self.world.edition().agency_of(from)) else {
+            return Ok(self.billed(work, |node| node.on_envelope(now.steady, from, envelope, out))?);
+        };
+        let is_mate = self.world.edition().seat_of(envelope.region, from).is_some();
+        if !is_mate && !matches!(envelope.message, Message::RetransmitRequest(_)) {
+            return Err(ProofError::Stranger.into());
+        }
+        if !self.sender.is_on_its_way(from, &envelope, out) {
+            self.requests.file(from, payer, envelope);
+            self.shares.line_up(now.steady, payer, Task::Answer(Link::Server(from)));
+            if matches!(payer, Payer::Inputs(_)) {
+                self.serve(now, payer, out);
+            }
+        }
+        Ok(())
+    }
+
+    /// Answers one of a server's requests and returns what that cost, unless its link has no room.
+    pub(super) fn answer_peer(
         &mut self,
         now: Moment,
+        payer: Payer,
         to: ServerId,
-        request: ChunkRequest,
         out: &mut dyn Outlet,
-    ) {
-        let (link, reads, queued) = (Link::Server(to), self.store.reads(), self.outbox.bytes);
-        if out.backlog(link) <= BULK_BACKLOG_BYTES_MAX && self.limits.allows(link, now) {
-            let called = self.with_replica(request.region, now, out, |replica, context| {
-                replica.on_message(context, to, Message::FetchChunk(request))
-            });
-            if let Some(Err(why)) = called {
-                self.penalise(link, now, why.into());
-            }
-            let sent = self.outbox.bytes - queued;
-            self.limits.charge_bytes(self.limits.sender(link), now, sent);
-            self.limits.charge(link, now, Work::bytes(sent + (self.store.reads() - reads)));
+    ) -> Option<Work> {
+        // History waits until all other bulk has gone. What is needed for a vote takes its turn.
+        let backlog = match payer {
+            Payer::History(_) => self.sender.backlog(to, out),
+            _ => out.backlog(Link::Server(to)),
+        };
+        let is_ready = |request: &Envelope| {
+            matches!(request.message, Message::Head { .. })
+                || (backlog < BULK_ROOM_BYTES && self.sender.has_room_for(to, request.region))
+        };
+        let request = self.requests.take(to, payer, is_ready)?;
+        let mut work = Work::micros(1);
+        self.sender.begin_answer(request.clone());
+        let result = self.billed(&mut work, |node| node.on_envelope(now, to, request, out));
+        self.shares.charge_bytes(now, payer, self.sender.end_answer());
+        if let Err(why) = result {
+            self.penalise(Link::Server(to), now, why.into());
         }
+        Some(work)
     }
 
     fn on_envelope(
         &mut self,
         now: Moment,
         from: ServerId,
-        envelope: &Unopened,
+        Envelope { region, message }: Envelope,
         out: &mut dyn Outlet,
-    ) -> Result<Bill, Offence> {
-        let region = envelope.region;
-        let progress = |node: &Self| Some(node.replicas.get(&region)?.replica.progress());
-        let before = progress(self).ok_or(ProofError::Stranger)?;
-        let (message, decoding) = envelope.open();
-        let message = message.map_err(|_| Offence::Undecodable)?;
-        if let Message::FetchChunk(request) = message
-            && self.defer_chunk(now, Link::Server(from), request)
-        {
-            return Ok(Bill { handling: Work::micros(1) + decoding, ..Bill::default() });
-        }
-        let (checks, reads, queued) =
-            (self.verifier.checks(), self.store.reads(), self.outbox.bytes);
-        if let Some(message) = self.on_past_message(now, (region, from), message, out)? {
-            let called = self.with_replica(region, now, out, |replica, context| {
-                replica.on_message(context, from, message)
-            });
-            called.transpose()?;
-        }
-        // A message that brings a new batch or block is useful work, so its sender is not charged
-        // for it. Fields beyond `FREE_FIELDS` are charged, or whoever came first with each batch
-        // could pad it without limit.
-        if let Some(gained @ 1..) = progress(self).map(|after| after.saturating_sub(before)) {
-            let free = Work::decoding(gained as usize * FREE_FIELDS, envelope.size());
-            return Ok(Bill { handling: decoding.beyond(free), ..Bill::default() });
-        }
-        let sent = self.outbox.bytes - queued;
-        if asks_for_old_blocks(envelope.kind) || envelope.kind == MessageKind::FetchChunk {
-            self.limits.charge_bytes(self.limits.sender(Link::Server(from)), now, sent);
-        }
-        let bytes = sent + (self.store.reads() - reads);
-        Ok(Bill {
-            handling: Work::micros(1) + decoding + Work::bytes(bytes),
-            signatures: Work::signatures(self.verifier.checks() - checks),
-        })
+    ) -> Result<(), ProofError> {
+        let Some(message) = self.on_past_message(now, (region, from), message)? else {
+            return Ok(());
+        };
+        let called = self.with_replica(region, now, out, |replica, context| {
+            replica.on_message(context, from, message)
+        });
+        called.unwrap_or(Ok(()))
+    }
+
+    /// Makes a call, and adds the signatures that it checked and the disk that it read to `work`.
+    pub(super) fn billed<T>(&mut self, work: &mut Work, call: impl FnOnce(&mut Self) -> T) -> T {
+        let (checks, reads) = (self.verifier.checks(), self.store.reads());
+        let result = call(self);
+        *work = *work
+            + Work::signatures(self.verifier.checks() - checks)
+            + Work::bytes(self.store.reads() - reads);
+        result
     }
 
     pub(super) fn penalise(&mut self, link: Link, now: Moment, why: Offence) {
+        if self.reader.ignores(now, link) {
+            return;
+        }
         tracing::warn!(?link, %why, "ignoring a sender for a while");
-        self.limits.penalise(link, now);
+        self.reader.penalise(now, link);
         let path = match why {
             Offence::Undecodable => Path::RefusedUndecodable,
             Offence::Unproven(why) => why.into(),
@@ -226,11 +207,12 @@ impl Node {
 
     pub(super) fn on_peer_down(&mut self, server: ServerId) {
         self.peers.on_down(server);
+        self.sender.forget(server);
         self.replicas.values_mut().for_each(|hosted| hosted.alarm = Moment(0));
     }
 
     pub(super) fn heartbeat(&mut self, now: Now, to: ServerId) {
-        self.outbox
+        self.sender
             .heartbeat(to, self.peers.heartbeat(to, now, self.verifier.highest(Party::Server(to))));
     }
 

@@ -38,8 +38,8 @@ impl Node {
         match effect {
             Effect::Send(to, envelope) => {
                 let others = to.iter().copied().filter(|server| *server != self.me);
-                self.outbox.add(others, &envelope, out);
-                self.local.extend(to.contains(&self.me).then_some(envelope));
+                self.local.extend(to.contains(&self.me).then(|| envelope.clone()));
+                self.sender.add(others, envelope);
             }
             Effect::Log(record) => {
                 self.store.append(region, &record);
@@ -47,7 +47,7 @@ impl Node {
                 // because a quorum synced their locks before they precommitted it.
                 if let LogRecord::Commit { decided, changes } = record {
                     let block = CertifiedBlock { commit: decided.commit, changes };
-                    self.subscribers.on_block(now, block, &mut self.limits, out);
+                    self.subscribers.on_block(now, block, &mut self.shares, out);
                 }
             }
             Effect::Sign(vote) => {
@@ -57,7 +57,7 @@ impl Node {
             Effect::SignAtOnce(vote) => self.unsealed.push(vote),
             Effect::Capture(capture) => self.store.capture(capture),
             Effect::Install { proof, bytes } => self.store.install(region, proof, bytes),
-            Effect::Convict(evidence, servers) => self.convict(evidence, servers, out),
+            Effect::Convict(evidence, servers) => self.convict(evidence, servers),
             Effect::Took(path) => {
                 tracing::debug!(%region, ?path);
                 *self.paths.entry(path).or_default() += 1;

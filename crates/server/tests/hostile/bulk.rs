@@ -1,7 +1,5 @@
 //! An agency tries to make a server read or send far more than it has sent itself.
 
-use std::collections::BTreeSet;
-
 use baton_group::{Message, Path};
 use baton_protocol::{testing::Fixture, *};
 use baton_server::PeerFrame;
@@ -28,10 +26,10 @@ fn a_chunk_that_is_read_and_then_not_sent_is_paid_for() {
         Link::Server(ServerId(HOSTILE)),
         Link::Client { agency: AgencyId(HOSTILE), connection: 0 },
     );
-    // No chunk begins at offset 1, which the server notices only when it has read one.
+    // No chunk begins at these offsets, which the server notices only when it has read one.
     for (useless, is_answered) in [(1, true), (100, false)] {
         let mut group = Group::new(Fixture::with(1, 1, 1, crowd, |_| {}));
-        let requests = [vec![chunk(1); useless], vec![chunk(0)]].concat();
+        let requests = Vec::from_iter((1..=useless).chain([0]).map(chunk));
 
         let messages = requests.iter().copied().map(Message::FetchChunk).collect();
         group.tell(HOSTILE, LEADER.0, REGION, messages);
@@ -59,32 +57,29 @@ fn a_status_is_paid_for_by_its_replicas() {
 }
 
 #[test]
-fn new_blocks_are_free_to_bring_and_padding_around_them_is_not() {
+fn a_replica_catches_up_though_every_answer_is_padded() {
     let junk: Packed<Commands> = decode(&encode(&vec![0xff_u8])).unwrap();
-    for (padding, is_cut_off) in [(0, false), (45_000, true)] {
-        let mut group = Group::new(Fixture::grid(1, 1, 1));
-        group.switch(1, false);
-        group.run(400);
-        group.switch(1, true);
-        let mut sources = BTreeSet::new();
-        group.testnet.run_altering(40 * TICK, |from, _, bytes| {
-            let mut frame: PeerFrame = decode(bytes).unwrap();
-            for envelope in &mut frame.envelopes {
-                if let Message::Fetched { blocks, .. } = &mut envelope.message
-                    && !blocks.is_empty()
-                {
-                    // A block that has been committed by then is skipped.
-                    let mut again = blocks[0].clone();
-                    again.inputs.commands = vec![junk.clone(); padding];
-                    blocks.push(again);
-                    sources.insert(from);
-                }
+    let mut group = Group::new(Fixture::grid(1, 1, 1));
+    group.switch(1, false);
+    group.run(400);
+    group.switch(1, true);
+    let mut padded = 0;
+    group.testnet.run_altering(40 * TICK, |_, _, bytes| {
+        let mut frame: PeerFrame = decode(bytes).unwrap();
+        for envelope in &mut frame.envelopes {
+            if let Message::Fetched { blocks, .. } = &mut envelope.message
+                && !blocks.is_empty()
+            {
+                // A block that has been committed by then is skipped.
+                let mut again = blocks[0].clone();
+                again.inputs.commands = vec![junk.clone(); 45_000];
+                blocks.push(again);
+                padded += 1;
             }
-            *bytes = encode(&frame).into();
-        });
-        assert_eq!(sources.len() > 1, is_cut_off, "{sources:?}");
-        assert!(group.keeps_time(1));
-    }
+        }
+        *bytes = encode(&frame).into();
+    });
+    assert!(padded > 1 && group.keeps_time(1));
 }
 
 const LONG_BYTES: usize = 200_000;

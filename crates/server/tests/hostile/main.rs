@@ -3,9 +3,10 @@
 mod bulk;
 mod convictions;
 mod group;
-mod lanes;
 mod link_share;
 mod measured;
 mod mempool;
-mod time_slices;
+mod nothing_dropped;
+mod shares;
+mod turns;
 mod waiting_chunks;

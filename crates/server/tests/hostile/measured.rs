@@ -172,5 +172,5 @@ fn the_rates_at_which_one_agencys_lists_are_answered() {
     let of_50_kb = answered_in_a_second(|group| {
         (0..10).map(|_| vec![group.sign_orders(3, REGION, [long.clone()])]).collect()
     });
-    assert_eq!([signed_singly, signed_together, of_50_kb], [853, 1_280, 100]);
+    assert_eq!([signed_singly, signed_together, of_50_kb], [858, 1_280, 100]);
 }

@@ -29,7 +29,7 @@ impl Outlet for Wire {
         0
     }
 
-    fn pause(&mut self, from: Link) {
+    fn pause(&mut self, from: Link, _: Class) {
         self.is_hostile_paused |= matches!(from, Link::Client { agency: HOSTILE, .. });
     }
 }

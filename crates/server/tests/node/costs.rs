@@ -118,18 +118,18 @@ fn commands_that_share_a_signature_pay_for_it_once() {
 }
 
 #[test]
-fn envelopes_that_are_skipped_are_paid_for_with_their_frame() {
+fn envelopes_that_say_nothing_are_paid_for() {
     let mut cluster = Cluster::new();
     let envelopes = vec![Envelope { region: HOME, message: Message::Past(Vec::new()) }; 32_000];
     let frame = encode(&PeerFrame { heartbeat: None, envelopes });
-    // Each frame costs a millisecond, and the lane for votes has six.
+    // Each frame costs 35 ms, and an agency may spend 250 ms at once on bulk.
     let read = times(10, |_| {
         cluster.answer_to(Link::Server(MATE), frame.clone());
-        // The frame takes several time slices, and no time passes between them.
-        (0..20).for_each(|_| _ = cluster.step());
-        cluster.listens_to(MATE)
+        // The frame takes many turns, and no time passes between them.
+        (0..40).for_each(|_| _ = cluster.step());
+        cluster.me().node.held_bytes() == 0
     });
-    assert_eq!(read, 5);
+    assert_eq!(read, 7);
 }
 
 #[test]
@@ -138,6 +138,6 @@ fn a_client_pays_for_what_is_read_from_the_disk_for_it_and_not_for_what_was_read
     let chunk = Request::Chunk(ChunkRequest { region: HOME, height: Height(0), offset: 0 });
     let answers = [CLIENT, OTHER_AGENCY]
         .map(|client| times(2_000, |_| !cluster.ask(client, chunk.clone()).is_empty()));
-    // Half of 20 ms may be spent at once, and a small chunk costs about 22 microseconds.
+    // 10 ms may be spent at once, and a small chunk costs about 22 microseconds.
     assert!((300..500).contains(&answers[0]) && answers[1] == answers[0], "{answers:?}");
 }

@@ -97,19 +97,24 @@ fn only_true_evidence_is_kept_and_it_outlives_a_restart() {
 }
 
 #[test]
-fn a_peer_that_does_not_read_what_it_asked_for_gets_no_more_bulk_and_is_still_heard() {
-    let mut cluster = Cluster::new();
+fn a_peer_that_does_not_read_what_it_asked_for_gets_no_more_until_it_does_and_is_still_heard() {
     let chunk = ChunkRequest { region: HOME, height: Height(0), offset: 0 };
     for request in [
         Message::Fetch { from: Height(1) },
         Message::FetchPast { below: Height(5) },
         Message::FetchChunk(chunk),
     ] {
-        for (backlog, answers) in [(1 << 20, 1), (8 << 20, 0)] {
-            cluster.me().backlogs.insert(Link::Server(MATE), backlog);
-            assert_eq!(cluster.tell(MATE, HOME, request.clone()).len(), answers, "{request:?}");
-            assert!(cluster.listens_to(MATE));
+        let mut cluster = Cluster::new();
+        cluster.me().backlogs.insert(Link::Server(MATE), BULK_ROOM_BYTES);
+        for _ in 0..3 {
+            assert_eq!(cluster.tell(MATE, HOME, request.clone()), [], "{request:?}");
         }
+        // What it says still counts, and the reply goes first once there is room.
+        cluster.tell(MATE, HOME, Message::Head { commit: None, ask: true });
+        cluster.me().backlogs.insert(Link::Server(MATE), BULK_ROOM_BYTES - 1);
+        let mut answers = cluster.step().messages(MATE);
+        answers.extend(cluster.step().messages(MATE));
+        assert!(matches!(answers[..], [Message::Head { .. }, _]), "{request:?}: {answers:?}");
     }
 }
 

@@ -159,9 +159,9 @@ fn a_checkpoint_is_offered_with_a_proof_and_is_not_newer_than_was_asked() {
 #[test]
 fn a_client_that_does_not_read_its_answers_gets_no_more_and_may_still_command() {
     let mut cluster = Cluster::new();
-    cluster.me().backlogs.insert(CLIENT, 1 << 20);
+    cluster.me().backlogs.insert(CLIENT, (512 << 10) - 1);
     assert!(is_served(&mut cluster, CLIENT));
-    cluster.me().backlogs.insert(CLIENT, 16 << 20);
+    cluster.me().backlogs.insert(CLIENT, 512 << 10);
     assert!(!is_served(&mut cluster, CLIENT));
     cluster.request(CLIENT, Request::Commands(vec![commands(&cluster, AgencyId(0), 9, 0)]));
     assert_eq!(answered(&mut cluster, 500), 1);

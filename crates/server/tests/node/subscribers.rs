@@ -87,11 +87,12 @@ fn a_subscriber_that_leaves_is_sent_no_more_and_the_others_are() {
 fn many_subscribers_that_are_behind_are_served_a_few_at_a_time_and_all_catch_up() {
     let mut cluster = Cluster::new();
     let client = |n: u16| Link::Client { agency: AgencyId(n % 4), connection: n.into() };
-    let clients = Vec::from_iter((0..40).map(client));
+    let clients = Vec::from_iter((0..120).map(client));
     clients.iter().for_each(|client| cluster.request(*client, subscribe(1)));
     let outputs = [cluster.step(), cluster.step(), cluster.run_ms(30)];
     let sent = |output: &Output| clients.iter().map(|it| output.ticks(*it).len()).sum::<usize>();
-    assert!((1..100).contains(&sent(&outputs[0])) && sent(&outputs[1]) == 0);
+    // Each of the four agencies has one turn, and then they have one at a time.
+    assert!((1..400).contains(&sent(&outputs[0])) && sent(&outputs[1]) < 100);
     for client in clients {
         assert!(outputs.iter().flat_map(|output| output.tick_numbers(client)).eq(1..=8));
     }

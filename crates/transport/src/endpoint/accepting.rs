@@ -106,6 +106,6 @@ impl Endpoint {
 
     fn evict_stranger(&mut self, caller: Option<Party>) -> bool {
         let oldest = self.strangers.get(&caller).and_then(|tokens| tokens.first().copied());
-        oldest.map(|token| self.close(token, Ending::Crowded)).is_some()
+        oldest.map(|token| self.end(token, Ending::Crowded)).is_some()
     }
 }

@@ -106,7 +106,7 @@ impl Endpoint {
         // The new connection replaces any old one, since a server dials again only once it has
         // given up on that.
         if let Some(&old) = self.links.get(&link) {
-            self.close(old, Ending::Replaced);
+            self.end(old, Ending::Replaced);
         }
         if let Link::Server(server) = link {
             if let Some(connection) = self.connections.get_mut(&token)
@@ -133,7 +133,7 @@ impl Endpoint {
         Ok(())
     }
 
-    pub(super) fn close(&mut self, token: Token, ending: Ending) {
+    pub(super) fn end(&mut self, token: Token, ending: Ending) {
         let Some(Connection { phase, address, .. }) = self.connections.remove(&token) else {
             return;
         };
@@ -144,6 +144,8 @@ impl Endpoint {
                 | Ending::Oversize(_)
                 | Ending::Crowded
                 | Ending::Hoarding
+                | Ending::NotReading
+                | Ending::TooLongToSend(_)
                 | Ending::Chatter
                 | Ending::NotAPeer
         ) {

@@ -33,7 +33,7 @@ impl Endpoint {
         for (held, token, agency) in emptiest_first {
             totals[agency] += held;
             if totals[agency] > bounds::AGENCY_CLIENTS_BYTES_MAX.max(held) {
-                self.close(token, Ending::Hoarding);
+                self.end(token, Ending::Hoarding);
             }
         }
     }
@@ -53,7 +53,7 @@ impl Endpoint {
         let mut totals = vec![0; self.world.edition().agencies().len()];
         for (_, held, token, agency) in newest_first {
             if totals[agency] + held > bounds::AGENCY_SERVERS_INBOX_BYTES_MAX {
-                self.close(token, Ending::Hoarding);
+                self.end(token, Ending::Hoarding);
             } else {
                 totals[agency] += held;
             }

@@ -38,7 +38,8 @@ impl Endpoint {
             if let Some(connection) = self.connections.get_mut(&token) {
                 connection.note(event);
                 line_up(token, connection, &mut self.limits, &mut self.write_line);
-                if connection.wants_read() && self.limits.solvent_at(connection.payer) > now {
+                let must_wait = connection.paused || self.limits.solvent_at(connection.payer) > now;
+                if connection.wants_read() && must_wait {
                     in_debt.push(token);
                 }
             }
@@ -72,20 +73,22 @@ impl Endpoint {
             if muted { Interest::WRITABLE } else { Interest::WRITABLE | Interest::READABLE };
         if let Err(error) = self.poll.registry().reregister(&mut connection.socket, token, interest)
         {
-            self.close(token, error.into());
+            self.end(token, error.into());
         }
     }
 
     /// Gives each connection in line at most one turn. Those whose turn did not come keep their places.
     pub(super) fn read(&mut self) {
         let (now, mut scratch, mut served) = (steady(), mem::take(&mut self.scratch), Vec::new());
-        let paused = mem::take(&mut self.paused);
-        for payer in Vec::from_iter(self.limits.waiting().filter(|it| !paused.contains(it))) {
+        for payer in Vec::from_iter(self.limits.waiting()) {
             let mut spent = 0;
             while spent < payer.share().poll
                 && let Some(token) = self.limits.next_turn(payer, now)
             {
-                if self.connections.contains_key(&token) {
+                let Some(connection) = self.connections.get_mut(&token) else { continue };
+                if connection.paused {
+                    connection.in_read_line = false;
+                } else {
                     let cost = self.take_turn(token, payer, now, &mut scratch);
                     self.limits.charge(payer, now, cost);
                     spent += cost;
@@ -108,7 +111,7 @@ impl Endpoint {
     fn take_turn(&mut self, token: Token, payer: Payer, now: Moment, scratch: &mut [u8]) -> u64 {
         let (phase, mut bytes) = (self.connections[&token].phase, 0);
         if let (Phase::Stranger { .. }, Payer::Unlimited) = (phase, payer) {
-            self.identify(token).unwrap_or_else(|ending| self.close(token, ending));
+            self.identify(token).unwrap_or_else(|ending| self.end(token, ending));
             return 0;
         }
         let limit = self.limits.turn_limit(payer, now);
@@ -117,7 +120,7 @@ impl Endpoint {
             match self.read_once(token, scratch, &mut cost) {
                 Ok(count) => bytes += count,
                 Err(ending) => {
-                    self.close(token, ending);
+                    self.end(token, ending);
                     return cost;
                 }
             }

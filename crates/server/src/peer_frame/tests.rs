@@ -1,7 +1,4 @@
 use super::*;
-use crate::testing::Sent;
-
-const PEER: ServerId = ServerId(1);
 
 /// A frame of one envelope, whose message has this kind and length and is otherwise all zeros.
 fn frame(kind: MessageKind, length: usize) -> Vec<u8> {
@@ -14,7 +11,7 @@ fn frame(kind: MessageKind, length: usize) -> Vec<u8> {
 
 /// The size of the frame's first envelope, unless it is refused.
 fn size_read(frame: &[u8]) -> Option<usize> {
-    Some(PeerFrame::open(frame).ok()?.1.next(frame)?.ok()?.size())
+    Some(PeerFrame::open(frame).ok()?.1.next(frame)?.ok()?.bytes.len())
 }
 
 #[test]
@@ -38,13 +35,13 @@ fn each_kind_of_message_may_be_as_long_as_the_longest_honest_one_and_little_more
 
 /// The number of envelopes in each frame that takes this many copies of a message to a peer.
 fn frames_for(message: Message, copies: usize) -> Vec<usize> {
-    let (mut outbox, mut sent) = (PeerOutbox::default(), Sent::default());
-    let envelope = Envelope { region: RegionId(0), message };
-    (0..copies).for_each(|_| outbox.add([PEER].into_iter(), &envelope, &mut sent));
-    assert_eq!(outbox.bytes, copies * encoded_len(&envelope));
-    outbox.send(&mut sent);
-    outbox.send(&mut sent);
-    sent.0.iter().map(|(_, frame)| PeerFrame::open(frame).unwrap().1.count as usize).collect()
+    let envelope = Arc::new(Envelope { region: RegionId(0), message });
+    let envelopes = vec![envelope; copies];
+    let mut counts = Vec::new();
+    write(Class::Bulk, None, &envelopes, &mut Vec::new(), |frame| {
+        counts.push(PeerFrame::open(frame).unwrap().1.count as usize)
+    });
+    counts
 }
 
 /// Otherwise the peer would refuse the frame, and ignore an honest server for it.

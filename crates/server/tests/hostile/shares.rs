@@ -67,6 +67,23 @@ fn a_message_may_have_only_so_many_fields_and_what_is_packed_is_not_decoded() {
 }
 
 #[test]
+fn a_message_is_paid_for_by_the_field_and_what_its_sender_cannot_pay_for_waits() {
+    let junk: Packed<Commands> = decode(&encode(&vec![0xff_u8])).unwrap();
+    // The longer takes 4.5 ms to decode. A sender may spend 250 ms at once, and 10 more each tick.
+    for (padding, waits) in [(0, false), (45_000, true)] {
+        let mut group = Group::new(Fixture::grid(1, 1, 1));
+        group.switch(3, false);
+        for _ in 0..65 {
+            group.tell(2, 0, REGION, vec![stray_block(vec![junk.clone(); padding])]);
+        }
+        group.run(1);
+        assert_eq!(group.node(0).held_bytes() > 0, waits);
+        group.run(10);
+        assert!(group.node(0).held_bytes() == 0 && group.keeps_time(0));
+    }
+}
+
+#[test]
 fn a_message_may_be_only_as_long_as_an_honest_one_of_its_kind() {
     let (fixture, height) = (Fixture::grid(1, 1, 1), Height(0));
     let vote = Vote {

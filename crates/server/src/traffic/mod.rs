@@ -1,0 +1,14 @@
+//! When a server reads, answers and sends. `docs/traffic.md` explains it all in one page.
+//!
+//! Nothing here drops a message. What cannot be dealt with now waits, and a link on which more waits
+//! than any honest member could cause is closed.
+
+mod reader;
+mod requests;
+mod sender;
+mod shares;
+
+pub(crate) use reader::{Reader, Waiting};
+pub(crate) use requests::Requests;
+pub(crate) use sender::Sender;
+pub(crate) use shares::{Payer, Shares, Task};

@@ -1,0 +1,116 @@
+//! Requests whose answers may be long wait here, until their link has room and their agency's turn
+//! has come. So an answer is made only when it can leave, and asking faster gains nothing.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use baton_group::{Envelope, Message, MessageKind};
+use baton_protocol::*;
+
+use super::Payer;
+use crate::{
+    peer_frame::class_of,
+    tuning::{QUESTIONS_BYTES_FULL, REQUESTS_MAX},
+};
+
+#[derive(Default)]
+pub(crate) struct Requests {
+    servers: BTreeMap<ServerId, VecDeque<(Payer, Envelope)>>,
+    clients: BTreeMap<Link, VecDeque<Request>>,
+}
+
+/// Whether the sender of `new` no longer wants an answer to `old`. A replica asks for one thing of
+/// each kind at a time, except that it has several borders and may download several chunks.
+fn replaces(new: &Envelope, old: &Envelope) -> bool {
+    new.region == old.region
+        && match (&new.message, &old.message) {
+            (Message::RetransmitRequest(new), Message::RetransmitRequest(old)) => {
+                new.from == old.from
+            }
+            (Message::Head { ask: new, .. }, Message::Head { ask: old, .. }) => new == old,
+            (Message::FetchChunk(new), Message::FetchChunk(old)) => new == old,
+            (new, old) => MessageKind::from(new) == MessageKind::from(old),
+        }
+}
+
+impl Requests {
+    /// Who pays for dealing with this message from this agency, if it is a request. A mate's head
+    /// counts as one, since checking it may read a block from the disk, and votes must not wait for that.
+    pub fn payer(envelope: &Envelope, agency: AgencyId) -> Option<Payer> {
+        use MessageKind::*;
+        match MessageKind::from(&envelope.message) {
+            Head if class_of(envelope) == Class::Bulk => None,
+            Head | Want | RetransmitRequest => Some(Payer::Inputs(agency)),
+            Fetch | FetchChunk | FetchPast => Some(Payer::History(agency)),
+            _ => None,
+        }
+    }
+
+    /// Keeps a server's request. Only a liar has so many that are different that some are not kept.
+    pub fn file(&mut self, from: ServerId, payer: Payer, request: Envelope) {
+        let filed = self.servers.entry(from).or_default();
+        if let Some((_, old)) = filed.iter_mut().find(|(_, old)| replaces(&request, old)) {
+            *old = request;
+        } else if filed.len() < REQUESTS_MAX {
+            filed.push_back((payer, request));
+        }
+    }
+
+    /// Takes the server's oldest request that this payer pays for and that is `ready`.
+    pub fn take(
+        &mut self,
+        from: ServerId,
+        payer: Payer,
+        ready: impl Fn(&Envelope) -> bool,
+    ) -> Option<Envelope> {
+        let filed = self.servers.get_mut(&from)?;
+        let index = filed.iter().position(|(its, request)| *its == payer && ready(request))?;
+        filed.remove(index).map(|(_, request)| request)
+    }
+
+    pub fn has_any(&self, from: Link, payer: Payer) -> bool {
+        match from {
+            Link::Server(server) => {
+                self.servers.get(&server).is_some_and(|all| all.iter().any(|it| it.0 == payer))
+            }
+            client => self.clients.contains_key(&client),
+        }
+    }
+
+    /// Keeps a client's question. A download asks again for a chunk that is slow to come, and gets one.
+    pub fn file_question(&mut self, from: Link, question: Request) {
+        let filed = self.clients.entry(from).or_default();
+        if !matches!(question, Request::Chunk(_)) || !filed.contains(&question) {
+            filed.push_back(question);
+        }
+    }
+
+    /// Takes the oldest question, except that requests for chunks go last.
+    pub fn take_question(&mut self, from: Link) -> Option<Request> {
+        let filed = self.clients.get_mut(&from)?;
+        let short = filed.iter().position(|question| !matches!(question, Request::Chunk(_)));
+        let question = filed.remove(short.unwrap_or(0));
+        if filed.is_empty() {
+            self.clients.remove(&from);
+        }
+        question
+    }
+
+    /// Whether a client must not be read until some of its questions have been answered.
+    pub fn is_full(&self, from: Link) -> bool {
+        let bytes = |question: &Request| match question {
+            Request::Locate { ids, .. } => size_of_val(&ids[..]),
+            _ => 0,
+        };
+        self.clients.get(&from).is_some_and(|filed| {
+            filed.len() >= REQUESTS_MAX
+                || filed.iter().map(bytes).sum::<usize>() >= QUESTIONS_BYTES_FULL
+        })
+    }
+
+    pub fn forget(&mut self, link: Link) {
+        match link {
+            Link::Server(server) => _ = self.servers.remove(&server),
+            client => _ = self.clients.remove(&client),
+        }
+    }
+}

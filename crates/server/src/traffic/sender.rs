@@ -1,0 +1,206 @@
+//! Holds what the replicas have for other servers, as messages, and makes frames of them at the last
+//! moment. Votes leave in the step that made them. Bulk leaves when its connection has room.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    sync::Arc,
+};
+
+use baton_group::{Envelope, Heartbeat, Message, MessageKind};
+use baton_protocol::*;
+
+use crate::{
+    peer_frame::{self, class_of},
+    tuning::{BLOCKED_RETRY, QUEUE_BYTES_MAX},
+};
+
+/// What a message is good for, so that we can tell that a request for it has crossed it on the way.
+#[derive(Clone, PartialEq)]
+enum Purpose {
+    /// It carries the stream from one region to another.
+    Stream {
+        from: RegionId,
+        to: RegionId,
+    },
+    Answers(Arc<Envelope>),
+}
+
+struct Queued {
+    envelope: Arc<Envelope>,
+    bytes: usize,
+    purpose: Option<Purpose>,
+}
+
+impl Queued {
+    /// Messages of one flow keep their order. Flows take turns.
+    fn flow(&self) -> (RegionId, usize) {
+        (self.envelope.region, MessageKind::from(&self.envelope.message) as usize)
+    }
+}
+
+#[derive(Default)]
+struct Peer {
+    heartbeat: Option<Heartbeat>,
+    votes: Vec<Arc<Envelope>>,
+    bulk: Vec<Queued>,
+    bulk_bytes: usize,
+    /// A running total of the bulk that has been handed to the connection.
+    handed: usize,
+    /// What may still be in the connection's queue, each with the value of `handed` after it.
+    leaving: VecDeque<(usize, Purpose)>,
+}
+
+impl Peer {
+    fn forget_what_has_left(&mut self, backlog: usize) {
+        let left = self.handed.saturating_sub(backlog);
+        while self.leaving.pop_front_if(|(end, _)| *end <= left).is_some() {}
+    }
+
+    /// Takes about one connection's worth from each flow, with the lightest flows first. So a
+    /// stampede's batches hold up other regions' by one batch, and not by all that have piled up.
+    fn take_round(&mut self) -> Vec<Queued> {
+        if self.bulk_bytes <= BULK_ROOM_BYTES {
+            self.bulk_bytes = 0;
+            return mem::take(&mut self.bulk);
+        }
+        let mut taken = BTreeMap::new();
+        let mut round = Vec::from_iter(self.bulk.extract_if(.., |queued| {
+            let taken = taken.entry(queued.flow()).or_insert(0);
+            let fits = *taken < BULK_ROOM_BYTES;
+            *taken += if fits { queued.bytes } else { 0 };
+            fits
+        }));
+        self.bulk_bytes -= taken.values().sum::<usize>();
+        round.sort_by_key(|queued| taken[&queued.flow()]);
+        round
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Sender {
+    peers: BTreeMap<ServerId, Peer>,
+    /// The request that is being answered, and the bytes that have been queued for it.
+    answering: Option<(Arc<Envelope>, usize)>,
+    frame: Vec<u8>,
+}
+
+impl Sender {
+    pub fn heartbeat(&mut self, to: ServerId, heartbeat: Heartbeat) {
+        self.peers.entry(to).or_default().heartbeat = Some(heartbeat);
+    }
+
+    pub fn add(&mut self, to: impl IntoIterator<Item = ServerId>, envelope: Envelope) {
+        // Every answer is bulk, or asking would be a way to fill our link with what nothing paces.
+        let class = if self.answering.is_some() { Class::Bulk } else { class_of(&envelope) };
+        let envelope = Arc::new(envelope);
+        let mut size = None;
+        let mut size = || *size.get_or_insert_with(|| encoded_len(&envelope.message));
+        let purpose = match (&envelope.message, &self.answering) {
+            (Message::StreamSlice(slice), _) => {
+                Some(Purpose::Stream { from: slice.source(), to: slice.to })
+            }
+            (_, answering) => answering.as_ref().map(|(it, _)| Purpose::Answers(it.clone())),
+        };
+        for server in to {
+            let (peer, envelope) = (self.peers.entry(server).or_default(), envelope.clone());
+            match class {
+                Class::Votes => peer.votes.push(envelope),
+                Class::Bulk => {
+                    self.answering.iter_mut().for_each(|(_, answered)| *answered += size());
+                    peer.bulk_bytes += size();
+                    peer.bulk.push(Queued { envelope, bytes: size(), purpose: purpose.clone() });
+                }
+            }
+        }
+    }
+
+    /// What is added from now on answers this request.
+    pub fn begin_answer(&mut self, request: Envelope) {
+        self.answering = Some((Arc::new(request), 0));
+    }
+
+    /// Returns the answer's size.
+    pub fn end_answer(&mut self) -> usize {
+        self.answering.take().map_or(0, |(_, bytes)| bytes)
+    }
+
+    /// Whether what this request asks for has yet to leave us. Sending it twice would make a full
+    /// link fuller.
+    pub fn is_on_its_way(&mut self, to: ServerId, request: &Envelope, out: &dyn Outlet) -> bool {
+        let Some(peer) = self.peers.get_mut(&to) else { return false };
+        peer.forget_what_has_left(out.backlog(Link::Server(to)));
+        let queued = peer.bulk.iter().filter_map(|queued| queued.purpose.as_ref());
+        queued.chain(peer.leaving.iter().map(|(_, it)| it)).any(|purpose| match purpose {
+            Purpose::Answers(answered) => **answered == *request,
+            Purpose::Stream { from, to } => matches!(&request.message,
+                Message::RetransmitRequest(it) if (request.region, it.from) == (*from, *to)),
+        })
+    }
+
+    /// Whether an answer for this region would leave in the next round.
+    pub fn has_room_for(&self, to: ServerId, region: RegionId) -> bool {
+        let is_answer = |queued: &Queued| matches!(&queued.purpose, Some(Purpose::Answers(it)) if it.region == region);
+        !self.peers.get(&to).is_some_and(|peer| peer.bulk.iter().any(is_answer))
+    }
+
+    /// The bulk for a server that the network has yet to take.
+    pub fn backlog(&self, to: ServerId, out: &dyn Outlet) -> usize {
+        out.backlog(Link::Server(to)) + self.peers.get(&to).map_or(0, |peer| peer.bulk_bytes)
+    }
+
+    /// Forgets the bulk for a link that has gone down.
+    pub fn forget(&mut self, server: ServerId) {
+        self.peers.remove(&server);
+    }
+
+    /// Hands each connection what it has room for, and returns when to try again.
+    pub fn send(&mut self, now: Moment, out: &mut dyn Outlet) -> Moment {
+        let mut next = Moment::NEVER;
+        for (&server, peer) in &mut self.peers {
+            let to = Link::Server(server);
+            if peer.heartbeat.is_some() || !peer.votes.is_empty() {
+                let votes = (Class::Votes, peer.heartbeat.take(), &peer.votes[..]);
+                hand_over(to, votes, &mut self.frame, out);
+                peer.votes.clear();
+            }
+            while !peer.bulk.is_empty()
+                && let backlog @ ..BULK_ROOM_BYTES = out.backlog(to)
+            {
+                peer.forget_what_has_left(backlog);
+                // A frame is read only once it is whole, so a long message gets one of its own.
+                let round = peer.take_round();
+                for part in round.chunk_by(|a, b| a.bytes.max(b.bytes) < BULK_ROOM_BYTES) {
+                    let envelopes = Vec::from_iter(part.iter().map(|it| it.envelope.clone()));
+                    let bulk = (Class::Bulk, None, &envelopes[..]);
+                    peer.handed += hand_over(to, bulk, &mut self.frame, out);
+                    let purposes = part.iter().filter_map(|queued| queued.purpose.clone());
+                    peer.leaving.extend(purposes.map(|purpose| (peer.handed, purpose)));
+                }
+            }
+            if peer.bulk_bytes > QUEUE_BYTES_MAX {
+                tracing::warn!(%server, "closing the link to a server that does not read");
+                out.close(to);
+                *peer = Peer::default();
+            } else if !peer.bulk.is_empty() {
+                next = now + BLOCKED_RETRY;
+            }
+        }
+        next
+    }
+}
+
+/// The one place where messages become frames for a server. Returns the frames' bytes.
+fn hand_over(
+    to: Link,
+    (class, heartbeat, envelopes): (Class, Option<Heartbeat>, &[Arc<Envelope>]),
+    frame: &mut Vec<u8>,
+    out: &mut dyn Outlet,
+) -> usize {
+    let mut bytes = 0;
+    peer_frame::write(class, heartbeat, envelopes, frame, |frame| {
+        bytes += frame.len();
+        out.send(to, frame);
+    });
+    bytes
+}
