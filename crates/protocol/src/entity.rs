@@ -163,7 +163,7 @@ pub enum Status {
         to: RegionId,
         reached: Tick,
     },
-    /// The neighbour refused it, and it tries again at tick `retry`.
+    /// The neighbour refused it, and it waits its turn to ask again, which is not before tick `retry`.
     Refused {
         to: RegionId,
         retry: Tick,

@@ -1,4 +1,5 @@
-//! Entities that wait their turn: for room at a border, or for their agency's motion budget.
+//! Entities that wait their turn: for room at a border, for their agency's motion budget, or for a
+//! neighbour that has refused them.
 //!
 //! Each agency has its own queues, so that nobody waits behind another agency's entities.
 
@@ -14,34 +15,55 @@ pub(crate) struct Queue {
     pub agency: AgencyId,
 }
 
+/// The entities of one agency and kind that one neighbour has refused.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct RefusedQueue {
+    pub to: RegionId,
+    pub agency: AgencyId,
+    kind: Kind,
+}
+
+impl RefusedQueue {
+    pub fn of(entity: &Entity, to: RegionId) -> Self {
+        Self { to, agency: entity.agency, kind: entity.kind }
+    }
+}
+
 /// Since when an entity has waited, and its id. The lowest goes first.
 pub(crate) type Place = (Tick, EntityId);
 
-#[derive(Default)]
-pub(crate) struct Queues(BTreeMap<Queue, BTreeSet<Place>>);
+pub(crate) struct Queues<Q = Queue>(BTreeMap<Q, BTreeSet<Place>>);
+
+impl<Q> Default for Queues<Q> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
 
 impl Queues {
-    pub fn first(&self, queue: Queue) -> Option<Place> {
-        self.0.get(&queue)?.first().copied()
-    }
-
-    /// The first of every queue that anyone is in.
-    pub fn firsts(&self) -> impl Iterator<Item = (Place, Queue)> {
-        self.0.iter().filter_map(|(queue, places)| Some((*places.first()?, *queue)))
-    }
-
     pub fn held_count(&self, to: RegionId) -> u64 {
         let queues = self.0.iter().filter(|(queue, _)| queue.to == Some(to));
         queues.map(|(_, places)| places.len() as u64).sum()
     }
+}
 
-    pub(super) fn join(&mut self, queue: Queue, place: Place) {
+impl<Q: Copy + Ord> Queues<Q> {
+    pub fn first(&self, queue: Q) -> Option<Place> {
+        self.0.get(&queue)?.first().copied()
+    }
+
+    /// The first of every queue that anyone is in.
+    pub fn firsts(&self) -> impl Iterator<Item = (Place, Q)> {
+        self.0.iter().filter_map(|(queue, places)| Some((*places.first()?, *queue)))
+    }
+
+    pub(super) fn join(&mut self, queue: Q, place: Place) {
         self.0.entry(queue).or_default().insert(place);
     }
 
     /// Does nothing if the entity is not in the queue.
     #[inline]
-    pub(super) fn leave(&mut self, queue: Queue, place: Place) {
+    pub(super) fn leave(&mut self, queue: Q, place: Place) {
         let Some(places) = self.0.get_mut(&queue) else { return };
         places.remove(&place);
         if places.is_empty() {

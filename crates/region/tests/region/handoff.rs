@@ -103,7 +103,8 @@ fn one_refusal_does_not_hold_up_its_batch_and_is_tried_again_each_second() {
     assert_eq!(land.entity(SECOND).status, Status::Refused { to: B, retry: Tick(47) });
 
     land.close(B, &[]);
-    land.run(17);
+    // The first probe after tick 47 is at tick 50.
+    land.run(20);
     assert_eq!((land.home(SECOND), land.position(SECOND)), (Some(B), metres(101, 50)));
 }
 

@@ -101,6 +101,12 @@ impl Land {
         Self::with(entities, |_| {})
     }
 
+    pub fn with_default_quotas(entities: &[Entity]) -> Self {
+        Self::with(entities, |charter| {
+            charter.agencies.iter_mut().for_each(|it| it.quotas = Quotas::default_for(4));
+        })
+    }
+
     pub fn with(entities: &[Entity], adjust: impl FnOnce(&mut Charter)) -> Self {
         let fixture = fixture(entities, adjust);
         let view = |bytes: &Vec<u8>| {
@@ -215,6 +221,18 @@ impl Land {
         let steps = self.history[region.index()].iter().zip(1..);
         let events = steps.flat_map(|(step, tick)| step.events.iter().map(move |it| (tick, it)));
         events.filter_map(|(tick, event)| Some((tick, pick(event)?))).collect()
+    }
+
+    /// Each agency that has been throttled so far, and where.
+    pub fn throttled(&self) -> Vec<(RegionId, AgencyId)> {
+        let throttled_in = |region| {
+            self.seen(region, |event| match event {
+                Event::Throttled { agency, .. } => Some((region, *agency)),
+                _ => None,
+            })
+        };
+        let all = [A, B, C, D].into_iter().flat_map(throttled_in).map(|(_, who)| who);
+        BTreeSet::from_iter(all).into_iter().collect()
     }
 
     /// The client's next command, valid for 100 ticks from the next one.

@@ -2,6 +2,7 @@
 
 mod ahead;
 mod blocks;
+mod closures;
 mod commands;
 mod edges;
 mod handoff;

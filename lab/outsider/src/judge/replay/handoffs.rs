@@ -114,8 +114,22 @@ impl Step<'_, '_> {
         }
     }
 
+    /// A refused entity may ask again only if it is the first in its queue.
+    fn note_retry(&mut self, entity: &Entity) {
+        let place = |it: &Entity| match it.status {
+            Status::Refused { to, retry } => Some(((to, it.agency, it.kind), (retry, it.id))),
+            _ => None,
+        };
+        let Some((queue, own)) = place(entity) else { return };
+        let mut waiting = self.region().live.values().filter_map(place);
+        let is_first = waiting.all(|(theirs, place)| theirs != queue || own <= place);
+        self.case(Promise::Wakes, is_first, "another that was refused has waited longer");
+        self.region_mut().retried.push(queue);
+    }
+
     pub(super) fn hold(&mut self, id: EntityId, motion: Motion, to: RegionId, reached: Tick) {
         let Some(entity) = self.live(id) else { return };
+        self.note_retry(&entity);
         let may_go = self.replay.has_room(self.here, to, entity.agency)
             && !self.region().throttled.contains(&entity.agency);
         let needed = self.is_at_border(&entity, to) && !may_go;
@@ -132,6 +146,7 @@ impl Step<'_, '_> {
         motion: Motion,
     ) {
         let Some(entity) = self.live(id) else { return };
+        self.note_retry(&entity);
         let (here, tick) = (self.here, self.replay.tick);
         let border = self.border(here, to);
         let next = number == border.settled + border.open.len() as u64;

@@ -11,7 +11,7 @@ use std::{
 
 use baton_protocol::{
     AgencyId, Budget, COMMANDS_LIFETIME_TICKS, Checkpoint, ClientId, Command, CommandId, Entity,
-    EntityId, Event, Kinds, Motion, Outcome, Point, RegionId, Status, Tick, World,
+    EntityId, Event, Kind, Kinds, Motion, Outcome, Point, RegionId, Status, Tick, World,
 };
 use rustc_hash::FxHashMap;
 
@@ -57,6 +57,8 @@ pub struct Region {
     closed: Kinds,
     /// The agencies that end this tick with no budget for motion, so that their entities may wait.
     throttled: Vec<AgencyId>,
+    /// The queues of refused entities from which one has asked again in this tick.
+    retried: Vec<(RegionId, AgencyId, Kind)>,
 }
 
 /// An entity under its owner by H6.
@@ -158,6 +160,7 @@ impl<'a> Replay<'a> {
                 _ => None,
             });
             self.regions[here.index()].throttled = throttled.collect();
+            self.regions[here.index()].retried.clear();
             while let Some(event) = events.pop_front() {
                 let mut step = Step { replay: self, here, event, verdict };
                 step.take(&mut events);

@@ -6,6 +6,11 @@ use super::Replay;
 use crate::promise::{Promise, Verdict};
 
 impl Replay<'_> {
+    /// Four times a second, one from each queue of refused entities must ask again.
+    fn is_probe_tick(&self) -> bool {
+        self.tick.0.is_multiple_of(self.world.tick_hz().div_ceil(4))
+    }
+
     pub(super) fn judge_sleepers(&self, verdict: &mut Verdict) {
         let tick = self.tick;
         for (here, region) in self.world.region_ids().zip(&self.regions) {
@@ -23,8 +28,11 @@ impl Replay<'_> {
                     Status::Held { to, .. } => {
                         (Promise::Hold, throttled || !self.has_room(here, to, entity.agency))
                     }
-                    Status::Refused { retry, .. } => {
-                        (Promise::Wakes, tick < retry && retry <= tick.plus(self.world.tick_hz()))
+                    Status::Refused { to, retry } => {
+                        let in_turn = tick < retry
+                            || !self.is_probe_tick()
+                            || region.retried.contains(&(to, entity.agency, entity.kind));
+                        (Promise::Wakes, in_turn && retry <= tick.plus(self.world.tick_hz()))
                     }
                     Status::Aboard(vehicle) => (Promise::Wakes, region.live.contains_key(&vehicle)),
                 };
