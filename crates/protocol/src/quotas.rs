@@ -66,8 +66,8 @@ impl Quotas {
         let bytes_per_s = regions.saturating_mul(4 << 10).clamp(192 << 10, 4 << 20) as u32;
         Self {
             entities_max: 320_000,
-            held_bytes_max: 32 << 20,
-            records_max: 200_000,
+            held_bytes_max: 64 << 20,
+            records_max: 640_000,
             commands_max: 10_000,
             command_bytes_per_s: bytes_per_s,
             motion_bytes_per_s: bytes_per_s,

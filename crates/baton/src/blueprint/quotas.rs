@@ -9,10 +9,10 @@ pub struct QuotaOptions {
     /// Most live entities [default: 320000]
     #[arg(long, value_name = "N")]
     entities_max: Option<u32>,
-    /// Most bytes that they hold [default: 32 MiB]
+    /// Most bytes that they hold [default: 64 MiB]
     #[arg(long, value_name = "N")]
     held_bytes_max: Option<u32>,
-    /// Most dedup counters and tombstones that commands may leave at once [default: 200000]
+    /// Most dedup counters and tombstones that commands may leave at once [default: 640000]
     #[arg(long, value_name = "N")]
     records_max: Option<u32>,
     /// Most commands in a tick [default: 10000]

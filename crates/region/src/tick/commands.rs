@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 
 use super::Execution;
 use crate::{
-    population::Slot,
+    population::{DEDUP_COUNTERS_FREE, Slot},
     ranges::{self, DEDUP_COUNTERS_MAX},
 };
 
@@ -146,7 +146,9 @@ impl Execution<'_> {
         defer_if(command.after > Some(highest), Obstacle::OutOfOrder)?;
         if place.is_err() {
             defer_if(dedup_counters.len() >= DEDUP_COUNTERS_MAX, Obstacle::Busy)?;
-            self.afford_record(id.agency)?;
+            if dedup_counters.len() >= DEDUP_COUNTERS_FREE {
+                self.afford_record(id.agency)?;
+            }
         }
         let dedup_counter =
             DedupCounter { client: id.client, number: id.number, expires: command.valid_until };

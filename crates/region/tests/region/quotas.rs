@@ -229,16 +229,21 @@ fn dedup_counters_and_tombstones_are_rationed() {
     let mut land = with_quotas(&people, |quotas| quotas.records_max = 4);
     let set = |id| Order::Entity(id, Action::Set(bytes(1)));
     let retire = Order::Entity(FIRST, Action::Retire);
-    for order in [spawn(0), set(FIRST), set(FIRST), retire, spawn(0), spawn(0), set(SECOND)] {
+    // An entity's first two counters are free, so of these only the third client's is a record.
+    let by_three_clients = |id| [1, 2, 3].map(|client| (client, set(id)));
+    let orders = (by_three_clients(FIRST).into_iter())
+        .chain([spawn(0), retire, spawn(0), spawn(0)].map(|order| (1, order)))
+        .chain(by_three_clients(SECOND));
+    for (client, order) in orders {
         let command = land.command(order);
-        land.queue(A, 0, 1, &command);
+        land.queue(A, 0, client, &command);
     }
     land.run(1);
     let busy = land.seen(A, |event| match event {
         Event::Answered { command, outcome: TryAgain(Busy) } => Some(command.number),
         _ => None,
     });
-    assert_eq!(busy, [(1, 6), (1, 7)]);
+    assert_eq!(busy, [(1, 7), (1, 10)]);
     land.act(SECOND, Action::Set(bytes(1)));
 }
 
