@@ -11,6 +11,8 @@ use crate::*;
 
 /// A bucket holds this many seconds of its rate.
 pub const BURST_SECONDS: i64 = 4;
+/// An agency's rates in a region are added once more for each this many entities that it has there.
+const ENTITIES_PER_RATE: u64 = 8_192;
 /// The cost of one new leg of motion.
 pub const WAKE_COST: i64 = 40;
 /// The source pays this for each entity in a release, and the destination credits it on arrival.
@@ -77,6 +79,12 @@ impl Quotas {
 
     pub fn admits(&self, holding: Holding) -> bool {
         holding.entities <= self.entities_max.into() && holding.bytes <= self.held_bytes_max.into()
+    }
+
+    /// The rates for commands and for motion, which follow the agency's population in the region.
+    pub fn rates(&self, holding: Holding) -> [u64; 2] {
+        [self.command_bytes_per_s, self.motion_bytes_per_s]
+            .map(|rate| u64::from(rate) * (1 + holding.entities / ENTITIES_PER_RATE))
     }
 
     pub fn command_burst(&self) -> i64 {

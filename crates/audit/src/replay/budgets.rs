@@ -61,8 +61,8 @@ impl Replay {
         let terms = self.world.edition().agencies().iter().zip(self.live.by_agency());
         for (budget, (Agency { quotas, .. }, holding)) in self.budgets.iter_mut().zip(terms) {
             for bucket in [&mut budget.least, &mut budget.most] {
-                let rate = quotas.motion_bytes_per_s.div_ceil(self.world.tick_hz());
-                bucket.add(rate.into(), quotas.motion_burst(*holding));
+                let rate = quotas.rates(*holding)[1].div_ceil(self.world.tick_hz().into());
+                bucket.add(rate as i64, quotas.motion_burst(*holding));
                 bucket.left_in_tick = quotas.motion_bytes_per_tick.into();
             }
         }
