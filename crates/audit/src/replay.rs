@@ -66,6 +66,7 @@ pub struct Replay {
     borders: Vec<Border>,
     /// By agency.
     budgets: Vec<MotionBudget>,
+    claims_max: u32,
     handoffs: HandoffCounts,
     pub facts: Facts,
     pub log: Log,
@@ -85,6 +86,7 @@ impl Replay {
             next_serial: checkpoint.next_serial,
             borders: world.neighbours(region).iter().copied().map(Border::new).collect(),
             budgets: Vec::new(),
+            claims_max: budgets::claims_max(&world, region),
             handoffs: HandoffCounts::default(),
             facts: Facts::default(),
             log: Log::default(),
@@ -118,8 +120,8 @@ impl Replay {
 
     pub fn tick(&mut self, events: Vec<Event>) {
         self.now = self.now.next();
-        self.refill_budgets();
         let mut events = events.into_iter().peekable();
+        self.refill_budgets(&mut events);
         while let Some(event) = events.next() {
             self.apply(event, &mut events);
         }
@@ -160,6 +162,10 @@ impl Replay {
             // This cannot be checked. It depends on the size of the commands, which a block does
             // not show to clients.
             Event::Throttled { budget: Budget::Commands, .. } => {}
+            Event::Lent { agency, .. } => {
+                let message = format_args!("agency {agency} was lent budget out of turn");
+                self.report(Breach::WrongHold, None, message);
+            }
             Event::Changed(entity) => {
                 self.report(Breach::Seizure, entity.id, "it was changed with no command");
                 self.put(*entity);

@@ -134,7 +134,7 @@ impl Draft<'_> {
     /// Writes the genesis files and the world file.
     pub fn write(self, folder: &WorldFolder, cards: &[Card]) -> Result<World> {
         let Self { blueprint, population, regions } = self;
-        let (agencies, servers) = members(cards, blueprint.quotas.or_defaults(regions.len()));
+        let (agencies, servers) = members(cards, blueprint.quotas.or_defaults());
         let mut plans = Vec::new();
         for ((site, group), region) in regions.into_iter().zip((0..=u16::MAX).map(RegionId)) {
             let here = population.iter().filter(|s| site.bounds.contains(s.at));

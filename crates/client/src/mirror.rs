@@ -193,6 +193,7 @@ impl Mirror {
             Event::Refused { .. }
             | Event::Answered { .. }
             | Event::BorderSevered(_)
+            | Event::Lent { .. }
             | Event::Throttled { .. } => {}
         }
         Some(())

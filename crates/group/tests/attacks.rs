@@ -173,7 +173,7 @@ fn signatures_for_a_later_height_are_checked_while_their_sender_can_be_charged()
 #[test]
 fn an_invalid_block_is_accused_at_once_and_neither_asked_about_nor_passed_on() {
     let mut victim = Victim::new();
-    let batch = Batch { tick: Tick(0), consumed: 0, verdicts: Vec::new(), releases: Vec::new() };
+    let batch = Batch::default();
     let batches = (1..2_000).map(|from| (RegionId(from), Hashed::new(batch.clone()))).collect();
     let tick = TickInputs { batches, ..TickInputs::default() };
     let inputs = Inputs { ticks: vec![tick], rejoins: Vec::new() };

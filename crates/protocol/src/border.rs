@@ -61,8 +61,8 @@ pub enum Verdict {
     Refuse(Refusal),
 }
 
-/// All that one region says to one neighbour in one tick. Never empty.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// All that one region says to one neighbour in one tick.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Batch {
     pub tick: Tick,
     /// How many of the neighbour's batches the sender has consumed. The neighbour may forget those.
@@ -71,6 +71,8 @@ pub struct Batch {
     pub verdicts: Vec<Verdict>,
     /// Numbered from 0 along the stream, continuing from the previous batch's.
     pub releases: Vec<Release>,
+    /// What agencies now claim of their `patch_bytes_per_s`, on the sender's side of the patch.
+    pub claims: Vec<(AgencyId, u64)>,
 }
 
 impl Hashable for Batch {

@@ -14,6 +14,8 @@ pub struct Checkpoint {
     pub closed: Kinds,
     /// One for each agency. Genesis has none, since they follow from the world and its residents.
     pub accounts: Vec<Account>,
+    /// What agencies claim of their `patch_bytes_per_s`, in order.
+    pub claims: Vec<((AgencyId, Claimant), u64)>,
     /// In order of neighbour. A border on which nothing has happened may be left out.
     pub borders: Vec<BorderState>,
     /// Spawns and closures that have had a final answer, in order of id. Each has the tick at which
@@ -39,6 +41,7 @@ impl Checkpoint {
             next_serial: residents.len() as u32,
             closed: Kinds::default(),
             accounts: Vec::new(),
+            claims: Vec::new(),
             borders: Vec::new(),
             answered: Vec::new(),
             retired: Vec::new(),

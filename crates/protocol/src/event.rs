@@ -70,4 +70,11 @@ pub enum Event {
         agency: AgencyId,
         budget: Budget,
     },
+    /// One of the agency's budgets gains this much in this tick, besides its own rate, from the
+    /// agency's allowance for the patch. These come first in a tick.
+    Lent {
+        agency: AgencyId,
+        budget: Budget,
+        bytes: u32,
+    },
 }

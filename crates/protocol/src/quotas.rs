@@ -2,7 +2,8 @@
 //!
 //! Work is priced in bytes, at about what it makes a replica write to its log. Each agency has two
 //! token buckets in each region, so that entities which have used up its budget for motion can
-//! still be told to stop. `docs/region.md` has the rules.
+//! still be told to stop. It also has one allowance for all the regions of a patch, which is lent
+//! to the buckets that run low. `docs/region.md` has the rules.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -11,8 +12,9 @@ use crate::*;
 
 /// A bucket holds this many seconds of its rate.
 pub const BURST_SECONDS: i64 = 4;
-/// An agency's rates in a region are added once more for each this many entities that it has there.
-const ENTITIES_PER_RATE: u64 = 8_192;
+/// For each byte that a motion budget is lent in a tick, it may spend this many more of its savings
+/// in that tick. So one agency's stampede is not held, and stampedes all over a patch are.
+const PEAK_PER_BYTE_LENT: i64 = 8;
 /// The cost of one new leg of motion.
 pub const WAKE_COST: i64 = 40;
 /// The source pays this for each entity in a release, and the destination credits it on arrival.
@@ -29,7 +31,7 @@ const RELEASE_COST: i64 = 96;
 /// What an entity counts for in `held_bytes_max`, apart from its attributes and waypoints.
 const ENTITY_BYTES: u64 = 80;
 
-/// One agency's quotas, which apply in each region separately.
+/// One agency's quotas, which apply in each region separately, except for the last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Quotas {
@@ -48,6 +50,9 @@ pub struct Quotas {
     pub motion_bytes_per_s: u32,
     /// The most of its saved motion budget that the agency may spend in one tick.
     pub motion_bytes_per_tick: u32,
+    /// What the regions of one patch, which have the same servers, together lend to the agency's
+    /// budgets that run low. It may be zero.
+    pub patch_bytes_per_s: u32,
 }
 
 impl Quotas {
@@ -60,31 +65,22 @@ impl Quotas {
         command_bytes_per_s: u32::MAX,
         motion_bytes_per_s: u32::MAX,
         motion_bytes_per_tick: u32::MAX,
+        patch_bytes_per_s: 0,
     };
 
-    /// The defaults for a world of this many regions. The rates grow with the world, because its
-    /// busiest region does: one popular entity draws commands from everywhere.
-    pub fn default_for(regions: usize) -> Self {
-        let bytes_per_s = regions.saturating_mul(4 << 10).clamp(192 << 10, 4 << 20) as u32;
-        Self {
-            entities_max: 320_000,
-            held_bytes_max: 64 << 20,
-            records_max: 640_000,
-            commands_max: 10_000,
-            command_bytes_per_s: bytes_per_s,
-            motion_bytes_per_s: bytes_per_s,
-            motion_bytes_per_tick: 512 << 10,
-        }
-    }
+    pub const DEFAULT: Self = Self {
+        entities_max: 320_000,
+        held_bytes_max: 64 << 20,
+        records_max: 640_000,
+        commands_max: 10_000,
+        command_bytes_per_s: 192 << 10,
+        motion_bytes_per_s: 192 << 10,
+        motion_bytes_per_tick: 512 << 10,
+        patch_bytes_per_s: 6 << 20,
+    };
 
     pub fn admits(&self, holding: Holding) -> bool {
         holding.entities <= self.entities_max.into() && holding.bytes <= self.held_bytes_max.into()
-    }
-
-    /// The rates for commands and for motion, which follow the agency's population in the region.
-    pub fn rates(&self, holding: Holding) -> [u64; 2] {
-        [self.command_bytes_per_s, self.motion_bytes_per_s]
-            .map(|rate| u64::from(rate) * (1 + holding.entities / ENTITIES_PER_RATE))
     }
 
     pub fn command_burst(&self) -> i64 {
@@ -99,7 +95,12 @@ impl Quotas {
         i64::from(self.motion_bytes_per_s) * BURST_SECONDS + to_move_all as i64
     }
 
-    /// Refuses any quota of zero, which would stop an agency's entities for good.
+    /// The most motion budget that an agency may spend in a tick in which it is lent this much.
+    pub fn motion_peak(&self, lent: u32) -> i64 {
+        i64::from(self.motion_bytes_per_tick) + PEAK_PER_BYTE_LENT * i64::from(lent)
+    }
+
+    /// Refuses a quota of zero that would stop an agency's entities for good.
     pub fn check(&self) -> Result<(), CharterError> {
         let quotas = [
             ("entities_max", self.entities_max),
@@ -117,11 +118,21 @@ impl Quotas {
 }
 
 /// Which of an agency's two token buckets.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Budget {
     Commands,
     Motion,
+}
+
+/// Who claims part of an agency's `patch_bytes_per_s`, as one region sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Claimant {
+    Here(Budget),
+    /// All the regions of the patch that are reached through this neighbour.
+    Beyond(RegionId),
 }
 
 /// What one agency has left to spend in one region. It may spend while a balance is above zero, and

@@ -1,5 +1,5 @@
 //! The most that one patient agency can make one replica spend under the default quotas:
-//! `cargo run --release -p baton-region --example greed -- REGIONS`, for a world of that size.
+//! `cargo run --release -p baton-region --example greed`.
 //!
 //! The agency holds all the entities and bytes that it may, and has saved all its motion budget.
 //! Every entity then wants to turn in every tick, and it offers more spawns than any block may hold,
@@ -60,8 +60,7 @@ fn resident_mb() -> Option<f64> {
 }
 
 fn main() {
-    let regions = std::env::args().nth(1).map_or(208, |it| it.parse().expect("a count of regions"));
-    let quotas = Quotas::default_for(regions);
+    let quotas = Quotas::DEFAULT;
     let adjust = |charter: &mut Charter| charter.agencies[0].quotas = quotas;
     let Fixture { world, genesis, .. } = Fixture::with(1, 1, 1, |_, _| fidgets(quotas), adjust);
     let mut region =

@@ -1,5 +1,5 @@
 //! What one agency can make a region take in from its four neighbours under the default quotas:
-//! `cargo run --release -p baton-region --example influx -- REGIONS`, for a world of that size.
+//! `cargo run --release -p baton-region --example influx`.
 //!
 //! The agency holds all the bytes that it may in the middle region of a 3 x 3 grid, and in each of
 //! the four beside it. Their entities all head for the middle, are refused, and try again for ever.
@@ -69,8 +69,7 @@ fn measure(quotas: Quotas, attribute_bytes: usize) {
 }
 
 fn main() {
-    let regions = std::env::args().nth(1).map_or(208, |it| it.parse().expect("a count of regions"));
     for attribute_bytes in [0, ATTRIBUTE_BYTES_MAX] {
-        measure(Quotas::default_for(regions), attribute_bytes);
+        measure(Quotas::DEFAULT, attribute_bytes);
     }
 }

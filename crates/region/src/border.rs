@@ -54,6 +54,8 @@ pub(crate) struct Border {
     /// This tick's batch so far.
     verdicts: Vec<Verdict>,
     releases: Vec<Release>,
+    /// `Some` makes a batch even if it would hold nothing else.
+    claims: Option<Vec<(AgencyId, u64)>>,
     release_bytes: usize,
     /// How many of those releases, and of their bytes, are each agency's.
     batch_shares: BTreeMap<AgencyId, (usize, usize)>,
@@ -104,6 +106,7 @@ impl Border {
             sent: Vec::new(),
             verdicts: Vec::new(),
             releases: Vec::new(),
+            claims: None,
             release_bytes: 0,
         };
         border.skip_settled_batches();
@@ -187,8 +190,18 @@ impl Border {
         staged.keep_from = staged.keep_from.max(batch.consumed.min(staged.open_batch));
     }
 
+    /// How many of the neighbour's batches have been consumed.
+    pub fn consumed(&self) -> u64 {
+        self.staged.consumed.count
+    }
+
+    /// Sends a batch in this tick, with these claims in it, unless the border is severed.
+    pub fn tell(&mut self, claims: Vec<(AgencyId, u64)>) {
+        self.claims = (!self.staged.severed).then_some(claims);
+    }
+
     fn end_tick(&mut self, tick: Tick) {
-        if self.verdicts.is_empty() && self.releases.is_empty() {
+        if self.verdicts.is_empty() && self.releases.is_empty() && self.claims.is_none() {
             return;
         }
         let batch = Hashed::new(Batch {
@@ -196,6 +209,7 @@ impl Border {
             consumed: self.staged.consumed.count,
             verdicts: mem::take(&mut self.verdicts),
             releases: mem::take(&mut self.releases),
+            claims: self.claims.take().unwrap_or_default(),
         });
         self.release_bytes = 0;
         self.batch_shares.clear();

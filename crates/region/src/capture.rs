@@ -40,6 +40,7 @@ impl Capture {
             next_serial: state.registry.next_serial,
             closed: state.registry.closed,
             accounts: state.accounts.committed().to_vec(),
+            claims: state.accounts.lending.committed(),
             borders: state.borders.iter().map(|border| border.state().clone()).collect(),
             answered: state.answered.sweep(tick),
             retired: state.retired.sweep(tick),

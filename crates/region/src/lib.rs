@@ -11,6 +11,7 @@ mod capture;
 mod dice;
 mod inputs;
 mod ledger;
+mod lending;
 mod motion;
 mod population;
 mod ranges;

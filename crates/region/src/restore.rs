@@ -6,6 +6,7 @@ use crate::{
     Tip,
     accounts::Accounts,
     border::{Border, Borders},
+    lending::Lending,
     population::Population,
     ranges,
     state::{Crossing, Registry, State},
@@ -70,10 +71,12 @@ pub(crate) fn restore(
         Some(_) => checkpoint.accounts,
         None => Accounts::opening(edition, registry.next_serial, &population),
     };
+    let lending = Lending::restore(world, edition, region, &checkpoint.claims)
+        .ok_or(RestoreError::Accounts)?;
     let state = State {
         population,
         borders,
-        accounts: Accounts::restore(edition, registry.next_serial, accounts)
+        accounts: Accounts::restore(edition, registry.next_serial, accounts, lending)
             .ok_or(RestoreError::Accounts)?,
         crossings: crossings.into_iter().map(|crossing| (crossing, ())).collect(),
         answered: checkpoint.answered.into_iter().collect(),

@@ -14,12 +14,13 @@ pub struct ChosenQuotas {
     pub command_bytes_per_s: Option<u32>,
     pub motion_bytes_per_s: Option<u32>,
     pub motion_bytes_per_tick: Option<u32>,
+    pub patch_bytes_per_s: Option<u32>,
 }
 
 impl ChosenQuotas {
-    /// With the defaults for a world of this many regions wherever nothing was chosen.
-    pub fn or_defaults(self, regions: usize) -> Quotas {
-        let default = Quotas::default_for(regions);
+    /// With the defaults wherever nothing was chosen.
+    pub fn or_defaults(self) -> Quotas {
+        let default = Quotas::DEFAULT;
         Quotas {
             entities_max: self.entities_max.unwrap_or(default.entities_max),
             held_bytes_max: self.held_bytes_max.unwrap_or(default.held_bytes_max),
@@ -30,6 +31,7 @@ impl ChosenQuotas {
             motion_bytes_per_tick: self
                 .motion_bytes_per_tick
                 .unwrap_or(default.motion_bytes_per_tick),
+            patch_bytes_per_s: self.patch_bytes_per_s.unwrap_or(default.patch_bytes_per_s),
         }
     }
 }

@@ -88,7 +88,7 @@ fn an_agency_finds_its_own_keys_in_a_world_assembled_from_cards() {
         Card::read(&folder(name).card_file(name)).unwrap()
     });
     let mut charter = Fixture::grid(1, 1, 1).world.to_charter();
-    (charter.agencies, charter.servers) = members(&cards, Quotas::default_for(1));
+    (charter.agencies, charter.servers) = members(&cards, Quotas::DEFAULT);
     let world = World::new(charter.clone()).unwrap();
     assert!(cards.iter().all(|card| card.check_against(&world).is_ok()));
     assert_eq!(folder("d").own_agencies(&world), [AgencyId(3)]);

@@ -99,7 +99,7 @@ impl Draft {
                 .get(n)
                 .map_or_else(|| format!("agency-{n}"), ToString::to_string),
             key: key.public(),
-            quotas: setting.quotas.or_defaults(regions.len()),
+            quotas: setting.quotas.or_defaults(),
         };
         let server = |((key, address), n): ((&SecretKey, String), u16)| Server {
             agency: AgencyId(n % setting.agencies),

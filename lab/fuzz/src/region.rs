@@ -61,7 +61,7 @@ pub(crate) fn batch() -> Hashed<Batch> {
     });
     let verdicts = vec![Verdict::Refuse(Refusal::Closed), Verdict::Accept];
     let releases = vec![Release { traveller, riders: vec![rider] }];
-    Hashed::new(Batch { tick: Tick(1), consumed: 1, verdicts, releases })
+    Hashed::new(Batch { tick: Tick(1), consumed: 1, verdicts, releases, ..Batch::default() })
 }
 
 fn story() -> Vec<Inputs> {

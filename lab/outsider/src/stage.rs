@@ -245,10 +245,11 @@ fn limits() -> Limits {
 fn agency(id: AgencyId, key: &SecretKey, attacks: bool) -> Agency {
     let tight = COMMANDERS.last() == Some(&id);
     let entities_max = if tight { WANDERERS_PER_AGENCY_AND_REGION + 15 } else { 100_000 };
-    let mut quotas = Quotas { entities_max, commands_max: 1_000, ..Quotas::default_for(1) };
+    let mut quotas = Quotas { entities_max, commands_max: 1_000, ..Quotas::DEFAULT };
     if attacks {
         // All that its entities do goes on record several times over, so it meets its quotas early.
         (quotas.entities_max, quotas.motion_bytes_per_s) = (1_000, 64 << 10);
+        quotas.patch_bytes_per_s = 32 << 10;
     }
     Agency { name: format!("agency-{id}"), key: key.public(), quotas }
 }

@@ -138,7 +138,7 @@ fn shrunk(dice: &mut Dice, real: u32, least: u64) -> u32 {
 }
 
 fn agency(dice: &mut Dice, key: &SecretKey, number: u16) -> Agency {
-    let real = Quotas::default_for(1);
+    let real = Quotas::DEFAULT;
     let quotas = Quotas {
         entities_max: dice.among([3, 5, 100, 100]),
         held_bytes_max: dice.among([HELD_BYTES_LEAST, real.held_bytes_max, real.held_bytes_max]),
@@ -147,7 +147,15 @@ fn agency(dice: &mut Dice, key: &SecretKey, number: u16) -> Agency {
         command_bytes_per_s: dice.among([COMMAND_BYTES_LEAST, 16_000, real.command_bytes_per_s]),
         motion_bytes_per_s: dice.among([500, 8_000, real.motion_bytes_per_s]),
         motion_bytes_per_tick: dice.among([100, 4_000, real.motion_bytes_per_tick]),
+        patch_bytes_per_s: 0,
     };
+    // Small rates are lent little or nothing, so that their agencies are still throttled.
+    let patch_bytes_per_s = match quotas.command_bytes_per_s.min(quotas.motion_bytes_per_s) {
+        ..8_000 => 0,
+        8_000..=16_000 => 12_000,
+        _ => real.patch_bytes_per_s,
+    };
+    let quotas = Quotas { patch_bytes_per_s, ..quotas };
     Agency { name: format!("agency-{number}"), key: key.public(), quotas }
 }
 

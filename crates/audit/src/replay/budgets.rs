@@ -1,10 +1,13 @@
 //! Each agency's motion budget. A release is priced with its dedup counters, which events do not
 //! show, so the audit keeps a lower and an upper bound on each balance. A region may throttle an
 //! agency only if the lower bound is used up, and must if the upper one is.
+//!
+//! What a budget is lent depends on claims that events do not show. So the audit checks only that
+//! it is within the agency's allowance, and that a budget that was used up gets its equal part.
 
 use baton_protocol::*;
 
-use super::Replay;
+use super::{Events, Replay};
 use crate::Breach;
 
 /// The most that an entity's dedup counters add to a release.
@@ -42,6 +45,24 @@ pub(super) struct MotionBudget {
     last_free: Tick,
 }
 
+/// The most claims that can share an agency's allowance with one of this region's: two for each
+/// region that has the same servers.
+pub(super) fn claims_max(world: &World, region: RegionId) -> u32 {
+    let crew = world.edition().group(region);
+    let groups = world.edition().groups();
+    2 * groups.filter(|group| group.iter().all(|server| crew.contains(server))).count() as u32
+}
+
+fn take_lent(events: &mut Events, whose: AgencyId, which: Budget) -> u32 {
+    match events.peek() {
+        Some(&Event::Lent { agency, budget, bytes }) if (agency, budget) == (whose, which) => {
+            events.next();
+            bytes
+        }
+        _ => 0,
+    }
+}
+
 impl Replay {
     /// Sets up the budgets, once the region's residents have been added. Genesis has no accounts,
     /// and its buckets are full.
@@ -57,13 +78,33 @@ impl Replay {
         self.budgets = agencies.map(open).collect();
     }
 
-    pub(super) fn refill_budgets(&mut self) {
-        let terms = self.world.edition().agencies().iter().zip(self.live.by_agency());
-        for (budget, (Agency { quotas, .. }, holding)) in self.budgets.iter_mut().zip(terms) {
+    /// Begins a tick, and takes the `Lent` events at its start.
+    pub(super) fn refill_budgets(&mut self, events: &mut Events) {
+        let world = self.world.clone();
+        for (agency, Agency { quotas, .. }) in
+            world.edition().agency_ids().zip(world.edition().agencies())
+        {
+            let [for_commands, for_motion] =
+                [Budget::Commands, Budget::Motion].map(|budget| take_lent(events, agency, budget));
+            let allowance = quotas.patch_bytes_per_s / world.tick_hz();
+            if u64::from(for_commands) + u64::from(for_motion) > allowance.into() {
+                let message =
+                    format_args!("agency {agency} was lent more than a patch may lend it");
+                self.report(Breach::WrongHold, None, message);
+            }
+            if self.budgets[agency.index()].last_free.next() < self.now
+                && for_motion < allowance / self.claims_max
+            {
+                let message =
+                    format_args!("agency {agency} is throttled, and lent less than its part");
+                self.report(Breach::WrongHold, None, message);
+            }
+            let budget = &mut self.budgets[agency.index()];
+            let gain = i64::from(quotas.motion_bytes_per_s.div_ceil(world.tick_hz()))
+                + i64::from(for_motion);
             for bucket in [&mut budget.least, &mut budget.most] {
-                let rate = quotas.rates(*holding)[1].div_ceil(self.world.tick_hz().into());
-                bucket.add(rate as i64, quotas.motion_burst(*holding));
-                bucket.left_in_tick = quotas.motion_bytes_per_tick.into();
+                bucket.add(gain, quotas.motion_burst(self.live.by_agency()[agency.index()]));
+                bucket.left_in_tick = quotas.motion_peak(for_motion);
             }
         }
     }

@@ -102,6 +102,13 @@ fn a_rejection_is_final_and_is_never_of_a_good_command() {
 }
 
 #[test]
+fn a_command_that_may_not_fit_is_rejected_for_no_other_reason() {
+    let told = |why| story().and([offered(Intent::MayNotFit), told_rejected(why)]);
+    told(Rejection::OverQuota).passes();
+    told(Rejection::Impossible).breaks(&[(GoodCommandRejected, "")]);
+}
+
+#[test]
 fn answers_from_regions_that_are_ahead_of_the_others_are_judged_too() {
     let ahead = Story { ends: [END, 5, END], ..story() };
     ahead.at(WEST, 10, applied(1)).breaks(&[(AppliedUnoffered, "")]);

@@ -132,6 +132,49 @@ fn an_arrival_earns_its_agency_a_few_wakes() {
     }
 }
 
+fn lent(budget: Budget, bytes: u32) -> Event {
+    Event::Lent { agency: OWNER, budget, bytes }
+}
+
+#[test]
+fn what_is_lent_pays_for_wakes_and_raises_the_peak() {
+    let story = |per_s, per_tick| {
+        limited(vec![sleeper(); 2], |it| {
+            (it.motion_bytes_per_s, it.motion_bytes_per_tick) = (per_s, per_tick);
+            it.patch_bytes_per_s = 2_000;
+        })
+    };
+    for (bytes, has_more) in [(39, false), (40, true)] {
+        let poor = story(20, 999).at(WEST, 11, [lent(Budget::Motion, bytes), wake(0), wake(1)]);
+        poor.audit(from_balance(&poor, WEST, 0), &unless(has_more, OVERSPENT));
+    }
+    for (bytes, has_more) in [(4, false), (5, true)] {
+        let hasty = story(999, 8).at(WEST, 11, [lent(Budget::Motion, bytes), wake(0), wake(1)]);
+        hasty.breaks(&unless(has_more, OVERSPENT));
+    }
+}
+
+#[test]
+fn a_region_lends_no_more_than_the_allowance_and_only_as_a_tick_begins() {
+    let story = limited([sleeper()], |it| it.patch_bytes_per_s = 2_000);
+    let lending = |bytes| [lent(Budget::Commands, 60), lent(Budget::Motion, bytes), wake(0)];
+    story.at(WEST, 11, lending(40)).passes();
+    story.at(WEST, 11, lending(41)).breaks(&[(WrongHold, "more than a patch may lend")]);
+    story.at(WEST, 11, [wake(0), lent(Budget::Motion, 1)]).breaks(&[(WrongHold, "out of turn")]);
+}
+
+#[test]
+fn a_throttled_agency_is_lent_at_least_its_equal_part() {
+    // Three regions have two budgets each.
+    let story = limited(vec![sleeper(); 2], |it| {
+        (it.motion_bytes_per_tick, it.patch_bytes_per_s) = (1, 6 * 20 * 10);
+    });
+    let story = story.at(WEST, 11, [wake(0), THROTTLED]);
+    story.at(WEST, 12, [lent(Budget::Motion, 10), wake(1)]).passes();
+    let stingy = story.at(WEST, 12, [lent(Budget::Motion, 9), wake(1)]);
+    stingy.breaks(&[(WrongHold, "less than its part")]);
+}
+
 /// So many of the owner's trucks are released at tick 5, and then one more entity is released or held.
 fn after_trucks(count: u64, last: Entity, is_released: bool, open_releases: u32) -> Story {
     let numbered = |entity, n| Entity { id: EntityId(n), ..entity };

@@ -14,8 +14,7 @@ pub fn frozen_state(story: &Story) -> Checkpoint {
     let [traveller, rider] =
         [truck(), rider()].map(|entity| Resident { entity, dedup_counters: vec![] });
     let releases = vec![Release { traveller, riders: vec![rider] }];
-    let outbox =
-        vec![Hashed::new(Batch { tick: Tick(5), consumed: 0, verdicts: vec![], releases })];
+    let outbox = vec![Hashed::new(Batch { tick: Tick(5), releases, ..Batch::default() })];
     let borders = vec![BorderState { neighbour: EAST, outbox, ..BorderState::default() }];
     Checkpoint { residents: vec![], borders, ..story.state(WEST, 10) }
 }
@@ -209,7 +208,8 @@ fn a_handoff_that_is_half_done_when_a_recording_begins_is_still_checked() {
     assert_eq!(story.audit(from(&story, &frozen_state(&story)), &[]).entities, 2);
 
     let east_having_said = |verdict, party: &[Entity]| {
-        let batch = Batch { tick: Tick(7), consumed: 1, verdicts: vec![verdict], releases: vec![] };
+        let batch =
+            Batch { tick: Tick(7), consumed: 1, verdicts: vec![verdict], ..Batch::default() };
         let outbox = vec![Hashed::new(batch)];
         let borders =
             vec![BorderState { neighbour: WEST, judged: 1, outbox, ..Default::default() }];

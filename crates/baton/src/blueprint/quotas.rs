@@ -18,7 +18,7 @@ pub struct QuotaOptions {
     /// Most commands in a tick [default: 10000]
     #[arg(long, value_name = "N")]
     commands_max: Option<u32>,
-    /// Budget for commands and their events [default: 192 KiB to 4 MiB, by the size of the world]
+    /// Budget for commands and their events [default: 192 KiB]
     #[arg(long, value_name = "N")]
     command_bytes_per_s: Option<u32>,
     /// Budget for turns and border crossings [default: the same]
@@ -27,10 +27,13 @@ pub struct QuotaOptions {
     /// How fast a saved motion budget may be spent [default: 512 KiB]
     #[arg(long, value_name = "N")]
     motion_bytes_per_tick: Option<u32>,
+    /// What all the regions on the same servers together lend to budgets that run low [default: 6 MiB]
+    #[arg(long, value_name = "N")]
+    patch_bytes_per_s: Option<u32>,
 }
 
 impl QuotaOptions {
-    pub fn or_defaults(&self, regions: usize) -> Quotas {
+    pub fn or_defaults(&self) -> Quotas {
         let chosen = ChosenQuotas {
             entities_max: self.entities_max,
             held_bytes_max: self.held_bytes_max,
@@ -39,7 +42,8 @@ impl QuotaOptions {
             command_bytes_per_s: self.command_bytes_per_s,
             motion_bytes_per_s: self.motion_bytes_per_s,
             motion_bytes_per_tick: self.motion_bytes_per_tick,
+            patch_bytes_per_s: self.patch_bytes_per_s,
         };
-        chosen.or_defaults(regions)
+        chosen.or_defaults()
     }
 }

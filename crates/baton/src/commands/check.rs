@@ -60,7 +60,7 @@ impl Check {
         let unconfirmed = names.filter(|name| !confirmed.contains(name)).collect();
         let mut unusual_limits = unusual("", *world.limits(), Limits::default())?;
         for Agency { name, quotas, .. } in world.edition().agencies() {
-            let usual = Quotas::default_for(world.regions().len());
+            let usual = Quotas::DEFAULT;
             unusual_limits.extend(unusual(&format!("{name}'s "), *quotas, usual)?);
         }
         self.output.show(&Checked {

@@ -72,6 +72,11 @@ pub enum EventView {
         agency: String,
         budget: Budget,
     },
+    Lent {
+        agency: String,
+        budget: Budget,
+        bytes: u32,
+    },
 }
 
 impl EventView {
@@ -111,6 +116,9 @@ impl EventView {
             Event::BorderSevered(neighbour) => Self::BorderSevered { neighbour },
             Event::Throttled { agency, budget } => {
                 Self::Throttled { agency: agency_name(world, agency), budget }
+            }
+            Event::Lent { agency, budget, bytes } => {
+                Self::Lent { agency: agency_name(world, agency), budget, bytes }
             }
         }
     }
@@ -160,6 +168,9 @@ impl fmt::Display for EventView {
             }
             Self::Throttled { agency, budget } => {
                 write!(f, "{agency} has used up its budget for {}, and is throttled", word(budget))
+            }
+            Self::Lent { agency, budget, bytes } => {
+                write!(f, "{agency} is lent {bytes} bytes of budget for {}", word(budget))
             }
         }
     }

@@ -78,7 +78,7 @@ impl fmt::Display for WorldView {
         writeln!(out, "map\t{regions} regions on {width} m by {height} m, with f = {f}")?;
         writeln!(out, "clock\t{tick_hz} ticks a second from {start}\n")?;
         write!(out, "agency\tkey\tservers\tseats\tsteward of\tentities max\tcommands max")?;
-        writeln!(out, "\theld MiB\tcommand KiB/s\tmotion KiB/s\tmotion KiB/tick")?;
+        writeln!(out, "\theld MiB\tcommand KiB/s\tmotion KiB/s\tmotion KiB/tick\tpatch KiB/s")?;
         self.agencies.iter().try_for_each(|agency| {
             let AgencyView { name, key, servers, seats, steward_of, quotas } = agency;
             write!(out, "{name}\t{key:.16}\t{servers}\t{seats}\t{steward_of}")?;
@@ -87,10 +87,11 @@ impl fmt::Display for WorldView {
                 quotas.command_bytes_per_s,
                 quotas.motion_bytes_per_s,
                 quotas.motion_bytes_per_tick,
+                quotas.patch_bytes_per_s,
             ];
-            let [commands, motion, peak] = rates.map(|bytes| f64::from(bytes) / 1_024.0);
+            let [commands, motion, peak, patch] = rates.map(|bytes| f64::from(bytes) / 1_024.0);
             let held = f64::from(quotas.held_bytes_max) / 1_048_576.0;
-            writeln!(out, "\t{held:.1}\t{commands:.0}\t{motion:.0}\t{peak:.0}")
+            writeln!(out, "\t{held:.1}\t{commands:.0}\t{motion:.0}\t{peak:.0}\t{patch:.0}")
         })
     }
 }

@@ -13,7 +13,7 @@ fn holding(inputs: Inputs, height: u32) -> Arc<Block> {
 #[test]
 fn an_outline_that_is_longer_than_any_blocks_is_refused_now_or_for_a_later_height() {
     let rejoin = Rejoin { seat: seat(A), nonce: Hash::ZERO };
-    let batch = Batch { tick: Tick(0), consumed: 0, verdicts: Vec::new(), releases: Vec::new() };
+    let batch = Batch::default();
     let third = BLOCK_INPUTS_MAX / 3;
     let with = |extra: usize| {
         let many = TickInputs {

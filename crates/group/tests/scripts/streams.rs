@@ -11,7 +11,7 @@ fn batch(number: u32, bytes: usize) -> Hashed<Batch> {
         Release { traveller: Resident { entity, dedup_counters: Vec::new() }, riders: Vec::new() }
     };
     let releases = (0..=bytes as u32 / 4_000).map(release).collect();
-    Hashed::new(Batch { tick: Tick(0), consumed: 0, verdicts: Vec::new(), releases })
+    Hashed::new(Batch { releases, ..Batch::default() })
 }
 
 /// The whole of a stream that the neighbour's group has certified.

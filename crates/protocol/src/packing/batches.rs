@@ -4,7 +4,7 @@ use super::{Field, Pack, Packer, Unpacked, Unpacker};
 use crate::*;
 
 /// In Borsh: a batch without its verdicts or releases, and a dedup counter.
-const BATCH_BYTES: usize = 12;
+const BATCH_BYTES: usize = 16;
 const COUNTER_BYTES: usize = 20;
 
 impl Packer<'_> {
@@ -45,7 +45,7 @@ impl Unpacker<'_> {
 
 impl Pack for Hashed<Batch> {
     fn pack(&self, to: &mut Packer) {
-        let Batch { tick, consumed, verdicts, releases } = &**self;
+        let Batch { tick, consumed, verdicts, releases, claims } = &**self;
         to.tick(*tick);
         to.out.number(Field::Count, *consumed);
         if to.flag(verdicts.iter().all(|verdict| *verdict == Verdict::Accept)) {
@@ -57,6 +57,9 @@ impl Pack for Hashed<Batch> {
             to.resident(traveller);
             to.list(riders, Packer::resident);
         });
+        if to.flag(!claims.is_empty()) {
+            to.plain(claims);
+        }
     }
 
     fn unpack(from: &mut Unpacker) -> Unpacked<Self> {
@@ -72,6 +75,7 @@ impl Pack for Hashed<Batch> {
         let releases = from.list(|from| {
             Ok(Release { traveller: from.resident()?, riders: from.list(Unpacker::resident)? })
         })?;
-        Ok(Hashed::new(Batch { tick, consumed, verdicts, releases }))
+        let claims = if from.flag()? { from.plain()? } else { Vec::new() };
+        Ok(Hashed::new(Batch { tick, consumed, verdicts, releases, claims }))
     }
 }

@@ -26,11 +26,9 @@ fn each_quota_must_be_above_zero_and_is_part_of_the_worlds_id() {
 }
 
 #[test]
-fn the_default_quotas_are_valid_and_grow_with_the_world_within_bounds() {
-    let defaults = [1, 256, 65_535, usize::MAX].map(Quotas::default_for);
-    assert!(defaults.iter().all(|quotas| quotas.check().is_ok()));
-    let [least, middle, most, beyond] = defaults.map(|quotas| quotas.motion_bytes_per_s);
-    assert!(least < middle && middle < most && most == beyond);
+fn the_default_quotas_are_valid_and_a_world_need_not_lend() {
+    assert!(Quotas::DEFAULT.check().is_ok());
+    assert!(Quotas { patch_bytes_per_s: 0, ..Quotas::DEFAULT }.check().is_ok());
 }
 
 #[test]
@@ -54,5 +52,6 @@ fn work_has_the_documented_prices_and_bursts() {
     assert_eq!(release_cost(2, 1_000), 96 + 3_000 + 240);
     let quotas = Quotas { command_bytes_per_s: 100, motion_bytes_per_s: 1_000, ..Quotas::LIFTED };
     assert_eq!(quotas.command_burst(), 400);
+    assert_eq!(Quotas { motion_bytes_per_tick: 5, ..quotas }.motion_peak(100), 5 + 800);
     assert_eq!(quotas.motion_burst(Holding { entities: 3, bytes: 500 }), 4_000 + 2_000 + 768);
 }

@@ -105,7 +105,13 @@ pub fn release() -> Release {
 
 pub fn batch(tick: u32) -> Batch {
     let verdicts = vec![Verdict::Refuse(Refusal::Full)];
-    Batch { tick: Tick(tick), consumed: 2, verdicts, releases: vec![release()] }
+    Batch {
+        tick: Tick(tick),
+        consumed: 2,
+        verdicts,
+        releases: vec![release()],
+        claims: vec![(AgencyId(1), 9)],
+    }
 }
 
 pub fn commands() -> Commands {

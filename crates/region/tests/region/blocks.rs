@@ -30,7 +30,7 @@ fn invalid_blocks_are_named_and_change_nothing() {
 
     let batches = |from, tick, verdicts| {
         let verdicts = vec![Verdict::Accept; verdicts];
-        let batch = Batch { tick: Tick(tick), consumed: 0, verdicts, releases: Vec::new() };
+        let batch = Batch { tick: Tick(tick), verdicts, ..Batch::default() };
         TickInputs { batches: vec![(from, Hashed::new(batch))], ..TickInputs::default() }
     };
     let forks = |forks: &[RegionId]| TickInputs { forks: forks.into(), ..TickInputs::default() };
@@ -99,7 +99,7 @@ fn a_neighbour_cannot_trim_an_open_release() {
     let region = &mut regions[0];
     advance(region, 2);
     let verdicts = vec![Verdict::Accept];
-    let batch = Batch { tick: Tick(2), consumed: u64::MAX, verdicts, releases: Vec::new() };
+    let batch = Batch { tick: Tick(2), consumed: u64::MAX, verdicts, ..Batch::default() };
     let inputs = TickInputs { batches: vec![(B, Hashed::new(batch))], ..TickInputs::default() };
     region.stage(Seat(0), &block([inputs])).unwrap();
     region.commit();

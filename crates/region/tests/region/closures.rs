@@ -4,9 +4,9 @@ use baton_protocol::{Kind::*, *};
 
 use crate::land::*;
 
-const EVACUEES: usize = 2_000;
+const EVACUEES: usize = 10_000;
 
-/// A twentieth of them reach B in each of the first 20 ticks.
+/// 500 of them reach B in each of the first 20 ticks.
 fn evacuees() -> impl Iterator<Item = Entity> {
     (0..EVACUEES as i32).map(|n| eastbound(Person, 2 + n % 20))
 }

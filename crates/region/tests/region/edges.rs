@@ -29,7 +29,7 @@ fn is_accepted(change: impl FnOnce(&mut Release)) -> bool {
     let mut release =
         Release { traveller: resident(BUS, Vehicle, Status::Free), riders: riders(2) };
     change(&mut release);
-    let batch = Batch { tick: Tick(0), consumed: 0, verdicts: Vec::new(), releases: vec![release] };
+    let batch = Batch { releases: vec![release], ..Batch::default() };
     let inputs = TickInputs { batches: vec![(B, Hashed::new(batch))], ..TickInputs::default() };
     let Land { mut regions, .. } = Land::new(&[]);
     regions[0].stage(Seat(0), &block([inputs])).unwrap();

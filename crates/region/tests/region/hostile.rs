@@ -100,7 +100,7 @@ fn batch() -> impl Strategy<Value = (RegionId, Hashed<Batch>)> {
     let verdicts = vec(select(&[Verdict::Accept, Verdict::Refuse(Refusal::Full)][..]), 0..3);
     (select(&[B, C, D][..]), select(&[0, 1, u64::MAX][..]), verdicts, vec(release, 0..3)).prop_map(
         |(from, consumed, verdicts, releases)| {
-            (from, Hashed::new(Batch { tick: Tick(0), consumed, verdicts, releases }))
+            (from, Hashed::new(Batch { consumed, verdicts, releases, ..Batch::default() }))
         },
     )
 }
@@ -215,7 +215,7 @@ fn a_forged_release_is_refused_and_its_neighbour_in_the_batch_is_not() {
     ];
     let mut releases = vec![sound; forgeries.len() + 2];
     forgeries.iter().zip(&mut releases).for_each(|(forge, release)| forge(release));
-    let batch = Hashed::new(Batch { tick: Tick(0), consumed: 0, verdicts: Vec::new(), releases });
+    let batch = Hashed::new(Batch { releases, ..Batch::default() });
 
     let Land { mut regions, .. } = Land::new(&[eastbound(Kind::Person, 50)]);
     let inputs = TickInputs { batches: vec![(B, batch)], ..TickInputs::default() };

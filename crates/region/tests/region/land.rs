@@ -103,7 +103,8 @@ impl Land {
 
     pub fn with_default_quotas(entities: &[Entity]) -> Self {
         Self::with(entities, |charter| {
-            charter.agencies.iter_mut().for_each(|it| it.quotas = Quotas::default_for(4));
+            charter.agencies.iter_mut().for_each(|it| it.quotas = Quotas::DEFAULT);
+            charter.limits = Limits::default();
         })
     }
 
@@ -135,6 +136,15 @@ impl Land {
 
     pub fn run(&mut self, ticks: u32) {
         for _ in 0..ticks {
+            self.run_unchecked(1);
+            self.check_wakes();
+            self.check_owners();
+        }
+    }
+
+    /// Leaves out the checks that look at every entity in every tick.
+    pub fn run_unchecked(&mut self, ticks: u32) {
+        for _ in 0..ticks {
             self.now = self.now.next();
             for (&(from, to), batches) in &mut self.streams {
                 if !self.cut.contains(&(from, to)) {
@@ -144,7 +154,6 @@ impl Land {
             for region in [A, B, C, D] {
                 self.tick(region);
             }
-            self.check_owners();
         }
     }
 
@@ -170,13 +179,6 @@ impl Land {
                 _ => true,
             });
         }
-        let bounds = self.fixture.world.region(id).bounds;
-        for entity in view.live.values().filter(|entity| entity.status == Status::Free) {
-            assert!(bounds.contains(entity.motion.position(self.now, HZ)), "{entity:?} strayed");
-            let throttled = Event::Throttled { agency: entity.agency, budget: Budget::Motion };
-            let on_time = entity.motion.until > self.now || events.contains(&throttled);
-            assert!(on_time, "{entity:?} overslept");
-        }
         assert_eq!(region.entity_count(), view.live.len() as u64);
 
         let checkpoint = committed.checkpoint.map(|capture| capture.encode().1);
@@ -185,6 +187,22 @@ impl Land {
             assert!(residents.iter().map(|resident| &resident.entity).eq(view.live.values()));
         }
         self.history[id.index()].push(Step { inputs, staged, events, checkpoint });
+    }
+
+    fn check_wakes(&self) {
+        for (view, id) in self.views.iter().zip([A, B, C, D]) {
+            let events = &self.history[id.index()].last().unwrap().events;
+            let bounds = self.fixture.world.region(id).bounds;
+            for entity in view.live.values().filter(|entity| entity.status == Status::Free) {
+                assert!(
+                    bounds.contains(entity.motion.position(self.now, HZ)),
+                    "{entity:?} strayed"
+                );
+                let throttled = Event::Throttled { agency: entity.agency, budget: Budget::Motion };
+                let on_time = entity.motion.until > self.now || events.contains(&throttled);
+                assert!(on_time, "{entity:?} overslept");
+            }
+        }
     }
 
     /// H6.

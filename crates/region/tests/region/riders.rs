@@ -75,7 +75,7 @@ fn one_guest_has_a_vehicle_refused_where_the_guests_agency_is_at_its_quota() {
 #[test]
 fn vehicles_full_of_large_riders_leave_room_in_the_batch_for_another_agency() {
     const BUSES: usize = 4;
-    for (quotas, buses_in_batch) in [(Quotas::default_for(208), 1), (Quotas::LIFTED, 2)] {
+    for (quotas, buses_in_batch) in [(Quotas::DEFAULT, 1), (Quotas::LIFTED, 2)] {
         let riders = guests(BUSES * RIDERS_MAX).into_iter();
         let riders = riders.map(|rider| Entity { attributes: heavy(), ..rider }).collect();
         // It has the highest id, so it reaches the border last of all.

@@ -34,7 +34,13 @@ impl View {
                 self.set(id, motion, Status::Free);
                 let leaves =
                     |_: &_, it: &mut Entity| it.id == id || it.status == Status::Aboard(id);
-                let party = self.live.extract_if(.., leaves).map(|(_, entity)| entity).collect();
+                // Nobody rides a person, so a crowd's releases need no search.
+                let may_leave = match self.live[&id].kind {
+                    Kind::Person => id..=id,
+                    _ => EntityId(0)..=EntityId(u64::MAX),
+                };
+                let party =
+                    self.live.extract_if(may_leave, leaves).map(|(_, entity)| entity).collect();
                 self.frozen.insert((to, number), party);
             }
             Event::Arrived { ref entity, ref riders, .. } => {
@@ -50,6 +56,7 @@ impl View {
             | Event::Answered { .. }
             | Event::Throttled { .. }
             | Event::Closed(_)
+            | Event::Lent { .. }
             | Event::BorderSevered(_) => {}
         }
     }

@@ -91,7 +91,7 @@ fn stray_slice(model: &Arc<Commit>, batches: Vec<Packed<Batch>>) -> Message {
 
 fn batch(verdicts: usize) -> Packed<Batch> {
     let verdicts = vec![Verdict::Accept; verdicts];
-    Hashed::new(Batch { tick: Tick(0), consumed: 0, verdicts, releases: Vec::new() }).into()
+    Hashed::new(Batch { verdicts, ..Batch::default() }).into()
 }
 
 /// A stream slice of about this length. It has few fields, but its batch has one for each byte.

@@ -65,7 +65,7 @@ impl Theft {
             Self::Erase => (vec![Verdict::Accept], Vec::new()),
             Self::Seize => (Vec::new(), vec![release(impostor(scene, to, to))]),
         };
-        Batch { tick: scene.tick.minus(1), consumed: 0, verdicts, releases }
+        Batch { tick: scene.tick.minus(1), verdicts, releases, ..Batch::default() }
     }
 
     /// A stream slice that is whole but for its certificate, to every replica of one neighbour. It

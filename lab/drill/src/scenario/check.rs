@@ -120,7 +120,7 @@ impl Table<'_> {
         self.require(longitude.abs() <= 180.0 && latitude.abs() <= 85.0, "origin", problem)?;
 
         self.require(world.patches_per_server != Some(0), "patches_per_server", "must not be 0")?;
-        let checked = world.quotas.or_defaults(1).check().and(world.limits.check());
+        let checked = world.quotas.or_defaults().check().and(world.limits.check());
         checked.or_else(|error| self.require(false, &error.key, error.problem))
     }
 

@@ -67,7 +67,7 @@ pub struct Net {
 
 /// Gives every agency the quotas that `baton init` would.
 pub fn default_quotas(charter: &mut Charter) {
-    let quotas = Quotas::default_for(charter.regions.len());
+    let quotas = Quotas::DEFAULT;
     charter.agencies.iter_mut().for_each(|agency| agency.quotas = quotas);
 }
 

@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use baton_protocol::{Budget, Event, RegionId, ServerId};
+use baton_protocol::{
+    Budget, Changes, Event, Outcome, RegionId, Rejection, ServerId, decode, encode,
+};
 
 use super::{Trial, edit_all_events, edit_event};
 use crate::{
@@ -32,6 +34,18 @@ pub const OF_ATTACKS: &[Trial] = &[
             let Event::Throttled { budget: Budget::Motion, .. } = *event else { return None };
             let (agency, budget) = (COMMANDERS[0], Budget::Commands);
             Some(vec![event.clone(), Event::Throttled { agency, budget }])
+        })
+    }),
+    ("commands throttled after a backlog that the budget covers", Promise::OwnQuota, |entries| {
+        throttle_after_repeats(entries, &[900, 900, 900])
+    }),
+    ("commands throttled after more answers than a tick may hold", Promise::OwnQuota, |entries| {
+        throttle_after_repeats(entries, &[6_000])
+    }),
+    ("more lent than a patch may lend", Promise::OwnQuota, |entries| {
+        edit_event(entries, |event| {
+            let Event::Lent { agency, budget, .. } = *event else { return None };
+            Some(vec![Event::Lent { agency, budget, bytes: u32::MAX }])
         })
     }),
     ("entities that stand still with budget left", Promise::Wakes, |entries| {
@@ -64,6 +78,40 @@ pub const OF_ATTACKS: &[Trial] = &[
         Some(())
     }),
 ];
+
+/// Answers a bystander's command `Replayed` so many times in each of the ticks after it applied, and
+/// then says that its agency is throttled.
+fn throttle_after_repeats(entries: &mut [Entry], repeats: &[usize]) -> Option<()> {
+    let (region, applied, command) = entries.iter().find_map(|entry| {
+        let Fact::Block { block, .. } = &entry.fact else { return None };
+        block.ticks().ok()?.into_iter().find_map(|(tick, events)| {
+            events.iter().find_map(|event| match *event {
+                Event::Answered { command, outcome: Outcome::Applied(_) } => (command.agency
+                    == COMMANDERS[0])
+                    .then(|| (block.header().region, tick, command)),
+                _ => None,
+            })
+        })
+    })?;
+    let repeat = Event::Answered { command, outcome: Outcome::Rejected(Rejection::Replayed) };
+    for entry in entries {
+        let Fact::Block { block, .. } = &mut entry.fact else { continue };
+        if block.header().region != region {
+            continue;
+        }
+        let mut changes: Changes = decode(&block.changes).unwrap_or_default();
+        for (events, tick) in changes.iter_mut().zip(block.header().first_tick.0..) {
+            let Some(n) = tick.checked_sub(applied.0 + 1) else { continue };
+            let Some(count) = repeats.get(n as usize) else { continue };
+            events.extend(vec![repeat.clone(); *count]);
+            if n as usize + 1 == repeats.len() {
+                events.push(Event::Throttled { agency: command.agency, budget: Budget::Commands });
+            }
+        }
+        block.changes = encode(&changes).into();
+    }
+    Some(())
+}
 
 fn span_us(entries: &[Entry], wanted: &str) -> Option<Range<i64>> {
     entries.iter().find_map(|entry| match &entry.fact {

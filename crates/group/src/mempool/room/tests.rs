@@ -10,9 +10,9 @@ fn room(budget: i64) -> Room {
     Room::new(&[Account { ids_left: 0, records: 0, commands: budget, motion: 0 }; 4])
 }
 
-/// A batch of just this size, which must be 20 bytes or more.
+/// A batch of just this size, which must be 24 bytes or more.
 fn batch(size: usize) -> Hashed<Batch> {
-    let empty = Batch { tick: Tick(1), consumed: 0, verdicts: Vec::new(), releases: Vec::new() };
+    let empty = Batch { tick: Tick(1), ..Batch::default() };
     Hashed::new(Batch { verdicts: vec![Verdict::Accept; size - encoded_len(&empty)], ..empty })
 }
 
@@ -44,8 +44,8 @@ fn take_all(room: &mut Room, commands: &Hashed<Commands>) -> usize {
 
 #[test]
 fn a_border_that_has_had_its_part_of_a_block_leaves_room_for_the_others() {
-    let (mut room, small) = (room(1), batch(20));
-    room.take_batch(EAST, &batch(BORDER_BYTES_FULL - 20));
+    let (mut room, small) = (room(1), batch(24));
+    room.take_batch(EAST, &batch(BORDER_BYTES_FULL - 24));
     assert!(room.fits_batch(NOW, EAST, &small));
     room.take_batch(EAST, &small);
     assert!(!room.fits_batch(NOW, EAST, &small) && room.fits_batch(NOW, RegionId(2), &small));
@@ -54,7 +54,7 @@ fn a_border_that_has_had_its_part_of_a_block_leaves_room_for_the_others() {
 #[test]
 fn a_block_is_filled_to_its_limit_and_the_smallest_input_counts_for_a_kilobyte() {
     let nearly_full = || {
-        let (mut room, small) = (room(i64::MAX), batch(20));
+        let (mut room, small) = (room(i64::MAX), batch(24));
         (2..BLOCK_BYTES_FULL / 1_024).for_each(|_| room.take_batch(RegionId(2), &small));
         room
     };

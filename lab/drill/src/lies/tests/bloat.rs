@@ -83,9 +83,12 @@ impl Seen {
     }
 }
 
-/// What the default budgets let one agency cause in three regions, from full buckets.
+/// Each region's own default rates, with nothing lent.
+const UNLENT: Quotas = Quotas { patch_bytes_per_s: 0, ..Quotas::DEFAULT };
+
+/// What those let one agency cause in three regions, from full buckets.
 fn budget_for(ticks: u32) -> usize {
-    let quotas = Quotas::default_for(3);
+    let quotas = UNLENT;
     let per_s = (quotas.command_bytes_per_s + quotas.motion_bytes_per_s) as usize;
     3 * per_s * (BURST_SECONDS as usize + ticks as usize / 20)
 }
@@ -93,7 +96,7 @@ fn budget_for(ticks: u32) -> usize {
 #[test]
 fn bloat_stays_within_its_budgets_and_delays_nobody_else() {
     for f in 1..=3 {
-        let [mut calm, mut town] = [(); 2].map(|()| Town::with_quotas(f, Quotas::default_for(3)));
+        let [mut calm, mut town] = [(); 2].map(|()| Town::with_quotas(f, UNLENT));
         town.order(&[ROGUE.0], Some(Lie::Bloat));
         let during = town.watch(120);
         assert!(town.testnet.machines[ROGUE.index()].take_acts().iter().any(|act| act.count > 0));
@@ -111,6 +114,28 @@ fn bloat_stays_within_its_budgets_and_delays_nobody_else() {
         // So an honest leader is never thought to censor the commands that it has no budget for.
         assert_eq!(town.leader_changes(), [0; 3], "f = {f}");
     }
+}
+
+#[test]
+fn bloat_is_lent_one_allowance_for_all_the_regions_of_a_patch() {
+    let [mut calm, mut town] = [(); 2].map(|()| Town::with_quotas(1, Quotas::DEFAULT));
+    town.order(&[ROGUE.0], Some(Lie::Bloat));
+    let seen = town.watch(120);
+    let lent = seen.events.iter().map(|(.., event)| match *event {
+        Event::Lent { bytes, .. } => bytes as usize,
+        _ => 0,
+    });
+    let allowance = Quotas::DEFAULT.patch_bytes_per_s as usize * 120 / 20;
+    // A claim that rises is lent for a tick before the other regions hear of it.
+    assert!(
+        (allowance * 9 / 10..allowance * 21 / 20).contains(&lent.clone().sum()),
+        "{}",
+        lent.sum::<usize>()
+    );
+    assert!(seen.bytes < budget_for(120) + allowance, "{}", seen.bytes);
+    assert_eq!(seen.throttled(Budget::Motion), [ROGUE]);
+    assert_eq!(seen.of_the_honest(), calm.watch(120).of_the_honest());
+    assert_eq!(town.leader_changes(), [0; 3]);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Every region's events applied from genesis, all regions a tick at a time, by `docs/region.md`.
 
+mod budgets;
 mod commands;
 mod handoffs;
 mod wakes;
@@ -11,11 +12,12 @@ use std::{
 
 use baton_protocol::{
     AgencyId, Budget, COMMANDS_LIFETIME_TICKS, Checkpoint, ClientId, Command, CommandId, Entity,
-    EntityId, Event, Kind, Kinds, Motion, Outcome, Point, RegionId, Status, Tick, World,
+    EntityId, Event, Kind, Kinds, Motion, Point, RIDERS_MAX, RegionId, Status, Tick, World,
+    encoded_len,
 };
 use rustc_hash::FxHashMap;
 
-use self::handoffs::Border;
+use self::{budgets::Spending, handoffs::Border};
 use super::{
     chains::Chains,
     proof::{Domain, hash_bytes},
@@ -42,8 +44,7 @@ pub struct Replay<'a> {
     rogues: Vec<(AgencyId, RangeInclusive<Tick>)>,
     /// Each agency that was told to bloat, with the first tick that may hold its spawns.
     bloaters: Vec<(AgencyId, Tick)>,
-    /// The most that each agency can be short of a full command budget, in each region.
-    spent: BTreeMap<(RegionId, AgencyId), i64>,
+    spending: BTreeMap<(RegionId, AgencyId), Spending>,
     pub applied: FxHashMap<CommandId, (RegionId, Tick)>,
     /// The number of the last command that each client has had applied to each entity.
     last_applied: FxHashMap<(ClientId, EntityId), u64>,
@@ -59,6 +60,8 @@ pub struct Region {
     throttled: Vec<AgencyId>,
     /// The queues of refused entities from which one has asked again in this tick.
     retried: Vec<(RegionId, AgencyId, Kind)>,
+    /// Whose command was answered last in this tick.
+    last_answered: Option<(AgencyId, ClientId)>,
 }
 
 /// An entity under its owner by H6.
@@ -110,7 +113,7 @@ impl<'a> Replay<'a> {
             sent: sent.collect(),
             rogues: rogues(record),
             bloaters: bloaters(record),
-            spent: BTreeMap::new(),
+            spending: BTreeMap::new(),
             applied: FxHashMap::default(),
             last_applied: FxHashMap::default(),
             gateway_effects: BTreeMap::new(),
@@ -125,33 +128,15 @@ impl<'a> Replay<'a> {
         self.rogues.iter().any(|(rogue, ticks)| *rogue == agency && ticks.contains(&self.tick))
     }
 
-    /// Counts an answered command at the most that `docs/region.md` lets it cost: a list of its own,
-    /// its bytes twice, and if it was applied, an event that shows its entity.
-    fn note_spending(&mut self, region: RegionId, id: CommandId, outcome: Outcome) {
-        let bytes = self.sent.get(&id).map_or(64, |(sent, _)| baton_protocol::encoded_len(*sent));
-        let events = if matches!(outcome, Outcome::Applied(_)) { 200 + bytes } else { 0 };
-        let most = 256 + 64 + 2 * (32 + bytes) + events;
-        // A bucket goes at most one burst into debt, and then by one more list.
-        let burst = self.world.edition().agency(id.agency).quotas.command_burst();
-        let deepest = 2 * burst + 2 * baton_protocol::COMMANDS_BYTES_MAX as i64;
-        let spent = self.spent.entry((region, id.agency)).or_default();
-        *spent = (*spent + most as i64).min(deepest);
-    }
-
-    fn may_have_spent_its_budget(&self, region: RegionId, agency: AgencyId) -> bool {
-        let spent = self.spent.get(&(region, agency));
-        spent.is_some_and(|it| *it >= self.world.edition().agency(agency).quotas.command_burst())
-    }
-
     fn has_bloated(&self, agency: AgencyId) -> bool {
         self.bloaters.iter().any(|(rogue, first)| *rogue == agency && *first <= self.tick)
     }
 
     pub fn advance(&mut self, tick: Tick, chains: &Chains, verdict: &mut Verdict) {
         self.tick = tick;
-        for ((_, agency), spent) in &mut self.spent {
+        for ((_, agency), spending) in &mut self.spending {
             let per_s = self.world.edition().agency(*agency).quotas.command_bytes_per_s;
-            *spent = (*spent - i64::from(per_s / self.world.tick_hz())).max(0);
+            spending.begin_tick(per_s.div_ceil(self.world.tick_hz()));
         }
         for here in self.world.region_ids() {
             let mut events: Events = chains.events(here, tick).iter().collect();
@@ -161,6 +146,7 @@ impl<'a> Replay<'a> {
             });
             self.regions[here.index()].throttled = throttled.collect();
             self.regions[here.index()].retried.clear();
+            self.regions[here.index()].last_answered = None;
             while let Some(event) = events.pop_front() {
                 let mut step = Step { replay: self, here, event, verdict };
                 step.take(&mut events);
@@ -285,21 +271,15 @@ impl Step<'_, '_> {
                 self.settle(to, number, id, verdict, rest)
             }
             Event::Answered { command, outcome } => {
-                self.replay.note_spending(self.here, command, outcome);
+                // No command causes more events than the retirement of a full vehicle.
+                let next: Vec<_> = rest.iter().take(RIDERS_MAX + 1).copied().collect();
+                let before = rest.len();
                 self.answer(command, outcome, rest);
+                let caused = next.into_iter().take(before - rest.len());
+                self.charge(command, caused.map(encoded_len).sum());
             }
-            // Only an attack comes near the budget for motion under this load. A backlog after a
-            // long stall can use up the one for commands, and then the answers show it.
-            Event::Throttled { agency, budget } => {
-                let deserved = match budget {
-                    Budget::Commands => {
-                        self.replay.is_rogue(agency)
-                            || self.replay.may_have_spent_its_budget(self.here, agency)
-                    }
-                    Budget::Motion => self.replay.has_bloated(agency),
-                };
-                self.case(Promise::OwnQuota, deserved, "it has budget left");
-            }
+            Event::Lent { agency, budget, bytes } => self.lend(agency, budget, bytes),
+            Event::Throttled { agency, budget } => self.throttle(agency, budget),
             _ => self.case(Promise::Caused, false, "nothing caused it"),
         }
     }

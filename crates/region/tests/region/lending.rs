@@ -1,0 +1,149 @@
+//! An agency's allowance for a patch goes where it is needed, and is never had twice.
+
+use baton_protocol::{Kind::*, *};
+
+use crate::land::*;
+
+const ALLOWANCE: u32 = 400_000;
+const PER_TICK: u32 = ALLOWANCE / HZ;
+const CORNERS: [(RegionId, i32, i32); 4] = [(A, 50, 50), (B, 150, 50), (C, 50, 150), (D, 150, 150)];
+
+/// So many in each region, that each want a turn in every tick.
+fn fidgets(counts: [usize; 4]) -> Vec<Entity> {
+    let fidget =
+        |at: Point| at_speed(Person, at, 20_000, Plan::Patrol(at, Point { x: at.x + 1, ..at }));
+    let in_region = |((_, x, y), count)| vec![fidget(metres(x, y)); count];
+    CORNERS.into_iter().zip(counts).flat_map(in_region).collect()
+}
+
+/// The regions' own rates pay for 50 turns in a tick, and the allowance for 500.
+fn lend(charter: &mut Charter) {
+    let quotas = &mut charter.agencies[0].quotas;
+    (quotas.motion_bytes_per_s, quotas.patch_bytes_per_s) = (40_000, ALLOWANCE);
+}
+
+/// What each region lent in the last tick.
+fn lent(land: &Land) -> [u32; 4] {
+    let bytes = |event: &Event| if let Event::Lent { bytes, .. } = event { *bytes } else { 0 };
+    [0, 1, 2, 3].map(|n| land.history[n].last().unwrap().events.iter().map(bytes).sum())
+}
+
+#[test]
+fn an_agency_that_is_heavy_in_one_region_is_never_throttled() {
+    let mut land = Land::with(&fidgets([0, 0, 0, 500]), lend);
+    land.run(300);
+    assert_eq!(land.throttled(), []);
+}
+
+#[test]
+fn nor_is_one_that_is_also_a_little_over_its_rate_in_the_others() {
+    let mut land = Land::with(&fidgets([60, 60, 60, 400]), lend);
+    land.run(600);
+    assert_eq!(land.throttled(), []);
+}
+
+#[test]
+fn an_agency_that_is_heavy_everywhere_gets_one_allowance_between_its_regions() {
+    let mut land = Land::with(&fidgets([1_000; 4]), lend);
+    land.run(60);
+    for _ in 0..40 {
+        land.run(1);
+        assert_eq!(lent(&land), [PER_TICK / 4; 4]);
+    }
+    assert_eq!(land.throttled(), [A, B, C, D].map(|region| (region, AgencyId(0))));
+}
+
+#[test]
+fn a_region_on_other_servers_has_an_allowance_of_its_own() {
+    let mut land = Land::with(&fidgets([1_000; 4]), |charter| {
+        lend(charter);
+        let stranger = Server {
+            key: SecretKey::from_seed([9; 32]).public(),
+            address: "stranger:1".into(),
+            ..charter.servers[0].clone()
+        };
+        charter.servers.push(stranger);
+        charter.regions[3].servers = [1, 2, 3, 4].map(ServerId).into();
+    });
+    land.run(60);
+    assert_eq!(lent(&land), [PER_TICK / 3, PER_TICK / 3, PER_TICK / 3, PER_TICK]);
+}
+
+#[test]
+fn the_allowance_moves_on_when_a_region_no_longer_needs_it_and_then_nothing_more_is_said() {
+    let mut land = Land::with(&fidgets([1_000, 0, 0, 1_000]), lend);
+    land.run(60);
+    assert_eq!(lent(&land), [PER_TICK / 2, 0, 0, PER_TICK / 2]);
+    let retire_all = |land: &mut Land, region: RegionId| {
+        for serial in 0..1_000 {
+            let command =
+                land.command(Order::Entity(EntityId::new(region, serial), Action::Retire));
+            land.queue(region, 0, 1, &command);
+        }
+        land.run(9 * HZ);
+    };
+    retire_all(&mut land, A);
+    assert_eq!(lent(&land), [0, 0, 0, PER_TICK]);
+    retire_all(&mut land, D);
+    land.run(2 * HZ);
+    let is_quiet = |steps: &Vec<Step>| {
+        let mut last_two_seconds = steps.iter().rev().take(2 * HZ as usize);
+        last_two_seconds.all(|step| step.inputs.batches.is_empty() && step.events.is_empty())
+    };
+    assert!(land.history.iter().all(is_quiet));
+}
+
+#[test]
+fn claims_alone_do_not_pile_up_in_an_outbox() {
+    let mut land = Land::with(&fidgets([600, 0, 0, 0]), lend);
+    land.run(50 * HZ);
+    for (region, neighbour) in land.regions.iter().flat_map(|it| [A, B, C, D].map(|to| (it, to))) {
+        assert!(region.border(neighbour).is_none_or(|border| border.outbox.len() <= 16));
+    }
+}
+
+#[test]
+fn a_severed_neighbours_claims_are_forgotten() {
+    let mut land = Land::with(&fidgets([1_000; 4]), lend);
+    land.run(60);
+    land.cut.extend([B, C, D].map(|from| (from, A)));
+    land.next[A.index()].forks = vec![B, C, D];
+    land.run(2);
+    assert_eq!(lent(&land)[A.index()], PER_TICK);
+}
+
+#[test]
+fn claims_survive_a_checkpoint_and_a_block_that_is_not_committed() {
+    let [mut land, mut steady] = [(); 2].map(|()| Land::with(&fidgets([1_000, 400, 0, 0]), lend));
+    for _ in 0..70 {
+        land.run(1);
+        if let Some(bytes) = &land.history[0].last().unwrap().checkpoint {
+            land.regions[0] = restore(&land.fixture, A, bytes);
+        }
+        let claims = vec![(AgencyId(0), 999_999)];
+        let batch = Hashed::new(Batch { claims, ..Batch::default() });
+        let batches = [B, C, D].map(|from| (from, batch.clone())).into();
+        land.regions[0]
+            .stage(Seat(0), &block([TickInputs { batches, ..TickInputs::default() }]))
+            .unwrap();
+        steady.run(1);
+        assert_eq!(
+            land.history[0].last().unwrap().staged,
+            steady.history[0].last().unwrap().staged
+        );
+    }
+}
+
+#[test]
+fn claims_count_only_from_a_link_of_the_tree_and_for_a_known_agency() {
+    let lent_after = |from, agency| {
+        let mut land = Land::with(&fidgets([1_000, 0, 0, 0]), lend);
+        land.run(30);
+        let claims = vec![(AgencyId(agency), u64::MAX)];
+        land.next[0].batches.push((from, Hashed::new(Batch { claims, ..Batch::default() })));
+        land.run(2);
+        lent(&land)[0]
+    };
+    // The tree's root is C, and the other three are its leaves.
+    assert_eq!([lent_after(C, 0), lent_after(B, 0), lent_after(C, 99)], [0, PER_TICK, PER_TICK]);
+}
