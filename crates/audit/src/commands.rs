@@ -287,7 +287,8 @@ impl Ledger {
             (Some(why), _) if applied.is_some() => {
                 report(Breach::RejectedButApplied, format_args!("was said to have failed: {why}"));
             }
-            (Some(why), Some((_, Intent::Good))) => {
+            (Some(Rejection::OverQuota), Some((_, Intent::MayNotFit))) => {}
+            (Some(why), Some((_, Intent::Good | Intent::MayNotFit))) => {
                 report(Breach::GoodCommandRejected, format_args!("was rejected: {why}"));
             }
             _ => {}

@@ -80,6 +80,8 @@ pub enum Intent {
     Doubtful,
     /// It must never take effect.
     Bad(Flaw),
+    /// It is good, but its agency may have no room for it. No other rejection is excused.
+    MayNotFit,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -90,8 +90,11 @@ impl Traffic {
 
     fn note(&mut self, issued: Issued, intent: Intent, auditor: &mut Auditor) {
         tracing::debug!(?issued);
-        let intent =
-            if intent == Intent::Good && !self.is_steady { Intent::Doubtful } else { intent };
+        let intent = if matches!(intent, Intent::Good | Intent::MayNotFit) && !self.is_steady {
+            Intent::Doubtful
+        } else {
+            intent
+        };
         auditor.feed(Entry::Offered { id: issued.id, command: issued.command.clone(), intent });
         self.unanswered.insert(issued.id, (issued, intent));
     }
@@ -137,7 +140,11 @@ impl Traffic {
         let held_bytes_max = self.stage.world.edition().agency(agency).quotas.held_bytes_max;
         let may_not_fit = held_bytes_max == stage::HELD_BYTES_LEAST
             && matches!(action, Action::Set(_) | Action::Drive { plan: Plan::Route(_), .. });
-        (agency, Order::Entity(id, action), if may_not_fit { Intent::Doubtful } else { intent })
+        (
+            agency,
+            Order::Entity(id, action),
+            if may_not_fit && intent == Intent::Good { Intent::MayNotFit } else { intent },
+        )
     }
 
     fn draw_bad(
