@@ -38,12 +38,24 @@ pub const BESIEGED: &str = "besieged";
 /// The folder of the world in which agencies try to stop the groups, or to wear them out.
 pub const ATTACKED: &str = "attacked";
 
+/// Each kind of fault once takes under three minutes, and a few waits may use up all their patience.
+const OVERTIME_MAX: Duration = Duration::from_secs(600);
+
 /// Plays the worlds in `folder`, three at a time. Faults go on for `duration`, or for as much longer
-/// as it takes to do each kind once.
+/// as it takes to do each kind once. If a world never ends, this ends the process with 2.
 pub fn play(programs: &Programs, folder: &Path, seed: u64, duration: Duration) -> Result<()> {
     let act = |name: &str, play: fn(&Stage, Duration) -> Result<()>| {
         let stage = Stage::new(programs, &folder.join(name), seed, name == ATTACKED)?;
-        let played = play(&stage, duration);
+        let limit = 2 * duration + OVERTIME_MAX;
+        let overdue = || {
+            eprintln!(
+                "outsider: the {name} world in {} is not over after {limit:?}",
+                folder.display()
+            );
+            stage.save_record().unwrap_or_else(|error| eprintln!("outsider: {error:#}"));
+            process::give_up()
+        };
+        let played = process::within(limit, || play(&stage, duration), overdue);
         stage.save_record()?;
         played.with_context(|| format!("the {name} world could not be played"))
     };

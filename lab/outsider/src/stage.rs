@@ -224,8 +224,8 @@ impl Stage {
         entries.push(Entry { unix_us: now().unix_us, fact });
     }
 
-    pub fn save_record(self) -> Result<()> {
-        let bytes = borsh::to_vec(&self.entries.into_inner()?)?;
+    pub fn save_record(&self) -> Result<()> {
+        let bytes = borsh::to_vec(&*self.entries.lock().expect("no thread panics while noting"))?;
         Ok(fs::write(self.folder.join(record::FILE), bytes)?)
     }
 }

@@ -14,7 +14,7 @@ use crate::{process::sleep_ms, record::Fact, stage::Stage};
 
 /// `bloat` is last, because the entities that it spawns go on for ever.
 const ATTACKS: [&str; 4] = ["wedge", "grind", "hoard", "bloat"];
-const ATTACK_S: f64 = 12.0;
+const ATTACK_S: f64 = 15.0;
 /// What is begun this early in an attack must be finished before the attack stops.
 const BEGUN_S: f64 = 2.0;
 
