@@ -85,6 +85,7 @@ impl<'a> Exercise<'a> {
         assert!(self.recorder.end("TERM").success());
         let findings = self.shell.json("audit kept");
         assert!(findings["start_tick"] == 0 && findings["handoffs"]["done"].as_u64() > Some(0));
+        assert_eq!(findings["reused_ids"], serde_json::json!({}), "a command was replayed");
     }
 }
 

@@ -105,3 +105,19 @@ fn more_than_f_colluders_fork_a_region_and_its_borders_are_severed() {
     let severed = Event::BorderSevered(RegionId(0));
     assert!(drill.events(RegionId(1)).iter().any(|(_, event)| *event == severed));
 }
+
+/// With this delay a height is always under way. Whether they then manage a fork is a matter of luck.
+#[test]
+fn colluders_who_begin_in_the_middle_of_a_height_are_named_and_nobody_else_is() {
+    let colluders = lie(0, 6, "equivocate", "{ servers = [0, 1] }") + "at_once = true\n";
+    let sets = ["duration_s=6", "world.servers=12", "world.regions=[3, 1]", "network.rtt_ms=40"];
+    let drill = Drill::new(&colluders, &sets);
+    let code = drill.lab("run").args(["--report", "report.json"]).output().unwrap().status.code();
+
+    let report = drill.report("report.json");
+    let convictions = convictions(&report);
+    let is_guilty = |[_, servers, _]: &[String; 3]| ["[0]", "[1]", "[0,1]"].contains(&&**servers);
+    assert!(!convictions.is_empty() && convictions.iter().all(is_guilty), "{convictions:?}");
+    let has_forked = convictions.iter().any(|[offence, ..]| offence.contains("fork"));
+    assert_eq!(code, Some(has_forked.into()), "{}", report.0["violations"]);
+}

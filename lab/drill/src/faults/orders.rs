@@ -46,7 +46,7 @@ pub struct LieOrder {
 
 /// Colluders get only one try at a fork. If they begin in the middle of a height, they are
 /// convicted before they have forked, and never lead again. So they all begin with the block for
-/// the tick that is due this long after the fault starts.
+/// the tick that is due this long after the fault starts, unless the scenario says `at_once`.
 const COLLUDERS_MUSTER_US: i64 = 500_000;
 
 fn first_tick(world: &World, episode: &Episode) -> Option<Tick> {
@@ -54,7 +54,8 @@ fn first_tick(world: &World, episode: &Episode) -> Option<Tick> {
         world.edition().group(region).iter().filter(|server| episode.who.contains(server)).count()
     };
     let may_fork = world.region_ids().any(|region| colluders(region) > world.f());
-    may_fork.then(|| world.schedule().tick_at(episode.window.start_us + COLLUDERS_MUSTER_US))
+    (may_fork && episode.fault.at_once != Some(true))
+        .then(|| world.schedule().tick_at(episode.window.start_us + COLLUDERS_MUSTER_US))
 }
 
 /// What the servers' processes imitate themselves: nothing, if links carry their packets.

@@ -1,6 +1,7 @@
 //! Puts a run's report together.
 
-use baton_audit::{Breach, CommandCounts};
+use baton_audit::{Breach, CommandCounts, Findings, Violation};
+use baton_protocol::AgencyId;
 
 use crate::{
     Stage,
@@ -40,7 +41,8 @@ pub(super) fn report(
     // That the audit had nothing to go on is no broken promise, but it is no pass either.
     let unchecked = findings.violations.extract_if(.., |v| v.kind == Breach::Uncheckable);
     problems.extend(unchecked.map(|violation| violation.message));
-    let violations = std::mem::take(&mut findings.violations);
+    let mut violations = std::mem::take(&mut findings.violations);
+    violations.extend(reuses(stage, &findings, episodes));
     let mut report = Report {
         name: stage.scenario.name.clone(),
         seed: stage.scenario.seed,
@@ -67,4 +69,20 @@ pub(super) fn report(
     };
     report.hold_against(&stage.scenario.expect);
     report
+}
+
+/// The audit cannot tell a guest's command that was applied twice from two commands with one id, so
+/// it only counts them. But an honest client never gives two the same id.
+fn reuses(stage: &Stage, findings: &Findings, episodes: &[Episode]) -> Vec<Violation> {
+    let liars = episodes.iter().filter(|it| it.fault.is_siege()).flat_map(|it| &it.who);
+    let hostile = Vec::from_iter(liars.map(|liar| stage.world.edition().agency_of(*liar)));
+    let violation = |(agency, count): (&AgencyId, &u64)| Violation {
+        kind: Breach::AppliedTwice,
+        promise: Breach::AppliedTwice.promise(),
+        entity: None,
+        region: None,
+        tick: None,
+        message: format!("{count} commands of agency {agency} took effect with an id already used"),
+    };
+    findings.reused_ids.iter().filter(|(it, _)| !hostile.contains(it)).map(violation).collect()
 }

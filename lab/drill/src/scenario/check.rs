@@ -260,6 +260,8 @@ impl Table<'_> {
             "delay_ms",
             r#"goes only with how = "slow""#,
         )?;
+        let at_once = fault.at_once.is_none() || fault.how == Some(Lie::Equivocate);
+        self.require(at_once, "at_once", r#"goes only with how = "equivocate""#)?;
         let one_way = fault.one_way.is_none() || fault.harm == Harm::Split;
         self.require(one_way, "one_way", r#"goes only with do = "split""#)?;
         let most = SECONDS_MAX * 1e3;

@@ -22,6 +22,7 @@ pub struct Fault {
     pub skew_ms: Option<f64>,
     pub one_way: Option<bool>,
     pub mbit_s: Option<f64>,
+    pub at_once: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
