@@ -103,3 +103,6 @@ fn told(answer: Result<Answer>) -> api::Answer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

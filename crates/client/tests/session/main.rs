@@ -2,8 +2,10 @@
 
 mod clocks;
 mod commands;
+mod doubts;
 mod fake;
 mod forgeries;
 mod reading;
 mod subscribing;
+mod trickles;
 mod window;

@@ -6,3 +6,5 @@ mod old_disks;
 mod peers;
 mod requests;
 mod subscribers;
+mod unlike_replicas;
+mod who_pays;

@@ -5,6 +5,7 @@ mod damage;
 mod entries;
 mod halts;
 mod identity;
+mod job_order;
 mod trimming;
 
 use std::time::Duration;

@@ -1,0 +1,26 @@
+use std::time::Duration;
+
+use baton_client::Client;
+use baton_protocol::{Action, EntityId, Order, testing::Fixture};
+
+use super::*;
+
+/// Of a world whose servers are all down.
+fn client() -> Client {
+    let nowhere = |charter: &mut baton_protocol::Charter| {
+        let ports = charter.servers.iter_mut().zip(1..);
+        ports.for_each(|(server, port)| server.address = format!("127.0.0.1:{port}"));
+    };
+    let fixture = Fixture::with(1, 1, 1, |_, _| Vec::new(), nowhere);
+    Client::connect(fixture.world.clone(), &fixture.agency_keys[0]).unwrap()
+}
+
+/// Trimmed history ends a reply with an error too, and takes the same way through the gateway.
+#[tokio::test]
+async fn a_command_whose_answer_is_lost_is_unknown_and_not_rejected() {
+    let (gateway, stopping) = (Gateway::new(client(), Duration::from_secs(600)), client());
+    let (_, reply) = stopping.send(Order::Entity(EntityId(0), Action::Retire)).unwrap();
+    drop(stopping);
+    let answer = told(gateway.await_answer(Ok(reply), Instant::now()).await);
+    assert_eq!((answer.outcome(), &*answer.code), (api::Outcome::Unknown, Code::Unknown.word()));
+}
