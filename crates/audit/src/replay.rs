@@ -9,6 +9,7 @@ mod answers;
 mod borders;
 mod budgets;
 mod motion;
+mod pace;
 mod population;
 
 use std::{

@@ -24,6 +24,28 @@ pub const SLICE_BATCHES_MAX: usize = 16 << 10;
 /// all.
 pub const OPEN_TICKS_MAX: u32 = SLICE_BATCHES_MAX as u32 / 4;
 
+/// H5: how fast a border may release. `docs/region.md` has the rule, under "The window".
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Pace {
+    /// The bytes that one tick may release.
+    pub allowance: u32,
+    /// The ticks from a release to its settlement when nothing queues.
+    pub usual_ticks: u32,
+    /// The last tick that settled a release.
+    pub settled_at: Tick,
+}
+
+/// An allowance is never less than the first one divided by this.
+pub const PACE_LEAST_DIVISOR: u32 = 16;
+/// An agency whose open releases hold less than the first allowance divided by this never waits for
+/// the window.
+pub const PACE_EXEMPT_DIVISOR: u32 = 128;
+/// A late settlement closes one part in this many of the gap between the allowance and the rate at
+/// which releases are settled.
+pub const PACE_SMOOTHING: u32 = 4;
+/// An allowance grows to at most this many times what the border uses.
+pub const PACE_HEADROOM: u32 = 3;
+
 /// An entity with all that travels with it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Resident {
@@ -42,6 +64,12 @@ impl Release {
     /// The traveller, then its riders.
     pub fn residents(&self) -> impl Iterator<Item = &Resident> + Clone {
         std::iter::once(&self.traveller).chain(&self.riders)
+    }
+
+    /// The bytes that its entities hold. A border's window counts these and not the encoded bytes,
+    /// because clients never see the dedup counters, and must be able to check every hold.
+    pub fn held_bytes(&self) -> u64 {
+        self.residents().map(|resident| Holding::of(&resident.entity).bytes).sum()
     }
 }
 

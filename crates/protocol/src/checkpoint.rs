@@ -61,6 +61,8 @@ pub struct BorderState {
     pub judged: u64,
     /// How many of our releases are settled.
     pub settled: u64,
+    /// H5: what the verdicts have shown of the links. `None` until the first of them.
+    pub pace: Option<Pace>,
     /// Where `outbox` starts in our stream, and the number of its first release.
     pub outbox_start: Cursor,
     pub outbox_first_release: u64,

@@ -3,9 +3,13 @@
 //! A staged block never touches the committed [`BorderState`], which the group must be able to
 //! send from at any time. It works on a copy of the few numbers that move.
 
-use std::{collections::BTreeMap, mem};
+mod window;
+
+use std::{collections::BTreeMap, mem, ops::Add};
 
 use baton_protocol::*;
+
+use self::window::{Load, Settled, Window};
 
 /// How far both streams have come.
 #[derive(Clone, Copy)]
@@ -22,6 +26,9 @@ struct Progress {
     open_offset: usize,
     /// Our first batch that the neighbour may still need.
     keep_from: u64,
+    /// The bytes that the open releases hold.
+    open_bytes: u64,
+    pace: Option<Pace>,
 }
 
 /// An open release, which is the entity's frozen copy, by its place in our stream.
@@ -46,9 +53,9 @@ pub(crate) struct Border {
     state: BorderState,
     committed: Progress,
     staged: Progress,
-    /// How many of the open releases are each agency's.
-    committed_open: BTreeMap<AgencyId, usize>,
-    staged_open: BTreeMap<AgencyId, usize>,
+    /// Each agency's open releases.
+    committed_open: BTreeMap<AgencyId, Load>,
+    staged_open: BTreeMap<AgencyId, Load>,
     /// The staged block's batches, which continue `state.outbox`.
     sent: Vec<Hashed<Batch>>,
     /// This tick's batch so far.
@@ -56,14 +63,21 @@ pub(crate) struct Border {
     releases: Vec<Release>,
     /// `Some` makes a batch even if it would hold nothing else.
     claims: Option<Vec<(AgencyId, u64)>>,
-    release_bytes: usize,
-    /// How many of those releases, and of their bytes, are each agency's.
-    batch_shares: BTreeMap<AgencyId, (usize, usize)>,
+    /// The size of those releases, in all and for each agency.
+    batch: BatchShare,
+    batch_shares: BTreeMap<AgencyId, BatchShare>,
+    settled_now: Option<Settled>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct BatchShare {
+    load: Load,
+    encoded_bytes: usize,
 }
 
 /// Whether an agency may take more of a border's room: only while it has less than is still free.
 /// So one agency alone gets half, busy agencies get equal parts, and some is left for a newcomer.
-fn has_share(own: usize, used: usize, total: usize) -> bool {
+fn has_share<T: Add<Output = T> + Ord>(own: T, used: T, total: T) -> bool {
     own + used < total
 }
 
@@ -81,6 +95,10 @@ impl Border {
         if !(state.outbox_first_release..=released).contains(&state.settled) {
             return None;
         }
+        let mut open = BTreeMap::<_, Load>::new();
+        for (.., release) in state.open() {
+            open.entry(release.traveller.entity.agency).or_default().add(release.held_bytes());
+        }
         let progress = Progress {
             severed: state.severed,
             consumed: state.consumed,
@@ -91,11 +109,9 @@ impl Border {
             open_batch: state.outbox_start.count,
             open_offset: (state.settled - state.outbox_first_release) as usize,
             keep_from: state.outbox_start.count,
+            open_bytes: open.values().map(|load| load.bytes).sum(),
+            pace: state.pace,
         };
-        let mut open = BTreeMap::new();
-        for (.., release) in state.open() {
-            *open.entry(release.traveller.entity.agency).or_default() += 1;
-        }
         let mut border = Self {
             state,
             committed_open: open.clone(),
@@ -107,7 +123,8 @@ impl Border {
             verdicts: Vec::new(),
             releases: Vec::new(),
             claims: None,
-            release_bytes: 0,
+            batch: BatchShare::default(),
+            settled_now: None,
         };
         border.skip_settled_batches();
         border.committed = border.staged;
@@ -134,14 +151,18 @@ impl Border {
     }
 
     /// H5: whether the border can take another release of this agency's in this tick.
-    pub fn has_room(&self, limits: &Limits, now: Tick, agency: AgencyId) -> bool {
-        let open = self.staged_open.get(&agency).copied().unwrap_or(0);
-        let (releases, bytes) = self.batch_shares.get(&agency).copied().unwrap_or_default();
+    pub fn has_room(&self, world: &World, now: Tick, agency: AgencyId) -> bool {
+        let (limits, window) = (world.limits(), Window::new(world, self.staged.pace));
+        let open = self.staged_open.get(&agency).copied().unwrap_or_default();
+        let own = self.batch_shares.get(&agency).copied().unwrap_or_default();
+        let fits_window = has_share(open.bytes, self.staged.open_bytes, window.in_all())
+            && has_share(own.load.bytes, self.batch.load.bytes, window.per_tick());
         !self.staged.severed
             && !self.is_overdue(limits, now)
-            && has_share(open, self.open_count() as usize, limits.open_releases as usize)
-            && has_share(releases, self.releases.len(), BATCH_RELEASES_MAX)
-            && has_share(bytes, self.release_bytes, BATCH_BYTES_FULL)
+            && has_share(open.releases, self.open_count() as usize, limits.open_releases as usize)
+            && has_share(own.load.releases, self.batch.load.releases, BATCH_RELEASES_MAX)
+            && has_share(own.encoded_bytes, self.batch.encoded_bytes, BATCH_BYTES_FULL)
+            && (fits_window || window.exempts(open.bytes))
     }
 
     pub fn is_overdue(&self, limits: &Limits, now: Tick) -> bool {
@@ -156,11 +177,13 @@ impl Border {
 
     /// H1: appends a release, which takes this many bytes, to our stream.
     pub fn release(&mut self, release: Release, bytes: usize) {
-        let agency = release.traveller.entity.agency;
-        *self.staged_open.entry(agency).or_default() += 1;
-        let share = self.batch_shares.entry(agency).or_default();
-        *share = (share.0 + 1, share.1 + bytes);
-        self.release_bytes += bytes;
+        let (agency, held) = (release.traveller.entity.agency, release.held_bytes());
+        self.staged_open.entry(agency).or_default().add(held);
+        self.staged.open_bytes += held;
+        for share in [self.batch_shares.entry(agency).or_default(), &mut self.batch] {
+            share.load.add(held);
+            share.encoded_bytes += bytes;
+        }
         self.releases.push(release);
         self.staged.released += 1;
     }
@@ -173,10 +196,16 @@ impl Border {
     }
 
     /// H3: closes the oldest open release, if there is one.
-    pub fn settle(&mut self) -> Option<Frozen> {
+    pub fn settle(&mut self, now: Tick) -> Option<Frozen> {
         let Progress { settled: number, open_batch, open_offset: offset, .. } = self.staged;
         let batch = self.batch(open_batch)?.clone();
-        *self.staged_open.entry(batch.releases[offset].traveller.entity.agency).or_default() -= 1;
+        let release = &batch.releases[offset];
+        let held = release.held_bytes();
+        self.staged_open.entry(release.traveller.entity.agency).or_default().remove(held);
+        self.staged.open_bytes -= held;
+        let bytes = self.settled_now.map_or(0, |settled| settled.bytes) + held;
+        // A checkpoint may date a release in the future, so its age may be zero.
+        self.settled_now = Some(Settled { bytes, took_ticks: now.since(batch.tick).max(1) });
         self.staged.settled += 1;
         self.staged.open_offset += 1;
         self.skip_settled_batches();
@@ -200,7 +229,11 @@ impl Border {
         self.claims = (!self.staged.severed).then_some(claims);
     }
 
-    fn end_tick(&mut self, tick: Tick) {
+    fn end_tick(&mut self, world: &World, tick: Tick) {
+        if let Some(settled) = self.settled_now.take() {
+            let window = Window::new(world, self.staged.pace);
+            self.staged.pace = Some(window.after(tick, settled, self.staged.open_bytes));
+        }
         if self.verdicts.is_empty() && self.releases.is_empty() && self.claims.is_none() {
             return;
         }
@@ -211,7 +244,7 @@ impl Border {
             releases: mem::take(&mut self.releases),
             claims: self.claims.take().unwrap_or_default(),
         });
-        self.release_bytes = 0;
+        self.batch = BatchShare::default();
         self.batch_shares.clear();
         self.staged.head = self.staged.head.after(batch.hash());
         self.sent.push(batch);
@@ -239,13 +272,13 @@ impl Border {
         assert!(self.committed.settled <= settled && settled <= released, "H3: settled in order");
         assert!(keep_from <= open_batch && open_batch <= head.count, "open releases are kept");
         assert!(self.verdicts.is_empty() && self.releases.is_empty(), "a tick has ended its batch");
-        let open: usize = self.staged_open.values().sum();
+        let open: usize = self.staged_open.values().map(|load| load.releases).sum();
         assert_eq!(open as u64, released - settled, "each open release is some agency's");
         let before = mem::replace(&mut self.committed, self.staged).head;
         self.committed_open.clone_from(&self.staged_open);
         let (state, staged) = (&mut self.state, &self.staged);
         (state.severed, state.consumed) = (staged.severed, staged.consumed);
-        (state.judged, state.settled) = (staged.judged, staged.settled);
+        (state.judged, state.settled, state.pace) = (staged.judged, staged.settled, staged.pace);
         state.outbox.extend_from_slice(&self.sent);
         for batch in state.outbox.drain(..(staged.keep_from - state.outbox_start.count) as usize) {
             state.outbox_start = state.outbox_start.after(batch.hash());
@@ -293,8 +326,8 @@ impl Borders {
     }
 
     /// H1: on each border, makes one batch of this tick's releases and verdicts.
-    pub fn end_tick(&mut self, tick: Tick) {
-        self.touched.iter().for_each(|index| self.borders[*index].end_tick(tick));
+    pub fn end_tick(&mut self, world: &World, tick: Tick) {
+        self.touched.iter().for_each(|index| self.borders[*index].end_tick(world, tick));
     }
 
     pub fn any_sent(&self) -> bool {

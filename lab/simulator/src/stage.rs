@@ -118,6 +118,8 @@ fn limits(dice: &mut Dice) -> Limits {
     Limits {
         open_releases: dice.among([1, 2, 4, 1_000]),
         open_ticks: dice.scale(2..=40) as u32,
+        // The least lets about one entity a tick through, so that the window holds some.
+        border_bytes_per_s: dice.among([2_000, 10_000, Limits::default().border_bytes_per_s]),
         prompt_ticks: dice.roll(0..10),
         checkpoint_ticks,
         checkpoint_delay_ticks: dice.roll(1..checkpoint_ticks.min(15)),

@@ -14,3 +14,4 @@ mod quotas;
 mod reads;
 mod recordings;
 mod story;
+mod window;

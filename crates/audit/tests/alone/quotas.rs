@@ -183,7 +183,8 @@ fn after_trucks(count: u64, last: Entity, is_released: bool, open_releases: u32)
     let hold = Event::Waiting { id: last.id, motion: restarted(last.motion, 5), status };
     let ending = if is_released { release(&last, count) } else { hold };
     Story::with(trucks.clone().chain([last]), |charter| {
-        charter.limits.open_releases = open_releases
+        (charter.limits.open_releases, charter.limits.border_bytes_per_s) =
+            (open_releases, u32::MAX)
     })
     .at(WEST, 5, trucks.map(|truck| release(&truck, truck.id.0)).chain([ending]))
     .until(5)

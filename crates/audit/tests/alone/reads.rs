@@ -154,16 +154,19 @@ fn each_part_of_a_checkpoint_is_held_against_the_replay() {
         story.and([story.served(&changed(&state, change))]).breaks(&[(FalseCheckpoint, part)]);
     }
     // With nothing open, only its count shows that a stream has been used.
-    let settled = |settled| {
-        let borders = vec![BorderState { neighbour: EAST, settled, ..BorderState::default() }];
+    let settled = |settled, usual_ticks| {
+        let pace = Some(Pace { allowance: 375_000, usual_ticks, settled_at: Tick(12) });
+        let borders =
+            vec![BorderState { neighbour: EAST, settled, pace, ..BorderState::default() }];
         story.and([story.served(&Checkpoint {
             residents: vec![],
             borders,
             ..story.state(WEST, 15)
         })])
     };
-    settled(1).passes();
-    settled(2).breaks(&[(FalseCheckpoint, stream)]);
+    settled(1, 7).passes();
+    settled(2, 7).breaks(&[(FalseCheckpoint, stream)]);
+    settled(1, 8).breaks(&[(FalseCheckpoint, stream)]);
 }
 
 #[test]

@@ -79,7 +79,8 @@ impl Run {
                 charter.agencies[0].quotas.motion_bytes_per_tick = 50;
             }
             charter.limits = Limits {
-                open_releases: 4,
+                open_releases: if seed % 4 == 2 { 100 } else { 4 },
+                border_bytes_per_s: if seed % 4 == 2 { 3_000 } else { u32::MAX },
                 open_ticks: 12,
                 checkpoint_ticks: 20,
                 checkpoint_delay_ticks: 4,

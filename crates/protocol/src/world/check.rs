@@ -52,6 +52,7 @@ impl Limits {
             "limits.open_ticks",
             format_args!("must be from 1 to {OPEN_TICKS_MAX}"),
         )?;
+        require(self.border_bytes_per_s > 0, "limits.border_bytes_per_s", "must be at least 1")?;
         require(self.mempool_bytes > 0, "limits.mempool_bytes", "must be at least 1")?;
         require(
             self.checkpoint_delay_ticks > 0,

@@ -46,6 +46,7 @@ fn each_setting_is_refused_just_outside_its_range() {
 #[test]
 fn each_limit_is_refused_just_outside_its_range() {
     refused("limits.open_releases:", |c| c.limits.open_releases = 0);
+    refused("limits.border_bytes_per_s:", |c| c.limits.border_bytes_per_s = 0);
     refused("limits.open_ticks:", |c| c.limits.open_ticks = 0);
     refused("limits.open_ticks:", |c| c.limits.open_ticks = OPEN_TICKS_MAX + 1);
     refused("limits.mempool_bytes:", |c| c.limits.mempool_bytes = 0);

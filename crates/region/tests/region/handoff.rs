@@ -185,7 +185,7 @@ fn a_full_batch_holds_the_rest_for_the_next_tick() {
     // They are all one agency's, which may fill half of a batch.
     let (count, bytes) = (BATCH_RELEASES_MAX / 2, BATCH_BYTES_FULL / 2);
     for (entity, fit) in [(light, count), (heavy, bytes.div_ceil(size))] {
-        let mut land = Land::new(&vec![entity; fit + 5]);
+        let mut land = Land::with(&vec![entity; fit + 5], lift_window);
         land.run(1);
         assert_eq!(land.regions[0].border_statuses()[0].held, 5);
         land.run(2);

@@ -64,6 +64,11 @@ pub fn fixture(entities: &[Entity], adjust: impl FnOnce(&mut Charter)) -> Fixtur
     })
 }
 
+/// For tests of a border's other limits.
+pub fn lift_window(charter: &mut Charter) {
+    charter.limits.border_bytes_per_s = u32::MAX;
+}
+
 pub fn restore(fixture: &Fixture, region: RegionId, bytes: &[u8]) -> Region {
     Region::restore(fixture.world.clone(), Arc::new(StandardRules), region, bytes).unwrap()
 }
@@ -155,6 +160,13 @@ impl Land {
                 self.tick(region);
             }
         }
+    }
+
+    /// Puts the first batches of a stream that is cut into the next tick, as long as `passes` agrees.
+    pub fn pass(&mut self, from: RegionId, to: RegionId, mut passes: impl FnMut(&Batch) -> bool) {
+        let stream = self.streams.entry((from, to)).or_default();
+        let count = stream.iter().take_while(|batch| passes(batch)).count();
+        self.next[to.index()].batches.extend(stream.drain(..count).map(|it| (from, it)));
     }
 
     fn tick(&mut self, id: RegionId) {

@@ -15,3 +15,4 @@ mod properties;
 mod quotas;
 mod riders;
 mod view;
+mod window;

@@ -82,6 +82,7 @@ fn play((first, happenings, budget): Story) -> Land {
     let born = |it: Spawn| at_speed(it.kind, it.at, it.speed, it.plan);
     let mut land = Land::with(&first.into_iter().map(born).collect::<Vec<_>>(), |charter| {
         (charter.limits.open_releases, charter.limits.open_ticks) = (5, 6);
+        charter.limits.border_bytes_per_s = 8_000;
         let quotas = &mut charter.agencies[0].quotas;
         quotas.entities_max = 12;
         (quotas.motion_bytes_per_s, quotas.motion_bytes_per_tick) = budget;

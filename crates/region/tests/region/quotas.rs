@@ -285,7 +285,7 @@ fn one_agency_cannot_fill_a_batch() {
     for (greedy, fit) in [(light.clone(), BATCH_RELEASES_MAX / 2), (heavy, heavy_fit)] {
         let mut entities = vec![greedy; 2 * fit + 1];
         entities.push(others(light.clone()));
-        let mut land = Land::new(&entities);
+        let mut land = Land::with(&entities, lift_window);
         land.run(1);
         let released = releases(&land, A);
         assert_eq!((released.len(), released[fit].1), (fit + 1, EntityId(2 * fit as u64 + 1)));

@@ -85,6 +85,7 @@ fn vehicles_full_of_large_riders_leave_room_in_the_batch_for_another_agency() {
             charter.agencies[GUEST.index()].quotas = quotas;
             charter.limits.checkpoint_ticks = 1_200;
             lift_command_quota(charter);
+            lift_window(charter);
         });
         let queue = |land: &mut Land, agency, id: usize, action| {
             let command = land.command(Order::Entity(EntityId(id as u64), action));

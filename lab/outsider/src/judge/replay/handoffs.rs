@@ -3,11 +3,11 @@
 use std::{collections::VecDeque, iter};
 
 use baton_protocol::{
-    AgencyId, Entity, EntityId, Event, Motion, Point, Refusal, RegionId, Status, Tick,
-    Verdict as Word,
+    AgencyId, Entity, EntityId, Event, Motion, Plan, Point, Refusal, RegionId, Status, Tick,
+    Verdict as Word, World,
 };
 
-use super::{Events, Owned, Replay, Step};
+use super::{Events, Owned, Replay, Step, window::Window};
 use crate::promise::{Promise, Verdict};
 
 #[derive(Default)]
@@ -16,6 +16,19 @@ pub struct Border {
     settled: u64,
     /// The releases from number `settled` on.
     open: VecDeque<Frozen>,
+    window: Window,
+}
+
+impl Border {
+    pub fn end_tick(&mut self, world: &World) {
+        self.window.end_tick(world, || self.open.iter().map(|open| open.bytes).sum());
+    }
+}
+
+/// "An entity holds 80 bytes, its attributes, and 8 bytes for each waypoint."
+fn held_bytes(entity: &Entity) -> i64 {
+    let waypoints = if let Plan::Route(points) = &entity.plan { points.len() } else { 0 };
+    (80 + entity.attributes.len() + 8 * waypoints) as i64
 }
 
 #[derive(Clone)]
@@ -28,6 +41,7 @@ struct Frozen {
     position: Point,
     traveller: Entity,
     riders: Vec<Entity>,
+    bytes: i64,
     word: Option<(Tick, Word)>,
 }
 
@@ -62,9 +76,15 @@ impl Replay<'_> {
 
     pub(super) fn has_room(&self, from: RegionId, to: RegionId, agency: AgencyId) -> bool {
         let limits = self.world.limits();
-        self.borders.get(&(from, to)).is_none_or(|Border { open, .. }| {
+        self.borders.get(&(from, to)).is_none_or(|Border { open, window, .. }| {
+            let bytes_since = |since: Tick| {
+                let recent = open.iter().filter(|it| it.tick >= since);
+                let own = recent.clone().filter(|it| it.traveller.agency == agency);
+                [own.map(|it| it.bytes).sum(), recent.map(|it| it.bytes).sum()]
+            };
             let own = open.iter().filter(|it| it.traveller.agency == agency).count();
             own + open.len() < limits.open_releases as usize
+                && window.has_room(self.world, bytes_since(Tick(0)), bytes_since(self.tick))
                 && open.front().is_none_or(|first| self.tick.since(first.tick) < limits.open_ticks)
         })
     }
@@ -179,7 +199,8 @@ impl Step<'_, '_> {
         let bounds = self.replay.world.region(here).bounds;
         let (position, riders) =
             (bounds.clamp(self.replay.along(&motion, stops)), self.riders_of(id));
-        let frozen = Frozen { tick, start, stops, position, traveller, riders, word: None };
+        let bytes = riders.iter().chain([&traveller]).map(held_bytes).sum();
+        let frozen = Frozen { tick, start, stops, position, traveller, riders, bytes, word: None };
         frozen.everyone().for_each(|entity| drop(self.region_mut().live.remove(&entity.id)));
         self.border(here, to).open.push_back(frozen);
     }
@@ -283,6 +304,7 @@ impl Step<'_, '_> {
             return self.case(Promise::Settle, false, "that is not the oldest open release");
         };
         border.settled += 1;
+        border.window.settle(frozen.bytes, now.since(frozen.tick));
         let backed = frozen.word.is_some_and(|(tick, said)| tick < now && said == word);
         self.case(Promise::Settle, backed, "no earlier verdict says so");
         if now.since(frozen.tick) >= limits.open_ticks {

@@ -4,6 +4,7 @@ mod budgets;
 mod commands;
 mod handoffs;
 mod wakes;
+mod window;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -153,6 +154,7 @@ impl<'a> Replay<'a> {
             }
         }
         self.judge_sleepers(verdict);
+        self.borders.values_mut().for_each(|border| border.end_tick(self.world));
     }
 
     /// P1: H6 gives every entity that has been born and not retired exactly one owner.

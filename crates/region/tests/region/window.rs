@@ -1,0 +1,148 @@
+//! H5: a border's window, with a link of finite size between A and B.
+
+use baton_protocol::{Kind::*, *};
+
+use crate::land::*;
+
+/// A border's first allowance, in people a tick. A person holds 80 bytes.
+const FIRST_PEOPLE: u32 = 100;
+/// How long a batch takes each way on an empty link, as between agencies 30 ms apart.
+const ONE_WAY_TICKS: u32 = 2;
+const QUEUE_TICKS: u32 = 5;
+const TARGET_TICKS: u32 = 2 * ONE_WAY_TICKS + QUEUE_TICKS;
+
+/// People of all four agencies, so many reaching the border in each tick from tick 2 on.
+fn stampede(per_tick: u32, ticks: u32) -> Vec<Entity> {
+    let person = |n: u32| {
+        let entity = at_speed(Person, Point { x: 99_850, y: 50_000 }, 2_000, Plan::Coast(EAST));
+        let motion = entity.motion.delayed(n / per_tick);
+        Entity { agency: AgencyId(n as u16 % 4), motion, ..entity }
+    };
+    (0..per_tick * ticks).map(person).collect()
+}
+
+struct Crossing {
+    land: Land,
+    /// How many bytes of the batch at the head of the link have been carried.
+    carried: u64,
+}
+
+impl Crossing {
+    fn new(entities: &[Entity]) -> Self {
+        let mut land = Land::with(entities, |charter| {
+            charter.limits.border_bytes_per_s = FIRST_PEOPLE * 80 * HZ;
+            charter.limits.queue_ticks = QUEUE_TICKS;
+            charter.agencies.iter_mut().for_each(|agency| agency.quotas = Quotas::LIFTED);
+        });
+        land.cut.extend([(A, B), (B, A)]);
+        Self { land, carried: 0 }
+    }
+
+    /// Runs with a link that carries so many people a tick, and verdicts that are `late`.
+    fn run(&mut self, ticks: u32, people: u64, late: u32) {
+        for _ in 0..ticks {
+            let (now, mut room) = (self.land.now.next(), people * 80);
+            let carried = &mut self.carried;
+            self.land.pass(A, B, |batch| {
+                if now.since(batch.tick) < ONE_WAY_TICKS {
+                    return false;
+                }
+                let left = batch.releases.iter().map(Release::held_bytes).sum::<u64>() - *carried;
+                let passes = left <= room;
+                *carried = if passes { 0 } else { *carried + room };
+                room = room.saturating_sub(left);
+                passes
+            });
+            self.land.pass(B, A, |batch| now.since(batch.tick) >= ONE_WAY_TICKS + late);
+            self.land.run(1);
+        }
+    }
+
+    fn status(&self) -> BorderStatus {
+        self.land.regions[0].border_statuses()[0]
+    }
+
+    fn allowance_in_people(&self) -> u32 {
+        self.land.regions[0].border(B).unwrap().pace.unwrap().allowance / 80
+    }
+
+    fn arrived(&self) -> u64 {
+        self.land.regions[1].entity_count()
+    }
+
+    fn holds(&self) -> Vec<(u32, EntityId)> {
+        self.land.seen(A, |event| match event {
+            Event::Waiting { id, .. } => Some(*id),
+            _ => None,
+        })
+    }
+}
+
+#[test]
+fn a_stampede_that_the_link_can_carry_is_never_held_even_by_a_change_of_leader() {
+    let mut crossing = Crossing::new(&stampede(77, 70));
+    for _ in 0..2 {
+        crossing.run(25, 1_000, 0);
+        crossing.run(7, 0, 0);
+    }
+    crossing.run(15, 1_000, 0);
+    assert_eq!((crossing.holds().len(), crossing.arrived()), (0, 77 * 70));
+}
+
+#[test]
+fn a_stampede_that_the_link_cannot_carry_waits_at_the_border_and_keeps_the_link_full() {
+    let mut crossing = Crossing::new(&stampede(100, 30));
+    crossing.run(50, 25, 0);
+    let before = crossing.arrived();
+    for _ in 0..50 {
+        crossing.run(1, 25, 0);
+        let BorderStatus { open, held, .. } = crossing.status();
+        // It probes for more from time to time. With no window, over a thousand would be open.
+        assert!(held > 0 && open <= 600, "{open} open, {held} held");
+    }
+    assert!(crossing.arrived() - before >= 25 * 48, "{}", crossing.arrived() - before);
+    crossing.run(40, 25, 0);
+    assert_eq!((crossing.arrived(), crossing.allowance_in_people()), (3_000, FIRST_PEOPLE));
+}
+
+#[test]
+fn the_window_follows_a_link_that_shrinks_and_grows() {
+    let mut crossing = Crossing::new(&stampede(4_000, 2));
+    crossing.run(10, 100, 0);
+    crossing.run(120, 15, 0);
+    assert!(crossing.status().open <= 15 * u64::from(TARGET_TICKS + 1), "{:?}", crossing.status());
+    crossing.run(60, 1_000, 0);
+    assert!(crossing.allowance_in_people() > FIRST_PEOPLE, "{}", crossing.allowance_in_people());
+}
+
+#[test]
+fn a_delay_that_is_not_a_queue_shrinks_the_window_only_until_it_has_become_usual() {
+    let mut crossing = Crossing::new(&stampede(5_000, 2));
+    crossing.run(10, 1_000, 0);
+    let mut least = FIRST_PEOPLE;
+    for _ in 0..200 {
+        crossing.run(1, 1_000, 10);
+        least = least.min(crossing.allowance_in_people());
+    }
+    assert_eq!(least, FIRST_PEOPLE / PACE_LEAST_DIVISOR);
+    assert!(crossing.allowance_in_people() > 2 * least, "{}", crossing.allowance_in_people());
+}
+
+#[test]
+fn a_leader_that_is_late_by_no_more_than_queue_ticks_shrinks_nothing() {
+    let mut crossing = Crossing::new(&stampede(77, 60));
+    crossing.run(10, 1_000, 0);
+    crossing.run(60, 1_000, QUEUE_TICKS);
+    assert_eq!((crossing.holds().len(), crossing.arrived()), (0, 77 * 60));
+}
+
+#[test]
+fn one_agencys_fat_crowd_holds_up_nobody_else() {
+    let attributes = Attributes::from(&[7; ATTRIBUTE_BYTES_MAX][..]);
+    let fat = Entity { attributes, ..eastbound(Person, 1) };
+    let others = (1..10).map(|n| Entity { agency: AgencyId(1), ..eastbound(Person, 10 * n) });
+    let mut crossing = Crossing::new(&Vec::from_iter(others.chain(vec![fat; 200])));
+    crossing.run(100, 25, 0);
+    assert!(crossing.status().held > 100);
+    assert!(crossing.holds().iter().all(|(_, id)| id.0 >= 9));
+}
