@@ -42,3 +42,12 @@ pub fn agency_name(world: &World, agency: AgencyId) -> String {
         .get(agency.index())
         .map_or_else(|| format!("#{agency}"), |a| a.name.clone())
 }
+
+/// Whose link is full, and which way, if this server says that `link` is.
+pub fn blame_for(world: &World, server: ServerId, link: FullLink) -> (AgencyId, &'static str) {
+    match link {
+        FullLink::Sending => (world.edition().agency_of(server), "sending"),
+        FullLink::Receiving => (world.edition().agency_of(server), "receiving"),
+        FullLink::To(other) => (world.edition().agency_of(other), "receiving"),
+    }
+}

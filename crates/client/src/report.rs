@@ -14,6 +14,8 @@ pub struct Report {
     pub convictions: Vec<Conviction>,
     /// How many pieces of its evidence failed verification.
     pub false_evidence: usize,
+    /// The links that it says are full, unproven.
+    pub full_links: FullLinks,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,13 +39,23 @@ impl Report {
                 *servers = group.iter().copied().filter(|it| servers.contains(it)).collect();
             }
         }
+        let servers = verifier.world().edition().servers().len();
+        let mut full_links = status.full_links;
+        full_links.retain(|(link, _)| !matches!(link, FullLink::To(to) if to.index() >= servers));
+        full_links.sort();
+        full_links.dedup_by_key(|(link, _)| *link);
         status.evidence.truncate(EVIDENCE_MAX);
         let offered = status.evidence.len();
         let convict = |evidence: Evidence| {
             Some(Conviction { servers: evidence.verify(verifier).ok()?, evidence })
         };
         let convictions: Vec<_> = status.evidence.into_iter().filter_map(convict).collect();
-        Self { replicas: status.replicas, false_evidence: offered - convictions.len(), convictions }
+        Self {
+            replicas: status.replicas,
+            false_evidence: offered - convictions.len(),
+            convictions,
+            full_links,
+        }
     }
 }
 
@@ -58,9 +70,23 @@ mod tests {
         let servers = [3, 999, 1, 3].map(ServerId).to_vec();
         let stall = Stall { seconds: 3, reason: StallReason::NoQuorum, round: Round(0), servers };
         let replicas = vec![ReplicaStatus { stall: Some(stall), ..replica_status(1, 0) }];
-        let status = ServerStatus { server: ServerId(0), replicas, evidence: Vec::new() };
+        let status = ServerStatus {
+            server: ServerId(0),
+            replicas,
+            evidence: Vec::new(),
+            full_links: Vec::new(),
+        };
         let verifier = &mut Verifier::new(Fixture::grid(2, 1, 1).world);
         let stall = Report::check(ServerId(0), status, verifier).replicas.remove(0).stall;
         assert_eq!(stall.unwrap().servers, [ServerId(1), ServerId(3)]);
+    }
+
+    #[test]
+    fn a_full_link_is_named_once_and_leads_to_a_server_that_exists() {
+        let to = |server| (FullLink::To(ServerId(server)), 9);
+        let (replicas, evidence, full_links) = (Vec::new(), Vec::new(), [3, 4, 3].map(to).into());
+        let status = ServerStatus { server: ServerId(0), replicas, evidence, full_links };
+        let verifier = &mut Verifier::new(Fixture::grid(2, 1, 1).world);
+        assert_eq!(Report::check(ServerId(0), status, verifier).full_links, [to(3)]);
     }
 }

@@ -135,7 +135,12 @@ mod tests {
     fn says(tick: u32, leader: u8, entities: u64, held: u64) -> Option<Report> {
         let replica =
             ReplicaStatus { leader: Seat(leader), entities, ..replica_status(tick, held) };
-        Some(Report { replicas: vec![replica; 3], convictions: Vec::new(), false_evidence: 0 })
+        Some(Report {
+            replicas: vec![replica; 3],
+            convictions: Vec::new(),
+            false_evidence: 0,
+            full_links: Vec::new(),
+        })
     }
 
     fn west(reports: [Option<Report>; 4]) -> api::RegionStatus {

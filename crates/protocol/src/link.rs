@@ -1,5 +1,6 @@
 //! How a state machine meets the network. Sockets and the simulator both stand behind this.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{AgencyId, Party, ServerId};
@@ -60,6 +61,19 @@ pub enum LinkEvent {
     Frame(Link, Bytes),
 }
 
+/// A link whose queue has lately made a server hold traffic back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum FullLink {
+    /// Its own agency's, outward and inward.
+    Sending,
+    Receiving,
+    /// The way to this server, though its own agency's link has room.
+    To(ServerId),
+}
+
+/// Each with its queue, in milliseconds.
+pub type FullLinks = Vec<(FullLink, u16)>;
+
 pub trait Outlet {
     /// Queues a frame. It is lost only if the link is down, or goes down.
     fn send(&mut self, to: Link, frame: &[u8]);
@@ -73,4 +87,8 @@ pub trait Outlet {
 
     /// Hangs up. A `Down` follows, and a link between servers is then dialled again.
     fn close(&mut self, _link: Link) {}
+
+    fn full_links(&self) -> FullLinks {
+        Vec::new()
+    }
 }

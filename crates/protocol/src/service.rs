@@ -114,6 +114,7 @@ pub struct ServerStatus {
     pub server: ServerId,
     pub replicas: Vec<ReplicaStatus>,
     pub evidence: Vec<Evidence>,
+    pub full_links: FullLinks,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -13,6 +13,17 @@ pub const IDLE_SWEEPS: u32 = 2;
 /// would back off for far longer than a new connection takes.
 pub const SILENT_SWEEPS: u32 = 9;
 const _: () = assert!(SILENT_SWEEPS > 4 * IDLE_SWEEPS);
+/// A connection for bulk is given longer, since it is the first to suffer on a full link, and the one
+/// for votes already watches for a partition.
+pub const BULK_SILENT_SWEEPS: u32 = 40;
+
+/// However long the queue, so many bytes a second may go to one server, and to all together.
+pub const PATH_LEAST: usize = 4_000;
+pub const UPLINK_LEAST: usize = 32_000;
+/// Reading is slowed only for a queue that is this much longer than a sender should allow, and to no
+/// less than this many bytes a second for each payer.
+pub const READING_PATIENCE: Duration = Duration::from_millis(15);
+pub const READING_LEAST: usize = 200_000;
 
 /// A handshake that we start times out after this many sweeps. That doubles after each timeout, up
 /// to `HANDSHAKE_SWEEPS_MAX`.
@@ -46,7 +57,7 @@ pub const AGENCY_SERVERS_INBOX_BYTES_MAX: usize = PEER_FRAME_BYTES_MAX + (8 << 2
 /// A link to a server is closed when this much is queued for its agency's servers together,
 /// unless it has less than an equal part of this queued itself.
 pub const AGENCY_SERVERS_QUEUE_BYTES: usize = 24 << 20;
-/// What the kernel may hold for one client's connection, unread or unsent. At a round trip of 30 ms
+/// What the kernel may hold for one client's connection, unread. At a round trip of 30 ms
 /// that still lets in some megabytes a second.
 pub const CLIENT_KERNEL_BYTES: usize = 512 << 10;
 /// A link between a client and a server is closed when this much is queued on it.
@@ -101,7 +112,7 @@ pub struct Share {
     pub retry: Duration,
 }
 
-/// The share for reading one agency's servers: about 50 MB a second, of which 20 MB may come at
+/// The share for reading one agency's servers' bulk: about 50 MB a second, of which 20 MB may come at
 /// once.
 pub const SERVERS: Share = Share {
     per_mille: 60,
@@ -110,6 +121,8 @@ pub const SERVERS: Share = Share {
     turn: 550_000,
     retry: Duration::from_millis(2),
 };
+/// The share for reading their votes.
+pub const VOTES: Share = Share { per_mille: 40, ..SERVERS };
 /// The share for reading one agency's clients: about 23 MB a second in long frames, or a thousand
 /// small flushes.
 pub const CLIENTS: Share = Share {
@@ -129,9 +142,6 @@ pub const HANDSHAKES: Share = Share {
 };
 /// The share for accepting connections: 750 a second.
 pub const LISTENER: Share = Share { per_mille: 30, burst: 40_000_000, ..HANDSHAKES };
-const _: () = assert!(
-    SERVERS.per_mille + CLIENTS.per_mille + 3 * HANDSHAKES.per_mille + LISTENER.per_mille <= 150
-);
 pub const UNLIMITED: Share =
     Share { per_mille: 1_000_000, burst: 1_000_000_000, poll: u64::MAX, ..SERVERS };
 

@@ -5,17 +5,21 @@ use std::{
     net::SocketAddr,
 };
 
-use baton_protocol::{AnotherFormat, Format, Link, LinkEvent, Party, ServerId};
+use baton_protocol::{
+    AnotherFormat, BULK_ROOM_BYTES, Class, Format, Link, LinkEvent, Moment, Party, ServerId,
+};
 use mio::{event::Event, net::TcpStream};
 use rustls::{AlertDescription, Error::AlertReceived};
-use socket2::SockRef;
 
 use crate::{
-    bounds, format,
-    frames::{Inbox, Outbox, Oversize},
+    bounds,
+    delay::Stamp,
+    format,
+    frames::{Inbox, KEEPALIVE, Outbox, Oversize},
     knock::{Knock, begins_a_knock},
     rate_limit::{Payer, Place},
     records::Records,
+    socket::read_timed,
     tls::WRONG_KEY,
 };
 
@@ -47,6 +51,10 @@ pub enum Ending {
     NotReading,
     #[error("we had a frame of {0} bytes for it, which it would refuse")]
     TooLongToSend(usize),
+    #[error("it sent votes or bulk on the connection for the other")]
+    WrongClass,
+    #[error("it is a connection for bulk that no link is waiting for")]
+    Unexpected,
     #[error("we hung up")]
     HungUp,
     #[error("it sent too many of TLS's own messages")]
@@ -90,8 +98,13 @@ pub struct Connection {
     pub address: SocketAddr,
     pub session: rustls::Connection,
     pub phase: Phase,
+    pub class: Class,
+    /// Whether what it sends must keep to the pace of our agency's link.
+    pub is_paced: bool,
     pub payer: Payer,
+    /// Its places in its payer's lines for reading and for writing.
     pub place: Place,
+    pub write_place: Place,
     /// Whether incoming data is kept from waking us, because the connection's payer is in debt.
     pub muted: bool,
     /// Whether it is left unread in this poll, because its last frames have yet to be dealt with.
@@ -103,6 +116,8 @@ pub struct Connection {
     /// Whether the connection is in the endpoint's queue for reading, and in its queue for writing.
     pub in_read_line: bool,
     pub in_write_line: bool,
+    /// When the kernel got the end of what was last read, if that is known.
+    arrived: Option<Moment>,
     records: Records,
     inbox: Inbox,
     outbox: Outbox,
@@ -129,6 +144,7 @@ impl Connection {
         address: SocketAddr,
         mut session: rustls::Connection,
         phase: Phase,
+        class: Class,
         payer: Payer,
     ) -> Self {
         session.set_buffer_limit(None);
@@ -138,7 +154,11 @@ impl Connection {
             session,
             phase,
             payer,
+            class,
+            is_paced: false,
             place: Place::default(),
+            write_place: Place::default(),
+            arrived: None,
             muted: false,
             paused: false,
             passive: false,
@@ -160,13 +180,9 @@ impl Connection {
         }
     }
 
-    /// Limits the socket's buffers, which the kernel would otherwise let grow to many megabytes.
-    pub fn limit_kernel_buffers(&self) -> io::Result<()> {
-        let socket = SockRef::from(&self.socket);
-        #[cfg(target_os = "linux")]
-        socket.set_tcp_notsent_lowat(bounds::CLIENT_KERNEL_BYTES as u32)?;
-        // The kernel doubles this.
-        socket.set_recv_buffer_size(bounds::CLIENT_KERNEL_BYTES / 2)
+    pub fn link(&self) -> Option<Link> {
+        let Phase::Up(link) = self.phase else { return None };
+        Some(link)
     }
 
     pub fn has_begun(&self) -> bool {
@@ -212,10 +228,15 @@ impl Connection {
             Phase::Stranger { .. } => &mut scratch[..bounds::STRANGER_READ_BYTES],
             _ => scratch,
         };
-        let count = match self.socket.read(room) {
-            Ok(0) => return Err(Ending::Closed),
-            Ok(count) => count,
-            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+        let read = match (self.phase, self.class) {
+            (Phase::Up(_), Class::Votes) => read_timed(&self.socket, room),
+            _ => self.socket.read(room).map(|count| (count, None)),
+        };
+        let count;
+        (count, self.arrived) = match read {
+            Ok((0, _)) => return Err(Ending::Closed),
+            Ok(read) => read,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => (0, None),
             Err(error) => return Err(error.into()),
         };
         // A short read has emptied the socket, so we need not read again. The exception is when the
@@ -249,19 +270,41 @@ impl Connection {
     pub fn deliver(
         &mut self,
         link: Link,
-        limit: usize,
+        (limit, has_classes): (usize, bool),
         events: &mut Vec<LinkEvent>,
     ) -> Result<(), Ending> {
-        let mut reader = self.session.reader();
+        let (mut reader, mut is_astray) = (self.session.reader(), false);
         while let Ok(bytes @ [_, ..]) = reader.fill_buf() {
             self.inbox.take_in(bytes, limit, |frame| {
                 self.frame_sweeps = 0;
-                events.push(LinkEvent::Frame(link, frame));
+                is_astray |= has_classes && Class::of(link, &frame) != self.class;
+                events.extend((!is_astray).then_some(LinkEvent::Frame(link, frame)));
             })?;
             let count = bytes.len();
             reader.consume(count);
         }
-        Ok(())
+        if is_astray { Err(Ending::WrongClass) } else { Ok(()) }
+    }
+
+    /// The newest stamp of the last read. The time of its arrival is known only if it ended the read.
+    pub fn take_stamp(&mut self) -> Option<(Stamp, Option<Moment>)> {
+        let (stamp, is_last) = self.inbox.take_stamp()?;
+        Some((stamp, self.arrived.filter(|_| is_last)))
+    }
+
+    /// Whether it has as much bulk as a server hands to a connection.
+    pub fn is_full(&self) -> bool {
+        self.class == Class::Bulk && self.backlog() >= BULK_ROOM_BYTES
+    }
+
+    /// What is queued and not yet encrypted.
+    pub fn plain_bytes(&self) -> usize {
+        self.outbox.len()
+    }
+
+    pub fn queue_stamp(&mut self, stamp: Stamp) {
+        self.outbox.push_stamp(stamp);
+        self.idle_sweeps = 0;
     }
 
     pub fn backlog(&self) -> usize {
@@ -284,11 +327,13 @@ impl Connection {
 
     /// Marks the connection as a link, and queues a keepalive. That tells whoever dialled that its
     /// key was accepted.
-    pub fn come_up(&mut self, link: Link, payer: Payer) {
+    pub fn come_up(&mut self, link: Link, payer: Payer, queued: Outbox) {
         (self.phase, self.payer, self.place) = (Phase::Up(link), payer, Place::default());
         self.records.end_handshake();
         self.silent_sweeps = 0;
-        self.queue_keepalive();
+        // It gets a record of its own, since the other end takes only short ones until it has seen it.
+        self.session.writer().write_all(&KEEPALIVE.to_le_bytes()).expect("its buffer has no limit");
+        self.outbox = queued;
     }
 
     fn queue_keepalive(&mut self) {
@@ -298,16 +343,17 @@ impl Connection {
         self.idle_sweeps = 0;
     }
 
-    /// Writes until all is sent or the socket is full.
-    pub fn write(&mut self) -> Result<(), Ending> {
+    /// Writes until the socket is full, or all is sent, or `at_most` has been taken from the queue.
+    pub fn write(&mut self, mut at_most: usize) -> Result<(), Ending> {
         if let Some(knock) = self.knock.take_if(|_| self.writable) {
             self.socket.write_all(&knock)?;
         }
-        while self.wants_write() {
+        while self.wants_write() && (at_most > 0 || self.session.wants_write()) {
             if !self.session.wants_write() {
-                let frames = self.outbox.front(ENCRYPT_BYTES_MAX);
+                let frames = self.outbox.front(ENCRYPT_BYTES_MAX.min(at_most));
                 self.unsent = self.session.writer().write_vectored(&frames)?;
                 self.outbox.advance(self.unsent);
+                at_most -= self.unsent;
             }
             match self.session.write_tls(&mut self.socket) {
                 Ok(0) => return Err(Ending::Closed),
@@ -319,7 +365,8 @@ impl Connection {
         Ok(())
     }
 
-    pub fn sweep(&mut self) -> Result<(), Ending> {
+    /// `is_second` says that it carries the bulk between two servers.
+    pub fn sweep(&mut self, is_second: bool) -> Result<(), Ending> {
         let heard = std::mem::take(&mut self.heard) || self.readable;
         self.frame_sweeps += u32::from(self.inbox.capacity() > 0);
         self.silent_sweeps += 1;
@@ -333,7 +380,10 @@ impl Connection {
             Phase::Dialled { patience_sweeps, .. } => (patience_sweeps, Ending::SlowHandshake),
             Phase::Up(_) => {
                 self.tend(heard);
-                (bounds::SILENT_SWEEPS, Ending::Silent)
+                (
+                    if is_second { bounds::BULK_SILENT_SWEEPS } else { bounds::SILENT_SWEEPS },
+                    Ending::Silent,
+                )
             }
         };
         if self.silent_sweeps < patience { Ok(()) } else { Err(ending) }

@@ -3,7 +3,9 @@
 mod accepting;
 mod links;
 mod memory;
+mod paths;
 mod reading;
+mod writing;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,12 +16,14 @@ use std::{
 };
 
 use baton_protocol::{
-    AgencyId, CLIENT_FRAME_BYTES_MAX, Class, Link, LinkEvent, Moment, Outlet, Party, PublicKey,
-    SecretKey, ServerId, World,
+    AgencyId, CLIENT_FRAME_BYTES_MAX, Class, FullLinks, Link, LinkEvent, Moment, Outlet, Party,
+    PublicKey, SecretKey, ServerId, World,
 };
 use mio::{Events, Interest, Poll, Token, net::TcpListener};
+use paths::{OwnLink, Path};
 use rustc_hash::FxHashMap;
 use socket2::SockRef;
+use writing::Turns;
 
 use crate::{
     alarm::Alarm,
@@ -28,9 +32,9 @@ use crate::{
     connection::{Connection, Ending},
     dial::Dial,
     knock::Knocks,
+    pace::Pace,
     passive_links::PassiveLinks,
     rate_limit::RateLimits,
-    syn_filter::SynFilter,
     tls::Tls,
 };
 
@@ -75,12 +79,13 @@ pub struct Endpoint {
     listener: Option<TcpListener>,
     may_accept: bool,
     listener_muted: bool,
-    syn_filter: SynFilter,
 
     /// Tokens rise and are never used again.
     connections: FxHashMap<Token, Connection>,
     last_token: Token,
+    /// Each link's first connection. Between two servers that is for votes, and its path has the other.
     links: FxHashMap<Link, Token>,
+    paths: BTreeMap<ServerId, Path>,
     /// Connections that have yet to prove a key, by the caller that their knock named.
     strangers: BTreeMap<Option<Party>, BTreeSet<Token>>,
     /// The only servers that may connect, by agency.
@@ -92,6 +97,15 @@ pub struct Endpoint {
     /// The connections that are not read in the next poll.
     paused: Vec<Token>,
     write_line: Vec<Token>,
+    /// The connections whose bulk waits for a pace, and when to try them again.
+    held: BTreeSet<Token>,
+    next_write: Moment,
+    /// The pace of all the bulk that crosses our agency's link.
+    uplink: Pace,
+    turns: Turns,
+    own_link: OwnLink,
+    /// Whether a connection that was full has room again, which ends a poll.
+    has_made_room: bool,
     /// What has happened since `poll` last returned.
     events: Vec<LinkEvent>,
     scratch: Vec<u8>,
@@ -131,7 +145,6 @@ impl Endpoint {
             listener: listen.map(|address| bind(&poll, address)).transpose()?,
             may_accept: false,
             listener_muted: false,
-            syn_filter: SynFilter::default(),
             poll,
             connections: FxHashMap::default(),
             last_token: ALARM,
@@ -143,6 +156,13 @@ impl Endpoint {
             limits: RateLimits::default(),
             paused: Vec::new(),
             write_line: Vec::new(),
+            paths: BTreeMap::new(),
+            held: BTreeSet::new(),
+            next_write: Moment::NEVER,
+            uplink: Pace::new(bounds::UPLINK_LEAST),
+            turns: Turns::default(),
+            own_link: OwnLink::new(),
+            has_made_room: false,
             events: Vec::new(),
             scratch: vec![0; bounds::READ_BYTES],
             queued_for_clients: 0,
@@ -176,7 +196,7 @@ impl Endpoint {
         self.wakes
     }
 
-    /// Keeps a link to this server up from now on. Two servers share one connection, which the
+    /// Keeps a link to this server up from now on. Two servers share one link, which the
     /// lower id dials, so both must ask. Any other server that dials is refused.
     pub fn keep_connected(&mut self, server: ServerId) {
         let agency = self.agency_of(server);
@@ -193,8 +213,8 @@ impl Endpoint {
         self.passive.servers.insert(server);
     }
 
-    /// Flushes, and then waits until there are events to append, the deadline has passed, or a
-    /// [`Waker`] or a signal interrupts. It looks at the sockets at least once.
+    /// Flushes, and then waits until there are events to append, the deadline has passed, a full
+    /// link has room again, or a [`Waker`] or a signal interrupts. It looks at the sockets at least once.
     ///
     /// Keepalives are sent from here, so peers drop an endpoint that goes unpolled for two seconds.
     pub fn poll(&mut self, deadline: Moment, events: &mut Vec<LinkEvent>) {
@@ -211,24 +231,30 @@ impl Endpoint {
                 self.dial(now);
             }
             self.flush();
-            if interrupted || now >= deadline || !self.events.is_empty() {
+            if mem::take(&mut self.has_made_room)
+                || interrupted
+                || now >= deadline
+                || !self.events.is_empty()
+            {
                 self.resume_paused();
                 return events.append(&mut self.events);
             }
         }
     }
 
-    /// Sends what is queued: for each link, one pass of encryption and one system call.
-    pub fn flush(&mut self) {
-        let mut line = mem::take(&mut self.write_line);
-        for token in line.drain(..) {
-            let Some(connection) = self.connections.get_mut(&token) else { continue };
-            connection.in_write_line = false;
-            if let Err(ending) = connection.write() {
-                self.end(token, ending);
+    /// The connection on which a link carries this class, if that is up.
+    fn token_of(&self, link: Link, class: Class) -> Option<Token> {
+        match (self.path_of(link), class) {
+            (Some(path), Class::Bulk) => {
+                path.bulk.filter(|it| self.connections[it].link().is_some())
             }
+            _ => self.links.get(&link).copied(),
         }
-        self.write_line = line;
+    }
+
+    fn path_of(&self, link: Link) -> Option<&Path> {
+        let Link::Server(server) = link else { return None };
+        self.paths.get(&server)
     }
 
     fn resume_paused(&mut self) {
@@ -250,7 +276,9 @@ impl Endpoint {
         self.may_accept = self.listener.is_some();
         let mut ended = Vec::new();
         for (&token, connection) in &mut self.connections {
-            match connection.sweep() {
+            let is_between_servers =
+                matches!((self.me, connection.link()), (Party::Server(_), Some(Link::Server(_))));
+            match connection.sweep(is_between_servers && connection.class == Class::Bulk) {
                 Ok(()) => line_up(token, connection, &mut self.limits, &mut self.write_line),
                 Err(ending) => ended.push((token, ending)),
             }
@@ -278,6 +306,11 @@ impl Outlet for Endpoint {
         } else if !self.has_room(to) {
             return self.end(token, Ending::NotReading);
         }
+        let Some(token) = self.token_of(to, Class::of(to, frame)) else {
+            let Link::Server(server) = to else { return };
+            self.paths.entry(server).and_modify(|path| path.early.push(frame));
+            return;
+        };
         let connection = self.connections.get_mut(&token).expect("a link has its connection");
         connection.queue(frame);
         line_up(token, connection, &mut self.limits, &mut self.write_line);
@@ -289,8 +322,8 @@ impl Outlet for Endpoint {
         }
     }
 
-    fn pause(&mut self, from: Link, _: Class) {
-        let Some(&token) = self.links.get(&from) else { return };
+    fn pause(&mut self, from: Link, class: Class) {
+        let Some(token) = self.token_of(from, class) else { return };
         self.connections.entry(token).and_modify(|connection| connection.paused = true);
         self.paused.push(token);
     }
@@ -302,7 +335,14 @@ impl Outlet for Endpoint {
     }
 
     fn backlog(&self, to: Link) -> usize {
-        self.links.get(&to).map_or(0, |token| self.connections[token].backlog())
+        match self.token_of(to, Class::Bulk) {
+            Some(token) => self.connections[&token].backlog(),
+            None => self.path_of(to).map_or(0, |path| path.early.len()),
+        }
+    }
+
+    fn full_links(&self) -> FullLinks {
+        self.links_found_full(steady())
     }
 }
 

@@ -4,9 +4,13 @@ use std::{collections::VecDeque, io::IoSlice, mem};
 
 use bytes::Bytes;
 
+use crate::delay::Stamp;
+
 const PREFIX_BYTES: usize = 4;
 /// A length with no frame behind it, which only shows that the link is alive.
-const KEEPALIVE: u32 = u32::MAX;
+pub const KEEPALIVE: u32 = u32::MAX;
+/// A length with a [`Stamp`] behind it.
+const STAMP: u32 = u32::MAX - 7;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("it sent a frame of {length} bytes, and the limit is {limit}")]
@@ -23,11 +27,17 @@ pub struct Inbox {
     prefix: [u8; PREFIX_BYTES],
     prefix_filled: usize,
     body: Vec<u8>,
+    /// The newest stamp, and whether nothing has come since.
+    stamp: Option<(Stamp, bool)>,
 }
 
 impl Inbox {
     pub fn capacity(&self) -> usize {
         self.body.capacity()
+    }
+
+    pub fn take_stamp(&mut self) -> Option<(Stamp, bool)> {
+        self.stamp.take()
     }
 
     pub fn take_in(
@@ -40,12 +50,13 @@ impl Inbox {
             let part = take(&mut bytes, PREFIX_BYTES - self.prefix_filled);
             self.prefix[self.prefix_filled..][..part.len()].copy_from_slice(part);
             self.prefix_filled += part.len();
+            self.stamp.iter_mut().for_each(|(_, is_last)| *is_last &= part.is_empty());
             if self.prefix_filled < PREFIX_BYTES {
                 return Ok(());
             }
-            let length = u32::from_le_bytes(self.prefix);
-            if length != KEEPALIVE {
-                let length = length as usize;
+            let prefix = u32::from_le_bytes(self.prefix);
+            if prefix != KEEPALIVE {
+                let length = if prefix == STAMP { Stamp::BYTES } else { prefix as usize };
                 if length > limit {
                     return Err(Oversize { length, limit });
                 }
@@ -53,7 +64,11 @@ impl Inbox {
                 if self.body.len() < length {
                     return Ok(());
                 }
-                deliver(mem::take(&mut self.body).into());
+                let body = mem::take(&mut self.body);
+                match body.first_chunk().filter(|_| prefix == STAMP) {
+                    Some(stamp) => self.stamp = Some((Stamp::from_bytes(*stamp), true)),
+                    None => deliver(body.into()),
+                }
             }
             self.prefix_filled = 0;
         }
@@ -98,6 +113,10 @@ impl Outbox {
         self.bytes.extend(&KEEPALIVE.to_le_bytes());
     }
 
+    pub fn push_stamp(&mut self, stamp: Stamp) {
+        self.bytes.extend(STAMP.to_le_bytes().iter().chain(&stamp.to_bytes()));
+    }
+
     pub fn front(&self, at_most: usize) -> [IoSlice<'_>; 2] {
         let (mut first, mut second) = self.bytes.as_slices();
         let first = take(&mut first, at_most);
@@ -130,6 +149,7 @@ mod tests {
             for frame in &frames {
                 outbox.push(frame);
                 outbox.push_keepalive();
+                outbox.push_stamp(Stamp::from_bytes([7; _]));
             }
             while outbox.len() > 0 {
                 for part in outbox.front(piece) {
@@ -138,6 +158,7 @@ mod tests {
                 outbox.advance(piece.min(outbox.len()));
             }
             assert_eq!(arrived, frames, "in pieces of {piece}");
+            assert_eq!(inbox.take_stamp(), Some((Stamp::from_bytes([7; _]), true)));
         }
     }
 

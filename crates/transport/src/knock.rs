@@ -3,25 +3,26 @@
 //!
 //! TLS names the dialler only after we have paid for a key exchange and a signature. Without the
 //! knock all handshakes would share one rate limit, and a flood of them would keep honest servers
-//! out. A knock only decides whose share pays for the handshake, and grants nothing else. So it has
+//! out. A knock only decides whose share pays for the handshake, and which of a server's two connections it is. So it has
 //! no protection against replay: an attacker who can copy one from the wire could as easily cut the
 //! link.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use baton_protocol::{AgencyId, Party, PublicKey, SecretKey, ServerId, World};
+use baton_protocol::{AgencyId, Class, Party, PublicKey, SecretKey, ServerId, World};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use sha2::{Digest, Sha512};
 
 /// The kind of member, its number, and a tag that only it and the server that it dials can make.
 pub type Knock = [u8; 19];
 
-/// A knock's first byte is this or `AGENCY`. No TLS record begins with either.
+/// A knock's first byte is one of these. No TLS record begins with any of them.
 const SERVER: u8 = b'S';
+const SERVER_BULK: u8 = b'B';
 const AGENCY: u8 = b'A';
 
 pub fn begins_a_knock(byte: u8) -> bool {
-    matches!(byte, SERVER | AGENCY)
+    matches!(byte, SERVER | SERVER_BULK | AGENCY)
 }
 
 pub struct Knocks {
@@ -39,24 +40,27 @@ impl Knocks {
         Self { world, me, scalar, secrets: BTreeMap::new() }
     }
 
-    pub fn for_dialling(&mut self, server: ServerId) -> Knock {
-        self.knock(self.me, Party::Server(server)).expect("the server is in the world")
+    pub fn for_dialling(&mut self, server: ServerId, class: Class) -> Knock {
+        self.knock(self.me, class, Party::Server(server)).expect("the server is in the world")
     }
 
     /// Who made this knock for us, if any member did.
-    pub fn caller(&mut self, knock: &Knock) -> Option<Party> {
+    pub fn caller(&mut self, knock: &Knock) -> Option<(Party, Class)> {
         let number = u16::from_le_bytes([knock[1], knock[2]]);
-        let caller = match knock[0] {
-            SERVER => Party::Server(ServerId(number)),
-            _ => Party::Agency(AgencyId(number)),
+        let (caller, class) = match knock[0] {
+            SERVER => (Party::Server(ServerId(number)), Class::Votes),
+            SERVER_BULK => (Party::Server(ServerId(number)), Class::Bulk),
+            _ => (Party::Agency(AgencyId(number)), Class::Bulk),
         };
         // Compare the knocks' hashes, because that comparison takes constant time.
-        (blake3::hash(&self.knock(caller, caller)?) == blake3::hash(knock)).then_some(caller)
+        let expected = self.knock(caller, class, caller)?;
+        (blake3::hash(&expected) == blake3::hash(knock)).then_some((caller, class))
     }
 
     /// The knock of `caller`, who is either we or `other`.
-    fn knock(&mut self, caller: Party, other: Party) -> Option<Knock> {
+    fn knock(&mut self, caller: Party, class: Class, other: Party) -> Option<Knock> {
         let (kind, number) = match caller {
+            Party::Server(server) if class == Class::Bulk => (SERVER_BULK, server.0),
             Party::Server(server) => (SERVER, server.0),
             Party::Agency(agency) => (AGENCY, agency.0),
         };
@@ -95,9 +99,9 @@ mod tests {
         };
         let mut server = knocks(&server_keys[1]);
         for mut caller in [knocks(&server_keys[0]), knocks(&agency_keys[2])] {
-            let knock = caller.for_dialling(ServerId(1));
-            assert_eq!(server.caller(&knock), Some(caller.me));
-            assert_eq!(server.caller(&caller.for_dialling(ServerId(3))), None);
+            let knock = caller.for_dialling(ServerId(1), Class::Bulk);
+            assert_eq!(server.caller(&knock), Some((caller.me, Class::Bulk)));
+            assert_eq!(server.caller(&caller.for_dialling(ServerId(3), Class::Bulk)), None);
             for byte in 0..knock.len() {
                 let mut forged = knock;
                 forged[byte] ^= 1;

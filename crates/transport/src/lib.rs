@@ -18,7 +18,9 @@
 //! # }
 //! ```
 //!
-//! Between an `Up` and its `Down`, frames arrive whole, in order and at most once.
+//! Between an `Up` and its `Down`, frames of one [`Class`](baton_protocol::Class) arrive whole, in order
+//! and once. Two servers have a connection for each class. Bulk is paced (`pace.rs`) by the delay that
+//! the votes meet (`delay.rs`), so that it fills a link and not the link's queue.
 //!
 //! A server reads each agency's traffic only as fast as that agency's share of a core allows, and TCP
 //! makes the sender wait. `bounds.rs` has the shares and the prices, and `rate_limit.rs` applies them.
@@ -27,15 +29,17 @@ mod alarm;
 mod bounds;
 mod clock;
 mod connection;
+mod delay;
 mod dial;
 mod endpoint;
 mod format;
 mod frames;
 mod knock;
+mod pace;
 mod passive_links;
 mod rate_limit;
 mod records;
-mod syn_filter;
+mod socket;
 mod tls;
 
 pub use clock::now;

@@ -17,6 +17,8 @@ pub enum Payer {
     /// Work with no rate limit. A client's reading is such, because it asked for all of it. So are
     /// knocks, which were paid for when their connections were accepted.
     Unlimited,
+    /// An agency's servers' votes, and their bulk.
+    Votes(AgencyId),
     Servers(AgencyId),
     Clients(AgencyId),
     /// Handshakes are paid for apart from links, so that neither can shut out the other.
@@ -40,6 +42,7 @@ impl Payer {
     pub fn share(self) -> &'static Share {
         match self {
             Self::Unlimited => &bounds::UNLIMITED,
+            Self::Votes(_) => &bounds::VOTES,
             Self::Servers(_) => &bounds::SERVERS,
             Self::Clients(_) => &bounds::CLIENTS,
             Self::ServerHandshakes(_) | Self::ClientHandshakes(_) | Self::Anonymous => {
@@ -93,11 +96,6 @@ impl RateLimits {
 
     fn balance(&self, payer: Payer, now: Moment) -> u64 {
         (now - self.solvent_at(payer)).as_micros() as u64 * payer.share().per_mille
-    }
-
-    /// Whether the payer has spent most of what it could save up.
-    pub fn is_low(&self, payer: Payer, now: Moment) -> bool {
-        self.balance(payer, now) < payer.share().burst / 4
     }
 
     /// What the payer's next turn may cost.

@@ -19,10 +19,10 @@ const S1: Link = Link::Server(ServerId(1));
 #[test]
 fn frames_of_every_size_arrive_in_order_both_ways() {
     let (_, mut low, mut high) = Stage::linked_servers();
-    let sizes = [0, 1, 200, 16_380, 16_384, 400_000, 3, 16 << 20, 0, 70];
+    let sizes = [0, 0, 1, 200, 16_380, 16_384, 400_000, 3, 16 << 20, 70];
     let frames: Vec<Vec<u8>> = sizes
         .iter()
-        .map(|size| (0..*size).map(|n: u32| (n % 251 + size) as u8).collect())
+        .map(|size| (0..*size).map(|n: u32| (n % 251 + size) as u8 | Class::BULK_MARK).collect())
         .collect();
     for frame in &frames {
         low.endpoint.send(S1, frame);
@@ -32,6 +32,43 @@ fn frames_of_every_size_arrive_in_order_both_ways() {
     until(&mut [&mut low, &mut high], |all| all.iter().all(|m| m.frames().len() == frames.len()));
     assert!(low.frames() == frames && high.frames() == frames);
     assert_eq!(low.endpoint.backlog(S1), 0);
+}
+
+#[test]
+fn votes_overtake_bulk_and_are_read_while_bulk_is_paused() {
+    let (_, mut low, mut high) = Stage::linked_servers();
+    let bulk = vec![Class::BULK_MARK; 10 << 20];
+    low.endpoint.send(S1, &bulk[..1]);
+    until(&mut [&mut low, &mut high], |all| all[1].frames().len() == 1);
+    low.endpoint.send(S1, &bulk);
+    low.endpoint.send(S1, b"vote");
+    while high.frames().len() == 1 {
+        high.endpoint.pause(S0, Class::Bulk);
+        [&mut low, &mut high].into_iter().for_each(Member::poll);
+    }
+    assert!(high.frames()[1..] == [b"vote"] && low.endpoint.backlog(S1) > 0);
+    until(&mut [&mut low, &mut high], |all| all[1].frames().len() == 3);
+    assert!(high.frames()[2] == bulk);
+}
+
+#[test]
+fn a_link_that_is_closed_loses_both_its_connections_and_comes_back_with_both() {
+    let (_, mut low, mut high) = Stage::linked_servers();
+    for round in 0..4 {
+        let frames = [[round], [Class::BULK_MARK | round]];
+        frames.iter().for_each(|frame| high.endpoint.send(S0, frame));
+        until(&mut [&mut low, &mut high], |all| all[0].frames().len() == 2);
+        assert!(frames.iter().all(|frame| low.frames().contains(&&frame[..])));
+        low.events.clear();
+        if round % 2 == 0 {
+            low.endpoint.close(S1)
+        } else {
+            high.endpoint.close(S0)
+        }
+        until(&mut [&mut low, &mut high], |all| all.iter().all(|it| it.events.len() == 2));
+        assert_eq!(low.events.split_off(0), [Down(S1), Up(S1)]);
+        assert_eq!(high.events.split_off(0), [Down(S0), Up(S0)]);
+    }
 }
 
 #[test]

@@ -1,10 +1,13 @@
 //! `baton status`.
 
+mod links;
+
 use std::{collections::BTreeSet, fmt, process::ExitCode, time::Instant};
 
 use anyhow::Result;
 use baton_client::{ClockError, GroupReport, GroupStall, Progress, Report};
 use baton_protocol::*;
+use links::FullLinkRow;
 use serde::Serialize;
 
 use crate::{
@@ -41,6 +44,7 @@ struct Survey {
     ok: bool,
     regions: Vec<RegionRow>,
     unreachable: Vec<ServerView>,
+    full_links: Vec<FullLinkRow>,
     evidence: BTreeSet<Proof>,
 }
 
@@ -135,6 +139,7 @@ impl Survey {
             ok,
             regions,
             unreachable,
+            full_links: FullLinkRow::all(world, reports),
             evidence,
         }
     }
@@ -193,6 +198,7 @@ impl fmt::Display for Survey {
         if !self.unreachable.is_empty() {
             writeln!(f, "\nunreachable: {}", listed(&self.unreachable))?;
         }
+        self.full_links.iter().try_for_each(|row| writeln!(f, "\n{row}"))?;
         if let Some(warning) = &self.clock_warning {
             writeln!(f, "\nWRONG CLOCK: on this machine {warning}")?;
         }

@@ -11,7 +11,10 @@ use prometheus::{
 use strum::IntoEnumIterator;
 
 use super::{http::Page, reading::Reading};
-use crate::{output::word, view::agency_name};
+use crate::{
+    output::word,
+    view::{agency_name, blame_for},
+};
 
 const VALID: &str = "the names are our own";
 
@@ -33,6 +36,7 @@ pub fn page(world: &Arc<World>, me: ServerId, reading: Option<&Reading>, healthy
         metrics.stalls(&reading.status);
         metrics.throttles(&reading.status);
         metrics.borders(&reading.status);
+        metrics.full_links(&reading.status);
         metrics.incidents(reading);
     }
     let body = TextEncoder::new().encode_to_string(&metrics.registry.gather()).expect(VALID);
@@ -102,6 +106,16 @@ impl Metrics<'_> {
                 held.with_label_values(sides).set(border.held as f64);
                 severed.with_label_values(sides).set(border.severed.into());
             }
+        }
+    }
+
+    fn full_links(&self, status: &ServerStatus) {
+        let help = "The queue on an agency's link, while that makes this server hold traffic back";
+        let gauge = self.gauge("full_link_queue_seconds", help, &["agency", "direction"]);
+        for (link, queue_ms) in &status.full_links {
+            let (agency, direction) = blame_for(self.world, status.server, *link);
+            let sample = gauge.with_label_values(&[&agency_name(self.world, agency), direction]);
+            sample.set(sample.get().max(f64::from(*queue_ms) / 1e3));
         }
     }
 

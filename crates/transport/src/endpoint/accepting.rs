@@ -2,7 +2,7 @@
 
 use std::io::ErrorKind;
 
-use baton_protocol::{Party, ServerId};
+use baton_protocol::{Class, Party, ServerId};
 use mio::{Interest, Token};
 
 use super::{Endpoint, LISTENER};
@@ -21,14 +21,10 @@ impl Endpoint {
             let Some(listener) = self.listener.as_ref().filter(|_| due) else { break };
             let opened = match listener.accept() {
                 Ok((socket, address)) => {
-                    if self.limits.is_low(Payer::Listener, now) {
-                        self.syn_filter.note_late(listener, address);
-                    }
-                    self.open(socket, address, Phase::Stranger { caller: None })
+                    self.open(socket, address, Phase::Stranger { caller: None }, Class::Votes)
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     self.may_accept = false;
-                    self.syn_filter.note_queue_empty(listener);
                     break;
                 }
                 // We have most likely run out of file descriptors. Close a stranger's connection,
@@ -68,7 +64,9 @@ impl Endpoint {
     /// the key or world.
     pub(super) fn identify(&mut self, token: Token) -> Result<(), Ending> {
         let connection = self.connections.get_mut(&token).expect("it is its turn");
-        let caller = connection.read_knock()?.and_then(|knock| self.knocks.caller(&knock));
+        let knocked = connection.read_knock()?.and_then(|knock| self.knocks.caller(&knock));
+        let caller = knocked.map(|(caller, _)| caller);
+        connection.class = knocked.map_or(Class::Votes, |(_, class)| class);
         connection.phase = Phase::Stranger { caller };
         (connection.payer, connection.place) =
             (Payer::for_handshake(&self.world, caller), Place::default());

@@ -2,16 +2,18 @@
 
 use std::{mem, net::SocketAddr, time::Duration};
 
-use baton_protocol::{Link, LinkEvent, Moment, Party, ServerId};
+use baton_protocol::{Class, Link, LinkEvent, Moment, Party, ServerId};
 use mio::{Interest, Token, net::TcpStream};
 
-use super::Endpoint;
+use super::{Endpoint, line_up, paths::Path};
 use crate::{
     bounds,
     clock::steady,
     connection::{Connection, Ending, Phase},
     dial::Attempt,
+    frames::Outbox,
     rate_limit::Payer,
+    socket,
 };
 
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(1);
@@ -37,7 +39,8 @@ impl Endpoint {
         let dial = self.dials.get_mut(&server).expect("its dial is due");
         let Some(address) = dial.next_address(now)? else { return Ok(()) };
         let phase = Phase::Dialled { server, patience_sweeps: dial.patience_sweeps };
-        let token = self.open(TcpStream::connect(address)?, address, phase)?;
+        let class = if matches!(self.me, Party::Server(_)) { Class::Votes } else { Class::Bulk };
+        let token = self.open(TcpStream::connect(address)?, address, phase, class)?;
         self.dials.entry(server).and_modify(|dial| dial.attempt = Attempt::Made(token));
         Ok(())
     }
@@ -59,11 +62,12 @@ impl Endpoint {
         mut socket: TcpStream,
         address: SocketAddr,
         phase: Phase,
+        class: Class,
     ) -> Result<Token, Ending> {
         let (session, payer, knock) = match phase {
             Phase::Dialled { server, .. } => {
-                let payer = self.payer_for(Link::Server(server));
-                (self.tls.dial(server)?, payer, Some(self.knocks.for_dialling(server)))
+                let payer = self.payer_for(Link::Server(server), class);
+                (self.tls.dial(server)?, payer, Some(self.knocks.for_dialling(server, class)))
             }
             _ => (self.tls.accept()?, Payer::Unlimited, None),
         };
@@ -72,15 +76,18 @@ impl Endpoint {
         socket.set_nodelay(true)?;
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.poll.registry().register(&mut socket, token, interest)?;
-        let mut connection = Connection::new(socket, address, session, phase, payer);
+        let mut connection = Connection::new(socket, address, session, phase, class, payer);
         connection.knock = knock;
         self.connections.insert(token, connection);
         Ok(token)
     }
 
-    fn payer_for(&self, link: Link) -> Payer {
+    fn payer_for(&self, link: Link, class: Class) -> Payer {
         match (self.me, link) {
             (Party::Agency(_), _) => Payer::Unlimited,
+            (_, Link::Server(server)) if class == Class::Votes => {
+                Payer::Votes(self.agency_of(server))
+            }
             (_, Link::Server(server)) => Payer::Servers(self.agency_of(server)),
             (_, Link::Client { agency, .. }) => Payer::Clients(agency),
         }
@@ -94,7 +101,7 @@ impl Endpoint {
             }
             Party::Server(server) => self.check_peer(server).map(|()| Link::Server(server))?,
             Party::Agency(agency) => {
-                self.connections[&token].limit_kernel_buffers()?;
+                socket::set_up_for_client(&self.connections[&token].socket)?;
                 let open = &mut self.agency_connections[agency.index()];
                 if *open == bounds::AGENCY_CONNECTIONS_MAX {
                     return Err(Ending::Crowded);
@@ -103,40 +110,79 @@ impl Endpoint {
                 Link::Client { agency, connection: token.0 as u64 }
             }
         };
-        // The new connection replaces any old one, since a server dials again only once it has
-        // given up on that.
-        if let Some(&old) = self.links.get(&link) {
-            self.end(old, Ending::Replaced);
-        }
-        if let Link::Server(server) = link {
-            if let Some(connection) = self.connections.get_mut(&token)
-                && self.passive.servers.contains(&server)
-            {
-                self.passive.adopt(self.poll.registry(), &mut connection.socket, token)?;
-                (connection.passive, connection.muted) = (true, false);
-            }
-            self.dials.entry(server).and_modify(|dial| dial.succeeded());
-            tracing::info!("the link to server {server} is up");
-        }
-        if let Phase::Stranger { caller } = self.connections[&token].phase {
+        let Connection { phase, class, address, .. } = self.connections[&token];
+        let (class, queued) = match (self.me, link) {
+            (Party::Server(_), Link::Server(server)) => (class, self.join_path(token, server)?),
+            _ => (Class::Bulk, None),
+        };
+        if let Phase::Stranger { caller } = phase {
             self.remove_stranger(caller, token);
         }
-        let agency = match link {
-            Link::Server(server) => self.agency_of(server),
-            Link::Client { agency, .. } => agency,
+        let (payer, is_first) = (self.payer_for(link, class), queued.is_none());
+        let is_paced = match link {
+            Link::Server(server) => class == Class::Bulk && self.is_remote(server),
+            Link::Client { .. } => true,
         };
-        self.syn_filter.note_link(self.connections[&token].address, agency);
-        let payer = self.payer_for(link);
-        self.links.insert(link, token);
-        self.connections.entry(token).and_modify(|connection| connection.come_up(link, payer));
-        self.events.push(LinkEvent::Up(link));
+        let connection = self.connections.get_mut(&token).expect("it was just read");
+        (connection.class, connection.is_paced) = (class, is_paced);
+        connection.come_up(link, payer, queued.unwrap_or_default());
+        line_up(token, connection, &mut self.limits, &mut self.write_line);
+        if is_first {
+            self.links.insert(link, token);
+            self.events.push(LinkEvent::Up(link));
+            if let Link::Server(server) = link {
+                self.dials.entry(server).and_modify(|dial| dial.succeeded());
+                tracing::info!("the link to server {server} is up");
+            }
+        }
+        if matches!(link, Link::Server(server) if self.passive.servers.contains(&server)) {
+            self.passive.adopt(self.poll.registry(), &mut connection.socket, token)?;
+            (connection.passive, connection.muted) = (true, false);
+        }
+        match (phase, class) {
+            (Phase::Dialled { server, .. }, Class::Votes) => self.dial_bulk(server, address),
+            _ => Ok(()),
+        }
+    }
+
+    /// Begins a path with its connection for votes, or completes it with the one for bulk. For that one
+    /// it returns what has been queued meanwhile.
+    fn join_path(&mut self, token: Token, server: ServerId) -> Result<Option<Outbox>, Ending> {
+        let Connection { socket, class, .. } = &self.connections[&token];
+        socket::set_up_for_server(socket, *class)?;
+        if *class == Class::Bulk {
+            let path =
+                self.paths.get_mut(&server).filter(|it| it.bulk.is_none_or(|it| it == token));
+            let path = path.ok_or(Ending::Unexpected)?;
+            path.bulk = Some(token);
+            return Ok(Some(mem::take(&mut path.early)));
+        }
+        // The new connection replaces any old one, since a server dials again only once it has
+        // given up on that.
+        if let Some(&old) = self.links.get(&Link::Server(server)) {
+            self.end(old, Ending::Replaced);
+        }
+        self.paths.insert(server, Path::new());
+        Ok(None)
+    }
+
+    fn dial_bulk(&mut self, server: ServerId, address: SocketAddr) -> Result<(), Ending> {
+        let phase = Phase::Dialled { server, patience_sweeps: bounds::HANDSHAKE_SWEEPS_MAX };
+        let token = self.open(TcpStream::connect(address)?, address, phase, Class::Bulk)?;
+        self.paths.entry(server).and_modify(|path| path.bulk = Some(token));
         Ok(())
     }
 
+    /// Closes a connection, and with it the other one of its link.
     pub(super) fn end(&mut self, token: Token, ending: Ending) {
         let Some(Connection { phase, address, .. }) = self.connections.remove(&token) else {
             return;
         };
+        if let Phase::Dialled { server, .. } | Phase::Up(Link::Server(server)) = phase
+            && self.paths.get(&server).is_some_and(|path| path.bulk == Some(token))
+        {
+            return self.end(self.links[&Link::Server(server)], ending);
+        }
         if matches!(
             ending,
             Ending::Tls(_)
@@ -147,6 +193,7 @@ impl Endpoint {
                 | Ending::NotReading
                 | Ending::TooLongToSend(_)
                 | Ending::Chatter
+                | Ending::WrongClass
                 | Ending::NotAPeer
         ) {
             self.complain(format_args!("closed the connection with {address}: {ending}"));
@@ -166,6 +213,9 @@ impl Endpoint {
     }
 
     fn lost(&mut self, server: ServerId, token: Token, ending: &Ending) {
+        if let Some(bulk) = self.paths.remove(&server).and_then(|path| path.bulk) {
+            self.connections.remove(&bulk);
+        }
         tracing::info!("lost the link to server {server}: {ending}");
         let dial = self.dials.get_mut(&server).filter(|dial| dial.attempt == Attempt::Made(token));
         if let Some(dial) = dial {

@@ -1,20 +1,28 @@
 //! Bounds the memory that one agency's links hold, in queues and in frames that are not whole.
 
-use baton_protocol::{Link, Outlet, Party};
+use baton_protocol::{Class, Link, Outlet, Party};
 
 use super::Endpoint;
 use crate::{bounds, connection::Ending};
 
 impl Endpoint {
+    /// The bytes queued on both of a link's connections.
+    fn queued(&self, to: Link) -> usize {
+        let votes = self
+            .token_of(to, Class::Votes)
+            .filter(|it| Some(*it) != self.token_of(to, Class::Bulk));
+        self.backlog(to) + votes.map_or(0, |token| self.connections[&token].backlog())
+    }
+
     /// Whether another frame may be queued. An agency's servers share one limit, but each may
     /// always queue its equal part of it. So one server that does not read cannot block the others.
     pub(super) fn has_room(&self, to: Link) -> bool {
         let (Party::Server(_), Link::Server(server)) = (self.me, to) else {
-            return self.backlog(to) < bounds::CLIENT_QUEUE_BYTES;
+            return self.queued(to) < bounds::CLIENT_QUEUE_BYTES;
         };
         let peers = &self.peers[self.agency_of(server).index()];
-        let backlogs = peers.iter().map(|peer| self.backlog(Link::Server(*peer)));
-        self.backlog(to) * peers.len() < bounds::AGENCY_SERVERS_QUEUE_BYTES
+        let backlogs = peers.iter().map(|peer| self.queued(Link::Server(*peer)));
+        self.queued(to) * peers.len() < bounds::AGENCY_SERVERS_QUEUE_BYTES
             || backlogs.sum::<usize>() < bounds::AGENCY_SERVERS_QUEUE_BYTES
     }
 
@@ -43,9 +51,9 @@ impl Endpoint {
     /// its agency's honest servers cut off whenever they sent a long one.
     pub(super) fn evict_hoarding_servers(&mut self) {
         let Party::Server(_) = self.me else { return };
-        let servers = self.links.iter().filter_map(|(link, token)| {
-            let Link::Server(server) = link else { return None };
-            let (connection, agency) = (&self.connections[token], self.agency_of(*server));
+        let servers = self.connections.iter().filter_map(|(token, connection)| {
+            let Link::Server(server) = connection.link()? else { return None };
+            let agency = self.agency_of(server);
             Some((connection.partial_age(), connection.partial_bytes(), *token, agency.index()))
         });
         let mut newest_first = Vec::from_iter(servers);

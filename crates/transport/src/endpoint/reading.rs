@@ -2,13 +2,13 @@
 
 use std::{io::ErrorKind, mem, time::Duration};
 
-use baton_protocol::{CLIENT_FRAME_BYTES_MAX, Link, Moment};
+use baton_protocol::{CLIENT_FRAME_BYTES_MAX, Link, Moment, Party, ServerId};
 use mio::{Interest, Token};
 
 use super::{Endpoint, LISTENER, WAKER, line_up};
 use crate::{
     bounds::{self, price},
-    clock::steady,
+    clock::{self, steady},
     connection::{Ending, Phase},
     rate_limit::Payer,
 };
@@ -18,9 +18,9 @@ impl Endpoint {
     /// interrupted the wait.
     pub(super) fn wait(&mut self, deadline: Moment) -> bool {
         let now = steady();
-        let timers = [self.next_sweep, self.next_dial, self.passive.next_glance()];
+        let timers = [self.next_sweep, self.next_dial, self.next_write, self.passive.next_glance()];
         let until = timers.into_iter().fold(deadline.min(self.next_read(now)), Moment::min);
-        let timeout = if until <= now || !self.events.is_empty() {
+        let timeout = if until <= now || !self.events.is_empty() || self.has_made_room {
             Some(Duration::ZERO)
         } else {
             self.alarm.timeout(now, until)
@@ -134,9 +134,21 @@ impl Endpoint {
             self.connections.entry(token).and_modify(|it| it.place = it.place.after(cost));
             if let Link::Server(server) = link {
                 self.passive.note_read(server, bytes, steady);
+                self.take_stamp(token, server, now);
             }
+            cost = cost.max(self.toll(clock::now(), payer, bytes));
         }
         cost
+    }
+
+    fn take_stamp(&mut self, token: Token, server: ServerId, now: Moment) {
+        if let Some((stamp, arrived)) =
+            self.connections.get_mut(&token).and_then(|it| it.take_stamp())
+            && let Some(path) = self.paths.get_mut(&server)
+        {
+            path.delay.on_stamp(now, stamp, arrived);
+            self.pulse(steady(), server, false);
+        }
     }
 
     /// Reads once from the socket, and returns how many bytes came. It adds the work to `cost` even
@@ -179,7 +191,8 @@ impl Endpoint {
                     Link::Server(_) => bounds::server_frame_bytes(self.me),
                     Link::Client { .. } => CLIENT_FRAME_BYTES_MAX,
                 };
-                connection.deliver(link, limit, &mut self.events)?;
+                let has_classes = matches!(self.me, Party::Server(_));
+                connection.deliver(link, (limit, has_classes), &mut self.events)?;
             }
         }
         Ok(())

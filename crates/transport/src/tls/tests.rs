@@ -136,7 +136,14 @@ fn endings(fixture: &Fixture, protocol: String, theirs: Format) -> [String; 2] {
     let open = |socket, session| {
         let (socket, phase) =
             (mio::net::TcpStream::from_std(socket), Phase::Stranger { caller: None });
-        connection::Connection::new(socket, address, session, phase, Payer::Unlimited)
+        connection::Connection::new(
+            socket,
+            address,
+            session,
+            phase,
+            baton_protocol::Class::Votes,
+            Payer::Unlimited,
+        )
     };
     let mut dialling = open(near.try_clone().unwrap(), agency.dial(DIALLED).unwrap());
     let mut listening = open(listener.accept().unwrap().0, server.accept().unwrap());

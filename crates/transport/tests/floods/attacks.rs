@@ -151,6 +151,20 @@ impl Arena {
         });
     }
 
+    /// A stamp every 20 ms, by a clock that loses this much each time, which reports this queue.
+    pub fn stamps(&self, party: Party, loses_ms: u32, queue_ms: u16) {
+        let mut lost_us = 0_u32;
+        self.on_a_link(party, Vec::new(), move |stream| {
+            thread::sleep(Duration::from_millis(20));
+            lost_us += 1_000 * loses_ms;
+            // The victim has the same clock, so this echo tells it of no distance.
+            let echo = now().steady.0 as u32;
+            let sent = echo.wrapping_sub(lost_us).to_le_bytes();
+            let (mark, queue) = ((u32::MAX - 7).to_le_bytes(), (20 * queue_ms).to_le_bytes());
+            stream.write_all(&[&mark[..], &sent, &echo.to_le_bytes(), &queue].concat())
+        });
+    }
+
     /// Most of a frame, and then just enough of the rest to keep the link open.
     pub fn unfinished_frame(&self, party: Party, length: usize) {
         let mut opening = framed(&vec![0; length]);

@@ -3,6 +3,7 @@
 
 #[allow(dead_code)]
 mod attacks;
+mod pacing;
 #[allow(dead_code)]
 #[path = "../support/mod.rs"]
 mod support;
@@ -176,6 +177,17 @@ fn a_server_may_send_a_server_only_frames_that_a_node_accepts() {
     for (length, frames) in [(PEER_FRAME_BYTES_MAX, 2), (PEER_FRAME_BYTES_MAX + 1, 0)] {
         let events = events_from(&arena, &mut victim, peer(0), 0, &framed(&vec![0; length]));
         assert_eq!(events.len(), 2 + frames);
+    }
+}
+
+#[test]
+fn bulk_on_the_connection_for_votes_closes_the_link() {
+    let (arena, mut victim) = Arena::with_victim();
+    for (first, frames) in [(Class::BULK_MARK - 1, 2), (Class::BULK_MARK, 0)] {
+        assert_eq!(
+            events_from(&arena, &mut victim, peer(0), 0, &framed(&[first])).len(),
+            2 + frames
+        );
     }
 }
 

@@ -5,7 +5,12 @@ use super::*;
 
 fn report(standing: Standing, tick: u32, held: u64) -> Report {
     let replica = ReplicaStatus { standing, ..replica_status(tick, held) };
-    Report { replicas: vec![replica], convictions: Vec::new(), false_evidence: 0 }
+    Report {
+        replicas: vec![replica],
+        convictions: Vec::new(),
+        false_evidence: 0,
+        full_links: Vec::new(),
+    }
 }
 
 #[test]

@@ -15,7 +15,12 @@ fn reading(fixture: &Fixture, standing: Standing, tick: u32) -> Reading {
             steady: Moment(0),
             unix_us: fixture.world.schedule().due_us(Tick(11)) + 3_500_000,
         },
-        status: ServerStatus { server: ServerId(0), replicas: vec![replica], evidence },
+        status: ServerStatus {
+            server: ServerId(0),
+            replicas: vec![replica],
+            evidence,
+            full_links: Vec::new(),
+        },
         paths: [(Path::LeaderLate, 3)].into(),
     }
 }

@@ -134,7 +134,12 @@ impl FakeServer {
             }
             Request::Status => {
                 let (server, evidence) = (self.id, self.evidence.clone());
-                Response::Status(Box::new(ServerStatus { server, replicas: vec![], evidence }))
+                Response::Status(Box::new(ServerStatus {
+                    server,
+                    replicas: vec![],
+                    evidence,
+                    full_links: Vec::new(),
+                }))
             }
         };
         self.responses.push(response);

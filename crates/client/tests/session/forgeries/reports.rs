@@ -5,7 +5,12 @@ use baton_protocol::testing::replica_status;
 use super::*;
 
 fn account(replicas: Vec<ReplicaStatus>, evidence: Vec<Evidence>) -> Response {
-    Response::Status(Box::new(ServerStatus { server: ServerId(0), replicas, evidence }))
+    Response::Status(Box::new(ServerStatus {
+        server: ServerId(0),
+        replicas,
+        evidence,
+        full_links: Vec::new(),
+    }))
 }
 
 /// The reports of servers 0 and 1, when these answers come.
@@ -47,7 +52,12 @@ fn evidence_convicts_only_if_it_holds_and_only_so_much_is_checked() {
 fn progress(said: &[&[ReplicaStatus]]) -> (usize, Option<Progress>) {
     let world = Fixture::grid(2, 1, 1).world;
     let report = |replicas: &&[ReplicaStatus]| {
-        Some(Report { replicas: replicas.to_vec(), convictions: Vec::new(), false_evidence: 0 })
+        Some(Report {
+            replicas: replicas.to_vec(),
+            convictions: Vec::new(),
+            false_evidence: 0,
+            full_links: Vec::new(),
+        })
     };
     let reports = Vec::from_iter(world.edition().server_ids().zip(said.iter().map(report)));
     let group = GroupReport::all(&world, &reports).remove(0);
@@ -115,7 +125,12 @@ fn a_group_is_stalled_if_more_than_f_say_so_and_at_most_f_deny_it() {
         let said = [vec![stalled.clone(); saying_so], vec![well.clone(); denying]].concat();
         let report = |stall| {
             let replicas = vec![ReplicaStatus { stall, ..replica_status(40, 0) }];
-            Some(Report { replicas, convictions: Vec::new(), false_evidence: 0 })
+            Some(Report {
+                replicas,
+                convictions: Vec::new(),
+                false_evidence: 0,
+                full_links: Vec::new(),
+            })
         };
         let reports =
             Vec::from_iter(world.edition().server_ids().zip(said.into_iter().map(report)));

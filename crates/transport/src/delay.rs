@@ -1,0 +1,210 @@
+//! Measures the queues between two servers, from stamps that travel with their votes.
+//!
+//! A stamp carries its time of sending. The clocks need not agree: only the rise over the shortest
+//! recent delay counts, and that rise is the queue. Each stamp also reports the queue the other way.
+
+use std::{collections::VecDeque, time::Duration};
+
+use baton_protocol::Moment;
+
+use crate::pace::Sighting;
+
+/// Stamps ride on votes no more often than this.
+const STAMP_EVERY: Duration = Duration::from_millis(10);
+/// Where no votes go, a stamp is sent by itself after this much bulk, or after `PULSE_EVERY` while bulk
+/// is held back. So a quiet path costs no packets.
+const PULSE_BYTES: usize = 16 << 10;
+const PULSE_EVERY: Duration = Duration::from_millis(100);
+/// The queue is the shortest of this many delays, or of two if the others are a round old. That leaves
+/// out jitter, and a packet that was lost and sent again.
+const SAMPLES: usize = 3;
+const ROUND_LEAST: Duration = Duration::from_millis(50);
+const ROUND_MAX: Duration = Duration::from_millis(500);
+/// The shortest delay is forgotten after one or two of these, since routes change and clocks drift.
+const MEMORY: Duration = Duration::from_secs(10);
+
+/// Times are in microseconds, and wrap round.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stamp {
+    sent: u32,
+    /// The `sent` of the receiver's last stamp, plus the time that the sender has held it.
+    echo: u32,
+    /// The queue toward the sender, in tenths of a millisecond, unless it does not know.
+    queue: Option<u16>,
+    /// Whether the sender wants a stamp back soon.
+    asks: bool,
+}
+
+impl Stamp {
+    pub const BYTES: usize = 10;
+    const UNKNOWN: u16 = u16::MAX >> 1;
+
+    pub fn to_bytes(self) -> [u8; Self::BYTES] {
+        let last = self.queue.unwrap_or(Self::UNKNOWN) << 1 | u16::from(self.asks);
+        let mut bytes = [0; _];
+        bytes[..4].copy_from_slice(&self.sent.to_le_bytes());
+        bytes[4..8].copy_from_slice(&self.echo.to_le_bytes());
+        bytes[8..].copy_from_slice(&last.to_le_bytes());
+        bytes
+    }
+
+    pub fn from_bytes([a, b, c, d, e, f, g, h, last @ ..]: [u8; Self::BYTES]) -> Self {
+        let last = u16::from_le_bytes(last);
+        Self {
+            sent: u32::from_le_bytes([a, b, c, d]),
+            echo: u32::from_le_bytes([e, f, g, h]),
+            queue: Some(last >> 1).filter(|queue| *queue != Self::UNKNOWN),
+            asks: last & 1 == 1,
+        }
+    }
+}
+
+/// The lowest of the values of the last one or two periods of `MEMORY`.
+#[derive(Default)]
+struct Lowest {
+    periods: [Option<i64>; 2],
+    period_began: Moment,
+}
+
+impl Lowest {
+    fn note(&mut self, now: Moment, value: i64) -> i64 {
+        if now - self.period_began >= MEMORY {
+            (self.periods, self.period_began) = ([self.periods[1], None], now);
+        }
+        self.periods[1] = Some(self.periods[1].map_or(value, |it| it.min(value)));
+        self.periods.into_iter().flatten().fold(value, i64::min)
+    }
+}
+
+#[derive(Default)]
+pub struct Delay {
+    /// The `sent` of the other's last stamp, and when that arrived.
+    last: Option<(u32, Moment)>,
+    /// The first difference between the clocks. Delays count from it, so that they do not wrap round.
+    offset: Option<u32>,
+    shortest: Lowest,
+    quickest: Lowest,
+    round: Duration,
+    /// The queues that the last few stamps met on their way here, newest first.
+    inward: VecDeque<(Moment, Duration)>,
+    outward: Option<Duration>,
+    stamped: Moment,
+    bulk_since_stamp: usize,
+    is_asked: bool,
+}
+
+impl Delay {
+    /// `arrived` is when the kernel got the stamp, if that is known.
+    pub fn on_stamp(&mut self, now: Moment, stamp: Stamp, arrived: Option<Moment>) {
+        self.is_asked |= stamp.asks;
+        self.outward = stamp.queue.map(|it| Duration::from_micros(100 * u64::from(it)));
+        let Some(arrived) = arrived else { return };
+        let difference = (arrived.0 as u32).wrapping_sub(stamp.sent);
+        let delay =
+            i64::from(difference.wrapping_sub(*self.offset.get_or_insert(difference)) as i32);
+        let queue = Duration::from_micros((delay - self.shortest.note(now, delay)) as u64);
+        let recent = self.inward.iter().take_while(|(at, _)| now - *at < ROUND_LEAST).count();
+        self.inward.truncate(recent.clamp(1, SAMPLES - 1));
+        self.inward.push_front((now, queue));
+        self.last = Some((stamp.sent, arrived));
+        if stamp.queue.is_some() {
+            let round_trip = (arrived.0 as u32).wrapping_sub(stamp.echo);
+            let quickest = self.quickest.note(now, round_trip.into());
+            self.round = Duration::from_micros(quickest as u64) + 2 * STAMP_EVERY;
+        }
+    }
+
+    pub fn sent_bulk(&mut self, bytes: usize) {
+        self.bulk_since_stamp += bytes;
+    }
+
+    /// The stamp to send now, if one is due. One is cheap if it `rides` with something else.
+    pub fn stamp(&mut self, now: Moment, rides: bool, is_held: bool) -> Option<Stamp> {
+        let asks =
+            self.bulk_since_stamp >= PULSE_BYTES || (is_held && now - self.stamped >= PULSE_EVERY);
+        if now - self.stamped < STAMP_EVERY || !(rides || asks || self.is_asked) {
+            return None;
+        }
+        (self.stamped, self.bulk_since_stamp, self.is_asked) = (now, 0, false);
+        let held =
+            |(sent, arrived): (u32, Moment)| sent.wrapping_add((now - arrived).as_micros() as u32);
+        let tenths =
+            |it: Sighting| (it.queue.as_micros() / 100).min(u128::from(Stamp::UNKNOWN - 1));
+        Some(Stamp {
+            sent: now.0 as u32,
+            echo: self.last.map_or(0, held),
+            queue: self.inward().map(|it| tenths(it) as u16),
+            asks,
+        })
+    }
+
+    /// The queue on the way here.
+    pub fn inward(&self) -> Option<Sighting> {
+        self.inward.iter().map(|(_, queue)| self.sighting(*queue)).min_by_key(|it| it.queue)
+    }
+
+    /// The queue on the way there, as the other end reports it.
+    pub fn outward(&self) -> Option<Sighting> {
+        self.outward.map(|queue| self.sighting(queue))
+    }
+
+    fn sighting(&self, queue: Duration) -> Sighting {
+        Sighting { queue, round: self.round.clamp(ROUND_LEAST, ROUND_MAX) }
+    }
+}
+
+/// What a flow goes by while nothing is known: TCP's own limits then have to do.
+pub const NO_QUEUE: Sighting = Sighting { queue: Duration::ZERO, round: ROUND_LEAST };
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    /// Sends a stamp that takes this long, between clocks that are this far apart.
+    fn pass(from: &mut Delay, to: &mut Delay, (sent, arrived): (Moment, Moment)) {
+        let stamp = from.stamp(sent, true, false).unwrap();
+        to.on_stamp(arrived, Stamp::from_bytes(stamp.to_bytes()), Some(arrived));
+    }
+
+    #[test]
+    fn both_ends_learn_of_a_queue_one_way_whatever_their_clocks_read() {
+        for skew in [0, 7_000_000, u64::from(u32::MAX) - 1_100_000, 1 << 31] {
+            let (mut a, mut b, mut now) = (Delay::default(), Delay::default(), Moment(1_000_000));
+            // One late stamp is not yet a queue.
+            for (queue_ms, believed_ms) in
+                [(0, 0), (90, 0), (0, 0), (12, 0), (30, 12), (30, 30), (0, 0)]
+            {
+                let at_b = now + (40 + queue_ms) * MS;
+                pass(&mut a, &mut b, (now, Moment(at_b.0 + skew)));
+                now = at_b + 45 * MS;
+                pass(&mut b, &mut a, (Moment(at_b.0 + skew) + 5 * MS, now));
+                assert_eq!(a.outward().unwrap().queue, believed_ms * MS);
+                assert_eq!(a.outward().unwrap().round, 100 * MS);
+                assert_eq!(a.inward().unwrap().queue, Duration::ZERO);
+            }
+        }
+    }
+
+    #[test]
+    fn a_quiet_path_gets_no_stamps_of_its_own_and_a_busy_one_is_answered() {
+        let (mut a, mut b, now) = (Delay::default(), Delay::default(), Moment(1_000_000));
+        a.sent_bulk(PULSE_BYTES - 1);
+        assert_eq!((a.stamp(now, false, false), b.stamp(now, false, false)), (None, None));
+        a.sent_bulk(1);
+        b.on_stamp(now, a.stamp(now, false, false).unwrap(), Some(now));
+        a.on_stamp(now, b.stamp(now, false, false).unwrap(), Some(now));
+        assert_eq!(a.stamp(now + PULSE_EVERY, false, false), None, "an answer draws no answer");
+    }
+
+    #[test]
+    fn no_stamp_can_make_a_round_too_short_or_too_long() {
+        let mut delay = Delay::default();
+        for (n, byte) in (1..).zip([0, 1, 0x7f, 0x80, 0xfd, 0xff]) {
+            let now = Moment(n * 20_000_000);
+            delay.on_stamp(now, Stamp::from_bytes([byte; _]), Some(now));
+            assert!((ROUND_LEAST..=ROUND_MAX).contains(&delay.inward().unwrap().round));
+        }
+    }
+}

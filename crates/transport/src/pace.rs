@@ -1,0 +1,144 @@
+//! How fast bulk may go, so that the queue which it shares with votes stays short.
+//!
+//! That queue is in an agency's router, where no priority of ours counts. So each flow of bulk watches
+//! it (`delay.rs`), and slows down while it is longer than the flow's target. A small flow has a high
+//! target and a large flow a low one. So the large ones give way first, flows tend to equal rates, and
+//! a tick's ordinary traffic is not held up at all.
+
+use std::time::Duration;
+
+use baton_protocol::{Moment, Now};
+
+/// The target is this many seconds, plus the time that `OWN_BYTES` take at the flow's rate, up to
+/// `TARGET_MAX`.
+const TARGET: f64 = 0.004;
+const OWN_BYTES: f64 = 8_000.0;
+const TARGET_MAX: f64 = 0.040;
+/// A flow that has not met a queue may send this many bytes a second, or `HEADROOM` times what it has
+/// lately used. The second lets a tick's bytes leave in a small part of the tick.
+const START: f64 = 6e6;
+const HEADROOM: f64 = 8.0;
+/// The time over which use is averaged, in seconds.
+const LATELY: f64 = 0.15;
+/// In each round the rate changes by this times the queue's error, as a share of a round.
+const GAIN: f64 = 0.1;
+/// After this many rounds under its target, the rate doubles in each round.
+const CALM_ROUNDS: f64 = 16.0;
+/// What may be saved up, so that ordinary traffic leaves at once: this many seconds, up to `BURST_BYTES`.
+const BURST: f64 = 0.020;
+const BURST_BYTES: f64 = 128e3;
+/// A flow that is held back sends this many seconds' worth at a time, and at least a packet.
+const PIECE: f64 = 0.002;
+const PACKET_BYTES: f64 = 1_400.0;
+/// A flow is congested for this long after it was last over its target.
+pub const CONGESTED_FOR: Duration = Duration::from_secs(2);
+/// Congested flows rest for this long, this often, all at the same moment by the wall clock. Otherwise
+/// their own queue would come to pass for the path's shortest delay.
+const REST_US: i64 = 40_000;
+const REST_EVERY_US: i64 = 5_000_000;
+
+/// What is known of a queue.
+#[derive(Clone, Copy, Debug)]
+pub struct Sighting {
+    pub queue: Duration,
+    /// How long a change of rate takes to show in it.
+    pub round: Duration,
+}
+
+pub struct Pace {
+    /// In bytes a second: the least rate, what the path is thought to carry, and what was lately sent.
+    least: f64,
+    rate: f64,
+    used: f64,
+    /// The share of `rate` that may go now. It follows the queue at once, while `rate` follows it slowly.
+    brake: f64,
+    tokens: f64,
+    updated: Moment,
+    over_target: Option<Moment>,
+}
+
+impl Pace {
+    pub fn new(least_bytes_per_s: usize) -> Self {
+        Self {
+            least: least_bytes_per_s as f64,
+            rate: START,
+            used: 0.0,
+            brake: 1.0,
+            tokens: BURST_BYTES,
+            updated: Moment(0),
+            over_target: None,
+        }
+    }
+
+    /// Brings the rate and the allowance up to date. Call it before any of the others.
+    pub fn update(&mut self, now: Now, Sighting { queue, round }: Sighting) {
+        let elapsed = (now.steady - self.updated).as_secs_f64();
+        let burst = (self.bytes_per_s() * BURST).min(BURST_BYTES).max(2.0 * self.piece() as f64);
+        self.tokens = (self.tokens + self.bytes_per_s() * elapsed).min(burst);
+        (self.used, self.updated) = (self.used * (-elapsed / LATELY).exp(), now.steady);
+
+        let round = round.as_secs_f64();
+        let target = (TARGET + OWN_BYTES / self.used.max(1.0)).min(TARGET_MAX);
+        let error = (target - queue.as_secs_f64()) / round;
+        if error < 0.0 {
+            self.over_target = Some(now.steady);
+        }
+        if error < -0.25 {
+            // Headroom is only a guess, and the guess was wrong.
+            self.rate = self.rate.min(2.0 * self.used);
+        }
+        let calm = self.over_target.map_or(f64::MAX, |at| (now.steady - at).as_secs_f64() / round);
+        let change = (GAIN * error + (calm / CALM_ROUNDS).powi(4)).clamp(-0.3, 0.7);
+        self.rate *= (change * (elapsed / round).min(4.0)).exp();
+        self.rate = self.rate.min(START.max(HEADROOM * self.used)).max(self.least);
+
+        let rests = self.is_congested() && now.unix_us.rem_euclid(REST_EVERY_US) < REST_US;
+        self.brake = if rests { 0.0 } else { (1.0 + error / 2.0).max(0.0) };
+    }
+
+    pub fn bytes_per_s(&self) -> f64 {
+        (self.rate * self.brake).max(self.least)
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.over_target.is_some_and(|at| self.updated - at < CONGESTED_FOR)
+    }
+
+    /// How much to send at a time while others wait.
+    pub fn piece(&self) -> usize {
+        (self.bytes_per_s() * PIECE).max(PACKET_BYTES) as usize
+    }
+
+    /// What may go now. A piece may go while this is above zero, and is paid for afterwards.
+    pub fn allowance(&self) -> usize {
+        self.tokens as usize
+    }
+
+    pub fn spend(&mut self, bytes: usize) {
+        self.tokens -= bytes as f64;
+        self.note(bytes);
+    }
+
+    /// Counts bytes as used, for a flow that is held to its pace by other means than the allowance.
+    pub fn note(&mut self, bytes: usize) {
+        self.used += bytes as f64 / LATELY;
+    }
+
+    /// How long to wait before trying again. It is never long, since the pace may rise meanwhile.
+    pub fn wait(&self) -> Duration {
+        let seconds = (1.0 - self.tokens) / self.bytes_per_s();
+        Duration::from_secs_f64(seconds.clamp(PIECE, BURST))
+    }
+}
+
+/// The queue on our own link, which every path shares, from one sighting for each other agency. It is
+/// the (f+1)th shortest, so f liars can neither hide it nor invent it.
+pub fn shared(mut sightings: Vec<Sighting>, f: usize) -> Option<Sighting> {
+    sightings.sort_unstable_by_key(|it| it.queue);
+    let queue = sightings.get(f)?.queue;
+    sightings.sort_unstable_by_key(|it| it.round);
+    Some(Sighting { queue, round: sightings[f].round })
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,114 @@
+//! The law, on a made-up link: one queue, whose length each flow learns a round trip late.
+
+use std::collections::VecDeque;
+
+use super::*;
+
+const MS: Duration = Duration::from_millis(1);
+/// 100 Mbit/s.
+const LINK: f64 = 12.5e6;
+
+#[derive(Default, Debug)]
+struct Outcome {
+    /// For each millisecond, the queue in milliseconds.
+    queues: Vec<f64>,
+    /// For each flow: the bytes sent, and the longest that it had something waiting, in milliseconds.
+    sent: Vec<f64>,
+    longest_wait: Vec<u64>,
+}
+
+impl Outcome {
+    fn queue_p99(&self) -> f64 {
+        let mut queues = self.queues.clone();
+        queues.sort_by(f64::total_cmp);
+        queues[queues.len() * 99 / 100]
+    }
+
+    fn share(&self, link: f64) -> f64 {
+        self.sent.iter().sum::<f64>() / (link * self.queues.len() as f64 / 1e3)
+    }
+}
+
+/// Each flow is offered its bytes once a tick. Only what happens from `from_ms` on is counted.
+fn run(
+    per_tick: &[usize],
+    round_trip_ms: usize,
+    link: impl Fn(u64) -> f64,
+    (from_ms, until_ms): (u64, u64),
+) -> Outcome {
+    let mut flows = Vec::from_iter(per_tick.iter().map(|_| (Pace::new(4_000), 0, 0)));
+    let (sent, longest_wait) = (vec![0.0; flows.len()], vec![0; flows.len()]);
+    let mut outcome = Outcome { queues: Vec::new(), sent, longest_wait };
+    let (mut queued, mut seen) = (0.0, VecDeque::from(vec![0.0; round_trip_ms + 15]));
+    for ms in 0..until_ms {
+        let now = Now { steady: Moment(1_000 * ms), unix_us: 1_000 * ms as i64 + 1_000_000 };
+        let queue = Duration::from_secs_f64(seen.pop_front().unwrap());
+        let counts = ms >= from_ms;
+        for (n, (pace, waiting, waited)) in flows.iter_mut().enumerate() {
+            *waiting += if ms % 50 == 0 { per_tick[n] } else { 0 };
+            pace.update(now, Sighting { queue, round: (round_trip_ms as u32 + 20) * MS });
+            while *waiting > 0 && pace.allowance() > 0 {
+                let bytes = pace.piece().min(*waiting);
+                pace.spend(bytes);
+                (*waiting, queued) = (*waiting - bytes, queued + bytes as f64);
+                outcome.sent[n] += if counts { bytes as f64 } else { 0.0 };
+            }
+            *waited = if *waiting > 0 && counts { *waited + 1 } else { 0 };
+            outcome.longest_wait[n] = outcome.longest_wait[n].max(*waited);
+        }
+        // The link drops what it cannot queue.
+        queued = (queued - link(ms) / 1e3).clamp(0.0, link(ms) / 4.0);
+        seen.push_back(queued / link(ms));
+        outcome.queues.extend(counts.then_some(1e3 * queued / link(ms)));
+    }
+    println!(
+        "queue p99 {:.0} ms, share {:.2}, waits {:?} ms",
+        outcome.queue_p99(),
+        outcome.share(link(until_ms)),
+        &outcome.longest_wait[..per_tick.len().min(4)]
+    );
+    outcome
+}
+
+#[test]
+fn ordinary_traffic_never_waits() {
+    assert_eq!(run(&[65_000; 3], 30, |_| LINK, (0, 10_000)).longest_wait, [0; 3]);
+}
+
+#[test]
+fn a_sudden_flow_that_the_link_can_carry_has_caught_up_within_two_ticks() {
+    assert!(run(&[600_000], 30, |_| 3.0 * LINK, (0, 5_000)).longest_wait[0] < 100);
+}
+
+#[test]
+fn overload_fills_the_link_and_not_its_queue() {
+    for (flows, round_trip_ms, most_ms) in
+        [(1, 30, 15.0), (4, 30, 15.0), (30, 30, 35.0), (4, 150, 40.0)]
+    {
+        let outcome = run(&vec![1_000_000; flows], round_trip_ms, |_| LINK, (4_000, 20_000));
+        assert!(outcome.queue_p99() < most_ms && outcome.share(LINK) > 0.9, "{flows} flows");
+    }
+}
+
+#[test]
+fn a_small_flow_does_not_wait_beside_a_large_one() {
+    let outcome = run(&[2_000_000, 30_000], 30, |_| LINK, (3_000, 20_000));
+    assert_eq!(outcome.longest_wait[1], 0);
+}
+
+#[test]
+fn a_link_that_shrinks_is_followed_down_and_then_up_again() {
+    let link = |ms| if (3_000..10_000).contains(&ms) { LINK / 10.0 } else { LINK };
+    assert!(run(&[1_000_000; 3], 30, link, (6_000, 9_999)).queue_p99() < 50.0);
+    assert!(run(&[1_000_000; 3], 30, link, (11_500, 14_000)).share(LINK) > 0.8);
+}
+
+#[test]
+fn f_liars_can_neither_hide_a_queue_nor_invent_one() {
+    let of = |queues: &[u32], f| {
+        let sightings = queues.iter().map(|ms| Sighting { queue: *ms * MS, round: 50 * MS });
+        shared(sightings.collect(), f).map(|it| it.queue.as_millis())
+    };
+    assert_eq!([of(&[0, 20, 25], 1), of(&[900, 1, 2], 1)], [Some(20), Some(2)]);
+    assert_eq!([of(&[0, 0, 20, 25, 30], 2), of(&[900], 1)], [Some(20), None]);
+}
