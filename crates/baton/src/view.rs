@@ -7,7 +7,7 @@ mod world;
 
 use std::fmt;
 
-use baton_protocol::{AgencyId, ServerId, World};
+use baton_protocol::{AgencyId, FullLink, ServerId, World};
 pub use certificate::CertificateView;
 pub use entity::EntityView;
 pub use event::EventView;

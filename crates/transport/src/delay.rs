@@ -7,8 +7,6 @@ use std::{collections::VecDeque, time::Duration};
 
 use baton_protocol::Moment;
 
-use crate::pace::Sighting;
-
 /// Stamps ride on votes no more often than this.
 const STAMP_EVERY: Duration = Duration::from_millis(10);
 /// Where no votes go, a stamp is sent by itself after this much bulk, or after `PULSE_EVERY` while bulk
@@ -22,6 +20,14 @@ const ROUND_LEAST: Duration = Duration::from_millis(50);
 const ROUND_MAX: Duration = Duration::from_millis(500);
 /// The shortest delay is forgotten after one or two of these, since routes change and clocks drift.
 const MEMORY: Duration = Duration::from_secs(10);
+
+/// What is known of a queue.
+#[derive(Clone, Copy, Debug)]
+pub struct Sighting {
+    pub queue: Duration,
+    /// How long a change of rate takes to show in it.
+    pub round: Duration,
+}
 
 /// Times are in microseconds, and wrap round.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

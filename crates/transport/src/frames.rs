@@ -4,7 +4,7 @@ use std::{collections::VecDeque, io::IoSlice, mem};
 
 use bytes::Bytes;
 
-use crate::delay::Stamp;
+use super::delay::Stamp;
 
 const PREFIX_BYTES: usize = 4;
 /// A length with no frame behind it, which only shows that the link is alive.

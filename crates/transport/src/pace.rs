@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use baton_protocol::{Moment, Now};
 
+use crate::delay::Sighting;
+
 /// The target is this many seconds, plus the time that `OWN_BYTES` take at the flow's rate, up to
 /// `TARGET_MAX`.
 const TARGET: f64 = 0.004;
@@ -36,14 +38,6 @@ pub const CONGESTED_FOR: Duration = Duration::from_secs(2);
 /// their own queue would come to pass for the path's shortest delay.
 const REST_US: i64 = 40_000;
 const REST_EVERY_US: i64 = 5_000_000;
-
-/// What is known of a queue.
-#[derive(Clone, Copy, Debug)]
-pub struct Sighting {
-    pub queue: Duration,
-    /// How long a change of rate takes to show in it.
-    pub round: Duration,
-}
 
 pub struct Pace {
     /// In bytes a second: the least rate, what the path is thought to carry, and what was lately sent.

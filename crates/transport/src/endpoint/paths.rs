@@ -8,9 +8,9 @@ use mio::Token;
 use super::Endpoint;
 use crate::{
     bounds,
-    delay::{Delay, NO_QUEUE},
+    delay::{Delay, NO_QUEUE, Sighting},
     frames::Outbox,
-    pace::{self, Pace, Sighting},
+    pace::{self, Pace},
     rate_limit::Payer,
 };
 
