@@ -11,7 +11,7 @@ use std::{
 
 use baton_transport::now;
 
-use crate::tuning::SLOW;
+use crate::tuning::{SLOW, SLOW_SYNC, SYNCS_JUDGED};
 
 /// The size of a disk page. The log is written in whole pages, which is cheapest and means that a
 /// torn write cannot damage earlier data.
@@ -28,6 +28,9 @@ pub trait Disk: Send + Sync {
 
     /// Makes the file, and all that was written to it, durable.
     fn sync(&self, name: &str) -> io::Result<()>;
+
+    /// Whether most syncs have lately taken so long that the log's are better left to a job.
+    fn is_slow(&self) -> bool;
 
     /// Renames a file atomically and durably, replacing any file of the new name.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
@@ -50,6 +53,8 @@ struct Files {
     /// Files that we have created since the directory was synced, so their names are not yet
     /// durable.
     new: BTreeSet<String>,
+    /// Rises with each slow sync, up to `SYNCS_JUDGED`, and falls with each quick one.
+    slowness: u32,
 }
 
 /// Runs a disk operation and logs it if it is slow, so that the operator can see when the disk is
@@ -140,9 +145,19 @@ impl Disk for Folder {
 
     fn sync(&self, name: &str) -> io::Result<()> {
         let file = self.file(name, false)?;
+        let began = now().steady;
         timed("sync", name, || file.sync_data())?;
-        let new = self.files().new.remove(name);
+        let new = {
+            let mut files = self.files();
+            let change = if now().steady - began >= SLOW_SYNC { 1 } else { -1 };
+            files.slowness = files.slowness.saturating_add_signed(change).min(SYNCS_JUDGED);
+            files.new.remove(name)
+        };
         if new { self.directory.sync_all() } else { Ok(()) }
+    }
+
+    fn is_slow(&self) -> bool {
+        self.files().slowness > SYNCS_JUDGED / 2
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

@@ -22,4 +22,4 @@ pub use node::{Config, Node};
 pub use peer_frame::PeerFrame;
 pub use shell::{Machine, serve};
 pub use store::{Job, init, trust_disk};
-pub use tuning::SEGMENT_BYTES;
+pub use tuning::{SEGMENT_BYTES, SLOW_SYNC};

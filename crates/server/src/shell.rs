@@ -1,6 +1,7 @@
-//! The thin shell: it owns the sockets, the clock and a second thread, and decides nothing.
+//! The thin shell: it owns the sockets, the clock and two threads for the disk, and decides nothing.
 
 use std::{
+    iter,
     sync::{
         atomic::{AtomicBool, Ordering},
         mpsc,
@@ -50,9 +51,21 @@ pub fn serve(
         };
         queue.into_iter().take_while(|_| is_running()).for_each(|job| job.run(&mut rest));
     };
+    let ((urgent_jobs, urgent_queue), waker) = (mpsc::channel::<Job>(), endpoint.waker());
+    let syncer = move || {
+        for job in urgent_queue {
+            job.run(&mut || {});
+            waker.wake();
+        }
+    };
+    let hand_over = move |job: Job| {
+        let thread = if job.is_urgent() { &urgent_jobs } else { &jobs };
+        thread.send(job).expect("the disk's threads run for as long as the server does");
+    };
     thread::scope(|scope| {
+        thread::Builder::new().name("sync".into()).spawn_scoped(scope, syncer)?;
         thread::Builder::new().name("disk".into()).spawn_scoped(scope, worker)?;
-        let result = run(machine, &mut endpoint, jobs, stop);
+        let result = run(machine, &mut endpoint, hand_over, stop);
         ended.store(true, Ordering::Relaxed);
         result
     })
@@ -61,7 +74,7 @@ pub fn serve(
 fn run(
     mut machine: impl Machine,
     endpoint: &mut Endpoint,
-    jobs: mpsc::Sender<Job>,
+    hand_over: impl Fn(Job),
     stop: &AtomicBool,
 ) -> Result<(), ServerError> {
     connect(&machine, endpoint);
@@ -72,15 +85,14 @@ fn run(
         let arrived = now();
         events.drain(..).for_each(|event| machine.handle(arrived, event, endpoint));
         next_step = machine.step(now(), endpoint)?;
+        // The jobs go first, so that the log is synced while the frames are sent.
+        iter::from_fn(|| machine.take_job()).for_each(&hand_over);
         endpoint.flush();
         let done = now().steady;
         // `overslept` is how long after its alarm the operating system woke us.
         let (took, overslept) = (done - arrived.steady, arrived.steady - due);
         if took + overslept > SLOW {
             tracing::debug!(?took, ?overslept, "the server was held up");
-        }
-        while let Some(job) = machine.take_job() {
-            jobs.send(job).expect("the disk thread runs for as long as the server does");
         }
     }
     Ok(())

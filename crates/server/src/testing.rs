@@ -52,6 +52,10 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
+    fn is_slow(&self) -> bool {
+        false
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let file = self.files().remove(from).ok_or(io::ErrorKind::NotFound)?;
         self.files().insert(to.into(), file);
@@ -154,6 +158,7 @@ impl<M: Machine> TestNet<M> {
                 let wake = machine.step(at(&self.world, self.now), sent);
                 next = next.min(wake.expect("the disk does not fail"));
                 while let Some(job) = machine.take_job() {
+                    next = if job.is_urgent() { self.now } else { next };
                     job.run(&mut || {});
                 }
             }

@@ -73,6 +73,10 @@ pub const PIECE_BYTES: usize = 256 << 10;
 pub const PIECE_REST: Duration = ms(5);
 /// Each read from the disk is charged this many extra bytes, for the cost of starting it.
 pub const READ_OVERHEAD_BYTES: usize = 4 << 10;
+/// A disk is slow if most of about `SYNCS_JUDGED` recent syncs took this long. Its log is then
+/// synced on another thread, which costs two wakings for each flush.
+pub const SLOW_SYNC: Duration = ms(1);
+pub const SYNCS_JUDGED: u32 = 16;
 /// A step or a sync that takes this long is logged, since a leader this slow is soon replaced.
 pub const SLOW: Duration = ms(25);
 const _: () = assert!(UNFLUSHED_BYTES_MAX + COPY_BYTES < SEGMENT_BYTES as usize);

@@ -74,6 +74,7 @@ struct State {
     fuse: Option<(u32, Doom)>,
     struck: Option<Doom>,
     full: bool,
+    is_slow: bool,
     syncs: u32,
 }
 
@@ -87,6 +88,7 @@ impl SimulatedDisk {
             fuse: None,
             struck: None,
             full: false,
+            is_slow: false,
             syncs: 0,
         })))
     }
@@ -110,6 +112,10 @@ impl SimulatedDisk {
     /// While it is full, no file can grow.
     pub fn set_full(&self, full: bool) {
         self.state().full = full;
+    }
+
+    pub fn set_slow(&self, is_slow: bool) {
+        self.state().is_slow = is_slow;
     }
 
     pub fn defuse(&self) {
@@ -229,6 +235,10 @@ impl Disk for SimulatedDisk {
             state.image.0.get_mut(name).into_iter().for_each(|file| file.tear(&mut state.dice));
         }
         result
+    }
+
+    fn is_slow(&self) -> bool {
+        self.state().is_slow
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

@@ -196,7 +196,7 @@ impl Node {
     }
 
     fn forget_votes(&mut self, now: Moment, out: &mut dyn Outlet) {
-        self.unsealed.clear();
+        self.unsealed.forget();
         for region in Vec::from_iter(self.replicas.keys().copied()) {
             let nonce = self.fresh_nonce();
             self.with_replica(region, now, out, |replica, context| {

@@ -50,11 +50,8 @@ impl Node {
                     self.subscribers.on_block(now, block, &mut self.shares, out);
                 }
             }
-            Effect::Sign(vote) => {
-                self.unsealed.push(vote);
-                self.must_sync = true;
-            }
-            Effect::SignAtOnce(vote) => self.unsealed.push(vote),
+            Effect::Sign(vote) => self.unsealed.logged.push(vote),
+            Effect::SignAtOnce(vote) => self.unsealed.ready.push(vote),
             Effect::Capture(capture) => self.store.capture(capture),
             Effect::Install { proof, bytes } => self.store.install(region, proof, bytes),
             Effect::Convict(evidence, servers) => self.convict(evidence, servers),

@@ -11,6 +11,7 @@ use baton_region::Capture;
 use super::{
     checkpoint_file,
     files::{remove_if_there, write_whole},
+    flushing::LogSync,
     log::segment_name,
 };
 use crate::{Disk, tuning::PIECE_BYTES};
@@ -30,6 +31,7 @@ pub(super) enum Task {
         recycle: Option<u64>,
     },
     Remove(String),
+    SyncLog(Arc<LogSync>),
 }
 
 pub(super) enum Done {
@@ -40,7 +42,7 @@ pub(super) enum Done {
 
 pub(super) type Results = Arc<Mutex<Vec<io::Result<Done>>>>;
 
-/// Jobs must be run one at a time, in the order in which they were taken.
+/// Jobs must be run one at a time, in the order in which they were taken. Urgent ones are apart.
 pub struct Job {
     pub(super) task: Task,
     pub(super) disk: Arc<dyn Disk>,
@@ -48,9 +50,20 @@ pub struct Job {
 }
 
 impl Job {
+    /// Whether votes wait for this job. It must then not queue behind the others, and the machine
+    /// needs a step as soon as it is done.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self.task, Task::SyncLog(_))
+    }
+
     /// Runs the job. `rest` is called between the pieces of a large write, to leave the disk free
     /// for the log.
     pub fn run(self, rest: &mut dyn FnMut()) {
+        if let Task::SyncLog(sync) = &self.task {
+            // The store looks at the result itself.
+            sync.run(&*self.disk);
+            return;
+        }
         let results = || self.results.lock().expect("nothing panics while holding the lock");
         // After a failure the server is about to stop, so run nothing more. Going on could remove a
         // segment and leave the one before it, which would look like damage.
@@ -85,6 +98,7 @@ impl Task {
                 Ok(Done::Segment(segment))
             }
             Self::Remove(name) => remove_if_there(disk, &name).map(|()| Done::Removal),
+            Self::SyncLog(_) => unreachable!("its result is not listed with the others"),
         }
     }
 }

@@ -91,7 +91,7 @@ pub(super) struct Log {
     secret: [u8; 32],
     /// Where the next flush goes.
     pub end: Place,
-    /// The sequence number of the last flush on disk.
+    /// The sequence number of the last flush that was written.
     pub sequence: u64,
     /// The next flush, with room for its head.
     pending: Vec<u8>,
@@ -163,8 +163,9 @@ impl Log {
         Extent::new(self.end, depth, self.pending.len() - depth)
     }
 
-    /// Writes and syncs all that was appended, under a sequence number higher than any before.
-    pub fn flush(&mut self, sequence: u64, trailer: &[u8]) -> io::Result<()> {
+    /// Writes all that was appended, under a sequence number higher than any before. The caller
+    /// must sync it before it writes again.
+    pub fn write(&mut self, sequence: u64, trailer: &[u8]) -> io::Result<()> {
         assert!(sequence > self.sequence, "sequence numbers must rise");
         let trailer_len = self.append(&Raw(trailer)).len;
         let head = FlushHead {
@@ -180,7 +181,6 @@ impl Log {
         self.pending.resize(self.pending.len().next_multiple_of(PAGE), 0);
         let name = segment_name(self.end.segment);
         self.disk.write_at(&name, self.end.offset, &self.pending)?;
-        self.disk.sync(&name)?;
         self.end.offset += self.pending.len() as u64;
         self.sequence = sequence;
         self.pending.truncate(HEAD_BYTES);
@@ -283,7 +283,7 @@ mod tests {
         for n in 1..=3u32 {
             let extent = log.append(&n);
             assert_eq!(log.read(extent.place, extent.len).unwrap(), Some(n));
-            log.flush(n.into(), b"trailer").unwrap();
+            log.write(n.into(), b"trailer").unwrap();
             assert_eq!(log.read(extent.place, extent.len).unwrap(), Some(n));
         }
         disk.write_at(
@@ -302,7 +302,7 @@ mod tests {
         let disk: Arc<dyn Disk> = Arc::new(Folder::open(folder.path()).unwrap());
         let (mut log, ..) = reopen(&disk);
         log.append(&1u32);
-        log.flush(1, b"trailer").unwrap();
+        log.write(1, b"trailer").unwrap();
         disk.write_at("log-7", 0, b"notes").unwrap();
         let (_, entries, damage) = reopen(&disk);
         assert_eq!((entries, damage), (vec![1], 0));

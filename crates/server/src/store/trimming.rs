@@ -71,8 +71,9 @@ impl Store {
         self.overdue.advance(now, self.log.end, time(keep_ticks) + 2 * time(checkpoint_ticks));
     }
 
-    /// Drops each region's old blocks and checkpoints. Call it only straight after a flush, so that
-    /// nothing is deleted in favour of something that is not yet durable.
+    /// Drops each region's old blocks and checkpoints. Call it only straight after a flush is
+    /// written. The removals then wait for its sync, so nothing is deleted in favour of something
+    /// that is not yet durable.
     pub(super) fn trim_regions(&mut self) {
         for (region, stored) in &mut self.index.regions {
             let gone = stored.trim(self.world.limits().keep_ticks, self.kept.place);

@@ -2,7 +2,10 @@
 
 use std::{
     io, mem,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use super::MemoryDisk;
@@ -14,6 +17,7 @@ pub struct CachedDisk {
     pub cache: MemoryDisk,
     /// What a power loss is sure to leave.
     pub durable: MemoryDisk,
+    pub is_slow: AtomicBool,
     crashes: Mutex<Option<Vec<Arc<Self>>>>,
 }
 
@@ -68,6 +72,10 @@ impl Disk for CachedDisk {
         self.durable.files().insert(name.into(), file);
         self.record_crash(&self.durable);
         Ok(())
+    }
+
+    fn is_slow(&self) -> bool {
+        self.is_slow.load(Ordering::Relaxed)
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

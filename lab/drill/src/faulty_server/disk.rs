@@ -73,6 +73,10 @@ impl<D: Disk> Disk for Volatile<D> {
         self.durable.sync(name)
     }
 
+    fn is_slow(&self) -> bool {
+        self.durable.is_slow()
+    }
+
     /// The new name is durable. What was not synced under the old one still is not.
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let writes = self.writes(from);

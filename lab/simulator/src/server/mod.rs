@@ -16,7 +16,7 @@ use baton_drill::{
 use baton_group::Path;
 use baton_protocol::*;
 use baton_region::StandardRules;
-use baton_server::{Config, Job, Machine, Node, ServerError};
+use baton_server::{Config, Job, Machine, Node, SLOW_SYNC, ServerError};
 pub use repute::{Memory, Repute};
 pub use twins::Sides;
 use twins::Twins;
@@ -71,6 +71,13 @@ impl Process {
     }
 }
 
+struct Syncing {
+    job: Job,
+    ends: Moment,
+    /// Whether the server had rejoined when this flush was written.
+    had_rejoined: bool,
+}
+
 pub struct Server {
     pub id: ServerId,
     pub disk: Arc<SimulatedDisk>,
@@ -89,6 +96,8 @@ pub struct Server {
     process: Option<Process>,
     alarm: Moment,
     jobs: VecDeque<Job>,
+    /// The log's sync, while another thread does it.
+    syncing: Option<Syncing>,
     sync_time: Duration,
     idle_turns: u32,
     /// The counts of this server's earlier processes, which have ended.
@@ -114,6 +123,7 @@ impl Server {
             process: None,
             alarm: Moment(0),
             jobs: VecDeque::new(),
+            syncing: None,
             sync_time: dice.micros(100..=2_000),
             idle_turns: 0,
             tally: Tally::default(),
@@ -135,7 +145,8 @@ impl Server {
 
     pub fn next_turn(&self, network: &Network) -> Moment {
         let job = if self.jobs.is_empty() { Moment::NEVER } else { self.jobs_resume };
-        self.alarm.min(job).min(network.next_arrival(self.id.index())).max(self.resumes)
+        let sync = self.syncing.as_ref().map_or(Moment::NEVER, |syncing| syncing.ends);
+        self.alarm.min(job).min(sync).min(network.next_arrival(self.id.index())).max(self.resumes)
     }
 
     /// Does what the real shell does in one pass. The frames leave at [`Server::resumes`].
@@ -145,6 +156,7 @@ impl Server {
         network: &mut Network,
     ) -> Result<Vec<(Link, bytes::Bytes)>, Failure> {
         self.disk.set_full(now < self.disk_full_until);
+        self.disk.set_slow(self.sync_time >= SLOW_SYNC);
         let mut frames = Vec::new();
         let result = match self.process {
             Some(_) => self.work(now, network, &mut frames),
@@ -172,6 +184,15 @@ impl Server {
     ) -> Result<(), ServerError> {
         let host = self.id.index();
         network.set_host_state(now, host, HostState::Running);
+        if let Some(Syncing { job, had_rejoined, .. }) = self.syncing.take_if(|it| now >= it.ends) {
+            job.run(&mut || {});
+            let syncs = self.disk.take_syncs();
+            if had_rejoined && self.disk.struck().is_none() {
+                self.repute.on_syncs(syncs);
+            }
+            self.alarm = now;
+            return Ok(());
+        }
         if now >= self.jobs_resume
             && let Some(job) = self.jobs.pop_front()
         {
@@ -194,7 +215,15 @@ impl Server {
         }
         let machine = process.machine();
         self.alarm = self.clock.true_time(machine.step(clocks, &mut out)?);
-        self.jobs.extend(std::iter::from_fn(|| machine.take_job()));
+        while let Some(job) = machine.take_job() {
+            if job.is_urgent() {
+                let (ends, had_rejoined) = (now + TURN + self.sync_time, self.repute.rejoined);
+                // A sync that this replaces is one that the node could not wait for, and has done.
+                self.syncing = Some(Syncing { job, ends, had_rejoined });
+            } else {
+                self.jobs.push_back(job);
+            }
+        }
         let syncs = self.disk.take_syncs();
         self.repute.on_syncs(syncs);
         self.resumes = now + TURN + self.sync_time * syncs;
@@ -299,6 +328,7 @@ impl Server {
         self.tally += &self.paths();
         (self.process, self.alarm, self.resumes) = (None, Moment(0), now + downtime);
         self.jobs.clear();
+        self.syncing = None;
         self.repute.on_stop();
         self.tally.saw(Seen::TornWrites, self.disk.release(how));
         if how == Doom::PowerLoss {

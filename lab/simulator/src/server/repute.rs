@@ -23,7 +23,7 @@ pub struct Repute {
     pub has_besieged: bool,
     was_stale: bool,
     /// It has rejoined all its groups, and that will be on disk after its next sync.
-    rejoined: bool,
+    pub(super) rejoined: bool,
 }
 
 impl Repute {

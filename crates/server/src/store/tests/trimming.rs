@@ -174,3 +174,25 @@ fn each_read_is_counted_with_its_bytes() {
     // Each byte of the events is read once, and counts twice more for being unpacked.
     assert_eq!((cost(&rig, 2) - small + 500) / 1_000, 30);
 }
+
+#[test]
+fn jobs_that_a_flush_gives_rise_to_wait_for_its_sync() {
+    let (mut rig, mut waited) = (Rig::new(), 0);
+    for _ in 0..100 {
+        rig.now = rig.now + STEP;
+        rig.store.age(rig.now);
+        [WEST, EAST].into_iter().for_each(|region| rig.commit(region));
+        let (durable, older) = (rig.store.sequence(), rig.store.tasks.len());
+        rig.store.begin_flush(durable + 1).unwrap();
+        let jobs = Vec::from_iter(std::iter::from_fn(|| rig.store.take_job()));
+        assert_eq!((jobs.len(), rig.store.sequence()), (1 + older, durable));
+        assert!(jobs[0].is_urgent() && rig.store.is_syncing());
+        waited += rig.store.tasks.iter().filter(|task| matches!(task, Task::Remove(_))).count();
+        jobs.into_iter().for_each(|job| job.run(&mut || {}));
+        assert!(!rig.store.is_syncing());
+        rig.store.end_flush().unwrap();
+        assert_eq!(rig.after_power_loss().store.sequence(), durable + 1);
+        rig.run_jobs();
+    }
+    assert!(waited > 0);
+}
