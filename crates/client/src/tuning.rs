@@ -173,6 +173,11 @@ pub const LEAD_USUAL: i64 = LEAD_MIN + 7_000;
 pub const CALM_TICKS: u32 = 80;
 /// It then loses one part in this many in each tick.
 pub const LEAD_FADE_PARTS: i64 = 50;
+/// If fading leads to a miss, the lead does not fade again for this many ticks. Each try costs a few
+/// ticks of misses, which must stay well under one in a hundred.
+pub const FADE_PAUSE_TICKS: u32 = 1_200;
+/// This many ticks of fading are then undone, since a miss is known only that much later.
+pub const FADE_UNDONE_TICKS: i64 = 4;
 /// A command that is later than this met a stall or a quota, which no lead would have helped.
 pub const NEAR_MISS_TICKS: u32 = 2;
 // The lead starts within its bounds, and does not start to fade at once.
