@@ -17,9 +17,11 @@ mod simulation;
 mod stage;
 mod sweep;
 mod tally;
+mod town;
 
 pub use faults::Plot;
 pub use judge::Failure;
 pub use simulation::{Passed, plot_of, simulate};
 pub use sweep::{Summary, sweep};
 pub use tally::Tally;
+pub use town::FIRST_TOWN_SEED;

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use baton_protocol::*;
 use baton_region::StandardRules;
 
-use crate::{clock::DAWN_UNIX_US, dice::Dice, faults::Plot};
+use crate::{clock::DAWN_UNIX_US, dice::Dice, faults::Plot, town};
 
 /// The first agencies command, and the rest have servers. In half the worlds, one does both.
 pub const COMMANDING_AGENCIES: u16 = 3;
@@ -25,6 +25,8 @@ pub struct Stage {
     pub agency_keys: Vec<SecretKey>,
     pub genesis: Vec<Checkpoint>,
     pub uses_ed25519: bool,
+    /// If so, every quota and every limit that holds work back is the default.
+    pub has_town: bool,
     pub segment_bytes: u64,
     /// The least time that a frame takes.
     pub latency: Duration,
@@ -32,7 +34,7 @@ pub struct Stage {
 
 impl Stage {
     /// For a fork, servers 0 to f sit together in region 0's group and in no other.
-    pub fn draw(dice: &mut Dice, plot: Plot) -> Self {
+    pub fn draw(dice: &mut Dice, plot: Plot, has_town: bool) -> Self {
         let collusion = plot == Plot::Fork;
         let f: u8 = match dice.roll(0..100) {
             0..2 => 3,
@@ -50,8 +52,10 @@ impl Stage {
         let (rects, tick_hz) = (tiling(dice, count), dice.among([10, 20, 20]));
         let (mut regions, mut genesis) = (Vec::new(), Vec::new());
         for (bounds, region) in rects.iter().zip((0..).map(RegionId)) {
+            let has_town = has_town && region == town::REGION;
+            let town = if has_town { town::founders(dice, *bounds, tick_hz) } else { Vec::new() };
             let founders = (0..dice.roll(2..9)).map(|_| founder(dice, &rects, *bounds, tick_hz));
-            let checkpoint = Checkpoint::genesis(region, founders);
+            let checkpoint = Checkpoint::genesis(region, town.into_iter().chain(founders));
             let seated = match region.0 {
                 _ if !collusion => dice.shuffled(0..agencies),
                 0 => (0..agencies).collect(),
@@ -75,7 +79,7 @@ impl Stage {
             key: key.public(),
             address: String::new(),
         };
-        let charter = Charter {
+        let mut charter = Charter {
             format: FORMAT,
             name: "simulated".into(),
             start_unix_ms: DAWN_UNIX_US as u64 / 1_000 + PRELUDE_MS,
@@ -87,6 +91,17 @@ impl Stage {
             servers: server_keys.iter().zip(0..).map(server).collect(),
             regions,
         };
+        if has_town {
+            charter.agencies.iter_mut().for_each(|agency| agency.quotas = Quotas::DEFAULT);
+            let Limits { checkpoint_ticks, checkpoint_delay_ticks, keep_ticks, .. } =
+                charter.limits;
+            charter.limits = Limits {
+                checkpoint_ticks,
+                checkpoint_delay_ticks,
+                keep_ticks,
+                ..Limits::default()
+            };
+        }
         let mut world = World::new(charter).expect("every drawn charter is sound");
         let uses_ed25519 = dice.roll(0..ED25519_ONE_IN) == 0;
         if !uses_ed25519 {
@@ -99,6 +114,7 @@ impl Stage {
             agency_keys,
             genesis,
             uses_ed25519,
+            has_town,
             segment_bytes: dice.among([32, 64, 128, 256]) << 10,
             latency: dice.micros(200..=20_000),
         }
@@ -216,7 +232,7 @@ pub fn heading(dice: &mut Dice) -> Velocity {
 }
 
 /// Often on an edge or at a corner.
-fn place(dice: &mut Dice, Rect { min, max }: Rect) -> Point {
+pub fn place(dice: &mut Dice, Rect { min, max }: Rect) -> Point {
     let mut within = |from: i32, to: i32| {
         let anywhere = dice.roll(from..to);
         dice.among([from, to - 1, anywhere, anywhere])

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, thread};
 
-use baton_simulator::{Plot, Summary, plot_of, simulate, sweep};
+use baton_simulator::{FIRST_TOWN_SEED, Plot, Summary, plot_of, simulate, sweep};
 
 /// `journal/bugs.md` says what each found. Any change to the system or to the draws can steer a
 /// seed away from its bug, so these are a cheap second look, and no substitute for a long sweep.
@@ -17,6 +17,8 @@ const ONCE_FAILED: &[u64] = &[
 
 const FORGERY_SEEDS: usize = 200;
 const SIEGE_SEEDS: usize = 80;
+/// For each of three plots.
+const TOWN_SEEDS: usize = 6;
 
 fn pass(seeds: impl IntoIterator<Item = u64>) -> Summary {
     let summary = sweep(seeds, thread::available_parallelism().unwrap(), |seed, failure| {
@@ -55,6 +57,14 @@ fn worlds_outlast_sieges_that_reach_their_bounds() {
     for name in lies.into_iter().chain(bounds) {
         assert!(counts[name] > 0, "{name} never happened");
     }
+}
+
+#[test]
+fn an_honest_town_is_not_held_back_by_the_default_quotas_or_by_closures() {
+    let of_plot =
+        |plot| (FIRST_TOWN_SEED..).filter(move |seed| plot_of(*seed) == plot).take(TOWN_SEEDS);
+    let summary = pass([Plot::Calm, Plot::Siege, Plot::Storm].into_iter().flat_map(of_plot));
+    assert!(BTreeMap::from_iter(summary.tally.counts())["seen.RefusedClosed"] > 1_000);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Commands of every kind, good and bad, each with what the audit may demand of it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_audit::{Auditor, Entry, Flaw, Intent};
 use baton_client::{Answer, Error, Issued, Session};
@@ -9,6 +9,7 @@ use baton_protocol::*;
 use crate::{
     dice::Dice,
     stage::{self, COMMANDING_AGENCIES, Stage},
+    town,
 };
 
 #[derive(Clone, Copy)]
@@ -65,6 +66,36 @@ impl Traffic {
         for _ in 0..self.dice.among([1, 1, 1, 2, 4]) {
             let (agency, order, intent) = self.draw(target.min(self.entities.len() - 1));
             self.note(session.send(now, agency, order)?, intent, auditor);
+        }
+        Ok(())
+    }
+
+    /// Sends this much time's worth of the town's commands. About once in two seconds a neighbour
+    /// closes to the town's cars, or opens again.
+    pub fn run_town(
+        &mut self,
+        now: Now,
+        time: Duration,
+        session: &mut Session,
+        auditor: &mut Auditor,
+    ) -> Result<(), Error> {
+        let millis = time.as_millis() as u32;
+        for _ in 0..town::COMMANDS_PER_S * millis / 1_000 {
+            let person = EntityId::new(town::REGION, self.dice.roll(town::PEOPLE));
+            let order = Order::Entity(person, Action::Set(stage::attributes(&mut self.dice)));
+            self.note(session.send(now, town::AGENCY, order)?, Intent::Good, auditor);
+        }
+        if self.dice.roll(0..2_000) < millis {
+            let world = self.stage.world.clone();
+            let neighbours = world.neighbours(town::REGION).iter().copied();
+            let region = self.dice.pick(neighbours).expect("a world has two regions or more");
+            let kinds = self.dice.percent(60).then_some(Kind::Vehicle).into_iter().collect();
+            let steward = world.edition().steward(region);
+            self.note(
+                session.send(now, steward, Order::Close { region, kinds })?,
+                Intent::Good,
+                auditor,
+            );
         }
         Ok(())
     }
