@@ -159,3 +159,15 @@ tests:
             exp_annotations: { summary: The clock of slow is 30s off, runbook: a-wrong-clock }
           - exp_labels: { severity: warning, instance: fast }
             exp_annotations: { summary: The clock of fast is 2s off, runbook: a-wrong-clock }
+
+  - name: an agency that stays throttled is named with its quota, and a short burst is not
+    interval: 10s
+    input_series:
+      - { series: 'baton_server_region_throttled{region="0", agency="fire", quota="records_max"}', values: 1x9 }
+      - { series: 'baton_server_region_throttled{region="0", agency="police", quota="records_max"}', values: 1 stale }
+    alert_rule_test:
+      - alertname: BatonAgencyThrottled
+        eval_time: 60s
+        exp_alerts:
+          - exp_labels: { severity: warning, agency: fire, quota: records_max }
+            exp_annotations: { summary: fire is held back by its quota records_max, runbook: a-throttled-agency }

@@ -72,6 +72,14 @@ groups:
           summary: "{{ $labels.instance }} has an old disk, or another server has its key"
           runbook: replace-a-disk
 
+      - alert: BatonAgencyThrottled
+        expr: count by (agency, quota) (baton_server_region_throttled)
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.agency }} is held back by its quota {{ $labels.quota }}"
+          runbook: a-throttled-agency
+
       - alert: BatonBorderSevered
         expr: max by (region, neighbour) (baton_server_border_severed) == 1
         labels: { severity: critical }

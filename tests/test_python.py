@@ -234,3 +234,21 @@ def test_a_slow_simulator_never_slows_a_tick(make_world):
     finally:
         frozen.kill()
         frozen.wait()
+
+
+def test_an_agency_is_told_which_quota_holds_it_back_and_how_to_raise_it(make_world):
+    world = make_world("--motion-bytes-per-s", 100, "--patch-bytes-per-s", 0)
+    gateway = world.gateway()
+    with baton.connect(gateway.address) as ours:
+        assert ours.throttled() == []
+        ours.send_all([Spawn("person", Metres(500, 500), 1.4, Wander(0.05))] * 10)
+        eventually(ours.throttled, "a throttle")
+        [throttle] = ours.throttled()
+    assert (throttle.agency, throttle.region) == ("agency-0", 0)
+    assert throttle.quota == "motion_bytes_per_s"
+    assert "--motion-bytes-per-s" in throttle.advice
+    with gateway.open("/metrics") as metrics:
+        labels = 'agency="agency-0",quota="motion_bytes_per_s",region="0"'
+        assert f"baton_gateway_region_throttled{{{labels}}} 1" in metrics.read().decode()
+    with baton.connect(world.gateway(agency="agency-1").address) as theirs:
+        assert theirs.throttled() == []

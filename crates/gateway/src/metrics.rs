@@ -89,6 +89,14 @@ pub fn text(
         it.tick.map(|_| it.leader_changes as f64)
     })?;
 
+    let help = "1 if the agency met this quota in the last 5 s; /v1/status says how to raise it";
+    let throttled = gauge("region_throttled", help, &["region", "agency", "quota"])?;
+    for region in &status.regions {
+        for api::Throttle { agency, quota, .. } in &region.throttled {
+            throttled.with_label_values(&[&region.region.to_string(), agency, quota]).set(1.0);
+        }
+    }
+
     let evidence = gauge("evidence", "Verified offences, by culprit", &["server", "agency"])?;
     for api::Server { server, agency } in status.evidence.iter().flat_map(|it| &it.culprits) {
         evidence.with_label_values(&[&server.to_string(), agency]).inc();

@@ -114,6 +114,11 @@ fn region(world: &World, due: Tick, group: &GroupReport) -> api::RegionStatus {
         open,
         severed,
     };
+    let throttle = |Throttle { agency, quota }| api::Throttle {
+        agency: world.edition().agency(agency).name.clone(),
+        quota: quota.name().into(),
+        advice: quota.advice(),
+    };
     api::RegionStatus {
         health: health.into(),
         tick: Some(progress.tick.0),
@@ -122,6 +127,7 @@ fn region(world: &World, due: Tick, group: &GroupReport) -> api::RegionStatus {
         entities: Some(progress.entities),
         leader_changes: progress.leader_changes,
         held_borders: progress.held_borders.into_iter().map(held_border).collect(),
+        throttled: progress.throttled.into_iter().map(throttle).collect(),
         ..unreachable
     }
 }

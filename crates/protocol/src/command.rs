@@ -168,7 +168,10 @@ pub enum Rejection {
     Retired,
     #[error("a value in the command is out of range")]
     Malformed,
-    #[error("the agency has as many entities, bytes or ids in that region as its quotas allow")]
+    #[error(
+        "the agency has as many entities, bytes or ids in that region as its quotas allow: see \
+         `entities_max` and `held_bytes_max`, and `baton status` for how to raise them"
+    )]
     OverQuota,
     #[error(
         "the entity cannot do that now: a person can board a vehicle with room, within 100 m and \

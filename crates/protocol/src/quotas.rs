@@ -80,7 +80,12 @@ impl Quotas {
     };
 
     pub fn admits(&self, holding: Holding) -> bool {
-        holding.entities <= self.entities_max.into() && holding.bytes <= self.held_bytes_max.into()
+        self.exceeded_by(holding).is_none()
+    }
+
+    pub fn exceeded_by(&self, holding: Holding) -> Option<Quota> {
+        let too_many = (holding.entities > self.entities_max.into()).then_some(Quota::EntitiesMax);
+        too_many.or((holding.bytes > self.held_bytes_max.into()).then_some(Quota::HeldBytesMax))
     }
 
     pub fn command_burst(&self) -> i64 {

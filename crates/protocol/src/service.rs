@@ -128,8 +128,8 @@ pub struct ReplicaStatus {
     pub leader_changes: u64,
     pub entities: u64,
     pub borders: Vec<BorderStatus>,
-    /// The agencies that have used up a budget here.
-    pub throttled: Vec<(AgencyId, Budget)>,
+    /// The quotas that agencies have met here in the last [`THROTTLE_SHOWN_SECONDS`].
+    pub throttled: Vec<Throttle>,
     /// Present while a tick has been due for some seconds and nothing has been committed.
     pub stall: Option<Stall>,
 }

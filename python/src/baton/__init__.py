@@ -27,6 +27,7 @@ from .errors import (
 from .gateway import Gateway, connect
 from .places import Area, LonLat, Metres, Place
 from .plans import Coast, Goto, Orbit, Patrol, Plan, Route, Stop, Wander
+from .throttles import Throttle
 from .tokens import Role, local_token
 from .watch import Update, Watch
 from .world import World
@@ -36,5 +37,5 @@ __all__ = [
     "Entity", "ForbiddenError", "Gateway", "Goto", "ImpossibleError", "InvalidError", "Invite",
     "Kind", "LonLat", "Metres", "NotFoundError", "Orbit", "OutcomeUnknownError", "Patrol", "Place",
     "Plan", "Receipt", "Retire", "Role", "Route", "Set", "Spawn", "State", "Steer", "Stop",
-    "UnavailableError", "Update", "Wander", "Watch", "World", "connect", "local_token",
+    "Throttle", "UnavailableError", "Update", "Wander", "Watch", "World", "connect", "local_token",
 ]  # fmt: skip

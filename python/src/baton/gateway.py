@@ -21,6 +21,7 @@ from .errors import (
 )
 from .places import Area, Place
 from .plans import Route
+from .throttles import Throttle, decode_throttles
 from .tokens import Metadata, Role, local_token, loopback_address
 from .v1 import gateway_pb2 as wire
 from .v1.gateway_pb2_grpc import GatewayStub
@@ -107,6 +108,12 @@ class Gateway:
         """The newest tick that is due by the servers' time, whatever this machine's clock says."""
         with plainly(self._address):
             return self._stub.GetTime(wire.GetTimeRequest(), metadata=self._auth).tick_due
+
+    def throttled(self) -> list[Throttle]:
+        """The quotas that are holding this gateway's agency back, each with how to raise it."""
+        with plainly(self._address):
+            status = self._stub.GetStatus(wire.GetStatusRequest(), metadata=self._auth)
+        return [each for each in decode_throttles(status) if each.agency == self.world.agency]
 
     def spawn(self, kind: Kind, at: Place, *, attributes: bytes | str = b"") -> int:
         """Makes an entity that stands still, and returns its id."""

@@ -46,6 +46,12 @@ export interface HeldBorder {
   severed: boolean;
 }
 
+export interface Throttle {
+  agency: string;
+  quota: string;
+  advice: string;
+}
+
 export interface RegionStatus {
   region: number;
   health: "ok" | "lagging" | "no_quorum" | "unreachable";
@@ -53,6 +59,7 @@ export interface RegionStatus {
   leader: Server | null;
   entities: number | null;
   held_borders: HeldBorder[];
+  throttled: Throttle[];
 }
 
 export interface Evidence {

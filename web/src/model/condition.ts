@@ -1,6 +1,6 @@
 /** What a controller is told about the regions and borders. Nothing is called live on old word. */
 
-import type { RegionStatus, Status } from "../gateway/types";
+import type { RegionStatus, Status, Throttle } from "../gateway/types";
 
 /** `silent`: the gateway itself is not answering. `behind`: it answers, but without this region. */
 export type Condition = RegionStatus["health"] | "behind" | "silent";
@@ -41,6 +41,18 @@ export function holds(status: Status): Hold[] {
     }
   }
   return [...found.values()];
+}
+
+/** Each quota that an agency has met, with all the regions where it has. */
+export function throttles(status: Status): Map<string, Throttle & { regions: number[] }> {
+  const found = new Map<string, Throttle & { regions: number[] }>();
+  for (const { region, throttled } of status.regions) {
+    for (const throttle of throttled) {
+      const key = `${throttle.agency} ${throttle.quota}`;
+      found.set(key, { ...throttle, regions: [...(found.get(key)?.regions ?? []), region] });
+    }
+  }
+  return found;
 }
 
 export function liars(status: Status): Set<number> {

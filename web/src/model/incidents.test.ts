@@ -8,7 +8,7 @@ const FIRE = { server: 1, agency: "fire" };
 
 function status(changes: Partial<RegionStatus>[], more: Partial<Status> = {}): Status {
   const well = { health: "ok" as const, lag_ms: 0, leader: POLICE, entities: 5, held_borders: [] };
-  const regions = [0, 1].map((region) => ({ region, ...well, ...changes[region] }));
+  const regions = [0, 1].map((region) => ({ region, throttled: [], ...well, ...changes[region] }));
   return { tick_due: 40, regions, unreachable: [], evidence: [], ...more };
 }
 
@@ -43,6 +43,14 @@ test("a held border is not called open because its region has gone silent", () =
   expect(told(null, held)).toEqual(["crossings are being held"]);
   expect(told(held, status([{ health: "unreachable" }]))).toEqual(["region 0: unreachable"]);
   expect(told(held, status([]))).toEqual(["every border is open again"]);
+});
+
+test("a throttle is told once, with its quota and how to raise it, and so is its end", () => {
+  const met = { throttled: [{ agency: "fire", quota: "records_max", advice: "Raise it so." }] };
+  const throttled = status([met, met]);
+  expect(told(null, throttled)).toEqual(["fire has met records_max in regions 0, 1. Raise it so."]);
+  expect(told(throttled, status([met]))).toEqual([]);
+  expect(told(throttled, status([]))).toEqual(["fire no longer meets records_max"]);
 });
 
 test("a fork that names nobody is laid to its group", () => {

@@ -1,7 +1,7 @@
 /** The log: what changed from one status to the next. */
 
 import type { RegionStatus, Server, Status } from "../gateway/types";
-import { CONDITION_WORDS, holds } from "./condition";
+import { CONDITION_WORDS, holds, throttles } from "./condition";
 import { count, regionNames, serverName } from "./words";
 
 export interface Incident {
@@ -14,7 +14,7 @@ type Finding = [Incident["tone"], string];
 
 /** With no status before, all that is wrong is news. */
 export function incidents(before: Status | null, now: Status): Incident[] {
-  const findings = [servers, leaders, regions, borders, lies, clock].flatMap((of) =>
+  const findings = [servers, leaders, regions, borders, quotas, lies, clock].flatMap((of) =>
     of(before, now),
   );
   return findings.map(([tone, text]) => ({ tick: now.tick_due, tone, text }));
@@ -57,6 +57,22 @@ function borders(before: Status | null, now: Status): Finding[] {
   // A region that cannot be reached reports no borders, which does not make them open.
   const allHeard = now.regions.every(({ health }) => health !== "unreachable");
   return was > 0 && is === 0 && allHeard ? [["good", "every border is open again"]] : [];
+}
+
+function quotas(before: Status | null, now: Status): Finding[] {
+  const [was, is] = [throttles(before ?? { ...now, regions: [] }), throttles(now)];
+  const only = (these: typeof is, notIn: typeof is) =>
+    [...these].filter(([key]) => !notIn.has(key)).map(([, throttle]) => throttle);
+  const begun = only(is, was).map(
+    ({ agency, quota, regions, advice }): Finding => [
+      "held",
+      `${agency} has met ${quota} in ${regionNames(regions)}. ${advice}`,
+    ],
+  );
+  const ended = only(was, is).map(
+    ({ agency, quota }): Finding => ["good", `${agency} no longer meets ${quota}`],
+  );
+  return [...begun, ...ended];
 }
 
 function lies(before: Status | null, now: Status): Finding[] {

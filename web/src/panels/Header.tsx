@@ -1,5 +1,6 @@
 /** The line across the top: how the world is, in words and figures that read from across a room. */
 
+import { throttles } from "../model/condition";
 import type { Picture } from "../model/picture";
 import { count, figure, lag, roughly, timeOf } from "../model/words";
 
@@ -54,5 +55,8 @@ function summary(picture: Picture, stale: number): [string, string] {
   const held = picture.holds.value.length;
   if (!picture.inContact.value) return ["bad", "No contact with the gateway"];
   if (stale > 0) return ["bad", `${count(stale, "region")} stale`];
+  const all = [...throttles(picture.status.value).values()];
+  const own = all.find(({ agency }) => agency === picture.world.agency);
+  if (own) return ["held", `Throttled by ${own.quota}`];
   return held > 0 ? ["held", `${count(held, "border")} held`] : ["good", "All regions live"];
 }

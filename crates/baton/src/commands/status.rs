@@ -2,7 +2,12 @@
 
 mod links;
 
-use std::{collections::BTreeSet, fmt, process::ExitCode, time::Instant};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    process::ExitCode,
+    time::Instant,
+};
 
 use anyhow::Result;
 use baton_client::{ClockError, GroupReport, GroupStall, Progress, Report};
@@ -13,10 +18,10 @@ use serde::Serialize;
 use crate::{
     connection::Connection,
     output::{Output, exit_code, listed, word},
-    view::ServerView,
+    view::{ServerView, agency_name},
 };
 
-/// Show each region's lag, leader, replicas and held borders, and who has been caught lying
+/// Show each region's lag, leader, replicas and held borders, and who is throttled or caught lying
 #[derive(clap::Args)]
 #[command(after_help = "\
 Example:
@@ -74,6 +79,14 @@ struct ProgressView {
     leader_changes: u64,
     entities: u64,
     held_borders: Vec<BorderStatus>,
+    throttled: Vec<ThrottleView>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize)]
+struct ThrottleView {
+    agency: String,
+    quota: Quota,
+    advice: String,
 }
 
 #[derive(Serialize)]
@@ -143,6 +156,24 @@ impl Survey {
             evidence,
         }
     }
+
+    fn explain_throttles(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut places = BTreeMap::<&ThrottleView, Vec<RegionId>>::new();
+        for RegionRow { region, progress, .. } in &self.regions {
+            for throttle in progress.iter().flat_map(|it| &it.throttled) {
+                places.entry(throttle).or_default().push(*region);
+            }
+        }
+        places.iter().try_for_each(|(ThrottleView { agency, quota, advice }, regions)| {
+            let (quota, plural) = (quota.name(), if regions.len() > 1 { "s" } else { "" });
+            writeln!(
+                f,
+                "\nTHROTTLED: {agency} has met {quota} in region{plural} {}",
+                listed(regions)
+            )?;
+            writeln!(f, "  {advice}")
+        })
+    }
 }
 
 impl RegionRow {
@@ -176,7 +207,12 @@ impl RegionRow {
 
 impl ProgressView {
     fn new(world: &World, tick_due: Tick, progress: Progress) -> Self {
-        let Progress { tick, leader, leader_changes, entities, held_borders } = progress;
+        let Progress { tick, leader, leader_changes, entities, held_borders, throttled } = progress;
+        let view = |Throttle { agency, quota }| ThrottleView {
+            agency: agency_name(world, agency),
+            quota,
+            advice: quota.advice(),
+        };
         let leader = leader.map(|server| ServerView::new(world, server));
         Self {
             tick,
@@ -185,6 +221,7 @@ impl ProgressView {
             leader_changes,
             entities,
             held_borders,
+            throttled: throttled.into_iter().map(view).collect(),
         }
     }
 }
@@ -195,6 +232,7 @@ impl fmt::Display for Survey {
         writeln!(f, "region\ttick\tlag\tentities\tleader\tchanges\tvoting\tnotes")?;
         self.regions.iter().try_for_each(|row| writeln!(f, "{row}"))?;
         self.regions.iter().try_for_each(|row| row.explain_stall(f))?;
+        self.explain_throttles(f)?;
         if !self.unreachable.is_empty() {
             writeln!(f, "\nunreachable: {}", listed(&self.unreachable))?;
         }

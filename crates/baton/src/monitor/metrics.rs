@@ -84,11 +84,12 @@ impl Metrics<'_> {
     }
 
     fn throttles(&self, status: &ServerStatus) {
-        let help = "1 while an agency has used up its budget for commands or for motion";
-        let gauge = self.gauge("region_throttled", help, &["region", "agency", "budget"]);
+        let help =
+            "1 if the agency met this quota in the last 5 s; `baton status` says how to raise it";
+        let gauge = self.gauge("region_throttled", help, &["region", "agency", "quota"]);
         for ReplicaStatus { region, throttled, .. } in &status.replicas {
-            for (agency, budget) in throttled {
-                let labels = [region.to_string(), agency_name(self.world, *agency), word(budget)];
+            for Throttle { agency, quota } in throttled {
+                let labels = [region.to_string(), agency_name(self.world, *agency), word(quota)];
                 gauge.with_label_values(&labels).set(1.0);
             }
         }

@@ -1,6 +1,9 @@
 //! How a region is doing, from the reports of its replicas, of which f may lie.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use baton_protocol::*;
 
@@ -25,6 +28,8 @@ pub struct Progress {
     pub entities: u64,
     /// The borders that hold an entity, are overdue or are severed.
     pub held_borders: Vec<BorderStatus>,
+    /// The quotas that more than f replicas say were met lately, in order.
+    pub throttled: Vec<Throttle>,
 }
 
 /// A whole group has stopped committing.
@@ -62,6 +67,7 @@ impl<'a> GroupReport<'a> {
             leader_changes: self.vouched(world, |replica| replica.leader_changes)?,
             entities: self.vouched(world, |replica| replica.entities)?,
             held_borders: borders.filter(|it| it.held > 0 || it.overdue || it.severed).collect(),
+            throttled: self.throttled(world),
         })
     }
 
@@ -87,6 +93,19 @@ impl<'a> GroupReport<'a> {
     fn leader(&self, world: &World) -> Option<ServerId> {
         let named = self.replicas.values().map(|replica| replica.leader);
         world.edition().server_at(self.region, commonest(world, named.collect())?)
+    }
+
+    fn throttled(&self, world: &World) -> Vec<Throttle> {
+        let mut backers = BTreeMap::<Throttle, usize>::new();
+        for replica in self.replicas.values() {
+            for throttle in BTreeSet::from_iter(&replica.throttled) {
+                *backers.entry(*throttle).or_default() += 1;
+            }
+        }
+        // More than f liars could name an agency that the world does not have.
+        let agencies = world.edition().agencies().len();
+        backers.retain(|throttle, count| *count > world.f() && throttle.agency.index() < agencies);
+        backers.into_keys().collect()
     }
 
     fn border(&self, world: &World, neighbour: RegionId) -> Option<BorderStatus> {

@@ -35,13 +35,14 @@ impl Execution<'_> {
     }
 
     pub(super) fn close_budgets(&mut self) {
-        for (agency, budget) in self.state.accounts.exhausted() {
-            self.events.push(&Event::Throttled { agency, budget });
-        }
         let ends_a_second = self.now.0.is_multiple_of(self.world.tick_hz());
         for agency in self.edition.agency_ids() {
             let (quotas, holding) = (&self.edition.agency(agency).quotas, self.holding(agency));
             for budget in [Budget::Commands, Budget::Motion] {
+                if let Some(quota) = self.state.accounts.exhausted(agency, budget) {
+                    self.state.accounts.note_met(agency, quota, self.now);
+                    self.events.push(&Event::Throttled { agency, budget });
+                }
                 let need = self.state.accounts.need(agency, budget, quotas, holding);
                 self.state.accounts.lending.adjust((agency, budget), quotas, need, ends_a_second);
             }

@@ -98,7 +98,7 @@ impl Execution<'_> {
     /// Whether the action would grow the entity past its agency's `held_bytes_max`. An agency can
     /// be over that quota already, as after a refusal, and may still make changes that add no
     /// bytes.
-    fn outgrows_quota(&self, slot: Slot, action: &Action) -> bool {
+    fn outgrows_quota(&mut self, slot: Slot, action: &Action) -> bool {
         let entity = self.entity(slot);
         let after = match action {
             Action::Set(attributes) => Holding::of_one_with(&entity.plan, attributes),
@@ -106,8 +106,12 @@ impl Execution<'_> {
             _ => return false,
         };
         let growth = after.bytes.saturating_sub(Holding::of(entity).bytes);
-        let quota = self.quotas(entity.agency).held_bytes_max;
-        growth > 0 && self.holding(entity.agency).bytes + growth > quota.into()
+        let (agency, quota) = (entity.agency, self.quotas(entity.agency).held_bytes_max);
+        let outgrows = growth > 0 && self.holding(agency).bytes + growth > quota.into();
+        if outgrows {
+            self.state.accounts.note_met(agency, Quota::HeldBytesMax, self.now);
+        }
+        outgrows
     }
 
     fn acknowledge(&mut self, command: CommandId, entity: Option<EntityId>) {
@@ -177,7 +181,10 @@ impl Execution<'_> {
     }
 
     fn afford_record(&mut self, agency: AgencyId) -> Attempt {
-        defer_if(self.state.accounts.of(agency).records <= 0, Obstacle::Busy)?;
+        if self.state.accounts.of(agency).records <= 0 {
+            self.state.accounts.note_met(agency, Quota::RecordsMax, self.now);
+            return Err(Outcome::TryAgain(Obstacle::Busy));
+        }
         self.state.accounts.charge_record(agency);
         Ok(())
     }

@@ -61,6 +61,24 @@ fn throttles(land: &Land, region: RegionId) -> BTreeSet<(AgencyId, bool)> {
     seen.into_iter().map(|(_, it)| it).collect()
 }
 
+fn quotas_met(land: &Land, region: RegionId) -> Vec<Quota> {
+    let met = land.regions[region.index()].throttled();
+    assert!(met.iter().all(|throttle| throttle.agency == GREEDY));
+    met.iter().map(|throttle| throttle.quota).collect()
+}
+
+#[test]
+fn a_quota_that_was_met_is_reported_for_five_seconds() {
+    let mut land = with_quotas(&[], |quotas| quotas.entities_max = 1);
+    land.order(A, spawn(0));
+    assert_eq!(quotas_met(&land, A), []);
+    land.order(A, spawn(0));
+    land.run(5 * HZ);
+    assert_eq!(quotas_met(&land, A), [Quota::EntitiesMax]);
+    land.run(1);
+    assert_eq!(quotas_met(&land, A), []);
+}
+
 #[test]
 fn wakes_beyond_the_budget_take_turns_and_slow_no_other_agency() {
     let mut entities = vec![others(fidget())];
@@ -74,7 +92,7 @@ fn wakes_beyond_the_budget_take_turns_and_slow_no_other_agency() {
     assert_eq!(count(0), 100);
     assert!((1..=50).all(|id| count(id) == 10), "five in each tick, each in its turn");
     assert_eq!(throttles(&land, A), [(GREEDY, true)].into());
-    assert_eq!(land.regions[0].throttled(), [(GREEDY, Budget::Motion)]);
+    assert_eq!(quotas_met(&land, A), [Quota::MotionBytesPerS]);
     // Its commands have a budget of their own.
     land.act(SECOND, Action::Retire);
 }
@@ -97,6 +115,7 @@ fn savings_are_spent_no_faster_than_the_quota_for_a_tick() {
     let mut land = with_quotas(&vec![fidget(); 50], |quotas| quotas.motion_bytes_per_tick = peak);
     land.run(10);
     assert_eq!(turns(&land, 0).len(), 70);
+    assert_eq!(quotas_met(&land, A), [Quota::MotionBytesPerTick]);
 }
 
 #[test]
@@ -168,6 +187,7 @@ fn bytes_held_bound_spawns_growth_and_arrivals() {
     land.act(SECOND, route(2));
     land.run(20);
     assert!(matches!(land.entity(FIRST).status, Status::Refused { .. }));
+    assert_eq!([A, B].map(|region| quotas_met(&land, region)), [[Quota::HeldBytesMax]; 2]);
     land.act(EntityId::new(B, 0), Action::Set(bytes(99)));
     land.run(25);
     assert_eq!(land.home(FIRST), Some(B));
@@ -198,6 +218,7 @@ fn a_block_holds_commands_only_while_their_agency_has_budget() {
     assert_eq!(check(&land, vec![tick(vec![list(GREEDY, 1)]), tick(vec![list(GREEDY, 2)])]), over);
     assert_eq!(land.send(A, &command), Applied(Some(FIRST)));
     assert_eq!(throttles(&land, A), [(GREEDY, false)].into());
+    assert_eq!(quotas_met(&land, A), [Quota::CommandBytesPerS]);
 
     let event = encoded_len(&Event::Spawned(Box::new(land.entity(FIRST).clone()))) as i64;
     let debt = commands_cost(&list(GREEDY, 1)) + event - 2_000 * BURST_SECONDS;
@@ -244,6 +265,7 @@ fn dedup_counters_and_tombstones_are_rationed() {
         _ => None,
     });
     assert_eq!(busy, [(1, 7), (1, 10)]);
+    assert_eq!(quotas_met(&land, A), [Quota::RecordsMax]);
     land.act(SECOND, Action::Set(bytes(1)));
 }
 

@@ -141,3 +141,22 @@ fn a_reason_that_only_liars_might_give_is_not_the_regions() {
     let survey = survey(1, &honest, &stalled(5, StallReason::Diverged), 0);
     assert!(!survey.ok && survey.regions[0].to_string().ends_with("\tSTALLED"), "{survey}");
 }
+
+#[test]
+fn a_throttle_is_shown_with_its_quota_and_how_to_raise_it_unless_only_a_liar_reports_it() {
+    let world = Fixture::grid(2, 1, 1).world;
+    let shown = |counts: [usize; 4]| {
+        let reports = counts.map(|count| {
+            let mut report = report(Standing::Voting, 100, 0);
+            report.replicas[0].throttled =
+                vec![Throttle { agency: AgencyId(2), quota: Quota::MotionBytesPerS }; count];
+            Some(report)
+        });
+        let reports = Vec::from_iter(world.edition().server_ids().zip(reports));
+        Survey::new(&world, Tick(100), &reports).to_string()
+    };
+    assert!(!shown([2, 0, 0, 0]).contains("THROTTLED"));
+    let text = shown([1, 0, 1, 0]);
+    assert!(text.contains("THROTTLED: agency-2 has met motion_bytes_per_s in region 0"), "{text}");
+    assert!(text.contains("--motion-bytes-per-s or --patch-bytes-per-s"), "{text}");
+}

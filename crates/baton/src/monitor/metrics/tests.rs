@@ -8,7 +8,7 @@ use super::*;
 fn reading(fixture: &Fixture, standing: Standing, tick: u32) -> Reading {
     let mut replica = ReplicaStatus { standing, leader_changes: 4, ..replica_status(tick, 6) };
     replica.borders[0].severed = true;
-    replica.throttled.push((AgencyId(3), Budget::Motion));
+    replica.throttled.push(Throttle { agency: AgencyId(3), quota: Quota::MotionBytesPerS });
     let evidence = vec![fixture.equivocation(Seat(2))];
     Reading {
         taken: Now {
@@ -36,7 +36,7 @@ fn trouble_shows_in_the_metrics_with_whom_to_blame() {
         r#"region_standing{region="0",standing="voting"} 0"#,
         r#"region_leading{region="0"} 0"#,
         r#"region_leader_changes_total{region="0"} 4"#,
-        r#"region_throttled{agency="agency-3",budget="motion",region="0"} 1"#,
+        r#"region_throttled{agency="agency-3",quota="motion_bytes_per_s",region="0"} 1"#,
         r#"border_held{neighbour="1",region="0"} 6"#,
         r#"border_severed{neighbour="1",region="0"} 1"#,
         r#"evidence{agency="agency-2",offence="equivocation",server="2"} 1"#,
