@@ -28,6 +28,9 @@ const COMMAND_COST: i64 = 64;
 /// The cost of the events with which both regions report one release, apart from the entities in
 /// it.
 const RELEASE_COST: i64 = 96;
+/// A command, an entity or an event of up to this many bytes is mostly numbers, which are packed to
+/// a fraction of that in the log and on links. Beyond it come attributes, which are not.
+const PACKABLE_BYTES: usize = 256;
 /// What an entity counts for in `held_bytes_max`, apart from its attributes and waypoints.
 const ENTITY_BYTES: u64 = 80;
 
@@ -93,7 +96,7 @@ impl Quotas {
     }
 
     /// The most motion budget that an agency can save, which is enough to move all that it holds
-    /// over a border once. So a stampede, in which many entities cross once, is not throttled,
+    /// over a border once, unless its attributes are large. So a stampede, in which many entities cross once, is not throttled,
     /// while a few entities that cross for ever are.
     pub fn motion_burst(&self, holding: Holding) -> i64 {
         let to_move_all = 4 * holding.bytes + 256 * holding.entities;
@@ -182,14 +185,21 @@ impl Holding {
     }
 }
 
+/// What this many items of this many bytes in all are charged as. Bytes that cannot be packed count
+/// twice, so that large attributes are not the cheapest way to fill a link or a disk.
+pub fn weight(items: usize, bytes: usize) -> i64 {
+    (bytes + bytes.saturating_sub(items * PACKABLE_BYTES)) as i64
+}
+
 /// What it costs to put a list into a block, whatever becomes of its commands. A replica logs a
 /// block's inputs twice.
 pub fn commands_cost(commands: &Hashed<Commands>) -> i64 {
-    LIST_COST + 2 * commands.size() as i64 + COMMAND_COST * commands.list.len() as i64
+    let count = commands.list.len();
+    LIST_COST + 2 * weight(count, commands.size()) + COMMAND_COST * count as i64
 }
 
 /// What it costs to release this many entities, which take this many bytes with their dedup
 /// counters. The destination logs them twice as input, and once as an event.
 pub fn release_cost(entities: usize, bytes: usize) -> i64 {
-    RELEASE_COST + 3 * bytes as i64 + ARRIVAL_CREDIT * entities as i64
+    RELEASE_COST + 3 * weight(entities, bytes) + ARRIVAL_CREDIT * entities as i64
 }

@@ -2,7 +2,7 @@
 //! `cargo run --release -p baton-region --example influx`.
 //!
 //! The agency holds all the bytes that it may in the middle region of a 3 x 3 grid, and in each of
-//! the four beside it. Their entities all head for the middle, are refused, and try again for ever.
+//! the four beside it. Their entities all head for the middle, are refused, and wait there.
 
 #![expect(clippy::disallowed_methods, reason = "a benchmark reads the clock")]
 

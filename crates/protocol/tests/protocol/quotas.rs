@@ -49,7 +49,11 @@ fn an_entity_holds_80_bytes_and_its_attributes_and_waypoints() {
 fn work_has_the_documented_prices_and_bursts() {
     let commands = Hashed::new(changed(&commands(), |it| it.list = vec![it.list[0].clone(); 3]));
     assert_eq!(commands_cost(&commands), 256 + 2 * commands.size() as i64 + 3 * 64);
-    assert_eq!(release_cost(2, 1_000), 96 + 3_000 + 240);
+    assert_eq!(release_cost(2, 512), 96 + 3 * 512 + 240);
+    assert_eq!(release_cost(2, 1_000), 96 + 3 * (1_000 + 488) + 240);
+    let order = Order::Entity(EntityId(0), Action::Set([7; 1_000][..].into()));
+    let large = Hashed::new(changed(&*commands, |it| it.list[0].order = order));
+    assert_eq!(commands_cost(&large), 256 + 2 * (2 * large.size() as i64 - 3 * 256) + 3 * 64);
     let quotas = Quotas { command_bytes_per_s: 100, motion_bytes_per_s: 1_000, ..Quotas::LIFTED };
     assert_eq!(quotas.command_burst(), 400);
     assert_eq!(Quotas { motion_bytes_per_tick: 5, ..quotas }.motion_peak(100), 5 + 800);

@@ -81,7 +81,7 @@ impl Execution<'_> {
         let before = self.events.bytes();
         act(self);
         let caused = self.events.bytes() - before;
-        self.state.accounts.charge_commands(agency, caused as i64);
+        self.state.accounts.charge_commands(agency, weight(1, caused));
         caused
     }
 

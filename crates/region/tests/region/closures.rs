@@ -64,7 +64,7 @@ fn those_who_are_let_in_do_not_stir_the_queue_of_another_kind_or_agency() {
 
 #[test]
 fn a_long_queue_leaves_its_agency_budget_for_its_other_entities() {
-    let heavy = Entity { attributes: vec![7; 1_000][..].into(), ..eastbound(Person, 2) };
+    let heavy = Entity { attributes: vec![7; 500][..].into(), ..eastbound(Person, 2) };
     let entities: Vec<_> = [engine()].into_iter().chain(vec![heavy; 200]).collect();
     let slow = |charter: &mut Charter| charter.agencies[0].quotas.motion_bytes_per_s = 100_000;
     let mut land = Land::with(&entities, slow);

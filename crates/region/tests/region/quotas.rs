@@ -148,7 +148,7 @@ fn a_crowd_crosses_once_and_stops_at_full_speed_whatever_the_rate() {
 #[test]
 fn retries_after_a_refusal_are_paid_for() {
     let heavy = Entity { attributes: bytes(4_000), ..eastbound(Vehicle, 3) };
-    let mut land = with_quotas(&vec![heavy; 10], |quotas| quotas.motion_bytes_per_s = 13_000);
+    let mut land = with_quotas(&vec![heavy; 10], |quotas| quotas.motion_bytes_per_s = 25_000);
     land.close(B, &[Vehicle]);
     land.run(400);
     let late = releases(&land, A).into_iter().filter(|(tick, _)| *tick > 200).count();
@@ -203,7 +203,7 @@ fn an_agency_over_its_bytes_can_still_change_what_does_not_grow() {
 #[test]
 fn a_block_holds_commands_only_while_their_agency_has_budget() {
     let mut land = with_quotas(&[], |quotas| quotas.command_bytes_per_s = 2_000);
-    let command = land.command(spawn(ATTRIBUTE_BYTES_MAX));
+    let command = land.command(spawn(ATTRIBUTE_BYTES_MAX / 2));
     let list = |agency, client| {
         let (client, list) = (ClientId(client), vec![command.clone()]);
         Hashed::new(Commands { region: A, agency, client, tick: Tick(0), list })
@@ -220,7 +220,7 @@ fn a_block_holds_commands_only_while_their_agency_has_budget() {
     assert_eq!(throttles(&land, A), [(GREEDY, false)].into());
     assert_eq!(quotas_met(&land, A), [Quota::CommandBytesPerS]);
 
-    let event = encoded_len(&Event::Spawned(Box::new(land.entity(FIRST).clone()))) as i64;
+    let event = weight(1, encoded_len(&Event::Spawned(Box::new(land.entity(FIRST).clone()))));
     let debt = commands_cost(&list(GREEDY, 1)) + event - 2_000 * BURST_SECONDS;
     land.run((debt / 100) as u32);
     assert_eq!(check(&land, vec![tick(vec![list(GREEDY, 2)])]), over);
@@ -231,7 +231,7 @@ fn a_block_holds_commands_only_while_their_agency_has_budget() {
 #[test]
 fn small_commands_that_cause_large_events_overdraw_the_budget_by_one_burst() {
     let large = Entity { attributes: bytes(4_000), ..entity(Vehicle, metres(9, 9), Plan::Stop) };
-    let mut land = with_quotas(&[large], |quotas| quotas.command_bytes_per_s = 2_500);
+    let mut land = with_quotas(&[large], |quotas| quotas.command_bytes_per_s = 4_500);
     let list = (0..9).map(|_| land.command(Order::Entity(FIRST, Action::Invite(None)))).collect();
     let commands = Commands { region: A, agency: GREEDY, client: ClientId(1), tick: Tick(0), list };
     land.next[A.index()].commands.push(Hashed::new(commands));

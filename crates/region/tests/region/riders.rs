@@ -49,7 +49,7 @@ fn guests_can_fill_the_seats_and_grow_at_their_hosts_cost_until_the_vehicle_is_r
     let release = &land.history[A.index()].iter().flat_map(|step| &step.events);
     assert!(release.clone().any(|event| matches!(event, Event::Released { .. })));
     let paid = before - land.regions[0].accounts()[0].motion;
-    assert_eq!((paid + 50_000) / 100_000, 16, "{paid} bytes of the host's motion budget");
+    assert_eq!((paid + 50_000) / 100_000, 31, "{paid} bytes of the host's motion budget");
 
     land.run(2);
     land.act(FIRST, Action::Retire);

@@ -17,6 +17,11 @@ const UNRECORDED_BYTES: usize = 64;
 /// 64 lists of an agency, so this much of its cost may be hidden.
 const HIDDEN_COST: i64 = 64 * LIST_COST;
 
+/// Bytes beyond the first 256 count twice.
+fn weigh(bytes: usize) -> i64 {
+    (bytes + bytes.saturating_sub(256)) as i64
+}
+
 #[derive(Default)]
 pub struct Spending {
     /// How far the agency is short of a full budget.
@@ -52,7 +57,7 @@ impl Step<'_, '_> {
         let is_new_list = self.region_mut().last_answered.replace((id.agency, id.client))
             != Some((id.agency, id.client));
         let spending = self.spending(id.agency);
-        spending.spent += COMMAND_COST + (2 * bytes + events) as i64;
+        spending.spent += COMMAND_COST + 2 * weigh(bytes) + weigh(events);
         spending.spent += if is_new_list { LIST_COST } else { 0 };
         spending.answers_in_tick += 1;
         let fits = spending.answers_in_tick <= agency.quotas.commands_max;
