@@ -10,6 +10,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [ahead-of-the-tick](ahead-of-the-tick.md): a group agrees before a tick is due, and holds only its precommits until then.
 - [release-ahead](release-ahead.md): an entity is released in its last tick inside a region, which hides a tick of its handoff.
 - [one-signature](one-signature.md): a server signs one Merkle root for each flush, and not each vote.
+- [say-less](say-less.md): frames are packed beneath Borsh, with multiproofs and a memory for each connection, and not compressed.
 - [signatures](signatures.md): the library checks every signature. Our own tables saved too little, and were removed.
 - [proofs-outside-blocks](proofs-outside-blocks.md): a block holds its inputs without their proofs, and a proposal only names them.
 - [fail-over](fail-over.md): a leader is deposed when its lateness uses up a credit, which grows with the machine's own hiccups.

@@ -21,9 +21,10 @@ enum State {
     Down,
 }
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct Known {
     state: State,
+    unpacker: FrameUnpacker,
     preferred: bool,
     shunned_until: Moment,
     suspected_at: Option<Moment>,
@@ -41,7 +42,7 @@ pub(crate) struct Servers {
     /// How often a server has been shunned.
     pub refusals: u64,
     wanted: VecDeque<ServerId>,
-    outbox: Vec<(ServerId, Vec<u8>)>,
+    outbox: Vec<(ServerId, Request)>,
 }
 
 impl Servers {
@@ -72,22 +73,55 @@ impl Servers {
         self.changes
     }
 
-    pub fn on_event(&mut self, now: Now, event: LinkEvent) -> Option<(ServerId, Response)> {
+    /// Returns what a server has said, if anything.
+    pub fn on_event(
+        &mut self,
+        now: Now,
+        event: LinkEvent,
+        out: &mut dyn Outlet,
+    ) -> Option<(ServerId, Vec<Response>)> {
         let (LinkEvent::Up(link) | LinkEvent::Down(link) | LinkEvent::Frame(link, _)) = event;
         let Link::Server(server) = link else { return None };
         let known = self.known.get_mut(server.index())?;
-        match event {
+        known.state = match event {
             LinkEvent::Down(_) if matches!(known.state, State::Down) => return None,
-            LinkEvent::Down(_) => known.state = State::Down,
-            LinkEvent::Up(_) => known.state = State::Up(Connection(self.changes)),
-            LinkEvent::Frame(..) if now.steady < known.shunned_until => return None,
-            LinkEvent::Frame(_, frame) => match decode(&frame) {
-                Ok(response) => return Some((server, response)),
-                Err(error) => self.shun(now, server, &error),
-            },
-        }
+            LinkEvent::Down(_) => State::Down,
+            LinkEvent::Up(_) => State::Up(Connection(self.changes)),
+            LinkEvent::Frame(_, frame) => {
+                return Some((server, self.read(now, server, &frame, out)));
+            }
+        };
+        known.unpacker = FrameUnpacker::default();
         self.changes += 1;
         None
+    }
+
+    /// A shunned server's frames are not even unpacked. If the connection's memory has missed one,
+    /// we hang up, and so begin again.
+    fn read(
+        &mut self,
+        now: Now,
+        server: ServerId,
+        frame: &[u8],
+        out: &mut dyn Outlet,
+    ) -> Vec<Response> {
+        let is_shunned = self.is_shunned(now, server);
+        let unpacker = &mut self.known[server.index()].unpacker;
+        let responses = if is_shunned {
+            unpacker.skip(frame);
+            Ok(Vec::new())
+        } else {
+            unpacker.responses(self.verifier.world(), frame)
+        };
+        if unpacker.is_lost() {
+            *unpacker = FrameUnpacker::default();
+            out.close(Link::Server(server));
+        }
+        responses.inspect_err(|error| self.shun(now, server, error)).unwrap_or_default()
+    }
+
+    pub fn is_shunned(&self, now: Now, server: ServerId) -> bool {
+        now.steady < self.known[server.index()].shunned_until
     }
 
     /// Takes in what the servers have said of the time, and returns the time by that.
@@ -151,8 +185,7 @@ impl Servers {
 
     /// Whether it is pointless to wait for an answer from this server.
     pub fn is_lost(&self, now: Now, server: ServerId) -> bool {
-        let known = &self.known[server.index()];
-        matches!(known.state, State::Down) || now.steady < known.shunned_until
+        matches!(self.known[server.index()].state, State::Down) || self.is_shunned(now, server)
     }
 
     /// Whether it is worth sending to the group now: at least one link is up, and none is still
@@ -229,7 +262,7 @@ impl Servers {
     /// Queues a request, and says on which connection; `None` if the link is not up.
     pub fn send(&mut self, server: ServerId, request: &Request) -> Option<Connection> {
         let connection = self.connection(server)?;
-        self.outbox.push((server, encode(request)));
+        self.outbox.push((server, request.clone()));
         Some(connection)
     }
 
@@ -246,8 +279,11 @@ impl Servers {
     }
 
     pub fn drain_into(&mut self, out: &mut dyn Outlet) {
-        for (server, frame) in self.outbox.drain(..) {
-            out.send(Link::Server(server), &frame);
+        for (server, request) in self.outbox.drain(..) {
+            let (to, world) = (Link::Server(server), self.verifier.world());
+            let frame =
+                if out.carries_packed(to) { request.packed(world) } else { encode(&request) };
+            out.send(to, &frame);
         }
     }
 }

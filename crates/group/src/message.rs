@@ -1,9 +1,12 @@
 //! What replicas say to each other. Any of it may be lost, repeated, late or a lie.
 
+mod packing;
+
 use std::{io, sync::Arc};
 
 use baton_protocol::*;
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use packing::{pack_envelopes, unpack_envelopes};
 
 use crate::agreement::is_proposal;
 

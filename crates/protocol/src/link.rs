@@ -91,4 +91,10 @@ pub trait Outlet {
     fn full_links(&self) -> FullLinks {
         Vec::new()
     }
+
+    /// Whether every frame for this link goes to its other end as it is, as on a real connection.
+    /// An outlet that reads, changes or loses single frames is given plain ones.
+    fn carries_packed(&self, _to: Link) -> bool {
+        false
+    }
 }

@@ -1,4 +1,4 @@
-//! A short form of what is sent and stored, beneath Borsh.
+//! A short form of what is sent and stored, beneath Borsh. `docs/packing.md` tells the whole story.
 //!
 //! Borsh remains what is hashed, signed and priced. Packing only leaves out what the other end can
 //! guess, work out or remember, and unpacking gives back exactly the value that was packed, true or
@@ -14,6 +14,7 @@ mod commands;
 mod entities;
 mod events;
 mod fields;
+mod frames;
 mod guesses;
 mod headers;
 mod memory;
@@ -28,6 +29,7 @@ pub use blocks::PackedBlock;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use events::{pack_changes, unpack_changes};
 use fields::Field;
+pub use frames::{FramePacker, FrameUnpacker, is_packed};
 use guesses::Guesses;
 pub use headers::{Implied, Position};
 pub use memory::Memory;
@@ -41,6 +43,8 @@ pub enum UnpackError {
     Malformed,
     #[error("packed bytes would unpack to more than their limit")]
     TooLarge,
+    #[error("a packed frame does not follow the last that was unpacked")]
+    OutOfStep,
 }
 
 pub type Unpacked<T> = Result<T, UnpackError>;
@@ -167,7 +171,12 @@ impl<'a> Unpacker<'a> {
     }
 
     pub fn plain<T: BorshDeserialize>(&mut self) -> Unpacked<T> {
-        self.input.plain()
+        self.input.plain(usize::MAX)
+    }
+
+    /// For a value that could be slow to decode if it were long.
+    pub fn plain_within<T: BorshDeserialize>(&mut self, bytes_max: usize) -> Unpacked<T> {
+        self.input.plain(bytes_max)
     }
 
     /// Counts bytes of Borsh against the limit. Each item of a list must count for some.

@@ -1,4 +1,4 @@
-//! What a client asks a server, and what comes back: one encoded value in each frame.
+//! What a client asks a server, and what comes back.
 //!
 //! Only blocks, checkpoints and evidence carry proof. Any other answer may be one server's lie.
 

@@ -1,6 +1,8 @@
-//! The frames that servers send each other.
+//! The frames that servers send each other, and their plain form. A server reads either form.
 
-use std::{io, sync::Arc};
+mod packed;
+
+use std::{borrow::Borrow, io};
 
 use baton_group::{Envelope, Heartbeat, Message, MessageKind};
 use baton_protocol::*;
@@ -50,11 +52,9 @@ fn read_start(reader: &mut impl io::Read) -> io::Result<Option<Heartbeat>> {
     }
 }
 
-/// It is bulk if it has any bulk and no heartbeat.
 impl BorshSerialize for PeerFrame {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let class = self.envelopes.iter().map(class_of).max();
-        write_start(class.unwrap_or(Class::Votes), self.heartbeat, writer)?;
+        write_start(self.class(), self.heartbeat, writer)?;
         self.envelopes.serialize(writer)
     }
 }
@@ -126,6 +126,12 @@ impl Unread {
 }
 
 impl PeerFrame {
+    /// It is bulk if it has any bulk and no heartbeat.
+    pub fn class(&self) -> Class {
+        let class = self.envelopes.iter().map(class_of).max();
+        class.filter(|_| self.heartbeat.is_none()).unwrap_or(Class::Votes)
+    }
+
     /// Finds the envelopes without decoding them, so that the reader can stop between any
     /// two. After an error the rest of the frame means nothing.
     pub(crate) fn open(mut frame: &[u8]) -> io::Result<(Option<Heartbeat>, Unread)> {
@@ -139,10 +145,10 @@ impl PeerFrame {
 }
 
 /// Writes these in as few frames as a peer will read. `frame` is only a buffer.
-pub(crate) fn write(
+pub(crate) fn write_plain(
     class: Class,
     mut heartbeat: Option<Heartbeat>,
-    envelopes: &[Arc<Envelope>],
+    envelopes: &[impl Borrow<Envelope>],
     frame: &mut Vec<u8>,
     mut send: impl FnMut(&[u8]),
 ) {
@@ -156,7 +162,7 @@ pub(crate) fn write(
             && count < FRAME_ENVELOPES_MAX
             && let Some(envelope) = envelopes.next()
         {
-            envelope.encode_into(frame);
+            envelope.borrow().encode_into(frame);
             count += 1;
         }
         frame[count_at..][..size_of::<u32>()].copy_from_slice(&count.to_le_bytes());

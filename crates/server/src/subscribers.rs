@@ -2,9 +2,12 @@
 //! only the next tick that it is owed. One that reads slowly is later served from the log, so it
 //! costs no memory and misses nothing.
 
-use std::collections::BTreeMap;
+mod block_sender;
+
+use std::{collections::BTreeMap, sync::Arc};
 
 use baton_protocol::*;
+use block_sender::{BlockSender, Parcel};
 
 use crate::{
     store::Store,
@@ -53,8 +56,8 @@ impl Subscription {
 }
 
 /// Each subscriber is in one of the two maps.
-#[derive(Default)]
 pub(crate) struct Subscribers {
+    sender: BlockSender,
     /// The subscribers that are up to date, and wait for a new block.
     level: BTreeMap<RegionId, BTreeMap<Link, Subscription>>,
     /// The subscribers that are owed a block which is already committed. Each has a task in line.
@@ -62,6 +65,15 @@ pub(crate) struct Subscribers {
 }
 
 impl Subscribers {
+    pub fn new(world: Arc<World>) -> Self {
+        Self { sender: BlockSender::new(world), level: BTreeMap::new(), behind: BTreeMap::new() }
+    }
+
+    /// Sends the blocks that this step has found due.
+    pub fn send(&mut self, out: &mut dyn Outlet) {
+        self.sender.flush_all(out);
+    }
+
     /// `tip` is the region's newest tick.
     pub fn subscribe(
         &mut self,
@@ -98,6 +110,7 @@ impl Subscribers {
     }
 
     pub fn forget(&mut self, link: Link) {
+        self.sender.forget(link);
         self.level.values_mut().for_each(|level| _ = level.remove(&link));
         let all = (link, RegionId(0))..=(link, RegionId(u16::MAX));
         self.behind.extract_if(all, |_, _| true).for_each(drop);
@@ -114,15 +127,15 @@ impl Subscribers {
         let Some(level) = self.level.get_mut(&region).filter(|level| !level.is_empty()) else {
             return;
         };
-        let frame = encode(&Response::Block(block));
+        let parcel = Parcel::from(block);
         level.retain(|link, owed| {
             let Some(payer) = owed.payer(*link) else { return false };
             if (first_tick..=last_tick).contains(&owed.next())
-                && out.backlog(*link) < CLIENT_ROOM_BYTES
+                && self.sender.backlog(*link, out) < CLIENT_ROOM_BYTES
                 && shares.is_solvent(now, payer)
             {
-                shares.charge(now, payer, Work::micros(3) + Work::bytes(frame.len()));
-                out.send(*link, &frame);
+                let bytes = self.sender.send(*link, &parcel, out);
+                shares.charge(now, payer, Work::micros(3) + Work::bytes(bytes));
                 let Some(left) = owed.after(last_tick) else { return false };
                 *owed = left;
             }
@@ -148,17 +161,24 @@ impl Subscribers {
         // The subscription may have ended or changed since its task was put in line.
         let owed = self.behind.get(&subscriber).filter(|owed| owed.payer(link) == Some(payer));
         let Some(&owed) = owed else { return };
-        if out.backlog(link) >= CLIENT_ROOM_BYTES {
+        if self.sender.backlog(link, out) >= CLIENT_ROOM_BYTES {
             return shares.block(now, payer, Task::Block(link, region));
         }
-        let (left, response) = match store.block_at(region, owed.next()) {
-            Ok(block) => (owed.after(block.header().last_tick), Response::Block(block)),
-            Err(why) => (None, Response::Unavailable { region, topic: Topic::Blocks, why }),
+        let (left, making, bytes) = match store.block_at(region, owed.next()) {
+            Ok(block) => {
+                let (left, parcel) = (owed.after(block.header().last_tick), Parcel::from(block));
+                let packing = if out.carries_packed(link) { parcel.size } else { 0 };
+                let making = Work::bytes(parcel.size) + Work::unpacking(packing);
+                (left, making, self.sender.send(link, &parcel, out))
+            }
+            Err(why) => {
+                let frame = encode(&Response::Unavailable { region, topic: Topic::Blocks, why });
+                self.sender.send_plain(link, &frame, out);
+                (None, Work::default(), frame.len())
+            }
         };
         self.place(now, subscriber, left, tip, shares);
-        let frame = encode(&response);
-        shares.charge(now, payer, Work::micros(10) + Work::bytes(frame.len()));
-        shares.charge_bytes(now, payer, frame.len());
-        out.send(link, &frame);
+        shares.charge(now, payer, Work::micros(10) + making);
+        shares.charge_bytes(now, payer, bytes);
     }
 }

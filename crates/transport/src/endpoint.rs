@@ -293,6 +293,10 @@ impl Endpoint {
 }
 
 impl Outlet for Endpoint {
+    fn carries_packed(&self, _: Link) -> bool {
+        true
+    }
+
     fn send(&mut self, to: Link, frame: &[u8]) {
         let longest = match (self.me, to) {
             (Party::Agency(_), _) => CLIENT_FRAME_BYTES_MAX,

@@ -7,6 +7,7 @@ use baton_fuzz::*;
 fn main() -> io::Result<()> {
     let all = [
         ("frames", framing::seeds()),
+        ("packed", packed::seeds()),
         ("peer_frames", node::frame_seeds()),
         ("signed_frames", node::envelope_seeds()),
         ("certified_frames", node::envelope_seeds()),

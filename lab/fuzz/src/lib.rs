@@ -9,6 +9,7 @@ pub mod framing;
 pub mod gateway;
 mod mend;
 pub mod node;
+pub mod packed;
 mod played;
 pub mod recording;
 pub mod region;

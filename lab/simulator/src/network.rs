@@ -199,6 +199,18 @@ impl Network {
         }
     }
 
+    /// Whether frames on this link may now be lost, repeated or reordered while it stays up. No real
+    /// connection does that, and its memory would not survive it, so such frames are sent plain.
+    fn harms_single_frames(&self, from: Host, link: Link) -> bool {
+        let Link::Server(to) = link else { return false };
+        let harms = |weather: &Weather| {
+            use Trouble::{Duplication, Loss, Reordering};
+            matches!(weather.trouble, Loss(_) | Duplication(_) | Reordering(..))
+                && weather.covers(Moment(0), from, to.index())
+        };
+        from < self.servers && self.weather.iter().any(harms)
+    }
+
     pub fn forgery_in(&self, event: &LinkEvent) -> Option<Forgery> {
         let LinkEvent::Frame(_, frame) = event else { return None };
         self.forgeries.get(frame).copied()
@@ -206,17 +218,19 @@ impl Network {
 
     fn carry(&mut self, now: Moment, from: Host, to: Host, frame: Bytes) {
         let Some(connection) = self.lanes[from][to].connection else { return };
-        let event = LinkEvent::Frame(self.link(from, connection), frame);
+        // A frame that was packed before the weather began is treated as a client's is.
         let between_servers = from.max(to) < self.servers;
+        let may_stray = between_servers && !is_packed(&frame);
+        let event = LinkEvent::Frame(self.link(from, connection), frame);
         let (mut delay, mut lost, mut strays) = (Duration::ZERO, false, Vec::new());
         for weather in self.weather.iter().filter(|weather| weather.covers(now, from, to)) {
             match weather.trouble {
                 Trouble::Delay(by) => delay += by,
                 Trouble::Loss(chance) => lost |= self.dice.percent(chance),
-                Trouble::Duplication(chance) if between_servers && self.dice.percent(chance) => {
+                Trouble::Duplication(chance) if may_stray && self.dice.percent(chance) => {
                     strays.push(self.dice.millis(1..=2_000));
                 }
-                Trouble::Reordering(chance, by) if between_servers && self.dice.percent(chance) => {
+                Trouble::Reordering(chance, by) if may_stray && self.dice.percent(chance) => {
                     strays.push(self.dice.up_to(by));
                     lost = true;
                 }
@@ -228,7 +242,7 @@ impl Network {
         }
         if !lost || (!between_servers && self.spares(now, from.max(to) - self.servers)) {
             self.deliver_in_order(now + delay, from, to, event);
-        } else if !between_servers {
+        } else if !may_stray {
             self.close(now, from, to);
         }
     }
@@ -348,6 +362,10 @@ pub struct Outbox<'a> {
 }
 
 impl Outlet for Outbox<'_> {
+    fn carries_packed(&self, to: Link) -> bool {
+        !self.network.harms_single_frames(self.host, to)
+    }
+
     fn send(&mut self, to: Link, frame: &[u8]) {
         self.frames.push((to, Bytes::copy_from_slice(frame)));
     }

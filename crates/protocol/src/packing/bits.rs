@@ -140,7 +140,8 @@ pub(super) struct Reader<'a> {
     allowance: usize,
 }
 
-fn split(packed: &[u8]) -> Option<(&[u8], &[u8])> {
+/// The two streams, if the first has the length that it claims.
+pub(super) fn split(packed: &[u8]) -> Option<(&[u8], &[u8])> {
     let last = packed.iter().take(4).position(|byte| *byte < 0x80)?;
     let (digits, rest) = packed.split_at(last + 1);
     rest.split_at_checked(digits.iter().rev().fold(0, |sum, it| sum << 7 | usize::from(it & 0x7f)))
@@ -228,8 +229,8 @@ impl<'a> Reader<'a> {
     }
 
     /// Borsh is shown no more bytes than the allowance, and is charged for those that it takes.
-    pub fn plain<T: BorshDeserialize>(&mut self) -> Unpacked<T> {
-        let shown = self.bytes.len().min(self.allowance);
+    pub fn plain<T: BorshDeserialize>(&mut self, bytes_max: usize) -> Unpacked<T> {
+        let shown = self.bytes.len().min(self.allowance).min(bytes_max);
         let mut rest = &self.bytes[..shown];
         let value = T::deserialize(&mut rest);
         self.bytes(shown - rest.len())?;

@@ -88,9 +88,8 @@ impl Pack for Block {
 pub struct PackedBlock {
     commit: Arc<Commit>,
     events: Bytes,
-    /// The hash and the length of the events in Borsh.
+    /// The hash of the events in Borsh.
     hash: Hash,
-    size: usize,
 }
 
 impl PackedBlock {
@@ -100,7 +99,6 @@ impl PackedBlock {
             commit: block.commit.clone(),
             events: pack_changes(world, region, first_tick, &block.changes).into(),
             hash: Hash::of_bytes(Domain::Changes, &block.changes),
-            size: encoded_len(block),
         }
     }
 
@@ -108,9 +106,9 @@ impl PackedBlock {
         &self.commit.header
     }
 
-    /// The length of the whole block in Borsh.
-    pub fn size(&self) -> usize {
-        self.size
+    /// Its length if a connection's memory saves nothing of its header and certificate.
+    pub fn bytes_at_most(&self) -> usize {
+        self.events.len() + encoded_len(&self.commit)
     }
 
     /// Writes what [`CertifiedBlock`] unpacks from.

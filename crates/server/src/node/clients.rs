@@ -10,10 +10,6 @@ use crate::{
     tuning::CLIENT_ROOM_BYTES,
 };
 
-/// The most fields that a client's frame may have. No command has more than one for every three
-/// bytes.
-const FIELDS_MAX: usize = CLIENT_FRAME_BYTES_MAX / 3;
-
 impl Node {
     /// Reads a request, or what is left of one, and adds what that costs to `work`. It stops once
     /// that is all that is `allowed`, and then returns what is left.
@@ -31,7 +27,7 @@ impl Node {
         };
         let mut commands = match waiting {
             Waiting::Frame(frame) => {
-                let (request, decoding) = decode_metered(&frame, FIELDS_MAX);
+                let (request, decoding) = Request::read(&self.world, &frame);
                 *work = *work + decoding;
                 match request.map_err(|_| Offence::Undecodable)? {
                     Request::Commands(all) => all.into_iter(),
@@ -42,7 +38,7 @@ impl Node {
                 }
             }
             Waiting::Commands(left) => left,
-            Waiting::Envelopes(..) => return Ok(None),
+            Waiting::Envelopes(..) | Waiting::Unpacked(_) => return Ok(None),
         };
         while let Some(signed) = commands.next() {
             *work = *work + Work::micros(1);

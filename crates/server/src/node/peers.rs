@@ -1,12 +1,13 @@
 //! What a server does with other servers' frames.
 
+use std::vec;
+
 use baton_group::{Envelope, HEARTBEAT_EVERY, Heartbeat, Message, Path};
 use baton_protocol::*;
 
 use super::Node;
 use crate::{
     PeerFrame,
-    peer_frame::{Unopened, Unread},
     traffic::{Payer, Requests, Task, Waiting},
 };
 
@@ -32,16 +33,36 @@ impl Node {
     ) -> Result<Option<Waiting>, Offence> {
         let is_heeded = !self.reader.ignores(now.steady, Link::Server(from));
         let (frame, mut unread) = match waiting {
+            // Even a sender that is ignored is unpacked, to keep up with its connection's memory.
+            Waiting::Frame(frame) if is_packed(&frame) => {
+                let (frame, unpacking) = self.reader.unpack(Link::Server(from), &frame, out);
+                *work = *work + Work::micros(5) + unpacking;
+                let frame = frame.map_err(|_| Offence::Undecodable)?.filter(|_| is_heeded);
+                let Some(PeerFrame { heartbeat, envelopes }) = frame else { return Ok(None) };
+                self.on_frame(now, from, heartbeat, work, out)?;
+                return self.read_unpacked(now, from, envelopes.into_iter(), (work, allowed), out);
+            }
+            Waiting::Unpacked(left) if is_heeded => {
+                return self.read_unpacked(now, from, left, (work, allowed), out);
+            }
             Waiting::Frame(frame) => {
-                let unread = self.open_frame(now, (from, is_heeded), &frame, work, out)?;
+                *work = *work + Work::micros(5);
+                let (heartbeat, unread) =
+                    PeerFrame::open(&frame).map_err(|_| Offence::Undecodable)?;
+                if is_heeded {
+                    self.on_frame(now, from, heartbeat, work, out)?;
+                }
                 (frame, unread)
             }
             Waiting::Envelopes(frame, unread) if is_heeded => (frame, unread),
             _ => return Ok(None),
         };
         while is_heeded && let Some(envelope) = unread.next(&frame) {
-            let envelope = envelope.map_err(|_| Offence::Undecodable)?;
-            self.read_envelope(now, from, &envelope, work, out)?;
+            let unopened = envelope.map_err(|_| Offence::Undecodable)?;
+            let (message, decoding) = unopened.open();
+            *work = *work + decoding;
+            let (region, message) = (unopened.region, message.map_err(|_| Offence::Undecodable)?);
+            self.read_envelope(now, from, Envelope { region, message }, work, out)?;
             if unread.count > 0 && *work >= allowed {
                 return Ok(Some(Waiting::Envelopes(frame, unread)));
             }
@@ -49,40 +70,46 @@ impl Node {
         Ok(None)
     }
 
-    /// Takes in the heartbeat, and returns the envelopes.
-    fn open_frame(
+    fn read_unpacked(
         &mut self,
         now: Now,
-        (from, is_heeded): (ServerId, bool),
-        frame: &[u8],
-        work: &mut Work,
+        from: ServerId,
+        mut envelopes: vec::IntoIter<Envelope>,
+        (work, allowed): (&mut Work, Work),
         out: &mut dyn Outlet,
-    ) -> Result<Unread, Offence> {
-        *work = *work + Work::micros(5);
-        let (heartbeat, unread) = PeerFrame::open(frame).map_err(|_| Offence::Undecodable)?;
-        if is_heeded {
-            self.peers.on_frame(from, now.steady);
-            if let Some(heartbeat) = heartbeat {
-                self.billed(work, |node| node.on_heartbeat(now, from, &heartbeat, out))?;
+    ) -> Result<Option<Waiting>, Offence> {
+        while let Some(envelope) = envelopes.next() {
+            self.read_envelope(now, from, envelope, work, out)?;
+            if envelopes.len() > 0 && *work >= allowed {
+                return Ok(Some(Waiting::Unpacked(envelopes)));
             }
         }
-        Ok(unread)
+        Ok(None)
+    }
+
+    /// Notes that a server has been heard from, and takes in its heartbeat.
+    fn on_frame(
+        &mut self,
+        now: Now,
+        from: ServerId,
+        heartbeat: Option<Heartbeat>,
+        work: &mut Work,
+        out: &mut dyn Outlet,
+    ) -> Result<(), ProofError> {
+        self.peers.on_frame(from, now.steady);
+        let Some(heartbeat) = heartbeat else { return Ok(()) };
+        self.billed(work, |node| node.on_heartbeat(now, from, &heartbeat, out))
     }
 
     fn read_envelope(
         &mut self,
         now: Now,
         from: ServerId,
-        unopened: &Unopened,
+        envelope: Envelope,
         work: &mut Work,
         out: &mut dyn Outlet,
     ) -> Result<(), Offence> {
-        let (message, decoding) = unopened.open();
-        *work = *work + Work::micros(1) + decoding;
-        let envelope = Envelope {
-            region: unopened.region,
-            message: message.map_err(|_| Offence::Undecodable)?,
-        };
+        *work = *work + Work::micros(1);
         if !self.replicas.contains_key(&envelope.region) {
             return Err(ProofError::Stranger.into());
         }

@@ -14,6 +14,7 @@ impl Node {
                 self.take_in(now, (link, class), Waiting::Frame(frame), out);
             }
             LinkEvent::Up(Link::Server(server)) => {
+                self.sender.on_up(server);
                 self.heartbeat(now, server);
                 self.remind_of_liars(server);
             }

@@ -35,10 +35,10 @@ fn each_kind_of_message_may_be_as_long_as_the_longest_honest_one_and_little_more
 
 /// The number of envelopes in each frame that takes this many copies of a message to a peer.
 fn frames_for(message: Message, copies: usize) -> Vec<usize> {
-    let envelope = Arc::new(Envelope { region: RegionId(0), message });
+    let envelope = Envelope { region: RegionId(0), message };
     let envelopes = vec![envelope; copies];
     let mut counts = Vec::new();
-    write(Class::Bulk, None, &envelopes, &mut Vec::new(), |frame| {
+    write_plain(Class::Bulk, None, &envelopes, &mut Vec::new(), |frame| {
         counts.push(PeerFrame::open(frame).unwrap().1.count as usize)
     });
     counts

@@ -7,22 +7,27 @@ use std::{
     vec,
 };
 
+use baton_group::Envelope;
 use baton_protocol::*;
 use bytes::Bytes;
 
 use super::Payer;
 use crate::{
+    PeerFrame,
     peer_frame::Unread,
     tuning::{PENALTY, QUEUE_BYTES_MAX},
 };
 
 /// What even an empty frame takes in a queue.
 const FRAME_BYTES_LEAST: usize = 128;
+/// About how many times its length in Borsh a message takes in memory.
+const UNPACKED_GROWTH: usize = 3;
 
 /// A frame, or what is left of one in the middle of which a turn ran out.
 pub(crate) enum Waiting {
     Frame(Bytes),
     Envelopes(Bytes, Unread),
+    Unpacked(vec::IntoIter<Envelope>),
     Commands(vec::IntoIter<SignedCommands>),
 }
 
@@ -31,6 +36,9 @@ impl Waiting {
         FRAME_BYTES_LEAST
             + match self {
                 Self::Frame(frame) | Self::Envelopes(frame, _) => frame.len(),
+                Self::Unpacked(all) => {
+                    all.as_slice().iter().map(|it| UNPACKED_GROWTH * encoded_len(&it.message)).sum()
+                }
                 Self::Commands(all) => all.as_slice().iter().map(SignedCommands::footprint).sum(),
             }
     }
@@ -48,12 +56,13 @@ pub(crate) struct Reader {
     queues: BTreeMap<(Link, Class), Queue>,
     bytes: BTreeMap<Payer, usize>,
     ignored_until: BTreeMap<Party, Moment>,
+    unpackers: BTreeMap<(Link, Class), FrameUnpacker>,
 }
 
 impl Reader {
     pub fn new(world: Arc<World>) -> Self {
-        let (queues, bytes, ignored_until) = Default::default();
-        Self { world, queues, bytes, ignored_until }
+        let (queues, bytes, ignored_until, unpackers) = Default::default();
+        Self { world, queues, bytes, ignored_until, unpackers }
     }
 
     pub fn payer(&self, link: Link, class: Class) -> Payer {
@@ -107,7 +116,25 @@ impl Reader {
     pub fn forget(&mut self, link: Link) {
         for class in [Class::Votes, Class::Bulk] {
             while self.pop(link, class).is_some() {}
+            self.unpackers.remove(&(link, class));
         }
+    }
+
+    /// Unpacks a server's next packed frame. If that leaves the connection's memory out of step, the
+    /// link is closed.
+    pub fn unpack(
+        &mut self,
+        link: Link,
+        frame: &[u8],
+        out: &mut dyn Outlet,
+    ) -> (Unpacked<Option<PeerFrame>>, Work) {
+        let unpacker = self.unpackers.entry((link, Class::of(link, frame))).or_default();
+        let unpacked = PeerFrame::read_packed(&self.world, unpacker, frame);
+        if unpacker.is_lost() {
+            self.forget(link);
+            out.close(link);
+        }
+        unpacked
     }
 
     pub fn waiting_bytes(&self, link: Link, class: Class) -> usize {

@@ -11,6 +11,7 @@ use baton_group::{Envelope, Heartbeat, Message, MessageKind};
 use baton_protocol::*;
 
 use crate::{
+    PeerFrame,
     peer_frame::{self, class_of},
     tuning::{BLOCKED_RETRY, QUEUE_BYTES_MAX},
 };
@@ -77,15 +78,24 @@ impl Peer {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct Sender {
+    framer: Framer,
     peers: BTreeMap<ServerId, Peer>,
     /// The request that is being answered, and the bytes that have been queued for it.
     answering: Option<(Arc<Envelope>, usize)>,
-    frame: Vec<u8>,
 }
 
 impl Sender {
+    pub fn new(world: Arc<World>) -> Self {
+        let framer = Framer { world, packers: BTreeMap::new(), frame: Vec::new() };
+        Self { framer, peers: BTreeMap::new(), answering: None }
+    }
+
+    /// The link has new connections, which remember nothing.
+    pub fn on_up(&mut self, server: ServerId) {
+        self.framer.packers.retain(|(to, _), _| *to != Link::Server(server));
+    }
+
     pub fn heartbeat(&mut self, to: ServerId, heartbeat: Heartbeat) {
         self.peers.entry(to).or_default().heartbeat = Some(heartbeat);
     }
@@ -161,7 +171,7 @@ impl Sender {
             let to = Link::Server(server);
             if peer.heartbeat.is_some() || !peer.votes.is_empty() {
                 let votes = (Class::Votes, peer.heartbeat.take(), &peer.votes[..]);
-                hand_over(to, votes, &mut self.frame, out);
+                self.framer.hand_over(to, votes, out);
                 peer.votes.clear();
             }
             while !peer.bulk.is_empty()
@@ -173,7 +183,7 @@ impl Sender {
                 for part in round.chunk_by(|a, b| a.bytes.max(b.bytes) < BULK_ROOM_BYTES) {
                     let envelopes = Vec::from_iter(part.iter().map(|it| it.envelope.clone()));
                     let bulk = (Class::Bulk, None, &envelopes[..]);
-                    peer.handed += hand_over(to, bulk, &mut self.frame, out);
+                    peer.handed += self.framer.hand_over(to, bulk, out);
                     let purposes = part.iter().filter_map(|queued| queued.purpose.clone());
                     peer.leaving.extend(purposes.map(|purpose| (peer.handed, purpose)));
                 }
@@ -190,17 +200,33 @@ impl Sender {
     }
 }
 
-/// The one place where messages become frames for a server. Returns the frames' bytes.
-fn hand_over(
-    to: Link,
-    (class, heartbeat, envelopes): (Class, Option<Heartbeat>, &[Arc<Envelope>]),
-    frame: &mut Vec<u8>,
-    out: &mut dyn Outlet,
-) -> usize {
-    let mut bytes = 0;
-    peer_frame::write(class, heartbeat, envelopes, frame, |frame| {
-        bytes += frame.len();
-        out.send(to, frame);
-    });
-    bytes
+/// The one place where messages become frames for a server. Nothing is dropped or reordered below
+/// it, since both ends of a connection remember what it has carried.
+struct Framer {
+    world: Arc<World>,
+    packers: BTreeMap<(Link, Class), FramePacker>,
+    frame: Vec<u8>,
+}
+
+impl Framer {
+    /// Returns the frames' bytes.
+    fn hand_over(
+        &mut self,
+        to: Link,
+        contents @ (class, heartbeat, envelopes): (Class, Option<Heartbeat>, &[Arc<Envelope>]),
+        out: &mut dyn Outlet,
+    ) -> usize {
+        let (is_packed, mut bytes) = (out.carries_packed(to), 0);
+        let send = |frame: &[u8]| {
+            bytes += frame.len();
+            out.send(to, frame);
+        };
+        if is_packed {
+            let packer = self.packers.entry((to, class)).or_default();
+            PeerFrame::write_packed(&self.world, packer, contents, &mut self.frame, send);
+        } else {
+            peer_frame::write_plain(class, heartbeat, envelopes, &mut self.frame, send);
+        }
+        bytes
+    }
 }

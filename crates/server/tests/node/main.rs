@@ -3,6 +3,7 @@
 mod cluster;
 mod costs;
 mod old_disks;
+mod packed;
 mod peers;
 mod requests;
 mod subscribers;

@@ -26,6 +26,8 @@ pub struct Orders {
     pub skew_us: i64,
     /// Whether writes must be lost with the process unless they were synced. Read at its start.
     pub may_lose_power: bool,
+    /// Whether it may have to read or lose single frames, and so needs them plain. Read at its start.
+    pub may_tamper: bool,
     pub lies: Vec<LieOrder>,
 }
 
@@ -110,6 +112,7 @@ impl Orders {
             jitter: millis(network.jitter_ms / 2.0),
             deaf_to: world.edition().server_ids().filter(cut_off).collect(),
             skew_us: (skew_ms * 1e3) as i64,
+            may_tamper: scenario.faults.iter().any(|it| matches!(it.harm, Harm::Split | Harm::Lie)),
             may_lose_power: scenario.faults.iter().any(|fault| fault.harm == Harm::PowerLoss),
             lies: to_me(Harm::Lie).filter_map(lie).collect(),
         }

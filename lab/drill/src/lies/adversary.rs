@@ -77,6 +77,11 @@ impl Adversary {
         self.roles.is_empty()
     }
 
+    /// Whether it aims to cost its receivers as much as it can, in bytes or in fields.
+    pub fn is_flooding(&self) -> bool {
+        self.roles.iter().any(|role| role.order.how == Lie::Flood || role.order.how.is_siege())
+    }
+
     pub fn obey(&mut self, orders: &[LieOrder]) {
         let mut old = mem::take(&mut self.roles);
         for order in orders.iter().cloned() {

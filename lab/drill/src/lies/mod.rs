@@ -3,7 +3,8 @@
 //! real processes and the simulator run the same liar.
 //!
 //! Each kind of lie is a `Strategy`. Besides its own, every liar plays `ring`, which backs its
-//! accomplices. With no orders it passes everything through untouched.
+//! accomplices. With no orders it passes everything through untouched. It overhears only plain
+//! frames, so whoever runs it passes what arrives through an [`Interpreter`].
 
 mod adversary;
 mod bloat;
@@ -16,6 +17,7 @@ mod forgery;
 mod frame_up;
 mod grind;
 mod hoard;
+mod interpreter;
 mod junk;
 mod memory;
 mod mislead;
@@ -40,6 +42,7 @@ use adversary::Adversary;
 use baton_protocol::*;
 use baton_server::{Job, Machine, Node, ServerError};
 pub use forgery::{Check, Defect, Forgery};
+pub use interpreter::Interpreter;
 pub use memory::Insight;
 use wire::Wire;
 
@@ -77,12 +80,13 @@ fn lock(adversary: &Mutex<Adversary>) -> MutexGuard<'_, Adversary> {
 impl Liar {
     /// It is honest until it is told otherwise.
     pub fn new(mut node: Node, kit: Kit) -> Self {
+        let wire = Wire::new(kit.world.clone());
         let adversary = Arc::new(Mutex::new(Adversary::new(kit, node.peers())));
         let builder = adversary.clone();
         node.build_blocks_with(Arc::new(move |region, seat, inputs| {
             lock(&builder).build(region, seat, inputs)
         }));
-        Self { node, adversary, wire: Wire::default() }
+        Self { node, adversary, wire }
     }
 
     /// Tells these lies from the next step on, in place of any others. One that goes on keeps its state.
@@ -131,7 +135,7 @@ impl Liar {
         adversary.memory.note_backlogs(|peer| self.wire.backlog(Link::Server(peer), out));
         let letters = adversary.rewrite(now, letters);
         let delay = adversary.delay(letters.len());
-        self.wire.enqueue(now.steady + delay, letters, out);
+        self.wire.enqueue(now.steady + delay, letters, !adversary.is_flooding(), out);
         self.wire.release(now.steady, out);
         result
     }

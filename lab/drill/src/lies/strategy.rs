@@ -91,7 +91,9 @@ impl Scene<'_> {
 
     /// Counts a forgery that a client is to get, and gives it back.
     pub fn forged(&mut self, forgery: Forgery, response: Response) -> Response {
-        self.forgeries.push((forgery, encode(&response)));
+        let packed = super::wire::packed(&self.signer.world, &response);
+        let frames = packed.into_iter().chain([encode(&response)]);
+        self.forgeries.extend(frames.map(|frame| (forgery, frame)));
         self.act(response)
     }
 

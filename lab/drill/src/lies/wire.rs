@@ -1,6 +1,9 @@
 //! Frames opened into letters that a lie can work on, and sealed into frames again.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use baton_group::{Envelope, Heartbeat, Message};
 use baton_protocol::*;
@@ -24,6 +27,14 @@ pub(super) enum Letter {
 pub(super) fn frame_of(region: RegionId, messages: impl IntoIterator<Item = Message>) -> Vec<u8> {
     let envelopes = messages.into_iter().map(|message| Envelope { region, message }).collect();
     encode(&PeerFrame { heartbeat: None, envelopes })
+}
+
+/// A packed frame that stands alone, if the response has one.
+pub(super) fn packed(world: &World, response: &Response) -> Option<Vec<u8>> {
+    let Response::Block(block) = response else { return None };
+    let (blocks, mut frame) = ([PackedBlock::new(world, block)], Vec::new());
+    FramePacker::without_memory().pack_blocks(world, &blocks, &mut frame);
+    (encoded_len(block) <= PACKED_BLOCKS_BYTES_MAX).then_some(frame)
 }
 
 /// Catches what the node sends.
@@ -53,14 +64,19 @@ impl Outlet for Tap<'_> {
 }
 
 /// Frames that wait for their time. None passes another.
-#[derive(Default)]
 pub(super) struct Wire {
+    world: Arc<World>,
     held: VecDeque<(Moment, Link, Vec<u8>)>,
     held_bytes: BTreeMap<Link, usize>,
     pub requests: Vec<(ServerId, Vec<u8>)>,
 }
 
 impl Wire {
+    pub fn new(world: Arc<World>) -> Self {
+        let (held, held_bytes, requests) = Default::default();
+        Self { world, held, held_bytes, requests }
+    }
+
     pub fn tap<'a>(&'a self, out: &'a dyn Outlet) -> Tap<'a> {
         Tap { letters: Vec::new(), wire: self, out }
     }
@@ -69,7 +85,9 @@ impl Wire {
         out.backlog(to) + self.held_bytes.get(&to).copied().unwrap_or(0)
     }
 
-    pub fn enqueue(&mut self, at: Moment, letters: Vec<Letter>, out: &dyn Outlet) {
+    /// With `packs`, the frames are packed where the link allows. Each stands alone, so the node's own
+    /// packing goes on from where it stopped when the lie is over.
+    pub fn enqueue(&mut self, at: Moment, letters: Vec<Letter>, packs: bool, out: &dyn Outlet) {
         let mut pending_frames = BTreeMap::<ServerId, (PeerFrame, usize)>::new();
         for letter in letters {
             match letter {
@@ -81,18 +99,40 @@ impl Wire {
                     *bytes += encoded_len(&envelope);
                     frame.envelopes.push(envelope);
                     if *bytes >= FRAME_BYTES_FULL {
-                        self.hold(at, Link::Server(to), encode(frame), out);
+                        self.hold_for_peer(at, Link::Server(to), frame, packs, out);
                         pending_frames.remove(&to);
                     }
                 }
-                Letter::Client(to, response) => self.hold(at, to, encode(&response), out),
+                Letter::Client(to, response) => {
+                    let packs = packs && out.carries_packed(to);
+                    let frame = packs.then(|| packed(&self.world, &response)).flatten();
+                    self.hold(at, to, frame.unwrap_or_else(|| encode(&response)), out);
+                }
                 Letter::Raw(to, frame) => self.hold(at, to, frame, out),
                 Letter::Request(to, frame) => self.requests.push((to, frame)),
             }
         }
         for (to, (frame, _)) in pending_frames {
-            self.hold(at, Link::Server(to), encode(&frame), out);
+            self.hold_for_peer(at, Link::Server(to), &frame, packs, out);
         }
+    }
+
+    fn hold_for_peer(
+        &mut self,
+        at: Moment,
+        to: Link,
+        frame: &PeerFrame,
+        packs: bool,
+        out: &dyn Outlet,
+    ) {
+        if !(packs && out.carries_packed(to)) {
+            return self.hold(at, to, encode(frame), out);
+        }
+        let (world, packer) = (self.world.clone(), &mut FramePacker::without_memory());
+        let contents = (frame.class(), frame.heartbeat, &frame.envelopes[..]);
+        PeerFrame::write_packed(&world, packer, contents, &mut Vec::new(), |frame| {
+            self.hold(at, to, frame.to_vec(), out)
+        });
     }
 
     fn hold(&mut self, at: Moment, to: Link, frame: Vec<u8>, out: &dyn Outlet) {

@@ -1,6 +1,9 @@
 //! Members who speak to each server directly, without the verifying client.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use baton_protocol::*;
 use baton_setup::new_key;
@@ -66,6 +69,7 @@ pub fn tap(stage: &Stage, board: &Board) {
     let post = |server: ServerId, replicas| {
         board.replicas.lock().expect("not poisoned")[server.index()] = replicas;
     };
+    let mut unpackers = BTreeMap::<ServerId, FrameUnpacker>::new();
     while board.is_loading() {
         for server in stage.world.edition().server_ids() {
             wire.ask(server, &Request::Status);
@@ -73,18 +77,25 @@ pub fn tap(stage: &Stage, board: &Board) {
         }
         wire.listen(100, |wire, event| match event {
             LinkEvent::Up(Link::Server(server)) => {
+                unpackers.remove(&server);
                 post(server, Some(Vec::new()));
                 wire.ask_for_newest(server);
             }
             LinkEvent::Down(Link::Server(server)) => post(server, None),
-            LinkEvent::Frame(Link::Server(server), frame) => match decode(&frame) {
-                Ok(Response::Status(status)) => post(server, Some(status.replicas)),
-                Ok(Response::Block(block)) => {
-                    wire.ask(server, &Request::Unsubscribe { region: block.header().region });
-                    stage.note(Fact::Served { server, block });
+            LinkEvent::Frame(Link::Server(server), frame) => {
+                let responses = unpackers.entry(server).or_default().responses(wire.world, &frame);
+                for response in responses.unwrap_or_default() {
+                    match response {
+                        Response::Status(status) => post(server, Some(status.replicas)),
+                        Response::Block(block) => {
+                            let region = block.header().region;
+                            wire.ask(server, &Request::Unsubscribe { region });
+                            stage.note(Fact::Served { server, block });
+                        }
+                        _ => {}
+                    }
                 }
-                _ => {}
-            },
+            }
             _ => {}
         });
     }

@@ -9,9 +9,9 @@ use std::{
     sync::Arc,
 };
 
+use baton_drill::lies::Interpreter;
 use baton_group::Message;
 use baton_protocol::*;
-use baton_server::PeerFrame;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
@@ -35,13 +35,12 @@ pub struct Wire {
     committed: BTreeMap<(RegionId, Height), Hash>,
     /// Servers that may have cast votes which are not in `said`.
     unwatched: BTreeSet<ServerId>,
-    /// Frames for a whole group are often the same, and are read once.
-    last: Bytes,
+    interpreters: BTreeMap<ServerId, Interpreter>,
 }
 
 impl Wire {
     pub fn new(world: Arc<World>, doomed: Option<RegionId>) -> Self {
-        let (backed, said, committed, unwatched, last) = Default::default();
+        let (backed, said, committed, unwatched, interpreters) = Default::default();
         Self {
             world,
             doomed: doomed.map(|region| (region, false)),
@@ -49,7 +48,7 @@ impl Wire {
             said,
             committed,
             unwatched,
-            last,
+            interpreters,
         }
     }
 
@@ -76,17 +75,23 @@ impl Wire {
         repute: &Repute,
     ) -> Result<(), Failure> {
         self.unwatched.extend(repute.may_equivocate().then_some(from));
-        if repute.has_lied || mem::replace(&mut self.last, frame.clone()) == frame {
+        if repute.has_lied {
             return Ok(());
         }
         let undecodable = |error| Failure::new(format!("honest server {from} sends {error}"));
+        let new = || Interpreter::new(self.world.clone());
+        let interpreter = self.interpreters.entry(from).or_insert_with(new);
         if matches!(to, Link::Client { .. }) {
-            return match decode(frame).map_err(undecodable)? {
+            let responses = interpreter.responses(to, frame).map_err(undecodable)?;
+            return responses.iter().try_for_each(|response| match response {
                 Response::Block(block) => self.on_commit(&block.commit),
                 _ => Ok(()),
-            };
+            });
         }
-        for envelope in decode::<PeerFrame>(frame).map_err(undecodable)?.envelopes {
+        let Some(frame) = interpreter.peer_frame(to, frame).map_err(undecodable)? else {
+            return Err(Failure::new(format!("honest server {from} goes on from no first frame")));
+        };
+        for envelope in frame.envelopes {
             tracing::trace!(?to, ?envelope);
             match &envelope.message {
                 Message::Vote(signed) => self.on_vote(from, signed, repute)?,

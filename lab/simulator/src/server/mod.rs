@@ -11,7 +11,7 @@ use std::{
 
 use baton_drill::{
     faults::LieOrder,
-    lies::{Insight, Kit, Liar},
+    lies::{Insight, Interpreter, Kit, Liar},
 };
 use baton_group::Path;
 use baton_protocol::*;
@@ -94,6 +94,8 @@ pub struct Server {
     stage: Arc<Stage>,
     dice: Dice,
     process: Option<Process>,
+    /// For a process that is not honest, and so looks inside the frames that it gets.
+    interpreter: Interpreter,
     alarm: Moment,
     jobs: VecDeque<Job>,
     /// The log's sync, while another thread does it.
@@ -121,6 +123,7 @@ impl Server {
             downtime: Duration::ZERO,
             jobs_resume: Moment(0),
             process: None,
+            interpreter: Interpreter::new(stage.world.clone()),
             alarm: Moment(0),
             jobs: VecDeque::new(),
             syncing: None,
@@ -206,6 +209,8 @@ impl Server {
         let mut out = Outbox { network, host, frames: Vec::new() };
         let woken = !events.is_empty();
         for event in events {
+            let is_honest = matches!(process, Process::Honest(_));
+            let event = if is_honest { event } else { self.interpreter.plain(event) };
             let forgery = out.network.forgery_in(&event);
             let before = forgery.map(|it| (it, process.times_taken(it.refusal())));
             process.machine().handle(clocks, event, &mut out);
@@ -267,6 +272,7 @@ impl Server {
 
     fn start(&mut self, now: Moment, network: &mut Network) -> Result<(), ServerError> {
         tracing::info!("starting");
+        self.interpreter = Interpreter::new(self.stage.world.clone());
         let mut node = |disk: &Arc<SimulatedDisk>| {
             let config = Config {
                 world: self.stage.world.clone(),

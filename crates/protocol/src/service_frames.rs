@@ -1,0 +1,59 @@
+//! The frames between a client and a server. Commands and blocks are packed. All else is rare, and
+//! is one [`Request`] or [`Response`] in Borsh.
+
+use crate::*;
+
+/// The most that the blocks of one packed frame may take in Borsh. A longer block is sent plain.
+pub const PACKED_BLOCKS_BYTES_MAX: usize = 16 << 20;
+/// The most fields that a client's plain frame may have. No command has more than one for every
+/// three bytes.
+const REQUEST_FIELDS_MAX: usize = CLIENT_FRAME_BYTES_MAX / 3;
+
+#[derive(Debug, thiserror::Error)]
+pub enum FrameError {
+    #[error(transparent)]
+    Plain(#[from] DecodeError),
+    #[error(transparent)]
+    Packed(#[from] UnpackError),
+}
+
+impl Request {
+    /// A frame that stands alone. Commands have little in common with those sent before, and so a
+    /// server need remember nothing for each of its clients.
+    pub fn packed(&self, world: &World) -> Vec<u8> {
+        let Self::Commands(all) = self else { return encode(self) };
+        let mut frame = Vec::new();
+        FramePacker::without_memory().pack(world, &mut frame, |to| all.pack(to));
+        frame
+    }
+
+    /// Reads an untrusted frame, and returns the work that it took, whether or not it succeeds.
+    pub fn read(world: &World, frame: &[u8]) -> (Result<Self, FrameError>, Work) {
+        if !is_packed(frame) {
+            let (request, work) = decode_metered(frame, REQUEST_FIELDS_MAX);
+            return (request.map_err(Into::into), work);
+        }
+        let (all, work) = FrameUnpacker::default().unpack(world, frame, CLIENT_FRAME_BYTES_MAX);
+        let all = all.and_then(|all| all.ok_or(UnpackError::OutOfStep));
+        (all.map(Self::Commands).map_err(Into::into), work)
+    }
+}
+
+impl FramePacker {
+    /// Packs blocks that take at most [`PACKED_BLOCKS_BYTES_MAX`] together.
+    pub fn pack_blocks(&mut self, world: &World, blocks: &[PackedBlock], frame: &mut Vec<u8>) {
+        self.pack(world, frame, |to| to.list(blocks, |to, block| block.pack(to)));
+    }
+}
+
+impl FrameUnpacker {
+    /// Reads a server's next frame, whether it is packed or plain.
+    pub fn responses(&mut self, world: &World, frame: &[u8]) -> Result<Vec<Response>, FrameError> {
+        if !is_packed(frame) {
+            return Ok(vec![decode(frame)?]);
+        }
+        let bytes_max = size_of::<u32>() + PACKED_BLOCKS_BYTES_MAX;
+        let blocks = self.unpack::<Vec<CertifiedBlock>>(world, frame, bytes_max).0?;
+        Ok(blocks.into_iter().flatten().map(Response::Block).collect())
+    }
+}
