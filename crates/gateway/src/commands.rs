@@ -1,9 +1,18 @@
 //! Sending commands, and saying exactly what is known of each: applied, rejected, or not yet.
+//!
+//! A command that waits its turn behind others is waited for, however long that takes. Its outcome
+//! is unknown only when it has got no nearer to an answer for the whole of the gateway's timeout.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use baton_client::{Answer, Reply};
-use tokio::time::{Instant, timeout_at};
+use baton_protocol::CommandId;
+use futures_util::future::join_all;
+use tokio::{
+    sync::OwnedSemaphorePermit,
+    task::JoinHandle,
+    time::{Instant, timeout},
+};
 
 use crate::{
     Gateway, Role,
@@ -13,15 +22,20 @@ use crate::{
 };
 
 const COMMANDS_MAX: usize = 10_000;
+/// The most commands of batches that are unanswered at once. A batch that would go beyond it waits,
+/// and so does its caller. The least budget answers this many in about a minute, so none expires
+/// while it waits its turn.
+pub const UNANSWERED_MAX: usize = 1 << 16;
+const _: () = assert!(COMMANDS_MAX <= UNANSWERED_MAX);
 /// The most that a request may take, over HTTP or gRPC.
 pub const REQUEST_BYTES_MAX: usize = 32 << 20;
 
-/// Commands that are on their way, in order.
-pub struct Sent {
-    gateway: Arc<Gateway>,
-    at: Instant,
-    replies: Vec<Result<Reply<Answer>>>,
-}
+/// A command that the client has taken, or the reason why it has not.
+type Issued = Result<(CommandId, Reply<Answer>)>;
+
+/// Commands that are on their way, in order. A task of their own waits for the answers, so a caller
+/// that does not read them keeps no other waiting.
+pub struct Sent(JoinHandle<Vec<api::Answer>>);
 
 impl Gateway {
     /// Sends one command and waits for its answer. Anything but `Applied` is returned as an error.
@@ -32,55 +46,86 @@ impl Gateway {
         Ok(api::Answer { certificate: Some(certificate), ..told(Ok(answer)) })
     }
 
-    /// Queues the commands in order, and returns without waiting for their answers.
+    /// Waits until there is room for the commands, and queues them in order. It returns without
+    /// waiting for their answers.
     pub(crate) async fn send_many(
         self: Arc<Self>,
         role: Role,
         commands: api::Commands,
     ) -> Result<Sent> {
-        let count = commands.commands.len() as f64;
-        incoming::within("commands", count, 0.0, COMMANDS_MAX as f64, "at a time")?;
-        Ok(blocking(move || {
-            let replies = commands.commands.into_iter().map(|command| self.issue(role, command));
-            Sent { replies: replies.collect(), at: Instant::now(), gateway: self }
-        })
-        .await)
+        let count = commands.commands.len();
+        incoming::within("commands", count as f64, 0.0, COMMANDS_MAX as f64, "at a time")?;
+        let room = self.room_for_commands.clone().acquire_many_owned(count as u32);
+        let room = self.stopping.run_until_cancelled(room).await.ok_or_else(Error::stopping)?;
+        let (gateway, sent) = (self.clone(), Instant::now());
+        let issue = move |command| gateway.issue(role, command);
+        let issued = blocking(move || commands.commands.into_iter().map(issue).collect()).await;
+        Ok(Sent(tokio::spawn(self.await_all(issued, room.expect("it is never closed"), sent))))
     }
 
-    fn issue(&self, role: Role, command: api::Command) -> Result<Reply<Answer>> {
+    /// Each command gives up its room as soon as it is answered. So a stalled region holds only the
+    /// room of its own commands.
+    async fn await_all(
+        self: Arc<Self>,
+        issued: Vec<Issued>,
+        mut room: OwnedSemaphorePermit,
+        sent: Instant,
+    ) -> Vec<api::Answer> {
+        let answers = issued.into_iter().map(|issued| {
+            let (answer, room) = (self.await_answer(issued, sent), room.split(1));
+            async move {
+                let _room = room;
+                told(answer.await)
+            }
+        });
+        join_all(answers).await
+    }
+
+    fn issue(&self, role: Role, command: api::Command) -> Issued {
         role.require(Role::needed_for(&command))?;
         if self.stopping.is_cancelled() {
             return Err(Error::stopping());
         }
-        Ok(self.client.send(incoming::order(self.world(), command)?)?.1)
+        let (issued, reply) = self.client.send(incoming::order(self.world(), command)?)?;
+        Ok((issued.id, reply))
     }
 
-    async fn await_answer(&self, reply: Result<Reply<Answer>>, sent: Instant) -> Result<Answer> {
-        let unknown = |why: &str| {
-            let advice = "The command may still take effect, once: look before sending it again";
-            Code::Unknown.because(format!("{why}. {advice}"))
-        };
-        let answer = match reply {
+    async fn await_answer(&self, issued: Issued, sent: Instant) -> Result<Answer> {
+        let answer = match issued {
             Err(error) => Err(error),
-            Ok(reply) => match timeout_at(sent + self.timeout, reply).await {
-                Ok(answer) => answer.map_err(|error| unknown(&error.to_string())),
-                Err(_) => Err(unknown("its region has not answered, or its border is held")),
-            },
+            Ok((id, reply)) => self.await_while_it_moves(id, reply).await,
         };
         let rejection = answer.as_ref().map(|answer| answer.result.err());
         let code = rejection.map_or_else(|e| Some(e.code), |r| r.map(|r| Error::from(r).code));
         self.metrics.count_command(code.map_or("applied", Code::word), sent.elapsed());
         answer
     }
+
+    async fn await_while_it_moves(&self, id: CommandId, reply: Reply<Answer>) -> Result<Answer> {
+        let unknown = |why: &str| {
+            let advice = "The command may still take effect, once: look before sending it again";
+            Code::Unknown.because(format!("{why}. {advice}"))
+        };
+        let (mut reply, mut patience) = (reply.into_future(), self.timeout);
+        let tick = Duration::from_secs(1) / self.world().tick_hz();
+        loop {
+            if let Ok(answer) = timeout(patience, &mut reply).await {
+                return answer.map_err(|error| unknown(&error.to_string()));
+            }
+            // With no progress to tell of, it has just been answered.
+            let Some(progress) = self.client.progress(id) else { continue };
+            let stuck_for = tick * self.client.time().tick.since(progress);
+            if stuck_for >= self.timeout {
+                return Err(unknown("its region has not answered, or its border is held"));
+            }
+            patience = tick.max(self.timeout - stuck_for);
+        }
+    }
 }
 
 impl Sent {
     pub async fn answers(self) -> api::Answers {
-        let mut answers = Vec::with_capacity(self.replies.len());
-        for reply in self.replies {
-            answers.push(told(self.gateway.await_answer(reply, self.at).await));
-        }
-        api::Answers { answers }
+        api::Answers { answers: self.0.await.expect("waiting for answers does not panic") }
     }
 }
 

@@ -10,6 +10,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     api::{self, incoming::within, outgoing},
+    commands::UNANSWERED_MAX,
     error::{Code, Error, Result},
     filter::Filter,
     live::{Atlas, Census, Picture, WatchStream},
@@ -36,6 +37,7 @@ pub struct Gateway {
     pub(crate) metrics: Metrics,
     pub(crate) stopping: CancellationToken,
     pub(crate) watched_regions: Arc<Semaphore>,
+    pub(crate) room_for_commands: Arc<Semaphore>,
     read_permits: ReadPermits,
 }
 
@@ -50,6 +52,7 @@ impl Gateway {
             metrics: Metrics::new(),
             stopping: CancellationToken::new(),
             watched_regions: Arc::new(Semaphore::new(WATCHED_REGIONS_MAX)),
+            room_for_commands: Arc::new(Semaphore::new(UNANSWERED_MAX)),
             read_permits: ReadPermits::new(),
             client,
         })

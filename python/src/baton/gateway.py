@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Self
 
 import grpc
+from tqdm import tqdm
 
 from . import commands
 from .commands import Answer, Command, Receipt
@@ -36,6 +37,8 @@ OPTIONS = [
     # The default grows to two minutes, and a gateway restarts in a second.
     ("grpc.max_reconnect_backoff_ms", 1_000),
 ]
+# A load that is done sooner shows no progress bar.
+PROGRESS_AFTER_S = 2
 
 
 def connect(
@@ -137,11 +140,11 @@ class Gateway:
 
     def send(self, command: Command) -> Receipt:
         """Waits until the command is certified, and raises unless it took effect."""
-        return self.send_all([command])[0]
+        return self.send_all([command], progress=False)[0]
 
-    def send_all(self, batch: Iterable[Command]) -> list[Receipt]:
+    def send_all(self, batch: Iterable[Command], *, progress: bool | None = None) -> list[Receipt]:
         """As `try_all`, but raises the first failure. The others take effect all the same."""
-        answers = self.try_all(batch)
+        answers = self.try_all(batch, progress=progress)
         failures = [(n, each) for n, each in enumerate(answers) if isinstance(each, BatonError)]
         if failures:
             place, first = failures[0]
@@ -152,26 +155,31 @@ class Gateway:
             raise first
         return [answer for answer in answers if isinstance(answer, Receipt)]
 
-    def try_all(self, batch: Iterable[Command]) -> list[Answer]:
+    def try_all(self, batch: Iterable[Command], *, progress: bool | None = None) -> list[Answer]:
         """Sends any number of commands at once, and returns each one's receipt or error, in order.
 
         A bad one holds up no other. Those for one entity take effect in the order given.
+        It waits for as long as the world goes on answering. After two seconds it shows a progress
+        bar if standard error is a terminal; `progress` turns that on or off anywhere.
         """
         # Encoded first, so that nothing is sent if one of them is not a command at all.
         messages = list(commands.encode_batches(batch))
         answers: list[Answer] = []
+        total = sum(len(message.commands) for message in messages)
+        hidden = None if progress is None else not progress
         try:
-            for reply in self._stub.SendMany(iter(messages), metadata=self._auth):
-                answers.extend(map(commands.decode_answer, reply.answers))
+            with tqdm(total=total, unit=" commands", delay=PROGRESS_AFTER_S, disable=hidden) as bar:
+                for reply in self._stub.SendMany(iter(messages), metadata=self._auth):
+                    answers.extend(map(commands.decode_answer, reply.answers))
+                    bar.update(len(reply.answers))
             why = "it ended the call"
         except grpc.RpcError as error:
             # The token is checked before the gateway reads any command, so none has had an effect.
             if isinstance(refusal := from_call(error, self._address), ForbiddenError):
                 return [ForbiddenError(*refusal.args) for each in messages for _ in each.commands]
             why = error.details() or error.code().name
-        unanswered = sum(len(message.commands) for message in messages) - len(answers)
         lost = f"the gateway at {self._address} gave no answer, so this may yet take effect: {why}"
-        return answers + [OutcomeUnknownError(lost) for _ in range(unanswered)]
+        return answers + [OutcomeUnknownError(lost) for _ in range(total - len(answers))]
 
     def find(self, entity: int) -> Entity:
         """An entity as it is now, wherever it is."""

@@ -19,8 +19,24 @@ fn client() -> Client {
 #[tokio::test]
 async fn a_command_whose_answer_is_lost_is_unknown_and_not_rejected() {
     let (gateway, stopping) = (Gateway::new(client(), Duration::from_secs(600)), client());
-    let (_, reply) = stopping.send(Order::Entity(EntityId(0), Action::Retire)).unwrap();
+    let (issued, reply) = stopping.send(Order::Entity(EntityId(0), Action::Retire)).unwrap();
     drop(stopping);
-    let answer = told(gateway.await_answer(Ok(reply), Instant::now()).await);
+    let answer = told(gateway.await_answer(Ok((issued.id, reply)), Instant::now()).await);
     assert_eq!((answer.outcome(), &*answer.code), (api::Outcome::Unknown, Code::Unknown.word()));
+}
+
+#[tokio::test]
+async fn a_batch_waits_for_room_until_those_before_it_have_ended_though_nobody_reads_them() {
+    let timeout = Duration::from_secs(2);
+    let gateway = Gateway::new(client(), timeout);
+    let retire = api::command::Order::Retire(api::Retire { id: Some(0) });
+    let commands = vec![api::Command { order: Some(retire) }; COMMANDS_MAX];
+    let (began, mut sent) = (Instant::now(), Vec::new());
+    for _ in 0..=UNANSWERED_MAX / COMMANDS_MAX {
+        let batch = api::Commands { commands: commands.clone() };
+        sent.push(gateway.clone().send_many(Role::Command, batch).await.unwrap());
+    }
+    assert!(began.elapsed() >= timeout);
+    let answers = sent.pop().unwrap().answers().await.answers;
+    assert!(answers.iter().all(|answer| answer.outcome() == api::Outcome::Unknown));
 }

@@ -1,0 +1,68 @@
+"""Heavy honest loads through gateways, under the default quotas: nothing is ever "unknown"."""
+
+import collections
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import baton
+from baton import Metres, Receipt, Spawn
+
+from conftest import World
+
+
+# About 900 spawns a second.
+SMALL_BUDGET = ("--command-bytes-per-s", 192 << 10, "--patch-bytes-per-s", 0)
+
+
+def crowd(count):
+    return (Spawn("person", Metres(100 + n % 800, 100 + n % 797)) for n in range(count))
+
+
+def test_a_town_is_spawned_into_one_region_with_a_receipt_for_each(make_world):
+    with baton.connect(make_world().gateway().address) as ours:
+        began = time.monotonic()
+        receipts = ours.send_all(crowd(300_000))
+        print(f"300,000 spawns took {time.monotonic() - began:.1f} s")
+        assert {receipt.region for receipt in receipts} == {0}
+        ids = [receipt.id for receipt in receipts]
+        assert ids == list(range(ids[0], ids[0] + 300_000))
+
+
+def test_commands_that_wait_their_turn_outlast_the_timeout_and_show_a_bar(make_world, capfd):
+    world = make_world(*SMALL_BUDGET)
+    with baton.connect(world.gateway("--timeout", 3).address) as ours:
+        answers = ours.try_all(crowd(10_000), progress=True)
+    assert all(isinstance(answer, Receipt) for answer in answers)
+    assert answers[-1].tick - answers[0].tick > 3 * 20
+    assert "10000/10000" in capfd.readouterr().err
+
+
+def steer_through(world: World, count: int, ids: list[int]) -> tuple[collections.Counter, float]:
+    """Sends 1,200 steers a second for 10 s, and returns the outcomes and the p99 wait."""
+    gateways = [world.gateway() for _ in range(count)]
+
+    def steer(gateway):
+        began, chosen = time.monotonic(), random.sample(ids, 120 // count)
+        batch = [{"steer": {"id": entity, "heading_deg": 90}} for entity in chosen]
+        answers = gateway.json("/v1/commands", {"commands": batch})["answers"]
+        return time.monotonic() - began, [answer["outcome"] for answer in answers]
+
+    with ThreadPoolExecutor(200) as pool:
+        jobs, began = [], time.monotonic()
+        for step in range(100):
+            time.sleep(max(0, began + step / 10 - time.monotonic()))
+            jobs += [pool.submit(steer, gateway) for gateway in gateways]
+        results = sorted(job.result() for job in jobs)
+    outcomes = collections.Counter(outcome for _, told in results for outcome in told)
+    return outcomes, results[len(results) * 99 // 100][0]
+
+
+def test_ten_gateways_of_one_agency_do_as_well_as_one(make_world):
+    world = make_world()
+    with baton.connect(world.gateway().address) as ours:
+        ids = [receipt.id for receipt in ours.send_all(crowd(4_000))]
+    for count in (1, 10):
+        outcomes, p99_s = steer_through(world, count, ids)
+        print(f"{count} gateways: p99 {1000 * p99_s:.0f} ms")
+        assert outcomes == {"applied": 12_000}
