@@ -11,7 +11,12 @@ class Messages(BuildHookInterface):
     def initialize(self, version, build_data):
         protos, source = Path(self.root).parent / "proto", Path(self.root) / "src"
         if not protos.is_dir():
-            return  # A source distribution has them already.
+            if (source / "baton/v1/gateway_pb2.py").exists():
+                return  # A source distribution has them already.
+            raise FileNotFoundError(
+                f"{protos} is missing, and the package's messages are generated from it. "
+                "Install from a whole copy of Baton, or copy proto/ along with python/."
+            )
         outputs = [
             f"--{kind}_out={source}" for kind in ("python", "grpc_python", "mypy", "mypy_grpc")
         ]

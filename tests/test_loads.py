@@ -10,7 +10,6 @@ from baton import Metres, Receipt, Spawn
 
 from conftest import World
 
-
 # About 900 spawns a second.
 SMALL_BUDGET = ("--command-bytes-per-s", 192 << 10, "--patch-bytes-per-s", 0)
 

@@ -62,6 +62,6 @@ pub use mirror::{Frozen, Mirror};
 pub use options::Options;
 pub use report::{Conviction, Report};
 pub use session::Session;
-pub use status::{GroupReport, GroupStall, Progress};
+pub use status::{Alarms, GroupReport, GroupStall, Progress};
 pub use ticket::Ticket;
 pub use update::{Answer, Issued, News, Update, VerifiedBlock};

@@ -1,9 +1,11 @@
 //! Asking servers how they are. Only the evidence in an answer can be checked, and it is.
 
+mod alarms;
 mod group;
 
 use std::collections::BTreeMap;
 
+pub use alarms::Alarms;
 use baton_protocol::*;
 pub use group::{GroupReport, GroupStall, Progress};
 

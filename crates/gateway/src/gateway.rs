@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use baton_client::{Client, Handoff, Time};
+use baton_client::{Alarms, Client, Handoff, Time};
 use baton_protocol::*;
 use futures_util::{Stream, StreamExt, stream};
 use tokio::sync::Semaphore;
@@ -73,6 +73,14 @@ impl Gateway {
 
     pub(crate) async fn status(&self) -> Result<Arc<api::Status>> {
         self.surveyor.status(&self.client).await
+    }
+
+    /// Surveys the servers for ever, so that a stall shows in the log though nobody is asking.
+    pub(crate) async fn watch_for_stalls(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(Alarms::survey_gap(self.world())).await;
+            _ = self.status().await;
+        }
     }
 
     pub(crate) fn metrics_text(&self, status: &api::Status) -> prometheus::Result<String> {

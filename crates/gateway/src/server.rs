@@ -124,6 +124,7 @@ impl Server {
             }
         };
         tracing::info!(url, world = %gateway.world().id(), "the gateway is listening");
+        tokio::spawn(gateway.clone().watch_for_stalls());
         tokio::spawn(async move {
             gateway.stopping.cancelled().await;
             tracing::info!("the gateway is stopping");

@@ -1,4 +1,5 @@
-//! How the world is doing. The servers are asked only while someone wants to know.
+//! How the world is doing. The servers are asked when someone wants to know, and every few seconds
+//! for the log.
 
 use std::{
     collections::BTreeMap,
@@ -6,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use baton_client::{Client, ClockError, Conviction, GroupReport, Report};
+use baton_client::{Alarms, Client, ClockError, Conviction, GroupReport, Report};
 use baton_protocol::*;
 use tokio::sync::Mutex;
 
@@ -29,6 +30,7 @@ struct Memory {
     last: Option<(Instant, Arc<api::Status>)>,
     /// When each offence was first seen. A liar stays named when those who caught it have restarted.
     evidence: BTreeMap<(RegionId, &'static str, Vec<ServerId>), Tick>,
+    alarms: Alarms,
 }
 
 impl Surveyor {
@@ -45,6 +47,8 @@ impl Surveyor {
         let due = time.tick;
         let offered = reports.iter().flat_map(|(_, report)| report).flat_map(|r| &r.convictions);
         offered.chain(&own_convictions(client)).for_each(|it| memory.note(it, due));
+
+        memory.alarms.update(world, &reports).iter().for_each(|news| tracing::warn!("{news}"));
 
         let silent = reports.iter().filter(|(_, report)| report.is_none());
         let evidence = memory.evidence.iter().map(|((region, offence, by), seen)| api::Evidence {

@@ -160,7 +160,10 @@ pub enum Rejection {
     Replayed,
     #[error("the command's last valid tick has passed")]
     Expired,
-    #[error("another agency commands that entity, or is that region's steward")]
+    #[error(
+        "that is for another agency to do: only a region's steward may close it, and only an \
+         entity's own agency may command it"
+    )]
     WrongAgency,
     #[error("no such entity existed when the command was made")]
     UnknownEntity,

@@ -21,6 +21,9 @@ use crate::{
     view::{ServerView, agency_name},
 };
 
+/// The exit code for a world that runs, but has less than its full tolerance of faults.
+const DEGRADED: u8 = 3;
+
 /// Show each region's lag, leader, replicas and held borders, and who is throttled or caught lying
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -30,7 +33,9 @@ Example:
 Evidence is verified. The rest is the servers' word: each figure is the (f+1)th highest in its
 group, and a leader is one that f+1 name, so that f liars cannot make any of it up.
 Exits with 1 if some region has no quorum of voting replicas, or is stalled: all but at most f of
-the replicas that answer have committed nothing for 3 s. Each replica's reason is then shown.")]
+the replicas that answer have committed nothing for 3 s. Each replica's reason is then shown.
+Exits with 3 if all regions run but some replica is down or not voting. So 0 means that it is safe
+to restart one server.")]
 pub struct Status {
     #[command(flatten)]
     output: Output,
@@ -122,7 +127,9 @@ impl Status {
             ..Survey::new(world, time.tick, &reports)
         };
         self.output.show(&survey)?;
-        Ok(exit_code(survey.ok))
+        let mut replicas = survey.regions.iter().flat_map(|row| &row.replicas);
+        let is_whole = replicas.all(|replica| replica.standing == Some(Standing::Voting));
+        Ok(if survey.ok && !is_whole { ExitCode::from(DEGRADED) } else { exit_code(survey.ok) })
     }
 }
 
@@ -229,7 +236,7 @@ impl ProgressView {
 impl fmt::Display for Survey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "world {:.12}; tick {} is due\n", self.world, self.tick_due)?;
-        writeln!(f, "region\ttick\tlag\tentities\tleader\tchanges\tvoting\tnotes")?;
+        writeln!(f, "region\ttick\tlag (ticks)\tentities\tleader\tchanges\tvoting\tnotes")?;
         self.regions.iter().try_for_each(|row| writeln!(f, "{row}"))?;
         self.regions.iter().try_for_each(|row| row.explain_stall(f))?;
         self.explain_throttles(f)?;

@@ -7,18 +7,21 @@ use std::{
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, ExitCode, Stdio},
-    sync::mpsc,
+    sync::{Arc, mpsc},
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_protocol::{Party, ServerId, World};
+use baton_client::{Alarms, Client, Report};
+use baton_protocol::{AgencyId, Party, ServerId, World};
 use baton_setup::WorldFolder;
 
 use crate::{output::say, stop, view::ServerView, world_path::open_world};
 
 const GLANCE: Duration = Duration::from_millis(50);
+/// How long a silent server is waited for, when all are asked how they are.
+const SURVEY_TIME: Duration = Duration::from_secs(1);
 /// How long servers get to stop by themselves.
 const GRACE: Duration = Duration::from_secs(10);
 
@@ -29,7 +32,8 @@ Example:
   baton up town
 
 Each server is a process of its own, and logs to logs/server-N.log. One that ends is reported and
-not restarted, so you can kill a leader and watch the rest go on. None outlives this command.")]
+not restarted, so you can kill a leader and watch the rest go on. None outlives this command.
+A second `baton up` starts the servers that are not running. A region that stalls is reported.")]
 pub struct Up {
     /// The world's folder
     #[arg(default_value = ".")]
@@ -39,8 +43,15 @@ pub struct Up {
 impl Up {
     pub fn run(self) -> Result<ExitCode> {
         let (world, folder) = open_world(&self.world)?;
-        let servers = folder.own_servers(&world);
+        let mut servers = folder.own_servers(&world);
         ensure!(!servers.is_empty(), "{} has no server's key", self.world.display());
+        let surveyor = Surveyor::new(&world, &folder);
+        for (server, _) in surveyor.survey().into_iter().filter(|(_, report)| report.is_some()) {
+            if servers.extract_if(.., |own| *own == server).count() > 0 {
+                say(format!("{} is running already", ServerView::new(&world, server)))?;
+            }
+        }
+        ensure!(!servers.is_empty(), "every server is running already");
         let (stop, stopped) = mpsc::channel();
         stop::on_signal(move || _ = stop.send(()))?;
 
@@ -51,7 +62,11 @@ impl Up {
         for process in &mut running.0 {
             say(format!("{}, as process {}", process.await_ready()?, process.child.id()))?;
         }
-        say(format!("All {} servers are up. Ctrl-C stops them.", running.0.len()))?;
+        say(match running.0.len() {
+            1 => "The server is up. Ctrl-C stops it.".to_owned(),
+            count => format!("All {count} servers are up. Ctrl-C stops them."),
+        })?;
+        thread::spawn(move || surveyor.report_stalls(&world));
 
         while stopped.recv_timeout(GLANCE).is_err() {
             running.0.retain_mut(|process| match process.child.try_wait() {
@@ -64,6 +79,33 @@ impl Up {
             ensure!(!running.0.is_empty(), "every server has ended");
         }
         Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// Asks the servers how they are. It learns nothing if the folder has no agency's key to ask with.
+struct Surveyor(Option<Client>);
+
+impl Surveyor {
+    fn new(world: &Arc<World>, folder: &WorldFolder) -> Self {
+        let connect = |agency: &AgencyId| {
+            let key = folder.read_key(world, Party::Agency(*agency)).ok()?;
+            Client::connect_to_read(world.clone(), &key).ok()
+        };
+        Self(folder.own_agencies(world).first().and_then(connect))
+    }
+
+    fn survey(&self) -> Vec<(ServerId, Option<Report>)> {
+        let Some(client) = &self.0 else { return Vec::new() };
+        let servers = Vec::from_iter(client.world().edition().server_ids());
+        client.status(&servers, SURVEY_TIME).wait().unwrap_or_default()
+    }
+
+    fn report_stalls(&self, world: &World) {
+        let mut alarms = Alarms::default();
+        while self.0.is_some() {
+            thread::sleep(Alarms::survey_gap(world));
+            alarms.update(world, &self.survey()).iter().for_each(|news| eprintln!("{news}"));
+        }
     }
 }
 

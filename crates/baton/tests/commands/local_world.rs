@@ -70,12 +70,44 @@ fn status_shows_a_lost_leader_and_an_empty_disk_rejoins() {
         (replaced && status["ok"] == true && status["unreachable"] == json!([leader])).then_some(())
     });
 
+    shell.ends_with(3, "status");
+
     fs::remove_dir_all(shell.path(&format!("data/server-{number}"))).unwrap();
     shell.fails(&format!("init-disks --server {number}"), "may have voted");
     let mut serve = shell.start(&format!("serve --key keys/agency-{number}.server-0.key"));
     assert!(serve.line().contains("is listening"));
     all_voting(&shell);
     assert!(serve.end("TERM").success());
+}
+
+#[test]
+fn up_and_the_gateway_tell_of_a_stall_and_a_second_up_starts_the_servers_that_died() {
+    let shell = with_world("--grid 1x1");
+    let mut up = shell.start_logged("up .", "up.log");
+    let pid = |line: String| line.split_once("as process ").unwrap().1.parse::<u32>().unwrap();
+    let servers = [(); 4].map(|()| pid(up.line()));
+    let _gateway = shell.start_logged("gateway --listen 127.0.0.1:0", "gateway.log");
+    all_voting(&shell);
+    shell.fails("up .", "every server is running already");
+    let await_last_word = |words: &str| {
+        for log in ["up.log", "gateway.log"] {
+            eventually(|| {
+                let log = fs::read_to_string(shell.path(log)).unwrap();
+                log.lines()
+                    .rfind(|line| line.contains("region 0 is"))?
+                    .contains(words)
+                    .then_some(())
+            });
+        }
+    };
+    assert!(signal(servers[1], "KILL") && signal(servers[2], "KILL"));
+    await_last_word("is stalled");
+
+    let mut second = shell.start("up .");
+    let said = [(); 4].map(|()| second.line());
+    assert_eq!(said.map(|line| line.ends_with("is running already")), [true, true, false, false]);
+    await_last_word("is running again");
+    all_voting(&shell);
 }
 
 #[test]

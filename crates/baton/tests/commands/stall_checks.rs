@@ -51,7 +51,8 @@ pub fn check_server_says(shell: &Shell, servers: &Servers, reason: &str, words: 
     assert!(warnings.len() as u64 <= 1 + repeats, "{warnings:?}");
 }
 
-pub fn await_recovery(shell: &Shell) {
+/// `code` is what `baton status` must then exit with: 0, or 3 if a server is still down.
+pub fn await_recovery(shell: &Shell, code: i32) {
     eventually(|| logged(shell).pop().filter(|line| line["fields"]["message"] == ENDED));
-    eventually(|| Some(shell.run("status")).filter(|ran| ran.code == Some(0)));
+    eventually(|| Some(shell.run("status")).filter(|ran| ran.code == Some(code)));
 }

@@ -21,6 +21,6 @@ fn a_group_that_has_lost_its_quorum_says_who_is_missing() {
     assert!(text.contains(&format!("server 1 (agency-1) says: {words}")), "{text}");
 
     servers.serve(2);
-    await_recovery(&shell);
+    await_recovery(&shell, 3);
     exercise.finish();
 }

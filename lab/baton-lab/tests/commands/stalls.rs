@@ -51,6 +51,6 @@ fn a_group_whose_servers_are_all_up_and_voting_can_still_be_stalled() {
     assert!(!text.contains("NO QUORUM"), "{text}");
 
     deaf.iter_mut().for_each(|process| process.tell(orders(&[])));
-    await_recovery(&shell);
+    await_recovery(&shell, 0);
     exercise.finish();
 }
