@@ -29,3 +29,38 @@ pub fn time_allowed(world: &World, agency: AgencyId, backlog: &[Command]) -> Dur
     let for_budget = Duration::from_secs(cost as u64) / quotas.command_bytes_per_s;
     RECOVERY_MAX + for_mempool.max(2 * for_budget)
 }
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::testing::Fixture;
+
+    use super::*;
+
+    /// The seconds beyond `RECOVERY_MAX` that two agencies have for 100 commands each. The first has
+    /// a budget of 1,000 bytes a second, and both may send two commands in a tick.
+    fn extra_seconds(mempool_bytes: u32) -> [f64; 2] {
+        let adjust = |charter: &mut Charter| {
+            charter.limits.mempool_bytes = mempool_bytes;
+            charter.agencies.iter_mut().for_each(|agency| agency.quotas.commands_max = 2);
+            charter.agencies[0].quotas.command_bytes_per_s = 1_000;
+        };
+        let world = Fixture::with(1, 1, 1, |_, _| Vec::new(), adjust).world;
+        let order = Order::Entity(EntityId(0), Action::Retire);
+        let (valid_from, valid_until) = (Tick(1), Tick(2));
+        let backlog = vec![Command { number: 1, after: None, valid_from, valid_until, order }; 100];
+        [0, 1].map(|it| (time_allowed(&world, AgencyId(it), &backlog) - RECOVERY_MAX).as_secs_f64())
+    }
+
+    #[test]
+    fn a_small_budget_excuses_only_its_own_agency() {
+        let [rationed, other] = extra_seconds(1 << 20);
+        assert!((50.0..60.0).contains(&rationed) && other < 0.001, "{rationed} s, {other} s");
+    }
+
+    #[test]
+    fn only_a_mempool_of_one_list_earns_time_and_not_on_top_of_the_budgets() {
+        let [rationed, other] = extra_seconds(ONE_LIST_BYTES + 1);
+        assert!(other < 0.001);
+        assert_eq!(extra_seconds(ONE_LIST_BYTES), [rationed, 5.0]);
+    }
+}
