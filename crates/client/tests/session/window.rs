@@ -156,3 +156,17 @@ fn a_command_makes_progress_behind_a_backlog_but_not_in_a_stall_or_while_its_ent
     let id = bench.send(set(TRUCK)).id;
     assert!(behind(&mut bench, id) >= 90);
 }
+
+#[test]
+fn a_command_that_was_turned_away_once_makes_progress_behind_the_backlog_of_its_true_region() {
+    let mut bench = Bench::new(row(2, vec![vehicle(50, 0, Plan::Stop); 600], |charter| {
+        charter.agencies[0].quotas.commands_max = 2;
+    }));
+    (1..600).for_each(|serial| _ = bench.send(set(EntityId(serial))));
+    bench.ask(|session, _| session.hint(TRUCK, MIDDLE, Tick(0))).unwrap();
+    let id = bench.send(set(TRUCK)).id;
+    bench.run_ticks(200);
+    assert!(bench.history().iter().any(|(_, of, _)| *of == id), "it was never turned away");
+    let progress = bench.ask(|session, _| session.progress(id)).expect("it is unanswered");
+    assert!(bench.tick().since(progress) <= 2);
+}
