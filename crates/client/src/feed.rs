@@ -10,6 +10,7 @@
 //! up, so reading old blocks never delays new ones.
 
 mod head;
+mod hedge_budget;
 mod lag;
 mod position;
 mod region;

@@ -88,6 +88,15 @@ pub const RACE_BLOCKS: u32 = 4;
 /// Over a race, a replica this close to the fastest is as good, so that clients stay spread over
 /// the replicas.
 pub const DEAD_HEAT: Duration = Duration::from_millis(12);
+/// Second copies of a region's blocks may add one part in this many to its bytes, beyond a burst.
+pub const HEDGE_SHARE: usize = 8;
+/// The burst: 64 copies of ordinary blocks, which is several races, or one copy of a stampede's.
+pub const HEDGE_BURST_BYTES: usize = 512 << 10;
+pub const HEDGE_BLOCK_BYTES_LEAST: usize = 8 << 10;
+/// A race may overdraw the budget, but by no more than this many blocks.
+pub const HEDGE_DEBT_BLOCKS_MAX: usize = 8;
+/// With no budget, other replicas are asked only when no block at all has come for this long.
+pub const HEDGE_SILENCE: Duration = Duration::from_millis(400);
 /// A stream that is behind must gain on the clock: this many ticks in the time of one.
 pub const CATCH_UP_SPEEDUP: u32 = 4;
 /// In a stall the requests are sent again this often, in case a full queue dropped one.

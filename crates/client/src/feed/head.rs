@@ -1,14 +1,18 @@
 //! The head subscription, which brings a region's newest blocks. It uses one replica until a block
 //! is late. Then it hedges: several replicas race for a few blocks, and the fastest is kept.
+//! Races have a budget, so that they add little to a link that is full.
 
 use std::{mem, time::Duration};
 
 use baton_protocol::*;
 
-use super::{lag::Lag, position::Position, source::Source};
+use super::{hedge_budget::HedgeBudget, lag::Lag, position::Position, source::Source};
 use crate::{
     servers::Servers,
-    tuning::{CATCH_UP_SPEEDUP, CONNECT_PATIENCE, DEAD_HEAT, LONG_STALL, RACE_BLOCKS, RENEWAL},
+    tuning::{
+        CATCH_UP_SPEEDUP, CONNECT_PATIENCE, DEAD_HEAT, HEDGE_SILENCE, LONG_STALL, RACE_BLOCKS,
+        RENEWAL,
+    },
 };
 
 struct HedgedRequest {
@@ -26,12 +30,15 @@ pub(super) struct HeadSubscription {
     /// In order of joining.
     requests: Vec<HedgedRequest>,
     lag: Lag,
+    budget: HedgeBudget,
     /// No block counts as late before this time, because a replica needs time to answer and to
     /// catch up.
     grace: Moment,
     chosen_at: Moment,
     /// Blocks since the last hedge; `None` if there has been no hedge since the last race.
     since_hedge: Option<u32>,
+    /// Blocks since this race began.
+    raced: u32,
     /// Set in a long stall. Each replica is then asked for only the next block, and the first to
     /// send it is asked for the rest, so that the backlog comes only once.
     is_awaiting: bool,
@@ -45,6 +52,8 @@ impl HeadSubscription {
             last: None,
             requests: Vec::new(),
             lag: Lag::default(),
+            budget: HedgeBudget::default(),
+            raced: 0,
             grace: Moment(0),
             chosen_at: Moment(0),
             since_hedge: None,
@@ -132,6 +141,8 @@ impl HeadSubscription {
             }
             request.has_last_block = request.source.server == from;
         }
+        self.budget.on_block(block.changes.len(), self.requests.len().saturating_sub(1));
+        self.raced = if self.requests.len() > 1 { self.raced + 1 } else { 0 };
         self.position = Position::after(header);
         self.last = Some((block, now.steady));
         self.since_hedge = self.since_hedge.map(|blocks| blocks + 1);
@@ -142,6 +153,9 @@ impl HeadSubscription {
             self.grace = self.grace.max(now.steady + self.lag.patience());
         } else if is_punctual && self.since_hedge.is_some_and(|blocks| blocks > RACE_BLOCKS) {
             self.end_race(now, servers);
+        } else if self.budget.is_used_up() && self.raced > RACE_BLOCKS {
+            // Every racer is late, so keep the one that is ahead.
+            self.choose(now, Some(from), servers);
         }
     }
 
@@ -178,7 +192,7 @@ impl HeadSubscription {
         allowed: impl Fn(ServerId) -> bool,
     ) -> Moment {
         self.drop_where(servers, |server, servers| servers.is_lost(now, server));
-        let is_late = now.steady >= self.due_by(now, servers.world()).max(self.grace);
+        let is_late = now.steady >= self.late_at(now, servers.world());
         let distrusts = |request: &HedgedRequest| {
             servers.suspected_at(request.source.server).is_some_and(|at| at > self.chosen_at)
         };
@@ -196,13 +210,24 @@ impl HeadSubscription {
                 next => source.subscribe(next, servers),
             }
         }
-        self.due_by(now, servers.world()).max(self.grace)
+        self.late_at(now, servers.world())
+    }
+
+    /// When to hedge, if the next block has not come.
+    fn late_at(&self, now: Now, world: &World) -> Moment {
+        let patience = if self.budget.is_used_up() { HEDGE_SILENCE } else { Duration::ZERO };
+        self.due_by(now, world).max(self.grace).max(self.quiet_since() + patience)
+    }
+
+    fn quiet_since(&self) -> Moment {
+        self.last.as_ref().map_or(self.chosen_at, |last| last.1)
     }
 
     fn hedge(&mut self, now: Now) {
-        let quiet_since = self.last.as_ref().map_or(self.chosen_at, |last| last.1);
+        let quiet_since = self.quiet_since();
+        let long = if self.budget.is_used_up() { HEDGE_SILENCE } else { LONG_STALL };
         let has_stalled =
-            !self.is_awaiting && self.has_advanced() && now.steady - quiet_since >= LONG_STALL;
+            !self.is_awaiting && self.has_advanced() && now.steady - quiet_since >= long;
         self.is_awaiting |= has_stalled;
         if has_stalled || now.steady - quiet_since.max(self.chosen_at) >= RENEWAL {
             self.renew();

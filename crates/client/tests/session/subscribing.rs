@@ -338,3 +338,44 @@ fn a_stream_from_the_newest_block_starts_in_a_stall_that_another_stream_is_waiti
     let ticks = Vec::from_iter(bench.blocks(late).map(|(block, _)| block.header().last_tick));
     assert_eq!(ticks, [Tick(100)]);
 }
+
+/// Every replica grows slower and slower for a minute, as on links that are full. Returns how many
+/// blocks they sent.
+fn congest(bench: &mut Bench) -> usize {
+    bench.servers.iter_mut().for_each(|server| server.blocks_sent = 0);
+    for step in 0..300 {
+        (0..4).for_each(|n| bench.set(ServerId(n), Conduct::Slow(30 * step)));
+        bench.run_ticks(4);
+    }
+    bench.servers.iter().map(|server| server.blocks_sent).sum()
+}
+
+#[test]
+fn when_every_replica_is_late_hedging_adds_little() {
+    let mut bench = bench(1);
+    let ticket = bench.subscribe(WEST, 1);
+    bench.run_ticks(20);
+    let sent = congest(&mut bench);
+    assert!(bench.blocks(ticket).count() > 900 && sent < 2 * 1_200, "{sent} blocks were sent");
+}
+
+#[test]
+fn with_no_budget_for_hedging_a_silent_replica_is_still_left_and_a_slow_one_in_time() {
+    for conduct in [Conduct::Silent, Conduct::Slow(300)] {
+        let mut bench = bench(1);
+        let ticket = bench.subscribe(WEST, 1);
+        bench.run_ticks(20);
+        // Each replica in turn goes bad as soon as it is chosen, which uses up the budget.
+        for _ in 0..60 {
+            let bad = bench.sources(WEST)[0];
+            (0..4).for_each(|n| bench.set(ServerId(n), Conduct::Honest));
+            bench.set(bad, conduct);
+            bench.run_ticks(10);
+        }
+        let since = bench.tick();
+        bench.run_ticks(200);
+        assert_whole(&bench, ticket, WEST, 1);
+        assert!(lags(&bench, ticket, Tick(20)).iter().all(|lag| *lag < 1_000), "{conduct:?}");
+        assert!(lags(&bench, ticket, since.plus(100)).iter().all(|lag| *lag <= 30), "{conduct:?}");
+    }
+}
