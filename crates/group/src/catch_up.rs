@@ -7,29 +7,40 @@ use baton_protocol::*;
 
 use crate::{
     effect::Path,
+    member::Member,
     message::{Message, PackedDecided},
     tuning::{FETCH_BLOCKS, FETCH_BYTES, FETCH_INPUT_BYTES},
     turn::Turn,
 };
 
-#[derive(Default)]
 pub(crate) struct CatchUp {
     /// The highest commit that a mate has shown, if it was above our own then.
     best: Option<Arc<Commit>>,
     /// A height that some mate seems to have committed, and when we first heard so. It is unproven,
     /// and may be a lie.
     rumour: Option<(Height, Moment)>,
-    /// Selects the mate that we fetch from. It goes up by one whenever a mate is passed over.
-    source: usize,
-    /// When to give up on the answer that we are waiting for.
-    deadline: Option<Moment>,
-    asked: Moment,
+    /// Chooses the mate to fetch blocks from.
+    requester: Requester,
     /// The checkpoint being downloaded, and the commit that vouches for it. Genesis needs no
     /// commit.
     download: Option<(Download, Option<Arc<Commit>>)>,
 }
 
+/// Regions start from different mates, to share out the work.
+fn sources(me: &Member) -> impl Iterator<Item = ServerId> {
+    me.mates
+        .iter()
+        .copied()
+        .cycle()
+        .skip(me.region.index() % me.mates.len().max(1))
+        .take(me.mates.len())
+}
+
 impl CatchUp {
+    pub fn new(me: &Member) -> Self {
+        Self { best: None, rumour: None, requester: Requester::new(sources(me)), download: None }
+    }
+
     pub fn best(&self) -> Option<&Arc<Commit>> {
         self.best.as_ref()
     }
@@ -41,6 +52,7 @@ impl CatchUp {
     pub fn on_head(
         &mut self,
         turn: &mut Turn,
+        from: ServerId,
         ours: Height,
         head: Arc<Commit>,
     ) -> Result<(), ProofError> {
@@ -48,22 +60,18 @@ impl CatchUp {
         if head.header.region == turn.me.region && height > ours.max(self.proven_height()) {
             turn.verifier.commit(&head)?;
             self.best = Some(head);
-            self.on_rumour(turn.now, height);
+            self.on_rumour(turn.now, from, height);
         }
         Ok(())
     }
 
-    pub fn on_rumour(&mut self, now: Moment, committed: Height) {
+    pub fn on_rumour(&mut self, now: Moment, from: ServerId, committed: Height) {
+        self.requester.on_offer(from);
         self.rumour.get_or_insert((committed, now));
     }
 
-    fn source(&self, turn: &Turn) -> ServerId {
-        // Regions start from different mates, to share out the work.
-        turn.me.mates[(self.source + turn.me.region.index()) % turn.me.mates.len()]
-    }
-
-    pub fn awaits(&self, turn: &Turn, from: ServerId) -> bool {
-        self.deadline.is_some() && from == self.source(turn)
+    pub fn awaits(&self, from: ServerId) -> bool {
+        self.requester.has_asked(from)
     }
 
     /// `height` is the replica's own, if it has a state at all.
@@ -72,15 +80,6 @@ impl CatchUp {
         self.download.take_if(|(download, _)| height >= Some(download.id().height));
         if self.advance_download(turn) {
             return;
-        }
-        let latest = self.asked + self.wait(turn);
-        if let Some(deadline) = &mut self.deadline {
-            // Bring the deadline forward if the timeout has shrunk since we asked.
-            *deadline = latest.min(*deadline);
-            if !turn.timer.wait_until(*deadline) {
-                return;
-            }
-            self.pass_over();
         }
         // If we are only one height behind, wait a little before fetching. A mate is often a moment
         // ahead, and the votes that it saw are on their way to us.
@@ -93,12 +92,14 @@ impl CatchUp {
         if !behind {
             return;
         }
-        let mates = turn.me.mates.len();
-        for _ in 0..mates {
-            self.source += usize::from(!turn.timeouts.is_reachable(self.source(turn)));
+        let timeout = self.wait(turn);
+        if let Some(mate) =
+            self.requester.next(turn.now, timeout, |it| turn.timeouts.is_reachable(it))
+        {
+            self.rumour = None;
+            turn.outbox.tell(mate, Message::Fetch { from: height.map_or(Height(0), Height::next) });
         }
-        self.rumour = None;
-        self.ask(turn, Message::Fetch { from: height.map_or(Height(0), Height::next) });
+        turn.timer.wake_at(self.requester.alarm(turn.now, timeout));
     }
 
     /// Asks for chunks, and returns whether a download is under way and being served. If it is
@@ -121,46 +122,34 @@ impl CatchUp {
         turn.timeouts.retry() * 2
     }
 
-    fn ask(&mut self, turn: &mut Turn, request: Message) {
-        let deadline = turn.now + self.wait(turn);
-        (self.asked, self.deadline) = (turn.now, Some(deadline));
-        turn.timer.wake_at(deadline);
-        turn.outbox.tell(self.source(turn), request);
-    }
-
-    fn pass_over(&mut self) {
-        (self.source, self.deadline) = (self.source + 1, None);
-    }
-
-    /// Decides what to do after the source has answered a fetch. Its blocks advanced us by `gained`
+    /// Decides what to do after a mate has answered a fetch. Its blocks advanced us by `gained`
     /// heights, to `height`. If they gained nothing and a newer checkpoint exists, we download
     /// that.
-    pub fn on_fetched(&mut self, turn: &mut Turn, height: Option<Height>, gained: u32) {
+    pub fn on_fetched(
+        &mut self,
+        turn: &mut Turn,
+        from: ServerId,
+        height: Option<Height>,
+        gained: u32,
+    ) {
         let id = self
             .best
             .as_ref()
             .map_or(turn.me.world.region(turn.me.region).genesis, |best| best.header.checkpoint);
         let coming = self.download.as_ref().map(|(download, _)| download.id().height);
         if gained == 0 && Some(id.height) > height.max(coming) {
-            let mut mates = turn.me.mates.clone();
-            let first = (self.source + turn.me.region.index()) % mates.len();
-            mates.rotate_left(first);
-            self.download = Some((Download::new(turn.me.region, id, mates), self.best.clone()));
-            // Ask another mate next, since this one may be lying or as far behind as we are. If we
-            // asked it again after the download, its empty answer could start another download, and
-            // so on for ever.
-            self.pass_over();
-        } else if gained == 0 {
-            // Wait one step before asking the next mate, so that two replicas cannot keep each
-            // other busy with empty answers. The deadline never moves later, so a liar cannot hold
-            // us by repeating its empty answer.
-            self.deadline = self.deadline.map(|at| at.min(turn.now + turn.timeouts.step()));
-        } else if gained < FETCH_BLOCKS
-            && height.is_some_and(|height| height < self.proven_height())
-        {
-            self.pass_over();
+            let download = Download::new(turn.me.region, id, sources(turn.me));
+            self.download = Some((download, self.best.clone()));
+        }
+        // A mate that leaves us behind with less than a full answer may be lying, or as far behind
+        // as we are. Its back-off also stops two replicas keeping each other busy with empty answers.
+        if gained == 0 || (gained < FETCH_BLOCKS && height < Some(self.proven_height())) {
+            self.requester.on_refusal(turn.now, from);
         } else {
-            self.deadline = None;
+            self.requester.on_answer(turn.now, from, ());
+        }
+        if gained > 0 {
+            self.requester.on_offer(from);
         }
     }
 
@@ -174,7 +163,6 @@ impl CatchUp {
         let (download, _) = self.download.as_mut()?;
         let taken = download.on_chunk(turn.now, from, chunk);
         let bytes = taken.inspect_err(|_| turn.outbox.took(Path::CheckpointRejected)).ok()??;
-        self.deadline = None;
         self.download.take().map(|(_, proof)| (proof, bytes))
     }
 }

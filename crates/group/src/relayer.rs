@@ -1,9 +1,13 @@
 //! Carries a region's streams to its neighbours. Every replica does so; no leader is trusted to.
 //!
 //! Each batch is sent once, when it commits. If a release then stays open too long, either it or
-//! its verdict was lost, and one retransmit request in each direction finds out which.
+//! its verdict was lost, and a reminder to the neighbour finds out which. A replica that lacks
+//! batches asks one of the neighbour's servers at a time for them.
+//!
+//! A stream that is slow but moving is on a full link, and to send it again would make that fuller.
+//! So nothing is asked for, or reminded of, until it has stood still.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_protocol::*;
 use baton_region::Region;
@@ -18,10 +22,84 @@ use crate::{
 
 #[derive(Default)]
 pub(crate) struct Relayer {
-    next_retransmit_request: Moment,
+    borders: BTreeMap<RegionId, Watched>,
     /// Whether any border may need a retransmit request. It saves looking at them all on every
     /// turn.
     may_need_request: bool,
+}
+
+#[derive(Default)]
+struct Watched {
+    /// When the neighbour's stream last brought us something new.
+    moved: Moment,
+    /// The tick of our oldest open release, and since when it has been the oldest.
+    oldest_open: (Option<Tick>, Moment),
+    next_reminder: Moment,
+    lack: Option<Lack>,
+}
+
+/// The neighbour's stream is said to go on past what we have. That may be a lie.
+struct Lack {
+    requester: Requester,
+    /// How many batches we had. The lack is over once we have more.
+    received: u64,
+    not_before: Moment,
+}
+
+impl Watched {
+    fn on_lack(&mut self, turn: &Turn, inbox: &Inbox, said_by: ServerId, not_before: Moment) {
+        let lack = self.lack.get_or_insert_with(|| {
+            // Whoever told us is asked first. It may be a mate, which cannot answer.
+            let mut sources = turn.me.world.edition().group(inbox.neighbour).to_vec();
+            let first =
+                sources.iter().position(|it| *it == said_by).unwrap_or(turn.me.seat.index());
+            sources.rotate_left(first);
+            Lack { requester: Requester::new(sources), received: inbox.received(), not_before }
+        });
+        lack.not_before = lack.not_before.min(not_before);
+        lack.requester.on_offer(said_by);
+    }
+
+    fn ask(&mut self, turn: &mut Turn, inbox: &Inbox) {
+        self.lack.take_if(|lack| lack.received < inbox.received());
+        let Some(lack) = self.lack.as_mut().filter(|it| turn.timer.wait_until(it.not_before))
+        else {
+            return;
+        };
+        let timeout = turn.timeouts.retry();
+        if let Some(server) = lack.requester.next(turn.now, timeout, |_| true) {
+            turn.outbox.send(
+                [server].into_iter().collect(),
+                inbox.neighbour,
+                request(turn, inbox, None),
+            );
+        }
+        turn.timer.wake_at(lack.requester.alarm(turn.now, timeout));
+    }
+
+    /// Returns whether a release is overdue.
+    fn remind(&mut self, turn: &mut Turn, region: &Region, inbox: &Inbox, overdue: Tick) -> bool {
+        let oldest = region.oldest_open(inbox.neighbour);
+        if oldest != self.oldest_open.0 {
+            self.oldest_open = (oldest, turn.now);
+        }
+        let is_overdue = oldest.is_some_and(|released| released < overdue);
+        if is_overdue
+            && turn.timer.wait_until(self.oldest_open.1 + turn.timeouts.retry())
+            && turn.timer.wait_to_retry(&mut self.next_reminder)
+        {
+            let border = region.border(inbox.neighbour);
+            let sent = border.map(|border| border.outbox_start.count + border.outbox.len() as u64);
+            let reminder = request(turn, inbox, sent);
+            turn.outbox.send(turn.me.relayers_to(inbox.neighbour), inbox.neighbour, reminder);
+        }
+        is_overdue
+    }
+}
+
+fn request(turn: &Turn, inbox: &Inbox, sent: Option<u64>) -> Message {
+    let (from, received) = (turn.me.region, inbox.received());
+    Message::RetransmitRequest(RetransmitRequest { from, received, sent })
 }
 
 /// Sends a neighbour the batches that `commit` has just certified, which begin at `from`.
@@ -30,9 +108,10 @@ pub(crate) fn deliver(
     region: &Region,
     commit: &Arc<Commit>,
     to: RegionId,
-    from: u64,
+    mut from: u64,
 ) {
-    if let Some(slice) = slice(region, commit, to, from) {
+    while let Some(slice) = slice(region, commit, to, from) {
+        from = slice.end();
         turn.outbox.send(turn.me.relayers_to(to), to, Message::StreamSlice(slice));
     }
 }
@@ -61,7 +140,7 @@ impl Relayer {
     }
 
     pub fn advance(&mut self, turn: &mut Turn, region: &Region, mempool: &Mempool) {
-        if !self.may_need_request || !turn.timer.wait_until(self.next_retransmit_request) {
+        if !self.may_need_request {
             return;
         }
         let tick = Duration::from_secs(1) / turn.me.world.tick_hz();
@@ -73,55 +152,63 @@ impl Relayer {
         let overdue = overdue.min(region.tip().tick.minus(SETTLEMENT_TICKS));
         self.may_need_request = false;
         for inbox in &mempool.inboxes {
-            if inbox.lacks_more
-                || region.oldest_open(inbox.neighbour).is_some_and(|released| released < overdue)
-            {
-                let retransmit_request =
-                    retransmit_request(turn, region, inbox.neighbour, inbox.received());
-                turn.outbox.send(
-                    turn.me.relayers_to(inbox.neighbour),
-                    inbox.neighbour,
-                    retransmit_request,
-                );
-                self.next_retransmit_request = turn.now + turn.timeouts.retry();
-            }
+            let watched = self.borders.entry(inbox.neighbour).or_default();
+            watched.ask(turn, inbox);
+            self.may_need_request |=
+                watched.remind(turn, region, inbox, overdue) || watched.lack.is_some();
         }
     }
-}
 
-/// Sends a neighbour what its retransmit request shows that it lacks, and asks in turn if we lack
-/// some of its own.
-pub(crate) fn answer(
-    turn: &mut Turn,
-    region: &Region,
-    head: Option<&Arc<Commit>>,
-    inbox: &Inbox,
-    from: ServerId,
-    theirs: RetransmitRequest,
-) {
-    let reply = |turn: &mut Turn, message| {
-        turn.outbox.send([from].into_iter().collect(), theirs.from, message)
-    };
-    if let Some(slice) = head.and_then(|commit| slice(region, commit, theirs.from, theirs.received))
-    {
-        turn.outbox.took(Path::StreamResent);
-        reply(turn, Message::StreamSlice(slice));
+    /// Takes a stream slice, and notes whether it shows that we lack batches.
+    pub fn on_slice(
+        &mut self,
+        turn: &mut Turn,
+        inbox: &mut Inbox,
+        from: ServerId,
+        slice: StreamSlice,
+    ) -> Result<(), ProofError> {
+        let (before, watched) =
+            (inbox.received(), self.borders.entry(inbox.neighbour).or_default());
+        // A link keeps its order, so what the neighbour's server has skipped is not on its way. Nor
+        // is the rest of an answer. The rest of any other slice probably is.
+        let is_theirs = turn.me.world.edition().seat_of(inbox.neighbour, from).is_some();
+        let is_answer = watched.lack.as_ref().is_some_and(|lack| lack.requester.has_asked(from));
+        let is_urgent = is_answer || (is_theirs && slice.start.count > before);
+        let lacks_more = inbox.add(turn, from, slice)?;
+        if inbox.received() > before {
+            (watched.moved, watched.lack) = (turn.now, None);
+        }
+        if lacks_more {
+            let not_before =
+                if is_urgent { turn.now } else { watched.moved + turn.timeouts.retry() };
+            watched.on_lack(turn, inbox, from, not_before);
+            self.may_need_request = true;
+        }
+        Ok(())
     }
-    if theirs.sent.is_some_and(|sent| sent > inbox.received()) {
-        reply(
-            turn,
-            Message::RetransmitRequest(RetransmitRequest {
-                from: turn.me.region,
-                received: inbox.received(),
-                sent: None,
-            }),
-        );
-    }
-}
 
-fn retransmit_request(turn: &Turn, region: &Region, neighbour: RegionId, received: u64) -> Message {
-    let sent = region
-        .border(neighbour)
-        .map(|border| border.outbox_start.count + border.outbox.len() as u64);
-    Message::RetransmitRequest(RetransmitRequest { from: turn.me.region, received, sent })
+    /// Sends a neighbour what its request shows that it lacks, and notes if we lack some of its own.
+    pub fn answer(
+        &mut self,
+        turn: &mut Turn,
+        (region, head): (&Region, Option<&Arc<Commit>>),
+        inbox: &Inbox,
+        from: ServerId,
+        theirs: RetransmitRequest,
+    ) {
+        if let Some(slice) = head.and_then(|head| slice(region, head, theirs.from, theirs.received))
+        {
+            turn.outbox.took(Path::StreamResent);
+            turn.outbox.send(
+                [from].into_iter().collect(),
+                theirs.from,
+                Message::StreamSlice(slice),
+            );
+        }
+        if theirs.sent.is_some_and(|sent| sent > inbox.received()) {
+            let watched = self.borders.entry(inbox.neighbour).or_default();
+            watched.on_lack(turn, inbox, from, watched.moved + turn.timeouts.retry());
+            self.may_need_request = true;
+        }
+    }
 }

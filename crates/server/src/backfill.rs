@@ -10,23 +10,16 @@ use baton_protocol::*;
 
 use crate::{
     store::{Gap, Store},
-    tuning::backfill::{BLOCK_BYTES_MAX, BLOCKS, BYTES, PATIENCE, PAUSE, PROMPT, REST},
+    tuning::backfill::{BLOCK_BYTES_MAX, BLOCKS, BYTES, PATIENCE, PAUSE, REST},
 };
-
-struct Asked {
-    region: RegionId,
-    mate: ServerId,
-    is_for_blocks: bool,
-    at: Moment,
-    is_answered: bool,
-}
 
 #[derive(Default)]
 pub(crate) struct Backfill {
-    asked: Option<Asked>,
+    /// The region that was last asked about.
+    asked: Option<RegionId>,
     next: Moment,
-    /// For each region, how many mates have been passed over. It selects the next one to ask.
-    passed: BTreeMap<RegionId, usize>,
+    /// For each region, whom to ask for blocks.
+    requesters: BTreeMap<RegionId, Requester>,
     /// At most one checkpoint download for each region, with the commit that vouches for it.
     downloads: BTreeMap<RegionId, (Download, Option<Arc<Commit>>)>,
 }
@@ -50,11 +43,8 @@ impl Backfill {
         if now < self.next {
             return None;
         }
-        let last = self.asked.take();
-        let after = last.as_ref().map_or(Bound::Unbounded, |last| Bound::Excluded(last.region));
-        if let Some(last) = last.filter(|last| last.is_for_blocks && !last.is_answered) {
-            self.pass_over(last.region);
-        }
+        let after = self.asked.take().map_or(Bound::Unbounded, Bound::Excluded);
+        self.requesters.retain(|region, _| matches!(store.gap(*region), Some(Gap::Below(_))));
         self.downloads.retain(|region, (download, _)| {
             matches!(store.gap(*region), Some(Gap::Checkpoint(it)) if it.id == download.id())
         });
@@ -64,10 +54,7 @@ impl Backfill {
             Some((mate, Envelope { region, message }))
         });
         self.next = now + if question.is_some() { PATIENCE } else { REST };
-        let (mate, Envelope { region, message }) = question.as_ref()?;
-        let (region, mate) = (*region, *mate);
-        let is_for_blocks = matches!(message, Message::FetchPast { .. });
-        self.asked = Some(Asked { region, mate, is_for_blocks, at: now, is_answered: false });
+        self.asked = question.as_ref().map(|(_, envelope)| envelope.region);
         question
     }
 
@@ -81,10 +68,14 @@ impl Backfill {
     ) -> Option<(ServerId, Message)> {
         let mut mates = world.edition().group(region).to_vec();
         mates.retain(|server| *server != me);
-        let first = (self.passed.get(&region).copied().unwrap_or(0) + region.index()) % mates.len();
+        let first = region.index() % mates.len();
         mates.rotate_left(first);
         match gap {
-            Gap::Below(below) => Some((mates[0], Message::FetchPast { below })),
+            Gap::Below(below) => {
+                let requester =
+                    self.requesters.entry(region).or_insert_with(|| Requester::new(mates));
+                Some((requester.next(now, PATIENCE, |_| true)?, Message::FetchPast { below }))
+            }
             Gap::Checkpoint(vouched) => {
                 let start = || (Download::new(region, vouched.id, mates), vouched.proof);
                 let (download, _) = self.downloads.entry(region).or_insert_with(start);
@@ -92,16 +83,6 @@ impl Backfill {
                 Some((mate, Message::FetchChunk(request)))
             }
         }
-    }
-
-    fn pass_over(&mut self, region: RegionId) {
-        *self.passed.entry(region).or_default() += 1;
-    }
-
-    fn awaited(&mut self, region: RegionId, from: ServerId) -> Option<&mut Asked> {
-        self.asked
-            .as_mut()
-            .filter(|it| (it.region, it.mate, it.is_answered) == (region, from, false))
     }
 
     /// Takes a mate's answer to `FetchPast`, and returns how many blocks were kept. A block is kept
@@ -114,7 +95,8 @@ impl Backfill {
         store: &mut Store,
         verifier: &mut Verifier,
     ) -> Result<usize, ProofError> {
-        let Some(asked) = self.awaited(region, from).filter(|asked| asked.is_for_blocks) else {
+        let Some(requester) = self.requesters.get_mut(&region).filter(|it| it.has_asked(from))
+        else {
             return Ok(0);
         };
         let (mut kept, mut bytes) = (0, 0);
@@ -127,12 +109,12 @@ impl Backfill {
             // check it, and would hold a bad one against us.
             store.append_past(verifier.block(block)?.into_inner());
         }
-        asked.is_answered = true;
-        let is_full = kept == BLOCKS || bytes >= BYTES;
-        if !is_full || now - asked.at > PROMPT {
-            self.pass_over(region);
+        if kept == BLOCKS || bytes >= BYTES {
+            requester.on_answer(now, from, ());
+        } else {
+            requester.on_refusal(now, from);
         }
-        self.next = now + if is_full { PAUSE } else { PROMPT };
+        self.next = self.next.min(now + PAUSE);
         Ok(kept)
     }
 
@@ -140,13 +122,12 @@ impl Backfill {
     pub fn on_chunk(&mut self, now: Moment, from: ServerId, chunk: &Chunk, store: &mut Store) {
         let region = chunk.request.region;
         let Some((download, proof)) = self.downloads.get_mut(&region) else { return };
+        if download.has_asked(from) {
+            self.next = self.next.min(now + PAUSE);
+        }
         if let Ok(Some(bytes)) = download.on_chunk(now, from, chunk) {
             store.install(region, proof.take(), bytes);
             self.downloads.remove(&region);
-        }
-        if let Some(asked) = self.awaited(region, from).filter(|asked| !asked.is_for_blocks) {
-            asked.is_answered = true;
-            self.next = now + PAUSE;
         }
     }
 }

@@ -93,12 +93,9 @@ pub mod backfill {
     /// The backfill does not send a block longer than this. A block's changes can be of any length,
     /// but the receiver would penalise us for a frame that is too long.
     pub const BLOCK_BYTES_MAX: usize = BLOCK_INPUT_BYTES_MAX;
-    /// The next request goes to another server if this one answers later than `PROMPT`. After
-    /// `PATIENCE` we stop waiting for the answer.
-    pub const PROMPT: Duration = ms(100);
+    /// The next request goes to another server if no answer has come after this long.
     pub const PATIENCE: Duration = ms(500);
     /// How long to wait before looking for a gap again, when there was none.
     pub const REST: Duration = ms(250);
-    const _: () = assert!(PROMPT.as_millis() < PATIENCE.as_millis());
     const _: () = assert!(FRAME_BYTES_FULL + BYTES + BLOCK_BYTES_MAX < PEER_FRAME_BYTES_MAX);
 }

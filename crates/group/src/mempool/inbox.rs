@@ -14,8 +14,6 @@ pub(crate) struct Inbox {
     end: Cursor,
     pub batches: VecDeque<(Hashed<Batch>, Wait)>,
     proof: Option<Proof>,
-    /// We have seen that the stream goes on past `end`.
-    pub lacks_more: bool,
 }
 
 /// The newest stream slice's proof, which covers all the batches before it too.
@@ -27,32 +25,25 @@ struct Proof {
 
 impl Inbox {
     pub fn new(neighbour: RegionId, consumed: Cursor) -> Self {
-        Self {
-            neighbour,
-            start: consumed,
-            end: consumed,
-            batches: VecDeque::new(),
-            proof: None,
-            lacks_more: false,
-        }
+        Self { neighbour, start: consumed, end: consumed, batches: VecDeque::new(), proof: None }
     }
 
     pub fn received(&self) -> u64 {
         self.end.count
     }
 
+    /// Returns whether the slice says that the stream goes on past what we now have.
     pub fn add(
         &mut self,
         turn: &mut Turn,
         from: ServerId,
         slice: StreamSlice,
-    ) -> Result<(), ProofError> {
+    ) -> Result<bool, ProofError> {
         if slice.end() <= self.end.count {
-            return Ok(());
+            return Ok(false);
         }
         let Some(known) = self.end.count.checked_sub(slice.start.count) else {
-            self.lacks_more = true;
-            return Ok(());
+            return Ok(true);
         };
         // A slice from a replica on our own server needs no check, since that replica has verified
         // the certificate. Most slices are of this kind.
@@ -63,15 +54,15 @@ impl Inbox {
         // Ignore a certified slice that does not continue the stream that we hold. It comes from
         // the other side of a fork.
         if old.iter().map(Packed::hash).fold(start, Cursor::after) != self.end {
-            return Ok(());
+            return Ok(false);
         }
         for batch in new.iter().map(Packed::unpack).collect::<Result<Vec<_>, _>>()? {
             self.end = self.end.after(batch.hash());
             self.batches.push_back((batch, Wait::from(turn.now)));
         }
-        self.lacks_more = !rest.is_empty();
+        let lacks_more = !rest.is_empty();
         self.proof = Some(Proof { commit, heads, rest });
-        Ok(())
+        Ok(lacks_more)
     }
 
     pub fn consume_to(&mut self, consumed: Cursor) {

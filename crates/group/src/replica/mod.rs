@@ -38,7 +38,7 @@ impl Replica {
             running: None,
             logged_votes: logged_votes.recovered(),
             admission,
-            catch_up: CatchUp::default(),
+            catch_up: CatchUp::new(&me),
             forks: Forks::default(),
         };
         Self { timing: Peers::default().timing(&me, now), me, state, watchdog: Watchdog::default() }

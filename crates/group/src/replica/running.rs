@@ -88,11 +88,7 @@ impl Running {
         else {
             return Ok(());
         };
-        inbox.add(turn, from, slice)?;
-        if inbox.lacks_more {
-            self.relayer.check_borders();
-        }
-        Ok(())
+        self.relayer.on_slice(turn, inbox, from, slice)
     }
 
     pub fn on_retransmit_request(
@@ -102,14 +98,8 @@ impl Running {
         retransmit_request: RetransmitRequest,
     ) {
         if let Some(inbox) = self.mempool.inbox(retransmit_request.from) {
-            relayer::answer(
-                turn,
-                self.chain.region(),
-                self.chain.head(),
-                inbox,
-                from,
-                retransmit_request,
-            );
+            let ours = (self.chain.region(), self.chain.head());
+            self.relayer.answer(turn, ours, inbox, from, retransmit_request);
         }
     }
 

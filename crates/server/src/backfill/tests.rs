@@ -95,15 +95,13 @@ fn ready_regions_take_turns_and_a_silent_mate_is_passed_over() {
 }
 
 #[test]
-fn a_mate_is_kept_only_while_its_answers_are_full_and_prompt() {
-    for (delay, count, pause, next) in
-        [(PROMPT, BLOCKS, PAUSE, 1), (PROMPT + PAUSE, BLOCKS, PAUSE, 2), (PROMPT, 1, PROMPT, 2)]
+fn each_mate_gets_a_try_and_then_the_fastest_whose_answer_was_full_is_kept() {
+    let mut rig = Rig::new(64 << 10);
+    for (mate, delay, count) in [(1, PAUSE, 1), (2, 3 * PAUSE, 4), (3, 2 * PAUSE, 4), (3, PAUSE, 4)]
     {
-        let mut rig = Rig::new(10);
-        rig.ask(Duration::ZERO, &[WEST]);
+        assert_eq!(rig.ask(PAUSE, &[WEST]), Some((mate, WEST)));
         rig.now = rig.now + delay;
-        assert_eq!((rig.answer(1, WEST, count), rig.backfill.alarm()), (count, rig.now + pause));
-        assert_eq!(rig.ask(pause, &[WEST]), Some((next, WEST)));
+        assert_eq!((rig.answer(mate, WEST, count), rig.backfill.alarm()), (count, rig.now + PAUSE));
     }
 }
 
@@ -115,7 +113,7 @@ fn only_one_answer_of_bounded_size_is_taken_and_only_from_the_mate_that_was_aske
         rig.ask(Duration::ZERO, &[WEST]);
         let answers = [(2, WEST), (1, EAST), (1, WEST), (1, WEST)];
         assert_eq!(answers.map(|(from, region)| rig.answer(from, region, 50)), [0, 0, most, 0]);
-        assert_eq!(rig.ask(PAUSE, &[WEST]), Some((1, WEST)));
+        assert_eq!(rig.ask(PAUSE, &[WEST]), Some((2, WEST)));
         let Message::Past(ours) = blocks_below(&rig.store, WEST, Height(TIP + 1)) else { panic!() };
         assert!(ours.iter().eq(rig.chains[0].iter().rev().take(most)));
     }
