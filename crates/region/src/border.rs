@@ -156,7 +156,7 @@ impl Border {
         let open = self.staged_open.get(&agency).copied().unwrap_or_default();
         let own = self.batch_shares.get(&agency).copied().unwrap_or_default();
         let fits_window = has_share(open.bytes, self.staged.open_bytes, window.in_all())
-            && has_share(own.load.bytes, self.batch.load.bytes, window.per_tick());
+            && self.batch.load.bytes < window.per_tick();
         !self.staged.severed
             && !self.is_overdue(limits, now)
             && has_share(open.releases, self.open_count() as usize, limits.open_releases as usize)

@@ -14,8 +14,8 @@ fn first_allowance(world: &World) -> u32 {
 }
 
 impl Pacing {
-    /// `open` and `batch` are the border's bytes with this agency's counted twice, and `own` is what
-    /// the agency has open.
+    /// `own` is the bytes that the agency has open, `open` is the border's with the agency's counted
+    /// twice, and `batch` is what this tick has released.
     pub fn is_full(&self, world: &World, own: usize, open: usize, batch: usize) -> bool {
         let first = first_allowance(world);
         let is_over = match self.pace {

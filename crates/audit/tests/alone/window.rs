@@ -19,9 +19,9 @@ fn second(agency: AgencyId, first_allowance: u32, is_released: bool) -> Story {
 }
 
 #[test]
-fn an_agency_has_room_while_it_uses_less_of_the_allowance_than_is_free_or_has_nothing_open() {
+fn an_agency_has_room_while_some_allowance_is_left_or_it_has_nothing_open() {
     for (agency, allowance, has_room) in
-        [(OWNER, 160, false), (OWNER, 161, true), (AgencyId(2), 1, true)]
+        [(OWNER, 80, false), (OWNER, 81, true), (AgencyId(2), 1, true)]
     {
         second(agency, allowance, has_room).passes();
         let why = if has_room { "and has room" } else { "with no room" };

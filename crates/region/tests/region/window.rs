@@ -137,6 +137,17 @@ fn a_leader_that_is_late_by_no_more_than_queue_ticks_shrinks_nothing() {
 }
 
 #[test]
+fn a_later_crowd_shares_a_full_link_with_another_agencys_earlier_one() {
+    let earlier = vec![eastbound(Person, 1); 6_000];
+    let later = vec![Entity { agency: AgencyId(1), ..eastbound(Person, 60) }; 300];
+    let mut crossing = Crossing::new(&[earlier, later].concat());
+    crossing.run(120, 25, 0);
+    let theirs = |entity: &&Entity| entity.agency == AgencyId(1);
+    assert_eq!(crossing.land.views[B.index()].live.values().filter(theirs).count(), 300);
+    assert!(crossing.status().held > 2_000);
+}
+
+#[test]
 fn one_agencys_fat_crowd_holds_up_nobody_else() {
     let attributes = Attributes::from(&[7; ATTRIBUTE_BYTES_MAX][..]);
     let fat = Entity { attributes, ..eastbound(Person, 1) };

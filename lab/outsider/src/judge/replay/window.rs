@@ -31,7 +31,7 @@ impl Window {
         let allowance = self.pace.map_or(first(world), |(allowance, _)| allowance);
         let window =
             self.pace.map_or(i64::MAX, |(allowance, usual)| allowance * (usual + queue(world)));
-        open[0] < divided_up(first(world), 128) || fits(open, window) && fits(this_tick, allowance)
+        open[0] < divided_up(first(world), 128) || fits(open, window) && this_tick[1] < allowance
     }
 
     pub fn settle(&mut self, bytes: i64, took: u32) {
