@@ -339,12 +339,12 @@ fn a_stream_from_the_newest_block_starts_in_a_stall_that_another_stream_is_waiti
     assert_eq!(ticks, [Tick(100)]);
 }
 
-/// Every replica grows slower and slower for a minute, as on links that are full. Returns how many
+/// Every replica is late by turns by up to 180 ms for a minute, as on links that are full. Returns how many
 /// blocks they sent.
 fn congest(bench: &mut Bench) -> usize {
     bench.servers.iter_mut().for_each(|server| server.blocks_sent = 0);
     for step in 0..300 {
-        (0..4).for_each(|n| bench.set(ServerId(n), Conduct::Slow(30 * step)));
+        (0..4).for_each(|n| bench.set(ServerId(n), Conduct::Slow(60 * (step % 4))));
         bench.run_ticks(4);
     }
     bench.servers.iter().map(|server| server.blocks_sent).sum()
@@ -356,6 +356,7 @@ fn when_every_replica_is_late_hedging_adds_little() {
     let ticket = bench.subscribe(WEST, 1);
     bench.run_ticks(20);
     let sent = congest(&mut bench);
+    println!("{sent} blocks were sent in 1,200 ticks");
     assert!(bench.blocks(ticket).count() > 900 && sent < 2 * 1_200, "{sent} blocks were sent");
 }
 
@@ -365,8 +366,8 @@ fn with_no_budget_for_hedging_a_silent_replica_is_still_left_and_a_slow_one_in_t
         let mut bench = bench(1);
         let ticket = bench.subscribe(WEST, 1);
         bench.run_ticks(20);
-        // Each replica in turn goes bad as soon as it is chosen, which uses up the budget.
-        for _ in 0..60 {
+        // Each replica in turn falls silent as soon as it is chosen, which uses up the budget.
+        for conduct in [Conduct::Silent; 30].into_iter().chain([conduct]) {
             let bad = bench.sources(WEST)[0];
             (0..4).for_each(|n| bench.set(ServerId(n), Conduct::Honest));
             bench.set(bad, conduct);

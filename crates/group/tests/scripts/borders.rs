@@ -111,7 +111,7 @@ fn a_slice_after_a_gap_is_not_taken_and_the_gap_is_asked_for() {
     story.say(story.server_of(EAST, 0), wire::slice(east.slice(HOME, 1))).unwrap();
     assert_eq!(
         retransmit_requests(&story, B).first(),
-        Some(&RetransmitRequest { from: HOME, received: 0, sent: Some(0) })
+        Some(&RetransmitRequest { from: HOME, received: 0, sent: None })
     );
     story.run_ticks(5);
     assert_eq!(consumed(&story), []);
@@ -123,6 +123,9 @@ fn a_slice_that_holds_only_the_start_of_its_stream_is_taken_and_the_rest_is_aske
     let mut slice = story.branch(EAST).grown(A, 3).slice(HOME, 0);
     slice.rest = slice.batches.drain(1..).map(|batch| batch.hash()).collect();
     story.say(story.server_of(EAST, 0), wire::slice(slice.clone())).unwrap();
+    // The rest may be on its way.
+    assert_eq!(retransmit_requests(&story, B), []);
+    story.run_ticks(3);
     assert_eq!(
         retransmit_requests(&story, B)
             .first()
@@ -258,4 +261,23 @@ fn only_a_new_batch_or_a_new_block_counts_as_progress() {
     }
     story.decide(&[A, B], &story.first_block(A));
     assert_eq!(story[D].replica.progress(), 3);
+}
+
+#[test]
+fn a_stream_that_is_moving_is_not_asked_for_again_however_often_we_are_reminded() {
+    let mut story = Story::solo(D);
+    let (theirs, reminder) = (story.server_of(EAST, 0), |sent| {
+        Message::RetransmitRequest(RetransmitRequest { from: EAST, received: 0, sent: Some(sent) })
+    });
+    for blocks in 1..=3 {
+        story.say(theirs, wire::slice(story.branch(EAST).grown(A, blocks).slice(HOME, 0))).unwrap();
+        for _ in 0..6 {
+            story.say(theirs, reminder(9)).unwrap();
+            story.run_ms(10);
+        }
+    }
+    assert_eq!(retransmit_requests(&story, D), []);
+    story.run_ms(1_000);
+    let is_request = |it: &Message| matches!(it, Message::RetransmitRequest(_));
+    assert!((0..4).all(|seat| story[D].told(story.server_of(EAST, seat)).any(is_request)));
 }

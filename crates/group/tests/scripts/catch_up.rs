@@ -298,12 +298,20 @@ fn a_replica_that_is_proven_to_be_one_block_behind_asks_every_mate_in_turn() {
 }
 
 #[test]
-fn an_empty_answer_is_not_followed_at_once_by_another_question() {
+fn a_mate_that_gave_an_empty_answer_is_not_asked_again_at_once() {
     let (mut story, _) = behind(3);
-    story.say(A, wire::fetched([], None)).unwrap();
-    assert_eq!(fetches(&story), [(A, 1)]);
-    story.run_ms(20);
-    assert_eq!(fetches(&story), [(A, 1), (B, 1)]);
+    [A, B, C].into_iter().for_each(|mate| story.say(mate, wire::fetched([], None)).unwrap());
+    story.run_ms(60);
+    assert_eq!(fetches(&story), [(A, 1), (B, 1), (C, 1)]);
+    story.run_until(|story| fetches(story).len() > 3);
+}
+
+#[test]
+fn an_answer_that_comes_after_another_mate_has_been_asked_is_still_taken() {
+    let (mut story, chain) = behind(3);
+    story.run_until(|story| fetches(story).len() == 2);
+    story.say(A, wire::fetched((1..=3).map(|height| chain.decided(height)), None)).unwrap();
+    assert_eq!(story[D].height(), 3);
 }
 
 #[test]

@@ -93,10 +93,9 @@ fn slices_that_show_a_gap_cannot_make_a_replica_flood_its_neighbour_with_request
         story.say(theirs, wire::slice(slice.clone())).unwrap();
         story.run_ms(1);
     }
-    assert_eq!(
-        story[D].told(theirs).filter(|it| matches!(it, Message::RetransmitRequest(_))).count(),
-        3
-    );
+    let requests =
+        story[D].sent.iter().filter(|it| matches!(it.message, Message::RetransmitRequest(_)));
+    assert_eq!(requests.count(), 3);
 }
 
 #[test]

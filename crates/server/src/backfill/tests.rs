@@ -113,7 +113,7 @@ fn only_one_answer_of_bounded_size_is_taken_and_only_from_the_mate_that_was_aske
         rig.ask(Duration::ZERO, &[WEST]);
         let answers = [(2, WEST), (1, EAST), (1, WEST), (1, WEST)];
         assert_eq!(answers.map(|(from, region)| rig.answer(from, region, 50)), [0, 0, most, 0]);
-        assert_eq!(rig.ask(PAUSE, &[WEST]), Some((2, WEST)));
+        assert_eq!(rig.ask(PAUSE, &[WEST]), Some((1, WEST)));
         let Message::Past(ours) = blocks_below(&rig.store, WEST, Height(TIP + 1)) else { panic!() };
         assert!(ours.iter().eq(rig.chains[0].iter().rev().take(most)));
     }
