@@ -1,8 +1,8 @@
 //! Limits how fast a server sends commands to its mates, whether it forwards or proposes them.
 //!
-//! A replica blames a leader that leaves out commands which it has forwarded, so the leader's rate
-//! limit must never drop those. An honest server therefore forwards at half the rate that others
-//! accept, however many commands an agency hands it.
+//! An agency decides what we pass on, by giving its commands to some replicas and not to others, and
+//! each list goes to every mate. Its quotas bound that in each region, but allow a burst in all of
+//! them at once, which would fill our link and our share at each mate.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -23,6 +23,7 @@ mod member;
 mod mempool;
 mod message;
 mod peers;
+mod probes;
 mod relayer;
 mod replica;
 mod stall;
@@ -40,5 +41,5 @@ pub use message::{
 };
 pub use peers::{Heartbeat, Peers};
 pub use replica::Replica;
-pub use tuning::{FORWARDS_TAKEN, HEARTBEAT_EVERY};
+pub use tuning::HEARTBEAT_EVERY;
 pub use turn::Context;

@@ -102,12 +102,18 @@ pub enum Message {
     },
     /// Answers a `FetchPast`, with the newest block first.
     Past(Vec<CertifiedBlock>),
+
+    /// Asks a mate for an `Echo` of this number at once. Both keep their places behind the region's
+    /// inputs on the link.
+    Probe(u64),
+    Echo(u64),
 }
 
 impl Message {
     pub fn outline_of(block: &Block) -> Self {
         let (header, outline) = (block.header.clone(), block.inputs.outline());
-        Self::Outline(Arc::new(BlockOutline { header, outline }))
+        let bytes = size_of_inputs(block) as u32;
+        Self::Outline(Arc::new(BlockOutline { header, outline, bytes }))
     }
 
     pub fn whole(block: &Block) -> Self {
@@ -135,17 +141,25 @@ impl Message {
     }
 }
 
+pub(crate) fn size_of_inputs(block: &Block) -> usize {
+    let ticks = || block.inputs.ticks.iter();
+    let batches = ticks().flat_map(|tick| &tick.batches).map(|(_, batch)| batch.size());
+    batches.chain(ticks().flat_map(|tick| &tick.commands).map(Hashed::size)).sum()
+}
+
 /// A block with its inputs named and not carried.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BlockOutline {
     pub header: Hashed<Header>,
     pub outline: Outline,
+    /// The size of the inputs, by the sender's word. A mate that lacks some allows time for them.
+    pub bytes: u32,
 }
 
 impl BlockOutline {
     /// Checks that the outline is the header's, and no longer than any block's can be.
     pub(crate) fn check(&self, world: &World) -> Result<(), ProofError> {
-        let Self { header, outline } = self;
+        let Self { header, outline, .. } = self;
         let inputs =
             outline.forks().count() + outline.batches().count() + outline.commands().count();
         let sound = outline.ticks.len() <= BLOCK_TICKS_MAX as usize

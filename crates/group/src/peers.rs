@@ -11,8 +11,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{
     member::Member,
     tuning::{
-        CLOCK_SLACK_US, HEARTBEAT_EVERY, HEARTBEAT_SAMPLES, LAG_FADES_IN, LAG_MAX, QUEUEING_FADE,
-        QUEUEING_MAX, QUEUEING_USUAL, ROUND_TRIP_MAX, WORST_LAG_FADES_IN, WORST_LAG_MAX,
+        CLOCK_SLACK_US, HEARTBEAT_EVERY, HEARTBEAT_SAMPLES, LAG_FADES_IN, LAG_MAX, LAGS_PER_DELAY,
+        QUEUEING_FADE, QUEUEING_MAX, QUEUEING_USUAL, ROUND_TRIP_MAX,
     },
 };
 
@@ -66,22 +66,16 @@ pub(crate) struct TimingEstimate {
     pub round_trip: Duration,
     /// What overload adds to an exchange with our mates, and so to a leader's block. It is zero
     /// unless f+1 of them are slow to answer: a leader is judged against its mates.
-    pub queueing_delay: Duration,
-    /// The highest recent queueing delay. It fades by half in four seconds, and drops to zero when
-    /// the queueing delay does. Otherwise one pause would shelter a bad leader long after.
-    pub worst_queueing_delay: Duration,
+    pub delay: Duration,
 }
 
 impl TimingEstimate {
-    /// Returns this estimate with the worst queueing delay carried over from `last`, the estimate
-    /// of a heartbeat ago.
+    /// Lets the delay fall only slowly from `last`, the estimate of a heartbeat ago, since a few
+    /// heartbeats can be lucky in the midst of an overload. It drops to zero when the queues have
+    /// gone. Otherwise one pause would shelter a bad leader long after.
     pub fn after(self, last: Self) -> Self {
-        let fading = if self.queueing_delay.is_zero() {
-            Duration::ZERO
-        } else {
-            last.worst_queueing_delay * (QUEUEING_FADE - 1) / QUEUEING_FADE
-        };
-        Self { worst_queueing_delay: self.queueing_delay.max(fading), ..self }
+        let fading = last.delay * (QUEUEING_FADE - 1) / QUEUEING_FADE;
+        if self.delay.is_zero() { self } else { Self { delay: self.delay.max(fading), ..self } }
     }
 
     pub fn due(&self, world: &World, tick: Tick) -> Moment {
@@ -105,9 +99,9 @@ struct Peak {
 }
 
 impl Peak {
-    fn note(&mut self, now: Moment, sample: Duration, fades_in: Duration) {
-        let faded = (now - self.noted).min(fades_in).as_nanos() * self.value.as_nanos()
-            / fades_in.as_nanos();
+    fn note(&mut self, now: Moment, sample: Duration) {
+        let faded = (now - self.noted).min(LAG_FADES_IN).as_nanos() * self.value.as_nanos()
+            / LAG_FADES_IN.as_nanos();
         *self = Self {
             value: (self.value - Duration::from_nanos(faded as u64)).max(sample),
             noted: now,
@@ -120,7 +114,7 @@ pub struct Peers {
     peers: BTreeMap<ServerId, Peer>,
     convicted: BTreeSet<ServerId>,
     lag: Peak,
-    worst_lag: Peak,
+    resumed: Moment,
 }
 
 impl Peers {
@@ -187,22 +181,24 @@ impl Peers {
         Heartbeat { steady_us: now.steady.0, unix_us: now.unix_us, echo_us, highest }
     }
 
-    /// Notes how long this server was busy, or not running, when it had work to do. Timeouts grow
-    /// with this lag: the leader probably suffers the same, and we cannot time it fairly while we
-    /// are held up ourselves.
+    /// Notes how long this server was busy, or not running, when it had work to do. Heartbeats are
+    /// too few to meet every hiccup, and a leader probably has the same hiccups as we do.
     pub fn note_lag(&mut self, now: Moment, lag: Duration) {
-        self.lag.note(now, lag.min(LAG_MAX), LAG_FADES_IN);
-        self.worst_lag.note(now, lag.min(WORST_LAG_MAX), WORST_LAG_FADES_IN);
+        if lag > LAG_MAX {
+            self.resumed = now;
+        } else {
+            self.lag.note(now, lag);
+        }
     }
 
-    /// The longest that this server was held up in the last few ticks.
-    pub(crate) fn lag(&self) -> Duration {
-        self.lag.value
+    /// When this server's last pause ended. Nobody is blamed for the time before that.
+    pub(crate) fn resumed(&self) -> Moment {
+        self.resumed
     }
 
-    /// The longest that this server was held up in the last several seconds.
-    pub(crate) fn worst_lag(&self) -> Duration {
-        self.worst_lag.value
+    /// What this server's own recent hiccups add to the delay.
+    pub(crate) fn own_delay(&self) -> Duration {
+        self.lag.value / LAGS_PER_DELAY
     }
 
     /// Whether the server has sent a heartbeat, and so has had the chance to show that our disk is
@@ -237,10 +233,7 @@ impl Peers {
         TimingEstimate {
             epoch_us: own.clamp(earliest, latest),
             round_trip: typical(Peer::round_trip).min(ROUND_TRIP_MAX),
-            queueing_delay: typical(Peer::queueing)
-                .saturating_sub(QUEUEING_USUAL)
-                .min(QUEUEING_MAX),
-            worst_queueing_delay: Duration::ZERO,
+            delay: typical(Peer::queueing).saturating_sub(QUEUEING_USUAL).min(QUEUEING_MAX),
         }
     }
 }

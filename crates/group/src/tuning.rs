@@ -46,17 +46,17 @@ pub const ROUND_TRIP_MAX: Duration = ms(2_000);
 /// Queueing delay up to this much is ignored. Heartbeats wait that long even on servers that keep
 /// up with ease.
 pub const QUEUEING_USUAL: Duration = ms(25);
-pub const QUEUEING_MAX: Duration = ms(1_000);
-/// The worst queueing delay loses one part in this many at each heartbeat: half in four seconds.
-pub const QUEUEING_FADE: u32 = 32;
+pub const QUEUEING_MAX: Duration = ms(600);
+/// The queueing delay falls by at most one part in this many at each heartbeat: half in two seconds.
+pub const QUEUEING_FADE: u32 = 16;
 /// Clocks that agree this well are left alone, since our estimates are no better.
 pub const CLOCK_SLACK_US: i64 = 2_000;
-/// Caps and fading times for the two measures of how long this server was itself held up. `LAG`
-/// covers the last few ticks, and `WORST_LAG` the last several seconds.
-pub const LAG_MAX: Duration = ms(500);
-pub const LAG_FADES_IN: Duration = ms(400);
-pub const WORST_LAG_MAX: Duration = ms(250);
-pub const WORST_LAG_FADES_IN: Duration = ms(10_000);
+/// A server that is held up for longer than this has had a pause, which says nothing of its load.
+pub const LAG_MAX: Duration = ms(300);
+/// A shorter hiccup is forgotten in about this long.
+pub const LAG_FADES_IN: Duration = ms(4_000);
+/// A hiccup counts for less than a queue, since a step seldom meets more than one.
+pub const LAGS_PER_DELAY: u32 = DELAYS_PER_STEP;
 
 // Timeouts.
 
@@ -64,16 +64,12 @@ pub const WORST_LAG_FADES_IN: Duration = ms(10_000);
 pub const STEP_TIMEOUT_LEAST: Duration = ms(10);
 /// A step's timeout grows by this many queueing delays. A message waits in the same queues as a
 /// heartbeat, and then waits again to be executed and synced.
-pub const QUEUES_PER_STEP: u32 = 4;
-/// A proposal's timeout grows by this many queueing delays. That is more than for a step, because
-/// the leader may first have to finish the previous height, which the others ended without it.
-pub const QUEUES_PER_BLOCK: u32 = 6;
+pub const DELAYS_PER_STEP: u32 = 4;
 /// A request is repeated after this long plus two step timeouts.
 pub const RETRY_LEAST: Duration = ms(70);
 /// A replica waits this long before it asks for a proposal's missing inputs. Whatever the proposer
 /// has just received is usually about to reach us too.
 pub const WANT_AFTER: Duration = ms(2);
-const _: () = assert!(QUEUES_PER_BLOCK >= QUEUES_PER_STEP);
 const _: () = assert!(WANT_AFTER.as_millis() < STEP_TIMEOUT_LEAST.as_millis());
 
 // Rounds and heights.
@@ -94,16 +90,30 @@ pub const EARLY_MESSAGES_MAX: usize = 4 * HEIGHTS_AHEAD as usize;
 
 // Judging the leader.
 
-/// Each punctual block reduces the leader's debt of lateness by this much plus the queueing delay.
+/// A leader's allowance for each block grows by this many queueing delays: one for the last
+/// height's votes to reach it, and one for its block to reach us.
+pub const DELAYS_ALLOWED: u32 = 2;
+/// Its credit is at least this many, for blocks that are unlucky in every queue.
+pub const DELAYS_OF_CREDIT: u32 = 8;
+/// Each punctual block reduces the leader's debt of lateness by this much plus a step's queueing.
 pub const REPAYMENT: Duration = ms(2);
 /// When a leader's term is shorter than this, its successor's credit is doubled, up to
 /// `DOUBLINGS_MAX` times. Leaders that fall so quickly are probably not the cause of the trouble.
 pub const SHORT_TERM: Duration = ms(2_000);
 pub const DOUBLINGS_MAX: u32 = 5;
-/// Once every seat has had a round at one height and a proven liar's block commits, proven liars
-/// may lead for this long. Otherwise an unconvicted seat that only pretends to be up would cost a
-/// round for every seat at every height.
-pub const AMNESTY: Duration = ms(10_000);
+/// For this long after a seat has failed to lead, it is no reason to pass over a proven liar.
+pub const FAILURE_COUNTS_FOR: Duration = ms(10_000);
+/// A slow probe excuses the leader for this long after its echoes have come. If the delay lasts,
+/// heartbeats have measured it by then.
+pub const PROBE_COUNTS_FOR: Duration = ms(500);
+/// A sound link carries at least this much between two servers, counted before packing.
+pub const SOUND_BYTES_PER_MS: usize = 2 << 10;
+/// A leader that does not echo a probe is taken to have got it this long after a quorum did. That
+/// is time for the longest list of commands to have been ahead of it on the leader's link alone.
+pub const RECEIPT_GRACE: Duration = ms((COMMANDS_BYTES_MAX / SOUND_BYTES_PER_MS) as u64);
+/// The most bytes of missing inputs that a proposer is given time for. It only claims their size,
+/// so a liar can waste that time once, before it is deposed.
+pub const AWAITED_BYTES_MAX: usize = 1 << 20;
 
 // Blocks and the mempool.
 
@@ -124,12 +134,18 @@ const _: () = assert!(BLOCK_INPUT_BYTES_MAX / INPUT_BYTES_LEAST <= BLOCK_INPUTS_
 const _: () = assert!(BLOCK_BYTES_FULL < BLOCK_INPUT_BYTES_MAX);
 const _: () = assert!(BORDER_BYTES_FULL + BATCH_BYTES_FULL < BLOCK_BYTES_FULL);
 
+// Commands that only the leader was given.
+
+/// After a mate has asked for an agency's commands, they go to it with our proposals for this long.
+/// So the agency can slow one block in some hundreds.
+pub const UNASKED_FOR: Duration = ms(30_000);
+/// Longer lists are still sent only when asked for, since the mate has probably got them.
+pub const UNASKED_BYTES_MAX: usize = 16 << 10;
+
 // Forwarding commands that a leader has left out.
 
-/// The rate limit on receiving the commands that one mate forwards.
-pub const FORWARDS_TAKEN: Share = Share { per_thousand: 30, burst: Work::micros(4_000) };
-/// The rate limit on forwarding commands. It is half of `FORWARDS_TAKEN`, so that a leader never
-/// has to drop what an honest server forwards.
+/// The most of a mate's core that the commands which we forward may cost it. It is a small part of
+/// our agency's share there, so that nobody can make that mate slow to read our batches.
 pub const FORWARDS_SENT: Share = Share { per_thousand: 15, burst: Work::micros(2_000) };
 /// The part of `FORWARDS_SENT` that one agency's commands may use. It is so small that f agencies
 /// together cannot keep us from forwarding the others' commands.
@@ -145,7 +161,6 @@ pub const SIGNATURES_REMEMBERED: usize = 8;
 /// have to send each mate every command that it names, before the mate gives up on it.
 pub(crate) const COMMANDS_PROPOSED: Share =
     Share { per_thousand: 5, burst: Work::bytes(COMMANDS_BYTES_MAX) };
-const _: () = assert!(FORWARDS_TAKEN.per_thousand >= 2 * FORWARDS_SENT.per_thousand);
 const _: () = assert!(forwards_sent_for_one_agency(F_MAX as u32).per_thousand > 0);
 
 // Borders.

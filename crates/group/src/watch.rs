@@ -1,78 +1,95 @@
 //! One replica's opinion of its leader. Deposing takes f+1 such opinions, so one liar cannot.
 //!
-//! Lateness beyond the timeout is a debt, and the leader is out of time when the debt reaches
-//! its credit. That one rule covers silence (one long delay) and foot-dragging (many short ones),
-//! however close to any timeout the leader stays.
+//! Lateness beyond an allowance is a debt, and the leader is out of time when the debt reaches its
+//! credit. That one rule covers silence (one long delay) and foot-dragging (many short ones).
+//! `docs/liveness.md` says why it spares an honest leader.
 //!
 //! A server that is proven to have lied is not waited for at all, while a seat with a clean record
-//! may be able to lead. That holds only on the first lap of the seats, so a group goes on even when
-//! all its members have once lied.
+//! may be able to lead.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use baton_protocol::*;
 
 use crate::{
     effect::Path,
-    tuning::{AMNESTY, DOUBLINGS_MAX, GROWING_ROUNDS_MAX, REPAYMENT, SHORT_TERM},
+    probes::Probes,
+    tuning::{
+        DELAYS_ALLOWED, DELAYS_OF_CREDIT, DELAYS_PER_STEP, DOUBLINGS_MAX, FAILURE_COUNTS_FOR,
+        GROWING_ROUNDS_MAX, REPAYMENT, SHORT_TERM,
+    },
     turn::Turn,
 };
 
 pub(crate) struct LeaderWatch {
-    term_began: (Moment, Height),
-    debt: Duration,
+    term: Term,
+    pub probes: Probes,
+    /// Each short term doubles our patience, and each calm spell as long halves it.
     doublings: u32,
     calm_since: Option<Moment>,
-    convicted: bool,
-    /// The leader's last block was committed only after round 0, when another seat proposed it
-    /// again.
-    was_carried: bool,
-    /// Until this time a proven liar may lead, because no other seat managed to.
-    amnesty_until: Moment,
+    /// The last f seats with a clean record whose rounds we gave up on, and when. It is all of them
+    /// once a whole lap has failed.
+    failed: VecDeque<(Seat, Moment)>,
     /// How many times the leader has changed since the server started.
     pub leader_changes: u64,
 }
 
+/// What we hold against the present leader.
+#[derive(Default)]
+struct Term {
+    began: (Moment, Height),
+    debt: Duration,
+    /// How late its last block was.
+    behind: Duration,
+    /// Its blocks are refused up to this height, however punctual.
+    refused_through: Height,
+}
+
 impl LeaderWatch {
     pub fn new(now: Moment, height: Height) -> Self {
-        Self {
-            term_began: (now, height),
-            debt: Duration::ZERO,
-            doublings: 0,
-            calm_since: None,
-            convicted: false,
-            was_carried: false,
-            amnesty_until: Moment(0),
-            leader_changes: 0,
-        }
+        let (probes, doublings, calm_since, failed, leader_changes) = Default::default();
+        let term = Term { began: (now, height), ..Term::default() };
+        Self { term, probes, doublings, calm_since, failed, leader_changes }
     }
 
     /// Notes the end of a height that began under `leader`, and returns whether the leader has
-    /// changed. `missed_by` is how late the leader was, if we gave up on it before its block came.
-    pub fn on_commit(
-        &mut self,
-        turn: &mut Turn,
-        commit: &Commit,
-        leader: Seat,
-        missed_by: Option<Duration>,
-    ) -> bool {
-        let (header, round) = (&commit.header, commit.certificate.round);
-        if has_lied(turn, header.leader) && !is_in_first_lap(turn, round) {
-            self.amnesty_until = turn.now + AMNESTY;
+    /// changed.
+    pub fn on_commit(&mut self, turn: &mut Turn, commit: &Commit, leader: Seat) -> bool {
+        let Header { height, leader: builder, .. } = *commit.header;
+        let seats = turn.me.world.group_size();
+        if has_lied(turn, builder) && commit.certificate.round.0 as usize >= seats {
+            self.failed = (0..seats as u8).map(|seat| (Seat(seat), turn.now)).collect();
         }
-        if header.leader != leader {
-            self.begin_term(turn.now, header.height);
+        self.failed.retain(|(seat, _)| *seat != builder);
+        if builder != leader {
+            self.begin_term(turn.now, height);
             turn.outbox.took(Path::LeaderChanged);
-            return true;
+        } else if commit.certificate.round > Round(0) {
+            // Otherwise a liar could fail in round 0 at every height and still keep the lead.
+            self.term.refused_through = self.term.refused_through.max(height.next());
         }
-        // A leader whose block needed a later round is refused at the next height. Otherwise a liar
-        // could fail in round 0 at every height and still keep the lead.
-        self.was_carried = round > Round(0);
-        missed_by.into_iter().for_each(|delay| self.book(turn, delay));
-        false
+        builder != leader
+    }
+
+    fn begin_term(&mut self, now: Moment, height: Height) {
+        let was_short = self.calm_since.is_some() && now - self.term.began.0 < SHORT_TERM;
+        self.doublings = (self.doublings + u32::from(was_short)).min(DOUBLINGS_MAX);
+        self.term = Term { began: (now, height), ..Term::default() };
+        (self.calm_since, self.leader_changes) = (Some(now), self.leader_changes + 1);
+    }
+
+    /// The leader is proven to have lied at `height`. Returns whether that is news.
+    pub fn convict(&mut self, height: Height) -> bool {
+        let (term, for_good) = (&mut self.term, Height(u32::MAX));
+        height >= term.began.1 && std::mem::replace(&mut term.refused_through, for_good) < for_good
+    }
+
+    pub fn refuses(&self, height: Height) -> bool {
+        height <= self.term.refused_through
     }
 
     /// Whether to vote for no block at once in this proposer's round, because it is a proven liar.
+    /// That ends after one lap of the seats, so that a group goes on whoever is left in it.
     pub fn passes_over(
         &self,
         turn: &Turn,
@@ -81,83 +98,99 @@ impl LeaderWatch {
         is_rejoining: impl Fn(Seat) -> bool,
     ) -> bool {
         let may_lead = |seat| {
-            let is_up = seat == turn.me.seat || turn.timeouts.is_reachable(turn.me.server_at(seat));
-            is_up && !has_lied(turn, seat) && !is_rejoining(seat)
+            // We do not count ourselves, since we may be the last to hear of our own conviction. Two
+            // such seats would each pass over the other.
+            let is_up = seat != turn.me.seat && turn.timeouts.is_reachable(turn.me.server_at(seat));
+            let failed_lately = |(failed, at): &(Seat, Moment)| {
+                *failed == seat && turn.now - *at < FAILURE_COUNTS_FOR
+            };
+            is_up
+                && !has_lied(turn, seat)
+                && !is_rejoining(seat)
+                && !self.failed.iter().any(failed_lately)
         };
+        let seats = turn.me.world.group_size();
         has_lied(turn, proposer)
-            && is_in_first_lap(turn, round)
-            && turn.now >= self.amnesty_until
-            && (0..turn.me.world.group_size() as u8).map(Seat).any(may_lead)
+            && (round.0 as usize) < seats
+            && (0..seats as u8).map(Seat).any(may_lead)
     }
 
-    fn begin_term(&mut self, now: Moment, height: Height) {
-        let short = self.calm_since.is_some() && now - self.term_began.0 < SHORT_TERM;
-        let doublings = (self.doublings + u32::from(short)).min(DOUBLINGS_MAX);
-        let (amnesty_until, leader_changes) = (self.amnesty_until, self.leader_changes + 1);
-        *self = Self {
-            doublings,
-            calm_since: Some(now),
-            amnesty_until,
-            leader_changes,
-            ..Self::new(now, height)
-        };
+    /// We have given up on this seat's round. For a while it is no reason to pass over a liar, or
+    /// the group would go round to it and wait for it again.
+    pub fn note_failure(&mut self, turn: &Turn, proposer: Seat) {
+        if !has_lied(turn, proposer) {
+            self.failed.retain(|(seat, _)| *seat != proposer);
+            self.failed.truncate(turn.me.world.f() - 1);
+            self.failed.push_front((proposer, turn.now));
+        }
     }
 
-    /// The debt of lateness at which the leader is deposed, and so about what a silent leader
-    /// costs. The credit grows when this server has lately been held up, since the leader probably
-    /// has been too. `journal/fail-over.md` explains the trade-off.
+    /// The group's queueing delay. Leaders that fall quickly show that it was underestimated.
+    fn delay(&self, turn: &Turn) -> Duration {
+        let implied = least_credit(turn) * ((1 << self.doublings) - 1) / DELAYS_OF_CREDIT;
+        turn.timeouts.delay().max(implied)
+    }
+
+    /// How much later than expected a message of the leader's may be without counting as late.
+    pub fn allowance(&self, turn: &Turn) -> Duration {
+        turn.timeouts.jitter() + DELAYS_ALLOWED * self.delay(turn) + self.probes.excuse(turn)
+    }
+
+    /// The debt at which the leader is deposed, and so about what a silent leader costs. It leaves
+    /// time for a probe's echoes. `journal/fail-over.md` explains the trade-off.
     fn credit(&self, turn: &Turn) -> Duration {
-        let least = Duration::from_millis(turn.me.world.limits().leader_credit_ms.into());
-        (least * (1 << self.doublings)).max(2 * turn.peers.worst_lag())
+        least_credit(turn).max(turn.timeouts.echo()).max(DELAYS_OF_CREDIT * self.delay(turn))
     }
 
-    /// When to give up on the proposer of `round`, who could have proposed at `expected`.
-    pub fn deadline(&self, turn: &Turn, round: Round, expected: Moment) -> Moment {
-        match round.0 {
-            0 if self.convicted || self.was_carried => Moment(0),
-            0 => expected + turn.timeouts.proposal() + self.credit(turn).saturating_sub(self.debt),
-            // The timeout grows with the round, because Tendermint's proof of progress needs that.
-            later => {
-                expected
-                    + (turn.timeouts.step() + self.credit(turn)) * later.min(GROWING_ROUNDS_MAX)
+    /// When the proposer of a round that began here at `began` was free to propose.
+    ///
+    /// A late block makes the next height begin late, which would excuse the next block, and so on
+    /// for ever. So the leader must make up for it, as an honest one does by proposing on the polka.
+    pub fn free(&self, turn: &Turn, round: Round, began: Moment) -> Moment {
+        let behind = if round == Round(0) { self.term.behind } else { Duration::ZERO };
+        began - behind.min(turn.timeouts.round_trip())
+    }
+
+    /// When to give up on a block that was `expected`, having waited in vain for so many proposers
+    /// at this height.
+    pub fn deadline(&self, turn: &Turn, waits: u32, expected: Moment) -> Moment {
+        let credit = self.credit(turn);
+        expected
+            + self.allowance(turn)
+            + match waits {
+                0 => credit.saturating_sub(self.term.debt),
+                // The timeout grows with the round, because Tendermint's proof of progress needs that.
+                _ => (credit + turn.timeouts.step()) * waits.min(GROWING_ROUNDS_MAX),
             }
-        }
     }
 
-    /// Updates the leader's debt for one block, which came `delay` after it was expected.
-    pub fn book(&mut self, turn: &Turn, delay: Duration) {
-        let lateness = delay.saturating_sub(turn.timeouts.proposal());
-        if !lateness.is_zero() {
-            self.debt = (self.debt + lateness).min(self.credit(turn) * 3 / 2);
-            return;
+    /// Books a block of the leader's that is `late` by so much, and returns whether it is too late.
+    pub fn book(&mut self, turn: &mut Turn, late: Duration) -> bool {
+        let (beyond, credit) = (late.saturating_sub(self.allowance(turn)), self.credit(turn));
+        let Term { debt, behind, .. } = &mut self.term;
+        (*debt, *behind) = ((*debt + beyond).min(credit), late);
+        if !beyond.is_zero() {
+            self.probes.send_unless_awaited(turn);
+            return *debt == credit;
         }
-        self.debt = self.debt.saturating_sub(REPAYMENT + turn.timeouts.queueing_delay());
-        if self.debt.is_zero() && self.calm_since.is_some_and(|since| turn.now - since > SHORT_TERM)
-        {
+        *debt = debt.saturating_sub(REPAYMENT + DELAYS_PER_STEP * turn.timeouts.delay());
+        if debt.is_zero() && self.calm_since.is_some_and(|since| turn.now - since > SHORT_TERM) {
             self.doublings = self.doublings.saturating_sub(1);
             self.calm_since = Some(turn.now);
         }
+        false
     }
 
-    /// Whether to refuse a block whose `delay` has just been passed to `book`.
-    pub fn has_had_enough(&self, turn: &Turn, delay: Duration) -> bool {
-        self.convicted
-            || self.was_carried
-            || (delay > turn.timeouts.proposal() && self.debt >= self.credit(turn))
+    /// The leader's deadline has passed, so it has no credit left even if its block is committed.
+    pub fn use_up_credit(&mut self, turn: &Turn) {
+        self.term.debt = self.credit(turn);
     }
+}
 
-    /// The leader is proven to have lied at `height`. Returns whether that is news.
-    pub fn convict(&mut self, height: Height) -> bool {
-        let news = !self.convicted && height >= self.term_began.1;
-        self.convicted |= news;
-        news
-    }
+fn least_credit(turn: &Turn) -> Duration {
+    Duration::from_millis(turn.me.world.limits().leader_credit_ms.into())
 }
 
 fn has_lied(turn: &Turn, seat: Seat) -> bool {
     turn.peers.is_convicted(turn.me.server_at(seat))
-}
-
-fn is_in_first_lap(turn: &Turn, round: Round) -> bool {
-    (round.0 as usize) < turn.me.world.group_size()
 }

@@ -29,6 +29,8 @@ pub(crate) fn class_of(Envelope { region, message }: &Envelope) -> Class {
         Vote | Outline | Polka | Rejoin | Head => Class::Votes,
         Want | RetransmitRequest | Fetch | FetchChunk | FetchPast => Class::Votes,
         Block | Wanted | StreamSlice | Commands | Evidence | Fetched | Chunk | Past => Class::Bulk,
+        // They measure how long inputs wait.
+        Probe | Echo => Class::Bulk,
     }
 }
 
@@ -99,7 +101,7 @@ fn bytes_max(kind: MessageKind) -> usize {
     const SMALL: usize = 64 << 10;
     match kind {
         Vote | Polka | Head | Rejoin | RetransmitRequest | Evidence | Fetch | FetchChunk
-        | FetchPast => SMALL,
+        | FetchPast | Probe | Echo => SMALL,
         Outline | Want => SMALL + BLOCK_INPUTS_MAX * size_of::<(RegionId, Hash)>(),
         Commands | Wanted => SMALL + COMMANDS_BYTES_MAX,
         // These may be long, because nearly all of each stays undecoded until a certificate has

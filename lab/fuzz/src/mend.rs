@@ -101,7 +101,7 @@ impl Keys {
         match message {
             Message::Vote(signed) => self.vote(signed),
             Message::Outline(block) => {
-                let BlockOutline { header, outline } = Arc::make_mut(block);
+                let BlockOutline { header, outline, .. } = Arc::make_mut(block);
                 *header = Hashed::new(Header { inputs: outline.hash(), ..Header::clone(header) });
             }
             Message::Block { header, inputs } => {

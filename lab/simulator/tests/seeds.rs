@@ -166,7 +166,8 @@ fn every_check_refuses_its_forgery() {
 fn worlds_outlast_sieges_that_reach_their_bounds() {
     let summary = pass((0..).filter(|seed| plot_of(*seed) == Plot::Siege).take(SIEGE_SEEDS));
     let counts = BTreeMap::from_iter(summary.tally.counts());
-    let lies = ["lie.Wedge", "lie.Grind", "lie.Hoard", "lie.Bloat", "seen.BesiegersGone"];
+    let lies =
+        ["lie.Wedge", "lie.Grind", "lie.Hoard", "lie.Bloat", "lie.Frame", "seen.BesiegersGone"];
     let bounds = ["path.MempoolFull", "seen.CommandsThrottled", "seen.MotionThrottled"];
     for name in lies.into_iter().chain(bounds) {
         assert!(counts[name] > 0, "{name} never happened");

@@ -157,6 +157,15 @@ impl Voter {
             let (timeout, _) = self.timeouts.swap_remove(index);
             self.feed(turn, vote_set, Input::TimeoutElapsed(timeout));
         }
+        // A round in which a quorum has prevoted no block can have no polka. Once we have
+        // precommitted too, waiting for the others' precommits would only cost the next leader a hop.
+        let nil = vote_set.vote(self.round, VoteKind::Prevote, None);
+        if self.round < FIRST_PATIENT_ROUND
+            && self.driver.step_is_precommit()
+            && vote_set.count(&nil) >= turn.me.world.quorum()
+        {
+            self.skip_to(turn, vote_set, self.round.next());
+        }
     }
 
     /// Logs what the driver wants signed, and asks for the signatures. Returns whether there was any.

@@ -95,7 +95,7 @@ impl Consensus {
     pub fn answer_want(
         &self,
         turn: &mut Turn,
-        (chain, mempool): (&Chain, &Mempool),
+        (chain, mempool): (&Chain, &mut Mempool),
         to: ServerId,
         want: &Want,
     ) -> Result<(), ProofError> {

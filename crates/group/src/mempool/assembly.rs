@@ -50,7 +50,7 @@ impl Assembly {
 
     /// Returns the block once we hold every input that it names, each with its proof checked.
     pub fn complete(&mut self, mempool: &Mempool) -> Option<Block> {
-        let BlockOutline { header, outline } = &*self.proposed;
+        let BlockOutline { header, outline, .. } = &*self.proposed;
         for (from, hash) in outline.batches().skip(self.batches.len()) {
             let taken = self.taken.entry(from).or_default();
             self.batches.push(mempool.batch(from, *taken).filter(|it| it.hash() == hash)?.clone());

@@ -14,7 +14,7 @@ use super::{
     room::Room,
     wait::{Review, Wait},
 };
-use crate::{effect::Path, message::Message, turn::Turn};
+use crate::{effect::Path, message::Message, turn::Turn, watch::LeaderWatch};
 
 impl Mempool {
     /// Restarts every input's wait, so that a new leader is not blamed for delays before its term.
@@ -27,40 +27,53 @@ impl Mempool {
             .chain(commands)
             .chain(forks)
             .chain(self.rejoins.wait())
-            .for_each(|wait| *wait = Wait::from(now));
+            .for_each(|wait| *wait = Wait::Since(now));
     }
 
     /// Whether the leader's block, which came at `arrived`, is unfair.
     ///
     /// This also forwards the overdue inputs that the block leaves out. They go to the whole group,
-    /// because it takes f+1 replicas to depose a leader. They go before our vote does, so a leader
-    /// that needed our vote has them when it builds its next block.
-    pub fn is_censored(&mut self, turn: &mut Turn, block: &Block, arrived: Moment) -> bool {
+    /// because it takes f+1 replicas to depose a leader. A probe follows them, whose echoes show
+    /// that they have arrived.
+    pub fn is_censored(
+        &mut self,
+        turn: &mut Turn,
+        watch: &mut LeaderWatch,
+        (block, arrived): (&Block, Moment),
+    ) -> bool {
         let Some(room) = Room::used_by(&turn.me.world, &self.accounts, block) else { return true };
         // Repeated commands make a block unfair. They would use up their agency's share, and so
         // give the leader an excuse to leave out its new commands.
         if self.command_pool.has_repeats(&block.inputs) {
             return true;
         }
-        let mut review =
-            Review { cutoff: arrived - turn.timeouts.step(), now: turn.now, censored: false };
-        let overdue = self.rejoins.review(&mut review, &block.inputs);
+        let (probes, leader) = (&watch.probes, block.header.leader);
+        let cutoff = arrived - watch.allowance(turn);
+        let mut review = Review { probes, leader, cutoff, censored: false };
+        let overdue = self.rejoins.review(turn, &mut review, &block.inputs);
         let mut forwards = Vec::from_iter(overdue.map(Message::Rejoin));
-        forwards.extend(self.overdue_forks(&mut review, block));
-        forwards.extend(self.overdue_batches(&mut review, block, &room, turn.me.region));
+        forwards.extend(self.overdue_forks(turn, &mut review, block));
+        forwards.extend(self.overdue_batches(turn, &mut review, block, &room));
         forwards.extend(self.overdue_commands(turn, &mut review, block, &room));
+        let censored = review.censored;
         if !forwards.is_empty() {
             turn.outbox.took(Path::InputForwarded);
+            forwards.into_iter().for_each(|message| turn.outbox.tell_group(message));
+            watch.probes.send(turn);
         }
-        forwards.into_iter().for_each(|message| turn.outbox.tell_group(message));
-        review.censored
+        censored
     }
 
-    fn overdue_forks(&mut self, review: &mut Review, block: &Block) -> Vec<Message> {
+    fn overdue_forks(
+        &mut self,
+        turn: &mut Turn,
+        review: &mut Review,
+        block: &Block,
+    ) -> Vec<Message> {
         let mut forwards = Vec::new();
         for (forked, (fork, wait)) in &mut self.forks {
             let taken = block.inputs.ticks.iter().any(|tick| tick.forks.contains(forked));
-            if !taken && review.left_out(wait) {
+            if !taken && review.left_out(turn, (wait, 0), |_| true) {
                 forwards.push(Message::Evidence(fork.clone()));
             }
         }
@@ -69,10 +82,10 @@ impl Mempool {
 
     fn overdue_batches(
         &mut self,
+        turn: &mut Turn,
         review: &mut Review,
         block: &Block,
         room: &Room,
-        region: RegionId,
     ) -> Vec<Message> {
         let mut forwards = Vec::new();
         for inbox in &mut self.inboxes {
@@ -82,8 +95,14 @@ impl Mempool {
             let fitted = left.take_while(|(batch, _)| {
                 room.fits_batch(block.header.last_tick, inbox.neighbour, batch)
             });
-            if fitted.fold(false, |overdue, (_, wait)| review.left_out(wait) | overdue) {
-                forwards.extend(inbox.slice(region).map(Message::StreamSlice));
+            // A stream is carried in order, so a batch has the ones before it ahead of it.
+            let (mut bytes, mut is_overdue) = (0, false);
+            for (batch, wait) in fitted {
+                bytes += batch.size();
+                is_overdue |= review.left_out(turn, (wait, bytes), |_| true);
+            }
+            if is_overdue {
+                forwards.extend(inbox.slice(turn.me.region).map(Message::StreamSlice));
             }
         }
         forwards
@@ -110,22 +129,18 @@ impl Mempool {
         for Entry { signed, wait, passed_on, .. } in &mut self.command_pool.entries {
             let commands = &signed.commands;
             let tick = block.header.last_tick.min(commands.last_tick());
-            if !review.is_overdue(wait)
-                || taken.contains(&commands.hash())
-                || !room.fits_commands(world, tick, commands)
-            {
+            if taken.contains(&commands.hash()) || !room.fits_commands(world, tick, commands) {
                 continue;
             }
             let bytes = outstanding.entry(commands.agency).or_default();
-            if (*passed_on || *bytes < forward_room(world))
-                && turn.forward_limit.admits(turn.now, world.f(), signed)
-            {
+            let may_forward = |turn: &mut Turn| {
+                (*passed_on || *bytes < forward_room(world))
+                    && turn.forward_limit.admits(turn.now, world.f(), signed)
+            };
+            if review.left_out(turn, (wait, 0), may_forward) {
                 *bytes += if mem::replace(passed_on, true) { 0 } else { signed.footprint() };
                 forwards.push(Message::Commands(signed.clone()));
-            } else if !wait.forwarded {
-                continue;
             }
-            review.left_out(wait);
         }
         forwards
     }

@@ -137,7 +137,7 @@ impl CommandPool {
         let signed = turn.verifier.commands(signed)?.into_inner();
         *bytes += signed.footprint();
         self.arrivals += 1;
-        let (number, wait) = (self.arrivals, Wait::from(turn.now));
+        let (number, wait) = (self.arrivals, Wait::Since(turn.now));
         self.known.insert(signed.commands.hash(), Known::Waiting { number });
         self.entries.push(Entry { signed, wait, passed_on: false, is_backed, via, number });
         Ok(())

@@ -58,7 +58,7 @@ impl Inbox {
         }
         for batch in new.iter().map(Packed::unpack).collect::<Result<Vec<_>, _>>()? {
             self.end = self.end.after(batch.hash());
-            self.batches.push_back((batch, Wait::from(turn.now)));
+            self.batches.push_back((batch, Wait::Since(turn.now)));
         }
         let lacks_more = !rest.is_empty();
         self.proof = Some(Proof { commit, heads, rest });

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use baton_protocol::*;
 
 use super::wait::{Review, Wait};
+use crate::turn::Turn;
 
 #[derive(Default)]
 pub(crate) struct Rejoins {
@@ -43,14 +44,20 @@ impl Rejoins {
     }
 
     /// Returns the request to pass to the group, if the leader's block leaves out one that is overdue.
-    pub(super) fn review(&mut self, review: &mut Review, inputs: &Inputs) -> Option<Rejoin> {
+    pub(super) fn review(
+        &mut self,
+        turn: &mut Turn,
+        review: &mut Review,
+        inputs: &Inputs,
+    ) -> Option<Rejoin> {
         if self.backed.is_none() {
             let first_hand =
                 self.waiting.iter().filter(|(from, (rejoin, _))| rejoin.seat == **from);
             let oldest = first_hand.map(|(_, held)| *held).min_by_key(|(_, since)| *since);
-            self.backed = oldest.map(|(rejoin, since)| (rejoin, Wait::from(since)));
+            self.backed = oldest.map(|(rejoin, since)| (rejoin, Wait::Since(since)));
         }
         let (rejoin, wait) = self.backed.as_mut()?;
-        (!inputs.rejoins.contains(rejoin) && review.left_out(wait)).then_some(*rejoin)
+        (!inputs.rejoins.contains(rejoin) && review.left_out(turn, (wait, 0), |_| true))
+            .then_some(*rejoin)
     }
 }

@@ -1,43 +1,65 @@
 //! How long an input has waited for the leader, and when that makes the leader a censor.
 
-use baton_protocol::Moment;
+use std::time::Duration;
 
-/// How long an input has waited for the present leader.
+use baton_protocol::{Moment, Seat};
+
+use crate::{
+    probes::{ProbeNumber, Probes},
+    turn::{Turn, carrying},
+};
+
+/// How far an input has got in its wait for the present leader.
 #[derive(Clone, Copy)]
-pub(crate) struct Wait {
-    since: Moment,
-    pub forwarded: bool,
-}
-
-impl From<Moment> for Wait {
-    fn from(since: Moment) -> Self {
-        Self { since, forwarded: false }
-    }
+pub(crate) enum Wait {
+    /// We have had it since then, but the leader may never have got it.
+    Since(Moment),
+    /// We have sent it to the leader ourselves, ahead of this probe.
+    Forwarded(ProbeNumber),
+    /// The leader has had it since then at the latest.
+    Delivered(Moment),
 }
 
 /// The check of one block for the inputs that it leaves out.
-pub(super) struct Review {
-    /// An input that came after this may simply have missed the block.
+pub(super) struct Review<'a> {
+    pub probes: &'a Probes,
+    pub leader: Seat,
+    /// The block's arrival, less the leader's allowance for being late.
     pub cutoff: Moment,
-    pub now: Moment,
     pub censored: bool,
 }
 
-impl Review {
-    pub fn is_overdue(&self, wait: &Wait) -> bool {
-        wait.since < self.cutoff
-    }
-
-    /// Notes that an input was left out, and returns whether it is overdue and so to be forwarded.
-    /// The first omission is excused, since the leader may not have had the input. The second is
-    /// censorship, because by then we have sent it to the leader ourselves.
-    pub fn left_out(&mut self, wait: &mut Wait) -> bool {
-        let overdue = self.is_overdue(wait);
-        if overdue {
-            self.censored |= wait.forwarded;
-            *wait =
-                Wait { since: if wait.forwarded { wait.since } else { self.now }, forwarded: true };
+impl Review<'_> {
+    /// Notes that an input of so many bytes was left out, and returns whether to forward it now.
+    /// That needs `may_forward`, which is not called otherwise.
+    ///
+    /// The first omission is excused. Another is censorship, once the leader has had our copy.
+    pub fn left_out(
+        &mut self,
+        turn: &mut Turn,
+        (wait, bytes): (&mut Wait, usize),
+        may_forward: impl FnOnce(&mut Turn) -> bool,
+    ) -> bool {
+        if let Wait::Forwarded(probe) = *wait
+            && let Some(receipt) = self.probes.receipt(turn, self.leader, probe)
+        {
+            *wait = Wait::Delivered(receipt);
         }
-        overdue
+        match *wait {
+            Wait::Since(since) => {
+                let travel: Duration = turn.timeouts.round_trip() / 2 + carrying(bytes);
+                let forwards = since + travel < self.cutoff && may_forward(turn);
+                if forwards {
+                    *wait = Wait::Forwarded(self.probes.next());
+                }
+                forwards
+            }
+            Wait::Forwarded(_) => false,
+            // Our copy may have been lost with a link, so it goes again.
+            Wait::Delivered(receipt) => {
+                self.censored |= receipt < self.cutoff;
+                receipt < self.cutoff && may_forward(turn)
+            }
+        }
     }
 }

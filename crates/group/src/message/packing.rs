@@ -58,6 +58,7 @@ pub fn pack_envelopes<'a>(to: &mut Packer, envelopes: impl Iterator<Item = &'a E
             (Message::Vote(signed), Some(Message::Outline(proposed))) => {
                 to.small(PROPOSAL);
                 to.outlined(&proposed.header, &proposed.outline);
+                to.plain(&proposed.bytes);
                 signed.pack(to);
             }
             _ => pack_message(to, envelope),
@@ -124,6 +125,7 @@ fn pack_message(to: &mut Packer, Envelope { region, message }: &Envelope) {
         Message::Outline(proposed) => {
             to.small(OUTLINE);
             to.outlined(&proposed.header, &proposed.outline);
+            to.plain(&proposed.bytes);
         }
         Message::Commands(signed) => {
             to.small(COMMANDS);
@@ -172,7 +174,7 @@ fn unpack_message(from: &mut Unpacker, tag: u64) -> Unpacked<Message> {
         HEAD => Message::Head { commit: unpack_head(from)?, ask: from.flag()? },
         OUTLINE => {
             let (header, outline) = from.outlined()?;
-            Message::Outline(Arc::new(BlockOutline { header, outline }))
+            Message::Outline(Arc::new(BlockOutline { header, outline, bytes: from.plain()? }))
         }
         COMMANDS => Message::Commands(Pack::unpack(from)?),
         WANTED => Message::Wanted(SignedCommands::unpack(from)?.into()),

@@ -43,6 +43,7 @@ impl Running {
         let Self { chain, consensus, mempool, watch, relayer } = self;
         assert_eq!(consensus.height(), chain.height().next(), "we vote on the next block");
         consensus.advance(turn, &mut Parts { chain, mempool, watch }, logged_votes);
+        watch.probes.advance(turn);
         relayer.advance(turn, chain.region(), mempool);
     }
 
@@ -53,7 +54,7 @@ impl Running {
         let (changes, committed) = chain.commit(decided)?;
         mempool.on_commit(chain.region(), inputs);
         let ended = consensus.end_height(turn, commit);
-        if watch.on_commit(turn, commit, ended.leader, ended.missed_by) {
+        if watch.on_commit(turn, commit, ended.leader) {
             mempool.begin_term(turn.now);
         }
         if let Some(capture) = committed.checkpoint {

@@ -8,10 +8,15 @@ use baton_protocol::{Moment, ServerId};
 use crate::{
     peers::{Peers, TimingEstimate},
     tuning::{
-        HEARTBEAT_EVERY, HEARTBEATS_MISSED, QUEUES_PER_BLOCK, QUEUES_PER_STEP, RETRY_LEAST,
+        DELAYS_PER_STEP, HEARTBEAT_EVERY, HEARTBEATS_MISSED, RETRY_LEAST, SOUND_BYTES_PER_MS,
         STEP_TIMEOUT_LEAST,
     },
 };
+
+/// How long inputs of this size may take to pass over a sound link, besides the distance.
+pub(crate) fn carrying(bytes: usize) -> Duration {
+    Duration::from_millis((bytes / SOUND_BYTES_PER_MS) as u64)
+}
 
 #[derive(Clone, Copy)]
 pub(crate) struct Timeouts<'a> {
@@ -29,27 +34,26 @@ impl<'a> Timeouts<'a> {
         self.timing.round_trip
     }
 
-    /// How long messages wait in queues when the group is overloaded. It is zero otherwise.
-    pub fn queueing_delay(&self) -> Duration {
-        self.timing.queueing_delay
+    /// The one measure of load, from which every timeout grows: how long messages wait in queues.
+    /// It is near zero among servers that keep up.
+    pub fn delay(&self) -> Duration {
+        self.timing.delay.max(self.peers.own_delay())
+    }
+
+    /// How much later than expected a message can be, with no load. It allows for a mate that is
+    /// further away than most.
+    pub fn jitter(&self) -> Duration {
+        STEP_TIMEOUT_LEAST + self.timing.round_trip / 4
+    }
+
+    /// How long a mate can take to echo a probe, with no load.
+    pub fn echo(&self) -> Duration {
+        STEP_TIMEOUT_LEAST + self.timing.round_trip
     }
 
     /// How long one honest step of another replica can take, here and now.
     pub fn step(&self) -> Duration {
-        STEP_TIMEOUT_LEAST + self.timing.round_trip * 3 / 2 + self.for_load()
-    }
-
-    /// The part of a step's timeout that allows for busy servers.
-    pub fn for_load(&self) -> Duration {
-        self.peers.lag() * 3 / 2 + QUEUES_PER_STEP * self.timing.queueing_delay
-    }
-
-    /// How long a leader's block can take. A few heartbeats can be lucky in the midst of an overload,
-    /// so this goes by the worst recent queueing delay. Other timeouts do not, or they would hold up
-    /// every recovery.
-    pub fn proposal(&self) -> Duration {
-        self.step() - QUEUES_PER_STEP * self.timing.queueing_delay
-            + QUEUES_PER_BLOCK * self.timing.worst_queueing_delay
+        STEP_TIMEOUT_LEAST + self.timing.round_trip * 3 / 2 + DELAYS_PER_STEP * self.delay()
     }
 
     /// How long to wait for an answer before asking again.
@@ -59,9 +63,7 @@ impl<'a> Timeouts<'a> {
 
     /// Whether we have heard from this member lately.
     pub fn is_reachable(&self, mate: ServerId) -> bool {
-        let silence = HEARTBEATS_MISSED * HEARTBEAT_EVERY
-            + 2 * self.peers.lag()
-            + QUEUES_PER_STEP * self.timing.queueing_delay;
+        let silence = HEARTBEATS_MISSED * HEARTBEAT_EVERY + DELAYS_PER_STEP * self.delay();
         self.peers.heard(mate).is_some_and(|heard| self.now - heard < silence)
     }
 }

@@ -61,7 +61,7 @@ fn one_mate_cannot_make_a_replica_more_patient_or_less() {
             assert_eq!(gives_up_at(round_trips), gives_up_at([20; 3]));
         }
     }
-    assert_eq!(gives_up_at([20; 3]), gives_up_at([0; 3]) + 30);
+    assert_eq!(gives_up_at([20; 3]), gives_up_at([0; 3]) + 15);
     assert_eq!(gives_up_at([9_000; 3]), gives_up_at([2_000; 3]));
 }
 
@@ -117,12 +117,13 @@ fn a_leader_gets_more_time_while_all_mates_are_strained_but_not_for_one_hiccup()
     let after = |round_trips: &[u64]| patience_after(|story| heartbeats(story, round_trips));
     let calm = after(&[2, 2]);
     assert_eq!(after(&[2, 500, 2]), calm);
-    // Ten milliseconds of queueing more than is usual, in each of six steps.
-    assert_eq!(after(&[2, 37, 37]), calm + 60);
-    assert_eq!(after(&[2, 9_000, 9_000]), calm + 6_000);
-    // The worst queueing delay fades slowly while some is left, and ends with it.
+    // Ten milliseconds of queueing more than is usual: twice in the allowance, and eight times
+    // in place of the usual credit of 30.
+    assert_eq!(after(&[2, 37, 37]), calm + 70);
+    assert_eq!(after(&[2, 9_000, 9_000]), calm + 5_970);
+    // The delay fades slowly while some is left, and ends with it.
     let fading = after(&[2, 127, 127, 2, 2, 2, 2, 2, 37, 37]);
-    assert!((calm + 500..calm + 600).contains(&fading), "{fading}");
+    assert!((calm + 800..calm + 970).contains(&fading), "{fading}");
     assert_eq!(after(&[2, 127, 127, 2, 2, 2, 2, 2, 2, 2]), calm);
 }
 
@@ -137,9 +138,9 @@ fn a_leader_gets_more_time_for_a_while_after_our_own_server_was_held_up() {
             }
         })
     };
-    // Half as much again as the recent lag, and twice the worst in place of the usual credit.
-    let lags = [(0, 0), (100, 0), (100, 200), (100, 5_000), (100, 20_000), (60_000, 0)];
-    assert_eq!(lags.map(|(lag, since)| after(lag, since)), [40, 360, 281, 110, 40, 1_260]);
+    // A quarter of the lag counts as queueing delay, unless it was a pause.
+    let lags = [(0, 0), (100, 0), (100, 200), (100, 2_000), (100, 20_000), (60_000, 0)];
+    assert_eq!(lags.map(|(lag, since)| after(lag, since)), [40, 260, 248, 135, 40, 40]);
 }
 
 #[test]
@@ -161,4 +162,16 @@ fn a_replica_tells_its_groups_time_and_not_its_own() {
     let mut story = Story::solo(D);
     story.measure(D, |_| (0, 1_002));
     assert_eq!(story[D].replica.unix_us(story.now), story.clocks().unix_us + 1_000_000);
+}
+
+#[test]
+fn a_leader_is_not_blamed_for_our_own_pause() {
+    let mut story = Story::solo(D);
+    let pause = std::time::Duration::from_secs(5);
+    story.now = story.now + pause;
+    let (now, block) = (story.now, story.first_block(A));
+    story[D].peers.note_lag(now, pause);
+    story.run_ms(5);
+    story.propose(A, proposal(0, &block), &block);
+    assert_eq!(story[D].signed, [prevote(0, &block)]);
 }

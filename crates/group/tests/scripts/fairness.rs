@@ -238,3 +238,14 @@ fn batches_that_are_left_out_together_are_passed_on_together() {
     assert!(follower.prevotes(A, idle()));
     assert_eq!(follower.forwards(), 1);
 }
+
+#[test]
+fn a_leader_answers_for_a_forwarded_input_from_its_own_echo_or_soon_after_a_quorums() {
+    let blocks_allowed = |slow: &'static [ServerId]| {
+        let mut follower = Follower::new();
+        follower.story.hold(|it| matches!(it.message, Message::Echo(_)) && slow.contains(&it.from));
+        follower.story.say(C, each_input()[1].0.clone()).unwrap();
+        (0..20).take_while(|_| follower.prevotes(A, idle())).count()
+    };
+    assert_eq!([&[][..], &[C], &[A], &[A, C]].map(blocks_allowed), [1, 1, 3, 20]);
+}

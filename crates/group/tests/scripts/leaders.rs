@@ -122,13 +122,15 @@ fn the_round_trip_of_asking_for_a_proof_is_not_held_against_a_distant_leader() {
     let mut story = Story::solo(D);
     story.measure(D, |_| (30, 0));
     let mut chain = story.branch(HOME);
-    for tick in (1..80).step_by(2) {
+    story.decide(&[A, B, C], &chain.push(A, idle()));
+    for tick in 2..80 {
         let signed = story.seal(AgencyId(0), commands(tick.into(), tick));
-        let mut inputs = idle_for(2);
+        let mut inputs = idle();
         inputs.ticks[0].commands.push(signed.commands.clone());
         let block = chain.push(A, inputs);
-        // The block itself comes just within the timeout, and the proof a round trip later.
-        story.lead(&block, 30);
+        // The block itself comes just within its allowance, and the proof a round trip later.
+        story.run_ms((u64::from(tick) * 50 - 6).saturating_sub(story.now.0 / 1_000));
+        story.propose(A, proposal(0, &block), &block);
         story.run_ms(30);
         story.say(A, wire::wanted_commands(signed)).unwrap();
         assert!(story[D].has_signed(prevote(0, &block)), "at {tick}");
@@ -315,21 +317,35 @@ fn a_leader_that_was_once_very_late_soon_works_off_its_debt() {
 }
 
 #[test]
-fn a_busy_server_allows_longer_for_the_proofs_that_it_has_asked_for() {
-    let gives_up_at = |commands| {
+fn inputs_that_are_on_their_way_are_allowed_for_by_their_size_up_to_a_bound() {
+    let gives_up_at = |bytes| {
         let mut story = Story::solo(D);
-        let now = story.now;
-        story[D].peers.note_lag(now, std::time::Duration::from_millis(20));
+        let commands = vec![Hashed::new(commands(1, 1))];
         let block =
             story.branch(HOME).draft(A, one_tick(TickInputs { commands, ..TickInputs::default() }));
+        let (header, outline) = (block.header.clone(), block.inputs.outline());
         story.cast(&[A], proposal(0, &block));
-        if !block.inputs.ticks[0].commands.is_empty() {
-            story.say(A, wire::proposed_block(&block)).unwrap();
-        }
+        story.say(A, Message::Outline(BlockOutline { header, outline, bytes }.into())).unwrap();
         story.run_until(|story| !story[D].signed.is_empty());
-        story.now.0 / 1_000
+        story.now.0 / 1_000 - 50
     };
-    assert_eq!(gives_up_at(vec![Hashed::new(commands(1, 1))]), gives_up_at(Vec::new()) + 32);
+    assert_eq!([0, 200 << 10, 1 << 20, u32::MAX].map(gives_up_at), [42, 142, 554, 554]);
+}
+
+#[test]
+fn a_leader_that_claims_large_inputs_is_excused_only_for_their_true_size() {
+    let mut story = Story::solo(D);
+    let signed = story.seal(AgencyId(0), commands(1, 1));
+    let commands = vec![signed.commands.clone()];
+    let block =
+        story.branch(HOME).draft(A, one_tick(TickInputs { commands, ..TickInputs::default() }));
+    let (header, outline, bytes) = (block.header.clone(), block.inputs.outline(), u32::MAX);
+    story.cast(&[A], proposal(0, &block));
+    story.say(A, Message::Outline(BlockOutline { header, outline, bytes }.into())).unwrap();
+    story.run_ms(45);
+    assert_eq!(story[D].signed, []);
+    story.say(A, wire::wanted_commands(signed)).unwrap();
+    assert_eq!(story[D].signed, [nil(prevote(0, &block))]);
 }
 
 #[test]
@@ -380,5 +396,48 @@ fn a_leader_works_off_its_debt_faster_while_the_group_is_strained() {
         }
         patience_ms(&mut story)
     };
-    assert_eq!([0, 85].map(patience_after), [92, 92]);
+    assert_eq!([0, 85].map(patience_after), [102, 102]);
+}
+
+#[test]
+fn a_leader_is_not_given_up_on_while_a_quorum_is_as_slow_to_echo() {
+    for (slow, gives_up) in [(&[A][..], true), (&[C], true), (&[A, C], false), (&[B, C], false)] {
+        let mut story = Story::solo(D);
+        story.hold(|it| matches!(it.message, Message::Echo(_)) && slow.contains(&it.from));
+        story.run_ms(700);
+        assert_eq!(!story[D].signed.is_empty(), gives_up, "{slow:?}");
+        story.release();
+        story.run_ms(540);
+        assert_eq!(story[D].signed, [nil(prevote(0, &story.first_block(A)))]);
+    }
+}
+
+#[test]
+fn an_echo_of_a_probe_that_is_yet_to_be_sent_counts_for_nothing() {
+    let mut story = Story::solo(D);
+    [B, C].into_iter().for_each(|mate| story.say(mate, Message::Echo(u64::MAX)).unwrap());
+    story.hold(|it| matches!(it.message, Message::Echo(_)) && it.from != A);
+    story.run_ms(700);
+    assert_eq!(story[D].signed, []);
+}
+
+#[test]
+fn a_probe_that_is_lost_is_sent_again() {
+    let mut story = Story::solo(D);
+    story.hold(|it| matches!(it.message, Message::Probe(_)));
+    story.run_ms(300);
+    story.drop_held();
+    story.run_until(|story| !story[D].signed.is_empty());
+}
+
+#[test]
+fn the_next_seat_proposes_as_soon_as_a_quorum_has_prevoted_no_block() {
+    let mut story = Story::solo(B);
+    let (lost, block) = (story.first_block(A), story.first_block(B));
+    story.cast(&[C], nil(prevote(0, &lost)));
+    story.run_ms(45);
+    assert_eq!(story[B].signed, [nil(prevote(0, &lost))]);
+    story.cast(&[D], nil(prevote(0, &lost)));
+    assert_eq!(story[B].signed[1], nil(precommit(0, &block)));
+    assert!(matches!(story[B].signed[2].kind, VoteKind::Proposal { .. }));
 }

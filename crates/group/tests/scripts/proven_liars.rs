@@ -32,7 +32,7 @@ fn a_liar_is_passed_over_on_the_first_lap_of_the_seats_and_nobody_else_is() {
 
 #[test]
 fn a_liar_is_passed_over_only_while_a_clean_seat_could_lead() {
-    assert!(passes_over(&mut knowing(&[A, B, C]), 1));
+    assert!(!passes_over(&mut knowing(&[A, B, C]), 1));
     assert!(passes_over(&mut knowing(&[A, B, D]), 1));
     assert!(!passes_over(&mut knowing(&[A, B, C, D]), 1));
 
@@ -43,6 +43,45 @@ fn a_liar_is_passed_over_only_while_a_clean_seat_could_lead() {
     let mut story = knowing(&[A, B, D]);
     story.say(C, Message::Rejoin(Rejoin { seat: seat(C), nonce: Hash::ZERO })).unwrap();
     assert!(!passes_over(&mut story, 1));
+}
+
+#[test]
+fn a_liar_may_lead_for_ten_seconds_once_the_only_clean_seat_has_failed() {
+    // `B` has lied. This is the first height at which it is passed over as the leader.
+    let passed_over_at = |liars: &[ServerId], waited_ms| {
+        let mut story = knowing(liars);
+        let mut chain = story.branch(HOME);
+        story.run_ms(waited_ms);
+        let first = chain.push(B, idle());
+        story.cast(&[A, B, C], precommit(1, &first));
+        let before = story[D].took(Path::LiarPassedOver);
+        story.say(A, wire::wanted_block(&first)).unwrap();
+        for _ in 0..250 {
+            if story[D].took(Path::LiarPassedOver) > before {
+                break;
+            }
+            let block = chain.push(B, idle());
+            story.lead(&block, 0);
+            story.cast(&[A, B, C], precommit(0, &block));
+            story.say(A, wire::wanted_block(&block)).unwrap();
+            assert!(story[D].stands_on(&block));
+        }
+        story[D].height() + 1
+    };
+    assert_eq!(passed_over_at(&[B, C, D], 45), 203);
+    assert_eq!(passed_over_at(&[B, C, D], 0), 2);
+    assert_eq!(passed_over_at(&[B, D], 45), 2);
+}
+
+#[test]
+fn a_deposed_leader_cannot_depose_its_successor_by_lying_again() {
+    let mut story = Story::of(&F1, &[B, C, D]);
+    story.run_until(|story| story[C].leader() == B);
+    let first = Vote { height: Height(2), ..prevote(0, &story.first_block(A)) };
+    let pair = [first, nil(first)].map(|vote| story.sign(A, vote));
+    story.say(A, Message::Evidence(Evidence::Equivocation(pair.into()))).unwrap();
+    story.run_ticks(4);
+    assert_eq!((story[C].leader(), story[C].convicted.contains(&A)), (B, true));
 }
 
 #[test]
@@ -71,15 +110,4 @@ fn a_liar_may_lead_for_ten_seconds_once_a_whole_lap_has_failed_and_its_block_was
     assert_eq!(passed_over_at(B, 5), 202);
     assert_eq!(passed_over_at(B, 1), 2);
     assert_eq!(passed_over_at(C, 6), 3);
-}
-
-#[test]
-fn a_deposed_leader_cannot_depose_its_successor_by_lying_again() {
-    let mut story = Story::of(&F1, &[B, C, D]);
-    story.run_until(|story| story[C].leader() == B);
-    let first = Vote { height: Height(2), ..prevote(0, &story.first_block(A)) };
-    let pair = [first, nil(first)].map(|vote| story.sign(A, vote));
-    story.say(A, Message::Evidence(Evidence::Equivocation(pair.into()))).unwrap();
-    story.run_ticks(4);
-    assert_eq!((story[C].leader(), story[C].convicted.contains(&A)), (B, true));
 }

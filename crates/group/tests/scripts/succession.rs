@@ -25,7 +25,8 @@ fn a_liar_is_passed_over_on_the_first_lap_of_the_seats_alone() {
 
 #[test]
 fn a_liar_may_lead_if_every_clean_seat_is_down_or_rejoining() {
-    assert!(passes_over(&mut with_liars(&[A, B, C]), 1));
+    // `D` does not go by its own record.
+    assert!(!passes_over(&mut with_liars(&[A, B, C]), 1));
     assert!(passes_over(&mut with_liars(&[B, C, D]), 1));
     assert!(!passes_over(&mut with_liars(&[A, B, C, D]), 1));
 
@@ -36,6 +37,18 @@ fn a_liar_may_lead_if_every_clean_seat_is_down_or_rejoining() {
     let mut story = with_liars(&[B, C, D]);
     story.say(A, Message::Rejoin(Rejoin { seat: seat(A), nonce: Hash::ZERO })).unwrap();
     assert!(!passes_over(&mut story, 1));
+}
+
+#[test]
+fn a_clean_seat_that_has_just_failed_is_no_reason_to_pass_over_a_liar() {
+    for (liars, later_ms, is_passed_over) in
+        [(&[B, C, D][..], 0, false), (&[B, C, D], 11_000, true), (&[B, D], 0, true)]
+    {
+        let mut story = with_liars(liars);
+        story.run_until(|story| !story[D].signed.is_empty());
+        story.now = story.now + std::time::Duration::from_millis(later_ms);
+        assert_eq!(passes_over(&mut story, 1), is_passed_over);
+    }
 }
 
 #[test]

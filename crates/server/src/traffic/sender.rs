@@ -36,7 +36,13 @@ struct Queued {
 impl Queued {
     /// Messages of one flow keep their order. Flows take turns.
     fn flow(&self) -> (RegionId, usize) {
-        (self.envelope.region, MessageKind::from(&self.envelope.message) as usize)
+        use MessageKind::*;
+        let kind = match MessageKind::from(&self.envelope.message) {
+            // A probe's echo is the receipt for the inputs that were forwarded before it.
+            Commands | StreamSlice | Evidence => Probe,
+            other => other,
+        };
+        (self.envelope.region, kind as usize)
     }
 }
 

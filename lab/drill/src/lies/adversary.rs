@@ -10,12 +10,14 @@ use rand_chacha::ChaCha8Rng;
 
 use super::{
     Kit,
+    announce::Announce,
     bloat::Bloat,
     censor::Censor,
     equivocate::Equivocate,
     flood::Flood,
     forge::Forge,
     forgery::Forgery,
+    frame::Frame,
     grind::Grind,
     hoard::Hoard,
     memory::Memory,
@@ -111,6 +113,8 @@ impl Adversary {
             Lie::Wedge => Some(Box::<Wedge>::default()),
             Lie::Grind => Some(Box::<Grind>::default()),
             Lie::Hoard => Some(Box::<Hoard>::default()),
+            Lie::Announce => Some(Box::new(Announce)),
+            Lie::Frame => Some(Box::<Frame>::default()),
         };
         let ring: Box<dyn Strategy> = Box::<Ring>::default();
         let mut strategies: Vec<_> = [ring].into_iter().chain(own).collect();

@@ -24,7 +24,7 @@ fn twin_of(block: &BlockOutline) -> BlockOutline {
     let mut outline = block.outline.clone();
     outline.rejoins = vec![Rejoin { seat: block.header.leader, nonce: block.header.hash() }];
     let header = Header { inputs: outline.hash(), ..(*block.header).clone() };
-    BlockOutline { header: Hashed::new(header), outline }
+    BlockOutline { header: Hashed::new(header), outline, bytes: block.bytes }
 }
 
 fn is_in_second_half(scene: &Scene, region: RegionId, server: ServerId) -> bool {

@@ -124,7 +124,7 @@ fn for_mate(scene: &mut Scene, check: Check, model: &Arc<Commit>) -> Option<(For
         }
         Check::EarlyOutlineHash => {
             let header = Hashed::new(successor(&model.header, EARLY));
-            plain(Message::Outline(Arc::new(BlockOutline { header, outline: ticks(3) })))
+            plain(Message::Outline(Arc::new(BlockOutline { header, outline: ticks(3), bytes: 0 })))
         }
         Check::OutlineLength => {
             plain(outline_at(region, early, &Hashed::new(ticks(BLOCK_TICKS_MAX as usize + 1))))

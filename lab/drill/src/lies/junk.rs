@@ -74,7 +74,11 @@ pub(super) fn empty_ticks(bytes: usize) -> Outline {
 pub(super) fn outline_at(region: RegionId, height: Height, outline: &Hashed<Outline>) -> Message {
     let header =
         Hashed::new(Header { region, height, inputs: outline.hash(), ..Header::default() });
-    Message::Outline(Arc::new(BlockOutline { header, outline: Outline::clone(outline) }))
+    Message::Outline(Arc::new(BlockOutline {
+        header,
+        outline: Outline::clone(outline),
+        bytes: u32::MAX,
+    }))
 }
 
 /// It is addressed to no region, and so is ignored without blame once it has been decoded.

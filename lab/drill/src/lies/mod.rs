@@ -7,6 +7,7 @@
 //! frames, so whoever runs it passes what arrives through an [`Interpreter`].
 
 mod adversary;
+mod announce;
 mod bloat;
 mod censor;
 mod equivocate;
@@ -14,6 +15,7 @@ mod false_slice;
 mod flood;
 mod forge;
 mod forgery;
+mod frame;
 mod frame_up;
 mod grind;
 mod hoard;

@@ -72,13 +72,15 @@ pub enum Lie {
     Grind,
     Hoard,
     Bloat,
+    Announce,
+    Frame,
 }
 
 impl Lie {
     /// Whether the liar's whole agency attacks, with its client key too. Such an agency may harm
     /// itself, so its own entities and commands no longer count in a run's figures.
     pub fn is_siege(self) -> bool {
-        matches!(self, Self::Wedge | Self::Grind | Self::Hoard | Self::Bloat)
+        matches!(self, Self::Wedge | Self::Grind | Self::Hoard | Self::Bloat | Self::Frame)
     }
 }
 

@@ -2,6 +2,7 @@
 //! test asserts what `docs/liveness.md` promises.
 
 mod announcing;
+mod failing_over;
 mod frame;
 mod framing;
 mod net;

@@ -18,7 +18,8 @@ pub enum Host {
 
 pub struct Distant {
     pub host: Host,
-    one_way: Duration,
+    /// How long the frames that reach it have taken.
+    pub one_way: Duration,
     in_flight: BTreeMap<Moment, Vec<LinkEvent>>,
 }
 

@@ -88,7 +88,7 @@ fn a_proposal_that_names_more_than_any_mempool_holds_halts_nothing() {
             value,
         };
         let proposal = Message::Vote(field.fixture.sign(Seat(0), vote));
-        let outline = Message::Outline(Arc::new(BlockOutline { header, outline }));
+        let outline = Message::Outline(Arc::new(BlockOutline { header, outline, bytes: 0 }));
         field.liar_leaves();
         for mate in field.honest() {
             field.send_as_liar(mate, [proposal.clone(), outline.clone()]);

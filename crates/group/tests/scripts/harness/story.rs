@@ -259,6 +259,12 @@ impl Story {
             let Letter { from, message, .. } = letter.clone();
             let result = server.call(self.now, |it, context| it.on_message(context, from, message));
             assert_eq!(result, Ok(()), "an honest replica would be penalised for {letter:?}");
+        } else if let Message::Probe(number) = letter.message
+            && !self.down.contains(&letter.to)
+        {
+            // A mate that the story plays is connected, so it echoes.
+            let (from, to, message) = (letter.to, letter.from, Message::Echo(number));
+            self.deliver(Letter { from, to, message, ..letter });
         }
     }
 

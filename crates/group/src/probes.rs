@@ -1,0 +1,111 @@
+//! Before a replica blames its leader for a delay, it checks that the delay is not everybody's.
+//!
+//! It sends its mates a probe, which each echoes at once. Both travel behind the inputs that are
+//! queued on the link. So an echo shows how slow the links and the servers are just now, and that
+//! the mate has whatever we sent it before. We go by the echo that completes a quorum: f liars can
+//! neither hold that back nor make it come before an honest one.
+
+use std::time::Duration;
+
+use baton_protocol::*;
+
+use crate::{
+    message::Message,
+    tuning::{PROBE_COUNTS_FOR, RECEIPT_GRACE},
+    turn::Turn,
+};
+
+/// Probes are numbered from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ProbeNumber(u64);
+
+#[derive(Clone, Copy, Default)]
+struct Echo {
+    number: ProbeNumber,
+    came: Moment,
+}
+
+#[derive(Default)]
+pub(crate) struct Probes {
+    /// The newest probe, and when it was sent.
+    newest: (ProbeNumber, Moment),
+    /// The oldest probe that a quorum has yet to echo, and when it was sent.
+    awaited: Option<(ProbeNumber, Moment)>,
+    /// Each seat's newest echo.
+    echoes: Vec<Echo>,
+    /// How long a quorum took to echo the last probe that it has, and when it had.
+    answered: (Duration, Moment),
+}
+
+impl Probes {
+    /// The number that the next probe will have.
+    pub fn next(&self) -> ProbeNumber {
+        ProbeNumber(self.newest.0.0 + 1)
+    }
+
+    pub fn send(&mut self, turn: &mut Turn) {
+        self.newest = (self.next(), turn.now);
+        self.awaited.get_or_insert(self.newest);
+        turn.outbox.tell_group(Message::Probe(self.newest.0.0));
+    }
+
+    /// Probes, unless a probe is on its way already.
+    pub fn send_unless_awaited(&mut self, turn: &mut Turn) {
+        if self.awaited.is_none() {
+            self.send(turn);
+        }
+    }
+
+    /// Repeats a probe that stays unanswered, since a link that went down has lost it.
+    pub fn advance(&mut self, turn: &mut Turn) {
+        turn.timer.wake_at(self.answered.1 + PROBE_COUNTS_FOR);
+        let Some((_, since)) = self.awaited else { return };
+        let pause = turn.timeouts.retry().max((self.newest.1 - since).min(PROBE_COUNTS_FOR));
+        if turn.timer.wait_until(self.newest.1 + pause) {
+            self.send(turn);
+            turn.timer.wake_at(turn.now + pause);
+        }
+    }
+
+    pub fn on_echo(&mut self, turn: &Turn, from: Seat, number: u64) {
+        let number = ProbeNumber(number);
+        self.echoes.resize(turn.me.world.group_size(), Echo::default());
+        let echo = &mut self.echoes[from.index()];
+        if echo.number < number && number <= self.newest.0 {
+            *echo = Echo { number, came: turn.now };
+        }
+        if let Some((awaited, since)) = self.awaited
+            && self.quorum_echoed(turn, awaited).is_some()
+        {
+            self.answered = (turn.now - since, turn.now);
+            self.awaited =
+                Some(self.newest).filter(|(newest, _)| self.quorum_echoed(turn, *newest).is_none());
+        }
+    }
+
+    /// How much of a delay is not the leader's fault: twice what the probes are overdue by, since the
+    /// leader's message may have been less lucky. So while a probe stays unanswered the excuse grows
+    /// faster than time passes, and no deadline comes.
+    pub fn excuse(&self, turn: &Turn) -> Duration {
+        let (took, when) = self.answered;
+        let lately = (turn.now - when < PROBE_COUNTS_FOR).then_some(took);
+        let age = self.awaited.map(|(_, since)| turn.now - since);
+        2 * lately.max(age).unwrap_or_default().saturating_sub(turn.timeouts.echo())
+    }
+
+    /// From when the leader answers for what we sent before this probe: from its own echo, or from
+    /// a while after a quorum's, if it withholds that.
+    pub fn receipt(&self, turn: &Turn, leader: Seat, probe: ProbeNumber) -> Option<Moment> {
+        let own = self.echoes.get(leader.index()).filter(|echo| echo.number >= probe);
+        let assumed = self.quorum_echoed(turn, probe).map(|came| came + RECEIPT_GRACE);
+        own.map(|echo| echo.came).into_iter().chain(assumed).min()
+    }
+
+    /// A time by which 2f mates had echoed this probe or a later one.
+    fn quorum_echoed(&self, turn: &Turn, probe: ProbeNumber) -> Option<Moment> {
+        let echoed = self.echoes.iter().filter(|echo| echo.number >= probe);
+        let mut times = Vec::from_iter(echoed.map(|echo| echo.came));
+        times.sort();
+        times.get(2 * turn.me.world.f() - 1).copied()
+    }
+}
