@@ -124,6 +124,11 @@ impl Delay {
         self.bulk_since_stamp += bytes;
     }
 
+    /// Notes bulk that went through our own link to anyone. It counts for less than this path's own.
+    pub fn sent_beside(&mut self, bytes: usize) {
+        self.bulk_since_stamp += bytes / 4;
+    }
+
     /// The stamp to send now, if one is due. One is cheap if it `rides` with something else.
     pub fn stamp(&mut self, now: Moment, rides: bool, is_held: bool) -> Option<Stamp> {
         let asks =

@@ -71,6 +71,12 @@ impl Endpoint {
         matches!(self.me, Party::Server(me) if self.agency_of(me) != self.agency_of(server))
     }
 
+    /// Whether the path to this server tells of our own link. Passive links do not: their stamps are
+    /// rare, and old news of an empty queue would hide a full one.
+    pub(super) fn is_witness(&self, server: ServerId) -> bool {
+        self.is_remote(server) && !self.passive.servers.contains(&server)
+    }
+
     fn survey(&mut self, now: Moment) {
         if now - self.own_link.surveyed < SURVEY_EVERY {
             return;
@@ -78,7 +84,7 @@ impl Endpoint {
         let shared = |sighting: fn(&Delay) -> Option<Sighting>| {
             // The path with the shortest queue speaks for its agency.
             let mut agencies = vec![None::<Sighting>; self.peers.len()];
-            for (server, path) in self.paths.iter().filter(|(server, _)| self.is_remote(**server)) {
+            for (server, path) in self.paths.iter().filter(|(server, _)| self.is_witness(**server)) {
                 let best = &mut agencies[self.agency_of(*server).index()];
                 *best = best.iter().copied().chain(sighting(&path.delay)).min_by_key(|it| it.queue);
             }

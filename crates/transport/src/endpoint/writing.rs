@@ -90,6 +90,7 @@ impl Endpoint {
         }
         self.share_out(&mut claims);
         self.next_write = Moment::NEVER;
+        self.ask_witnesses(now.steady, &claims);
         for Claim { token, server, place, wanted, granted, .. } in claims {
             let is_held = granted < wanted;
             if is_held {
@@ -151,6 +152,17 @@ impl Endpoint {
             }
             uplink.spend(bytes);
             turns.grant(claim, bytes);
+        }
+    }
+
+    /// Keeps our own link's queue in sight while much is sent, even if no votes are. Ordinary traffic
+    /// is far too little to draw a stamp between two votes.
+    fn ask_witnesses(&mut self, now: Moment, claims: &[Claim]) {
+        let sent = claims.iter().map(|claim| claim.granted).sum::<usize>();
+        let is_held = claims.iter().any(|claim| claim.granted < claim.wanted);
+        for server in Vec::from_iter(self.paths.keys().copied().filter(|it| self.is_witness(*it))) {
+            self.paths.entry(server).and_modify(|path| path.delay.sent_beside(sent));
+            self.pulse(now, server, is_held);
         }
     }
 
