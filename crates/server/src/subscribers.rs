@@ -32,6 +32,8 @@ struct Subscription {
     /// even when they are sent late. Otherwise a subscriber that fell behind a busy region could
     /// never catch up.
     began: Tick,
+    /// Whether the last block that it was sent or offered was heavy.
+    is_heavy: bool,
 }
 
 impl Subscription {
@@ -46,6 +48,12 @@ impl Subscription {
         let Link::Client { agency, .. } = link else { return None };
         let is_old = self.next().plus(RECENT_TICKS) <= self.began;
         Some(if is_old { Payer::Answers(agency) } else { Payer::Ticks(agency) })
+    }
+
+    /// Its next block is sent only while less than this is queued for its client. A stampede's blocks
+    /// thus leave most of the room to the other regions, and hold those up by about one block.
+    fn room(self) -> usize {
+        if self.is_heavy { BULK_ROOM_BYTES } else { CLIENT_ROOM_BYTES }
     }
 
     /// What is left once the block that ends with this tick has been sent.
@@ -83,7 +91,13 @@ impl Subscribers {
         tip: Tick,
         shares: &mut Shares,
     ) {
-        self.place(now, subscriber, Some(Subscription { owed, began: tip }), tip, shares);
+        self.place(
+            now,
+            subscriber,
+            Some(Subscription { owed, began: tip, is_heavy: false }),
+            tip,
+            shares,
+        );
     }
 
     fn place(
@@ -130,8 +144,9 @@ impl Subscribers {
         let parcel = Parcel::from(block);
         level.retain(|link, owed| {
             let Some(payer) = owed.payer(*link) else { return false };
+            owed.is_heavy = parcel.size >= BULK_ROOM_BYTES;
             if (first_tick..=last_tick).contains(&owed.next())
-                && self.sender.backlog(*link, out) < CLIENT_ROOM_BYTES
+                && self.sender.backlog(*link, out) < owed.room()
                 && shares.is_solvent(now, payer)
             {
                 let bytes = self.sender.send(*link, &parcel, out);
@@ -161,12 +176,14 @@ impl Subscribers {
         // The subscription may have ended or changed since its task was put in line.
         let owed = self.behind.get(&subscriber).filter(|owed| owed.payer(link) == Some(payer));
         let Some(&owed) = owed else { return };
-        if self.sender.backlog(link, out) >= CLIENT_ROOM_BYTES {
+        if self.sender.backlog(link, out) >= owed.room() {
             return shares.block(now, payer, Task::Block(link, region));
         }
         let (left, making, bytes) = match store.block_at(region, owed.next()) {
             Ok(block) => {
                 let (left, parcel) = (owed.after(block.header().last_tick), Parcel::from(block));
+                let is_heavy = parcel.size >= BULK_ROOM_BYTES;
+                let left = left.map(|left| Subscription { is_heavy, ..left });
                 let packing = if out.carries_packed(link) { parcel.size } else { 0 };
                 let making = Work::bytes(parcel.size) + Work::unpacking(packing);
                 (left, making, self.sender.send(link, &parcel, out))

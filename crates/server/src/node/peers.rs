@@ -120,6 +120,7 @@ impl Node {
         if !is_mate && !matches!(envelope.message, Message::RetransmitRequest(_)) {
             return Err(ProofError::Stranger.into());
         }
+        *work = *work + self.sender.search_cost(from);
         if !self.sender.is_on_its_way(from, &envelope, out) {
             self.requests.file(from, payer, envelope);
             self.shares.line_up(now.steady, payer, Task::Answer(Link::Server(from)));

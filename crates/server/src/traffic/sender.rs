@@ -154,6 +154,11 @@ impl Sender {
         })
     }
 
+    /// What it costs to look through all that waits for a server.
+    pub fn search_cost(&self, to: ServerId) -> Work {
+        Work::micros(self.peers.get(&to).map_or(0, |it| (it.bulk.len() + it.leaving.len()) / 64))
+    }
+
     /// Whether an answer for this region would leave in the next round.
     pub fn has_room_for(&self, to: ServerId, region: RegionId) -> bool {
         let is_answer = |queued: &Queued| matches!(&queued.purpose, Some(Purpose::Answers(it)) if it.region == region);
@@ -236,3 +241,6 @@ impl Framer {
         bytes
     }
 }
+
+#[cfg(test)]
+mod tests;

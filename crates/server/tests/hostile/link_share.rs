@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use baton_group::Message;
 use baton_protocol::{testing::Fixture, *};
+use baton_server::{Machine, testing::at};
 
 use crate::group::{Group, REGION, TICK};
 
@@ -121,4 +122,27 @@ fn new_blocks_do_not_count_even_when_a_subscriber_gets_them_late() {
         }
         assert_eq!(served.iter().filter(|(tick, _)| *tick == Tick(68)).count(), subscribers.len());
     }
+}
+
+#[test]
+fn a_heavy_block_waits_for_a_client_whose_link_is_busy_and_a_light_one_does_not() {
+    struct Busy(Vec<Link>);
+    impl Outlet for Busy {
+        fn send(&mut self, to: Link, _: &[u8]) {
+            self.0.push(to);
+        }
+        fn backlog(&self, _: Link) -> usize {
+            BULK_ROOM_BYTES
+        }
+    }
+    let mut group = heavy_world();
+    command_heavily(&mut group);
+    group.run(4);
+    let (now, mut busy) = (at(&group.fixture.world, group.testnet.now), Busy(Vec::new()));
+    // Ticks 8 to 10 are light and 11 is heavy. A block's weight shows only once it has been read.
+    group.request(client(0), VICTIM, &Request::Subscribe { region: REGION, from: Some(Tick(8)) });
+    for _ in 0..5 {
+        group.testnet.machines[VICTIM.index()].step(now, &mut busy).unwrap();
+    }
+    assert_eq!(busy.0.iter().filter(|to| **to == client(0)).count(), 4);
 }

@@ -84,7 +84,8 @@ impl Endpoint {
         let shared = |sighting: fn(&Delay) -> Option<Sighting>| {
             // The path with the shortest queue speaks for its agency.
             let mut agencies = vec![None::<Sighting>; self.peers.len()];
-            for (server, path) in self.paths.iter().filter(|(server, _)| self.is_witness(**server)) {
+            for (server, path) in self.paths.iter().filter(|(server, _)| self.is_witness(**server))
+            {
                 let best = &mut agencies[self.agency_of(*server).index()];
                 *best = best.iter().copied().chain(sighting(&path.delay)).min_by_key(|it| it.queue);
             }

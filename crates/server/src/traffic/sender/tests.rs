@@ -1,0 +1,98 @@
+use baton_group::Want;
+use baton_protocol::testing::{Fixture, chunk_of};
+
+use super::*;
+
+const PEER: ServerId = ServerId(1);
+const NOW: Moment = Moment(0);
+
+/// A connection that takes nothing until it is told to.
+#[derive(Default)]
+struct Stalled {
+    /// The regions of the messages in each frame.
+    frames: Vec<(Class, Vec<u16>)>,
+    backlog: usize,
+    is_closed: bool,
+}
+
+impl Outlet for Stalled {
+    fn send(&mut self, to: Link, frame: &[u8]) {
+        let (class, envelopes) =
+            (Class::of(to, frame), decode::<PeerFrame>(frame).unwrap().envelopes);
+        self.backlog += if class == Class::Bulk { frame.len() } else { 0 };
+        self.frames.push((class, envelopes.iter().map(|it| it.region.0).collect()));
+    }
+
+    fn backlog(&self, _: Link) -> usize {
+        self.backlog
+    }
+
+    fn close(&mut self, _: Link) {
+        self.is_closed = true;
+    }
+}
+
+fn setting() -> (Sender, Stalled) {
+    (Sender::new(Fixture::grid(1, 1, 1).world), Stalled::default())
+}
+
+fn bulk(region: u16, bytes: usize) -> Envelope {
+    let request = ChunkRequest { region: RegionId(region), height: Height(0), offset: 0 };
+    let message = Message::Chunk(chunk_of(&vec![0; bytes], request).unwrap());
+    Envelope { region: request.region, message }
+}
+
+fn want(block: u8) -> Envelope {
+    Envelope { region: RegionId(9), message: Message::Want(Want::Block(Hash([block; 32]))) }
+}
+
+#[test]
+fn votes_leave_at_once_and_light_regions_overtake_a_heavy_one() {
+    let (mut sender, mut out) = setting();
+    (0..3).for_each(|_| sender.add([PEER], bulk(0, 100_000)));
+    sender.send(NOW, &mut out);
+    [bulk(1, 100), want(0), bulk(2, 200)].into_iter().for_each(|it| sender.add([PEER], it));
+    assert!(sender.send(NOW, &mut out) < Moment::NEVER, "it must look again");
+    assert_eq!(mem::take(&mut out.frames), [(Class::Bulk, vec![0]), (Class::Votes, vec![9])]);
+    out.backlog = 0;
+    sender.send(NOW, &mut out);
+    assert_eq!(out.frames, [(Class::Bulk, vec![1, 2]), (Class::Bulk, vec![0])]);
+}
+
+#[test]
+fn a_request_is_ignored_only_while_its_own_answer_has_yet_to_leave() {
+    let (mut sender, mut out) = setting();
+    sender.begin_answer(want(0));
+    sender.add([PEER], bulk(9, 100));
+    assert!(sender.end_answer() > 100);
+    let on_their_way = |sender: &mut Sender, out: &Stalled| {
+        [0, 1].map(|block| sender.is_on_its_way(PEER, &want(block), out))
+    };
+    assert_eq!(on_their_way(&mut sender, &out), [true, false]);
+    sender.send(NOW, &mut out);
+    out.backlog = 1;
+    assert_eq!(on_their_way(&mut sender, &out), [true, false]);
+    out.backlog = 0;
+    assert_eq!(on_their_way(&mut sender, &out), [false, false]);
+}
+
+#[test]
+fn a_server_that_does_not_read_loses_its_link_and_no_single_message() {
+    let (mut sender, mut out) = setting();
+    out.backlog = BULK_ROOM_BYTES;
+    let envelope = bulk(0, 500_000);
+    let kept = (0..100).take_while(|_| {
+        sender.add([PEER], envelope.clone());
+        sender.send(NOW, &mut out);
+        !out.is_closed
+    });
+    assert_eq!(kept.count(), QUEUE_BYTES_MAX / 500_000);
+    assert_eq!(sender.backlog(PEER, &out), out.backlog);
+}
+
+#[test]
+fn a_request_costs_more_when_there_is_more_to_search() {
+    let (mut sender, _) = setting();
+    (0..6_400).for_each(|_| sender.add([PEER], bulk(0, 1)));
+    assert_eq!(sender.search_cost(PEER), Work::micros(100));
+}
