@@ -24,8 +24,15 @@ const HEADROOM: f64 = 8.0;
 const LATELY: f64 = 0.15;
 /// In each round the rate changes by this times the queue's error, as a share of a round.
 const GAIN: f64 = 0.1;
-/// After this many rounds under its target, the rate doubles in each round.
+/// After this many rounds under its target, the rate grows as fast as it may.
 const CALM_ROUNDS: f64 = 16.0;
+/// That doubles it in one round, or in three and a half while it is congested. News of a queue takes
+/// two rounds or more, and a flow that has just met one is about to meet it again.
+const GROWTH_MAX: f64 = 0.7;
+const GROWTH_WARY: f64 = 0.2;
+/// What is left of the rate's fall in each round, while the brake has stopped the flow. Falling faster
+/// would only delay its return.
+const FALL_WHILE_STOPPED: f64 = 0.05;
 /// What may be saved up, so that ordinary traffic leaves at once: this many seconds, up to `BURST_BYTES`.
 const BURST: f64 = 0.020;
 const BURST_BYTES: f64 = 128e3;
@@ -46,6 +53,8 @@ pub struct Pace {
     used: f64,
     /// The share of `rate` that may go now. It follows the queue at once, while `rate` follows it slowly.
     brake: f64,
+    /// Whether `rate` has been cut to `used` since the queue was last under its target.
+    is_cut: bool,
     tokens: f64,
     updated: Moment,
     over_target: Option<Moment>,
@@ -58,6 +67,7 @@ impl Pace {
             rate: START,
             used: 0.0,
             brake: 1.0,
+            is_cut: false,
             tokens: BURST_BYTES,
             updated: Moment(0),
             over_target: None,
@@ -77,12 +87,17 @@ impl Pace {
         if error < 0.0 {
             self.over_target = Some(now.steady);
         }
-        if error < -0.25 {
+        if error < -0.25 && !self.is_cut {
             // Headroom is only a guess, and the guess was wrong.
-            self.rate = self.rate.min(2.0 * self.used);
+            self.rate = self.rate.min(self.used);
         }
+        self.is_cut = error < -0.25 || (self.is_cut && error < 0.0);
         let calm = self.over_target.map_or(f64::MAX, |at| (now.steady - at).as_secs_f64() / round);
-        let change = (GAIN * error + (calm / CALM_ROUNDS).powi(4)).clamp(-0.3, 0.7);
+        let change = match GAIN * error + (calm / CALM_ROUNDS).powi(4) {
+            _ if error < -2.0 => -FALL_WHILE_STOPPED,
+            change if self.is_congested() => change.min(GROWTH_WARY),
+            change => change.min(GROWTH_MAX),
+        };
         self.rate *= (change * (elapsed / round).min(4.0)).exp();
         self.rate = self.rate.min(START.max(HEADROOM * self.used)).max(self.least);
 

@@ -34,15 +34,28 @@ fn run(
     per_tick: &[usize],
     round_trip_ms: usize,
     link: impl Fn(u64) -> f64,
+    counted: (u64, u64),
+) -> Outcome {
+    run_with_news(per_tick, round_trip_ms, link, counted, |_| 15)
+}
+
+/// News of a queue of some milliseconds takes a round trip, and `late_ms` more.
+fn run_with_news(
+    per_tick: &[usize],
+    round_trip_ms: usize,
+    link: impl Fn(u64) -> f64,
     (from_ms, until_ms): (u64, u64),
+    late_ms: fn(u64) -> u64,
 ) -> Outcome {
     let mut flows = Vec::from_iter(per_tick.iter().map(|_| (Pace::new(4_000), 0, 0)));
     let (sent, longest_wait) = (vec![0.0; flows.len()], vec![0; flows.len()]);
     let mut outcome = Outcome { queues: Vec::new(), sent, longest_wait };
-    let (mut queued, mut seen) = (0.0, VecDeque::from(vec![0.0; round_trip_ms + 15]));
+    let (mut queued, mut news, mut queue) = (0.0, VecDeque::new(), Duration::ZERO);
     for ms in 0..until_ms {
         let now = Now { steady: Moment(1_000 * ms), unix_us: 1_000 * ms as i64 + 1_000_000 };
-        let queue = Duration::from_secs_f64(seen.pop_front().unwrap());
+        while let Some((_, seen)) = news.pop_front_if(|(arrives, _)| *arrives <= ms) {
+            queue = seen;
+        }
         let counts = ms >= from_ms;
         for (n, (pace, waiting, waited)) in flows.iter_mut().enumerate() {
             *waiting += if ms % 50 == 0 { per_tick[n] } else { 0 };
@@ -57,8 +70,9 @@ fn run(
             outcome.longest_wait[n] = outcome.longest_wait[n].max(*waited);
         }
         // The link drops what it cannot queue.
-        queued = (queued - link(ms) / 1e3).clamp(0.0, link(ms) / 4.0);
-        seen.push_back(queued / link(ms));
+        queued = (queued - link(ms) / 1e3).clamp(0.0, LINK / 10.0);
+        let seen = Duration::from_secs_f64(queued / link(ms));
+        news.push_back((ms + round_trip_ms as u64 + late_ms(seen.as_millis() as u64), seen));
         outcome.queues.extend(counts.then_some(1e3 * queued / link(ms)));
     }
     println!(
@@ -101,6 +115,13 @@ fn a_link_that_shrinks_is_followed_down_and_then_up_again() {
     let link = |ms| if (3_000..10_000).contains(&ms) { LINK / 10.0 } else { LINK };
     assert!(run(&[1_000_000; 3], 30, link, (6_000, 9_999)).queue_p99() < 50.0);
     assert!(run(&[1_000_000; 3], 30, link, (11_500, 14_000)).share(LINK) > 0.8);
+}
+
+#[test]
+fn the_flows_settle_though_news_of_the_queue_waits_in_it() {
+    let link = |ms| if ms < 3_000 { LINK } else { LINK / 10.0 };
+    let outcome = run_with_news(&[1_000_000; 3], 30, link, (6_000, 9_999), |queue| queue + 40);
+    assert!(outcome.queue_p99() < 50.0 && outcome.share(LINK / 10.0) > 0.9);
 }
 
 #[test]
