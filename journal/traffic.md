@@ -1,0 +1,80 @@
+# Votes first, and nothing dropped
+
+**The problem.** On twelve machines with 100 Mbit/s links the calm evacuation had a p99 handoff of 23 s and 428 leader changes, because votes waited
+behind bulk in the agencies' routers. And 45 mechanisms limited, queued or retried, many of them patches on another's dropping. Dropping had made two bugs:
+one valid head cost its sender its votes, and an `Unsubscribe` was lost for good. [`docs/traffic.md`](../docs/traffic.md) describes what was built.
+
+## The designs that lost before Baton was touched
+
+These were measured in a program of its own, with real TCP, 100 Mbit/s, a 250 ms buffer, and bulk offered at 1.5 times the link. Unloaded, a vote took 18 ms.
+
+| | votes' p50/p99, ms | p99 with a full downlink | bulk's share of the link |
+| --- | --- | --- | --- |
+| one connection | seconds | seconds | displaces votes |
+| lanes in one connection | 341/668 | 625 | 95% |
+| two connections | 252/491 | 543 | 96% |
+| two connections, BBR | 98/102; seconds with a 20 ms buffer | 103 | 97% |
+| QUIC streams, at two to three times the CPU | 244/278 | 289 | 97% |
+| bulk paced to a declared link size | 18/20 | 529 | 88%, or 29% if one server is hot |
+| **two connections, bulk paced by the votes' one-way delay** | **20/23** | **23** | **93%** |
+
+## How Baton's pacer differs from that one
+
+These were reasoned, and their alternatives were not built.
+
+- **It tolerates bursts.** Baton's ordinary traffic comes once a tick, and by itself queues for up to 15 ms in the model of `transport/src/pace/tests.rs`. A target of 3 ms would
+  pace it. So the target is higher for a flow that uses less, and a flow that has met no queue starts at 6 MB/s with 128 KB saved up.
+- **There is one pace for all of a server's bulk,** beside one for each path. Clients send no stamps, so this is what paces them. It also gives an agency one turn however many
+  connections it has, whatever it says about delay.
+- **The receiver slows its reading, and does not clamp its window.** The transport already had a share for each agency, so this is only a higher price for a byte.
+- **Nothing pauses for a late echo.** A server that is short of CPU is late with its echoes too, and would be taken for a full link. For the same reason a stamp's arrival is timed by the kernel.
+  The price is a spike when a link shrinks.
+
+## What we got wrong
+
+All runs are single, on imitated links on one heavily loaded machine, in an optimised debug build. They show the direction and are not results.
+
+1. **Old news hid the queue** (`3bc3cba`). Our own link's queue was the (f+1)th shortest over all paths, and a neighbour's path is stamped twice a second. In `overrun` a server
+   sent 18 MB/s into a link of 12.5 and saw no queue. Now only mates count, and they are asked for a stamp for each 64 KiB that leaves. Dropped packets fell from 12,696 to 296,
+   and leader changes from 23 to 6.
+2. **The rate collapsed, and then overshot** (the same commit). While the queue was long the rate was cut to twice what had been used, again and again, and the brake let nothing be used. From its floor it then
+   doubled in each round. In `brownout` one server's rate went from 0.2 to 83 MB/s in half a second. Our model had missed this, because news of its queue did not wait in the queue.
+   Once it did, the model's p99 queue after a link shrinks tenfold was 230 ms. With one cut and slower growth it is 46.
+3. **The rest made the queue overshoot.** Flows rest every 5 s so that the shortest delay can be seen. With a brake that only slows, the model's p99 queue for 1, 4 and 30 flows was 9, 13 and 42 ms.
+   Freezing the rate after a rest was worse: 13 and 17 for the first two. Letting the brake also speed a flow up gave 8, 10 and 35, and a lower gain 7, 9 and 32.
+4. **A payer in debt kept the server awake.** It was served as soon as it could pay for anything, which is at every step. The simulator's seeds 31, 310 and 1080119 failed as spinning. It now waits until it can pay for a whole turn.
+5. **A limit in bytes cannot be a price in time.** To save a bucket, we priced a download's bytes so that the share of CPU came to 10 MB/s. But then the burst was one chunk, and an honest download of three
+   waited (`server/tests/downloads.rs`). The second bucket stays.
+6. **Requests that were filed were refused too late** for the simulator to see the forgeries `WantLength` and `SenderIsMate` refused. A stranger's request is now refused when it is read, and an urgent one is answered then.
+
+## Figures
+
+RESULTS
+
+## The count
+
+| | before | after |
+| --- | --- | --- |
+| mechanisms in the server and the transport (rows 1 to 17 and 19 of the 45) | 18 | 14 |
+| named constants in those two crates, formats' included | 120 | 145 |
+
+Gone are the seven lanes, the refunds, the time slices, the queue of chunk requests, the subscribers' spurts, three of the five backlog thresholds and the SYN filter. New are the turns with their one
+line of tasks, the filed requests with the sender, and the pacer. So of the 45, this leaves 41. The constants did not fall: the pacer brought more than the lanes took away. The count of 233 for the whole product was
+made by hand, and counting every named constant in the four crates that it covered gives 247.
+
+Two things that were to go have stayed. **The limit in bytes on downloads**, for the reason above and because it is the only stated share of a link that is not full. And **postdated commands**: deleting them
+would turn a wait into a drop, and the fault tests demand that a command from a fast clock is answered at its tick.
+
+## Tests that changed
+
+They asserted a drop, a refund or a threshold that no longer exists. The two bugs have tests in `server/tests/hostile/nothing_dropped.rs`.
+
+| test | was | is |
+| --- | --- | --- |
+| `hostile/turns.rs`, once `time_slices.rs` | six copies of one request for a chunk, each answered; frames dropped at 16 MiB | six different chunks, since a repeat is answered once; frames that are slow to read, for the pause and the busy server; the link is closed at 16 MiB |
+| `hostile/bulk.rs` | one useless request 100 times; a padded answer got its sender passed over | 100 different ones; the replica catches up, and `hostile/shares.rs` shows that padding is paid for |
+| `hostile/measured.rs` | 853 lists a second | 858 |
+| `node/costs.rs` | skipped envelopes are paid for: 5 frames | all are read and paid for: 7 frames of a larger burst |
+| `node/peers.rs`, `node/requests.rs` | answered at a backlog of 1 MiB, and not at 8 or 16 | the same at exactly 64 and 512 KiB, and the peer's answer comes later |
+| `node/subscribers.rs` | under 100 old blocks in one step, and none in the next | under 100 for each of four agencies, and under 100 in the next |
+| `transport/tests` | a frame was dropped when too long or when the queue was full; a pause was for an agency | the link is closed, and shows no gap; a pause is for a connection |
