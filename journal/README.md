@@ -26,6 +26,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [downloads](downloads.md): each chunk of a checkpoint proves itself through BLAKE3's own tree, so a liar cannot spoil a download.
 - [second-attack](second-attack.md): what a fresh attack on these limits found, and what was fixed.
 - [floods](floods.md): why floods got leaders replaced; time slices, and a share of the link.
+- [traffic](traffic.md): votes go first, bulk is paced by their delay, and what is over a limit waits.
 
 ## Servers
 

@@ -47,6 +47,7 @@ fn after_a_heavy_block() -> (Group, Arc<Commit>) {
         if region == REGION { (0..400).map(one).collect() } else { Vec::new() }
     };
     let lifted = |charter: &mut Charter| {
+        charter.limits.border_bytes_per_s = u32::MAX;
         charter.agencies.iter_mut().for_each(|agency| agency.quotas = Quotas::LIFTED)
     };
     let mut group = Group::new(Fixture::with(2, 1, 1, crowd, lifted));
