@@ -49,7 +49,18 @@ All runs are single, on imitated links on one heavily loaded machine, in an opti
 
 ## Figures
 
-RESULTS
+Single runs of `baton-lab run`, as above. "Packed" says whether the bytes had been cut to a quarter yet.
+
+| scenario | packed | pacer | |
+| --- | --- | --- | --- |
+| `field`, 12 s | no, so the links were overloaded | first | p99 handoff 5.6 s and no leader change, where real machines had had 23 s and 428 |
+| `field-siege` | no | first | under `bloat`, a stall of 3.0 s and a p99 handoff of 7.0 s; the other three attacks stalled for 0.2 to 0.6 s |
+| `overrun`, 22 s | yes | first | drained in 20.5 s; bystanders' p99 lag 3.4 s; 23 leader changes |
+| `overrun`, 22 s | yes | with mates as witnesses | drained in 35.2 s; 1.5 s; 6 |
+| `brownout`, 50 s | yes | the same | one agency: stall 237 ms, healed in 195 ms. All: healed in 10.5 s, 229 leader changes |
+
+In the second `overrun` the pacer kept the links nearly full with a mean queue of 6 ms. But each of the destination's four servers sent about 8 MB/s for 30 s, mostly to clients, for 55 MB
+of arrivals. No order of sending carries that: fewer must read those blocks, and a late client must not ask every replica for them.
 
 ## The count
 
