@@ -37,6 +37,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [region-memory](region-memory.md): a tick reads its due records ahead in small runs, because its cost is cache misses.
 - [allocator](allocator.md): mimalloc is the allocator, for 19% less CPU.
 - [placement](placement.md): neighbouring regions share their servers as patches, which are cut by bisection.
+- [link-sizes](link-sizes.md): an agency declares its link on its card, and `baton check` prices the expected load.
 - [stalls](stalls.md): a replica reports a stall when it stops committing, and not when it is merely behind.
 - [overload](overload.md): what made a shortage of CPU feed itself, and what was changed to stop it.
 
@@ -54,6 +55,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [lab](lab.md): everything that tries to break the product is in `lab/`, and none of it is in `baton`.
 - [audit](audit.md): the audit takes one census and then checks each event, and lets each region run at its own pace.
 - [drill](drill.md): a scenario's clients keep small records, and its figures are worked out afterwards.
+- [imitated-links](imitated-links.md): links of finite size carry real packets between network namespaces, and time themselves.
 - [simulator](simulator.md): the real servers and clients run on one thread, and one seed decides everything else.
 - [liars](liars.md): a liar is the real server inside a wrapper that rewrites its frames.
 - [planning-liars](planning-liars.md): liars set up a state in order to exploit it, and each forgery is wrong in one way only.
@@ -66,7 +68,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 
 ## Measurements
 
-- [baseline](baseline.md): d4a333e is the commit that later figures are compared with.
+- [baseline](baseline.md): d4a333e, and for the work on links 6e62f66, are the commits that later figures are compared with.
 - [cores](cores.md): where the servers' CPU goes, and which savings were kept.
 - [scale](scale.md): the whole exercise, with 40 million entities on 800 servers.
 - [machines](machines.md): real partitions and power cuts, on twelve machines.

@@ -22,3 +22,9 @@ By medians, p99 handoff has fallen by 11% and cores by 14%. One tick of any hand
 Memory has risen by 30% and traffic by 8%. The third run of both commits had a long tail, whose cause was not looked for.
 
 [`performance.md`](../docs/performance.md) has a later comparison, with `ae8a1e2`. There the baseline met every bound in one run of three.
+
+## For the work on links and timing
+
+That baseline is **`6e62f66`**. It is `801818b` with changes to the lab alone: [links of finite size](imitated-links.md), slow disks, the stampede's
+people as the scenarios now describe them, and the report's new keys. Its product is that of `801818b`, so it can run every new scenario that has no amendment and no clock.
+Compare its `transfer_ms` with later commits' too, since their `handoff_ms` gains a tick by releasing ahead.

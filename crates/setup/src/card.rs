@@ -1,6 +1,6 @@
 //! An agency's card: all that it tells the others in order to join a world, and nothing secret.
 
-use std::{fmt, ops::Deref, path::Path, str::FromStr};
+use std::{fmt, num::NonZeroU32, ops::Deref, path::Path, str::FromStr};
 
 use baton_protocol::{Agency, AgencyId, PublicKey, Quotas, Server, World};
 use serde::{Deserialize, Serialize};
@@ -84,6 +84,10 @@ fn is_address(text: &str) -> bool {
 pub struct Card {
     pub name: AgencyName,
     pub key: PublicKey,
+    /// What all its servers together can send to other agencies, and receive from them. It is no
+    /// part of the world, so it may change.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub link_mbit_s: Option<NonZeroU32>,
     /// An agency that only commands and watches has none.
     #[serde(default, rename = "server", skip_serializing_if = "Vec::is_empty")]
     pub servers: Vec<CardServer>,
@@ -111,7 +115,7 @@ impl Card {
         let servers = addresses.into_iter().enumerate().map(|(place, address)| {
             Ok(CardServer { key: make_key(&folder.server_key_file(&name, place))?, address })
         });
-        Ok(Self { key, servers: servers.collect::<Result<_, _>>()?, name })
+        Ok(Self { key, link_mbit_s: None, servers: servers.collect::<Result<_, _>>()?, name })
     }
 
     pub fn read(path: &Path) -> Result<Self, FileError> {

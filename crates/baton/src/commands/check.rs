@@ -1,5 +1,7 @@
 //! `baton check`.
 
+mod links;
+
 use std::{
     fmt,
     path::{Path, PathBuf},
@@ -9,6 +11,7 @@ use std::{
 use anyhow::{Result, anyhow};
 use baton_protocol::{Agency, Limits, Party, Quotas, World};
 use baton_setup::{Card, WorldFolder};
+use links::{Expected, Links};
 use serde::Serialize;
 
 use crate::{
@@ -22,10 +25,13 @@ use crate::{
 #[command(after_help = "\
 Example:
   baton check ours --card police.card.toml --card health.card.toml --card roads.card.toml
+  baton check ours --entities 2000000 --crossings-per-s 60000
 
 The world must be sound, and must agree with every key, card and genesis file in its folder. Then
 compare the id with the other agencies, over a channel that you trust: if it is the same, you all
-have the same world. Make sure that you know every agency in the list.")]
+have the same world. Make sure that you know every agency in the list.
+
+It also warns of any link, as the cards declare them, that is too small for the load.")]
 pub struct Check {
     /// The agency's folder with world.toml in it, or a world file
     #[arg(default_value = ".")]
@@ -35,6 +41,8 @@ pub struct Check {
     cards: Vec<PathBuf>,
     #[command(flatten)]
     output: Output,
+    #[command(flatten)]
+    expected: Expected,
 }
 
 #[derive(Serialize)]
@@ -46,15 +54,17 @@ struct Checked {
     /// Limits and quotas that differ from the defaults. Whoever assembled the world chose them, and
     /// an absurd one can fill an agency's disks or keep a slow leader.
     unusual_limits: Vec<String>,
+    links: Links,
 }
 
 impl Check {
     pub fn run(self) -> Result<ExitCode> {
         let (world, folder) = open_world(&self.world)?;
-        let mut confirmed = Vec::new();
+        let mut cards = Vec::new();
         for path in folder.card_files()?.iter().chain(&self.cards) {
-            confirmed.push(check_card(&world, path)?);
+            cards.push(check_card(&world, path)?);
         }
+        let mut confirmed = Vec::from_iter(cards.iter().map(|card| card.name.to_string()));
         confirmed.extend(check_own_files(&world, &folder)?);
         let names = world.edition().agencies().iter().map(|agency| agency.name.clone());
         let unconfirmed = names.filter(|name| !confirmed.contains(name)).collect();
@@ -67,6 +77,7 @@ impl Check {
             world: WorldView::new(&world),
             unconfirmed,
             unusual_limits,
+            links: self.expected.against(&world, &cards),
         })?;
         Ok(ExitCode::SUCCESS)
     }
@@ -80,11 +91,10 @@ fn unusual<T: Serialize>(whose: &str, limits: T, usual: T) -> Result<Vec<String>
         .collect())
 }
 
-/// Returns the agency's name.
-fn check_card(world: &World, path: &Path) -> Result<String> {
+fn check_card(world: &World, path: &Path) -> Result<Card> {
     let card = Card::read(path)?;
     card.check_against(world).map_err(|problem| anyhow!("{}: {problem}", path.display()))?;
-    Ok(card.name.into())
+    Ok(card)
 }
 
 /// Returns the names of the agencies whose keys are here.
@@ -105,6 +115,7 @@ fn check_own_files(world: &World, folder: &WorldFolder) -> Result<Vec<String>> {
 impl fmt::Display for Checked {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}", self.world)?;
+        writeln!(f, "{}", self.links)?;
         for limit in &self.unusual_limits {
             writeln!(f, "An unusual limit: {limit}")?;
         }

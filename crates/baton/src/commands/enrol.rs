@@ -1,6 +1,6 @@
 //! `baton enrol`.
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{num::NonZeroU32, path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
 use baton_setup::{Address, AgencyName, Card, WorldFolder};
@@ -23,6 +23,9 @@ pub struct Enrol {
     /// Where the others reach a server; once for each server that the agency runs
     #[arg(long = "server", value_name = "HOST:PORT")]
     servers: Vec<Address>,
+    /// The link that its servers share, each way, for `baton check` to hold the load against
+    #[arg(long, value_name = "N")]
+    link_mbit_s: Option<NonZeroU32>,
 }
 
 impl Enrol {
@@ -30,6 +33,7 @@ impl Enrol {
         let folder = WorldFolder::new(self.folder);
         let path = folder.card_file(&self.name);
         let card = Card::enrol(&folder, self.name, self.servers)?;
+        let card = Card { link_mbit_s: self.link_mbit_s, ..card };
         card.write(&path)?;
         say(format!("{} has the key {}", card.name, card.key))?;
         say(format!("Send {} to the other agencies, and nothing else.", path.display()))?;

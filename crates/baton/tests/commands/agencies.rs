@@ -96,3 +96,27 @@ fn a_limit_that_the_clerk_has_changed_is_pointed_out() {
     let unusual = json!(["leader_credit_ms = 900 (usually 30)"]);
     assert_eq!(shell.json("check fire")["unusual_limits"], unusual);
 }
+
+#[test]
+fn a_link_that_is_too_small_for_the_expected_load_is_pointed_out() {
+    let shell = Shell::new();
+    for (agency, link) in
+        AGENCIES.into_iter().zip(["--link-mbit-s 20", "--link-mbit-s 1000", "", ""])
+    {
+        shell.ok(&format!("enrol {agency} --name {agency} --server {agency}:7400 {link}"));
+        post(&shell, agency, "clerk", &format!("{agency}.card.toml"));
+    }
+    assemble(&shell, "--grid 2x2");
+    let too_small = |load: &str| {
+        let links = shell.json(&format!("check clerk {load}"))["links"]["agencies"].take();
+        [0, 1, 2, 3].map(|n| links[n]["too_small"] == true)
+    };
+    assert_eq!(too_small(""), [false; 4]);
+    for load in ["--entities 1000000", "--crossings-per-s 20000", "--commands-per-s 50000"] {
+        assert_eq!(too_small(load), [true, false, false, false], "{load}");
+    }
+    assert_eq!(too_small("--entities 1000000 --watchers 1000"), [true, true, false, false]);
+    let said = shell.ends_with(0, "check clerk --entities 1000000").out;
+    assert!(said.contains("WARNING: fire needs") && !said.contains("WARNING: health"), "{said}");
+    shell.fails("enrol none --name none --link-mbit-s 0", "--link-mbit-s");
+}

@@ -1,0 +1,86 @@
+//! Whether the load that is expected will fit the links that the agencies' cards declare.
+
+use std::{fmt, num::NonZeroU32};
+
+use baton_protocol::World;
+use baton_setup::{Card, LINK_HEADROOM, Load};
+use serde::Serialize;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "The load to expect, in the whole world at its busiest")]
+pub struct Expected {
+    /// So many entities, which move and are commanded as in an evacuation
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    entities: u64,
+    /// Border crossings a second [default: one for each 140 entities]
+    #[arg(long, value_name = "N")]
+    crossings_per_s: Option<u64>,
+    /// Commands a second [default: one for each 100 entities]
+    #[arg(long, value_name = "N")]
+    commands_per_s: Option<u64>,
+    /// How many clients follow or command each region, such as gateways and recorders
+    #[arg(long, value_name = "N", default_value_t = 5)]
+    watchers: u32,
+}
+
+#[derive(Serialize)]
+pub struct Links {
+    load: Load,
+    /// Those that have seats.
+    agencies: Vec<Link>,
+}
+
+#[derive(Serialize)]
+struct Link {
+    agency: String,
+    needs_mbit_s: u64,
+    /// Absent if we have no card that says.
+    has_mbit_s: Option<NonZeroU32>,
+    too_small: bool,
+}
+
+impl Expected {
+    pub fn against(&self, world: &World, cards: &[Card]) -> Links {
+        let usual = Load::like_an_evacuation(self.entities, self.watchers);
+        let load = Load {
+            crossings_per_s: self.crossings_per_s.unwrap_or(usual.crossings_per_s),
+            commands_per_s: self.commands_per_s.unwrap_or(usual.commands_per_s),
+            ..usual
+        };
+        let link = |id| {
+            let agency = world.edition().agency(id).name.clone();
+            let needs_mbit_s = (LINK_HEADROOM * load.mbit_s(world, id)).ceil() as u64;
+            let its_cards = cards.iter().filter(|card| *card.name == agency);
+            let has_mbit_s = its_cards.filter_map(|card| card.link_mbit_s).min();
+            let too_small = has_mbit_s.is_some_and(|has| u64::from(has.get()) < needs_mbit_s);
+            Link { agency, needs_mbit_s, has_mbit_s, too_small }
+        };
+        let agencies = world.edition().agency_ids().map(link).filter(|it| it.needs_mbit_s > 0);
+        Links { load, agencies: agencies.collect() }
+    }
+}
+
+impl fmt::Display for Links {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.load {
+            Load { crossings_per_s: 0, commands_per_s: 0, turns_per_s: 0, .. } => {
+                writeln!(f, "Links, for an empty world (say what you expect with --entities):")
+            }
+            Load { crossings_per_s, commands_per_s, .. } => writeln!(
+                f,
+                "Links, for {crossings_per_s} crossings and {commands_per_s} commands a second:"
+            ),
+        }?;
+        for Link { agency, needs_mbit_s, has_mbit_s, too_small } in &self.agencies {
+            let warning = if *too_small { "WARNING: " } else { "" };
+            let has =
+                has_mbit_s.map_or("no card here gives its link".into(), |n| format!("has {n}"));
+            writeln!(f, "  {warning}{agency} needs {needs_mbit_s} Mbit/s each way, and {has}")?;
+        }
+        if self.agencies.iter().any(|link| link.too_small) {
+            writeln!(f, "Handoffs will wait for a link that is too small. Get a larger one, or")?;
+            writeln!(f, "enrol that agency with fewer servers, so that it gets fewer seats.")?;
+        }
+        Ok(())
+    }
+}
