@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use baton_protocol::*;
 use block_sender::{BlockSender, Parcel};
+use bytes::Bytes;
 
 use crate::{
     store::Store,
@@ -130,10 +131,11 @@ impl Subscribers {
         self.behind.extract_if(all, |_, _| true).for_each(drop);
     }
 
+    /// `events` are the block's own, packed.
     pub fn on_block(
         &mut self,
         now: Moment,
-        block: CertifiedBlock,
+        (block, events): (CertifiedBlock, Bytes),
         shares: &mut Shares,
         out: &mut dyn Outlet,
     ) {
@@ -141,7 +143,7 @@ impl Subscribers {
         let Some(level) = self.level.get_mut(&region).filter(|level| !level.is_empty()) else {
             return;
         };
-        let parcel = Parcel::from(block);
+        let parcel = Parcel::with_packed(block, events);
         level.retain(|link, owed| {
             let Some(payer) = owed.payer(*link) else { return false };
             owed.is_heavy = parcel.size >= BULK_ROOM_BYTES;

@@ -102,6 +102,11 @@ impl PackedBlock {
         }
     }
 
+    /// For events from [`pack_changes`] that are known to be the header's.
+    pub fn of_true_events(commit: Arc<Commit>, events: Bytes) -> Self {
+        Self { hash: commit.header.changes, commit, events }
+    }
+
     pub fn header(&self) -> &Hashed<Header> {
         &self.commit.header
     }

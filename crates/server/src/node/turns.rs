@@ -42,12 +42,12 @@ impl Node {
                 self.sender.add(others, envelope);
             }
             Effect::Log(record) => {
-                self.store.append(region, &record);
+                let events = self.store.append(region, &record);
                 // Subscribers get the block before our log is synced. It is durable already,
                 // because a quorum synced their locks before they precommitted it.
-                if let LogRecord::Commit { decided, changes } = record {
+                if let (LogRecord::Commit { decided, changes }, Some(events)) = (record, events) {
                     let block = CertifiedBlock { commit: decided.commit, changes };
-                    self.subscribers.on_block(now, block, &mut self.shares, out);
+                    self.subscribers.on_block(now, (block, events), &mut self.shares, out);
                 }
             }
             Effect::Sign(vote) => self.unsealed.logged.push(vote),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use baton_group::LogRecord;
 use baton_protocol::*;
+use bytes::Bytes;
 
 use super::{
     Store,
@@ -13,7 +14,8 @@ use super::{
 };
 
 impl Store {
-    pub fn append(&mut self, region: RegionId, record: &LogRecord) {
+    /// For a commit, returns its packed events, which subscribers can be sent as they are.
+    pub fn append(&mut self, region: RegionId, record: &LogRecord) -> Option<Bytes> {
         let entry = match record {
             LogRecord::Commit { decided, changes } => {
                 let header = &decided.commit.header;
@@ -22,7 +24,8 @@ impl Store {
                     .and_then(|lock| Body::locked(region, lock, self.log.end.segment))
                     .unwrap_or_else(|| Body::packed(&self.world, header, &decided.inputs));
                 let events = pack_events(&self.world, header, changes);
-                return self.append_commit(&decided.commit, body, events);
+                self.append_commit(&decided.commit, body, events.clone());
+                return Some(events);
             }
             LogRecord::Lock { block, polka } => {
                 let prevote = block.header.vote(polka.round, VoteKind::Prevote);
@@ -33,6 +36,7 @@ impl Store {
         };
         let extent = self.log.append(&entry);
         self.index.note_record(region, record, extent);
+        None
     }
 
     pub fn append_past(&mut self, CertifiedBlock { commit, changes }: CertifiedBlock) {
@@ -40,7 +44,7 @@ impl Store {
         self.append_commit(&commit, Body::Past(commit.header.clone()), events);
     }
 
-    pub(super) fn append_commit(&mut self, commit: &Arc<Commit>, body: Body, events: bytes::Bytes) {
+    pub(super) fn append_commit(&mut self, commit: &Arc<Commit>, body: Body, events: Bytes) {
         let certificate = self.certificates.hold(commit.vote(), &commit.certificate);
         let extent = self.log.append(&Entry::Commit { body, certificate, events });
         self.index.note_commit(commit, extent);

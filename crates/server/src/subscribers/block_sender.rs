@@ -4,6 +4,7 @@
 use std::{cell::OnceCell, collections::BTreeMap, sync::Arc};
 
 use baton_protocol::*;
+use bytes::Bytes;
 
 /// A block, in whichever forms its subscribers have needed so far.
 pub(super) struct Parcel {
@@ -17,6 +18,13 @@ pub(super) struct Parcel {
 impl From<CertifiedBlock> for Parcel {
     fn from(block: CertifiedBlock) -> Self {
         Self { size: encoded_len(&block), block, packed: OnceCell::new(), plain: OnceCell::new() }
+    }
+}
+
+impl Parcel {
+    pub fn with_packed(block: CertifiedBlock, events: Bytes) -> Self {
+        let packed = PackedBlock::of_true_events(block.commit.clone(), events).into();
+        Self { packed, ..block.into() }
     }
 }
 
