@@ -3,11 +3,15 @@
 
 use crate::*;
 
-/// The most that the blocks of one packed frame may take in Borsh. A longer block is sent plain.
-pub const PACKED_BLOCKS_BYTES_MAX: usize = 16 << 20;
 /// The most fields that a client's plain frame may have. No command has more than one for every
 /// three bytes.
 const REQUEST_FIELDS_MAX: usize = CLIENT_FRAME_BYTES_MAX / 3;
+
+/// The most that blocks may take in Borsh, if they take this many bytes when packed. It follows the
+/// packed length because a client has no shares: a server must spend its link to spend a client's time.
+pub fn unpacked_blocks_max(packed_bytes: usize) -> usize {
+    ((16 << 10) + 32 * packed_bytes).min(16 << 20)
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum FrameError {
@@ -40,7 +44,7 @@ impl Request {
 }
 
 impl FramePacker {
-    /// Packs blocks that take at most [`PACKED_BLOCKS_BYTES_MAX`] together.
+    /// Packs blocks that are together within [`unpacked_blocks_max`] of their events.
     pub fn pack_blocks(&mut self, world: &World, blocks: &[PackedBlock], frame: &mut Vec<u8>) {
         self.pack(world, frame, |to| to.list(blocks, |to, block| block.pack(to)));
     }
@@ -52,7 +56,7 @@ impl FrameUnpacker {
         if !is_packed(frame) {
             return Ok(vec![decode(frame)?]);
         }
-        let bytes_max = size_of::<u32>() + PACKED_BLOCKS_BYTES_MAX;
+        let bytes_max = size_of::<u32>() + unpacked_blocks_max(frame.len());
         let blocks = self.unpack::<Vec<CertifiedBlock>>(world, frame, bytes_max).0?;
         Ok(blocks.into_iter().flatten().map(Response::Block).collect())
     }

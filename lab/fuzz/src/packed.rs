@@ -44,6 +44,11 @@ impl Ends {
 
     fn carry_response(&mut self, response: Response) {
         let Response::Block(block) = &response else { return };
+        if encoded_len(block)
+            > unpacked_blocks_max(PackedBlock::new(&TOWN.world, block).event_bytes())
+        {
+            return;
+        }
         let frame = write_block(&mut self.0, block);
         assert_eq!(self.1.responses(&TOWN.world, &frame).unwrap(), [response]);
     }

@@ -111,9 +111,9 @@ impl PackedBlock {
         &self.commit.header
     }
 
-    /// Its length if a connection's memory saves nothing of its header and certificate.
-    pub fn bytes_at_most(&self) -> usize {
-        self.events.len() + encoded_len(&self.commit)
+    /// The length of its packed events.
+    pub fn event_bytes(&self) -> usize {
+        self.events.len()
     }
 
     /// Writes what [`CertifiedBlock`] unpacks from.

@@ -31,7 +31,7 @@ impl Parcel {
 #[derive(Default)]
 struct Pending {
     blocks: Vec<PackedBlock>,
-    /// Their length in Borsh, and about how long they will be when packed.
+    /// Their length in Borsh, and that of their packed events.
     size: usize,
     bytes: usize,
 }
@@ -54,22 +54,27 @@ impl BlockSender {
         out.backlog(to) + self.pending.get(&to).map_or(0, |pending| pending.bytes)
     }
 
-    /// Returns about how many bytes it will take on the link.
+    /// Returns how many bytes it will take on the link, if nothing of its commit is saved.
     pub fn send(&mut self, to: Link, parcel: &Parcel, out: &mut dyn Outlet) -> usize {
         let Parcel { block, size, packed, plain } = parcel;
-        if *size > PACKED_BLOCKS_BYTES_MAX || !out.carries_packed(to) {
+        let packed = out
+            .carries_packed(to)
+            .then(|| packed.get_or_init(|| PackedBlock::new(&self.world, block)))
+            .filter(|packed| *size <= unpacked_blocks_max(packed.event_bytes()));
+        let Some(packed) = packed else {
             let frame = plain.get_or_init(|| encode(&Response::Block(block.clone())));
             self.send_plain(to, frame, out);
             return frame.len();
-        }
-        if self.pending.get(&to).is_some_and(|it| it.size + size > PACKED_BLOCKS_BYTES_MAX) {
+        };
+        let bytes = packed.event_bytes();
+        let is_full = |it: &Pending| it.size + size > unpacked_blocks_max(it.bytes + bytes);
+        if self.pending.get(&to).is_some_and(is_full) {
             self.flush(to, out);
         }
-        let packed = packed.get_or_init(|| PackedBlock::new(&self.world, block));
-        let (pending, bytes) = (self.pending.entry(to).or_default(), packed.bytes_at_most());
+        let pending = self.pending.entry(to).or_default();
         pending.blocks.push(packed.clone());
         (pending.size, pending.bytes) = (pending.size + size, pending.bytes + bytes);
-        bytes
+        bytes + (size - block.changes.len())
     }
 
     /// Sends a frame after the blocks that are already due to this client.
@@ -95,5 +100,56 @@ impl BlockSender {
     pub fn forget(&mut self, link: Link) {
         self.packers.remove(&link);
         self.pending.remove(&link);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::testing::Fixture;
+
+    use super::*;
+
+    struct Socket(Vec<Vec<u8>>);
+
+    impl Outlet for Socket {
+        fn send(&mut self, _: Link, frame: &[u8]) {
+            self.0.push(frame.to_vec());
+        }
+
+        fn backlog(&self, _: Link) -> usize {
+            0
+        }
+
+        fn carries_packed(&self, _: Link) -> bool {
+            true
+        }
+    }
+
+    /// Its entities share a route of so many points, which is packed only once.
+    fn block(fixture: &Fixture, entities: usize, points: usize) -> CertifiedBlock {
+        let plan = Plan::Route(vec![Point::default(); points].into());
+        let entity = Entity { plan, ..Entity::still(Kind::Person, AgencyId(0), Point::default()) };
+        let changes = encode(&vec![vec![Event::Spawned(entity.into()); entities]]).into();
+        CertifiedBlock { commit: fixture.certify(Header::default()).into(), changes }
+    }
+
+    #[test]
+    fn a_client_refuses_a_frame_that_grows_too_much_and_an_honest_server_sends_none() {
+        let fixture = Fixture::grid(1, 1, 1);
+        let (world, bomb) = (&fixture.world, block(&fixture, 500, 1_000));
+        let mut frame = Vec::new();
+        FramePacker::default().pack_blocks(world, &[PackedBlock::new(world, &bomb)], &mut frame);
+        assert!(FrameUnpacker::default().responses(world, &frame).is_err());
+
+        let mut blocks = vec![block(&fixture, 0, 0); 200];
+        blocks.extend([bomb, block(&fixture, 500, 2)]);
+        let (mut sender, mut socket) = (BlockSender::new(world.clone()), Socket(Vec::new()));
+        let client = Link::Client { agency: AgencyId(0), connection: 0 };
+        blocks.iter().for_each(|it| _ = sender.send(client, &it.clone().into(), &mut socket));
+        sender.flush_all(&mut socket);
+        let mut unpacker = FrameUnpacker::default();
+        let read = socket.0.iter().flat_map(|frame| unpacker.responses(world, frame).unwrap());
+        assert!(read.eq(blocks.into_iter().map(Response::Block)));
+        assert_eq!(socket.0.iter().filter(|frame| !is_packed(frame)).count(), 1);
     }
 }

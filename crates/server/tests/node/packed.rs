@@ -263,3 +263,18 @@ fn packed_commands_are_held_to_the_length_of_a_plain_frame() {
         assert_eq!(Request::read(world, &request.packed(world)).0.ok(), fits.then_some(request));
     }
 }
+
+#[test]
+fn a_short_frame_is_paid_for_by_what_it_unpacks_to() {
+    let mut cluster = Cluster::new();
+    let mut answers_after = |bytes| {
+        cluster.run_ms(1_000);
+        let slices = vec![crammed(&cluster, slice_of(&cluster, bytes)); 20];
+        let mut frames = Vec::from_iter(slices.into_iter().chain([crammed(&cluster, ASK)]));
+        frames.iter_mut().for_each(|frame| frame[0] |= Class::BULK_MARK);
+        let socket = after(&mut cluster, frames.into_iter().map(from_mate));
+        socket.to(Link::Server(MATE)).count()
+    };
+    assert!(answers_after(1) > 0);
+    assert_eq!(answers_after(1 << 19), 0);
+}

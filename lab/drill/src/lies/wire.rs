@@ -34,7 +34,7 @@ pub(super) fn packed(world: &World, response: &Response) -> Option<Vec<u8>> {
     let Response::Block(block) = response else { return None };
     let (blocks, mut frame) = ([PackedBlock::new(world, block)], Vec::new());
     FramePacker::without_memory().pack_blocks(world, &blocks, &mut frame);
-    (encoded_len(block) <= PACKED_BLOCKS_BYTES_MAX).then_some(frame)
+    (encoded_len(block) <= unpacked_blocks_max(frame.len())).then_some(frame)
 }
 
 /// Catches what the node sends.
