@@ -75,3 +75,20 @@ fn a_long_queue_leaves_its_agency_budget_for_its_other_entities() {
     assert_eq!(land.views[B.index()].live.len(), 200);
     assert_eq!(land.throttled(), []);
 }
+
+/// Regions of 100 m have ten times the crossings for each person that those of 1 km have, so this is
+/// as busy as half a million people in the world that `baton init` makes.
+#[test]
+fn closing_a_region_of_a_busy_world_throttles_nobody() {
+    let person = |n: i32| {
+        let at = Point { x: n % 250 * 800 + 400, y: n / 250 * 1_000 + 500 };
+        let wanderer = at_speed(Person, at, 1_400, Plan::Wander { turn_ticks: 600 });
+        Entity { agency: AgencyId(n as u16 % 4), ..wanderer }
+    };
+    let mut land = Land::with_default_quotas(&Vec::from_iter((0..50_000).map(person)));
+    land.close(B, &[Person]);
+    land.run_unchecked(240 * HZ);
+    let waits = |it: &&Entity| matches!(it.status, Status::Refused { .. });
+    assert!(land.views[A.index()].live.values().filter(waits).count() > 4_000);
+    assert_eq!(land.throttled(), []);
+}
