@@ -23,6 +23,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [rate-limits](rate-limits.md): a sender pays for what it makes a server decode, and votes have a lane of their own.
 - [transport-rate-limits](transport-rate-limits.md): each agency pays for the reads, handshakes and memory that it causes.
 - [work-quotas](work-quotas.md): quotas bound an agency's bytes, motion, ids and room at borders, as well as its entities and commands.
+- [lending](lending.md): an agency has one allowance for a patch, which goes where it is needed; and refused entities wait in a queue.
 - [downloads](downloads.md): each chunk of a checkpoint proves itself through BLAKE3's own tree, so a liar cannot spoil a download.
 - [second-attack](second-attack.md): what a fresh attack on these limits found, and what was fixed.
 - [floods](floods.md): why floods got leaders replaced; time slices, and a share of the link.

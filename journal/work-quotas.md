@@ -1,5 +1,7 @@
 # Quotas on work
 
+These quotas also stopped honest agencies. [`lending.md`](lending.md) has what changed since.
+
 **The problem.** Quotas counted entities and commands. A review had one agency spawn a thousand vehicles with 4 KiB of attributes that patrolled
 over a border, and every server wrote 120 MB/s, also after the client had gone. All agencies also shared a region's ids and a border's room.
 
