@@ -38,3 +38,51 @@ reordering single frames, which no real connection does.
 
 **A wrong guess.** A receiver passes over frames that were packed for the previous connection, since their sender may be honest. At first it
 passed over them unseen, and the test that sends nine bytes of 0xff found that junk then went unpunished. Their framing is now checked.
+
+**A hole that packing opened.** A client drops unchecked any block that no reader wants. Once a few hundred bytes could unpack to 16 MiB, a server
+could have kept a client busy at no cost to its own link. A client now unpacks at most 32 times a frame's length, and a block that packs better than that goes plain.
+
+## What it gave
+
+One short run each, on a loaded machine and in a development build, so only the bytes count.
+
+| scenario | before | after | between servers | to clients | from clients | busiest agency, Mbit/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| evacuation, 12 s | 142 MB/s | 37.6 | 15.2 | 18.8 | 3.7 | 117, then 31 |
+| field, 12 s | | 38.4 | 15.2 | 19.6 | 3.7 | 29 |
+| stampede | 203 MB/s (6e62f66) | 54.5 | 21.7 | 29.4 | 3.5 | 322, then 68 |
+
+The figures after include proposing on the polka, and two changes that are not packing. Read-only clients now draw their first seat, where all began at
+seat 0. And a mate's server is shown each head once, where it was shown 27 times.
+
+Packing is not free. Functions with "pack" in their names were 10% of the servers' samples in the evacuation, with the log's packing among them and their
+allocations not. What it saves in TLS and in the kernel was not measured apart.
+
+This is where the servers' bytes went in field, counted inside the packer, as parts of all that they sent:
+
+| | part | of which |
+| --- | --- | --- |
+| blocks for clients | 61% | events 42, Merkle nodes 9, signatures 4 |
+| stream slices | 22% | headers, heads and batches 10, Merkle nodes 8, signatures 4 |
+| votes | 14% | proposals with their outlines 9, other votes 4, signatures 2 |
+| heads | 3% | |
+
+A prevote or precommit takes 14 bytes before its share of a signature, where it took 260 with it. A proposal takes about 250, nearly all the hashes of its inputs.
+
+## Tried, or left out
+
+- **Sorting a flush's leaves,** with precommits first and by region, was meant to shorten certificates' paths. It gave 38.9 MB/s against 37.9, and the Merkle nodes
+  in slices did not change. It was not kept.
+- **One copy of a slice, and hashes from the others,** would save about 3 MB/s. But f+1 copies are sent so that one honest sender is enough. With one copy,
+  a silent sender costs a round trip, and it is the handoffs during faults that are measured. Erasure coding avoids that, but only for the batches, which
+  are the smaller part of a calm slice. It was not built.
+- **A block of only answers and departures, for clients that command,** would save about 4 MB/s by the recoding. The header would have to commit to that part, every
+  replica would hash it, and an answer would no longer come with its whole block. It was not built, and is the largest saving left.
+- **Six-byte names for an outline's inputs** would save about 2.6 MB/s by the recoding, and halve the votes' connection. The receiver would have to look them up in its
+  mempool, so this cannot be done beneath the messages. It was not built.
+
+## Tests
+
+The fuzz target `packed` ran 2.4 million inputs in 21 minutes of one core, and found nothing. Five planted bugs are in `lab/planted/packing.toml`.
+
+The simulator's test that every forgery is refused failed once, because it knew forged blocks by their plain bytes and liars had begun to pack them. It now knows both forms.
