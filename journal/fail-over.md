@@ -3,7 +3,7 @@
 **The problem.** Whatever a leader is allowed to be late, its region stalls for when it stops. But if it is allowed too little, honest leaders are
 deposed whenever the machine or the network hiccups, and each change is a stall too.
 
-**The rule** (`group/src/watch.rs`, `turn.rs`). A block is late by whatever it takes beyond the allowance, which is 10 ms + 1.5 x (the round trip +
+**The rule,** as it was before [`judging-leaders.md`](judging-leaders.md). A block is late by whatever it takes beyond the allowance, which is 10 ms + 1.5 x (the round trip +
 our own lag). Lateness is a debt, and the leader goes when that reaches its credit. The credit is `limits.leader_credit_ms`, or twice this server's
 worst hiccup of the last seconds if that is more.
 

@@ -1,0 +1,84 @@
+# Judging leaders against their mates
+
+**The problem.** A review found four faults in how a leader was judged, and distance showed two more.
+
+- A leader that announced its blocks 16 heights early could censor for ever, since omissions were judged by when an outline arrived.
+- An agency's key alone could depose honest leaders, by making a leader pay for forwarded lists in another order than their forwarder had.
+- When the only clean seat of a group was the one that had just failed, the group went round to it and waited again.
+- Commands that only the leader was given cost every block a round trip.
+- At a round trip of 30 ms a leader could be 40 ms late for ever. The allowance was 55 ms, to cover queues that four estimates had not yet seen.
+- Those estimates came from heartbeats, five a second. A delay that began at once deposed every leader before it was measured.
+
+The last two pull against each other, as long as a replica decides from the clock alone.
+
+## The design
+
+[`liveness.md`](../docs/liveness.md#judging-leaders) has the rules and the argument. The one new idea is to **ask before blaming**. A replica whose leader is overdue
+probes its mates, and does not give up while a quorum's echoes are overdue too. The probe's round trip overlaps the credit, so it adds 10 ms to a fail-over
+at 30 ms. It lets the allowance fall from 55 ms to 17.5. The same echo is the receipt for a forwarded input, so no signal is needed from the sender's queue.
+
+| before | now |
+| --- | --- |
+| queueing, worst queueing, lag and worst lag, each in its own sums | one delay, from heartbeats, with our own hiccups as its floor |
+| `convicted`, `was_carried` | one height up to which the leader is refused |
+| `missed_by`, booked at the commit | a missed deadline uses up the credit |
+| an amnesty after a lap of failed rounds | a seat that has failed lately is no reason to pass over a liar |
+| a forward is taken to arrive within a timeout | it has arrived when it is echoed |
+| missing inputs get a round trip, whatever their size | and a second for every 2 MB |
+
+There are three new rules: the probe, that a leader makes up for its last block's lateness, and that it sends commands unasked. So there are fewer estimates, but not much less code.
+
+## What it costs a tick
+
+Real nodes in made-up time, at a round trip of 30 ms, with disks and processors that take no time. A tick is usually committed 16 ms after it is due.
+`cargo test -p baton-drill --test leaders each_bad -- --nocapture`:
+
+| the leader | the latest tick, ms |
+| --- | --- |
+| silent, 150 ms late, or replaying | 98 |
+| 40 ms late | 81 |
+| equivocating | 41 |
+| censoring, or announcing early | 35 |
+
+With commands given only to the leader in every tick, the worst tick lag fell from 100 to 36 ms, and from 239 to 157 at 70 ms (`server/tests/hostile/measured.rs`).
+
+## How much to allow for queues
+
+`server/tests/overload.rs` starves two servers of four, and demands no change of leader. The first design failed it. We ran it with several streams of dice, so as not to
+fit one seed. We also ran the test of how late a liar can be among overloaded mates, which gave 340 and 740 ms before.
+
+| delays in the allowance | in the credit | repaid by a good block | the delay fades by | runs without a change | a liar can be late by, ms |
+| --- | --- | --- | --- | --- | --- |
+| 2 | 6 | 1 | at once | 0 of 6 | |
+| 4 | 6 | 1 | at once | 6 of 6 | 410, 890 |
+| 2 | 8 | 8 | at once | 4 of 6 | 340, 740 |
+| 2 | 6 | 1 | 1/16 | 4 of 6 | |
+| 2 | 8 | 1 | 1/32 | 8 of 8 | 340, 890 |
+| **2** | **8** | **4** | **1/16** | **8 of 8** | **340, 740** |
+
+So the wish to drop the fading was a wrong guess. Taking the greater of the delay and the probe's excuse, in place of their sum, failed six runs of six.
+
+## What failed on the way
+
+- **Former liars passed each other over, for 1.3 to 2 s at every height.** With real processes, three of a group's seats had lied in turn. Two had never heard of their own
+  conviction, so each took itself for the one clean seat. The amnesty had hidden that, and we had removed it. A replica no longer counts itself, and a lap that fails marks every seat as failed.
+- **A block that was old on arrival deposed an honest leader** when every link became slow. The votes had been slow and not the block, so nobody had probed. A height that is overdue now probes too.
+- **A flood deposed an honest leader** once commands were sent unasked. The likely cause is that they used up the share that real forwards need. They now count against the limit on forwarding, and the test passes.
+- **A replica that had been paused caught up too slowly,** because its pause lengthened its retries for seconds. A pause now only moves the time from which the leader is judged.
+- Seed 3090814 failed once, on a version that was never merged. Its message was lost, and it passes since other changes have altered its draws. Its cause is not known.
+
+## The simulator's new liars
+
+`announce` proposes blocks that run up to 40 ticks ahead of the clock. With the first fault planted again, 3 of seeds 2000 to 2899 failed. `frame` withholds its prevotes and gives a leader
+and one mate different lists, and in a siege the judge lets no honest leader be deposed. With a leader that ignored what its mates had forwarded, none of those seeds failed
+for it. So its random strikes are weaker than the planned ones in `lab/drill/tests/leaders`, which need more regions than the simulator's worlds have.
+
+## What stays, and what is left
+
+- **`forward_limit.rs` stays,** though nothing is dropped any more. Quotas bound an agency in each region, but allow a long list in all of a leader's regions at once. Each goes to
+  three mates. Only a limit for the whole server keeps that off the link.
+- **The next seat could propose as it gives up,** and save one more hop. A logged proposal would then have to stop counting as entry into its round, both on a restart and for its mates. It is not built.
+- **A leader can delay its prevote** by up to a step, if it also keeps its block from one mate. This is reasoned, and nothing judges it.
+- **Leaders still gather.** A seat that loses the lead gets it back only when others fail.
+- **Why an equivocating agency stalled regions for 1 s at full size is not known.** One guess is that proofs against its servers were dropped by the rate limit on evidence, so that
+  replicas disagreed about whom to pass over. Such disagreement gave stalls of that length above.
