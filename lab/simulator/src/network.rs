@@ -3,7 +3,11 @@
 //! Between servers, bad weather also loses, repeats and reorders single frames, which is more than
 //! TCP can do. A client's connection stays in order, and there a loss breaks it.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    time::Duration,
+};
 
 use baton_drill::lies::Forgery;
 use baton_protocol::*;
@@ -12,6 +16,8 @@ use bytes::Bytes;
 use crate::{
     clients::ROAMER,
     dice::{Dice, ms},
+    inbox::Inbox,
+    links::Links,
 };
 
 /// As the transport's own.
@@ -110,13 +116,14 @@ pub struct Network {
     servers: usize,
     lanes: Vec<Vec<Lane>>,
     host_states: Vec<HostState>,
-    inboxes: Vec<BTreeMap<(Moment, u64), LinkEvent>>,
+    inboxes: Vec<Inbox>,
+    pub links: Links,
     spells: Vec<Spell>,
     spell_max: Duration,
     pub weather: Vec<Weather>,
     /// What the liars say is wrong with the frames that they have forged.
     pub forgeries: BTreeMap<Bytes, Forgery>,
-    /// Numbers connections, and events that arrive at one moment.
+    /// Numbers connections.
     count: u64,
 }
 
@@ -133,7 +140,7 @@ impl Network {
         let mut lane = |_| Lane { latency: latency + dice.up_to(latency / 2), ..Lane::default() };
         let lanes = (0..hosts).map(|_| (0..hosts).map(&mut lane).collect()).collect();
         let (host_states, inboxes) =
-            (vec![HostState::Running; hosts], vec![BTreeMap::new(); hosts]);
+            (vec![HostState::Running; hosts], vec![Inbox::default(); hosts]);
         let (spells, spell_max) = (vec![Spell::default(); clients], kept - RESPITE);
         Self {
             dice,
@@ -141,6 +148,7 @@ impl Network {
             lanes,
             host_states,
             inboxes,
+            links: Links::default(),
             spells,
             spell_max,
             weather: Vec::new(),
@@ -171,12 +179,41 @@ impl Network {
     }
 
     pub fn backlog(&self, from: Host, link: Link) -> usize {
-        let stalled = |to: Host| self.lanes[from][to].stalled.iter().map(Bytes::len).sum();
-        self.far_end(from, link).map_or(0, stalled)
+        let Some(to) = self.far_end(from, link) else { return 0 };
+        let stalled = self.lanes[from][to].stalled.iter();
+        let bulk = stalled.filter(|frame| self.class(from, link, frame) == Class::Bulk);
+        bulk.map(Bytes::len).sum::<usize>() + self.links.backlog(from, to)
+    }
+
+    fn class(&self, from: Host, link: Link, frame: &[u8]) -> Class {
+        if from < self.servers { Class::of(link, frame) } else { Class::Bulk }
     }
 
     pub fn send(&mut self, now: Moment, from: Host, link: Link, frame: Bytes) {
         let Some(to) = self.far_end(from, link) else { return };
+        if self.links.limit(from, to) {
+            self.links.queue(now, self.class(from, link, &frame), (from, to), frame);
+            self.move_links(now);
+        } else {
+            self.send_on(now, from, to, frame);
+        }
+    }
+
+    pub fn move_links(&mut self, now: Moment) {
+        for (at, from, to, frame) in self.links.take_sent(now) {
+            self.send_on(at, from, to, frame);
+        }
+    }
+
+    /// Does what a host asked of its transport in one turn, apart from sending.
+    pub fn heed(&mut self, now: Moment, host: Host, wishes: Wishes) {
+        self.inboxes[host].paused = wishes.paused;
+        for link in wishes.closed {
+            self.far_end(host, link).into_iter().for_each(|peer| self.close(now, host, peer));
+        }
+    }
+
+    fn send_on(&mut self, now: Moment, from: Host, to: Host, frame: Bytes) {
         if self.is_cut(now, from, to) || !self.lanes[from][to].stalled.is_empty() {
             self.lanes[from][to].stalled.push(frame);
         } else {
@@ -270,19 +307,16 @@ impl Network {
 
     fn deliver(&mut self, at: Moment, to: Host, event: LinkEvent) {
         if matches!(self.host_states[to], HostState::Running | HostState::Paused) {
-            self.count += 1;
-            self.inboxes[to].insert((at, self.count), event);
+            self.inboxes[to].push(at, event);
         }
     }
 
     pub fn next_arrival(&self, host: Host) -> Moment {
-        self.inboxes[host].first_key_value().map_or(Moment::NEVER, |((at, _), _)| *at)
+        self.inboxes[host].next_arrival()
     }
 
     pub fn receive(&mut self, now: Moment, host: Host) -> Vec<LinkEvent> {
-        let arrived =
-            || Some(self.inboxes[host].first_entry().filter(|e| e.key().0 <= now)?.remove());
-        std::iter::from_fn(arrived).collect()
+        self.inboxes[host].receive(now)
     }
 
     pub fn set_host_state(&mut self, now: Moment, host: Host, host_state: HostState) {
@@ -292,7 +326,7 @@ impl Network {
             (0..self.host_states.len()).for_each(|peer| self.close(now, host, peer));
         }
         if matches!(host_state, HostState::Stopped | HostState::Dark) {
-            self.inboxes[host].clear();
+            self.inboxes[host] = Inbox::default();
         }
         self.host_states[host] = host_state;
     }
@@ -302,6 +336,7 @@ impl Network {
             let lane = &mut self.lanes[from][to];
             if let Some(connection) = lane.connection.take() {
                 lane.stalled.clear();
+                self.links.clear(from, to);
                 (lane.heard, lane.down_reported) = (now, true);
                 self.deliver_in_order(now, from, to, LinkEvent::Down(self.link(from, connection)));
             }
@@ -359,6 +394,19 @@ pub struct Outbox<'a> {
     pub network: &'a Network,
     pub host: Host,
     pub frames: Vec<(Link, Bytes)>,
+    pub wishes: Wishes,
+}
+
+#[derive(Default)]
+pub struct Wishes {
+    paused: BTreeSet<(Link, Class)>,
+    closed: Vec<Link>,
+}
+
+impl<'a> Outbox<'a> {
+    pub fn new(network: &'a Network, host: Host) -> Self {
+        Self { network, host, frames: Vec::new(), wishes: Wishes::default() }
+    }
 }
 
 impl Outlet for Outbox<'_> {
@@ -372,6 +420,14 @@ impl Outlet for Outbox<'_> {
 
     fn backlog(&self, to: Link) -> usize {
         self.network.backlog(self.host, to)
+    }
+
+    fn pause(&mut self, from: Link, class: Class) {
+        self.wishes.paused.insert((from, class));
+    }
+
+    fn close(&mut self, link: Link) {
+        self.wishes.closed.push(link);
     }
 }
 

@@ -40,6 +40,8 @@ pub(crate) enum Seen {
     ServersLeftLying,
     BesiegersGone,
     FalseEvidenceIgnored,
+    LinksShrunk,
+    FramesDelayedByLinks,
     GroupsOfSevenOrMore,
     WorldsWithEd25519,
 }

@@ -148,7 +148,8 @@ fn the_first_seeds_pass_and_meet_every_fault() {
     assert_eq!(summary.passed, 350);
     assert!(summary.idle.is_empty(), "no fault met a handoff in seeds {:?}", summary.idle);
     for (name, count) in summary.tally.counts() {
-        let is_drawn = name.starts_with("fault.") || name.starts_with("plot.");
+        let is_drawn =
+            name.starts_with("fault.") || name.starts_with("plot.") || name.contains("Links");
         assert!(count > 0 || !is_drawn, "{name} never happened");
     }
 }

@@ -206,7 +206,7 @@ impl Server {
         }
         let Some(process) = &mut self.process else { return Ok(()) };
         let (events, clocks) = (network.receive(now, host), self.clock.read(now));
-        let mut out = Outbox { network, host, frames: Vec::new() };
+        let mut out = Outbox::new(network, host);
         let woken = !events.is_empty();
         for event in events {
             let is_honest = matches!(process, Process::Honest(_));
@@ -235,6 +235,7 @@ impl Server {
         let idle = !woken && out.frames.is_empty() && self.alarm <= now;
         self.idle_turns = if idle { self.idle_turns + 1 } else { 0 };
         *frames = out.frames;
+        network.heed(now, host, out.wishes);
         self.attend_to_liar(network);
         Ok(())
     }

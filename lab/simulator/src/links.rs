@@ -1,0 +1,244 @@
+//! Each agency's link, which all its servers share, and which may shrink for a while.
+//!
+//! The transport is not simulated, so this does what the transport promises on a link that is full:
+//! nothing is dropped, votes go before bulk, and connections take turns. The drills test that promise
+//! itself, with real packets.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::{Range, RangeInclusive},
+    time::Duration,
+};
+
+use baton_protocol::*;
+use bytes::Bytes;
+
+use crate::{
+    clients::ROAMER,
+    dice::{Dice, ms},
+    faults::Plot,
+    network::{Host, Hosts},
+};
+
+const FINITE_PERCENT: u32 = 40;
+/// From 16 Mbit/s, which is several times what the largest of these worlds needs.
+const USUAL_BYTES_PER_S: RangeInclusive<u64> = 2_000_000..=32_000_000;
+/// From too little for the votes of one region.
+const SHRUNK_BYTES_PER_S: RangeInclusive<u64> = 2_000..=512_000;
+/// A connection sends this much in one turn.
+const PACKET_BYTES: i64 = 1_500;
+/// A busy link moves on in steps of this much time, and an idle one saves up for no longer.
+const STEP: Duration = ms(1);
+
+#[derive(Debug)]
+pub struct Throttle {
+    /// By agency.
+    victims: Hosts,
+    span: Range<Moment>,
+    bytes_per_s: u64,
+}
+
+/// One way of one link.
+#[derive(Clone, Copy, Default)]
+struct Credit {
+    bytes: i64,
+    /// Votes may run up this much debt, so that they need not wait for the credit that bulk took.
+    burst: i64,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// Each with when it was sent.
+    frames: VecDeque<(Moment, Bytes)>,
+    /// All that is still to go, and how much of the first frame has gone.
+    bytes: usize,
+    progress: usize,
+}
+
+#[derive(Default)]
+pub struct Links {
+    /// By server. It is empty if links are unlimited.
+    agencies: Vec<AgencyId>,
+    /// By agency: its usual rate, and its credit up and down.
+    links: Vec<(u64, [Credit; 2])>,
+    pub throttles: Vec<Throttle>,
+    credited: Moment,
+    queues: BTreeMap<(Class, Host, Host), Queue>,
+    /// The connections that have something to send, in the order of their turns.
+    turns: BTreeMap<Class, VecDeque<(Host, Host)>>,
+    /// Frames that could not leave at once.
+    pub delayed: u64,
+}
+
+impl Links {
+    /// Links shrink only in a storm, and are whole again when it `heals`.
+    pub fn draw(mut dice: Dice, world: &World, plot: Plot, heals: Moment) -> Self {
+        if !dice.percent(FINITE_PERCENT) {
+            return Self::default();
+        }
+        let count = world.edition().agencies().len();
+        let rates = Vec::from_iter((0..count).map(|_| dice.scale(USUAL_BYTES_PER_S)));
+        let agencies = Vec::from_iter(world.edition().servers().iter().map(|it| it.agency));
+        tracing::info!(?rates, ?agencies, "links");
+        let throttles = if plot.is_stormy() { dice.roll(0..4) } else { 0 };
+        let throttle = |_| {
+            let (victim, share) =
+                (dice.pick(&agencies).map(|it| it.index()), dice.among([0, 0, 40, 100]));
+            let victims =
+                (0..count).filter(|n| Some(*n) == victim || dice.percent(share)).collect();
+            let start = Moment(dice.roll(0..heals.0));
+            let span = start..heals.min(start + dice.millis(100..=6_000));
+            Throttle { victims, span, bytes_per_s: dice.scale(SHRUNK_BYTES_PER_S) }
+        };
+        let throttles = (0..throttles).map(throttle).collect();
+        Self { throttles, ..Self::new(agencies, rates) }
+    }
+
+    fn new(agencies: Vec<AgencyId>, bytes_per_s: Vec<u64>) -> Self {
+        let links = bytes_per_s.into_iter().map(|rate| (rate, Default::default())).collect();
+        Self { agencies, links, ..Self::default() }
+    }
+
+    /// Whether frames between these hosts go over any link. Of the clients, only the roamer's do,
+    /// since the others must never be kept waiting for longer than the servers keep history.
+    pub fn limit(&self, from: Host, to: Host) -> bool {
+        let is_exposed =
+            |host: Host| host < self.agencies.len() || host == self.agencies.len() + ROAMER;
+        self.agencies.get(from) != self.agencies.get(to) && is_exposed(from) && is_exposed(to)
+    }
+
+    pub fn queue(&mut self, now: Moment, class: Class, (from, to): (Host, Host), frame: Bytes) {
+        let queue = self.queues.entry((class, from, to)).or_insert_with(|| {
+            self.turns.entry(class).or_default().push_back((from, to));
+            Queue::default()
+        });
+        queue.bytes += frame.len();
+        queue.frames.push_back((now, frame));
+    }
+
+    pub fn backlog(&self, from: Host, to: Host) -> usize {
+        self.queues.get(&(Class::Bulk, from, to)).map_or(0, |queue| queue.bytes)
+    }
+
+    /// Forgets what waits on a connection that has closed.
+    pub fn clear(&mut self, from: Host, to: Host) {
+        for (class, turns) in &mut self.turns {
+            turns.retain(|turn| *turn != (from, to));
+            self.queues.remove(&(*class, from, to));
+        }
+    }
+
+    /// When [`Self::take_sent`] must next be called.
+    pub fn next_turn(&self) -> Moment {
+        if self.queues.is_empty() { Moment::NEVER } else { self.credited + STEP }
+    }
+
+    /// The frames that have now left whole, each with when, from whom and to whom.
+    pub fn take_sent(&mut self, now: Moment) -> Vec<(Moment, Host, Host, Bytes)> {
+        let mut sent = Vec::new();
+        self.credit(now);
+        for class in [Class::Votes, Class::Bulk] {
+            let mut turns = self.turns.remove(&class).unwrap_or_default();
+            // Those that find no credit keep their places, ahead of those that were served.
+            let mut stuck = VecDeque::new();
+            while let Some((from, to)) = turns.pop_front() {
+                if !self.serve(now, (class, from, to), &mut sent) {
+                    stuck.push_back((from, to));
+                } else if self.queues.contains_key(&(class, from, to)) {
+                    turns.push_back((from, to));
+                }
+            }
+            self.turns.insert(class, stuck);
+        }
+        sent
+    }
+
+    fn credit(&mut self, now: Moment) {
+        let (then, now) = (self.credited, self.credited.max(now));
+        self.credited = now;
+        for (agency, (usual, credits)) in self.links.iter_mut().enumerate() {
+            let on =
+                self.throttles.iter().filter(|it| it.victims.has(agency) && it.span.contains(&now));
+            let rate = on.map(|it| it.bytes_per_s).fold(*usual, u64::min);
+            // From the start, so that many short steps lose nothing to rounding.
+            let bytes_by = |at: Moment| (rate * at.0 / 1_000_000) as i64;
+            for credit in credits {
+                credit.burst = bytes_by(Moment(0) + STEP).max(PACKET_BYTES);
+                credit.bytes = (credit.bytes + bytes_by(now) - bytes_by(then)).min(credit.burst);
+            }
+        }
+    }
+
+    /// Sends one packet of a connection, unless a link on its way has no credit.
+    fn serve(
+        &mut self,
+        now: Moment,
+        key @ (class, from, to): (Class, Host, Host),
+        sent: &mut Vec<(Moment, Host, Host, Bytes)>,
+    ) -> bool {
+        let ends =
+            [(from, 0), (to, 1)].map(|(host, way)| Some((self.agencies.get(host)?.index(), way)));
+        let has_credit = |(agency, way): &(usize, usize)| {
+            let Credit { bytes, burst } = self.links[*agency].1[*way];
+            bytes > if class == Class::Votes { -burst } else { 0 }
+        };
+        if !ends.iter().flatten().all(has_credit) {
+            return false;
+        }
+        let queue = self.queues.get_mut(&key).expect("a connection with a turn has a queue");
+        let length = queue.frames[0].1.len();
+        let bytes = (length - queue.progress).min(PACKET_BYTES as usize);
+        (queue.progress, queue.bytes) = (queue.progress + bytes, queue.bytes - bytes);
+        for (agency, way) in ends.into_iter().flatten() {
+            self.links[agency].1[way].bytes -= bytes as i64;
+        }
+        if let Some((at, frame)) = queue.frames.pop_front_if(|_| queue.progress == length) {
+            self.delayed += u64::from(at < now);
+            sent.push((at.max(now), from, to, frame));
+            queue.progress = 0;
+        }
+        if queue.frames.is_empty() {
+            self.queues.remove(&key);
+        }
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Servers 0 and 1 are one agency's, and 2 and 3 each another's. Each link carries 1 MB/s.
+    fn links() -> Links {
+        Links::new([0, 0, 1, 2].map(AgencyId).into(), vec![1_000_000; 3])
+    }
+
+    /// When each frame left in the next 3 s, in hundredths of a second, and its length.
+    fn departures(links: &mut Links) -> Vec<(u64, usize)> {
+        let sent = (1..3_000).flat_map(|step| links.take_sent(Moment(step * 1_000)));
+        sent.map(|(at, _, _, frame)| (at.0.div_ceil(10_000), frame.len())).collect()
+    }
+
+    #[test]
+    fn votes_go_first_and_bulk_shares_what_is_left_of_a_link_either_way() {
+        for [long, short] in [[(0, 2), (1, 3)], [(2, 0), (3, 1)]] {
+            let mut links = links();
+            links.queue(Moment(0), Class::Bulk, long, vec![0; 800_000].into());
+            links.queue(Moment(0), Class::Bulk, short, vec![0; 99_000].into());
+            links.queue(Moment(0), Class::Votes, long, vec![0; 100].into());
+            assert_eq!(links.backlog(long.0, long.1), 800_000);
+            assert_eq!(departures(&mut links), [(1, 100), (20, 99_000), (90, 800_000)]);
+            assert!(links.limit(long.0, long.1) && !links.limit(0, 1));
+        }
+    }
+
+    #[test]
+    fn a_link_that_has_shrunk_catches_up_when_it_returns() {
+        let mut links = links();
+        let (victims, span) = (Hosts::from_iter([1]), Moment(0)..Moment(1_005_000));
+        links.throttles.push(Throttle { victims, span, bytes_per_s: 10_000 });
+        links.queue(Moment(0), Class::Bulk, (0, 2), vec![0; 105_000].into());
+        links.queue(Moment(0), Class::Bulk, (0, 3), vec![0; 5_000].into());
+        assert_eq!(departures(&mut links), [(1, 5_000), (110, 105_000)]);
+    }
+}
