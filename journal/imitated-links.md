@@ -45,6 +45,17 @@ One run each, on a loaded machine, beside one on twelve real machines with large
 What fits its links agrees, and what does not fit collapses in both. But the stampede and the siege are much milder here, and **why is not known**. A buffer ten times
 as large does not explain it: the siege then had 0.68 s. The imitated runs are `field-stampede.toml` and `field-siege.toml`, which also have slow syncs, and a stampede that is `apart`.
 
+## In the simulator
+
+The transport is not simulated, so a simulated link does what the transport promises: votes first, connections in turn, and nothing dropped. The links are drawn
+after all else, so three seeds in five still have none. The first version moved a full link on only every 10 ms, which is a third of a leader's credit. Seed 354 failed with that, and passes with steps of 1 ms.
+
+With links from 16 Mbit/s in every plot, 2 of 1,500 seeds failed, 834 and 933, both sieges: an honest leader was deposed. In 834 the attacker gives a list of 256 KiB to the leader alone. Its six mates all ask for it, which takes half a second on
+its link of 24 Mbit/s, and they allow an eighth of a second. Seed 933 passed once leaders were judged against their mates. 834 did not: a mate assumes 16 Mbit/s *for each* mate.
+
+**That weakness remains.** Allowing each mate the time for all the copies would give a lying leader three times as long to stall, so it was not done unmeasured. Leaders are promised their place only on a link that is large enough to lead, and the
+test had demanded more. So that size now has a name, `leading_bytes_per_s`: calm and besieged worlds draw no smaller link, storms still do, and `baton check` warns of one. To see the failure, take that floor out of `lab/simulator/src/links.rs` and run seed 834.
+
 ## The judge's memory
 
 The judging process of a long run grew by 10 MB a minute. By the sizes of its records, most of that is the drill's and not the audit's: it keeps 48 bytes for each handoff (then 40), 24 for

@@ -101,7 +101,7 @@ fn a_limit_that_the_clerk_has_changed_is_pointed_out() {
 fn a_link_that_is_too_small_for_the_expected_load_is_pointed_out() {
     let shell = Shell::new();
     for (agency, link) in
-        AGENCIES.into_iter().zip(["--link-mbit-s 20", "--link-mbit-s 1000", "", ""])
+        AGENCIES.into_iter().zip(["--link-mbit-s 60", "--link-mbit-s 1000", "--link-mbit-s 40", ""])
     {
         shell.ok(&format!("enrol {agency} --name {agency} --server {agency}:7400 {link}"));
         post(&shell, agency, "clerk", &format!("{agency}.card.toml"));
@@ -111,12 +111,12 @@ fn a_link_that_is_too_small_for_the_expected_load_is_pointed_out() {
         let links = shell.json(&format!("check clerk {load}"))["links"]["agencies"].take();
         [0, 1, 2, 3].map(|n| links[n]["too_small"] == true)
     };
-    assert_eq!(too_small(""), [false; 4]);
-    for load in ["--entities 1000000", "--crossings-per-s 20000", "--commands-per-s 50000"] {
-        assert_eq!(too_small(load), [true, false, false, false], "{load}");
+    assert_eq!(too_small(""), [false, false, true, false], "too small to lead");
+    for load in ["--entities 2000000", "--crossings-per-s 20000", "--commands-per-s 100000"] {
+        assert_eq!(too_small(load), [true, false, true, false], "{load}");
     }
-    assert_eq!(too_small("--entities 1000000 --watchers 1000"), [true, true, false, false]);
-    let said = shell.ends_with(0, "check clerk --entities 1000000").out;
+    assert_eq!(too_small("--entities 2000000 --watchers 1000"), [true, true, true, false]);
+    let said = shell.ends_with(0, "check clerk --entities 2000000").out;
     assert!(said.contains("WARNING: fire needs") && !said.contains("WARNING: health"), "{said}");
     shell.fails("enrol none --name none --link-mbit-s 0", "--link-mbit-s");
 }

@@ -2,6 +2,7 @@
 
 use std::{fmt, num::NonZeroU32};
 
+use baton_group::leading_bytes_per_s;
 use baton_protocol::World;
 use baton_setup::{Card, LINK_HEADROOM, Load};
 use serde::Serialize;
@@ -49,7 +50,10 @@ impl Expected {
         };
         let link = |id| {
             let agency = world.edition().agency(id).name.clone();
-            let needs_mbit_s = (LINK_HEADROOM * load.mbit_s(world, id)).ceil() as u64;
+            let carried = load.mbit_s(world, id);
+            let to_lead =
+                if carried > 0.0 { leading_bytes_per_s(world) as f64 * 8e-6 } else { 0.0 };
+            let needs_mbit_s = to_lead.max(LINK_HEADROOM * carried).ceil() as u64;
             let its_cards = cards.iter().filter(|card| *card.name == agency);
             let has_mbit_s = its_cards.filter_map(|card| card.link_mbit_s).min();
             let too_small = has_mbit_s.is_some_and(|has| u64::from(has.get()) < needs_mbit_s);
@@ -78,8 +82,8 @@ impl fmt::Display for Links {
             writeln!(f, "  {warning}{agency} needs {needs_mbit_s} Mbit/s each way, and {has}")?;
         }
         if self.agencies.iter().any(|link| link.too_small) {
-            writeln!(f, "Handoffs will wait for a link that is too small. Get a larger one, or")?;
-            writeln!(f, "enrol that agency with fewer servers, so that it gets fewer seats.")?;
+            writeln!(f, "On a link that is too small, handoffs wait and leaders are replaced.")?;
+            writeln!(f, "docs/sizing.md says what to buy, and how to need less.")?;
         }
         Ok(())
     }
