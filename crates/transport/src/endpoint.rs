@@ -356,6 +356,7 @@ fn bind(poll: &Poll, address: SocketAddr) -> Result<TcpListener, EndpointError> 
         ErrorKind::AddrInUse => EndpointError::PortInUse(address),
         _ => EndpointError::Listen(address, error),
     })?;
+    crate::socket::send_bursts_at_once(&listener);
     SockRef::from(&listener).listen(bounds::ACCEPT_QUEUE).map_err(EndpointError::Sockets)?;
     let registered = poll.registry().register(&mut listener, LISTENER, Interest::READABLE);
     registered.map(|()| listener).map_err(EndpointError::Sockets)

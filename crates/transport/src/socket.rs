@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, IoSliceMut},
-    os::fd::AsRawFd,
+    os::fd::{AsFd, AsRawFd},
     time::Duration,
 };
 
@@ -16,6 +16,19 @@ use socket2::SockRef;
 
 use crate::{bounds, clock::now};
 
+/// Keeps a new socket, or those that a listener accepts, from BBR where that is the default.
+///
+/// Votes, commands and a client's blocks come in one burst a tick. BBR spreads each burst over much
+/// of a round trip, and every ten seconds it all but stops for 200 ms to measure the path.
+pub fn send_bursts_at_once(socket: &impl AsFd) {
+    // Cubic may be kept for root. Reno is open to everyone.
+    #[cfg(target_os = "linux")]
+    {
+        let socket = SockRef::from(socket);
+        _ = socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"));
+    }
+}
+
 /// Limits the buffers of a client's socket, which the kernel would let grow to many megabytes.
 pub fn set_up_for_client(socket: &TcpStream) -> io::Result<()> {
     let socket = SockRef::from(socket);
@@ -27,15 +40,13 @@ pub fn set_up_for_client(socket: &TcpStream) -> io::Result<()> {
 
 pub fn set_up_for_server(socket: &TcpStream, class: Class) -> io::Result<()> {
     #[cfg(target_os = "linux")]
-    {
+    if class == Class::Bulk {
         let socket = SockRef::from(socket);
-        // Under BBR the kernel would pace votes, and under Cubic a little loss would starve bulk. A
-        // kernel that lacks one of them, or keeps it for root, goes on with its default.
-        _ = socket.set_tcp_congestion(if class == Class::Votes { b"cubic" } else { b"bbr" });
-        if class == Class::Bulk {
-            // What the kernel has taken can no longer be overtaken, so it is given little.
-            socket.set_tcp_notsent_lowat(BULK_ROOM_BYTES as u32)?;
-        }
+        // Under Cubic a little loss would starve bulk. A kernel that lacks BBR, or keeps it for
+        // root, goes on without.
+        _ = socket.set_tcp_congestion(b"bbr");
+        // What the kernel has taken can no longer be overtaken, so it is given little.
+        socket.set_tcp_notsent_lowat(BULK_ROOM_BYTES as u32)?;
     }
     Ok(socket::setsockopt(socket, ReceiveTimestamp, &(class == Class::Votes))?)
 }

@@ -74,6 +74,7 @@ impl Endpoint {
         self.last_token.0 += 1;
         let token = self.last_token;
         socket.set_nodelay(true)?;
+        socket::send_bursts_at_once(&socket);
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.poll.registry().register(&mut socket, token, interest)?;
         let mut connection = Connection::new(socket, address, session, phase, class, payer);
