@@ -15,6 +15,10 @@ const fn ms(millis: u64) -> Duration {
 
 /// Replicas prevote this long before a tick is due: time for two syncs, with some to spare.
 pub const PREVOTE_LEAD: Duration = ms(8);
+/// A round trip of `DISTANT` or more is planned for with `JITTER` added, and in whole steps.
+pub const DISTANT: Duration = ms(16);
+pub const JITTER: Duration = ms(2);
+pub const DISTANT_STEP: Duration = ms(4);
 /// A leader proposes one `HEAVY_STEP` earlier for each `HEAVY_BYTES` in its last block, up to
 /// `HEAVY_STEPS_MAX` steps. The steps are coarse so that ordinary regions still share their
 /// flushes.

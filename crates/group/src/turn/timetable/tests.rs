@@ -32,7 +32,13 @@ fn each_step_comes_earlier_in_a_group_whose_members_are_far_apart() {
 #[test]
 fn a_proposal_waits_for_the_last_ticks_batches_only_if_they_come_by_the_time_to_prevote() {
     let proposal = |it: Timetable| it.proposal_time(TICK, Weight::default()).0 / 1_000;
-    assert_eq!([20, 21, 22, 30].map(|ms| with_round_trip(ms, proposal)), [480, 481, 467, 459]);
+    assert_eq!([20, 21, 22, 30].map(|ms| with_round_trip(ms, proposal)), [480, 465, 465, 457]);
+}
+
+#[test]
+fn distant_groups_whose_round_trips_differ_a_little_prevote_together() {
+    let prevote = |it: Timetable| it.prevote_time(TICK).0 / 1_000;
+    assert_eq!([30, 31, 34, 35].map(|ms| with_round_trip(ms, prevote)), [476, 474, 474, 472]);
 }
 
 #[test]
