@@ -4,7 +4,7 @@
 //! hop off that path: the next proposal travels while the precommits do. Mates hold it until they
 //! have committed its parent, so no vote or lock changes. `docs/tendermint.md` says why it is safe.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use baton_protocol::*;
 
@@ -48,10 +48,7 @@ impl Consensus {
         if !turn.timer.wait_until(turn.timetable.proposal_time(first, weight)) {
             return;
         }
-        // A distant group makes up only a few milliseconds at each height. So once it is half a
-        // tick late, it is better to let this tick wait for the next than to stay late for long.
-        let half_a_tick = Duration::from_millis(500) / me.world.tick_hz();
-        let last = turn.timetable.last_tick_to_propose(turn.now + half_a_tick, first, weight);
+        let last = turn.timetable.last_tick_to_propose(turn.now, first, weight);
         let gather = |accounts: &[Account]| {
             mempool.build_after(turn, (&parent.inputs, accounts), first, last)
         };
