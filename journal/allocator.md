@@ -19,3 +19,21 @@ An earlier round of the first two agreed: 14.7 to 16.1 s against 12.1 to 13.4 s.
 **The choice.** mimalloc as it comes: 19% less CPU for 12 MB more a server. It was expected to win on
 both, and does not: its huge pages cost nearly all of that memory, and buy a third of the saving. Cores
 matter more here, and an operator who is short of memory can set the variable.
+
+## Again, on twelve machines
+
+Memory now has a bound of 2.5 GB, and the evacuation took 2.7. These are runs of `field.toml` for 20 s on twelve real machines, at `0a19154`
+(the first three rows) and `9030218` (the last two).
+
+| | cores | memory, GB |
+| --- | --- | --- |
+| mimalloc, thin LTO | 4.7 | 2.77 |
+| mimalloc, fat LTO and one codegen unit | 4.4, 4.5, 4.7 | 2.77, 2.78, 2.74 |
+| the same, with no huge pages | 4.6 | 2.28 |
+| **the same** | 4.6, 4.6 | 2.33, 2.32 |
+| jemalloc, fat LTO | 4.6, 4.5 | 2.63, 2.63 |
+
+Huge pages are now off, since what they save is lost in the noise here. Fat LTO is on, though its gain too is near the noise: an earlier pair of runs gave 4 and 11%.
+
+**A wrong guess.** 7% of the profile is in mimalloc's fast path, which reads a cold free list. jemalloc keeps its free blocks in an array,
+so we expected it to win most of that back. It won nothing. The cache miss probably only moves to the first use of the block.
