@@ -86,3 +86,7 @@ A prevote or precommit takes 14 bytes before its share of a signature, where it 
 The fuzz target `packed` ran 2.4 million inputs in 21 minutes of one core, and found nothing. Five planted bugs are in `lab/planted/packing.toml`.
 
 The simulator's test that every forgery is refused failed once, because it knew forged blocks by their plain bytes and liars had begun to pack them. It now knows both forms.
+
+Seed 3090814 failed on the way, with one command unanswered 16 s after the healing. No frame had been refused and no server shunned. Its agency's backlog had drained
+steadily, and the last command was then chasing an entity that kept crossing, with four answers of "try again" in the last 0.7 s. Packing had only changed the seed's
+timing, as later changes did again, so that it now passes. The chase was not changed.
