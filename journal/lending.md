@@ -32,6 +32,7 @@ An entity's first two counters are now free, since `entities_max` bounds them (`
 They add up their claims through their streams, so it is replicated state and no leader has a say. [`region.md`](../docs/region.md#lending) has the rules.
 
 No run has a `quotas` key. The two builds are some commits apart, and B's releases an entity one tick ahead, so compare `transfer_ms` for B. Neither packs what it sends.
+B's plain `bloat` wrote to a real disk, and the other runs to memory.
 
 | | A: population | B: patch |
 | --- | --- | --- |
@@ -66,7 +67,8 @@ So bytes beyond 256 for each item now cost double (`9fb4bfc`), which leaves an o
 | ... p99 handoff, longest stall | 13,717 ms, 4,456 ms | 417 ms, 186 ms |
 | on loopback: worst honest server's disk, cores | 11.7 MB/s, 0.43 | 7.0 MB/s, 0.25 |
 
-On that build all of `shelter.toml`'s and `siege.toml`'s bounds were met. `field-siege.toml` missed two: a p99 handoff of 280 ms against 200, and a stall under `wedge` of 519 ms against 500.
+On that build all the bounds of `shelter.toml`, `siege.toml` and `backlog.toml` were met. The last is throttled for about 30 ticks of each agency's regions, and no command
+takes more than 1.3 s longer than the power cut. `field-siege.toml` missed two: a p99 handoff of 280 ms against 200, and a stall under `wedge` of 519 ms against 500.
 In that run the imitation of the links said that the machine was too busy to trust its times.
 
 In most seconds of `bloat` the p99 is 110 to 190 ms. It passes 400 in the first two, when the agency spends what it had saved, and again about every ten. The latter may be slow watchers catching up, which was not proven.
