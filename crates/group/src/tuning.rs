@@ -171,7 +171,7 @@ const _: () = assert!(forwards_sent_for_one_agency(F_MAX as u32).per_thousand > 
 
 /// A stream slice takes no more batches once it has this much. It travels whole, so other
 /// regions' messages wait while it does.
-pub const SLICE_BYTES_FULL: usize = 1 << 20;
+pub const SLICE_BYTES_FULL: usize = 1 << 19;
 /// A release is settled two commits after its own. It is overdue after this many ticks, and two round
 /// trips for each.
 pub const SETTLEMENT_TICKS: u32 = 3;
