@@ -29,6 +29,8 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [second-attack](second-attack.md): what a fresh attack on these limits found, and what was fixed.
 - [floods](floods.md): why floods got leaders replaced; time slices, and a share of the link.
 - [traffic](traffic.md): votes go first, bulk is paced by their delay, and what is over a limit waits.
+- [border-window](border-window.md): each border paces its releases by how long they take to settle, so a crowd that the links cannot carry waits there.
+- [requester](requester.md): one way to choose a source and to ask again, and a budget for a client's hedging.
 
 ## Servers
 

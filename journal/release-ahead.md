@@ -14,6 +14,16 @@ Motion is known in advance, so the source releases the entity in its last tick i
 `transfer_ms`, from the release, beside `handoff_ms`, from the border. More than one tick of notice would lower `handoff_ms` further
 only by freezing entities for longer, so the audit and the outsider refuse it.
 
+small.toml for 8 s on imitated links of 100 Mbit/s and 30 ms, with remote clients, at 9030218. One run each, of a debug build on a loaded machine, so only the medians mean much. Times are in ms.
+
+| p50 / p99 | `handoff_ms` | `transfer_ms` | tick lag | command |
+| --- | --- | --- | --- | --- |
+| released at the border | 136 / 139 | 136 / 139 | 35 / 39 | 131 / 177 |
+| released ahead, while the machine was busier | 86 / 121 | 136 / 171 | 36 / 70 | 132 / 185 |
+
+So it gains exactly one tick of `handoff_ms`, and nothing of `transfer_ms`. At 30 ms a batch normally enters the block two ticks after its own, so a snapshot still shows
+the entity at the border for one tick, where it showed two.
+
 ## What had to be settled
 
 - **A late verdict.** An entity that is accepted after `prompt_ticks` used to go on from where it was released. That is now inside the
