@@ -70,9 +70,11 @@ fn plug_in(address: Ipv4Addr, mask: Ipv4Addr) -> io::Result<File> {
         let value = libc::sockaddr { sa_family: libc::AF_INET as u16, sa_data };
         configure(&socket, request as _, DEVICE, |it| it.ifr_ifru.ifru_addr = value)?;
     }
-    configure(&socket, libc::SIOCSIFTXQLEN as _, DEVICE, |it| {
-        it.ifr_ifru.ifru_metric = DEVICE_QUEUE_PACKETS;
-    })?;
+    let length = |it: &mut libc::ifreq| it.ifr_ifru.ifru_metric = DEVICE_QUEUE_PACKETS;
+    // Only the machine's own root may ask this. The usual 500 will do while the links are on time.
+    if let Err(error) = configure(&socket, libc::SIOCSIFTXQLEN as _, DEVICE, length) {
+        tracing::debug!(%error, "the device keeps its short queue");
+    }
     for device in ["lo", DEVICE] {
         configure(&socket, libc::SIOCSIFFLAGS as _, device, flags(libc::IFF_UP))?;
     }
