@@ -50,7 +50,8 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 
 - [client](client.md): a client subscribes at one replica, and asks others too when a block is late.
 - [client-time](client-time.md): a client works by its groups' time, which it asks the servers for.
-- [quota](quota.md): how a client holds back at its agency's quota, so that repeated copies do not use it up.
+- [quota](quota.md): how a client holds back at its agency's quota, so that repeated copies do not use it up. Replaced by the next.
+- [window](window.md): one window in the client, sized by how long its lists wait, and repeats that cost no budget.
 - [gateway](gateway.md): the gateway shows its regions at one tick, and waits half a second for one that stops.
 - [tokens](tokens.md): the gateway always needs a token, with separate ones to view, command and control.
 - [map](map.md): the live map polls for what is on the screen, and shows density when that is too much.

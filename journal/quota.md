@@ -1,5 +1,7 @@
 # A client at its agency's quota
 
+These designs have been replaced by [one window](window.md).
+
 **The problem.** A region takes only so many of an agency's commands in a tick, and a copy that comes to nothing uses that up too. About two
 simulator seeds in 100,000 still had commands unanswered 15 s after the healing. In seed 3090814 a list of every answer showed why.
 While a region was stalled, the client had gone on sending a full quota in each tick. Ninety ticks' worth was waiting when it resumed, the first
