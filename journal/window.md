@@ -36,6 +36,18 @@ showed one or two more lists in flight than the wait explained. We read that as 
 sends *all* its commands earlier, up to 100 ms. The test passed once answers from a window with a backlog no longer moved the lead. With so short a target, a client
 300 ms away would always seem to be in a queue, so the wait is counted from when the list can have arrived.
 
+## Two ways to miss an entity for ever
+
+Later sweeps found two seeds in which a few commands were never answered. In both, the entity crossed one border to and fro, and the client's tries fell in step with it.
+
+- **Seed 5107135.** The entity crossed in every tick, and an answer took two. One live copy for each region then means one try every other tick, always in the wrong one.
+  The old client had sent a copy in every tick, so this came with the new design.
+- **Seed 5001836.** On a tiny budget each list waited eight ticks, and the entity came and went about every 25. Each arrival reassured the queue, so it sent all its commands again. Two thirds of
+  the budget went on those behind the first, and the first always came while the entity was away.
+
+Now a queue whose first command has been sent six times, and whose entity has moved three times meanwhile, sends only that command, and spaces its tries unevenly, one to seven ticks apart.
+`tries_do_not_fall_in_step_with_an_entity_that_crosses_to_and_fro` never ends without that.
+
 ## Figures
 
 | case | before | after |
@@ -53,6 +65,9 @@ On real processes, with the patch's allowance, on a loaded machine and not built
 | `brownout.toml` shrunk to 16 regions on 12 servers, 5,000 commands a second, links of 30 Mbit/s cut to 2 for 10 s | healed in 3.6 s; the slowest command took 12.6 s; none unanswered |
 | Python spawns 300,000 into one region (`tests/test_loads.py`) | 14.7 s, with a receipt for each |
 | 1,200 steers a second through one gateway, and through ten | p99 81 ms both times |
+
+Calm commands, in `small.toml` for 10 s on a loaded machine, took 42 ms at the median and 67 at p99, against 43 and 69 at `6e62f66`. With remote clients 30 ms away, for 15 s,
+they took 127 and 158, against 119 and 162. Those are single runs, and much else changed between the two.
 
 **The least window** matters only at the simulator's tiny budgets, where a short list costs more than its commands and a long one goes stale. A copy of the simulator,
 not committed, had every seed's commander ask every 30 to 36 ms. In seeds 5000..5300, least windows of 160, 256 and 512 bytes gave mean recoveries of 5.0, 4.8 and 4.7 s,

@@ -170,3 +170,22 @@ fn a_command_that_was_turned_away_once_makes_progress_behind_the_backlog_of_its_
     let progress = bench.ask(|session, _| session.progress(id)).expect("it is unanswered");
     assert!(bench.tick().since(progress) <= 2);
 }
+
+#[test]
+fn tries_do_not_fall_in_step_with_an_entity_that_crosses_to_and_fro() {
+    for (leg_mm, bytes_per_s, uplink_ms) in (1..=12)
+        .flat_map(|n| [(250 * n, u32::MAX, 60), (250 * n, u32::MAX, 110), (1_000 * n, 1_500, 1)])
+    {
+        let end = |mm| Point { x: 100_000 + mm, ..at(0) };
+        let truck = vec![vehicle(99, 10, Plan::Patrol(end(-leg_mm), end(leg_mm)))];
+        let mut bench = Bench::new(row(2, truck, |charter| {
+            let quotas = &mut charter.agencies[0].quotas;
+            (quotas.commands_max, quotas.command_bytes_per_s) = (2, bytes_per_s);
+        }));
+        bench.uplink_ms = uplink_ms;
+        let ids = bench.pester(2, 25);
+        println!("leg {leg_mm} mm, {bytes_per_s} B/s, {uplink_ms} ms");
+        bench.finish();
+        bench.assert_applied(&ids);
+    }
+}
