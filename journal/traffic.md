@@ -58,9 +58,17 @@ Single runs of `baton-lab run`, as above. "Packed" says whether the bytes had be
 | `overrun`, 22 s | yes | first | drained in 20.5 s; bystanders' p99 lag 3.4 s; 23 leader changes |
 | `overrun`, 22 s | yes | with mates as witnesses | drained in 35.2 s; 1.5 s; 6 |
 | `brownout`, 50 s | yes | the same | one agency: stall 237 ms, healed in 195 ms. All: healed in 10.5 s, 229 leader changes |
+| `overrun`, 22 s | yes | last | drained in 20.0 s; 1.7 s; 32; no packet dropped |
+| `brownout`, 50 s | yes | last | one agency: stall 181 ms, healed in 150 ms. All: healed in 9.7 s, 1 leader change |
+| `field-stampede`, 19 s | yes | last | p50 238 ms and p99 533; bystanders' p99 lag 308 ms; no packet dropped |
+
+The last three, at `9030218`, also had a new way of judging leaders and a budget for hedging, so not all the change is the pacer's.
 
 In the second `overrun` the pacer kept the links nearly full with a mean queue of 6 ms. But each of the destination's four servers sent about 8 MB/s for 30 s, mostly to clients, for 55 MB
 of arrivals. No order of sending carries that: fewer must read those blocks, and a late client must not ask every replica for them.
+
+**`overrun` still misses its bound for bystanders,** whose blocks share a client's one connection with the stampede's. Letting a heavy block go only while under 64 KiB is queued (`51b6395`) came with the second run,
+and was not measured alone. A light block still waits for one whole heavy one. Sending heavy blocks in parts, or slowing the border for its readers too, has not been tried.
 
 ## The count
 
@@ -84,8 +92,10 @@ They asserted a drop, a refund or a threshold that no longer exists. The two bug
 | --- | --- | --- |
 | `hostile/turns.rs`, once `time_slices.rs` | six copies of one request for a chunk, each answered; frames dropped at 16 MiB | six different chunks, since a repeat is answered once; frames that are slow to read, for the pause and the busy server; the link is closed at 16 MiB |
 | `hostile/bulk.rs` | one useless request 100 times; a padded answer got its sender passed over | 100 different ones; the replica catches up, and `hostile/shares.rs` shows that padding is paid for |
+| `rate_limits/tests.rs` | the lanes' widths | `traffic/shares/tests.rs`: the shares' |
 | `hostile/measured.rs` | 853 lists a second | 858 |
 | `node/costs.rs` | skipped envelopes are paid for: 5 frames | all are read and paid for: 7 frames of a larger burst |
 | `node/peers.rs`, `node/requests.rs` | answered at a backlog of 1 MiB, and not at 8 or 16 | the same at exactly 64 and 512 KiB, and the peer's answer comes later |
 | `node/subscribers.rs` | under 100 old blocks in one step, and none in the next | under 100 for each of four agencies, and under 100 in the next |
+| `transport/tests`, order | frames of every size in one order | the same, with the empty ones first and the others marked as bulk |
 | `transport/tests` | a frame was dropped when too long or when the queue was full; a pause was for an agency | the link is closed, and shows no gap; a pause is for a connection |

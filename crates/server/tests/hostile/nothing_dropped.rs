@@ -66,7 +66,8 @@ fn after_a_heavy_block() -> (Group, Arc<Commit>) {
 /// A mate that is behind shows its true head, and checking that reads the whole block from the disk.
 #[test]
 fn a_head_that_is_costly_to_check_does_not_cost_its_sender_a_vote() {
-    for phase_ms in [20, 35, 38, 41, 45, 49] {
+    let timings = [20, 35, 38, 41, 45, 49];
+    for (phase_ms, copies) in timings.map(|ms| (ms, 1)).into_iter().chain([(35, 40)]) {
         let (mut group, commit) = after_a_heavy_block();
         // Every block now needs server 2's votes.
         group.switch(3, false);
@@ -78,7 +79,7 @@ fn a_head_that_is_costly_to_check_does_not_cost_its_sender_a_vote() {
                 2,
                 to,
                 EAST,
-                vec![Message::Head { commit: Some(commit.clone()), ask: true }],
+                vec![Message::Head { commit: Some(commit.clone()), ask: true }; copies],
             );
         }
         for _ in 0..1_000 {
