@@ -70,12 +70,16 @@ of arrivals. No order of sending carries that: fewer must read those blocks, and
 **`overrun` still misses its bound for bystanders,** whose blocks share a client's one connection with the stampede's. Letting a heavy block go only while under 64 KiB is queued (`51b6395`) came with the second run,
 and was not measured alone. A light block still waits for one whole heavy one. Sending heavy blocks in parts, or slowing the border for its readers too, has not been tried.
 
+**Downloads start slowly.** On real machines `field` had 10 to 43 leader changes, all just after the load had ended, when one client asked every server for its checkpoints. The start that suits a tick's burst
+is several times an agency's link once all its servers use it together. So clients' chunks have a pace of their own. **That this cures it is not shown.** On imitated links `9030218` had 11 and 18 changes, and three runs with the
+slow start had none. But so had one run of the same later code without it, in which clients' connections no longer used BBR. On real machines that code still had 11.
+
 ## The count
 
 | | before | after |
 | --- | --- | --- |
 | mechanisms in the server and the transport (rows 1 to 17 and 19 of the 45) | 18 | 14 |
-| named constants in those two crates, formats' included | 120 | 145 |
+| named constants in those two crates, formats' included | 120 | 147 |
 
 Gone are the seven lanes, the refunds, the time slices, the queue of chunk requests, the subscribers' spurts, three of the five backlog thresholds and the SYN filter. New are the turns with their one
 line of tasks, the filed requests with the sender, and the pacer. So of the 45, this leaves 41. The constants did not fall: the pacer brought more than the lanes took away. The count of 233 for the whole product was

@@ -88,6 +88,10 @@ pub trait Outlet {
     /// Hangs up. A `Down` follows, and a link between servers is then dialled again.
     fn close(&mut self, _link: Link) {}
 
+    /// Says that what was just queued for a client is part of a download. That can wait, so it is sent
+    /// at a pace which starts low.
+    fn note_download(&mut self, _to: Link) {}
+
     fn full_links(&self) -> FullLinks {
         Vec::new()
     }

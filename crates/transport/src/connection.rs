@@ -101,6 +101,8 @@ pub struct Connection {
     pub class: Class,
     /// Whether what it sends must keep to the pace of our agency's link.
     pub is_paced: bool,
+    /// Whether part of a download is in its queue.
+    pub has_download: bool,
     pub payer: Payer,
     /// Its places in its payer's lines for reading and for writing.
     pub place: Place,
@@ -156,6 +158,7 @@ impl Connection {
             payer,
             class,
             is_paced: false,
+            has_download: false,
             place: Place::default(),
             write_place: Place::default(),
             arrived: None,
@@ -354,6 +357,7 @@ impl Connection {
                 self.unsent = self.session.writer().write_vectored(&frames)?;
                 self.outbox.advance(self.unsent);
                 at_most -= self.unsent;
+                self.has_download &= self.outbox.len() > 0;
             }
             match self.session.write_tls(&mut self.socket) {
                 Ok(0) => return Err(Ending::Closed),

@@ -102,6 +102,8 @@ pub struct Endpoint {
     next_write: Moment,
     /// The pace of all the bulk that crosses our agency's link.
     uplink: Pace,
+    /// The pace of clients' downloads, within that.
+    downloads: Pace,
     turns: Turns,
     own_link: OwnLink,
     /// Whether a connection that was full has room again, which ends a poll.
@@ -160,6 +162,7 @@ impl Endpoint {
             held: BTreeSet::new(),
             next_write: Moment::NEVER,
             uplink: Pace::new(bounds::UPLINK_LEAST),
+            downloads: Pace::for_downloads(bounds::UPLINK_LEAST),
             turns: Turns::default(),
             own_link: OwnLink::new(),
             has_made_room: false,
@@ -342,6 +345,12 @@ impl Outlet for Endpoint {
         match self.token_of(to, Class::Bulk) {
             Some(token) => self.connections[&token].backlog(),
             None => self.path_of(to).map_or(0, |path| path.early.len()),
+        }
+    }
+
+    fn note_download(&mut self, to: Link) {
+        if let Some(&token) = self.links.get(&to) {
+            self.connections.entry(token).and_modify(|it| it.has_download = it.plain_bytes() > 0);
         }
     }
 

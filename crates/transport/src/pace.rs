@@ -20,6 +20,10 @@ const TARGET_MAX: f64 = 0.040;
 /// lately used. The second lets a tick's bytes leave in a small part of the tick.
 const START: f64 = 6e6;
 const HEADROOM: f64 = 8.0;
+/// The same for downloads. They fill any link, and many may begin at once, so theirs must not outgrow
+/// the link by much before the news of a queue comes.
+const DOWNLOAD_START: f64 = 1e6;
+const DOWNLOAD_HEADROOM: f64 = 1.5;
 /// The time over which use is averaged, in seconds.
 const LATELY: f64 = 0.15;
 /// In each round the rate changes by this times the queue's error, as a share of a round.
@@ -47,6 +51,8 @@ const REST_US: i64 = 40_000;
 const REST_EVERY_US: i64 = 5_000_000;
 
 pub struct Pace {
+    start: f64,
+    headroom: f64,
     /// In bytes a second: the least rate, what the path is thought to carry, and what was lately sent.
     least: f64,
     rate: f64,
@@ -64,6 +70,8 @@ impl Pace {
     pub fn new(least_bytes_per_s: usize) -> Self {
         Self {
             least: least_bytes_per_s as f64,
+            start: START,
+            headroom: HEADROOM,
             rate: START,
             used: 0.0,
             brake: 1.0,
@@ -72,6 +80,11 @@ impl Pace {
             updated: Moment(0),
             over_target: None,
         }
+    }
+
+    pub fn for_downloads(least_bytes_per_s: usize) -> Self {
+        let (start, headroom) = (DOWNLOAD_START, DOWNLOAD_HEADROOM);
+        Self { start, headroom, rate: start, ..Self::new(least_bytes_per_s) }
     }
 
     /// Brings the rate and the allowance up to date. Call it before any of the others.
@@ -99,7 +112,7 @@ impl Pace {
             change => change.min(GROWTH_MAX),
         };
         self.rate *= (change * (elapsed / round).min(4.0)).exp();
-        self.rate = self.rate.min(START.max(HEADROOM * self.used)).max(self.least);
+        self.rate = self.rate.min(self.start.max(self.headroom * self.used)).max(self.least);
 
         let rests = self.is_congested() && now.unix_us.rem_euclid(REST_EVERY_US) < REST_US;
         self.brake = if rests { 0.0 } else { (1.0 + error / 2.0).max(0.0) };

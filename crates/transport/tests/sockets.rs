@@ -72,6 +72,18 @@ fn a_link_that_is_closed_loses_both_its_connections_and_comes_back_with_both() {
 }
 
 #[test]
+fn a_download_starts_slowly_and_arrives_whole() {
+    let (stage, mut server) = Stage::listening(1);
+    let (mut client, link) = stage.client_of(&mut server, 0);
+    let (began, chunk) = (now().steady, vec![7; 2 << 20]);
+    server.endpoint.send(link, &chunk);
+    server.endpoint.note_download(link);
+    until(&mut [&mut client, &mut server], |all| !all[0].events.is_empty());
+    // Anything else of this length takes under 200 ms. A slow machine only makes it longer.
+    assert!(client.frames() == [&chunk] && now().steady - began > Duration::from_millis(400));
+}
+
+#[test]
 fn a_paused_connection_is_not_read_while_another_is_and_loses_nothing() {
     let (stage, mut server) = Stage::listening(1);
     let [(mut paused, link), (mut other, _)] = [2, 2].map(|it| stage.client_of(&mut server, it));

@@ -107,6 +107,9 @@ impl Node {
         })?;
         let frame = encode(&response);
         out.send(link, &frame);
+        if matches!(response, Response::Chunk(_)) {
+            out.note_download(link);
+        }
         self.shares.charge_bytes(now, payer, frame.len());
         Some(work + Work::micros(looks))
     }

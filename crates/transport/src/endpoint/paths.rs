@@ -100,6 +100,7 @@ impl Endpoint {
     pub(super) fn update_uplink(&mut self, now: Now) {
         self.survey(now.steady);
         self.uplink.update(now, self.own_link.outward);
+        self.downloads.update(now, self.own_link.outward);
     }
 
     /// Notes that bulk had to wait: for the pace of the path to `server`, or else for our own link's.

@@ -17,6 +17,7 @@ struct Claim {
     /// The agency's servers, or its clients.
     payer: Payer,
     server: Option<ServerId>,
+    has_download: bool,
     place: Place,
     wanted: usize,
     granted: usize,
@@ -91,12 +92,13 @@ impl Endpoint {
         self.share_out(&mut claims);
         self.next_write = Moment::NEVER;
         self.ask_witnesses(now.steady, &claims);
-        for Claim { token, server, place, wanted, granted, .. } in claims {
+        for Claim { token, server, has_download, place, wanted, granted, .. } in claims {
             let is_held = granted < wanted;
             if is_held {
                 self.held.insert(token);
                 let path = server.and_then(|it| self.paths.get(&it)).map(|path| &path.pace);
-                let pace = path.filter(|pace| pace.allowance() == 0);
+                let own = path.or(has_download.then_some(&self.downloads));
+                let pace = own.filter(|pace| pace.allowance() == 0);
                 self.next_write =
                     self.next_write.min(now.steady + pace.unwrap_or(&self.uplink).wait());
                 self.note_held(now.steady, server.filter(|_| pace.is_some()));
@@ -127,7 +129,8 @@ impl Endpoint {
             };
             let (payer, place, wanted) =
                 (connection.payer, connection.write_place, connection.plain_bytes());
-            let mut claim = Claim { token, payer, server, place, wanted, granted: 0 };
+            let has_download = connection.has_download;
+            let mut claim = Claim { token, payer, server, has_download, place, wanted, granted: 0 };
             self.turns.join(&mut claim);
             claims.push(claim);
         }
@@ -136,11 +139,13 @@ impl Endpoint {
 
     /// Grants what our link allows, a piece at a time, to those whose own paths allow it too.
     fn share_out(&mut self, claims: &mut [Claim]) {
-        let Self { uplink, paths, turns, .. } = self;
+        let Self { uplink, downloads, paths, turns, .. } = self;
         while uplink.allowance() > 0 {
             let may_send = |claim: &&mut Claim| {
                 let path = claim.server.and_then(|server| paths.get(&server));
-                claim.granted < claim.wanted && path.is_none_or(|path| path.pace.allowance() > 0)
+                claim.granted < claim.wanted
+                    && (!claim.has_download || downloads.allowance() > 0)
+                    && path.is_none_or(|path| path.pace.allowance() > 0)
             };
             let order = |claim: &&mut Claim| (turns.places[&claim.payer].0, claim.place);
             let Some(claim) = claims.iter_mut().filter(may_send).min_by_key(order) else { return };
@@ -149,6 +154,10 @@ impl Endpoint {
                 bytes = bytes.min(path.pace.piece());
                 path.pace.spend(bytes);
                 path.delay.sent_bulk(bytes);
+            }
+            if claim.has_download {
+                bytes = bytes.min(downloads.piece());
+                downloads.spend(bytes);
             }
             uplink.spend(bytes);
             turns.grant(claim, bytes);
