@@ -8,6 +8,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [commit-protocol](commit-protocol.md): a crossing is a two-party commit on certified streams, and the destination's verdict decides it.
 - [consensus-library](consensus-library.md): consensus is Malachite's Tendermint driver, because it leaves signing, IO and timers to us.
 - [ahead-of-the-tick](ahead-of-the-tick.md): a group agrees before a tick is due, and holds only its precommits until then.
+- [polka](polka.md): a leader proposes the next height before the last is committed, and where the rest of a distant handoff's time went.
 - [release-ahead](release-ahead.md): an entity is released in its last tick inside a region, which hides a tick of its handoff.
 - [one-signature](one-signature.md): a server signs one Merkle root for each flush, and not each vote.
 - [say-less](say-less.md): frames are packed beneath Borsh, with multiproofs and a memory for each connection, and not compressed.
@@ -67,7 +68,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [planning-liars](planning-liars.md): liars set up a state in order to exploit it, and each forgery is wrong in one way only.
 - [scripted-tests](scripted-tests.md): short scripts guard against regressions, because seeds drift when formats change.
 - [mutants](mutants.md): the tests are themselves tested, with planted bugs and mutation testing.
-- [model-checking](model-checking.md): the handoff and rejoin rules are searched exhaustively at a small size.
+- [model-checking](model-checking.md): the rules of the handoff, of rejoining and of proposing ahead are searched exhaustively at a small size.
 - [fuzzing](fuzzing.md): fuzzers repair hashes and signatures after each mutation, so that inputs reach the code behind them.
 - [outsider](outsider.md): a second checker was written from the documents and public interfaces alone.
 - [bugs](bugs.md): how each bug was found, its cause and its test.

@@ -35,4 +35,4 @@ mended they take 77 ms. The proposal has since lost its sync, and is made 11 ms 
   the simulator, which holds each certificate against the votes that it has seen on the wire, objected. Now precommits leave first.
 
 **On a 30 ms network** three hops and three syncs take just over a tick, so blocks follow each other without a pause, and now and
-then hold two ticks. That met the bound at once (p99 187 ms with B), so a pipelined engine was not built.
+then hold two ticks. That met the bound at once (p99 187 ms with B), so a pipelined engine was not built. [polka](polka.md) tells what came next.
