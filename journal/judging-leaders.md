@@ -42,6 +42,17 @@ Real nodes in made-up time, at a round trip of 30 ms, with disks and processors 
 
 With commands given only to the leader in every tick, the worst tick lag fell from 100 to 36 ms, and from 239 to 157 at 70 ms (`server/tests/hostile/measured.rs`).
 
+On twelve real machines, 30 ms apart at 100 Mbit/s, `field-rogue.toml` gave this, in one run each. Other changes also lie between the two commits.
+
+| longest stall, p99 handoff, in ms | silent | slow | censor | equivocate | replay | forge | flood | p99 of the whole run |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before, 0a19154 | 228, 224 | 237, 248 | 147, 195 | 157, 235 | 744, 769 | 242, 220 | 253, 304 | 197 |
+| after, 9030218 | 167, 197 | 177, 204 | 129, 162 | 165, 227 | 216, 229 | 197, 191 | 177, 236 | 181 |
+
+Each fault is within its bounds, but the whole run misses its 150 ms. Each liar's regions pass to the next seat, whose agency lies next, so a fault hits up to 88 regions of 208.
+
+In a world of 24 regions on imitated links, with every link cut to 2 Mbit/s for 6 s, ticks fell 6 s behind and no leader changed.
+
 ## How much to allow for queues
 
 `server/tests/overload.rs` starves two servers of four, and demands no change of leader. The first design failed it. We ran it with several streams of dice, so as not to
@@ -65,6 +76,8 @@ So the wish to drop the fading was a wrong guess. Taking the greater of the dela
 - **A block that was old on arrival deposed an honest leader** when every link became slow. The votes had been slow and not the block, so nobody had probed. A height that is overdue now probes too.
 - **A flood deposed an honest leader** once commands were sent unasked. The likely cause is that they used up the share that real forwards need. They now count against the limit on forwarding, and the test passes.
 - **A replica that had been paused caught up too slowly,** because its pause lengthened its retries for seconds. A pause now only moves the time from which the leader is judged.
+- **Seeds 5104162, 5105082 and 5109267 deposed an honest leader in a calm world.** A leader waits for its neighbours' batches only below a certain round trip, 55 ms at ten ticks a second.
+  It was just below and its mates just above, so each block came a hop later than they expected. They now expect the wait if a leader a quarter nearer would make it.
 - Seed 3090814 failed once, on a version that was never merged. Its message was lost, and it passes since other changes have altered its draws. Its cause is not known.
 
 ## The simulator's new liars
@@ -79,6 +92,7 @@ for it. So its random strikes are weaker than the planned ones in `lab/drill/tes
   three mates. Only a limit for the whole server keeps that off the link.
 - **The next seat could propose as it gives up,** and save one more hop. A logged proposal would then have to stop counting as entry into its round, both on a restart and for its mates. It is not built.
 - **A leader can delay its prevote** by up to a step, if it also keeps its block from one mate. This is reasoned, and nothing judges it.
+- **A burst that fills one agency's uplink still deposes its leaders.** On real machines, `field.toml` had 11 to 24 changes. In the runs that were traced, all came after the load, when a client downloaded every checkpoint.
 - **Leaders still gather.** A seat that loses the lead gets it back only when others fail.
 - **Why an equivocating agency stalled regions for 1 s at full size is not known.** One guess is that proofs against its servers were dropped by the rate limit on evidence, so that
   replicas disagreed about whom to pass over. Such disagreement gave stalls of that length above.
