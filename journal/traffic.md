@@ -71,8 +71,16 @@ of arrivals. No order of sending carries that: fewer must read those blocks, and
 and was not measured alone. A light block still waits for one whole heavy one. Sending heavy blocks in parts, or slowing the border for its readers too, has not been tried.
 
 **Downloads start slowly.** On real machines `field` had 10 to 43 leader changes, all just after the load had ended, when one client asked every server for its checkpoints. The start that suits a tick's burst
-is several times an agency's link once all its servers use it together. So clients' chunks have a pace of their own. **That this cures it is not shown.** On imitated links `9030218` had 11 and 18 changes, and three runs with the
-slow start had none. But so had one run of the same later code without it, in which clients' connections no longer used BBR. On real machines that code still had 11.
+is several times an agency's link once all its servers use it together. So clients' chunks have a pace of their own. These are runs of `field` for 5 or 8 s on imitated links, with packets of 1,500 bytes. It has yet to be tried on real machines, where the third row's code had 11 changes.
+
+| servers send to clients with | slow start | leader changes | handoff p50/p99, ms |
+| --- | --- | --- | --- |
+| BBR (`9030218`) | no | 11, 18 | 94/106 in the second |
+| BBR | yes | 0 | 96/111 |
+| Cubic | no | 0 | 91/132 |
+| Cubic | yes | 0, 0, 0 | 90/128, 92/125, 91/136 |
+
+So with small packets Cubic costs about 20 ms at p99. Probably a tick's blocks sometimes outgrow its window, and wait a round trip. With the real machines' large packets it did not.
 
 ## The count
 
