@@ -48,6 +48,8 @@ Later sweeps found two seeds in which a few commands were never answered. In bot
 Now a queue whose first command has been sent six times, and whose entity has moved three times meanwhile, sends only that command, and spaces its tries unevenly, one to seven ticks apart.
 `tries_do_not_fall_in_step_with_an_entity_that_crosses_to_and_fro` never ends without that.
 
+The first form of that fix had a fault of its own, which seed 931000300 found within 1,200 seeds. The copy for an earlier owner started the gap, and so held back the copy for the present one.
+
 ## Figures
 
 | case | before | after |

@@ -133,6 +133,7 @@ const ONCE_FAILED: &[u64] = &[
     921_015_869,
     921_021_207,
     921_022_460,
+    931_000_300,
 ];
 
 const FORGERY_SEEDS: usize = 200;

@@ -144,27 +144,27 @@ impl Commander {
         ready.sort_by_key(|(number, _, _, queue)| (queue.has_in_flight(), *number));
         for (_, aim, key, queue) in ready {
             let to = (key.agency, queue.place.region);
-            if !queue.next(aim).is_some_and(|command| loads[&to].fits(command)) {
+            let Some(first) = queue.next(aim).filter(|it| loads[&to].fits(it)).cloned() else {
                 continue;
-            }
+            };
             for region in queue.earlier_owners() {
                 let to = (key.agency, region);
                 let load =
                     loads.entry(to).or_insert_with(|| Load::new(world, watches, to, by_clock));
-                if let Some(command) = queue.next(aim).filter(|command| load.fits(command)) {
-                    let after = key.replay.and(command.after);
-                    load.push(Command { after, ..command.clone() });
+                if load.fits(&first) {
+                    load.push(Command { after: key.replay.and(first.after), ..first.clone() });
                     queue.sent_to_earlier_owner(region, watches.aim(region, by_clock));
                 }
             }
             let load = loads.get_mut(&to).expect("a ready queue has its load");
-            while let Some(command) = queue.next(aim).filter(|command| load.fits(command)) {
-                let mut command = command.clone();
+            let mut next = Some(first);
+            while let Some(mut command) = next {
                 let before = queue.advance(aim);
                 if key.replay.is_none() {
                     command.after = before;
                 }
                 load.push(command);
+                next = queue.next(aim).filter(|it| load.fits(it)).cloned();
             }
         }
         loads.retain(|_, load| !load.list.is_empty());

@@ -189,3 +189,21 @@ fn tries_do_not_fall_in_step_with_an_entity_that_crosses_to_and_fro() {
         bench.assert_applied(&ids);
     }
 }
+
+#[test]
+fn a_command_that_is_sent_to_earlier_owners_is_also_sent_to_the_present_one() {
+    let mut bench = parked();
+    let id = bench.send(set(TRUCK)).id;
+    // False hints keep it away from the west, until it has been sent often enough to be chased.
+    for region in [MIDDLE, EAST].repeat(30) {
+        for _ in 0..TICK_MS {
+            let tick = Tick(bench.now().steady.0 as u32 / 1_000 + 1);
+            bench.ask(|session, _| session.hint(TRUCK, region, tick)).unwrap();
+            bench.run_ms(1);
+        }
+    }
+    assert!(bench.answers().count() == 0 && bench.history().len() > 10);
+    bench.ask(|session, _| session.hint(TRUCK, WEST, Tick(10_000))).unwrap();
+    assert!(bench.finish() <= 10);
+    bench.assert_applied(&[id]);
+}
