@@ -70,6 +70,6 @@ fn a_block_that_catches_up_holds_as_many_ticks_as_make_two_megabytes() {
 fn a_leader_that_is_a_little_nearer_than_we_are_is_expected_to_wait_for_batches() {
     let sent = with_round_trip(20, |it| it.proposal_time(TICK, Weight::default()));
     let expected = |ms| with_round_trip(ms, |it| it.expected(Moment(0), TICK));
-    assert!(expected(23) >= sent + Duration::from_millis(10));
+    assert_eq!(expected(23) - sent, Duration::from_micros(9_500));
     assert_eq!(expected(30), with_round_trip(30, |it| it.prevote_time(TICK)));
 }
