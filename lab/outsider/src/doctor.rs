@@ -6,7 +6,7 @@ use std::{cell::Cell, sync::Arc};
 
 use baton_protocol::{
     Action, AgencyId, CertifiedBlock, Changes, Command, Entity, EntityId, Event, Obstacle, Order,
-    Outcome, Refusal, Rejection, Tick, Verdict as Word, decode, encode,
+    Outcome, Refusal, Rejection, Status, Tick, Verdict as Word, decode, encode,
 };
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -200,6 +200,42 @@ pub const OF_ANY_WORLD: &[Trial] = &[
             *status = 200;
             Some(())
         })
+    }),
+    ("a read from before an answer", Promise::GatewayNow, |entries| {
+        let late = entries.len() / 2;
+        edit_reply(&mut entries[late..], "/v1/snapshot", |snapshot| snapshot["tick"] = 1.into())
+    }),
+    ("a gateway that gives up on a healthy world", Promise::GatewayKnows, |entries| {
+        for entry in entries {
+            if let Fact::Http { path, status, .. } = &mut entry.fact
+                && path == "/v1/command"
+            {
+                *status = 504;
+            }
+        }
+        Some(())
+    }),
+    ("a queue that asks though nobody got across", Promise::Probes, |entries| {
+        edit_all_events(entries, |event| {
+            if let Event::Settled { verdict, .. } = event
+                && *verdict == Word::Accept
+            {
+                *verdict = Word::Refuse(Refusal::Closed);
+            }
+        });
+        Some(())
+    }),
+    ("a queue that stays when its border opens", Promise::Reopens, |entries| {
+        // One that waited starts anew as it is released. Probes, in every fifth tick, are left be.
+        edit_all_events(entries, |event| {
+            if let Event::Released { id, reached, motion, .. } = *event
+                && motion.since == reached
+                && !reached.0.is_multiple_of(5)
+            {
+                *event = Event::Waiting { id, motion, status: Status::Free };
+            }
+        });
+        Some(())
     }),
     ("a stowaway", Promise::Invitation, |entries| stowaway(entries)),
 ];

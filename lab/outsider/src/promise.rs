@@ -61,6 +61,10 @@ pub enum Promise {
     Verdict,
     #[strum(to_string = "H2  closures and quotas explain each refusal, and are obeyed")]
     Refusal,
+    #[strum(to_string = "H2  the refused ask again one at a time, until one gets across")]
+    Probes,
+    #[strum(to_string = "H2  ... and then the rest follow at once")]
+    Reopens,
     #[strum(to_string = "H3  only an earlier verdict settles a release")]
     Settle,
     #[strum(to_string = "H4  ... also one that has been open for long")]
@@ -129,6 +133,10 @@ pub enum Promise {
     GatewayHeals,
     #[strum(to_string = "G7  the gateway refuses what a request's token does not allow")]
     GatewayTokens,
+    #[strum(to_string = "G8  a read of now is never older than the gateway's own answers")]
+    GatewayNow,
+    #[strum(to_string = "G9  no command is `unknown` while every region keeps up")]
+    GatewayKnows,
 }
 
 #[derive(Default)]

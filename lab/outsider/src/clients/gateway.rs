@@ -27,12 +27,14 @@ use crate::{
 pub const WATCHES: [&str; 2] =
     ["every_ticks=1", "bbox_m=120,120,330,300&kind=vehicle,person&every_ticks=3"];
 
+/// Shorter than an outage, so that some requests have to give up.
+pub const GATEWAY_TIMEOUT_S: i64 = 1;
+
 pub fn start(stage: &Stage, n: usize) -> Result<Process> {
     let (address, log) = (stage.gateway_address(n), stage.log(&format!("gateway-{n}")));
     let mut command = stage.baton("gateway");
     command.args(["--agency", &stage.world.edition().agency(GATEWAY).name]);
-    // A timeout shorter than an outage, so that some requests have to give up.
-    command.args(["--listen", &address.to_string(), "--timeout", "1"]);
+    command.args(["--listen", &address.to_string(), "--timeout", &GATEWAY_TIMEOUT_S.to_string()]);
     // Or each gateway that is killed would leave a link to its tokens in the user's home.
     command.env("XDG_STATE_HOME", &stage.folder);
     let mut gateway = Process::start(&mut command, &log)?;

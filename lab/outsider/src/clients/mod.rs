@@ -20,7 +20,7 @@ use std::{
 use anyhow::Result;
 use baton_protocol::{RegionId, ReplicaStatus, ServerId, Standing, Tick};
 
-pub use self::gateway::WATCHES;
+pub use self::gateway::{GATEWAY_TIMEOUT_S, WATCHES};
 use crate::{
     process::eventually,
     record::Fact,

@@ -23,6 +23,7 @@ pub fn judge(record: &RunRecord) -> Verdict {
     servers::judge(record, &chains, &mut verdict);
     progress::judge(record, &chains, &mut verdict);
     leaders::judge(record, &chains, &mut verdict);
+    gateway::timing::judge(record, &mut verdict);
 
     let mut reads = Reads::new(record, &chains, &mut verdict);
     let mut gateway = gateway::Reads::new(record, chains.horizon(), &mut verdict);

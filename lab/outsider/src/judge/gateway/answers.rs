@@ -66,7 +66,7 @@ pub fn judge(record: &RunRecord, replay: &Replay, chains: &Chains, verdict: &mut
 }
 
 /// Each command with its answer, in the form that answers have in bulk.
-fn answered(sent: &str, status: u16, body: &str) -> Vec<(Value, Value)> {
+pub(super) fn answered(sent: &str, status: u16, body: &str) -> Vec<(Value, Value)> {
     let Ok(sent) = serde_json::from_str::<Value>(sent) else { return Vec::new() };
     let body = serde_json::from_str::<Value>(body).unwrap_or_default();
     if let Some(commands) = sent["commands"].as_array() {

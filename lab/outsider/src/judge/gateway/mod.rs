@@ -3,6 +3,7 @@
 pub mod answers;
 mod reads;
 mod shown;
+pub mod timing;
 mod watch;
 
 use baton_protocol::{RegionId, ServerId, Tick, World};

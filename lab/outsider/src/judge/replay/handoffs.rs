@@ -311,6 +311,7 @@ impl Step<'_, '_> {
             self.case(Promise::NoTimer, backed, "no earlier verdict says so");
         }
         if word == Word::Accept {
+            self.region_mut().let_in.push((to, frozen.traveller.agency, frozen.traveller.kind));
             return;
         }
         // It stands where it stopped, as the `Waiting` that must follow says.

@@ -59,11 +59,16 @@ pub struct Region {
     closed: Kinds,
     /// The agencies that end this tick with no budget for motion, so that their entities may wait.
     throttled: Vec<AgencyId>,
-    /// The queues of refused entities from which one has asked again in this tick.
-    retried: Vec<(RegionId, AgencyId, Kind)>,
+    /// The queue of each refused entity that has asked again in this tick.
+    retried: Vec<Queue>,
+    /// The queue that goes with each release that this tick has settled as accepted.
+    let_in: Vec<Queue>,
     /// Whose command was answered last in this tick.
     last_answered: Option<(AgencyId, ClientId)>,
 }
+
+/// Refused entities wait in one queue for each border, agency and kind.
+type Queue = (RegionId, AgencyId, Kind);
 
 /// An entity under its owner by H6.
 pub struct Owned<'a> {
@@ -147,6 +152,7 @@ impl<'a> Replay<'a> {
             });
             self.regions[here.index()].throttled = throttled.collect();
             self.regions[here.index()].retried.clear();
+            self.regions[here.index()].let_in.clear();
             self.regions[here.index()].last_answered = None;
             while let Some(event) = events.pop_front() {
                 let mut step = Step { replay: self, here, event, verdict };
@@ -154,6 +160,7 @@ impl<'a> Replay<'a> {
             }
         }
         self.judge_sleepers(verdict);
+        self.judge_queues(verdict);
         self.borders.values_mut().for_each(|border| border.end_tick(self.world));
     }
 

@@ -2,13 +2,48 @@
 
 use baton_protocol::Status;
 
-use super::Replay;
+use super::{Queue, Replay};
 use crate::promise::{Promise, Verdict};
+
+/// How many refused entities follow each of their agency and kind that is accepted.
+const FOLLOWERS: usize = 16;
 
 impl Replay<'_> {
     /// Four times a second, one from each queue of refused entities must ask again.
     fn is_probe_tick(&self) -> bool {
         self.tick.0.is_multiple_of(self.world.tick_hz().div_ceil(4))
+    }
+
+    /// A closed border is asked only by probes, and an open one is not left to them.
+    pub(super) fn judge_queues(&self, verdict: &mut Verdict) {
+        let tick = self.tick;
+        for (here, region) in self.world.region_ids().zip(&self.regions) {
+            let count = |all: &[Queue], queue| all.iter().filter(|it| **it == queue).count();
+            let asked = |queue| count(&region.retried, queue);
+            let turns = |queue| {
+                usize::from(self.is_probe_tick()) + FOLLOWERS * count(&region.let_in, queue)
+            };
+            let what = |queue| {
+                let (asked, turns) = (asked(queue), turns(queue));
+                format!(
+                    "region {here}, tick {tick}: {asked} of {queue:?} asked, with {turns} turns"
+                )
+            };
+            for &queue in &region.retried {
+                verdict.case(Promise::Probes, asked(queue) <= turns(queue), || what(queue));
+            }
+            for &queue @ (to, agency, kind) in &region.let_in {
+                // Under this load only an attacker has no budget to spare.
+                let may_go = self.has_room(here, to, agency) && !self.has_bloated(agency);
+                let is_left = region.live.values().any(|it| {
+                    matches!(it.status, Status::Refused { to: there, retry } if there == to && retry <= tick)
+                        && (it.agency, it.kind) == (agency, kind)
+                });
+                let followed = !(may_go && is_left) || asked(queue) >= turns(queue);
+                verdict.require(Promise::Reopens, followed, || what(queue));
+                verdict.cases(Promise::Reopens, (asked(queue) > 0).into());
+            }
+        }
     }
 
     pub(super) fn judge_sleepers(&self, verdict: &mut Verdict) {
