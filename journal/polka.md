@@ -86,4 +86,6 @@ removes a hop from that cycle.
 - **Logging the prevote before the parent commits** would take one sync, about 4 ms, out of the cycle. It needs every voter to assemble and execute ahead, and a log of two heights. It was not built.
 - **Passive links** were suspected of up to 20 ms. They cost nothing: a leader reads them when it wakes to propose, and 99.9% of batches entered the second block after their own.
 - The margin was first used in judging the leader too, which made replicas 2 ms more patient. A scripted test caught it.
+- **Seed 1000000000100 deposed an honest leader** at 57c6883. At ten ticks a second it proposed only 41 ms before each tick, as if waiting for its neighbours' batches, and a mate gave up on it while a liar withheld its vote.
+  It passes at 4b32f04, after 5c5e143, by which mates expect that wait ([judging-leaders](judging-leaders.md)). The wait still makes a tick up to a hop late, at round trips from 16 to 20 ms. It is kept because it should save a tick of the handoff there, which was not measured.
 - Two planted bugs were not caught at first. One had been planted only in half. For the other, no script reached the check, since a leader that restarts with its lock never executes the block again. There is one now.
