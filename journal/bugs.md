@@ -515,3 +515,13 @@
   slow. It now adds the error of a group's (f+1)th slowest clock, and nothing when at most f are wrong. It also demands, as it did not before,
   that no read is older than an earlier answer to the same client.
 - **Test.** `a_read_of_now_is_never_older_than_an_answer_that_the_client_has_had`.
+
+## Open
+
+### A busy server answers a mate only once in a step
+
+- **Found** by restoring `a_server_too_busy_to_take_many_steps_still_gets_through_what_has_waited` in `crates/server/tests/hostile/turns.rs` to what it
+  demanded before 84c2a5e. Run it on `asking()`, and assert after the one step that `chunks(&sent)` is `[6, 6]`. It is `[1, 6]`: the client has all its chunks, and the mate has one.
+- **Cause.** `Sender::has_room_for` lets one answer wait for each mate and region, and the sender hands it over only at the end of a step. So however much
+  of its share a mate has saved, it gets one answer for a region in each step. A server whose steps are long serves a download slowly. Nothing is lost.
+- **Not fixed.** The sender would have to hand bulk over between the turns of a step. Until it does, the test has only its weaker form, with frames that are slow to read.

@@ -63,10 +63,8 @@ fn a_fleet_patrols_over_one_border_for_good() {
 #[test]
 fn one_agency_has_a_stampede_to_itself() {
     let runner = |n| eastbound(Person, 1 + n / 3_000);
-    // The border's window, which waits to see what the links carry, has tests of its own.
     let mut land = Land::with(&Vec::from_iter((0..150_000).map(runner)), |charter| {
         (charter.agencies[0].quotas, charter.limits) = (Quotas::DEFAULT, Limits::default());
-        lift_window(charter);
     });
     land.run_unchecked(60);
     let waits = land.seen(A, |event| match event {

@@ -109,12 +109,18 @@ fn a_peer_that_does_not_read_what_it_asked_for_gets_no_more_until_it_does_and_is
         for _ in 0..3 {
             assert_eq!(cluster.tell(MATE, HOME, request.clone()), [], "{request:?}");
         }
-        // What it says still counts, and the reply goes first once there is room.
+        // What it says counts at once. Once there is room, the proof is passed on and the reply
+        // follows, ahead of the answer.
+        cluster.tell(MATE, HOME, Message::Evidence(cluster.fixture.equivocation(Seat(1))));
+        assert_eq!(cluster.me().node.status().evidence.len(), 1, "{request:?}");
         cluster.tell(MATE, HOME, Message::Head { commit: None, ask: true });
         cluster.me().backlogs.insert(Link::Server(MATE), BULK_ROOM_BYTES - 1);
         let mut answers = cluster.step().messages(MATE);
         answers.extend(cluster.step().messages(MATE));
-        assert!(matches!(answers[..], [Message::Head { .. }, _]), "{request:?}: {answers:?}");
+        assert!(
+            matches!(answers[..], [Message::Evidence(_), Message::Head { .. }, _]),
+            "{request:?}: {answers:?}"
+        );
     }
 }
 

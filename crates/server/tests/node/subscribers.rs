@@ -92,7 +92,12 @@ fn many_subscribers_that_are_behind_are_served_a_few_at_a_time_and_all_catch_up(
     let outputs = [cluster.step(), cluster.step(), cluster.run_ms(30)];
     let sent = |output: &Output| clients.iter().map(|it| output.ticks(*it).len()).sum::<usize>();
     // Each of the four agencies has one turn, and then they have one at a time.
-    assert!((1..400).contains(&sent(&outputs[0])) && sent(&outputs[1]) < 100);
+    for agency in 0..4 {
+        let theirs = clients.iter().skip(agency).step_by(4);
+        let first_turn: usize = theirs.map(|it| outputs[0].ticks(*it).len()).sum();
+        assert!(first_turn < 100, "agency {agency}: {first_turn}");
+    }
+    assert!(sent(&outputs[0]) > 0 && sent(&outputs[1]) < 100);
     for client in clients {
         assert!(outputs.iter().flat_map(|output| output.tick_numbers(client)).eq(1..=8));
     }

@@ -216,18 +216,21 @@ fn the_oldest_unfinished_frame_goes_when_an_agencys_servers_hold_too_much() {
 
 #[test]
 fn servers_that_do_not_read_share_one_queue_and_leave_room_for_the_others() {
-    let (arena, mut victim) = Arena::with_victim();
-    let servers = Vec::from_iter((0..LYING_PEERS).map(liar).chain([SIBLING]));
-    let mut members = Vec::from_iter(servers.iter().map(|it| arena.member(Party::Server(*it))));
-    let mut all = Vec::from_iter(members.iter_mut().chain([&mut victim]));
-    until(&mut all, |all| all[..servers.len()].iter().all(|it| it.saw(&Up(TO_VICTIM))));
-    let mut fill = |server, megabytes| {
-        let (link, frame) = (Link::Server(server), vec![Class::BULK_MARK; (1 << 20) - 4]);
-        (0..megabytes).for_each(|_| victim.endpoint.send(link, &frame));
-        victim.endpoint.backlog(link) >> 20
-    };
-    let backlogs = servers.iter().zip([24, 5, 5, 5, 5]).map(|(it, most)| fill(*it, most));
-    assert_eq!(Vec::from_iter(backlogs), [24, 5, 5, 5, 5]);
-    // One more frame is too much for each, and costs it its link.
-    assert_eq!([fill(servers[1], 1), fill(servers[0], 20)], [0, 0]);
+    // One more frame is too much for each, and costs it its link. That makes room for the others,
+    // so each is tried afresh.
+    for overfilled in [liar(0), liar(1)] {
+        let (arena, mut victim) = Arena::with_victim();
+        let servers = Vec::from_iter((0..LYING_PEERS).map(liar).chain([SIBLING]));
+        let mut members = Vec::from_iter(servers.iter().map(|it| arena.member(Party::Server(*it))));
+        let mut all = Vec::from_iter(members.iter_mut().chain([&mut victim]));
+        until(&mut all, |all| all[..servers.len()].iter().all(|it| it.saw(&Up(TO_VICTIM))));
+        let mut fill = |server, megabytes| {
+            let (link, frame) = (Link::Server(server), vec![Class::BULK_MARK; (1 << 20) - 4]);
+            (0..megabytes).for_each(|_| victim.endpoint.send(link, &frame));
+            victim.endpoint.backlog(link) >> 20
+        };
+        let backlogs = servers.iter().zip([24, 5, 5, 5, 5]).map(|(it, most)| fill(*it, most));
+        assert_eq!(Vec::from_iter(backlogs), [24, 5, 5, 5, 5]);
+        assert_eq!(fill(overfilled, 1), 0, "{overfilled}");
+    }
 }

@@ -118,24 +118,26 @@ fn bloat_stays_within_its_budgets_and_delays_nobody_else() {
 
 #[test]
 fn bloat_is_lent_one_allowance_for_all_the_regions_of_a_patch() {
-    let [mut calm, mut town] = [(); 2].map(|()| Town::with_quotas(1, Quotas::DEFAULT));
-    town.order(&[ROGUE.0], Some(Lie::Bloat));
-    let seen = town.watch(120);
-    let lent = seen.events.iter().map(|(.., event)| match *event {
-        Event::Lent { bytes, .. } => bytes as usize,
-        _ => 0,
-    });
-    let allowance = Quotas::DEFAULT.patch_bytes_per_s as usize * 120 / 20;
-    // A claim that rises is lent for a tick before the other regions hear of it.
-    assert!(
-        (allowance * 9 / 10..allowance * 21 / 20).contains(&lent.clone().sum()),
-        "{}",
-        lent.sum::<usize>()
-    );
-    assert!(seen.bytes < budget_for(120) + allowance, "{}", seen.bytes);
-    assert_eq!(seen.throttled(Budget::Motion), [ROGUE]);
-    assert_eq!(seen.of_the_honest(), calm.watch(120).of_the_honest());
-    assert_eq!(town.leader_changes(), [0; 3]);
+    for f in 1..=3 {
+        let [mut calm, mut town] = [(); 2].map(|()| Town::with_quotas(f, Quotas::DEFAULT));
+        town.order(&[ROGUE.0], Some(Lie::Bloat));
+        let seen = town.watch(120);
+        let lent = seen.events.iter().map(|(.., event)| match *event {
+            Event::Lent { bytes, .. } => bytes as usize,
+            _ => 0,
+        });
+        let allowance = Quotas::DEFAULT.patch_bytes_per_s as usize * 120 / 20;
+        // A claim that rises is lent for a tick before the other regions hear of it.
+        assert!(
+            (allowance * 9 / 10..allowance * 21 / 20).contains(&lent.clone().sum()),
+            "f = {f}: {}",
+            lent.sum::<usize>()
+        );
+        assert!(seen.bytes < budget_for(120) + allowance, "f = {f}: {}", seen.bytes);
+        assert_eq!(seen.throttled(Budget::Motion), [ROGUE], "f = {f}");
+        assert_eq!(seen.of_the_honest(), calm.watch(120).of_the_honest(), "f = {f}");
+        assert_eq!(town.leader_changes(), [0; 3], "f = {f}");
+    }
 }
 
 #[test]
