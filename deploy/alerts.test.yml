@@ -165,6 +165,7 @@ tests:
     input_series:
       - { series: 'baton_server_region_throttled{region="0", agency="fire", quota="records_max"}', values: 1x9 }
       - { series: 'baton_server_region_throttled{region="0", agency="police", quota="records_max"}', values: 1 stale }
+      - { series: 'baton_server_region_throttled{region="0", agency="rail", quota="records_max"}', values: 0x9 }
     alert_rule_test:
       - alertname: BatonAgencyThrottled
         eval_time: 60s

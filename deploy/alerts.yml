@@ -73,7 +73,7 @@ groups:
           runbook: replace-a-disk
 
       - alert: BatonAgencyThrottled
-        expr: count by (agency, quota) (baton_server_region_throttled)
+        expr: count by (agency, quota) (baton_server_region_throttled == 1)
         for: 30s
         labels: { severity: warning }
         annotations:

@@ -87,10 +87,13 @@ impl Metrics<'_> {
         let help =
             "1 if the agency met this quota in the last 5 s; `baton status` says how to raise it";
         let gauge = self.gauge("region_throttled", help, &["region", "agency", "quota"]);
+        // Our own agency is always listed, so that an operator can tell calm from a missing metric.
+        let agency = self.world.edition().agency_of(status.server);
+        let ours = Quota::ALL.map(|quota| Throttle { agency, quota });
         for ReplicaStatus { region, throttled, .. } in &status.replicas {
-            for Throttle { agency, quota } in throttled {
+            for throttle @ Throttle { agency, quota } in ours.iter().chain(throttled) {
                 let labels = [region.to_string(), agency_name(self.world, *agency), word(quota)];
-                gauge.with_label_values(&labels).set(1.0);
+                gauge.with_label_values(&labels).set(throttled.contains(throttle).into());
             }
         }
     }

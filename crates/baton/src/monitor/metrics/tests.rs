@@ -37,6 +37,7 @@ fn trouble_shows_in_the_metrics_with_whom_to_blame() {
         r#"region_leading{region="0"} 0"#,
         r#"region_leader_changes_total{region="0"} 4"#,
         r#"region_throttled{agency="agency-3",quota="motion_bytes_per_s",region="0"} 1"#,
+        r#"region_throttled{agency="agency-0",quota="motion_bytes_per_s",region="0"} 0"#,
         r#"border_held{neighbour="1",region="0"} 6"#,
         r#"border_severed{neighbour="1",region="0"} 1"#,
         r#"evidence{agency="agency-2",offence="equivocation",server="2"} 1"#,
