@@ -516,6 +516,20 @@
   that no read is older than an earlier answer to the same client.
 - **Test.** `a_read_of_now_is_never_older_than_an_answer_that_the_client_has_had`.
 
+## Commands for circling planes were never answered
+
+- **Found** by the drill that goes from A to B to C to A, at `862af1a`: 32 of 1,000 commands stayed unanswered in a healthy world.
+- **Cause.** The client had just learnt to space its tries for an entity that keeps crossing borders. The copy for an earlier owner started the gap,
+  and so held back the copy for the present owner. Seed 931000300 found the same bug ([`window.md`](window.md#two-ways-to-miss-an-entity-for-ever)).
+- **Fix.** Both copies leave together (`27cd024`). With that the drill passed 9 runs of 9. With only that taken out again, it failed 4 of 9 in the same way.
+- **Test.** `a_command_that_is_sent_to_earlier_owners_is_also_sent_to_the_present_one`.
+
+## An alert read a metric that a calm server did not have
+
+- **Found** by `test_every_alert_is_tested_has_a_runbook_and_reads_metrics_that_exist`, an hour late, because only `cargo test` had been run.
+- **Cause.** `region_throttled` had samples only for those who were throttled, and Prometheus leaves out a metric with none.
+- **Fix.** A server always lists its own agency's quotas, with 0 or 1, and the alert counts only the ones.
+
 ## Open
 
 ### A busy server answers a mate only once in a step
