@@ -53,8 +53,8 @@ after all else, so three seeds in five still have none. The first version moved 
 With links from 16 Mbit/s in every plot, 2 of 1,500 seeds failed, 834 and 933, both sieges: an honest leader was deposed. In 834 the attacker gives a list of 256 KiB to the leader alone. Its six mates all ask for it, which takes half a second on
 its link of 24 Mbit/s, and they allow an eighth of a second. Seed 933 passed once leaders were judged against their mates. 834 did not: a mate assumes 16 Mbit/s *for each* mate.
 
-**That weakness remains.** Allowing each mate the time for all the copies would give a lying leader three times as long to stall, so it was not done unmeasured. Leaders are promised their place only on a link that is large enough to lead, and the
-test had demanded more. So that size now has a name, `leading_bytes_per_s`: calm and besieged worlds draw no smaller link, storms still do, and `baton check` warns of one. To see the failure, take that floor out of `lab/simulator/src/links.rs` and run seed 834.
+We first kept links that small out of calm and besieged worlds, which eased the test and left the weakness. Now a mate allows the time for all the copies, and that floor
+is gone ([`judging-leaders.md`](judging-leaders.md)). `baton check` still warns of a link on which such a list makes a tick very late.
 
 ## The judge's memory
 

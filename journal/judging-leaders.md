@@ -24,7 +24,7 @@ at 30 ms. It lets the allowance fall from 55 ms to 17.5. The same echo is the re
 | `missed_by`, booked at the commit | a missed deadline uses up the credit |
 | an amnesty after a lap of failed rounds | a seat that has failed lately is no reason to pass over a liar |
 | a forward is taken to arrive within a timeout | it has arrived when it is echoed |
-| missing inputs get a round trip, whatever their size | and a second for every 2 MB |
+| missing inputs get a round trip, whatever their size | and a second for every 2 MB of all the mates' copies |
 
 There are three new rules: the probe, that a leader makes up for its last block's lateness, and that it sends commands unasked. So there are fewer estimates, but not much less code.
 
@@ -78,6 +78,8 @@ So the wish to drop the fading was a wrong guess. Taking the greater of the dela
 - **A replica that had been paused caught up too slowly,** because its pause lengthened its retries for seconds. A pause now only moves the time from which the leader is judged.
 - **Seeds 5104162, 5105082 and 5109267 deposed an honest leader in a calm world.** A leader waits for its neighbours' batches only below a certain round trip, 55 ms at ten ticks a second.
   It was just below and its mates just above, so each block came a hop later than they expected. They now expect the wait if a leader a quarter nearer would make it.
+- **On links of 16 to 50 Mbit/s, one long list deposed an honest leader.** All its mates asked for the list, and each allowed the time for one copy. With such links, 4 of seeds 500 to 1699 failed
+  so (834, 1003, 1115 and 1361). Allowing for every mate's copy, all of seeds 0 to 2499 passed. The price is that a liar which names large inputs is waited for longer.
 - Seed 3090814 failed once, on a version that was never merged. Its message was lost, and it passes since other changes have altered its draws. Its cause is not known.
 
 ## The simulator's new liars

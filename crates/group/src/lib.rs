@@ -44,8 +44,8 @@ pub use replica::Replica;
 pub use tuning::HEARTBEAT_EVERY;
 pub use turn::Context;
 
-/// The least that a leader's link must carry, in bytes a second. An agency can give a long list to the
-/// leader alone, and then each mate asks for it at once, and waits only as long as a sound link takes.
+/// What a leader's link should carry, in bytes a second. An agency can give a long list to the leader
+/// alone, and then each mate asks for it at once. On a smaller link that makes the tick very late.
 pub fn leading_bytes_per_s(world: &baton_protocol::World) -> u64 {
     ((world.group_size() - 1) * tuning::SOUND_BYTES_PER_MS * 1_000) as u64
 }

@@ -110,14 +110,14 @@ pub const FAILURE_COUNTS_FOR: Duration = ms(10_000);
 /// A slow probe excuses the leader for this long after its echoes have come. If the delay lasts,
 /// heartbeats have measured it by then.
 pub const PROBE_COUNTS_FOR: Duration = ms(500);
-/// A sound link carries at least this much between two servers, counted before packing.
+/// A sound link carries at least this much of inputs, counted before packing.
 pub const SOUND_BYTES_PER_MS: usize = 2 << 10;
 /// A leader that does not echo a probe is taken to have got it this long after a quorum did. That
 /// is time for the longest list of commands to have been ahead of it on the leader's link alone.
 pub const RECEIPT_GRACE: Duration = ms((COMMANDS_BYTES_MAX / SOUND_BYTES_PER_MS) as u64);
 /// The most bytes of missing inputs that a proposer is given time for. It only claims their size,
-/// so a liar can waste that time once, before it is deposed.
-pub const AWAITED_BYTES_MAX: usize = 1 << 20;
+/// so a liar can waste that time once, before it is deposed. It is the burst of `COMMANDS_PROPOSED`.
+pub const AWAITED_BYTES_MAX: usize = 2 * COMMANDS_BYTES_MAX;
 
 // Blocks and the mempool.
 

@@ -77,10 +77,7 @@ impl Links {
             return Self::default();
         }
         let count = world.edition().agencies().len();
-        // Where no honest leader may be deposed, no link is too small to lead.
-        let must_lead = matches!(plot, Plot::Calm | Plot::Siege);
-        let least = if must_lead { baton_group::leading_bytes_per_s(world) } else { 0 };
-        let rates = Vec::from_iter((0..count).map(|_| dice.scale(USUAL_BYTES_PER_S).max(least)));
+        let rates = Vec::from_iter((0..count).map(|_| dice.scale(USUAL_BYTES_PER_S)));
         let agencies = Vec::from_iter(world.edition().servers().iter().map(|it| it.agency));
         tracing::info!(?rates, ?agencies, "links");
         let throttles = if plot.is_stormy() { dice.roll(0..4) } else { 0 };

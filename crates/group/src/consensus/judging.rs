@@ -33,7 +33,9 @@ impl Patience {
     /// agency can cause that wait by giving commands to the leader alone, and so can a full link.
     fn for_inputs(&self, turn: &Turn, round: Round, bytes_max: usize) -> Duration {
         self.awaited.filter(|(of, _)| *of == round).map_or(Duration::ZERO, |(_, bytes)| {
-            WANT_AFTER + turn.timeouts.round_trip() + carrying(bytes.min(bytes_max))
+            // Every mate may lack them, and all the copies share the proposer's link.
+            let copies = turn.me.mates.len() * bytes.min(bytes_max);
+            WANT_AFTER + turn.timeouts.round_trip() + carrying(copies)
         })
     }
 }

@@ -329,7 +329,7 @@ fn inputs_that_are_on_their_way_are_allowed_for_by_their_size_up_to_a_bound() {
         story.run_until(|story| !story[D].signed.is_empty());
         story.now.0 / 1_000 - 50
     };
-    assert_eq!([0, 200 << 10, 1 << 20, u32::MAX].map(gives_up_at), [42, 142, 554, 554]);
+    assert_eq!([0, 200 << 10, 1 << 20, u32::MAX].map(gives_up_at), [42, 342, 810, 810]);
 }
 
 #[test]
