@@ -79,7 +79,9 @@ So the wish to drop the fading was a wrong guess. Taking the greater of the dela
 - **Seeds 5104162, 5105082 and 5109267 deposed an honest leader in a calm world.** A leader waits for its neighbours' batches only below a certain round trip, 55 ms at ten ticks a second.
   It was just below and its mates just above, so each block came a hop later than they expected. They now expect the wait if a leader a quarter nearer would make it.
 - **On links of 16 to 50 Mbit/s, one long list deposed an honest leader.** All its mates asked for the list, and each allowed the time for one copy. With such links, 4 of seeds 500 to 1699 failed
-  so (834, 1003, 1115 and 1361). Allowing for every mate's copy, all of seeds 0 to 2499 passed. The price is that a liar which names large inputs is waited for longer.
+  so (834, 1003, 1115 and 1361). Allowing for every mate's copy, all of seeds 0 to 2499 passed. The price is that a liar which names large inputs is waited for longer. That took
+  `field-siege.toml` from a p99 handoff of 197 ms to 208, since `bloat` kept its lead for 2.3 s. Excusing only one copy of the leader's own agency's commands gave 177 (one run each, on a loaded machine).
+- Seed 519, a storm, failed just before that change: 15 s after the healing one replica, on a small link, was still fetching blocks. It passes since, but nothing that was changed explains why.
 - Seed 3090814 failed once, on a version that was never merged. Its message was lost, and it passes since other changes have altered its draws. Its cause is not known.
 
 ## The simulator's new liars

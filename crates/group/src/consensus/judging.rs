@@ -76,7 +76,7 @@ impl Consensus {
         let arrived =
             arrived.max(turn.timetable.proposal_time(*last_tick, weight)).max(self.last_began);
         let completed =
-            turn.now - voting.patience.for_inputs(turn, Round(0), size_of_inputs(block));
+            turn.now - voting.patience.for_inputs(turn, Round(0), excusable_bytes(turn, block));
         let mut late = arrived.max(completed) - self.expected(turn, parts, voting);
         if last_tick.since(*first_tick) + 1 < weight.ticks_max() {
             // A block that leaves out ticks which were due counts as late. Otherwise a leader could
@@ -155,4 +155,13 @@ impl Consensus {
         parts.watch.note_failure(turn, turn.me.proposer(self.vote_set.leader, voting.voter.round));
         voting.voter.give_up_on_proposal(turn, &self.vote_set);
     }
+}
+
+/// How much of a block's inputs its leader is excused the time for. Its own agency's commands count
+/// for one copy only, since that agency has no reason to keep them from its mates.
+fn excusable_bytes(turn: &Turn, block: &Block) -> usize {
+    let own = turn.me.world.edition().agency_of(turn.me.server_at(block.header.leader));
+    let commands = block.inputs.ticks.iter().flat_map(|tick| &tick.commands);
+    let own_bytes: usize = commands.filter(|it| it.agency == own).map(Hashed::size).sum();
+    size_of_inputs(block) - own_bytes + own_bytes / turn.me.mates.len()
 }
