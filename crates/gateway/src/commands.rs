@@ -57,10 +57,13 @@ impl Gateway {
         incoming::within("commands", count as f64, 0.0, COMMANDS_MAX as f64, "at a time")?;
         let room = self.room_for_commands.clone().acquire_many_owned(count as u32);
         let room = self.stopping.run_until_cancelled(room).await.ok_or_else(Error::stopping)?;
-        let (gateway, sent) = (self.clone(), Instant::now());
-        let issue = move |command| gateway.issue(role, command);
-        let issued = blocking(move || commands.commands.into_iter().map(issue).collect()).await;
-        Ok(Sent(tokio::spawn(self.await_all(issued, room.expect("it is never closed"), sent))))
+        let (room, sent) = (room.expect("it is never closed"), Instant::now());
+        // The room goes with the commands, since they are issued even if the caller hangs up now.
+        let issue_all = move || {
+            let issued = commands.commands.into_iter().map(|it| self.issue(role, it)).collect();
+            Sent(tokio::spawn(self.await_all(issued, room, sent)))
+        };
+        Ok(blocking(issue_all).await)
     }
 
     /// Each command gives up its room as soon as it is answered. So a stalled region holds only the

@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use baton_client::Client;
 use baton_protocol::{Action, EntityId, Order, testing::Fixture};
+use futures_util::FutureExt;
 
 use super::*;
 
@@ -39,4 +40,16 @@ async fn a_batch_waits_for_room_until_those_before_it_have_ended_though_nobody_r
     assert!(began.elapsed() >= timeout);
     let answers = sent.pop().unwrap().answers().await.answers;
     assert!(answers.iter().all(|answer| answer.outcome() == api::Outcome::Unknown));
+}
+
+#[tokio::test]
+async fn a_batch_keeps_its_room_until_it_has_ended_though_its_caller_hangs_up_at_once() {
+    let gateway = Gateway::new(client(), Duration::from_secs(1));
+    let retire = api::command::Order::Retire(api::Retire { id: Some(0) });
+    let commands = vec![api::Command { order: Some(retire) }; COMMANDS_MAX];
+    _ = gateway.clone().send_many(Role::Command, api::Commands { commands }).now_or_never();
+    let room = &gateway.room_for_commands;
+    assert_eq!(room.available_permits(), UNANSWERED_MAX - COMMANDS_MAX);
+    let all = timeout(Duration::from_secs(60), room.acquire_many(UNANSWERED_MAX as u32)).await;
+    assert!(all.is_ok(), "the room was never given back");
 }
