@@ -539,3 +539,37 @@
 - **Cause.** `Sender::has_room_for` lets one answer wait for each mate and region, and the sender hands it over only at the end of a step. So however much
   of its share a mate has saved, it gets one answer for a region in each step. A server whose steps are long serves a download slowly. Nothing is lost.
 - **Not fixed.** The sender would have to hand bulk over between the turns of a step. Until it does, the test has only its weaker form, with frames that are slow to read.
+
+## A mate's probes filled the sender with echoes
+
+- **Found** by reading, as were the next four. None of them was measured.
+- **Cause.** Each probe queued an echo, which counted as 9 bytes and held far more. A mate that probed and did not read could queue nearly two million before
+  its link was closed, and every round of bulk walked them all, at nobody's expense.
+- **Fix.** One echo waits for each mate and region, and it leaves with the latest number. An echo always answered the earlier probes too, and a region's echoes
+  always left in the next round, so none is later than it was. Moving it to the back at each probe, or closing the link at some count, could have hurt an honest mate on a full link.
+- **Tests.** `one_echo_waits_for_each_region_and_it_is_the_latest_in_the_place_of_the_first`, and for the honest mate
+  `an_echo_leaves_in_the_next_round_of_a_full_link_however_often_the_mate_probes`.
+
+## A packed frame could hold 170,000 envelopes
+
+- **Cause.** Only their length in Borsh was limited, and the shortest counts as 6 bytes but takes well over a hundred in memory.
+- **Fix.** At most 4,096. That is derived from the two numbers by which an honest sender fills a frame, so it cannot reach it.
+- **Test.** `a_packed_frame_has_a_limit_on_its_envelopes_that_the_shortest_honest_ones_stay_within`.
+
+## Packing an answer to a server was free
+
+- **Cause.** The asker paid when the answer was queued, and it is packed later.
+- **Fix.** It pays for the packing then too, at the rate that a subscriber does. Chunks go plain, and cost what they did.
+- **Test.** `a_mate_pays_for_the_packing_of_its_answers_unless_they_go_plain`.
+
+## A caller that hung up escaped the gateway's limit on unanswered commands
+
+- **Cause.** The request held the batch's room while another thread issued its commands. Hanging up gave the room back, and the thread went on.
+- **Fix.** That thread holds the room, and hands it to the task that waits for the answers.
+- **Test.** `a_batch_keeps_its_room_until_it_has_ended_though_its_caller_hangs_up_at_once`.
+
+## A longer route is taken for a queue (not fixed)
+
+- **Cause.** The queue is the rise in delay over the minimum of the last 10 to 20 s, and a new route raises the delay just as a queue does.
+- **Why it stays.** A shorter memory would take a standing queue for the route, and so would forgetting the minimum whenever slowing down does not help, since
+  the queue may be a sibling server's. Either needs measuring on full links first. [`limits.md`](../docs/limits.md#connections) states it.

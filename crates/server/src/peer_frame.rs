@@ -8,6 +8,7 @@ use baton_group::{Envelope, Heartbeat, Message, MessageKind};
 use baton_protocol::*;
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub(crate) use self::packed::packing_cost;
 use crate::tuning::FRAME_BYTES_FULL;
 
 /// The only kind of frame that servers send each other.

@@ -70,7 +70,8 @@ pub fn pack_envelopes<'a>(to: &mut Packer, envelopes: impl Iterator<Item = &'a E
     to.flag(false);
 }
 
-pub fn unpack_envelopes(from: &mut Unpacker) -> Unpacked<Vec<Envelope>> {
+/// Refuses more than `count_max` of them.
+pub fn unpack_envelopes(from: &mut Unpacker, count_max: usize) -> Unpacked<Vec<Envelope>> {
     let mut envelopes = Vec::new();
     while from.flag()? {
         from.charge(ENVELOPE_BYTES)?;
@@ -84,6 +85,9 @@ pub fn unpack_envelopes(from: &mut Unpacker) -> Unpacked<Vec<Envelope>> {
         };
         envelopes.push(Envelope { region, message });
         envelopes.extend(outline.map(|message| Envelope { region, message }));
+        if envelopes.len() > count_max {
+            return Err(UnpackError::TooLarge);
+        }
     }
     Ok(envelopes)
 }

@@ -152,7 +152,11 @@ impl Node {
         let mut work = Work::micros(1);
         self.sender.begin_answer(request.clone());
         let result = self.billed(&mut work, |node| node.on_envelope(now, to, request, out));
-        self.shares.charge_bytes(now, payer, self.sender.end_answer());
+        let cost = self.sender.end_answer();
+        self.shares.charge_bytes(now, payer, cost.bytes);
+        if out.carries_packed(Link::Server(to)) {
+            work = work + cost.packing;
+        }
         if let Err(why) = result {
             self.penalise(Link::Server(to), now, why.into());
         }

@@ -14,6 +14,9 @@ const PACKED_BYTES_MAX: usize = 1 << 20;
 const PACKED_BYTES_FULL: usize = 128 << 10;
 /// More than a frame, or a message in it, is charged for beyond its own length.
 const OVERHEAD_BYTES: usize = 32;
+/// The most envelopes in a packed frame. One may take 9 bits there, and far more in memory. Since
+/// [`packable`] counts the overhead for each, an honest frame is full before it has this many.
+const PACKED_ENVELOPES_MAX: usize = PACKED_BYTES_FULL / OVERHEAD_BYTES;
 const HEARTBEAT_BYTES_MAX: usize = 1 << 10;
 
 fn pack<'a>(
@@ -33,7 +36,7 @@ impl Pack for PeerFrame {
 
     fn unpack(from: &mut Unpacker) -> Unpacked<Self> {
         let heartbeat = from.flag()?.then(|| from.plain()).transpose()?;
-        Ok(Self { heartbeat, envelopes: unpack_envelopes(from)? })
+        Ok(Self { heartbeat, envelopes: unpack_envelopes(from, PACKED_ENVELOPES_MAX)? })
     }
 
     fn each_seal(&mut self, visit: &mut dyn FnMut(&mut Seal)) {
@@ -84,6 +87,12 @@ impl PeerFrame {
             envelopes = later;
         }
     }
+}
+
+/// What it costs to pack a message of this length. A chunk, and all that is very long, goes plain.
+pub(crate) fn packing_cost(message: &Message, bytes: usize) -> Work {
+    let is_plain = matches!(message, Message::Chunk(_)) || bytes > PACKED_BYTES_MAX;
+    Work::unpacking(if is_plain { 0 } else { bytes })
 }
 
 /// How many of the first envelopes go in one packed frame.

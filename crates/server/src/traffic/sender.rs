@@ -12,7 +12,7 @@ use baton_protocol::*;
 
 use crate::{
     PeerFrame,
-    peer_frame::{self, class_of},
+    peer_frame::{self, class_of, packing_cost},
     tuning::{BLOCKED_RETRY, QUEUE_BYTES_MAX},
 };
 
@@ -52,6 +52,9 @@ struct Peer {
     votes: Vec<Arc<Envelope>>,
     bulk: Vec<Queued>,
     bulk_bytes: usize,
+    /// The latest echo for each region that has one in `bulk`, which it will stand in for. It answers
+    /// the earlier probes too, and they would all leave in the same round. So probing fills no queue.
+    echoes: BTreeMap<RegionId, Arc<Envelope>>,
     /// A running total of the bulk that has been handed to the connection.
     handed: usize,
     /// What may still be in the connection's queue, each with the value of `handed` after it.
@@ -59,6 +62,22 @@ struct Peer {
 }
 
 impl Peer {
+    fn push(&mut self, queued: Queued) {
+        let Envelope { region, message } = &*queued.envelope;
+        let is_echo = matches!(message, Message::Echo(_));
+        if !is_echo || self.echoes.insert(*region, queued.envelope.clone()).is_none() {
+            self.bulk_bytes += queued.bytes;
+            self.bulk.push(queued);
+        }
+    }
+
+    /// What to send for something that has been taken from `bulk`.
+    fn latest(&mut self, Queued { envelope, .. }: &Queued) -> Arc<Envelope> {
+        let is_echo = matches!(envelope.message, Message::Echo(_));
+        let echo = is_echo.then(|| self.echoes.remove(&envelope.region)).flatten();
+        echo.unwrap_or_else(|| envelope.clone())
+    }
+
     fn forget_what_has_left(&mut self, backlog: usize) {
         let left = self.handed.saturating_sub(backlog);
         while self.leaving.pop_front_if(|(end, _)| *end <= left).is_some() {}
@@ -84,11 +103,18 @@ impl Peer {
     }
 }
 
+#[derive(Default)]
+pub(crate) struct AnswerCost {
+    pub bytes: usize,
+    /// On a link that carries packed frames.
+    pub packing: Work,
+}
+
 pub(crate) struct Sender {
     framer: Framer,
     peers: BTreeMap<ServerId, Peer>,
-    /// The request that is being answered, and the bytes that have been queued for it.
-    answering: Option<(Arc<Envelope>, usize)>,
+    /// The request that is being answered, and the cost of what has been queued for it.
+    answering: Option<(Arc<Envelope>, AnswerCost)>,
 }
 
 impl Sender {
@@ -123,9 +149,11 @@ impl Sender {
             match class {
                 Class::Votes => peer.votes.push(envelope),
                 Class::Bulk => {
-                    self.answering.iter_mut().for_each(|(_, answered)| *answered += size());
-                    peer.bulk_bytes += size();
-                    peer.bulk.push(Queued { envelope, bytes: size(), purpose: purpose.clone() });
+                    if let Some((_, cost)) = &mut self.answering {
+                        cost.bytes += size();
+                        cost.packing = cost.packing + packing_cost(&envelope.message, size());
+                    }
+                    peer.push(Queued { envelope, bytes: size(), purpose: purpose.clone() });
                 }
             }
         }
@@ -133,12 +161,11 @@ impl Sender {
 
     /// What is added from now on answers this request.
     pub fn begin_answer(&mut self, request: Envelope) {
-        self.answering = Some((Arc::new(request), 0));
+        self.answering = Some((Arc::new(request), AnswerCost::default()));
     }
 
-    /// Returns the answer's size.
-    pub fn end_answer(&mut self) -> usize {
-        self.answering.take().map_or(0, |(_, bytes)| bytes)
+    pub fn end_answer(&mut self) -> AnswerCost {
+        self.answering.take().map(|(_, cost)| cost).unwrap_or_default()
     }
 
     /// Whether what this request asks for has yet to leave us. Sending it twice would make a full
@@ -192,7 +219,7 @@ impl Sender {
                 // A frame is read only once it is whole, so a long message gets one of its own.
                 let round = peer.take_round();
                 for part in round.chunk_by(|a, b| a.bytes.max(b.bytes) < BULK_ROOM_BYTES) {
-                    let envelopes = Vec::from_iter(part.iter().map(|it| it.envelope.clone()));
+                    let envelopes = Vec::from_iter(part.iter().map(|it| peer.latest(it)));
                     let bulk = (Class::Bulk, None, &envelopes[..]);
                     peer.handed += self.framer.hand_over(to, bulk, out);
                     let purposes = part.iter().filter_map(|queued| queued.purpose.clone());

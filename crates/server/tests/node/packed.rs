@@ -278,3 +278,36 @@ fn a_short_frame_is_paid_for_by_what_it_unpacks_to() {
     assert!(answers_after(1) > 0);
     assert_eq!(answers_after(1 << 19), 0);
 }
+
+#[test]
+fn a_packed_frame_has_a_limit_on_its_envelopes_that_the_shortest_honest_ones_stay_within() {
+    let (cluster, mut frame) = (Cluster::new(), Vec::new());
+    let world = &cluster.fixture.world;
+    for (count, is_read) in [(4_096, true), (4_097, false)] {
+        let sent = at_home(vec![ASK; count]);
+        FramePacker::default().pack(world, &mut frame, |to| sent.pack(to));
+        let (read, _) = PeerFrame::read_packed(world, &mut FrameUnpacker::default(), &frame);
+        assert_eq!(read.is_ok(), is_read);
+        assert_eq!(carry(world, &[sent]).1, 2);
+    }
+}
+
+#[test]
+fn a_mate_pays_for_the_packing_of_its_answers_unless_they_go_plain() {
+    // How often it is answered with no time passing, on a plain link and on one that packs.
+    let answers = |request: Message| {
+        let (mut plain, mut packing) = (Cluster::new(), Cluster::new());
+        let mut ask_plain = || !plain.tell(MATE, HOME, request.clone()).is_empty();
+        let mut ask_packing = || {
+            let socket = after(&mut packing, [from_mate(frame_of(HOME, request.clone()))]);
+            socket.to(Link::Server(MATE)).count() > 0
+        };
+        let times = |ask: &mut dyn FnMut() -> bool| (0..10_000).take_while(|_| ask()).count();
+        (times(&mut ask_plain), times(&mut ask_packing))
+    };
+    let (plain, packed) = answers(Message::Fetch { from: Height(1) });
+    assert!((1..plain).contains(&packed), "{packed} of {plain}");
+    let chunk = ChunkRequest { region: HOME, height: Height(0), offset: 0 };
+    let (plain, packed) = answers(Message::FetchChunk(chunk));
+    assert!(plain > 0 && packed == plain, "{packed} of {plain}");
+}

@@ -11,6 +11,7 @@ const NOW: Moment = Moment(0);
 struct Stalled {
     /// The regions of the messages in each frame.
     frames: Vec<(Class, Vec<u16>)>,
+    envelopes: Vec<Envelope>,
     backlog: usize,
     is_closed: bool,
 }
@@ -21,6 +22,7 @@ impl Outlet for Stalled {
             (Class::of(to, frame), decode::<PeerFrame>(frame).unwrap().envelopes);
         self.backlog += if class == Class::Bulk { frame.len() } else { 0 };
         self.frames.push((class, envelopes.iter().map(|it| it.region.0).collect()));
+        self.envelopes.extend(envelopes);
     }
 
     fn backlog(&self, _: Link) -> usize {
@@ -64,7 +66,7 @@ fn a_request_is_ignored_only_while_its_own_answer_has_yet_to_leave() {
     let (mut sender, mut out) = setting();
     sender.begin_answer(want(0));
     sender.add([PEER], bulk(9, 100));
-    assert!(sender.end_answer() > 100);
+    assert!(sender.end_answer().bytes > 100);
     let on_their_way = |sender: &mut Sender, out: &Stalled| {
         [0, 1].map(|block| sender.is_on_its_way(PEER, &want(block), out))
     };
@@ -95,4 +97,34 @@ fn a_request_costs_more_when_there_is_more_to_search() {
     let (mut sender, _) = setting();
     (0..6_400).for_each(|_| sender.add([PEER], bulk(0, 1)));
     assert_eq!(sender.search_cost(PEER), Work::micros(100));
+}
+
+#[test]
+fn one_echo_waits_for_each_region_and_it_is_the_latest_in_the_place_of_the_first() {
+    let (mut sender, mut out) = setting();
+    let echo = |region, n| Envelope { region: RegionId(region), message: Message::Echo(n) };
+    // The numbers begin again, as they do when the mate's replica starts afresh.
+    for last in [10_000, 1] {
+        out.backlog = BULK_ROOM_BYTES;
+        [echo(0, 0), bulk(0, 1), echo(1, 7)].into_iter().for_each(|it| sender.add([PEER], it));
+        (1..=last).for_each(|n| sender.add([PEER], echo(0, n)));
+        sender.send(NOW, &mut out);
+        assert_eq!(sender.peers[&PEER].bulk.len(), 3);
+        out.backlog = 0;
+        sender.send(NOW, &mut out);
+        assert_eq!(mem::take(&mut out.envelopes), [echo(0, last), bulk(0, 1), echo(1, 7)]);
+    }
+}
+
+#[test]
+fn an_echo_leaves_in_the_next_round_of_a_full_link_however_often_the_mate_probes() {
+    let (mut sender, mut out) = setting();
+    let echo = |n| Envelope { region: RegionId(0), message: Message::Echo(n) };
+    (0..10).for_each(|_| sender.add([PEER], bulk(0, 100_000)));
+    for round in 1..=10 {
+        (0..round).for_each(|n| sender.add([PEER], echo(100 * round + n)));
+        out.backlog = 0;
+        sender.send(NOW, &mut out);
+        assert!(mem::take(&mut out.envelopes).contains(&echo(101 * round - 1)));
+    }
 }
