@@ -23,6 +23,9 @@ pub const SLICE_BATCHES_MAX: usize = 16 << 10;
 /// releases for each open tick, and two of verdicts, so that one stream slice can always name them
 /// all.
 pub const OPEN_TICKS_MAX: u32 = SLICE_BATCHES_MAX as u32 / 4;
+/// A region sends no claims to a neighbour that has left this many batches unacknowledged. It is
+/// half of the room that is left, and the other half is for answers to the neighbour's claims.
+pub const CLAIMS_UNACKNOWLEDGED_MAX: u64 = OPEN_TICKS_MAX as u64 / 2;
 
 /// H5: how fast a border may release. `docs/region.md` has the rule, under "The window".
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

@@ -224,6 +224,11 @@ impl Border {
         self.staged.consumed.count
     }
 
+    /// Whether the neighbour is so far behind that claims must not lengthen our stream.
+    pub fn is_backed_up(&self) -> bool {
+        self.staged.head.count - self.staged.keep_from >= CLAIMS_UNACKNOWLEDGED_MAX
+    }
+
     /// Sends a batch in this tick, with these claims in it, unless the border is severed.
     pub fn tell(&mut self, claims: Vec<(AgencyId, u64)>) {
         self.claims = (!self.staged.severed).then_some(claims);

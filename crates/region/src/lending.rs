@@ -37,6 +37,8 @@ pub(crate) struct Lending {
     committed: BTreeMap<(AgencyId, Claimant), u64>,
     /// The claims that have changed in the present tick.
     changed: BTreeSet<(AgencyId, Claimant)>,
+    /// The neighbours that are to be told every sum in the present tick.
+    restated: BTreeSet<RegionId>,
 }
 
 /// The regions that can be reached from `root` without leaving its servers, each with the one from
@@ -85,7 +87,8 @@ impl Lending {
             return None;
         }
         let staged: BTreeMap<_, _> = claims.iter().copied().collect();
-        Some(Self { links, committed: staged.clone(), staged, changed: BTreeSet::new() })
+        let (changed, restated) = Default::default();
+        Some(Self { links, committed: staged.clone(), staged, changed, restated })
     }
 
     pub fn committed(&self) -> Vec<((AgencyId, Claimant), u64)> {
@@ -140,16 +143,29 @@ impl Lending {
         edition.agency_ids().for_each(|agency| self.set((agency, Claimant::Beyond(neighbour)), 0));
     }
 
+    /// Has a neighbour that may have missed news told every agency's sum, even one of zero.
+    pub fn restate(&mut self, neighbour: RegionId) {
+        self.restated.insert(neighbour);
+    }
+
     /// What to tell each link at the end of a tick: the sums that have changed for it. Once a second
     /// the region's own claims count as changed, so that a batch that was lost is soon missed.
-    pub fn take_news(&mut self, ends_a_second: bool) -> Vec<(RegionId, Vec<(AgencyId, u64)>)> {
+    pub fn take_news(
+        &mut self,
+        edition: &Edition,
+        ends_a_second: bool,
+    ) -> Vec<(RegionId, Vec<(AgencyId, u64)>)> {
         let mut changed = std::mem::take(&mut self.changed);
+        let restated = std::mem::take(&mut self.restated);
         if ends_a_second {
             changed.extend(self.staged.keys().filter(|(_, it)| matches!(it, Claimant::Here(_))));
         }
         let news_for = |&link: &RegionId| {
             let on_our_side = changed.iter().filter(|(_, it)| *it != Claimant::Beyond(link));
-            let agencies: BTreeSet<_> = on_our_side.map(|(agency, _)| *agency).collect();
+            let mut agencies: BTreeSet<_> = on_our_side.map(|(agency, _)| *agency).collect();
+            if restated.contains(&link) {
+                agencies.extend(edition.agency_ids());
+            }
             let sums = agencies.iter().map(|agency| (*agency, self.sum(*agency, Some(link))));
             (!agencies.is_empty()).then(|| (link, sums.collect()))
         };
@@ -180,5 +196,6 @@ impl Lending {
 
     pub fn undo(&mut self) {
         self.staged.clone_from(&self.committed);
+        self.restated.clear();
     }
 }

@@ -26,9 +26,12 @@ impl Execution<'_> {
     }
 
     /// Call it once the batch has been consumed.
-    pub(super) fn hear_claims(&mut self, from: RegionId, batch: &Batch) {
+    pub(super) fn hear_claims(&mut self, from: RegionId, batch: &Batch, was_backed_up: bool) {
         self.state.accounts.lending.hear(self.edition, from, &batch.claims);
         let border = self.state.borders.with(from);
+        if was_backed_up && !border.is_backed_up() {
+            self.state.accounts.lending.restate(from);
+        }
         if !batch.claims.is_empty() && border.consumed().is_multiple_of(CLAIMS_ANSWERED_EVERY) {
             border.tell(Vec::new());
         }
@@ -47,8 +50,11 @@ impl Execution<'_> {
                 self.state.accounts.lending.adjust((agency, budget), quotas, need, ends_a_second);
             }
         }
-        for (to, claims) in self.state.accounts.lending.take_news(ends_a_second) {
-            self.state.borders.with(to).tell(claims);
+        for (to, claims) in self.state.accounts.lending.take_news(self.edition, ends_a_second) {
+            let border = self.state.borders.with(to);
+            if !border.is_backed_up() {
+                border.tell(claims);
+            }
         }
     }
 }

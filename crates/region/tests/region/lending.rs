@@ -103,6 +103,26 @@ fn claims_alone_do_not_pile_up_in_an_outbox() {
 }
 
 #[test]
+fn claims_for_a_stalled_neighbour_stop_and_are_restated_when_it_has_caught_up() {
+    // The tree's root is C, which passes on to B each change in what A claims.
+    let mut land = Land::with(&fidgets([0, 600, 0, 0]), lend);
+    land.cut.extend([(C, A), (C, B), (B, C)]);
+    for amount in (0..CLAIMS_UNACKNOWLEDGED_MAX + 100).rev() {
+        let claims = vec![(AgencyId(0), amount * u64::from(ALLOWANCE))];
+        land.next[C.index()].batches.push((A, Hashed::new(Batch { claims, ..Batch::default() })));
+        land.run_unchecked(1);
+    }
+    let unacknowledged = |land: &Land| land.regions[C.index()].border(B).unwrap().outbox.len();
+    assert_eq!(unacknowledged(&land) as u64, CLAIMS_UNACKNOWLEDGED_MAX);
+
+    // A withdrew its claim last of all, which is in none of those batches.
+    land.cut.retain(|stream| *stream == (C, A));
+    land.run(HZ);
+    assert_eq!(lent(&land)[B.index()], PER_TICK);
+    assert!(unacknowledged(&land) <= 16);
+}
+
+#[test]
 fn a_severed_neighbours_claims_are_forgotten() {
     let mut land = Land::with(&fidgets([1_000; 4]), lend);
     land.run(60);
