@@ -514,6 +514,7 @@
 - **The judge changed too.** It demanded that "now" be at most 2 s old whatever the clocks did, which no client can know when more than f are
   slow. It now adds the error of a group's (f+1)th slowest clock, and nothing when at most f are wrong. It also demands, as it did not before,
   that no read is older than an earlier answer to the same client.
+  At first it took each clock's worst error ever, which excused too much. Now only faults within 5 s of each other count, and only for reads asked for within 5 s more.
 - **Test.** `a_read_of_now_is_never_older_than_an_answer_that_the_client_has_had`.
 
 ## Commands for circling planes were never answered
@@ -529,6 +530,14 @@
 - **Found** by `test_every_alert_is_tested_has_a_runbook_and_reads_metrics_that_exist`, an hour late, because only `cargo test` had been run.
 - **Cause.** `region_throttled` had samples only for those who were throttled, and Prometheus leaves out a metric with none.
 - **Fix.** A server always lists its own agency's quotas, with 0 or 1, and the alert counts only the ones.
+
+## Claims for a stalled neighbour piled up without bound
+
+- **Found** by reading.
+- **Cause.** A stream slice can name 16,384 batches, and `open_ticks` keeps releases and verdicts within that. But claims added up to one batch in each tick for as long
+  as a neighbour in the patch was stalled. In the end no slice of the backlog would have passed its check.
+- **Fix.** No claims go to a neighbour that has left 2,048 batches unacknowledged. When it catches up it is sent every agency's sum, since a claim may have been withdrawn meanwhile.
+- **Test.** `claims_for_a_stalled_neighbour_stop_and_are_restated_when_it_has_caught_up`.
 
 ## Open
 

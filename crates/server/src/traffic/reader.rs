@@ -149,6 +149,15 @@ impl Reader {
         self.bytes.values().sum()
     }
 
+    /// The part of that which came from this agency's servers and clients.
+    pub fn held_for(&self, agency: AgencyId) -> usize {
+        let is_its = |payer: Payer| match payer {
+            Payer::Votes(server) => self.world.edition().agency_of(server) == agency,
+            _ => [Payer::Bulk(agency), Payer::Requests(agency)].contains(&payer),
+        };
+        self.bytes.iter().filter(|(payer, _)| is_its(**payer)).map(|(_, bytes)| bytes).sum()
+    }
+
     /// From now on, and for a while, this server's or agency's messages are read and not acted on.
     pub fn penalise(&mut self, now: Moment, link: Link) {
         self.ignored_until.insert(link.party(), now + PENALTY);

@@ -1,6 +1,10 @@
 //! Commands of every kind, good and bad, each with what the audit may demand of it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use baton_audit::{Auditor, Entry, Flaw, Intent};
 use baton_client::{Answer, Error, Issued, Session};
@@ -30,6 +34,8 @@ pub struct Traffic {
     entities: Vec<Known>,
     founders: usize,
     unanswered: BTreeMap<CommandId, (Issued, Intent)>,
+    /// When each of the town's commands was sent, from the oldest that may be unanswered.
+    town_sent: VecDeque<(Moment, CommandId)>,
     /// The last command that took effect, for a replay.
     applied: Option<Issued>,
 }
@@ -44,8 +50,8 @@ impl Traffic {
                 kind: entity.kind,
             })
             .collect();
-        let (founders, unanswered) = (entities.len(), BTreeMap::new());
-        Self { stage, is_steady, dice, entities, founders, unanswered, applied: None }
+        let (founders, unanswered, town_sent) = (entities.len(), BTreeMap::new(), VecDeque::new());
+        Self { stage, is_steady, dice, entities, founders, unanswered, town_sent, applied: None }
     }
 
     /// One command, or a run of them for one entity, whose order must be kept.
@@ -83,7 +89,9 @@ impl Traffic {
         for _ in 0..town::COMMANDS_PER_S * millis / 1_000 {
             let person = EntityId::new(town::REGION, self.dice.roll(town::PEOPLE));
             let order = Order::Entity(person, Action::Set(stage::attributes(&mut self.dice)));
-            self.note(session.send(now, town::AGENCY, order)?, Intent::Good, auditor);
+            let issued = session.send(now, town::AGENCY, order)?;
+            self.town_sent.push_back((now.steady, issued.id));
+            self.note(issued, Intent::Good, auditor);
         }
         if self.dice.roll(0..2_000) < millis {
             let world = self.stage.world.clone();
@@ -98,6 +106,14 @@ impl Traffic {
             );
         }
         Ok(())
+    }
+
+    /// How long the town's oldest unanswered command has waited.
+    pub fn town_wait(&mut self, now: Now) -> Duration {
+        while self.town_sent.front().is_some_and(|(_, id)| !self.unanswered.contains_key(id)) {
+            self.town_sent.pop_front();
+        }
+        self.town_sent.front().map_or(Duration::ZERO, |(sent, _)| now.steady - *sent)
     }
 
     /// Drives the first founder out of the region where it was born.

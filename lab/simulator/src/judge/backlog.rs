@@ -26,8 +26,18 @@ pub fn time_allowed(world: &World, agency: AgencyId, backlog: &[Command]) -> Dur
     let in_turn = if world.limits().mempool_bytes <= ONE_LIST_BYTES { lists.len() } else { 0 };
     let for_mempool = TICKS_FOR_ONE_LIST * Duration::from_secs(in_turn as u64) / world.tick_hz();
     let cost: i64 = lists.map(|list| commands_cost(&list)).sum();
-    let for_budget = Duration::from_secs(cost as u64) / quotas.command_bytes_per_s;
+    let rate = quotas.command_bytes_per_s + quotas.patch_bytes_per_s / claims_max(world);
+    let for_budget = Duration::from_secs(cost as u64) / rate;
     RECOVERY_MAX + for_mempool.max(2 * for_budget)
+}
+
+/// A budget that is used up is lent at least an equal part of the allowance. It shares that with two
+/// budgets for each region that has the same servers.
+fn claims_max(world: &World) -> u32 {
+    let groups = || world.edition().groups();
+    let patch =
+        |crew: &[ServerId]| groups().filter(|it| it.iter().all(|id| crew.contains(id))).count();
+    2 * groups().map(patch).max().expect("a world has regions") as u32
 }
 
 #[cfg(test)]
@@ -37,12 +47,13 @@ mod tests {
     use super::*;
 
     /// The seconds beyond `RECOVERY_MAX` that two agencies have for 100 commands each. The first has
-    /// a budget of 1,000 bytes a second, and both may send two commands in a tick.
+    /// a budget of 1,000 bytes a second, half of it lent, and both may send two commands in a tick.
     fn extra_seconds(mempool_bytes: u32) -> [f64; 2] {
         let adjust = |charter: &mut Charter| {
             charter.limits.mempool_bytes = mempool_bytes;
             charter.agencies.iter_mut().for_each(|agency| agency.quotas.commands_max = 2);
-            charter.agencies[0].quotas.command_bytes_per_s = 1_000;
+            let quotas = &mut charter.agencies[0].quotas;
+            (quotas.command_bytes_per_s, quotas.patch_bytes_per_s) = (500, 1_000);
         };
         let world = Fixture::with(1, 1, 1, |_, _| Vec::new(), adjust).world;
         let order = Order::Entity(EntityId(0), Action::Retire);

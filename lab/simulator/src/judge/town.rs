@@ -1,6 +1,6 @@
 //! The demand that an honest agency's [`town`] is not held back.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use baton_client::VerifiedBlock;
 use baton_protocol::*;
@@ -10,6 +10,8 @@ use crate::town;
 
 /// From a border's opening, or a car's refusal if that was later, until the car must have asked again.
 const REOPENING_MS_MAX: u32 = 2_500;
+/// From the sending of one of the town's commands until its answer.
+const ANSWER_MAX: Duration = Duration::from_secs(2);
 
 pub struct TownWatch {
     tick_hz: u32,
@@ -24,6 +26,7 @@ pub struct TownWatch {
     /// The newest tick of each region.
     ticks: BTreeMap<RegionId, Tick>,
     left_waiting: Option<String>,
+    longest_wait: Duration,
 }
 
 impl TownWatch {
@@ -37,7 +40,13 @@ impl TownWatch {
             open_since: BTreeMap::new(),
             ticks: BTreeMap::new(),
             left_waiting: None,
+            longest_wait: Duration::ZERO,
         }
+    }
+
+    /// Notes that one of the town's commands is still unanswered after so long.
+    pub fn on_wait(&mut self, wait: Duration) {
+        self.longest_wait = self.longest_wait.max(wait);
     }
 
     pub fn on_block(&mut self, block: &VerifiedBlock) {
@@ -85,6 +94,8 @@ impl TownWatch {
             (self.throttled_ticks, if self.may_stall { self.tick_hz } else { 0 });
         require!(self.was_lent, "the town never needed more than its region's own rates");
         require!(ticks <= allowed, "the town's honest agency was throttled in {ticks} ticks");
+        let wait = self.longest_wait;
+        require!(self.may_stall || wait <= ANSWER_MAX, "a command of the town's waited {wait:?}");
         let left_waiting = self.left_waiting.as_ref().filter(|_| !self.may_stall);
         left_waiting.map_or(Ok(()), |why| Err(Failure::new(why)))
     }
