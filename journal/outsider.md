@@ -219,3 +219,31 @@ One run reported that an agency which had attacked nobody was throttled "with bu
 comes near a budget. But the record shows 4,770 of that agency's commands answered in one region within 20 ticks, as a backlog drained after an outage,
 and that does use up the default 768 KiB. The servers were right. The judge now keeps the most that each agency's answered commands can have cost, and
 accepts a throttling only if that would empty its bucket. A new doctored record throttles a bystander that has spent little.
+
+## Links, lending and the release ahead
+
+By someone who had written none of Baton, nor of this check. The documents were listed afresh. The release ahead, the border's window and where a
+crossing entity is shown already had checks. `4b32f04` adds four, each with a doctored record: "now" is never older than the gateway's own answers (G8), no command is `unknown`
+while all regions keep up (G9), the refused ask only in turn, and they follow at once when a border opens. The load, the faults and the other checks are as they were.
+
+Each run had `--duration 45`, in a debug build, at a load average of 10 to 100 on 32 cores. None was repeated or left out.
+
+| servers at | seed | result |
+| --- | --- | --- |
+| `73536b0` | 2002 | all 64 held, and all 49 doctorings were caught |
+| `f1893fe` | 2003, 2010 | all held |
+| `d01ba49` | 2005, 2017 | **failed**: P7, a proven liar led, in 362 and 292 blocks. The other 63 held |
+| `d01ba49` | 2007 | **failed**: D3, an attacker's server panicked. The other 63 held |
+
+- **A proven liar led.** Both clean seats of region 1 were paused for 0.8 s, one after the other. Proven liars then led for up to 9 s on end, though both were running again and the judge saw no lap fail.
+  That fits the rule in `liveness.md` that a seat which has just failed does not count for 10 s. The rule and this check disagree, and the check was not changed.
+- **The panic** was in the drill's liar, and not in `baton serve`: `lab/drill/src/lies/wire.rs` could not decode a frame that its own node had sent to a subscriber.
+
+**On links of finite size.** Eight servers and 98,060 entities, at 30 ms and 30 Mbit/s with syncs of 2 ms, had a stampede into a closure, throttles to 2 and 5 Mbit/s, two power
+losses of all, a wipe, a split and four lies. Seed 2101 at `73536b0` and seed 2102 at `d01ba49` both exited with 0, and `baton audit` passed both recordings.
+
+**Two earlier breaches of L3**, both with seed 1 on an overloaded machine, still stand as failures.
+
+- **57 commands unanswered: starvation.** From 14 to 28 s all six regions stopped together, and the check's own threads waited for a core 62 to 96% of the time.
+  The 57 had been sent just before. The siege ended at 33 s, and the storm then left three regions without a quorum until 75 s. Every command was answered in the end.
+- **A `slow` liar kept the lead: not explained.** That record was not at hand. In seeds 2003 and 2017 the same lie lost the lead in 244 and 507 ms.
