@@ -73,6 +73,9 @@ pub struct Liar {
     /// Shared with the node, which asks it to build each block. Never locked across a call to it.
     adversary: Arc<Mutex<Adversary>>,
     wire: Wire,
+    /// Whether the node has handled events since its last step.
+    is_mid_step: bool,
+    next_orders: Option<Vec<LieOrder>>,
 }
 
 fn lock(adversary: &Mutex<Adversary>) -> MutexGuard<'_, Adversary> {
@@ -88,12 +91,18 @@ impl Liar {
         node.build_blocks_with(Arc::new(move |region, seat, inputs| {
             lock(&builder).build(region, seat, inputs)
         }));
-        Self { node, adversary, wire }
+        Self { node, adversary, wire, is_mid_step: false, next_orders: None }
     }
 
     /// Tells these lies from the next step on, in place of any others. One that goes on keeps its state.
     pub fn obey(&mut self, orders: &[LieOrder]) {
-        lock(&self.adversary).obey(orders);
+        // An honest node packs blocks as it handles events, and sends them at the end of the step.
+        // A lie that began in between would be handed frames that it cannot read.
+        if self.is_mid_step {
+            self.next_orders = Some(orders.to_vec());
+        } else {
+            lock(&self.adversary).obey(orders);
+        }
     }
 
     /// What it has forged, delayed or withheld since the last call.
@@ -152,6 +161,7 @@ impl Machine for Liar {
         if let LinkEvent::Down(link) = event {
             self.wire.forget(link);
         }
+        self.is_mid_step = true;
         let event = lock(&self.adversary).overhear(now, event);
         self.through(now, out, |node, out| node.handle(now, event, out));
     }
@@ -162,6 +172,10 @@ impl Machine for Liar {
             errands.into_iter().for_each(|event| node.handle(now, event, out));
             node.step(now, out)
         })?;
+        self.is_mid_step = false;
+        if let Some(orders) = self.next_orders.take() {
+            self.obey(&orders);
+        }
         Ok(next.min(self.wire.next_release()).min(lock(&self.adversary).next_beat()))
     }
 
