@@ -34,6 +34,7 @@ Memory now has a bound of 2.5 GB, and the evacuation took 2.7. These are runs of
 | jemalloc, fat LTO | 4.6, 4.5 | 2.63, 2.63 |
 
 Huge pages are now off, since what they save is lost in the noise here. Fat LTO is on, though its gain too is near the noise: an earlier pair of runs gave 4 and 11%.
+Over all that day's runs of `field.toml`, thin builds took 4.7 to 5.5 cores and fat ones 4.4 to 4.9. The price is `make build`, which went from 85 s to 377.
 
 **A wrong guess.** 7% of the profile is in mimalloc's fast path, which reads a cold free list. jemalloc keeps its free blocks in an array,
 so we expected it to win most of that back. It won nothing. The cache miss probably only moves to the first use of the block.

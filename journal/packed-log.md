@@ -34,6 +34,9 @@ on the polka and releases a tick ahead.
 | `6e62f66` | 183.5, 183.8, 183.9 | 6.56, 5.69, 5.84 | 2.56, 2.55, 2.56 |
 | `0e18d38` | 46.1, 46.2, 46.3 | 5.63, 5.69, 6.01 | 2.70, 2.71, 2.71 |
 
+**Over the scenario's whole 60 s it is 53 MB/s, which misses the bound** (three runs at `f1893fe`). A shorter run has fewer segments prefilled in it, and
+one of 12 s, which has next to none, shows 28. That is about what to expect once segments are recycled, but no run has been long enough to show it.
+
 **A wrong guess** was that writing a quarter of the bytes would save cores. Packing takes about what the copying and checksums did.
 
 **What it costs.** Reading a block back now takes four reads and not one. The first price for that (three times the unpacked bytes, and sixteen times
