@@ -582,3 +582,11 @@
 - **Cause.** The queue is the rise in delay over the minimum of the last 10 to 20 s, and a new route raises the delay just as a queue does.
 - **Why it stays.** A shorter memory would take a standing queue for the route, and so would forgetting the minimum whenever slowing down does not help, since
   the queue may be a sibling server's. Either needs measuring on full links first. [`limits.md`](../docs/limits.md#connections) states it.
+
+## The test of the order of writes and syncs failed on a busy disk
+
+- **Found** by `a_real_server_sends_nothing_between_a_write_to_its_log_and_the_sync`, in a whole run of the tests at `cd7c24d`.
+- **Cause.** Since `ac91645` a server whose syncs take a millisecond hands them to another thread, and meanwhile sends what is on disk already.
+  The test demanded that the writing thread syncs at once, and had passed only because the disk was quick.
+- **The test was changed.** A write must be synced by its own thread before any other call, as before, or by another thread before the next write.
+  A second test makes the disk slow. For a slow disk strace can no longer show that no vote leaves early, so that rests on the server's own tests and the simulator.

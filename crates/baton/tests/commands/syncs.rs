@@ -2,6 +2,10 @@
 //!
 //! Votes travel encrypted, so these tests show that nothing at all is sent between a write to the
 //! log and its sync. The server's own tests show that every vote is in such a write first.
+//!
+//! A server that finds its disk slow hands the sync to another thread, and meanwhile sends what is
+//! on disk already. Here we can then see only that the sync comes before the next write. That the
+//! new votes wait for it is shown in `server/tests/durability.rs`.
 
 use std::{collections::BTreeMap, env, fs, process::Command};
 
@@ -26,16 +30,23 @@ fn can_trace() -> bool {
 
 /// A call that succeeded, and the file or socket of its first argument.
 struct Call {
+    /// When it began, in seconds.
+    at: f64,
     name: String,
     target: String,
 }
 
 impl Call {
     fn parse(line: &str) -> Option<Self> {
-        let (name, arguments) = line.split_once('(')?;
+        let (at, line) = line.split_once(' ')?;
+        let (at, (name, arguments)) = (at.parse().ok()?, line.split_once('(')?);
         let target = arguments.trim_start_matches("AT_FDCWD").split(['<', '>', '"']).nth(1)?;
         let has_succeeded = line.rsplit_once(" = ")?.1.starts_with(|c: char| c.is_ascii_digit());
-        has_succeeded.then(|| Self { name: name.into(), target: target.into() })
+        has_succeeded.then(|| Self { at, name: name.into(), target: target.into() })
+    }
+
+    fn writes_log(&self) -> bool {
+        self.name.starts_with("pwrite") && self.target.contains("/log-")
     }
 
     fn syncs(&self, suffix: &str) -> bool {
@@ -51,15 +62,24 @@ fn threads(shell: &Shell) -> Vec<Vec<Call>> {
     texts.map(|text| text.lines().filter_map(Call::parse).collect()).collect()
 }
 
-/// Checks the order of one thread's calls, and counts what it checked.
-fn check(calls: &[Call], counts: &mut BTreeMap<&'static str, usize>) {
+/// Whether a thread that does not write the log synced this write before the next one, or may yet.
+fn is_handed_over(write: &Call, calls: &[&Call], threads: &[Vec<Call>]) -> bool {
+    let Some(next) = calls.iter().find(|it| it.writes_log() && it.at > write.at) else {
+        return true;
+    };
+    let others = threads.iter().filter(|calls| !calls.iter().any(Call::writes_log));
+    others.flatten().any(|it| it.syncs(&write.target) && (write.at..next.at).contains(&it.at))
+}
+
+/// Checks the order of one thread's calls, and counts what it checked. `threads` were read later.
+fn check(calls: &[Call], threads: &[Vec<Call>], counts: &mut BTreeMap<&'static str, usize>) {
     // The other writes are to standard error.
     let matters = |call: &&Call| call.name != "write" || call.target.starts_with("socket:");
     let calls = Vec::from_iter(calls.iter().filter(matters));
     for &[before, call, after] in calls.array_windows() {
         let (kind, is_in_order) = match &call.name {
-            name if name.starts_with("pwrite") && call.target.contains("/log-") => {
-                ("flush", after.syncs(&call.target))
+            _ if call.writes_log() => {
+                ("flush", after.syncs(&call.target) || is_handed_over(call, &calls, threads))
             }
             name if name.starts_with("rename") => {
                 ("rename", before.syncs("/unfinished") && after.syncs("/server-0"))
@@ -75,6 +95,15 @@ fn check(calls: &[Call], counts: &mut BTreeMap<&'static str, usize>) {
 
 #[test]
 fn a_real_server_sends_nothing_between_a_write_to_its_log_and_the_sync() {
+    trace_a_server(&[]);
+}
+
+#[test]
+fn a_real_server_with_a_slow_disk_has_each_write_synced_before_the_next() {
+    trace_a_server(&["-e", "inject=fdatasync:delay_enter=3000"]);
+}
+
+fn trace_a_server(options: &[&str]) {
     if !can_trace() {
         return;
     }
@@ -83,13 +112,14 @@ fn a_real_server_sends_nothing_between_a_write_to_its_log_and_the_sync() {
     // The others have no quorum without the traced server, so its votes are really being sent.
     servers.stop(3);
     servers.stop(0);
-    let strace = ["strace", "-D", "-ff", "-y", "-s0", "-otrace", "-e", CALLS];
-    let _traced = shell.start_under(&strace, &format!("serve {}", key(0)));
+    let strace = ["strace", "-D", "-ff", "-ttt", "-y", "-s0", "-otrace", "-e", CALLS];
+    let _traced = shell.start_under(&[&strace, options].concat(), &format!("serve {}", key(0)));
     let tick = || shell.run("status --json").json()["regions"][0]["tick"].as_u64();
     let halted_at = eventually(tick);
     eventually(|| {
         let mut counts = BTreeMap::from([("flush", 0), ("send", 0), ("rename", 0)]);
-        threads(&shell).iter().for_each(|calls| check(calls, &mut counts));
+        let (earlier, later) = (threads(&shell), threads(&shell));
+        earlier.iter().for_each(|calls| check(calls, &later, &mut counts));
         let is_enough = counts["flush"] > 50 && counts["send"] > 50 && counts["rename"] > 0;
         (is_enough && tick() > Some(halted_at + 20)).then_some(())
     });
