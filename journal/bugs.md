@@ -541,6 +541,33 @@
 
 ## Open
 
+### 102 of 201,000 new seeds fail at `cd7c24d`
+
+`baton-lab simulate` on 7000000..7200000, where 95 fail, and on the towns of 1000000007000..1000000008000, where 7 do. The audit found no breach in any seed that ran to its end.
+None of these has been diagnosed, and a later commit may draw other faults from the same seed.
+
+- **A replica is still behind 15 s after the healing** (14). Some are hundreds of ticks behind, so a halt is not ruled out.
+  7034832, 7065590, 7079226, 7102923, 7118710, 7125247, 7142159, 7162483, 7162515, 7177765, 7183925, 1000000007206, 1000000007281, 1000000007293.
+- **Clients lack a region's ticks, or a release is still open, 15 s after the healing** (2).
+  1000000007338, 1000000007974.
+- **A server holds up to 15% more for others than is allowed** (3).
+  7170314, 7182108, 7187329.
+- **An honest leader is deposed in a calm region** (83). The judge of that is new.
+  7007673, 7009925, 7012037, 7013095, 7013770, 7015084, 7015425, 7017068, 7019630, 7020412, 7020706, 7022035, 7022943, 7025385, 7025597, 7027984, 7028767,
+  7028773, 7033921, 7034118, 7034232, 7035178, 7036613, 7036985, 7039965, 7042970, 7046021, 7048624, 7050331, 7051602, 7051918, 7052525, 7055093, 7055974,
+  7062598, 7063301, 7063628, 7063759, 7064725, 7066317, 7066518, 7067703, 7075218, 7075577, 7079300, 7088569, 7093547, 7105576, 7109241, 7113393, 7114775,
+  7115484, 7117413, 7119013, 7120874, 7127768, 7127903, 7133581, 7134097, 7136367, 7143110, 7145029, 7145348, 7145632, 7146351, 7146532, 7148626, 7151149,
+  7151747, 7167842, 7170107, 7170132, 7174254, 7180843, 7181514, 7182281, 7182570, 7189587, 7191559, 7192032, 7197253, 1000000007164, 1000000007168.
+
+### A proven liar can lead for ten seconds after both clean seats were paused
+
+The outside check's seeds 2005 and 2017 fail on this ([`outsider.md`](outsider.md)). By reading `LeaderWatch::passes_over`: a replica counts neither itself nor a seat that has
+just failed. So when a group has two clean seats and each has seen the other fail, neither passes over a liar. Counting itself again would bring back two liars who pass each other over.
+
+### A whole run of the tests at `862af1a` failed the outside check, and its log was not kept
+
+Four tests of seeds and one drill failed in the same run, which `27cd024` and `5c5e143` then mended. The outside check passed at `f1893fe`. Its cause is not proven to be the same.
+
 ### A busy server answers a mate only once in a step
 
 - **Found** by restoring `a_server_too_busy_to_take_many_steps_still_gets_through_what_has_waited` in `crates/server/tests/hostile/turns.rs` to what it
@@ -589,4 +616,5 @@
 - **Cause.** Since `ac91645` a server whose syncs take a millisecond hands them to another thread, and meanwhile sends what is on disk already.
   The test demanded that the writing thread syncs at once, and had passed only because the disk was quick.
 - **The test was changed.** A write must be synced by its own thread before any other call, as before, or by another thread before the next write.
-  A second test makes the disk slow. For a slow disk strace can no longer show that no vote leaves early, so that rests on the server's own tests and the simulator.
+  A second test makes the disk slow. For a slow disk strace can no longer show that no vote leaves early, so that rests on `slow_disks.rs` and the simulator.
+  Someone else checked the change. Their remarks that remain: neither test asserts which of the two ways was taken.

@@ -5,7 +5,7 @@
 //!
 //! A server that finds its disk slow hands the sync to another thread, and meanwhile sends what is
 //! on disk already. Here we can then see only that the sync comes before the next write. That the
-//! new votes wait for it is shown in `server/tests/durability.rs`.
+//! new votes wait for it is shown in `server/tests/slow_disks.rs`.
 
 use std::{collections::BTreeMap, env, fs, process::Command};
 
@@ -30,8 +30,9 @@ fn can_trace() -> bool {
 
 /// A call that succeeded, and the file or socket of its first argument.
 struct Call {
-    /// When it began, in seconds.
+    /// When it began and ended, in seconds.
     at: f64,
+    ended: f64,
     name: String,
     target: String,
 }
@@ -39,10 +40,16 @@ struct Call {
 impl Call {
     fn parse(line: &str) -> Option<Self> {
         let (at, line) = line.split_once(' ')?;
-        let (at, (name, arguments)) = (at.parse().ok()?, line.split_once('(')?);
+        let (at, (name, arguments)) = (at.parse::<f64>().ok()?, line.split_once('(')?);
+        let took: f64 = line.rsplit_once('<')?.1.strip_suffix('>')?.parse().ok()?;
         let target = arguments.trim_start_matches("AT_FDCWD").split(['<', '>', '"']).nth(1)?;
         let has_succeeded = line.rsplit_once(" = ")?.1.starts_with(|c: char| c.is_ascii_digit());
-        has_succeeded.then(|| Self { at, name: name.into(), target: target.into() })
+        has_succeeded.then(|| Self {
+            at,
+            ended: at + took,
+            name: name.into(),
+            target: target.into(),
+        })
     }
 
     fn writes_log(&self) -> bool {
@@ -68,7 +75,7 @@ fn is_handed_over(write: &Call, calls: &[&Call], threads: &[Vec<Call>]) -> bool 
         return true;
     };
     let others = threads.iter().filter(|calls| !calls.iter().any(Call::writes_log));
-    others.flatten().any(|it| it.syncs(&write.target) && (write.at..next.at).contains(&it.at))
+    others.flatten().any(|it| it.syncs(&write.target) && write.at < it.at && it.ended <= next.at)
 }
 
 /// Checks the order of one thread's calls, and counts what it checked. `threads` were read later.
@@ -112,7 +119,7 @@ fn trace_a_server(options: &[&str]) {
     // The others have no quorum without the traced server, so its votes are really being sent.
     servers.stop(3);
     servers.stop(0);
-    let strace = ["strace", "-D", "-ff", "-ttt", "-y", "-s0", "-otrace", "-e", CALLS];
+    let strace = ["strace", "-D", "-ff", "-ttt", "-T", "-y", "-s0", "-otrace", "-e", CALLS];
     let _traced = shell.start_under(&[&strace, options].concat(), &format!("serve {}", key(0)));
     let tick = || shell.run("status --json").json()["regions"][0]["tick"].as_u64();
     let halted_at = eventually(tick);
