@@ -76,6 +76,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 ## Measurements
 
 - [baseline](baseline.md): d4a333e, and for the work on links 6e62f66, are the commits that later figures are compared with.
+- [earlier-figures](earlier-figures.md): all that was measured before links had a size, the whole exercise included.
 - [cores](cores.md): where the servers' CPU goes, and which savings were kept.
 - [scale](scale.md): the whole exercise, with 40 million entities on 800 servers.
 - [machines](machines.md): real partitions and power cuts, on twelve machines.

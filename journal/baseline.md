@@ -21,7 +21,7 @@ In these runs the baseline missed the bounds on cores and on commands every time
 By medians, p99 handoff has fallen by 11% and cores by 14%. One tick of any handoff, 50 ms, is fixed: what lies above it has halved.
 Memory has risen by 30% and traffic by 8%. The third run of both commits had a long tail, whose cause was not looked for.
 
-[`performance.md`](../docs/performance.md) has a later comparison, with `ae8a1e2`. There the baseline met every bound in one run of three.
+[`earlier-figures.md`](earlier-figures.md) has a later comparison, with `ae8a1e2`. There the baseline met every bound in one run of three.
 
 ## For the work on links and timing
 

@@ -1,4 +1,7 @@
-# Performance
+# Figures of earlier code
+
+This was `docs/performance.md` at `801818b`, and "the present code" below is that commit or an earlier one. All of it was measured on links with no cap.
+[`performance.md`](../docs/performance.md) has today's figures.
 
 With 2 million entities on 40 servers, the p99 handoff is **58 ms**, of which 50 are the tick itself, and all the servers together
 use **5.7 cores** (the worst of six runs on idle machines). On earlier code the whole exercise, 40 million entities on 800 servers, had a p99 of **64 ms** while five agencies in turn died, lied or paused.
@@ -6,7 +9,7 @@ It **does not run on one 32-core machine**.
 
 Unless it says otherwise, a figure is from a release build on one otherwise idle virtual machine (32 AMD EPYC cores, 128 GB, ext4),
 which ran the servers, the clients and the audit. Signatures, TLS and syncs were on. Each figure names the commit at which it was measured.
-[`scenarios.md`](scenarios.md#the-report) defines the terms. `docs/performance/plot.py` draws the plots from the CSVs beside it.
+[`scenarios.md`](../docs/scenarios.md#the-report) defines the terms. `journal/earlier-figures/plot.py` draws the plots from the CSVs beside it.
 
 **Unless a section says otherwise, its figures are from before `0d66b11`, and do not describe the present code.** They predate the changes in the
 [changelog](../CHANGELOG.md), among them the quotas on bytes and motion, the new rate limits and the library's signature checks.
@@ -25,7 +28,7 @@ These are the README's figures. Each run is `baton-lab run scenarios/NAME.toml`.
 | split, which holds crossings for 20 s | `56a3dd8`, `1a7ba05` | 2 | 19,385, 19,381 | 4.6, 4.7 | none |
 | blackout | `56a3dd8`, `1a7ba05` | 2 | 3,955, 3,883 | 0.9 | none |
 | rogue-agency | `56a3dd8`, `1a7ba05` | 2 | 59.4, 59.2 | 5.8, 6.0 | the stall under `replay`: 630 and 836 ms, against 500 |
-| rogue-agency, after [a fix](../journal/proven-liars.md) | `eafe347` | 3 | 58.5 to 59.9 | 5.5 to 6.4 | none, but that stall is 262, 458 and 478 ms, where the first round had 125 |
+| rogue-agency, after [a fix](proven-liars.md) | `eafe347` | 3 | 58.5 to 59.9 | 5.5 to 6.4 | none, but that stall is 262, 458 and 478 ms, where the first round had 125 |
 | siege | `1a7ba05` | 3 | 55.3 to 56.4 | 1.2 to 1.3 | none |
 
 The worst honest server in those three runs of `siege.toml`, whose bounds are 400 ms, 0.5 cores, 250 MB and 12 MB/s:
@@ -39,7 +42,7 @@ The worst honest server in those three runs of `siege.toml`, whose bounds are 40
 
 **The defences and the library's signature checks cost cores.** Run alternately with `0d66b11`, three times each, the evacuation went from
 4.6 to 5.1 cores to 5.5 to 5.7, and its p99 handoff from 56.8 to 57.0 ms to 58.1 to 58.2. Memory fell from 3.0 to 2.7 GB, and the network from
-147 to 142 MB/s. About 0.3 cores of the rise is [signatures](../journal/signatures.md). The rest has not been traced.
+147 to 142 MB/s. About 0.3 cores of the rise is [signatures](signatures.md). The rest has not been traced.
 
 ## The first round's figures
 
@@ -57,7 +60,7 @@ and the stampede up to 139 ms. A busy host misses two of the evacuation's bounds
 
 Each standard scenario sets bounds on its own report, such as a p99 handoff of at most 80 ms in the evacuation. `make bench` runs the seven scenarios below, and now also `siege.toml`.
 In three runs of each of the seven at `ae8a1e2`, **all 105 bounds were met** every time. Every run exited 0, with no handoff left open and no command
-lost or unanswered. The table gives the range of the three runs, with times in ms. [`bench.csv`](performance/bench.csv) has each run, and those of earlier commits.
+lost or unanswered. The table gives the range of the three runs, with times in ms. [`bench.csv`](earlier-figures/bench.csv) has each run, and those of earlier commits.
 
 | scenario | bounds met | p50 handoff | p99 handoff | p99 tick lag | p99 command | cores | MB |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -71,7 +74,7 @@ lost or unanswered. The table gives the range of the three runs, with times in m
 
 Split and blackout show latencies of seconds because that is how long their faults last: a crossing is held while a region is cut off or has no quorum.
 The thinnest margins are in evacuation: up to 77 ms against 80 for a command, and 5.0 cores against 6. **A busy host misses both.** On one such host,
-8 of 12 runs took 6.3 to 7.4 cores, and over 100 ms for a command ([`cores.md`](../journal/cores.md)).
+8 of 12 runs took 6.3 to 7.4 cores, and over 100 ms for a command ([`cores.md`](cores.md)).
 With servers and clients all on one 8-core machine, stampede and split miss several bounds, and keep every promise. In the worst such runs, at `ae8a1e2`,
 the stampede's p99 handoff was 4.8 s its slow leader kept the lead for 6.0 s, and a split took 5.6 s to heal.
 
@@ -80,7 +83,7 @@ Three runs of `ba050af`, on another idle machine of the same size, also met all 
 
 ## Through faults
 
-The worst of the three runs of `ae8a1e2`, in ms. [`faults.csv`](performance/faults.csv) has each fault.
+The worst of the three runs of `ae8a1e2`, in ms. [`faults.csv`](earlier-figures/faults.csv) has each fault.
 
 | fault | longest stall with a quorum | leader replaced | healed | p99 handoff |
 | --- | --- | --- | --- | --- |
@@ -96,25 +99,25 @@ The worst of the three runs of `ae8a1e2`, in ms. [`faults.csv`](performance/faul
 
 The plots are of a later run.
 
-![Handoff time through the stampede](performance/stampede.svg)
-![Handoff time through the split](performance/split.svg)
+![Handoff time through the stampede](earlier-figures/stampede.svg)
+![Handoff time through the split](earlier-figures/split.svg)
 
 ## Against the baseline
 
 `baton-lab run scenarios/evacuation.toml`, run in turn on `d4a333e`, the first commit that could play it in full, and on `ae8a1e2`.
-[The journal](../journal/baseline.md) has an earlier such comparison.
+[The journal](baseline.md) has an earlier such comparison.
 
 | | p99 handoff, ms | p99.9 | cores | memory, GB | disk, MB/s | bounds missed |
 | --- | --- | --- | --- | --- | --- | --- |
 | `d4a333e` | 65.3, 63.2, 66.8 | 69, 66, 72 | 6.58, 5.51, 6.16 | 2.1 | 817 | 2, 0, 2 |
 | `ae8a1e2` | 57.2, 56.7, 57.1 | 59, 73, 59 | 4.94, 4.44, 4.78 | 3.0 | 186 | 0, 0, 0 |
 
-![Against the baseline](performance/baseline.svg)
+![Against the baseline](earlier-figures/baseline.svg)
 
 ## The ceilings
 
 `baton-lab run scenarios/evacuation.toml --set duration_s=8 --set KEY=VALUE`, three times on each of two commits, alternately. Times are in ms.
-A run of eight seconds shows what Baton can take in a burst, and not a rate that it can keep up. The host was busy during the third run of each. [`ceilings.csv`](performance/ceilings.csv) has lower rates too.
+A run of eight seconds shows what Baton can take in a burst, and not a rate that it can keep up. The host was busy during the third run of each. [`ceilings.csv`](earlier-figures/ceilings.csv) has lower rates too.
 
 | set | load a second | commit | p99 handoff | p99 command | leader changes | servers' cores |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -133,12 +136,12 @@ A run of eight seconds shows what Baton can take in a burst, and not a rate that
   those exited 1 for a lost command. That command was acknowledged at tick 996, and the audit had checked only up to tick 982. So it was probably not lost, and the audit
   made the mistake that is described under [The whole exercise](#the-whole-exercise). The run was not recorded, so this cannot be confirmed.
 - **These are the ceilings of servers and clients on one machine.** Profiles on ten cores show that the threads of the commanding clients are the first to run out of CPU
-  ([`overload.md`](../journal/overload.md)). `ae8a1e2` also spreads those clients over several agencies' rate limits, which is part of its gain.
+  ([`overload.md`](overload.md)). `ae8a1e2` also spreads those clients over several agencies' rate limits, which is part of its gain.
 
 ## As the world grows
 
-On 4-core virtual machines, with the clients on others. [`scale.md`](../journal/scale.md) has the commands (`baton-lab share`, `drive` and `run`)
-and the caveats, and [`scaling.csv`](performance/scaling.csv) has every run. Where a cell has two figures, they are from two runs.
+On 4-core virtual machines, with the clients on others. [`scale.md`](scale.md) has the commands (`baton-lab share`, `drive` and `run`)
+and the caveats, and [`scaling.csv`](earlier-figures/scaling.csv) has every run. Where a cell has two figures, they are from two runs.
 
 | | evacuation | evacuation-x4 | cinderline |
 | --- | --- | --- | --- |
@@ -153,7 +156,7 @@ and the caveats, and [`scaling.csv`](performance/scaling.csv) has every run. Whe
 
 From 40 servers to 160, p99 handoff grows 1.01 times and a server's CPU 1.16 times. The bound on both is 1.25.
 
-![The scaling curve](performance/scaling.svg)
+![The scaling curve](earlier-figures/scaling.svg)
 
 **With one server on each of 40 machines,** the evacuation's p99 handoff was 56 to 57 ms and the stampede's 131 to 137 ms. Three things missed a bound there:
 
@@ -162,15 +165,15 @@ From 40 servers to 160, p99 handoff grows 1.01 times and a server's CPU 1.16 tim
 - A split healed in 4.4 to 6.9 s, against 2, when all the clients shared one link. On twelve machines, `daccb3d` cut that from 2.3 to 2.9 s to 1.1 to 1.4 s.
 - One evacuation had 49 leader changes, against 10. Its servers were started late.
 
-On twelve machines, [real partitions and power cuts](../journal/machines.md) healed in 0.8 to 1.5 s and lost nothing.
-In a [30-minute run](performance/soak.csv) of small.toml, disk use stopped growing after five minutes, and memory rose 5% in the other 25. In a longer run, at `5374efd`,
+On twelve machines, [real partitions and power cuts](machines.md) healed in 0.8 to 1.5 s and lost nothing.
+In a [30-minute run](earlier-figures/soak.csv) of small.toml, disk use stopped growing after five minutes, and memory rose 5% in the other 25. In a longer run, at `5374efd`,
 memory rose 5% from the 5th minute to the 15th, and 3% in the next 40.
 
 ## The whole exercise
 
 **On 800 servers it met every bound, through five faults.** This is one run of 65 s at `ba050af`, on 168 machines of 4 cores with the clients on 21 more:
 295,000 handoffs and 394,000 commands a second, on 76 cores and 66 GB. Over the whole run the p99 handoff was 64 ms and the longest 208 ms, and the p99 command 83 ms.
-Nothing was open, lost or unanswered. It does not show endurance at that size. [`scale.md`](../journal/scale.md) has the command.
+Nothing was open, lost or unanswered. It does not show endurance at that size. [`scale.md`](scale.md) has the command.
 
 | one agency's 67 servers | regions that lost their leader | longest stall, ms | all replaced, ms | p99 handoff there, ms |
 | --- | --- | --- | --- | --- |

@@ -3,7 +3,7 @@
 **In short.** The whole exercise runs: 40 million entities on 800 servers, with a p99 handoff of 65 ms and every promise
 audited. A server costs about a tenth of a core and 70 MB at every size. Two things missed their bounds:
 healing when all the clients share one link, which is mended below, and one fail-over at the peak of a stampede, which has not been seen again.
-The figures are in [`scaling.csv`](../docs/performance/scaling.csv) and [`soak.csv`](../docs/performance/soak.csv).
+The figures are in [`scaling.csv`](earlier-figures/scaling.csv) and [`soak.csv`](earlier-figures/soak.csv).
 
 ## How it was measured
 
@@ -76,7 +76,7 @@ One run at `ba050af`, on the same layout and with the clocks stepped as above, b
   {at_s=47,for_s=4,do="pause",who={agency=7}}]'
 ```
 
-It exited 0, and [`performance.md`](../docs/performance.md) has the figures. The liars logged 894,712, 12,241 and 227,677 acts. Of the 2,036 leader changes, 2,014 were the
+It exited 0, and [`earlier-figures.md`](earlier-figures.md) has the figures. The liars logged 894,712, 12,241 and 227,677 acts. Of the 2,036 leader changes, 2,014 were the
 faults'. The judge ran up to 153 ticks behind the drivers, which does not enter any time. The servers took 75.5 cores, against 75 before: the saving of
 `cores.md` did not show, though this run had 67 liars for a fifth of its time, and other machines. Since `5374efd` the commanders also spend several agencies' budgets
 and not one, so the two runs are not quite the same load.

@@ -3,12 +3,12 @@
 
 To draw them all:
 
-    docs/performance/plot.py
+    journal/earlier-figures/plot.py
 
 To replace a scenario's CSV with a new run's first:
 
     baton-lab run scenarios/split.toml --report split.json
-    docs/performance/plot.py --run scenarios/split.toml split.json \\
+    journal/earlier-figures/plot.py --run scenarios/split.toml split.json \\
         $(git rev-parse --short HEAD) '32 cores, quiet'
 """
 
