@@ -305,6 +305,11 @@ impl Auditor {
         })
     }
 
+    /// All regions must stand at the same tick.
+    pub(crate) fn to_genesis(&self) -> Vec<Checkpoint> {
+        self.regions.iter().map(|region| region.to_genesis(self.world.tick_hz())).collect()
+    }
+
     fn finish_regions(&mut self) -> HandoffCounts {
         let mut total = HandoffCounts::default();
         for begun in self.regions.iter_mut().filter_map(|region| region.begun.as_mut()) {

@@ -49,8 +49,9 @@ pub struct Chain {
 
 impl Chain {
     /// Starts after this block, or at genesis.
-    pub fn new(header: Option<&Hashed<Header>>) -> Self {
-        let links = [header.map_or_else(Link::default, Link::unsigned)].into();
+    pub fn new(world: &World, header: Option<&Hashed<Header>>) -> Self {
+        let genesis = Link { last_tick: world.first_tick(), ..Link::default() };
+        let links = [header.map_or(genesis, Link::unsigned)].into();
         Self { links, broken: false, forks: Vec::new() }
     }
 

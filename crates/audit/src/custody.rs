@@ -112,7 +112,8 @@ impl Search {
         let (Input::Genesis(bytes) | Input::Checkpoint(_, bytes)) = input else { return Ok(()) };
         let state: Checkpoint =
             decode(&bytes).map_err(|_| uncertified(ProofError::WrongContent))?;
-        let since = state.header.map_or(Tick(0), |header| header.last_tick);
+        let since =
+            state.header.map_or(self.verifier.world().first_tick(), |header| header.last_tick);
         self.starts.insert(owner, since);
         let open = state.borders.iter().flat_map(BorderState::open);
         let frozen = open.flat_map(|(.., release)| release.residents());
@@ -191,7 +192,8 @@ impl Search {
         if tenures.is_empty() {
             return Err(CustodyError::NotFound(self.id));
         }
-        match tenures.array_windows().find(|[last, next]| !next.succeeds(last)) {
+        let genesis = self.verifier.world().first_tick();
+        match tenures.array_windows().find(|[last, next]| !next.succeeds(last, genesis)) {
             Some([_, next]) => Err(CustodyError::Broken(next.owner, next.since)),
             None => Ok(self.custody),
         }
@@ -199,11 +201,11 @@ impl Search {
 }
 
 impl Tenure {
-    fn succeeds(&self, last: &Self) -> bool {
+    fn succeeds(&self, last: &Self, genesis: Tick) -> bool {
         let Title::Handoff(Handoff { from, release, .. }) = &self.title else { return false };
         let released = match release {
             Some(release) => (last.since..self.since).contains(&release.tick),
-            None => matches!(last.title, Title::Found) && last.since > Tick(0),
+            None => matches!(last.title, Title::Found) && last.since > genesis,
         };
         released && *from == last.owner && self.entity.hops == last.entity.hops.saturating_add(1)
     }

@@ -19,6 +19,7 @@
 //! ```
 
 mod auditor;
+mod branch;
 mod breach;
 mod chain;
 mod commands;

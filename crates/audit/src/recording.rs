@@ -8,6 +8,7 @@
 //! itself. A complete one cannot, because the cut would separate commands from their answers.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     io::{self, BufReader, BufWriter, Read, Take, Write},
     path::{Path, PathBuf},
@@ -183,6 +184,19 @@ impl Recording {
             }
             Ok(Self { path: path.clone(), coverage, frames: Some(frames), cut_short: false })
         })
+    }
+
+    /// Reads to the end, and gives the first and the last tick of each region that it has. It takes
+    /// the headers on trust.
+    pub fn spans(&mut self) -> Result<BTreeMap<RegionId, [Tick; 2]>, RecordingError> {
+        let mut spans = BTreeMap::new();
+        for entry in self {
+            if let Entry::Block(block) = entry? {
+                let Header { region, first_tick, last_tick, .. } = **block.header();
+                spans.entry(region).or_insert([first_tick.minus(1); 2])[1] = last_tick;
+            }
+        }
+        Ok(spans)
     }
 
     pub fn coverage(&self) -> Coverage {

@@ -86,14 +86,15 @@ impl Region {
         let id = proof.as_ref().map_or(world.region(self.id).genesis, |p| p.header.checkpoint);
         let fits = |checkpoint: &Checkpoint| {
             let after = checkpoint.header.as_ref().map(|header| (header.height, header.last_tick));
-            checkpoint.region == self.id && after.unwrap_or_default() == (id.height, id.tick)
+            let after = after.unwrap_or((Height(0), world.first_tick()));
+            checkpoint.region == self.id && after == (id.height, id.tick)
         };
         let Some(checkpoint) = decode(bytes).ok().filter(fits) else {
             let message = "the certified bytes are no checkpoint of that region and tick";
             return self.log.report(Breach::FalseCheckpoint, Site::at(self.id, id.tick), message);
         };
         if self.begun.is_none() {
-            let chain = Chain::new(checkpoint.header.as_ref());
+            let chain = Chain::new(world, checkpoint.header.as_ref());
             let replay = Replay::new(world.clone(), checkpoint);
             let history = History::new(&replay);
             let (blocks, ticks) = Default::default();

@@ -80,7 +80,7 @@ impl Replay {
         let mut replay = Self {
             region,
             bounds: world.region(region).bounds,
-            now: checkpoint.header.map_or(Tick(0), |header| header.last_tick),
+            now: checkpoint.header.map_or(world.first_tick(), |header| header.last_tick),
             live: Population::new(world.edition().agencies().len(), checkpoint.residents.len()),
             frozen: Digest::default(),
             closed: checkpoint.closed,

@@ -44,6 +44,18 @@ impl Timeline {
 
     /// Every entity at `tick`, by H6, in order of owner. Ticks must be asked for in rising order.
     pub fn at(&mut self, tick: Tick) -> Result<impl Iterator<Item = Owned<'_>>, TimelineError> {
+        self.go_to(tick)?;
+        Ok(self.auditor.owned())
+    }
+
+    /// Each region's genesis for a world that goes on from `tick`. It depends on the certified
+    /// history alone, so all recordings of a world give the same.
+    pub fn branch_at(mut self, tick: Tick) -> Result<Vec<Checkpoint>, TimelineError> {
+        self.go_to(tick)?;
+        Ok(self.auditor.to_genesis())
+    }
+
+    fn go_to(&mut self, tick: Tick) -> Result<(), TimelineError> {
         self.auditor.pause_at(tick);
         while self.auditor.reached() < Some(tick) {
             match self.recording.next().transpose()? {
@@ -60,7 +72,7 @@ impl Timeline {
             }
         }
         match self.auditor.reached() {
-            Some(reached) if reached == tick => Ok(self.auditor.owned()),
+            Some(reached) if reached == tick => Ok(()),
             Some(earliest) if earliest > tick => {
                 Err(TimelineError::TooEarly { wanted: tick, earliest })
             }

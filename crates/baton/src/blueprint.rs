@@ -139,7 +139,7 @@ impl Draft<'_> {
         for ((site, group), region) in regions.into_iter().zip((0..=u16::MAX).map(RegionId)) {
             let here = population.iter().filter(|s| site.bounds.contains(s.at));
             let entities = people::residents(region, here, agencies.len(), blueprint.tick_hz);
-            let genesis = folder.write_genesis(&Checkpoint::genesis(region, entities))?;
+            let genesis = folder.write_genesis(&Checkpoint::genesis(region, entities), Tick(0))?;
             let steward = servers[group.servers[group.first_leader.index()].index()].agency;
             plans.push(group.into_plan(site.bounds, steward, genesis));
         }
@@ -151,6 +151,7 @@ impl Draft<'_> {
             tick_hz: blueprint.tick_hz,
             f: blueprint.f,
             origin: blueprint.map.origin,
+            parent: None,
             limits: Limits::default(),
             agencies,
             servers,

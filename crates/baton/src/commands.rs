@@ -2,6 +2,7 @@
 
 mod assemble;
 mod audit;
+mod branch;
 mod check;
 mod custody;
 mod enrol;
@@ -39,6 +40,7 @@ pub enum Command {
     Audit(audit::Audit),
     Custody(custody::Custody),
     Export(export::Export),
+    Branch(branch::Branch),
     #[command(alias = "enroll")]
     Enrol(enrol::Enrol),
     Assemble(assemble::Assemble),
@@ -73,6 +75,7 @@ impl Command {
             Self::Audit(command) => command.run(),
             Self::Custody(command) => command.run(),
             Self::Export(command) => command.run(),
+            Self::Branch(command) => command.run(),
             Self::Enrol(command) => command.run(),
             Self::Assemble(command) => command.run(),
             Self::Check(command) => command.run(),

@@ -1,9 +1,12 @@
 //! Values as they are typed on the command line.
 
+mod when;
+
 use std::{str::FromStr, time::Duration};
 
 use baton_protocol::{Kind, Point, SPEED_MAX, Velocity};
 use baton_setup::millimetres;
+pub use when::When;
 
 use crate::output::{listed, word};
 

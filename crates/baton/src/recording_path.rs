@@ -3,7 +3,7 @@
 use std::{path::PathBuf, sync::Arc};
 
 use baton_protocol::World;
-use baton_setup::FileError;
+use baton_setup::{FileError, WorldFolder};
 
 use crate::world_path::open_world;
 
@@ -21,6 +21,11 @@ pub struct RecordingPath {
 
 impl RecordingPath {
     pub fn world(&self) -> Result<Arc<World>, FileError> {
-        Ok(open_world(self.world.as_ref().unwrap_or(&self.folder))?.0)
+        Ok(self.open_world()?.0)
+    }
+
+    /// The world, and the folder that its file is in.
+    pub fn open_world(&self) -> Result<(Arc<World>, WorldFolder), FileError> {
+        open_world(self.world.as_ref().unwrap_or(&self.folder))
     }
 }

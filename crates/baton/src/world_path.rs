@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use anyhow::ensure;
 use baton_protocol::World;
 use baton_setup::{FileError, WorldFolder, read_world};
 
@@ -35,4 +36,11 @@ pub fn open_world(path: &Path) -> Result<(Arc<World>, WorldFolder), FileError> {
         _ => (WorldFolder::new(path).world_file(), WorldFolder::new(path)),
     };
     Ok((Arc::new(read_world(&file)?), folder))
+}
+
+/// A folder for a new world. It is made when the first file is written.
+pub fn new_folder(path: &Path) -> anyhow::Result<WorldFolder> {
+    let empty = path.read_dir().map_or(true, |mut entries| entries.next().is_none());
+    ensure!(empty, "{} is not empty: a new world needs a new folder", path.display());
+    Ok(WorldFolder::new(path))
 }

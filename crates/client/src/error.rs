@@ -51,3 +51,10 @@ fn waiting_for(regions: &[RegionId]) -> String {
 pub(crate) fn check_region(world: &World, region: RegionId) -> Result<(), Error> {
     world.has_region(region).then_some(()).ok_or(Error::NoSuchRegion(region))
 }
+
+/// A branch has nothing from before its first tick, so there is no need to ask its servers.
+pub(crate) fn check_kept(world: &World, region: RegionId, tick: Tick) -> Result<(), Error> {
+    check_region(world, region)?;
+    let oldest = world.first_tick();
+    (tick >= oldest).then_some(()).ok_or(Error::Trimmed { region, oldest })
+}

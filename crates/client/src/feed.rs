@@ -33,8 +33,6 @@ pub(crate) struct Feeds {
 
 impl Feeds {
     pub fn add(&mut self, region: RegionId, owner: Owner, from: Option<Tick>) {
-        // Tick 0 is genesis, which has no block. The first block starts at tick 1.
-        let from = from.map(|tick| tick.max(Tick(1)));
         self.feeds.entry(region).or_insert_with(|| Feed::new(region)).add(owner, from);
     }
 

@@ -8,7 +8,7 @@ use baton_protocol::*;
 
 use crate::{
     commands::Commander,
-    error::check_region,
+    error::{check_kept, check_region},
     feed::{Feeds, Owner},
     fetch::{Fetches, Orderer},
     locate::{Locator, Reach, Seeker},
@@ -79,6 +79,8 @@ impl Session {
     pub fn subscribe(&mut self, region: RegionId, from: Option<Tick>) -> Result<Ticket, Error> {
         check_region(&self.world, region)?;
         let ticket = self.ticket();
+        // Genesis has no block.
+        let from = from.map(|tick| tick.max(self.world.first_tick().next()));
         self.feeds.add(region, Owner::Stream(ticket), from);
         self.feeds.pause(region, Owner::Stream(ticket), self.congested);
         self.streams.insert(ticket, Subscription { region, paused: false });
@@ -146,7 +148,7 @@ impl Session {
         at_most: Tick,
         timeout: Duration,
     ) -> Result<Ticket, Error> {
-        check_region(&self.world, region)?;
+        check_kept(&self.world, region, at_most)?;
         let ticket = self.ticket();
         self.fetches.add(region, Orderer::Caller(ticket), at_most, now.steady + timeout);
         Ok(ticket)
@@ -162,7 +164,8 @@ impl Session {
         tick: Option<Tick>,
         timeout: Duration,
     ) -> Result<Ticket, Error> {
-        regions.iter().try_for_each(|region| check_region(&self.world, *region))?;
+        let at = tick.unwrap_or(Tick::NEVER);
+        regions.iter().try_for_each(|region| check_kept(&self.world, *region, at))?;
         let ticket = self.ticket();
         let deadline = now.steady + timeout;
         match tick {

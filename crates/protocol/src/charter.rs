@@ -20,9 +20,28 @@ pub struct Charter {
     /// Longitude and latitude of the south-west corner.
     pub origin: [f64; 2],
     pub limits: Limits,
+    pub parent: Option<Parent>,
     pub agencies: Vec<Agency>,
     pub servers: Vec<Server>,
     pub regions: Vec<RegionPlan>,
+}
+
+/// The world and the moment that a branch was made from. The branch's genesis is the state at that
+/// tick, and its ticks count on from there.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, serde::Serialize, serde::Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Parent {
+    pub world: Hash,
+    pub tick: Tick,
+}
+
+impl Charter {
+    /// See [`World::first_tick`].
+    pub fn first_tick(&self) -> Tick {
+        self.parent.map_or(Tick(0), |parent| parent.tick)
+    }
 }
 
 #[derive(

@@ -75,7 +75,7 @@ number!(
     Seat(u8)
 );
 number!(
-    /// World time. Genesis is the state at tick 0, and the first block starts at tick 1.
+    /// World time. Genesis is the state at the world's first tick, and blocks hold the later ones.
     Tick(u32)
 );
 number!(

@@ -99,6 +99,7 @@ impl Fixture {
             tick_hz: 20,
             f,
             origin: [0.0, 0.0],
+            parent: None,
             limits: Limits::default(),
             agencies: agency_keys.iter().zip(0..).map(agency).collect(),
             servers: server_keys.iter().zip(0..).map(server).collect(),

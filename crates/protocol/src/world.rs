@@ -21,6 +21,7 @@ pub struct World {
     f: u8,
     origin: [f64; 2],
     limits: Limits,
+    parent: Option<Parent>,
     bounds: Rect,
     regions: Vec<MapRegion>,
     neighbours: Vec<Vec<RegionId>>,
@@ -44,6 +45,7 @@ impl World {
             f: charter.f,
             origin: charter.origin,
             limits: charter.limits,
+            parent: charter.parent,
             bounds,
             regions: charter.regions.iter().map(on_map).collect(),
             neighbours,
@@ -68,6 +70,7 @@ impl World {
             f: self.f,
             origin: self.origin,
             limits: self.limits,
+            parent: self.parent,
             agencies: edition.agencies().to_vec(),
             servers: edition.servers().to_vec(),
             regions: self.region_ids().map(plan).collect(),
@@ -109,6 +112,15 @@ impl World {
 
     pub fn limits(&self) -> &Limits {
         &self.limits
+    }
+
+    pub fn parent(&self) -> Option<Parent> {
+        self.parent
+    }
+
+    /// The tick of genesis, which has no block: 0, unless the world is a branch.
+    pub fn first_tick(&self) -> Tick {
+        self.regions[0].genesis.tick
     }
 
     pub fn bounds(&self) -> Rect {

@@ -98,7 +98,7 @@ fn tip(world: &World, region: RegionId, checkpoint: &Checkpoint) -> Result<Tip, 
         return Ok(Tip {
             edition,
             height: Height(0),
-            tick: Tick(0),
+            tick: checkpoint.tick,
             hash: Hash::ZERO,
             leader,
             checkpoint,

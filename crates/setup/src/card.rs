@@ -2,7 +2,7 @@
 
 use std::{fmt, num::NonZeroU32, ops::Deref, path::Path, str::FromStr};
 
-use baton_protocol::{Agency, AgencyId, PublicKey, Quotas, Server, World};
+use baton_protocol::{Agency, AgencyId, Charter, PublicKey, Quotas, Server, World};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -126,6 +126,22 @@ impl Card {
         let body = toml::to_string(self).expect("a card is only text");
         let text = format!("# An agency's card for a Baton world. It is public.\n\n{body}");
         file::create_synced(path, Readers::Anyone, &text)
+    }
+
+    /// Gives the agency of this name the card's keys and addresses. Its servers keep their seats.
+    pub fn replace_in(&self, charter: &mut Charter) -> Result<(), &'static str> {
+        let agency = charter.agencies.iter().position(|agency| *agency.name == *self.name);
+        let agency = agency.ok_or("the world has no agency of this name")?;
+        let theirs = charter.servers.iter_mut().filter(|server| server.agency.index() == agency);
+        let theirs = Vec::from_iter(theirs);
+        if theirs.len() != self.servers.len() {
+            return Err("the world gives this agency another number of servers");
+        }
+        for (server, CardServer { key, address }) in theirs.into_iter().zip(&self.servers) {
+            (server.key, server.address) = (*key, address.to_string());
+        }
+        charter.agencies[agency].key = self.key;
+        Ok(())
     }
 
     /// Whether the world has this agency exactly as the card says: no server more, and none less.

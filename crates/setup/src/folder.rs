@@ -58,6 +58,10 @@ impl WorldFolder {
         Ok(paths)
     }
 
+    pub fn keys_folder(&self) -> PathBuf {
+        self.root.join("keys")
+    }
+
     pub fn agency_key_file(&self, agency: &str) -> PathBuf {
         self.root.join(format!("keys/{agency}.key"))
     }
@@ -141,12 +145,16 @@ impl WorldFolder {
         }
     }
 
-    /// Writes a region's first state, and returns its name for the world file.
-    pub fn write_genesis(&self, genesis: &Checkpoint) -> Result<CheckpointId, FileError> {
+    /// Writes a region's state at the world's first tick, and returns its name for the world file.
+    pub fn write_genesis(
+        &self,
+        genesis: &Checkpoint,
+        tick: Tick,
+    ) -> Result<CheckpointId, FileError> {
         let bytes = encode(genesis);
-        if !genesis.residents.is_empty() {
+        if *genesis != Checkpoint::genesis(genesis.region, []) {
             file::create(&self.genesis_file(genesis.region), Readers::Anyone, &bytes)?;
         }
-        Ok(CheckpointId::of(Height(0), Tick(0), &bytes))
+        Ok(CheckpointId::of(Height(0), tick, &bytes))
     }
 }

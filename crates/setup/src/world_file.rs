@@ -31,6 +31,7 @@ struct Written {
     origin: [f64; 2],
     #[serde(default)]
     limits: Limits,
+    parent: Option<Parent>,
     agency: Vec<WrittenAgency>,
     server: Vec<WrittenServer>,
     region: Vec<WrittenRegion>,
@@ -101,9 +102,10 @@ impl Written {
             let agency = id_of(&server.agency, format!("server.{n}.agency"))?;
             Ok(Server { agency, key: server.key, address: server.address.into() })
         };
+        let first_tick = self.parent.map_or(Tick(0), |parent| parent.tick);
         let region = |(n, region): (usize, WrittenRegion)| {
             let steward = id_of(&region.steward, format!("region.{n}.steward"))?;
-            region.into_plan(n, steward)
+            region.into_plan(n, steward, first_tick)
         };
         Ok(Charter {
             format: self.format,
@@ -113,6 +115,7 @@ impl Written {
             f: self.f,
             origin: self.origin,
             limits: self.limits,
+            parent: self.parent,
             servers: self.server.into_iter().enumerate().map(server).collect::<Result<_, _>>()?,
             regions: self.region.into_iter().enumerate().map(region).collect::<Result<_, _>>()?,
             agencies,
@@ -121,7 +124,12 @@ impl Written {
 }
 
 impl WrittenRegion {
-    fn into_plan(self, n: usize, steward: AgencyId) -> Result<RegionPlan, CharterError> {
+    fn into_plan(
+        self,
+        n: usize,
+        steward: AgencyId,
+        tick: Tick,
+    ) -> Result<RegionPlan, CharterError> {
         let wrong = |key: &str, problem: &str| CharterError {
             key: format!("region.{n}.{key}"),
             problem: problem.into(),
@@ -139,7 +147,7 @@ impl WrittenRegion {
             servers: self.servers,
             first_leader: Seat(seat as u8),
             steward,
-            genesis: CheckpointId { size, hash, ..CheckpointId::default() },
+            genesis: CheckpointId { height: Height(0), tick, size, hash },
         })
     }
 }
@@ -166,6 +174,9 @@ impl fmt::Display for WorldText<'_> {
             "origin = {:?}  # longitude, latitude of the south-west corner",
             charter.origin
         )?;
+        if let Some(Parent { world, tick }) = charter.parent {
+            writeln!(f, "parent = {{ world = \"{world}\", tick = {tick} }}  # it is a branch")?;
+        }
         write!(f, "\n[limits]\n{}", toml::to_string(&charter.limits).map_err(|_| fmt::Error)?)?;
         for agency in &charter.agencies {
             writeln!(f, "\n[[agency]]\nname = {}\nkey = \"{}\"", quoted(&agency.name), agency.key)?;

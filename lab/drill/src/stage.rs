@@ -113,6 +113,7 @@ impl Draft {
             tick_hz: setting.tick_hz,
             f: setting.f,
             origin: setting.origin,
+            parent: None,
             limits: setting.limits,
             agencies: agency_keys.iter().enumerate().map(agency).collect(),
             servers: server_keys.iter().zip(addresses).zip(0..).map(server).collect(),

@@ -94,7 +94,7 @@ impl Stage {
                 servers: group(region, seats),
                 first_leader: Seat((region.0 % seats) as u8),
                 steward: COMMANDERS[region.index() % COMMANDERS.len()],
-                genesis: files.write_genesis(&genesis)?,
+                genesis: files.write_genesis(&genesis, Tick(0))?,
             });
         }
         let server = |((key, address), n): ((&SecretKey, &SocketAddr), u16)| Server {
@@ -109,6 +109,7 @@ impl Stage {
             tick_hz: 20,
             f,
             origin: [0.0, 0.0],
+            parent: None,
             limits: limits(),
             agencies: agency_keys
                 .iter()

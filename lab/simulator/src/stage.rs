@@ -86,6 +86,7 @@ impl Stage {
             tick_hz,
             f,
             origin: [0.0, 0.0],
+            parent: None,
             limits: limits(dice),
             agencies: agency_keys.iter().zip(0..).map(|(key, n)| agency(dice, key, n)).collect(),
             servers: server_keys.iter().zip(0..).map(server).collect(),

@@ -4,11 +4,14 @@ use std::{path::PathBuf, process::ExitCode, sync::Arc};
 
 use anyhow::{Result, ensure};
 use baton_protocol::AgencyId;
-use baton_setup::{Card, WorldFolder};
+use baton_setup::Card;
 use clap::value_parser;
 
 use super::init_disks::init_disk;
-use crate::{blueprint::Blueprint, output::Output, own_server::OwnServer, view::WorldView};
+use crate::{
+    blueprint::Blueprint, output::Output, own_server::OwnServer, view::WorldView,
+    world_path::new_folder,
+};
 
 /// Make a whole world for this machine: its file, everyone's keys and every server's disk
 #[derive(clap::Args)]
@@ -44,12 +47,10 @@ impl Init {
         let servers = self.servers.unwrap_or(agencies);
         let room = self.port.checked_add(servers.saturating_sub(1)).is_some();
         ensure!(room, "there are not {servers} ports from {} on", self.port);
-        let empty = self.folder.read_dir().map_or(true, |mut entries| entries.next().is_none());
-        ensure!(empty, "{} is not empty: a new world needs a new folder", self.folder.display());
+        let folder = new_folder(&self.folder)?;
 
         let owners = Vec::from_iter((0..servers).map(|server| AgencyId(server % agencies)));
         let draft = self.blueprint.draft(&owners, self.population)?;
-        let folder = WorldFolder::new(&self.folder);
         let enrol = |agency: u16| {
             let name = format!("agency-{agency}").parse().expect("a plain name");
             let own = (agency..servers).step_by(agencies.into());

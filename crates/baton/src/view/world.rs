@@ -5,7 +5,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use baton_protocol::{Hash, PublicKey, Quotas, World};
+use baton_protocol::{Hash, Parent, PublicKey, Quotas, World};
 use baton_setup::metres;
 use serde::Serialize;
 
@@ -13,6 +13,7 @@ use serde::Serialize;
 pub struct WorldView {
     id: Hash,
     name: String,
+    parent: Option<Parent>,
     start: String,
     tick_hz: u32,
     f: usize,
@@ -61,6 +62,7 @@ impl WorldView {
         Self {
             id: world.id(),
             name: world.name().to_owned(),
+            parent: world.parent(),
             start: humantime::format_rfc3339_seconds(start).to_string(),
             tick_hz: world.tick_hz(),
             f: world.f(),
@@ -75,6 +77,9 @@ impl fmt::Display for WorldView {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { id, name, start, tick_hz, f, regions, size_m: [width, height], .. } = self;
         writeln!(out, "world\t{name:?}\nid\t{id}")?;
+        if let Some(Parent { world, tick }) = self.parent {
+            writeln!(out, "branch\tof {world} at tick {tick}")?;
+        }
         writeln!(out, "map\t{regions} regions on {width} m by {height} m, with f = {f}")?;
         writeln!(out, "clock\t{tick_hz} ticks a second from {start}\n")?;
         write!(out, "agency\tkey\tservers\tseats\tsteward of\tentities max\tcommands max")?;

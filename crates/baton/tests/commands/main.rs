@@ -2,11 +2,13 @@
 
 mod agencies;
 mod bad_input;
+mod branches;
 mod clocks;
 mod exercise;
 mod local_world;
 mod operating;
 mod recordings;
+mod relay;
 mod servers;
 mod shell;
 mod stall_checks;

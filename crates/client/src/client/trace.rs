@@ -79,7 +79,11 @@ impl Client {
         let entity = &found.listed.entity;
         let mut history = History {
             client: self,
-            since: found.tick.minus(self.world.limits().keep_ticks).max(entity.born).max(Tick(1)),
+            since: found
+                .tick
+                .minus(self.world.limits().keep_ticks)
+                .max(entity.born)
+                .max(self.world.first_tick().next()),
             deadline: now().steady + timeout,
             read: BTreeMap::new(),
         };

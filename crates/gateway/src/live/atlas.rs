@@ -109,7 +109,7 @@ impl Atlas {
 
 fn keep_up(atlas: &Weak<Atlas>, client: &Arc<Client>) {
     let mut pump = Pump::new(client.clone());
-    let (mut tick, mut knows_time) = (Tick(0), false);
+    let (mut tick, mut knows_time) = (client.world().first_tick(), false);
     while let Some(atlas) = atlas.upgrade() {
         // Wait for the servers to confirm the time. The picture never goes back, so it must not
         // start by a clock that may be hours ahead. Asking at once also puts a wrong clock in the

@@ -41,6 +41,9 @@ pub(super) fn settings(charter: &Charter) -> Result<(), CharterError> {
         };
         agency.quotas.check().map_err(in_agency)?;
     }
+    require(charter.first_tick().0 < 1 << 31, "parent.tick", "leaves too few ticks to play")?;
+    let begins_then = |region: &RegionPlan| region.genesis.tick == charter.first_tick();
+    require(charter.regions.iter().all(begins_then), "region", "has a genesis of another tick")?;
     charter.limits.check()
 }
 
@@ -170,6 +173,7 @@ mod tests {
         assert!(error_after(|c| c.regions[0].bounds.max.x -= 1).contains("gap"));
         assert!(error_after(|c| c.servers[1].agency = AgencyId(0)).contains("two seats"));
         assert!(error_after(|c| c.servers[1].key = c.servers[0].key).starts_with("server.1.key"));
+        assert!(error_after(|c| c.regions[3].genesis.tick = Tick(7)).contains("another tick"));
         let error = error_after(|c| c.agencies[2].quotas.motion_bytes_per_s = 0);
         assert!(error.starts_with("agency.2.quotas.motion_bytes_per_s"));
     }

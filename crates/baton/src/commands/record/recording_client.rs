@@ -60,7 +60,8 @@ impl RecordingClient {
         patience: Duration,
     ) -> Result<Self> {
         let start = now().steady;
-        let track = |_| Track { at_most: from, checkpoint: None, ticks: None, noted: start };
+        let at_most = from.max(world.first_tick());
+        let track = |_| Track { at_most, checkpoint: None, ticks: None, noted: start };
         let mut recording_client = Self {
             session: Session::new(world.clone(), &[], Options::new(ClientId(rand::random())))?,
             endpoint: Endpoint::new(world.clone(), key, None)?,
@@ -156,7 +157,7 @@ impl RecordingClient {
     fn on_checkpoint(&mut self, checkpoint: &VerifiedCheckpoint) -> Result<()> {
         let (region, tick) = (checkpoint.region, checkpoint.id().tick);
         let bytes = checkpoint.bytes().to_vec().into();
-        let entry = match checkpoint.proof().filter(|_| tick > Tick(0)) {
+        let entry = match checkpoint.proof().filter(|_| checkpoint.id().height > Height(0)) {
             Some(proof) => Entry::Checkpoint { proof: proof.clone(), bytes },
             None => Entry::Genesis { region, bytes },
         };

@@ -1,0 +1,41 @@
+//! A region's state at one tick, as the genesis of a branch.
+//!
+//! Each entity goes to its owner by H6. A branch has no streams, so a release that was not accepted
+//! by then is taken back, and the entity asks to cross again. That would break H4 in a running
+//! world. Here it is safe, because nothing that the parent certifies later counts in the branch.
+
+use baton_protocol::*;
+
+use crate::{crossings::Frozen, region::Region};
+
+impl Region {
+    /// The neighbours must have been replayed to the same tick.
+    pub(crate) fn to_genesis(&self, tick_hz: u32) -> Checkpoint {
+        let replay = &self.begun.as_ref().expect("every region has reached the tick").replay;
+        let taken_back =
+            self.crossings.unaccepted().flat_map(|it| take_back(it, replay.now(), tick_hz));
+        let entities = replay.live().cloned().chain(taken_back);
+        // No command of the parent's is valid in the branch, so none needs to be remembered.
+        let mut residents =
+            Vec::from_iter(entities.map(|entity| Resident { entity, dedup_counters: Vec::new() }));
+        residents.sort_unstable_by_key(|resident| resident.entity.id);
+        let summary = replay.summary();
+        Checkpoint {
+            next_serial: summary.next_serial,
+            closed: summary.closed,
+            residents,
+            ..Checkpoint::genesis(self.id, [])
+        }
+    }
+}
+
+/// The traveller is held at the border, unless it was released ahead and has yet to get there.
+fn take_back(release: &Frozen, now: Tick, tick_hz: u32) -> Vec<Entity> {
+    let Frozen { to, stops, .. } = *release;
+    let mut party = release.party.clone();
+    if let Some(Entity { motion, status, .. }) = party.first_mut().filter(|_| stops <= now) {
+        *motion = Motion { from: motion.position(stops, tick_hz), since: stops, ..*motion };
+        *status = Status::Held { to, reached: stops };
+    }
+    party
+}

@@ -1,0 +1,128 @@
+//! `baton branch`.
+
+use std::{
+    collections::BTreeMap, fmt, os::unix::fs::symlink, path::PathBuf, process::ExitCode, sync::Arc,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use baton_audit::{Recording, Timeline};
+use baton_protocol::*;
+use baton_region::{Region, StandardRules};
+use baton_setup::{Card, WorldFolder};
+use serde::Serialize;
+
+use crate::{
+    output::Output, parse::When, recording_path::RecordingPath, view::WorldView,
+    world_path::new_folder,
+};
+
+/// From a recording, make a new world that goes on from one of its ticks
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  baton branch kept again --world ours --at 01:30:00 --name second-try
+  baton branch kept rescued --world ours --card fire.card.toml
+
+Every entity is there once, under its id, with its plan and its riders. Each agency runs the same
+command on its own recording, and compares the id with the others. Then comes `baton init-disks`.
+If --world is a folder with keys, the new folder gets a link to them.")]
+pub struct Branch {
+    #[command(flatten)]
+    recording: RecordingPath,
+    /// A new folder for the new world
+    out: PathBuf,
+    /// A tick, or an exercise time [default: the last tick that every region has]
+    #[arg(long, value_name = "WHEN")]
+    at: Option<When>,
+    /// What the new world is called. To play one moment twice, give each try its own name
+    #[arg(long)]
+    name: Option<String>,
+    /// The new card of an agency that has lost its keys or moved its servers
+    #[arg(long = "card", value_name = "FILE")]
+    cards: Vec<PathBuf>,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(Serialize)]
+struct Branched {
+    #[serde(flatten)]
+    world: WorldView,
+    entities: usize,
+}
+
+impl Branch {
+    pub fn run(self) -> Result<ExitCode> {
+        let folder = new_folder(&self.out)?;
+        let (parent, parent_folder) = self.recording.open_world()?;
+        let tick = match self.at {
+            Some(when) => when.tick_in(&parent)?,
+            None => self.last_tick(&parent)?,
+        };
+        let genesis = Timeline::open(parent.clone(), &self.recording.folder)?.branch_at(tick)?;
+        let entities = count_once(&genesis)?;
+
+        let mut charter = parent.to_charter();
+        charter.parent = Some(Parent { world: parent.id(), tick });
+        charter.name = self.name.unwrap_or(charter.name);
+        for path in &self.cards {
+            let replaced = Card::read(path)?.replace_in(&mut charter);
+            replaced.map_err(anyhow::Error::msg).with_context(|| path.display().to_string())?;
+        }
+        for (plan, state) in charter.regions.iter_mut().zip(&genesis) {
+            plan.genesis = CheckpointId::of(Height(0), tick, &encode(state));
+        }
+        let world = Arc::new(World::new(charter).context("that does not make a world")?);
+        for state in &genesis {
+            Region::restore(world.clone(), Arc::new(StandardRules), state.region, &encode(state))
+                .with_context(|| format!("region {} is not sound at tick {tick}", state.region))?;
+        }
+
+        genesis.iter().try_for_each(|state| folder.write_genesis(state, tick).map(drop))?;
+        folder.write_world(&world)?;
+        share_keys(&parent_folder, &folder)?;
+        self.output.show(&Branched { world: WorldView::new(&world), entities })?;
+        Ok(ExitCode::SUCCESS)
+    }
+
+    fn last_tick(&self, world: &World) -> Result<Tick> {
+        let spans = Recording::open(world, &self.recording.folder)?.spans()?;
+        let last = world.region_ids().map(|region| Some(spans.get(&region)?[1])).min();
+        last.flatten().context("the recording has no tick of some region")
+    }
+}
+
+/// The number of entities. A region that more than f servers have forged may have copied one.
+fn count_once(genesis: &[Checkpoint]) -> Result<usize> {
+    let mut owners = BTreeMap::new();
+    for Checkpoint { region, residents, .. } in genesis {
+        for Resident { entity: Entity { id, .. }, .. } in residents {
+            if let Some(other) = owners.insert(id, region) {
+                bail!(
+                    "entity {id} is in regions {other} and {region}: branch before the first \
+                     breach that `baton audit` finds"
+                );
+            }
+            let birth = id.birth().and_then(|birth| genesis.get(birth.index()));
+            ensure!(
+                birth.is_some_and(|birth| id.serial() < birth.next_serial),
+                "no region has issued the id of entity {id}: see `baton audit`"
+            );
+        }
+    }
+    Ok(owners.len())
+}
+
+/// A link and not a copy, because the keys' folder also records which worlds a server has had a
+/// disk for. A branch that is made twice must not get fresh disks twice.
+fn share_keys(parent: &WorldFolder, branch: &WorldFolder) -> Result<()> {
+    let Ok(keys) = parent.keys_folder().canonicalize() else { return Ok(()) };
+    symlink(keys, branch.keys_folder()).context("cannot link to the keys")
+}
+
+impl fmt::Display for Branched {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}", self.world)?;
+        writeln!(f, "It has {} entities. Compare its id with the other agencies.", self.entities)
+    }
+}
