@@ -9,7 +9,7 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
+    fs::{self, File, TryLockError},
     io::{self, BufReader, BufWriter, Read, Take, Write},
     path::{Path, PathBuf},
     sync::Arc,
@@ -47,6 +47,10 @@ pub enum RecordingProblem {
     Truncated(u64),
     #[error("the recording is damaged after {0} entries")]
     Damaged(u64),
+    #[error("another recorder is writing it")]
+    InUse,
+    #[error("it claims to hold every command that was sent, so a watcher cannot add to it")]
+    NotPassive,
 }
 
 fn at<T>(
@@ -56,7 +60,7 @@ fn at<T>(
     work().map_err(|problem| RecordingError { path: path.into(), problem })
 }
 
-/// Appends entries to a new recording, which is whole only after [`Recorder::finish`].
+/// Appends entries to a recording, which is whole only after [`Recorder::finish`].
 pub struct Recorder {
     path: PathBuf,
     file: BufWriter<File>,
@@ -69,12 +73,29 @@ impl Recorder {
         let path = dir.join(ENTRIES_FILE);
         at(&path, || {
             fs::create_dir_all(dir)?;
-            let mut file = BufWriter::with_capacity(BUFFER_BYTES, File::create_new(&path)?);
+            let mut file =
+                BufWriter::with_capacity(BUFFER_BYTES, locked(File::create_new(&path)?)?);
             file.write_all(MAGIC)?;
             writeln!(file, "{}", world.edition().format())?;
             write_frame(&mut file, &encode(&(world.id(), coverage)))?;
+            file.flush()?;
             Ok(Self { path: path.clone(), file, scratch: Vec::new() })
         })
+    }
+
+    /// Opens a passive recording to add to it, whether it was finished or cut short. Whatever
+    /// follows its last whole entry is dropped.
+    pub fn resume(world: &World, dir: &Path) -> Result<(Self, Spans), RecordingError> {
+        let path = dir.join(ENTRIES_FILE);
+        let file = at(&path, || locked(File::options().append(true).open(&path)?))?;
+        let mut recording = Recording::open(world, dir)?;
+        if recording.coverage != Coverage::Passive {
+            return Err(RecordingError { path, problem: RecordingProblem::NotPassive });
+        }
+        let spans = recording.spans()?;
+        at(&path, || Ok(file.set_len(recording.size - recording.unread)?))?;
+        let file = BufWriter::with_capacity(BUFFER_BYTES, file);
+        Ok((Self { path, file, scratch: Vec::new() }, spans))
     }
 
     pub fn append(&mut self, entry: &Entry) -> Result<(), RecordingError> {
@@ -94,6 +115,14 @@ impl Recorder {
     pub fn finish(mut self) -> Result<(), RecordingError> {
         at(&self.path, || Ok(write_frame(&mut self.file, &[])?))?;
         self.sync()
+    }
+}
+
+fn locked(file: File) -> Result<File, RecordingProblem> {
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => Err(RecordingProblem::InUse),
+        // A file system with no locks can still hold a recording.
+        _ => Ok(file),
     }
 }
 
@@ -160,6 +189,9 @@ impl Frames {
     }
 }
 
+/// The first and the last tick of each region that a recording has.
+pub type Spans = BTreeMap<RegionId, [Tick; 2]>;
+
 /// A recording's entries, in order. It ends after the first error.
 pub struct Recording {
     path: PathBuf,
@@ -167,6 +199,10 @@ pub struct Recording {
     /// `None` once it has ended.
     frames: Option<Frames>,
     cut_short: bool,
+    genesis: Tick,
+    size: u64,
+    /// The bytes that follow the last entry that was read.
+    unread: u64,
 }
 
 impl Recording {
@@ -182,18 +218,34 @@ impl Recording {
             if world.id() != id {
                 return Err(RecordingProblem::OtherWorld(id));
             }
-            Ok(Self { path: path.clone(), coverage, frames: Some(frames), cut_short: false })
+            let (path, genesis, unread) = (path.clone(), world.first_tick(), frames.file.limit());
+            Ok(Self {
+                path,
+                coverage,
+                frames: Some(frames),
+                cut_short: false,
+                genesis,
+                size,
+                unread,
+            })
         })
     }
 
-    /// Reads to the end, and gives the first and the last tick of each region that it has. It takes
-    /// the headers on trust.
-    pub fn spans(&mut self) -> Result<BTreeMap<RegionId, [Tick; 2]>, RecordingError> {
+    /// Reads to the end. It takes the headers on trust.
+    pub fn spans(&mut self) -> Result<Spans, RecordingError> {
         let mut spans = BTreeMap::new();
+        let genesis = self.genesis;
         for entry in self {
-            if let Entry::Block(block) = entry? {
-                let Header { region, first_tick, last_tick, .. } = **block.header();
-                spans.entry(region).or_insert([first_tick.minus(1); 2])[1] = last_tick;
+            match entry? {
+                Entry::Genesis { region, .. } => _ = spans.entry(region).or_insert([genesis; 2]),
+                Entry::Checkpoint { proof, .. } => {
+                    spans.entry(proof.header.region).or_insert([proof.header.checkpoint.tick; 2]);
+                }
+                Entry::Block(block) => {
+                    let Header { region, last_tick, .. } = **block.header();
+                    spans.entry(region).and_modify(|[_, last]| *last = last_tick);
+                }
+                _ => {}
             }
         }
         Ok(spans)
@@ -222,7 +274,10 @@ impl Iterator for Recording {
             other => other,
         });
         match entry {
-            Ok(Some(_)) => frames.entries_read += 1,
+            Ok(Some(_)) => {
+                frames.entries_read += 1;
+                self.unread = frames.file.limit();
+            }
             _ => self.frames = None,
         }
         entry.transpose()

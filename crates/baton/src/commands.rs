@@ -10,6 +10,8 @@ mod export;
 mod gateway;
 mod init;
 mod init_disks;
+mod inject;
+mod load;
 mod record;
 mod send;
 mod serve;
@@ -35,6 +37,7 @@ pub enum Command {
     Watch(watch::WatchCommand),
     Snapshot(snapshot::Snapshot),
     Send(send::Send),
+    Inject(inject::Inject),
     Where(whereabouts::Where),
     Record(record::RecordCommand),
     Audit(audit::Audit),
@@ -44,6 +47,7 @@ pub enum Command {
     #[command(alias = "enroll")]
     Enrol(enrol::Enrol),
     Assemble(assemble::Assemble),
+    Load(load::LoadCommand),
     Check(check::Check),
     InitDisks(init_disks::InitDisks),
     TrustDisk(trust_disk::TrustDisk),
@@ -70,6 +74,7 @@ impl Command {
             Self::Watch(command) => command.run(),
             Self::Snapshot(command) => command.run(),
             Self::Send(command) => command.run(),
+            Self::Inject(command) => command.run(),
             Self::Where(command) => command.run(),
             Self::Record(command) => command.run(),
             Self::Audit(command) => command.run(),
@@ -78,6 +83,7 @@ impl Command {
             Self::Branch(command) => command.run(),
             Self::Enrol(command) => command.run(),
             Self::Assemble(command) => command.run(),
+            Self::Load(command) => command.run(),
             Self::Check(command) => command.run(),
             Self::InitDisks(command) => command.run(),
             Self::TrustDisk(command) => command.run(),

@@ -4,14 +4,14 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use baton_client::{Client, Error};
-use baton_protocol::{Party, SecretKey, World};
+use baton_protocol::{AgencyId, Party, SecretKey, World};
 use baton_setup::{WorldFolder, read_key};
 
 use crate::{output::listed, parse, world_path::WorldPath};
 
+/// A world, and the agency to act as in it.
 #[derive(clap::Args)]
-#[command(next_help_heading = "Connecting")]
-pub struct Connection {
+pub struct Identity {
     #[command(flatten)]
     world: WorldPath,
     /// The agency to act as [default: the first whose key is in the world's folder]
@@ -20,6 +20,13 @@ pub struct Connection {
     /// An agency's private key, if it is kept elsewhere
     #[arg(long, global = true, value_name = "FILE", conflicts_with = "agency")]
     key: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connecting")]
+pub struct Connection {
+    #[command(flatten)]
+    identity: Identity,
     /// How long to wait for the servers
     #[arg(long, global = true, env = "BATON_TIMEOUT", default_value = "10")]
     #[arg(value_name = "SECONDS", value_parser = parse::seconds)]
@@ -33,7 +40,17 @@ impl Connection {
     }
 
     pub fn folder(&self) -> Result<WorldFolder> {
-        Ok(self.world.open()?.1)
+        Ok(self.identity.world()?.1)
+    }
+
+    pub fn credentials(&self) -> Result<(Arc<World>, SecretKey)> {
+        self.identity.credentials()
+    }
+}
+
+impl Identity {
+    pub fn world(&self) -> Result<(Arc<World>, WorldFolder)> {
+        Ok(self.world.open()?)
     }
 
     /// The world, and the key of one of its agencies.
@@ -43,10 +60,8 @@ impl Connection {
             return self.key_in(&folder, &world).map(|key| (world, key));
         };
         let key = read_key(path)?;
-        match world.edition().party_with(&key.public()) {
-            Some(Party::Agency(_)) => Ok((world, key)),
-            _ => Err(Error::NotAnAgency).with_context(|| path.display().to_string()),
-        }
+        agency_with(&world, &key).with_context(|| path.display().to_string())?;
+        Ok((world, key))
     }
 
     fn key_in(&self, folder: &WorldFolder, world: &World) -> Result<SecretKey> {
@@ -62,5 +77,12 @@ impl Connection {
             )?,
         };
         Ok(folder.read_key(world, Party::Agency(agency))?)
+    }
+}
+
+pub fn agency_with(world: &World, key: &SecretKey) -> Result<AgencyId> {
+    match world.edition().party_with(&key.public()) {
+        Some(Party::Agency(agency)) => Ok(agency),
+        _ => Err(Error::NotAnAgency.into()),
     }
 }

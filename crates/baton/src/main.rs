@@ -3,7 +3,10 @@
 mod blueprint;
 mod commands;
 mod connection;
+mod injects;
+mod loads;
 mod monitor;
+mod order;
 mod own_server;
 mod parse;
 mod recording_path;

@@ -2,7 +2,7 @@
 
 mod when;
 
-use std::{str::FromStr, time::Duration};
+use std::{path::PathBuf, str::FromStr, time::Duration};
 
 use baton_protocol::{Kind, Point, SPEED_MAX, Velocity};
 use baton_setup::millimetres;
@@ -62,4 +62,10 @@ pub fn heading(text: &str) -> Result<Velocity, &'static str> {
 pub fn kind(text: &str) -> Result<Kind, String> {
     let kind = Kind::ALL.into_iter().find(|kind| word(kind) == text);
     kind.ok_or_else(|| format!("expected one of {}", listed(Kind::ALL.map(word))))
+}
+
+pub fn agency_file(text: &str) -> Result<(String, PathBuf), &'static str> {
+    let (agency, file) =
+        text.split_once('=').ok_or("expected a pair such as agency-0=buses.geojson")?;
+    Ok((agency.into(), file.into()))
 }

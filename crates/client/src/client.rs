@@ -93,9 +93,17 @@ impl Client {
     pub fn send(&self, order: Order) -> Result<(Issued, Reply<Answer>), Error> {
         self.request(|shared| {
             let issued = shared.session.send(now(), self.agency, order)?;
-            let news = shared.await_answer(issued.id);
-            let answer = |news| if let News::Answer(answer) = news { Some(answer) } else { None };
-            Ok((issued, Reply::new(Ok(news), answer)))
+            let reply = answer_to(issued.id, shared);
+            Ok((issued, reply))
+        })
+    }
+
+    /// See [`Session::send_numbered`].
+    pub fn send_numbered(&self, issued: Issued) -> Result<Reply<Answer>, Error> {
+        let id = issued.id;
+        self.request(|shared| {
+            shared.session.send_numbered(now(), issued)?;
+            Ok(answer_to(id, shared))
         })
     }
 
@@ -202,6 +210,11 @@ impl Client {
         self.waker.wake();
         result
     }
+}
+
+fn answer_to(id: CommandId, shared: &mut Shared) -> Reply<Answer> {
+    let answer = |news| if let News::Answer(answer) = news { Some(answer) } else { None };
+    Reply::new(Ok(shared.await_answer(id)), answer)
 }
 
 impl Drop for Client {

@@ -18,6 +18,8 @@ pub enum Error {
     TooLarge { bytes: usize },
     #[error("only a command of this client that has been answered can be sent again")]
     NotAnswered,
+    #[error("a command must have this client's id, and a higher number than the last")]
+    Misnumbered,
     #[error("region {region} keeps nothing from before tick {oldest}")]
     Trimmed { region: RegionId, oldest: Tick },
     /// Lists the regions whose ticks or checkpoints were still missing.

@@ -111,6 +111,15 @@ impl Session {
         self.commander.issue(now, self.servers.clock.is_confirmed(), agency, order)
     }
 
+    /// Sends a command that the caller has numbered and dated, so that it could write the command
+    /// down first. After a crash, a session with the same [`Options::client`] can send it again,
+    /// and it still takes effect at most once. That session cannot know of the earlier copies, so
+    /// its `Replayed`, `Retired` or `Expired` does not rule out that one of them took effect.
+    pub fn send_numbered(&mut self, now: Now, issued: Issued) -> Result<(), Error> {
+        self.check_room()?;
+        self.commander.send_numbered(self.servers.read_clock(now), issued)
+    }
+
     /// Sends an answered command once more, unchanged, as an attacker might. It gets another
     /// [`News::Answer`], which is a rejection unless the region is broken.
     pub fn replay(&mut self, now: Now, issued: Issued) -> Result<(), Error> {

@@ -91,7 +91,9 @@ impl From<baton_client::Error> for Error {
     fn from(error: baton_client::Error) -> Self {
         use baton_client::Error::*;
         let code = match error {
-            NoSuchRegion(_) | NoSuchServer(_) | NotAnswered | TooLarge { .. } => Code::Invalid,
+            NoSuchRegion(_) | NoSuchServer(_) | NotAnswered | Misnumbered | TooLarge { .. } => {
+                Code::Invalid
+            }
             NotAnAgency | NoKey(_) => Code::Forbidden,
             Backlog => Code::Exhausted,
             Trimmed { .. } => Code::OutOfRange,

@@ -25,6 +25,7 @@ pub enum Domain {
     Vote,
     TreeNode,
     Root,
+    Load,
 }
 
 impl Domain {

@@ -25,6 +25,7 @@ mod tip;
 
 pub use capture::Capture;
 pub use inputs::InvalidBlock;
+pub use ranges::{action as can_act, spawn as can_spawn};
 pub use region::{Committed, Region, Staged};
 pub use restore::RestoreError;
 pub use rules::{Gate, Rules, StandardRules};

@@ -8,11 +8,13 @@ use crate::motion::{Offset, SPEED_SLACK};
 /// The most clients that one entity remembers.
 pub(crate) const DEDUP_COUNTERS_MAX: usize = 64;
 
-pub(crate) fn spawn(world: &World, spawn: &Spawn) -> bool {
+/// Whether a spawn's values are in range, apart from its place.
+pub fn spawn(world: &World, spawn: &Spawn) -> bool {
     course(world, spawn.speed, &spawn.plan) && attributes(&spawn.attributes)
 }
 
-pub(crate) fn action(world: &World, edition: &Edition, action: &Action) -> bool {
+/// Whether an action's values are in range.
+pub fn action(world: &World, edition: &Edition, action: &Action) -> bool {
     match action {
         Action::Steer(direction) => heading(*direction),
         Action::Drive { speed, plan } => course(world, *speed, plan),

@@ -4,9 +4,11 @@
 //! world.toml                  public
 //! genesis/12.bin              public: region 12's first state; an empty region needs none
 //! fire.card.toml              public: the agency's card
+//! fire.load                   public: the entities that the agency starts with, signed
 //! keys/fire.key               private: the agency's key
 //! keys/fire.server-0.key      private: the key of the first of its servers
 //! keys/fire.tokens/           private: the tokens of the agency's gateway
+//! injects/fire/               private: what the agency has played of its event list
 //! data/server-7/              the disk of the world's server 7
 //! logs/server-7.log
 //! ```
@@ -29,6 +31,7 @@ use crate::{
 };
 
 const CARD_SUFFIX: &str = ".card.toml";
+pub const LOAD_SUFFIX: &str = ".load";
 
 #[derive(Clone, Debug)]
 pub struct WorldFolder {
@@ -50,10 +53,27 @@ impl WorldFolder {
 
     /// Our own card, and any others that have been put beside it.
     pub fn card_files(&self) -> Result<Vec<PathBuf>, FileError> {
+        self.files_ending(CARD_SUFFIX)
+    }
+
+    pub fn load_file(&self, agency: &str) -> PathBuf {
+        self.root.join(format!("{agency}{LOAD_SUFFIX}"))
+    }
+
+    pub fn load_files(&self) -> Result<Vec<PathBuf>, FileError> {
+        self.files_ending(LOAD_SUFFIX)
+    }
+
+    /// The list of the ids that an agency's loaded entities have been given.
+    pub fn ids_file(&self, agency: &str) -> PathBuf {
+        self.root.join(format!("{agency}.ids.csv"))
+    }
+
+    fn files_ending(&self, suffix: &str) -> Result<Vec<PathBuf>, FileError> {
         let list = || fs::read_dir(self.root.join("."))?.map(|entry| Ok(entry?.path())).collect();
         let listed: io::Result<Vec<PathBuf>> = list();
         let mut paths = listed.map_err(|error| FileError::new(&self.root, error))?;
-        paths.retain(|path| path.to_string_lossy().ends_with(CARD_SUFFIX));
+        paths.retain(|path| path.to_string_lossy().ends_with(suffix));
         paths.sort();
         Ok(paths)
     }
@@ -90,6 +110,11 @@ impl WorldFolder {
 
     pub fn genesis_file(&self, region: RegionId) -> PathBuf {
         self.root.join(format!("genesis/{region}.bin"))
+    }
+
+    /// Where `baton inject` keeps what it has sent for an agency.
+    pub fn injects_folder(&self, agency: &str) -> PathBuf {
+        self.root.join(format!("injects/{agency}"))
     }
 
     pub fn data_folder(&self, server: ServerId) -> PathBuf {

@@ -2,10 +2,12 @@
 //! file, keys, and the cards that agencies exchange.
 
 mod card;
+mod exercise_time;
 mod file;
 mod folder;
 mod key_file;
 mod link_load;
+mod load;
 mod map;
 mod placement;
 mod population;
@@ -16,10 +18,12 @@ mod toml_file;
 mod world_file;
 
 pub use card::*;
+pub use exercise_time::ExerciseTime;
 pub use file::FileError;
 pub use folder::*;
 pub use key_file::*;
 pub use link_load::*;
+pub use load::*;
 pub use map::*;
 pub use placement::*;
 pub use population::*;

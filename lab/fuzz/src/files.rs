@@ -3,7 +3,7 @@
 use std::{fs, path::Path, sync::LazyLock};
 
 use baton_drill::{Draft, scenario::Scenario};
-use baton_protocol::{Point, Tick};
+use baton_protocol::{AgencyId, Point, Tick};
 use baton_setup::*;
 use tempfile::TempDir;
 
@@ -24,7 +24,7 @@ pub fn world_seeds() -> Seeds {
     vec![WorldText(&TOWN.world).to_string().into()]
 }
 
-/// A card, a key, or a table of where people live.
+/// A card, a key, a load, a layer of entities, or a table of where people live.
 pub fn small_files(data: &[u8]) {
     let path = SCRATCH.path().join("file");
     if !path.exists() {
@@ -35,6 +35,12 @@ pub fn small_files(data: &[u8]) {
     read_key(&path).ok();
     if let Ok(card) = Card::read(&path) {
         card.check_against(&TOWN.world).ok();
+    }
+    SignedLoad::read(&path, &TOWN.world).ok();
+    let mut importer = Importer::new(&TOWN.world, AgencyId(0));
+    read_geojson(&path, |row| importer.add(row)).ok();
+    for Entrant { spawn, .. } in importer.finish() {
+        assert!(baton_region::can_spawn(&TOWN.world, &spawn), "{spawn:?}");
     }
     if let Ok(population) = read_population(&path, &Projection::new([150.0, -33.5])) {
         let size = Point { x: 9_000_000, y: 7_000_000 };
@@ -48,7 +54,14 @@ pub fn small_seeds() -> Seeds {
     let (files, card_file) = (WorldFolder::new(folder.path()), folder.path().join("card"));
     let card = Card::enrol(&files, "fire".parse().unwrap(), ["[::1]:7400".parse().unwrap()]);
     card.unwrap().write(&card_file).unwrap();
+    let load_file = folder.path().join("load");
+    let load = SignedLoad::sign(&TOWN.world, AgencyId(0), &TOWN.agency_keys[0], Vec::new());
+    load.write(&load_file).unwrap();
     vec![
+        fs::read(load_file).unwrap(),
+        br#"{"features":[{"geometry":{"type":"LineString","coordinates":[[1e-5,1e-5],[2e-5,1e-5]]},
+            "properties":{"kind":"fire","plan":"orbit","radius_m":2,"speed_mps":3,"depart_s":1}}]}"#
+            .into(),
         fs::read(card_file).unwrap(),
         fs::read(files.agency_key_file("fire")).unwrap(),
         b"x_m,y_m,people\n10,20,3\n5000,6000.5,900\n".into(),

@@ -16,7 +16,7 @@ Examples:
   baton assemble *.card.toml --cut 200 --population-file people.csv --origin 150.1,-33.5
 
 It needs no key, and nobody need trust whoever runs it: see `baton check`. The world starts empty,
-for the agencies to fill; a population file only shapes the map and balances the load.")]
+for `baton load` to fill; a population file only shapes the map and balances the load.")]
 pub struct Assemble {
     /// Every agency's card, in any order
     #[arg(required = true)]

@@ -1,19 +1,16 @@
 //! `baton branch`.
 
-use std::{
-    collections::BTreeMap, fmt, os::unix::fs::symlink, path::PathBuf, process::ExitCode, sync::Arc,
-};
+use std::{collections::BTreeMap, fmt, os::unix::fs::symlink, path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_audit::{Recording, Timeline};
 use baton_protocol::*;
-use baton_region::{Region, StandardRules};
 use baton_setup::{Card, WorldFolder};
 use serde::Serialize;
 
 use crate::{
-    output::Output, parse::When, recording_path::RecordingPath, view::WorldView,
-    world_path::new_folder,
+    injects, loads::with_genesis, output::Output, parse::When, recording_path::RecordingPath,
+    view::WorldView, world_path::new_folder,
 };
 
 /// From a recording, make a new world that goes on from one of its ticks
@@ -69,18 +66,12 @@ impl Branch {
             let replaced = Card::read(path)?.replace_in(&mut charter);
             replaced.map_err(anyhow::Error::msg).with_context(|| path.display().to_string())?;
         }
-        for (plan, state) in charter.regions.iter_mut().zip(&genesis) {
-            plan.genesis = CheckpointId::of(Height(0), tick, &encode(state));
-        }
-        let world = Arc::new(World::new(charter).context("that does not make a world")?);
-        for state in &genesis {
-            Region::restore(world.clone(), Arc::new(StandardRules), state.region, &encode(state))
-                .with_context(|| format!("region {} is not sound at tick {tick}", state.region))?;
-        }
+        let world = with_genesis(charter, &genesis)?;
 
         genesis.iter().try_for_each(|state| folder.write_genesis(state, tick).map(drop))?;
         folder.write_world(&world)?;
         share_keys(&parent_folder, &folder)?;
+        injects::inherit((&parent, &parent_folder), (&world, &folder))?;
         self.output.show(&Branched { world: WorldView::new(&world), entities })?;
         Ok(ExitCode::SUCCESS)
     }

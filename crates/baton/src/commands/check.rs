@@ -8,13 +8,14 @@ use std::{
     process::ExitCode,
 };
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use baton_protocol::{Agency, Limits, Party, Quotas, World};
 use baton_setup::{Card, WorldFolder};
 use links::{Expected, Links};
 use serde::Serialize;
 
 use crate::{
+    loads::Loads,
     output::{Output, listed},
     view::WorldView,
     world_path::open_world,
@@ -27,7 +28,7 @@ Example:
   baton check ours --card police.card.toml --card health.card.toml --card roads.card.toml
   baton check ours --entities 2000000 --crossings-per-s 60000
 
-The world must be sound, and must agree with every key, card and genesis file in its folder. Then
+The world must be sound, and must agree with every key, card and load in its folder. Then
 compare the id with the other agencies, over a channel that you trust: if it is the same, you all
 have the same world. Make sure that you know every agency in the list.
 
@@ -66,6 +67,7 @@ impl Check {
         }
         let mut confirmed = Vec::from_iter(cards.iter().map(|card| card.name.to_string()));
         confirmed.extend(check_own_files(&world, &folder)?);
+        check_loads(&world, &folder)?;
         let names = world.edition().agencies().iter().map(|agency| agency.name.clone());
         let unconfirmed = names.filter(|name| !confirmed.contains(name)).collect();
         let mut unusual_limits = unusual("", *world.limits(), Limits::default())?;
@@ -112,12 +114,29 @@ fn check_own_files(world: &World, folder: &WorldFolder) -> Result<Vec<String>> {
     folder.own_agencies(world).into_iter().map(check_key).collect()
 }
 
+/// Whoever assembles a world could put entities into it in any agency's name. A branch is checked
+/// by making it again, and a folder with every key has nobody to distrust.
+fn check_loads(world: &World, folder: &WorldFolder) -> Result<()> {
+    let has_every_key = folder.own_agencies(world).len() == world.edition().agencies().len();
+    if world.parent().is_some() || has_every_key {
+        return Ok(());
+    }
+    ensure!(
+        Loads::in_folder(world, folder)?.make_genesis(world)?.world.id() == world.id(),
+        "the world's entities are not those of the signed loads in its folder: see `baton load`"
+    );
+    Ok(())
+}
+
 impl fmt::Display for Checked {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}", self.world)?;
         writeln!(f, "{}", self.links)?;
         for limit in &self.unusual_limits {
             writeln!(f, "An unusual limit: {limit}")?;
+        }
+        if self.world.is_branch() {
+            writeln!(f, "It is a branch. Its entities are checked only by making it yourself.")?;
         }
         if self.unconfirmed.is_empty() {
             return writeln!(f, "Every agency is as its card or its key says.");

@@ -1,15 +1,26 @@
 //! `baton init`.
 
-use std::{path::PathBuf, process::ExitCode, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    process::ExitCode,
+    sync::Arc,
+};
 
-use anyhow::{Result, ensure};
-use baton_protocol::AgencyId;
-use baton_setup::Card;
+use anyhow::{Context, Result, ensure};
+use baton_protocol::{AgencyId, Party, World};
+use baton_setup::{Card, WorldFolder};
 use clap::value_parser;
 
 use super::init_disks::init_disk;
 use crate::{
-    blueprint::Blueprint, output::Output, own_server::OwnServer, view::WorldView,
+    blueprint::Blueprint,
+    loads::{Loads, import},
+    output::Output,
+    own_server::OwnServer,
+    parse,
+    view::WorldView,
     world_path::new_folder,
 };
 
@@ -19,7 +30,8 @@ use crate::{
 Examples:
   baton init town
   baton init town --grid 4x3 --servers 8 --population 50000
-  baton init town --cut 24 --population-file people.csv --origin 150.1,-33.5 -f 2")]
+  baton init town --cut 24 --population-file people.csv --origin 150.1,-33.5 -f 2
+  baton init town --origin 150.1,-33.5 --load agency-0=engines.geojson")]
 pub struct Init {
     /// A folder that is new or empty
     folder: PathBuf,
@@ -35,6 +47,10 @@ pub struct Init {
     /// Start with this many people, most of them in towns; a population file gives its own
     #[arg(long, default_value_t = 0, value_name = "N", conflicts_with = "population_file")]
     population: u32,
+    /// Start with nothing but an agency's entities from a .geojson or .parquet file; it may be repeated
+    #[arg(long, value_name = "AGENCY=FILE", value_parser = parse::agency_file)]
+    #[arg(conflicts_with = "population")]
+    load: Vec<(String, PathBuf)>,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
@@ -58,11 +74,36 @@ impl Init {
             Card::enrol(&folder, name, addresses.map(|text| text.parse().expect("host:port")))
         };
         let cards = (0..agencies).map(enrol).collect::<Result<Vec<_>, _>>()?;
-        let world = Arc::new(draft.write(&folder, &cards)?);
+        let mut world = Arc::new(draft.write(&folder, &cards)?);
+        if !self.load.is_empty() {
+            // The folder was empty. Leave it so, for the next try.
+            world = self.load_into(&world, &folder).inspect_err(|_| empty(&self.folder))?;
+        }
         for server in world.edition().server_ids() {
             init_disk(&OwnServer::in_folder(&world, &folder, server)?, &folder)?;
         }
         self.output.show(&WorldView::new(&world))?;
         Ok(ExitCode::SUCCESS)
+    }
+
+    fn load_into(&self, world: &World, folder: &WorldFolder) -> Result<Arc<World>> {
+        let mut files = BTreeMap::<_, Vec<_>>::new();
+        for (name, path) in &self.load {
+            let agency = world.edition().agency_named(name);
+            let problem = || format!("there is no agency {name}: they are agency-0 and so on");
+            files.entry(agency.with_context(problem)?).or_default().push(path.clone());
+        }
+        let mut loads = Loads::default();
+        for (agency, files) in files {
+            let key = folder.read_key(world, Party::Agency(agency))?;
+            loads.put(import(world, agency, &key, &files)?);
+        }
+        loads.install(world, folder)
+    }
+}
+
+fn empty(folder: &Path) {
+    for path in folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path()) {
+        _ = fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path));
     }
 }

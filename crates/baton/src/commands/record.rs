@@ -5,7 +5,7 @@ mod recording_client;
 use std::{fmt, path::PathBuf, process::ExitCode, sync::atomic::Ordering};
 
 use anyhow::{Result, ensure};
-use baton_audit::{Coverage, Recorder};
+use baton_audit::{Coverage, ENTRIES_FILE, Recorder, Spans};
 use baton_protocol::Tick;
 use baton_setup::WorldFolder;
 use recording_client::RecordingClient;
@@ -25,11 +25,12 @@ Example:
 
 It begins as far back as the servers keep ticks, which is genesis for a world's first minutes, and
 runs until SIGTERM or Ctrl-C. It waits for regions that are down, and warns of those that are
-silent for --timeout. A recording can be read while it grows, and after a crash.
+silent for --timeout. A recording can be read while it grows, and after a crash. Run the same
+command again to go on with it, while the servers still have the ticks that it lacks.
 
 Exits with 1 if no tick was recorded in every region.")]
 pub struct RecordCommand {
-    /// A new folder for the recording
+    /// A new folder for the recording, or one to go on with
     folder: PathBuf,
     /// Begin at the last checkpoint up to this tick, or else at the oldest that is kept
     #[arg(long, default_value = "0", value_name = "TICK")]
@@ -58,13 +59,24 @@ impl RecordCommand {
         let stopping = stop::flag()?;
 
         let folder = WorldFolder::new(&self.folder);
-        let is_new = !folder.world_file().exists();
-        ensure!(is_new, "{} is in use: a recording needs a new folder", self.folder.display());
-        let recorder = Recorder::create(&world, &self.folder, Coverage::Passive)?;
-        folder.write_world(&world)?;
+        let (recorder, spans) = if self.folder.join(ENTRIES_FILE).exists() {
+            Recorder::resume(&world, &self.folder)?
+        } else {
+            let is_new = !folder.world_file().exists();
+            ensure!(is_new, "{} is in use: a recording needs a new folder", self.folder.display());
+            (Recorder::create(&world, &self.folder, Coverage::Passive)?, Spans::new())
+        };
+        if !folder.world_file().exists() {
+            folder.write_world(&world)?;
+        }
 
-        let mut recording_client =
-            RecordingClient::new(world, &key, recorder, self.from, self.connection.timeout)?;
+        let mut recording_client = RecordingClient::new(
+            world,
+            &key,
+            (recorder, spans),
+            self.from,
+            self.connection.timeout,
+        )?;
         while !stopping.load(Ordering::Relaxed)
             && recording_client.ticks().is_none_or(|[_, to]| to < until)
         {

@@ -6,7 +6,7 @@ use serde_json::json;
 
 use crate::shell::{Shell, eventually};
 
-const AGENCIES: [&str; 4] = ["fire", "health", "police", "roads"];
+pub const AGENCIES: [&str; 4] = ["fire", "health", "police", "roads"];
 
 /// The only way in which anything passes between folders.
 fn post(shell: &Shell, from: &str, to: &str, file: &str) {
@@ -17,7 +17,7 @@ fn post(shell: &Shell, from: &str, to: &str, file: &str) {
 }
 
 /// Each agency enrols and posts its card to a clerk, who holds no key.
-fn enrolled() -> Shell {
+pub fn enrolled() -> Shell {
     let shell = Shell::new();
     for (agency, port) in AGENCIES.into_iter().zip(shell.port()..) {
         shell.ok(&format!("enrol {agency} --name {agency} --server localhost:{port}"));
@@ -27,7 +27,7 @@ fn enrolled() -> Shell {
 }
 
 /// The clerk makes the world file, and posts it to each agency. Returns the world's id.
-fn assemble(shell: &Shell, options: &str) -> serde_json::Value {
+pub fn assemble(shell: &Shell, options: &str) -> serde_json::Value {
     let cards = AGENCIES.map(|agency| format!("clerk/{agency}.card.toml")).join(" ");
     let world = shell.json(&format!("assemble --out clerk {cards} {options}"));
     AGENCIES.iter().for_each(|agency| post(shell, "clerk", agency, "world.toml"));

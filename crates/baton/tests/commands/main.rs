@@ -5,6 +5,8 @@ mod bad_input;
 mod branches;
 mod clocks;
 mod exercise;
+mod injects;
+mod loads;
 mod local_world;
 mod operating;
 mod recordings;

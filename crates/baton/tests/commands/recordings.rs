@@ -51,6 +51,27 @@ fn a_crossing_is_recorded_from_genesis_whether_the_recorder_stops_or_crashes() {
 }
 
 #[test]
+fn a_recording_is_resumed_after_a_stop_a_crash_or_a_torn_write() {
+    let shell = with_world("--grid 2x1 --size 100x50 --population 500");
+    let _up = shell.up(".");
+    let mut reached = 0;
+    for (end, torn_bytes) in [("TERM", 0), ("KILL", 0), ("KILL", 37), ("TERM", 0)] {
+        let recorder = shell.start("record kept");
+        await_recorded(&shell, "kept", reached + 10);
+        shell.fails("record kept", "another recorder is writing it");
+        recorder.end(end);
+        let file = fs::File::options().write(true).open(shell.path("kept/entries.bin")).unwrap();
+        file.set_len(file.metadata().unwrap().len() - torn_bytes).unwrap();
+        let findings = shell.json("audit kept");
+        assert_eq!((&findings["start_tick"], &findings["entities"]), (&json!(0), &json!(500)));
+        assert_eq!(findings["cut_short"], end == "KILL");
+        reached = findings["ticks_checked"].as_u64().unwrap();
+    }
+    shell.ok("init other");
+    shell.fails("record kept --world other", "recorded in another world");
+}
+
+#[test]
 fn a_late_recorder_begins_at_a_checkpoint_when_genesis_is_gone() {
     let start = humantime::format_rfc3339(SystemTime::now() - Duration::from_secs(600));
     let shell = with_world(&format!("--grid 2x1 --population 200 --start {start}"));
@@ -72,7 +93,7 @@ fn what_cannot_be_recorded_or_exported_is_said_and_nothing_is_overwritten() {
     let shell = with_world("--grid 1x1 --population 10");
     let _up = shell.up(".");
     shell.ok("record kept --until 5");
-    shell.fails("record kept", "needs a new folder");
+    shell.fails("record .", "needs a new folder");
     shell.fails("record other --from 9 --until 9", "must be later");
     shell.fails("custody 77777 kept", "has no entity 77777");
     shell.fails("export kept out.csv", "must end in .parquet or .geojson");

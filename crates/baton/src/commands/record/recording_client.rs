@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use baton_audit::{Entry, Recorder};
+use baton_audit::{Entry, Recorder, Spans};
 use baton_client::{Error, News, Options, Session, Ticket, VerifiedBlock, VerifiedCheckpoint};
 use baton_protocol::*;
 use baton_transport::{Endpoint, now};
@@ -55,13 +55,18 @@ impl RecordingClient {
     pub fn new(
         world: Arc<World>,
         key: &SecretKey,
-        recorder: Recorder,
+        (recorder, spans): (Recorder, Spans),
         from: Tick,
         patience: Duration,
     ) -> Result<Self> {
         let start = now().steady;
         let at_most = from.max(world.first_tick());
-        let track = |_| Track { at_most, checkpoint: None, ticks: None, noted: start };
+        let track = |region| Track {
+            at_most,
+            checkpoint: None,
+            ticks: spans.get(&region).copied(),
+            noted: start,
+        };
         let mut recording_client = Self {
             session: Session::new(world.clone(), &[], Options::new(ClientId(rand::random())))?,
             endpoint: Endpoint::new(world.clone(), key, None)?,
@@ -74,7 +79,10 @@ impl RecordingClient {
             next_sync: start,
             patience,
         };
-        world.region_ids().try_for_each(|region| recording_client.seek_checkpoint(region))?;
+        world.region_ids().try_for_each(|region| match spans.get(&region) {
+            Some([_, last]) => recording_client.follow(region, *last),
+            None => recording_client.seek_checkpoint(region),
+        })?;
         Ok(recording_client)
     }
 
@@ -162,7 +170,11 @@ impl RecordingClient {
             None => Entry::Genesis { region, bytes },
         };
         self.tracks[region.index()].checkpoint = Some((tick, entry));
-        self.requests.insert(self.session.subscribe(region, Some(tick.next()))?, region);
+        self.follow(region, tick)
+    }
+
+    fn follow(&mut self, region: RegionId, after: Tick) -> Result<()> {
+        self.requests.insert(self.session.subscribe(region, Some(after.next()))?, region);
         Ok(())
     }
 

@@ -1,0 +1,195 @@
+//! `baton inject`.
+
+use std::{
+    fmt,
+    path::{Path, PathBuf},
+    process::ExitCode,
+    sync::atomic::Ordering,
+};
+
+use anyhow::{Context, Result, ensure};
+use baton_audit::Recording;
+use baton_protocol::World;
+use baton_setup::{ExerciseTime, FileError};
+use serde::Serialize;
+
+use crate::{
+    connection::{Identity, agency_with},
+    injects::{self, Fate, History, Journal, Player, read_list},
+    output::{Output, exit_code, say},
+    stop,
+    view::agency_name,
+};
+
+/// Play a Master Scenario Events List: each row once, at its exercise time or on a controller's word
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  baton inject events.csv --world ours --report
+  baton inject events.csv --world ours
+  baton inject events.csv --world ours --cue 3
+
+The list is a CSV file, and each command is written as for `baton send`:
+
+  number,time,cue,description,command
+  1,00:05:00,,A fire starts,\"spawn fire --at 900,500\"
+  2,00:20:00,,The wind gets up,drive @1 --speed 2 --heading 90
+  3,,yes,The road west is cut,close 0 vehicle
+
+It plays until every row has ended, and can be killed and started again at any moment. Nothing of a
+row leaves this machine before its time. Exits with 1 if a row was rejected or its fate is unknown.")]
+pub struct Inject {
+    /// The event list
+    list: PathBuf,
+    /// Send nothing: check the list, and show how each row stands
+    #[arg(long)]
+    report: bool,
+    /// Give the word for a row that waits for one. The player sends it
+    #[arg(long, value_name = "NUMBER", conflicts_with = "report")]
+    cue: Option<String>,
+    /// Look here for answers that came while the player was down, if the servers no longer have them
+    #[arg(long, value_name = "FOLDER", conflicts_with_all = ["report", "cue"])]
+    recording: Option<PathBuf>,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    identity: Identity,
+}
+
+#[derive(Serialize)]
+struct RowView<'a> {
+    number: &'a str,
+    planned: Option<ExerciseTime>,
+    #[serde(flatten)]
+    state: State<'a>,
+    /// When it was applied or rejected.
+    exercise_time: Option<ExerciseTime>,
+    description: &'a str,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "state", rename_all = "snake_case")]
+enum State<'a> {
+    Waiting,
+    AwaitsCue,
+    Sent,
+    #[serde(untagged)]
+    Ended(&'a Fate),
+}
+
+#[derive(Serialize)]
+struct Report<'a> {
+    rows: Vec<RowView<'a>>,
+}
+
+impl Inject {
+    pub fn run(self) -> Result<ExitCode> {
+        let (world, key) = self.identity.credentials()?;
+        let agency = agency_with(&world, &key)?;
+        let folder = self.identity.world()?.1.injects_folder(&agency_name(&world, agency));
+        let rows = read_list(&self.list, &world, agency)?;
+        let history = History::read(&world, &folder)?;
+        self.check_unchanged(&rows, &history)?;
+        let view = |row, history| RowView::new(&world, row, history, &folder);
+        if self.report {
+            self.output
+                .show(&Report { rows: rows.iter().map(|row| view(row, &history)).collect() })?;
+            return Ok(ExitCode::SUCCESS);
+        }
+        if let Some(number) = &self.cue {
+            let row = rows.iter().find(|row| row.number == *number);
+            let row =
+                row.with_context(|| format!("{} has no row {number}", self.list.display()))?;
+            ensure!(row.on_cue, "row {number} does not wait for a cue");
+            Journal::cue(&folder, number)?;
+            say(format!("Row {number} has its cue: {}", row.description))?;
+            return Ok(ExitCode::SUCCESS);
+        }
+        self.recording.iter().try_for_each(|dir| Recording::open(&world, dir).map(drop))?;
+
+        // A branch that was made without the parent's journal cannot tell which of its past rows
+        // were played. They are taken to have been.
+        let past = rows.iter().filter(|row| !row.on_cue && row.due < Some(world.first_tick()));
+        let past = past.map(|row| (row.number.clone(), Fate::before_branch()));
+        let journal = Journal::open(&world, &folder, past)?;
+        let stopping = stop::flag()?;
+        let mut player = Player::start((world.clone(), key), &rows, journal, self.recording)?;
+        while !player.is_done() && !stopping.load(Ordering::Relaxed) {
+            for row in player.turn()? {
+                self.output.show(&RowView::new(
+                    &world,
+                    row,
+                    player.journal().history(),
+                    &folder,
+                ))?;
+            }
+        }
+        let mut fates =
+            rows.iter().filter_map(|row| player.journal().history().fates.get(&row.number));
+        Ok(exit_code(!fates.any(|it| matches!(it, Fate::Rejected { .. } | Fate::Unknown { .. }))))
+    }
+
+    /// The journal knows a row by its number, so that number cannot be given to another command.
+    fn check_unchanged(
+        &self,
+        rows: &[injects::Inject],
+        history: &History,
+    ) -> Result<(), FileError> {
+        rows.iter().try_for_each(|row| match history.sent.get(&row.number) {
+            Some((sent, _)) if *sent != row.command => {
+                let problem = format!("row {} was sent as `{sent}`: use a new number", row.number);
+                Err(FileError { line: row.line, ..FileError::new(&self.list, problem) })
+            }
+            _ => Ok(()),
+        })
+    }
+}
+
+impl<'a> RowView<'a> {
+    fn new(world: &World, row: &'a injects::Inject, history: &'a History, folder: &Path) -> Self {
+        let state = match history.fates.get(&row.number) {
+            Some(fate) => State::Ended(fate),
+            None if history.sent.contains_key(&row.number) => State::Sent,
+            None if row.on_cue && !Journal::is_cued(folder, &row.number) => State::AwaitsCue,
+            None => State::Waiting,
+        };
+        let answered = match state {
+            State::Ended(Fate::Applied { tick, .. } | Fate::Rejected { tick, .. }) => Some(*tick),
+            _ => None,
+        };
+        let [planned, exercise_time] =
+            [row.due, answered].map(|tick| Some(ExerciseTime::of(world, tick?)));
+        Self { number: &row.number, planned, state, exercise_time, description: &row.description }
+    }
+}
+
+impl fmt::Display for RowView<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [planned, at] =
+            [self.planned, self.exercise_time].map(|time| time.map(|time| time.to_string()));
+        let (planned, at) = (planned.unwrap_or("on cue".into()), at.unwrap_or_default());
+        write!(f, "{}\t{planned}\t{}\t", self.number, self.description)?;
+        match self.state {
+            State::Waiting => writeln!(f, "waiting"),
+            State::AwaitsCue => writeln!(f, "awaits its cue"),
+            State::Sent => writeln!(f, "sent, and not yet answered"),
+            State::Ended(Fate::Applied { tick, wall_time, entity }) => {
+                write!(f, "applied at {at} (tick {tick}, {wall_time})")?;
+                entity.iter().try_for_each(|entity| write!(f, " to entity {entity}"))?;
+                writeln!(f)
+            }
+            State::Ended(Fate::Rejected { reason, .. }) => {
+                writeln!(f, "REJECTED at {at}: {reason}")
+            }
+            State::Ended(Fate::Skipped { reason }) => writeln!(f, "skipped: {reason}"),
+            State::Ended(Fate::Unknown { reason }) => writeln!(f, "UNKNOWN: {reason}"),
+        }
+    }
+}
+
+impl fmt::Display for Report<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "number\tplanned\tdescription\tstate")?;
+        self.rows.iter().try_for_each(|row| row.fmt(f))
+    }
+}

@@ -1,0 +1,14 @@
+//! Playing a Master Scenario Events List.
+//!
+//! Every member can read the world, so the list stays out of it. A row is sent as an ordinary
+//! command, once its time has come. The command is synced to a [`Journal`] first. After a crash the
+//! very same command is sent again, and the regions apply a command only once.
+
+mod inquiry;
+mod journal;
+mod list;
+mod player;
+
+pub use journal::{Fate, History, Journal, inherit};
+pub use list::{Inject, read_list};
+pub use player::Player;

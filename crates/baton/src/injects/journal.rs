@@ -1,0 +1,221 @@
+//! What an agency has sent of its event list, and what came of it: one line of JSON for each step.
+//!
+//! It is kept in the world's folder and not beside the list, so that a renamed or edited list does
+//! not play its rows again.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{ErrorKind, Write},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use baton_protocol::*;
+use baton_setup::WorldFolder;
+use serde::{Deserialize, Serialize};
+
+const FILE: &str = "journal.jsonl";
+
+/// How a row has ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "state", rename_all = "snake_case")]
+pub enum Fate {
+    Applied {
+        tick: Tick,
+        wall_time: String,
+        entity: Option<EntityId>,
+    },
+    Rejected {
+        tick: Tick,
+        reason: String,
+    },
+    /// It was never sent, and will not be.
+    Skipped {
+        reason: String,
+    },
+    /// It was sent, and the blocks that would say what came of it are gone. It is not sent again.
+    Unknown {
+        reason: String,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Line {
+    Begun {
+        world: Hash,
+        client: ClientId,
+    },
+    /// `signed` is the encoded [`Command`], in hex.
+    Sent {
+        row: String,
+        command: String,
+        signed: String,
+    },
+    Ended {
+        row: String,
+        fate: Fate,
+    },
+}
+
+#[derive(Default)]
+pub struct History {
+    pub client: Option<ClientId>,
+    /// By row: its command as written, and the last that was sent for it.
+    pub sent: BTreeMap<String, (String, Command)>,
+    pub fates: BTreeMap<String, Fate>,
+}
+
+impl History {
+    pub fn read(world: &World, folder: &Path) -> Result<Self> {
+        let (path, mut history) = (folder.join(FILE), Self::default());
+        for (line, number) in whole_lines(&path)?.split_inclusive(|byte| *byte == b'\n').zip(1..) {
+            let line = serde_json::from_slice(line).context("the journal is damaged");
+            let taken = line.and_then(|line| history.take(world.id(), line));
+            taken.with_context(|| format!("{}:{number}", path.display()))?;
+        }
+        Ok(history)
+    }
+
+    fn take(&mut self, ours: Hash, line: Line) -> Result<()> {
+        match line {
+            Line::Begun { world, client } => {
+                ensure!(world == ours, "this journal is of another world");
+                self.client = Some(client);
+            }
+            Line::Sent { row, command, signed } => {
+                self.sent.insert(row, (command, decode(&hex::decode(signed)?)?));
+            }
+            Line::Ended { row, fate } => _ = self.fates.insert(row, fate),
+        }
+        Ok(())
+    }
+}
+
+/// A line that a crash has cut short was never synced, so nothing was sent on its strength.
+fn whole_lines(path: &Path) -> Result<Vec<u8>> {
+    let mut bytes = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        read => read.with_context(|| path.display().to_string())?,
+    };
+    bytes.truncate(bytes.iter().rposition(|byte| *byte == b'\n').map_or(0, |last| last + 1));
+    Ok(bytes)
+}
+
+/// The journal, open for writing. Only one process can have it.
+pub struct Journal {
+    world: Hash,
+    folder: PathBuf,
+    file: File,
+    history: History,
+}
+
+impl Journal {
+    /// A new journal begins with the rows in `skipped`.
+    pub fn open(
+        world: &World,
+        folder: &Path,
+        skipped: impl IntoIterator<Item = (String, Fate)>,
+    ) -> Result<Self> {
+        let path = folder.join(FILE);
+        fs::create_dir_all(folder).with_context(|| folder.display().to_string())?;
+        let file = File::options().create(true).append(true).open(&path)?;
+        ensure!(file.try_lock().is_ok(), "another `baton inject` is playing for this agency");
+        file.set_len(whole_lines(&path)?.len() as u64)?;
+        // A journal that a power cut could take away would be of no use.
+        for made in folder.canonicalize()?.ancestors().take(3) {
+            File::open(made)?.sync_all()?;
+        }
+        let history = History::read(world, folder)?;
+        let mut journal = Self { world: world.id(), folder: folder.into(), file, history };
+        if journal.history.client.is_none() {
+            skipped.into_iter().try_for_each(|(row, fate)| journal.end(&row, fate))?;
+            journal.write(Line::Begun { world: world.id(), client: ClientId(rand::random()) })?;
+        }
+        Ok(journal)
+    }
+
+    pub fn history(&self) -> &History {
+        &self.history
+    }
+
+    pub fn client(&self) -> ClientId {
+        self.history.client.expect("an open journal has begun")
+    }
+
+    /// The command may leave once this has returned.
+    pub fn send(&mut self, row: &str, written: &str, command: &Command) -> Result<()> {
+        let signed = hex::encode(encode(command));
+        self.write(Line::Sent { row: row.into(), command: written.into(), signed })
+    }
+
+    pub fn end(&mut self, row: &str, fate: Fate) -> Result<()> {
+        self.write(Line::Ended { row: row.into(), fate })
+    }
+
+    fn write(&mut self, line: Line) -> Result<()> {
+        let text = serde_json::to_string(&line)? + "\n";
+        let written = self.file.write_all(text.as_bytes()).and_then(|()| self.file.sync_data());
+        written.with_context(|| self.folder.join(FILE).display().to_string())?;
+        self.history.take(self.world, line)
+    }
+
+    /// A controller's word is a file, so that it needs no player to be running.
+    pub fn cue(folder: &Path, row: &str) -> Result<()> {
+        fs::create_dir_all(folder)?;
+        File::create(cue_file(folder, row))?;
+        Ok(File::open(folder)?.sync_all()?)
+    }
+
+    pub fn is_cued(folder: &Path, row: &str) -> bool {
+        cue_file(folder, row).exists()
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+}
+
+fn cue_file(folder: &Path, row: &str) -> PathBuf {
+    folder.join(format!("cue-{row}"))
+}
+
+/// Gives a branch the part of each journal that is in its past. The other rows are played again.
+pub fn inherit(
+    (parent, old): (&World, &WorldFolder),
+    (branch, new): (&World, &WorldFolder),
+) -> Result<()> {
+    let first = branch.first_tick();
+    for Agency { name, .. } in branch.edition().agencies() {
+        let History { client, sent, mut fates } = History::read(parent, &old.injects_folder(name))?;
+        if client.is_none() {
+            continue;
+        }
+        let mut journal = Journal::open(branch, &new.injects_folder(name), [])?;
+        for (row, (written, command)) in sent {
+            let fate = match fates.remove(&row) {
+                Some(Fate::Applied { tick, .. } | Fate::Rejected { tick, .. }) if tick > first => {
+                    continue;
+                }
+                _ if command.valid_from > first => continue,
+                fate => fate.unwrap_or_else(|| Fate::Unknown {
+                    reason: "it was under way in the parent world, and its answer was not seen"
+                        .into(),
+                }),
+            };
+            journal.send(&row, &written, &command)?;
+            journal.end(&row, fate)?;
+        }
+        // What an earlier branch had skipped is in this one's past too.
+        fates.retain(|_, fate| *fate == Fate::before_branch());
+        fates.into_iter().try_for_each(|(row, fate)| journal.end(&row, fate))?;
+    }
+    Ok(())
+}
+
+impl Fate {
+    pub fn before_branch() -> Self {
+        Self::Skipped { reason: "its time is before this branch begins".into() }
+    }
+}

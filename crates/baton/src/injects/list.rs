@@ -1,0 +1,138 @@
+//! The event list, read from CSV and checked as far as it can be without asking a server.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use baton_protocol::*;
+use baton_setup::FileError;
+use clap::Parser;
+
+use crate::{order::Verb, parse::When};
+
+const NUMBER_BYTES_MAX: usize = 32;
+
+/// One row.
+pub struct Inject {
+    pub line: Option<usize>,
+    /// What the controllers call it, such as `7` or `2.14`.
+    pub number: String,
+    /// It is not played before this tick.
+    pub due: Option<Tick>,
+    /// It is not played before a controller's word.
+    pub on_cue: bool,
+    pub description: String,
+    /// The command as it is written.
+    pub command: String,
+    pub verb: Verb,
+}
+
+#[derive(Parser)]
+#[command(no_binary_name = true, disable_help_flag = true, disable_help_subcommand = true)]
+struct Typed {
+    #[command(subcommand)]
+    verb: Verb,
+}
+
+/// Reads the columns `number`, `time` and `command`; and `cue` and `description`, if there are any.
+pub fn read_list(path: &Path, world: &World, agency: AgencyId) -> Result<Vec<Inject>, FileError> {
+    let line_of = |at: Option<&csv::Position>| at.map(|at| at.line() as usize);
+    let unreadable = |error: csv::Error| FileError {
+        line: line_of(error.position()),
+        ..FileError::new(path, error)
+    };
+    let mut reader =
+        csv::ReaderBuilder::new().trim(csv::Trim::All).from_path(path).map_err(unreadable)?;
+    let names = reader.headers().map_err(unreadable)?.clone();
+    let column = |name: &str| names.iter().position(|other| other.eq_ignore_ascii_case(name));
+    if ["number", "time", "command"].into_iter().any(|name| column(name).is_none()) {
+        let problem = "the first line must name the columns number, time and command";
+        return Err(FileError { line: Some(1), ..FileError::new(path, problem) });
+    }
+    let mut list = List { world, agency, rows: Vec::new() };
+    for record in reader.records() {
+        let record = record.map_err(unreadable)?;
+        let line = line_of(record.position());
+        let row = list.read_row(line, |name| column(name).map_or("", |at| &record[at]));
+        let wrong = |problem| FileError { line, ..FileError::new(path, format!("{problem:#}")) };
+        list.rows.push(row.map_err(wrong)?);
+    }
+    Ok(list.rows)
+}
+
+struct List<'a> {
+    world: &'a World,
+    agency: AgencyId,
+    rows: Vec<Inject>,
+}
+
+impl List<'_> {
+    fn read_row<'a>(&self, line: Option<usize>, cell: impl Fn(&str) -> &'a str) -> Result<Inject> {
+        let (number, command) = (cell("number"), cell("command"));
+        // A cue is a file of this name.
+        let is_plain = number.chars().all(|c| c.is_ascii_alphanumeric() || ".-_".contains(c));
+        ensure!(
+            is_plain && (1..=NUMBER_BYTES_MAX).contains(&number.len()),
+            "number: must be 1 to {NUMBER_BYTES_MAX} letters, digits, dots, hyphens and underscores"
+        );
+        ensure!(self.row(number).is_none(), "number: an earlier row is number {number} too");
+        let on_cue = match &*cell("cue").to_ascii_lowercase() {
+            "yes" => true,
+            "no" | "" => false,
+            _ => bail!("cue: must be yes, no or empty"),
+        };
+        let tick = |text: &str| text.parse::<When>().map_err(|it| anyhow!(it))?.tick_in(self.world);
+        let time = Some(cell("time")).filter(|time| !(on_cue && time.is_empty()));
+        let due = time.map(tick).transpose().context("time")?;
+        let verb = self.read_command(command).context("command")?;
+        let [number, description, command] = [number, cell("description"), command].map(Into::into);
+        Ok(Inject { line, number, due, on_cue, description, command, verb })
+    }
+
+    fn row(&self, number: &str) -> Option<&Inject> {
+        self.rows.iter().find(|row| row.number == number)
+    }
+
+    fn read_command(&self, text: &str) -> Result<Verb> {
+        let words = shlex::split(text).context("a quotation mark is not closed")?;
+        ensure!(!words.is_empty(), "it is empty");
+        let Typed { verb } = Typed::try_parse_from(words).map_err(|error| {
+            // The rest of the message is about the command line.
+            let message = error.to_string();
+            let problem = message.trim_start_matches("error:").split("\n\n").next();
+            anyhow!(Vec::from_iter(problem.unwrap_or_default().split_whitespace()).join(" "))
+        })?;
+        let any_id = |number: &str| match self.row(number) {
+            Some(Inject { verb: Verb::Spawn { .. }, .. }) => Ok(EntityId::default()),
+            _ => bail!("@{number} must name a row above that spawns"),
+        };
+        self.check(&verb.clone().into_order(self.world, any_id)?)?;
+        Ok(verb)
+    }
+
+    /// Finds what a region would reject whatever its state.
+    fn check(&self, order: &Order) -> Result<()> {
+        let (world, edition) = (self.world, self.world.edition());
+        let is_in_range = match order {
+            Order::Spawn(spawn) => {
+                world.bounds().contains(spawn.at) && baton_region::can_spawn(world, spawn)
+            }
+            Order::Entity(id, action) => {
+                let is_possible = id.birth().is_some_and(|birth| world.has_region(birth));
+                ensure!(is_possible, "no entity of this world can have the id {id}");
+                baton_region::can_act(world, edition, action)
+            }
+            Order::Close { region, .. } => {
+                ensure!(world.has_region(*region), "the world has no region {region}");
+                let steward = edition.steward(*region);
+                let name = &edition.agency(steward).name;
+                ensure!(
+                    steward == self.agency,
+                    "only its steward, {name}, may close region {region}"
+                );
+                true
+            }
+        };
+        ensure!(is_in_range, "a place is outside the world, or a value is out of range");
+        Ok(())
+    }
+}

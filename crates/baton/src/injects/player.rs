@@ -1,0 +1,180 @@
+//! Sends each row when its time and its cue have come, and writes down what came of it.
+
+use std::{
+    collections::BTreeSet,
+    path::PathBuf,
+    sync::{Arc, mpsc},
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Result, bail};
+use baton_client::{Client, Issued, Options};
+use baton_protocol::*;
+
+use super::{
+    Fate, Inject, Journal,
+    inquiry::{Finding, find_answer, may_hide_success},
+};
+use crate::view::wall_time;
+
+const GLANCE: Duration = Duration::from_millis(10);
+const TIME_PATIENCE: Duration = Duration::from_secs(1);
+/// Each row that is under way has a thread. Further rows wait for one to end.
+const UNDER_WAY_MAX: usize = 256;
+
+/// A row's place in the list, and its answer. An error says why the answer cannot be known.
+type Ending = (usize, Result<Finding>);
+
+pub struct Player<'a> {
+    client: Arc<Client>,
+    rows: &'a [Inject],
+    journal: Journal,
+    recording: Option<PathBuf>,
+    /// The rows that are still to be sent, in order of time and then of line.
+    waiting: BTreeSet<(Option<Tick>, usize)>,
+    under_way: usize,
+    last_number: u64,
+    endings: (mpsc::Sender<Ending>, mpsc::Receiver<Ending>),
+}
+
+impl<'a> Player<'a> {
+    /// Sends again whatever an earlier run had left without an answer.
+    pub fn start(
+        (world, key): (Arc<World>, SecretKey),
+        rows: &'a [Inject],
+        journal: Journal,
+        recording: Option<PathBuf>,
+    ) -> Result<Self> {
+        let client = Client::connect_with(world, &key, Options::new(journal.client()))?;
+        let (history, mut waiting, mut open) = (journal.history(), BTreeSet::new(), Vec::new());
+        for (place, row) in rows.iter().enumerate() {
+            match history.sent.get(&row.number) {
+                _ if history.fates.contains_key(&row.number) => {}
+                Some((_, command)) => open.push((place, command.clone())),
+                None => _ = waiting.insert((row.due, place)),
+            }
+        }
+        open.sort_by_key(|(_, command)| command.number);
+        let mut player = Self {
+            client: Arc::new(client),
+            last_number: history.sent.values().map(|(_, it)| it.number).max().unwrap_or(0),
+            rows,
+            journal,
+            recording,
+            waiting,
+            under_way: 0,
+            endings: mpsc::channel(),
+        };
+        open.into_iter().try_for_each(|(place, command)| player.send(place, command, true))?;
+        Ok(player)
+    }
+
+    pub fn journal(&self) -> &Journal {
+        &self.journal
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.waiting.is_empty() && self.under_way == 0
+    }
+
+    /// Sends what is due, and waits a moment for an answer. Gives the rows that have ended.
+    pub fn turn(&mut self) -> Result<Vec<&'a Inject>> {
+        let mut ended = self.send_due()?;
+        let Ok((place, finding)) = self.endings.1.recv_timeout(GLANCE) else { return Ok(ended) };
+        self.under_way -= 1;
+        let row = &self.rows[place];
+        let fate = match finding {
+            Ok((tick, Ok(entity))) => Fate::Applied {
+                tick,
+                wall_time: wall_time(self.client.world().schedule().due_us(tick)),
+                entity,
+            },
+            // It never took effect and never can, so it is safe to send under a new number.
+            Ok((_, Err(Rejection::Expired))) => {
+                self.waiting.insert((row.due, place));
+                return Ok(ended);
+            }
+            Ok((tick, Err(rejection))) => Fate::Rejected { tick, reason: rejection.to_string() },
+            Err(error) => Fate::Unknown { reason: format!("{error:#}") },
+        };
+        self.journal.end(&row.number, fate)?;
+        ended.push(row);
+        Ok(ended)
+    }
+
+    /// A row leaves only once its tick is due. One that was sent ahead could be read by every
+    /// server of its region, for a whole night if a pause came between.
+    fn send_due(&mut self) -> Result<Vec<&'a Inject>> {
+        let (time, world) = (self.client.time(), self.client.world().clone());
+        let mut skipped = Vec::new();
+        if !time.is_confirmed() {
+            let regions = Vec::from_iter(world.region_ids());
+            _ = self.client.confirm_time(&regions, TIME_PATIENCE).wait();
+            return Ok(skipped);
+        }
+        let due = self.waiting.iter().take_while(|(due, _)| *due <= Some(time.tick));
+        for key @ (_, place) in Vec::from_iter(due.copied()) {
+            let row = &self.rows[place];
+            let lacks_cue = row.on_cue && !Journal::is_cued(self.journal.folder(), &row.number);
+            if lacks_cue || self.under_way >= UNDER_WAY_MAX {
+                continue;
+            }
+            match self.order_of(row, &world) {
+                Ok(None) => continue,
+                Ok(Some(order)) => {
+                    self.last_number += 1;
+                    let (number, valid_from) = (self.last_number, time.tick.next());
+                    // For as long as it is valid, a region remembers that it has been answered.
+                    let valid_until = valid_from.plus(COMMAND_LIFETIME_TICKS_MAX);
+                    let command = Command { number, after: None, valid_from, valid_until, order };
+                    self.journal.send(&row.number, &row.command, &command)?;
+                    self.send(place, command, false)?;
+                }
+                Err(problem) => {
+                    self.journal.end(&row.number, Fate::Skipped { reason: problem.to_string() })?;
+                    skipped.push(row);
+                }
+            }
+            self.waiting.remove(&key);
+        }
+        Ok(skipped)
+    }
+
+    /// `None` while it names a row that has yet to end.
+    fn order_of(&self, row: &Inject, world: &World) -> Result<Option<Order>> {
+        let mut is_ready = true;
+        let spawned_by = |number: &str| match self.journal.history().fates.get(number) {
+            Some(Fate::Applied { entity: Some(entity), .. }) => Ok(*entity),
+            Some(_) => bail!("row {number} is not known to have made an entity"),
+            None => {
+                is_ready = false;
+                Ok(EntityId::default())
+            }
+        };
+        let order = row.verb.clone().into_order(world, spawned_by)?;
+        Ok(is_ready.then_some(order))
+    }
+
+    fn send(&mut self, place: usize, command: Command, was_sent_before: bool) -> Result<()> {
+        let (agency, number) = (self.client.agency(), command.number);
+        let id = CommandId { agency, client: self.journal.client(), number };
+        let issued = Issued { id, command };
+        let reply = self.client.send_numbered(issued.clone())?;
+        let (client, recording) = (self.client.clone(), self.recording.clone());
+        let await_answer = move || {
+            let inquire = |until| find_answer(&client, &issued, until, recording.as_deref());
+            match reply.wait().map(|answer| (answer.tick, answer.result)) {
+                Ok(last @ (tick, Err(why))) if was_sent_before && may_hide_success(why) => {
+                    Ok(inquire(tick)?.unwrap_or(last))
+                }
+                Ok(answer) => Ok(answer),
+                Err(error) => inquire(client.time().tick)?.ok_or(error.into()),
+            }
+        };
+        let endings = self.endings.0.clone();
+        thread::Builder::new().spawn(move || endings.send((place, await_answer())))?;
+        self.under_way += 1;
+        Ok(())
+    }
+}

@@ -1,0 +1,137 @@
+//! From the agencies' files to their signed loads, and from those to genesis.
+
+mod parquet;
+
+use std::{collections::BTreeMap, fs, path::PathBuf, sync::Arc};
+
+use anyhow::{Context, Result, bail, ensure};
+use baton_protocol::*;
+use baton_region::{Region, StandardRules};
+use baton_setup::*;
+
+/// At most one load for each agency.
+#[derive(Default)]
+pub struct Loads(BTreeMap<AgencyId, SignedLoad>);
+
+/// A world with its loads in it. Nothing has been written yet.
+pub struct Loaded {
+    pub world: Arc<World>,
+    genesis: Vec<Checkpoint>,
+    /// Each agency's ids, in the order of its load.
+    ids: BTreeMap<AgencyId, Vec<EntityId>>,
+}
+
+/// Reads GeoJSON and Parquet files, and signs all that they hold.
+pub fn import(
+    world: &World,
+    agency: AgencyId,
+    key: &SecretKey,
+    files: &[PathBuf],
+) -> Result<SignedLoad> {
+    let mut importer = Importer::new(world, agency);
+    for path in files {
+        match path.extension().and_then(|extension| extension.to_str()) {
+            Some("geojson" | "json") => read_geojson(path, |row| importer.add(row))?,
+            Some("parquet") => parquet::read(path, |row| importer.add(row))?,
+            _ => bail!("{} must end in .geojson or .parquet", path.display()),
+        }
+    }
+    Ok(SignedLoad::sign(world, agency, key, importer.finish()))
+}
+
+impl Loads {
+    pub fn in_folder(world: &World, folder: &WorldFolder) -> Result<Self> {
+        let mut loads = Self::default();
+        for path in folder.load_files()? {
+            let load = SignedLoad::read(&path, world)?;
+            let proper = folder.load_file(&world.edition().agency(load.agency()).name);
+            let is_proper = proper.file_name() == path.file_name();
+            ensure!(is_proper, "{} should be called {}", path.display(), proper.display());
+            loads.put(load);
+        }
+        Ok(loads)
+    }
+
+    /// It replaces any that its agency had.
+    pub fn put(&mut self, load: SignedLoad) {
+        self.0.insert(load.agency(), load);
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &SignedLoad> {
+        self.0.values()
+    }
+
+    /// The world with these entities and no others. It is the same for everyone who has the same
+    /// loads. A signer need not have used [`import`], so its checks are not relied on.
+    pub fn make_genesis(&self, world: &World) -> Result<Loaded> {
+        let mut entities = vec![Vec::new(); world.regions().len()];
+        let mut ids = BTreeMap::<_, Vec<_>>::new();
+        for (&agency, load) in &self.0 {
+            let Agency { name, quotas, .. } = world.edition().agency(agency);
+            let mut holdings = vec![Holding::default(); entities.len()];
+            for Entrant { spawn, departs } in load.entrants() {
+                let region =
+                    world.region_at(spawn.at).filter(|_| baton_region::can_spawn(world, spawn));
+                let region =
+                    region.with_context(|| format!("{name}'s load has a value out of range"))?;
+                let (here, holding) =
+                    (&mut entities[region.index()], &mut holdings[region.index()]);
+                let Spawn { kind, at, speed, plan, attributes } = spawn.clone();
+                let id = EntityId::new(region, here.len() as u32);
+                let entity =
+                    Entity { id, speed, plan, attributes, ..Entity::still(kind, agency, at) };
+                *holding = holding.plus(Holding::of(&entity));
+                ensure!(
+                    quotas.admits(*holding),
+                    "{name}'s load is over its quota in region {region}"
+                );
+                here.push(StandardRules::set_off(entity, *departs, world.tick_hz()));
+                ids.entry(agency).or_default().push(id);
+            }
+        }
+        let states = world.region_ids().zip(entities);
+        let genesis = Vec::from_iter(states.map(|(region, all)| Checkpoint::genesis(region, all)));
+        let world = with_genesis(without_entities(world).to_charter(), &genesis)?;
+        Ok(Loaded { world, genesis, ids })
+    }
+
+    /// Puts the loads, the genesis that they give and its world file in place of the folder's own.
+    pub fn install(&self, world: &World, folder: &WorldFolder) -> Result<Arc<World>> {
+        let Loaded { world, genesis, ids } = self.make_genesis(world)?;
+        let name = |agency| &world.edition().agency(agency).name;
+        self.iter().try_for_each(|load| load.write(&folder.load_file(name(load.agency()))))?;
+        for state in &genesis {
+            _ = fs::remove_file(folder.genesis_file(state.region));
+            folder.write_genesis(state, Tick(0))?;
+        }
+        for agency in folder.own_agencies(&world) {
+            let Some((load, ids)) = self.0.get(&agency).zip(ids.get(&agency)) else { continue };
+            let mut list = csv::Writer::from_path(folder.ids_file(name(agency)))?;
+            list.write_record(["row", "entity", "name"])?;
+            for ((Entrant { spawn, .. }, id), row) in load.entrants().iter().zip(ids).zip(1_u64..) {
+                list.serialize((row, id, str::from_utf8(&spawn.attributes).unwrap_or_default()))?;
+            }
+            list.flush()?;
+        }
+        // The world file is never missing, so an attempt that was cut short can be made again.
+        let next = folder.world_file().with_extension("next");
+        _ = fs::remove_file(&next);
+        write_world(&next, &world)?;
+        fs::rename(next, folder.world_file())?;
+        Ok(world)
+    }
+}
+
+/// The charter's world with this genesis, if servers could start from it.
+pub fn with_genesis(mut charter: Charter, genesis: &[Checkpoint]) -> Result<Arc<World>> {
+    let tick = charter.first_tick();
+    for (plan, state) in charter.regions.iter_mut().zip(genesis) {
+        plan.genesis = CheckpointId::of(Height(0), tick, &encode(state));
+    }
+    let world = Arc::new(World::new(charter).context("that does not make a world")?);
+    for state in genesis {
+        Region::restore(world.clone(), Arc::new(StandardRules), state.region, &encode(state))
+            .with_context(|| format!("region {} is not sound at tick {tick}", state.region))?;
+    }
+    Ok(world)
+}

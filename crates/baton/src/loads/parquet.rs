@@ -1,0 +1,56 @@
+//! A Parquet file's rows, as pandas, GeoPandas and DuckDB write them.
+
+use std::{fs::File, path::Path};
+
+use baton_setup::{Feature, FileError};
+use geo_traits::{CoordTrait, GeometryTrait, GeometryType, LineStringTrait, PointTrait};
+use parquet::{
+    file::reader::SerializedFileReader,
+    record::{Field, Row},
+};
+use serde_json::Value;
+
+/// Gives each row to `take`, and says which it was, counting from 1, if `take` fails.
+pub fn read(
+    path: &Path,
+    mut take: impl FnMut(Feature) -> Result<(), String>,
+) -> Result<(), FileError> {
+    let file = File::open(path).map_err(|error| FileError::new(path, error))?;
+    let rows = SerializedFileReader::new(file).map_err(|error| FileError::new(path, error))?;
+    rows.into_iter().zip(1_u64..).try_for_each(|(row, number)| {
+        let taken = row.map_err(|error| error.to_string()).and_then(feature).and_then(&mut take);
+        taken.map_err(|problem| FileError {
+            key: Some(format!("row {number}")),
+            ..FileError::new(path, problem)
+        })
+    })
+}
+
+fn feature(row: Row) -> Result<Feature, String> {
+    let mut feature = Feature::default();
+    for (column, field) in row.into_columns() {
+        let value = match field {
+            Field::Bytes(bytes) if column == "geometry" => {
+                feature.lon_lats =
+                    lon_lats(bytes.data()).ok_or("geometry: must be a point or a line")?;
+                continue;
+            }
+            Field::Null => continue,
+            Field::Bytes(bytes) => hex::encode(bytes.data()).into(),
+            Field::Str(text) => text.into(),
+            // Every kind of number prints as one. NaN is how pandas leaves a cell empty.
+            other => other.to_string().parse::<f64>().map_or(Value::Bool(false), Value::from),
+        };
+        feature.properties.insert(column, value);
+    }
+    Ok(feature)
+}
+
+/// GeoParquet keeps a geometry as well-known binary.
+fn lon_lats(bytes: &[u8]) -> Option<Vec<[f64; 2]>> {
+    match wkb::reader::read_wkb(bytes).ok()?.as_type() {
+        GeometryType::Point(point) => point.coord().map(|at| vec![at.x_y().into()]),
+        GeometryType::LineString(line) => Some(line.coords().map(|at| at.x_y().into()).collect()),
+        _ => None,
+    }
+}

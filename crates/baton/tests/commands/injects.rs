@@ -1,0 +1,239 @@
+//! Playing an event list, with the player killed at the worst moments.
+
+use std::{collections::BTreeMap, fs, thread, time::Duration};
+
+use baton_setup::WorldFolder;
+use serde_json::{Value, json};
+
+use crate::{
+    exercise::await_recorded,
+    servers::Servers,
+    shell::{Shell, eventually, list},
+    world::with_world,
+};
+
+const JOURNAL: &str = "injects/agency-0/journal.jsonl";
+
+fn write_list(shell: &Shell, rows: &str) {
+    fs::write(shell.path("list.csv"), format!("number,time,cue,description,command\n{rows}"))
+        .unwrap();
+}
+
+fn report(shell: &Shell, options: &str) -> BTreeMap<String, Value> {
+    let report = shell.json(&format!("inject list.csv --report {options}"));
+    let by_number = |row: &Value| (row["number"].as_str().unwrap().into(), row.clone());
+    list(&report["rows"]).iter().map(by_number).collect()
+}
+
+/// What each entity carries, in order.
+fn names(shell: &Shell, options: &str) -> Vec<String> {
+    let snapshot = shell.json(&format!("snapshot {options}"));
+    let name =
+        |it: &Value| String::from_utf8(hex::decode(it["attributes"].as_str().unwrap()).unwrap());
+    let mut names = Vec::from_iter(list(&snapshot["entities"]).iter().map(|it| name(it).unwrap()));
+    names.sort();
+    names
+}
+
+/// How many commands the journal has as sent, and how many rows as ended.
+fn journalled(shell: &Shell) -> [usize; 2] {
+    let text = fs::read_to_string(shell.path(JOURNAL)).unwrap_or_default();
+    ["{\"sent\"", "{\"ended\""].map(|start| text.matches(start).count())
+}
+
+/// Takes the journal back to just before its last row was answered, with a torn line after that.
+fn forget_last_answer(shell: &Shell) {
+    let text = fs::read_to_string(shell.path(JOURNAL)).unwrap();
+    fs::write(shell.path(JOURNAL), &text[..text.rfind("{\"ended\"").unwrap() + 12]).unwrap();
+}
+
+#[test]
+fn each_row_applies_once_however_often_the_player_is_killed() {
+    const ROUNDS: usize = 12;
+    let shell = with_world("--grid 2x1");
+    let _up = shell.up(".");
+    let recorder = shell.start("record kept");
+    let round = |n| {
+        format!(
+            "s{n},,yes,,\"spawn vehicle --at 999,5 --attributes new-{n} --speed 9 --to 1001,5\"\n\
+             t{n},0,,,set @s{n} set-{n}\n"
+        )
+    };
+    write_list(&shell, &String::from_iter((0..ROUNDS).map(round)));
+
+    // Each kill comes while a row is in the journal and has no answer there. The delay moves it from
+    // before the command has left to after it has been applied.
+    let mut kills_in_doubt = 0;
+    for n in 0..ROUNDS {
+        let player = shell.start("inject list.csv");
+        let [before, _] = journalled(&shell);
+        shell.ok(&format!("inject list.csv --cue s{n}"));
+        let deadline = std::time::Instant::now() + crate::shell::PATIENCE;
+        while journalled(&shell)[0] == before && std::time::Instant::now() < deadline {
+            thread::sleep(Duration::from_millis(1));
+        }
+        thread::sleep(Duration::from_millis(8 * n as u64));
+        player.end("KILL");
+        let [sent, ended] = journalled(&shell);
+        kills_in_doubt += usize::from(sent > ended);
+    }
+    assert!(kills_in_doubt > 0);
+    shell.ok("inject list.csv");
+    shell.ok("inject list.csv");
+    let mut expected = Vec::from_iter((0..ROUNDS).map(|n| format!("set-{n}")));
+    expected.sort();
+    assert_eq!(names(&shell, ""), expected);
+
+    // The report has the ticks that the certified history has.
+    let rows = report(&shell, "");
+    let last = rows.values().map(|row| row["tick"].as_u64().unwrap()).max().unwrap();
+    await_recorded(&shell, "kept", last);
+    assert!(recorder.end("TERM").success());
+    let world = WorldFolder::new(shell.path(".")).read_world().unwrap();
+    let mut applied = Vec::new();
+    for entry in baton_audit::Recording::open(&world, &shell.path("kept")).unwrap() {
+        let baton_audit::Entry::Block(block) = entry.unwrap() else { continue };
+        for (tick, events) in block.ticks().unwrap() {
+            use baton_protocol::{Event::Answered, Outcome::Applied};
+            applied.extend(events.iter().filter_map(|event| match event {
+                Answered { outcome: Applied(entity), .. } => {
+                    Some(json!([tick, entity]).to_string())
+                }
+                _ => None,
+            }));
+        }
+    }
+    let mut reported =
+        Vec::from_iter(rows.values().map(|row| json!([row["tick"], row["entity"]]).to_string()));
+    applied.sort();
+    reported.sort();
+    assert_eq!(reported, applied);
+}
+
+#[test]
+fn a_row_whose_answer_was_lost_is_looked_up_and_one_that_never_left_is_sent() {
+    let shell = with_world("--grid 2x1");
+    let mut servers = Servers::start(&shell, 4);
+    let mut rows = String::new();
+    for row in ["1,0,,,\"spawn fire --at 1500,5 --attributes one\"\n", "2,0,,,retire @1\n"] {
+        rows += row;
+        write_list(&shell, &rows);
+        let first = shell.json("inject list.csv");
+        forget_last_answer(&shell);
+        assert_eq!(report(&shell, "")[&row[..1]]["state"], "sent");
+        assert_eq!(shell.json("inject list.csv"), first);
+    }
+
+    // The player has learnt the time, and then loses every server before its row is cued.
+    write_list(
+        &shell,
+        &(rows + "3,0,,,close 0 fire\n4,,yes,,\"spawn fire --at 5,5 --attributes four\""),
+    );
+    let mut player = shell.start("inject list.csv");
+    assert!(player.line().contains("applied"));
+    shell.fails("inject list.csv", "another `baton inject` is playing");
+    drop([0, 1, 2, 3].map(|server| servers.process(server)));
+    shell.ok("inject list.csv --cue 4");
+    eventually(|| (journalled(&shell) == [4, 3]).then_some(()));
+    player.end("KILL");
+    (0..4).for_each(|server| servers.serve(server));
+    assert_eq!(shell.json("inject list.csv")["state"], "applied");
+    assert_eq!(names(&shell, ""), ["four"]);
+}
+
+#[test]
+fn an_answer_that_the_servers_have_dropped_is_found_in_a_recording_and_never_guessed() {
+    let shell = with_world("--grid 1x1");
+    shell.edit("world.toml", "checkpoint_ticks = 1200", "checkpoint_ticks = 10");
+    shell.edit("world.toml", "checkpoint_delay_ticks = 100", "checkpoint_delay_ticks = 5");
+    shell.edit("world.toml", "keep_ticks = 2400", "keep_ticks = 10");
+    fs::remove_dir_all(shell.path("data")).unwrap();
+    shell.ok("init-disks");
+    let recorder = shell.start("record kept");
+    let mut servers = Servers::start(&shell, 4);
+    write_list(&shell, "1,0,,,\"spawn fire --at 5,5 --attributes once\"");
+    let first = shell.json("inject list.csv");
+    await_recorded(&shell, "kept", first["tick"].as_u64().unwrap() + 60);
+    assert!(recorder.end("TERM").success());
+    // A new disk has nothing from before the checkpoint that the last `keep_ticks` start from.
+    (0..4).for_each(|server| servers.replace_disk(server));
+
+    forget_last_answer(&shell);
+    assert_eq!(shell.ends_with(1, "inject list.csv --json").json()["state"], "unknown");
+    forget_last_answer(&shell);
+    assert_eq!(shell.json("inject list.csv --recording kept"), first);
+    assert_eq!(names(&shell, ""), ["once"]);
+}
+
+#[test]
+fn a_row_stays_on_its_machine_until_its_time_and_its_cue_and_a_branch_plays_it_again() {
+    let shell = with_world("--grid 2x1");
+    let recorder = shell.start("record kept");
+    let (up, _) = shell.up(".");
+    let soon = shell.json("snapshot")["tick"].as_u64().unwrap() + 40;
+    write_list(
+        &shell,
+        &format!(
+            "1,00:00:00,,First,\"spawn fire --at 5,5 --attributes first\"\n\
+             2,{soon},,Second,\"spawn fire --at 5,5 --attributes second\"\n\
+             3,,yes,Cued,set @1 cued\n\
+             4,99:00:00,yes,Cued too soon,set @1 secret\n\
+             5,0,,Doomed,retire 777\n"
+        ),
+    );
+    shell.ok("inject list.csv --cue 4");
+    let player = shell.start("inject list.csv");
+    eventually(|| (journalled(&shell)[1] == 3).then_some(()));
+    let rows = report(&shell, "");
+    let states = Vec::from_iter(rows.values().map(|row| row["state"].as_str().unwrap()));
+    assert_eq!(states, ["applied", "applied", "awaits_cue", "waiting", "rejected"]);
+    assert!(rows["2"]["tick"].as_u64() > Some(soon) && journalled(&shell)[0] == 3);
+    shell.ok("inject list.csv --cue 3");
+    eventually(|| (names(&shell, "") == ["cued", "second"]).then_some(()));
+    eventually(|| (journalled(&shell) == [4, 4]).then_some(()));
+    assert_eq!(player.end("TERM").code(), Some(1), "a row was rejected");
+    let cued = report(&shell, "")["3"]["tick"].as_u64().unwrap();
+    await_recorded(&shell, "kept", cued);
+    assert!(recorder.end("TERM").success() && up.end("TERM").success());
+
+    shell.ok(&format!("branch kept again --world . --at {}", cued - 1));
+    shell.ok("init-disks again");
+    let _up = shell.up("again");
+    assert_eq!(report(&shell, "-w again")["3"]["state"], "awaits_cue");
+    shell.ok("inject list.csv -w again --cue 3");
+    assert!(shell.start("inject list.csv -w again").line().contains("Cued"));
+    assert_eq!(names(&shell, "-w again"), ["cued", "second"]);
+}
+
+#[test]
+fn a_bad_row_is_named_before_anything_is_sent() {
+    let shell = with_world("--grid 2x1");
+    let _up = shell.up(".");
+    let good = "1,0,,,\"spawn fire --at 5,5\"\n";
+    for (row, problem) in [
+        ("1,0,,,retire 1", "number: an earlier row is number 1 too"),
+        ("../2,0,,,retire 1", "number: must be"),
+        ("2,01:30,,,retire 1", "time: expected hours, minutes and seconds"),
+        ("2,,,,retire 1", "time: expected"),
+        ("2,0,maybe,,retire 1", "cue: must be"),
+        ("2,0,,,explode 1", "command: unrecognized subcommand 'explode'"),
+        ("2,0,,,set 1 'open", "command: a quotation mark"),
+        ("2,0,,,retire @3", "command: @3 must name a row above that spawns"),
+        ("2,0,,,retire 99999999999", "command: no entity of this world"),
+        ("2,0,,,\"spawn fire --at 5,5000\"", "command: a place is outside the world"),
+        ("2,0,,,\"drive @1 --to 5,5000\"", "command: a place is outside the world"),
+        ("2,0,,,close 9 fire", "command: the world has no region 9"),
+        ("2,0,,,close 1 fire", "command: only its steward"),
+        ("2,0,,,spawn fire --at 5,5", "CSV error"),
+    ] {
+        write_list(&shell, &format!("{good}{row}"));
+        shell.fails("inject list.csv", &format!("list.csv:3: {problem}"));
+    }
+    assert!(names(&shell, "").is_empty());
+
+    write_list(&shell, good);
+    shell.fails("inject list.csv --cue 1", "does not wait for a cue");
+    shell.ok("inject list.csv");
+    shell.edit("list.csv", "5,5", "6,6");
+    shell.fails("inject list.csv", "list.csv:2: row 1 was sent as `spawn fire --at 5,5`");
+}

@@ -1,0 +1,158 @@
+//! Agencies that put their own entities into a world before it starts.
+
+use std::fs;
+
+use baton_protocol::*;
+use baton_setup::{Entrant, SignedLoad, WorldFolder};
+use serde_json::{Value, json};
+
+use crate::{
+    agencies::{AGENCIES, assemble, enrolled},
+    shell::{Shell, eventually, list},
+};
+
+/// About a metre, at the default origin.
+const METRE: f64 = 9e-6;
+
+fn feature(places: &[[f64; 2]], properties: Value) -> Value {
+    let lon_lats = Vec::from_iter(places.iter().map(|place| place.map(|side| side * METRE)));
+    let geometry = match lon_lats[..] {
+        [point] => json!({ "type": "Point", "coordinates": point }),
+        _ => json!({ "type": "LineString", "coordinates": lon_lats }),
+    };
+    json!({ "type": "Feature", "geometry": geometry, "properties": properties })
+}
+
+/// The first feature is on line 2.
+fn write_features(shell: &Shell, file: &str, features: &[Value]) {
+    let lines = Vec::from_iter(features.iter().map(Value::to_string)).join(",\n");
+    let text = format!("{{\"type\": \"FeatureCollection\", \"features\": [\n{lines}\n]}}");
+    fs::write(shell.path(file), text).unwrap();
+}
+
+fn engine() -> Value {
+    let properties = json!({ "kind": "vehicle", "name": "Engine 7", "speed_mps": 50, "depot": 3 });
+    feature(&[[950.0, 100.0], [990.0, 100.0], [1050.0, 120.0]], properties)
+}
+
+#[test]
+fn agencies_load_their_own_entities_and_get_the_same_world() {
+    let shell = enrolled();
+    let empty = assemble(&shell, "--grid 2x1");
+    let late = json!({ "kind": "vehicle", "name": "Late", "speed_mps": 9, "depart_s": 86_000 });
+    write_features(&shell, "fire.geojson", &[engine(), feature(&[[5.0; 2], [50.0; 2]], late)]);
+    let walker = json!({ "kind": "person", "plan": "wander", "turn_s": 2, "speed_mps": 1.4 });
+    write_features(&shell, "police.geojson", &[feature(&[[500.0; 2]], walker)]);
+    for agency in ["fire", "police"] {
+        shell.ok(&format!("load -w {agency} {agency}.geojson"));
+    }
+    let ids = AGENCIES.map(|agency| {
+        shell.ok(&format!("load -w {agency} police/police.load fire/fire.load"));
+        shell.json(&format!("check {agency}"))["id"].clone()
+    });
+    assert!(ids.iter().all(|id| *id == ids[0] && *id != empty));
+    let listed = fs::read_to_string(shell.path("fire/fire.ids.csv")).unwrap();
+    assert_eq!(listed, "row,entity,name\n1,0,Engine 7\n2,1,Late\n");
+
+    let _running = AGENCIES.map(|agency| {
+        shell.ok(&format!("init-disks {agency}"));
+        shell.up(agency)
+    });
+    shell.fails("load -w fire fire.geojson", "was made for the world as it is");
+    let [engine, late, walker] = eventually(|| {
+        let entities = shell.json("snapshot -w roads")["entities"].take();
+        let all =
+            [0, 1, 2].map(|id| list(&entities).iter().find(|it| it["id"] == id).unwrap().clone());
+        (all[0]["at_m"][0].as_f64() > Some(1_050.0)).then_some(all)
+    });
+    assert_eq!((&engine["agency"], &engine["region"]), (&json!("fire"), &json!(1)));
+    assert!(late["at_m"][0].as_f64() < Some(5.1), "{late}");
+    assert_eq!(walker["agency"], "police");
+    shell.ok("send -w police retire 2");
+}
+
+#[test]
+fn nobody_loads_in_the_name_of_another_agency() {
+    let shell = enrolled();
+    assemble(&shell, "--grid 2x1");
+    let folder = WorldFolder::new(shell.path("police"));
+    let world = folder.read_world().unwrap();
+    let [fire, police] = ["fire", "police"].map(|name| world.edition().agency_named(name).unwrap());
+    let key = folder.read_key(&world, Party::Agency(police)).unwrap();
+    let (kind, at, attributes) = (Kind::Fire, Point::default(), Attributes::default());
+    let sound = Spawn { kind, at, speed: 0, plan: Plan::Stop, attributes };
+    let sign = |agency, spawn: &Spawn| {
+        let entrants = vec![Entrant { spawn: spawn.clone(), departs: Tick(0) }];
+        SignedLoad::sign(&world, agency, &key, entrants).write(&shell.path("sent.load")).unwrap();
+    };
+    sign(fire, &sound);
+    shell.fails("load -w health sent.load", "sent.load: is not signed by the agency that it names");
+    sign(police, &Spawn { speed: u32::MAX, ..sound.clone() });
+    shell.fails("load -w health sent.load", "police's load has a value out of range");
+    sign(police, &sound);
+    shell.edit("roads/world.toml", "name = \"baton\"", "name = \"other\"");
+    shell.fails("load -w roads sent.load", "was signed for another world");
+    shell.ok("load -w health sent.load");
+
+    // The clerk sends a world whose genesis is sound, and has an entity that fire never loaded.
+    let forged = Checkpoint::genesis(RegionId(0), [Entity::still(kind, fire, at)]);
+    let mut charter = world.to_charter();
+    let victim = WorldFolder::new(shell.path("fire"));
+    charter.regions[0].genesis = victim.write_genesis(&forged, Tick(0)).unwrap();
+    fs::remove_file(victim.world_file()).unwrap();
+    victim.write_world(&World::new(charter).unwrap()).unwrap();
+    shell.fails("check fire", "not those of the signed loads");
+}
+
+#[test]
+fn a_bad_row_is_named_and_nothing_is_loaded() {
+    let shell = enrolled();
+    let id = assemble(&shell, "--grid 2x1 --entities-max 2");
+    let here = [[10.0; 2]];
+    let bad_rows = [
+        (feature(&here, json!({ "kind": "tank" })), "kind: must be"),
+        (feature(&here, json!({ "kind": "fire", "agency": "police" })), "agency: fire cannot load"),
+        (feature(&[[10.0, -10.0]], json!({ "kind": "fire" })), "it has a place 10 m east and -10"),
+        (feature(&[[1.0; 2], [2.0; 2]], json!({ "kind": "fire" })), "speed_mps: every plan"),
+        (feature(&here, json!({ "kind": "fire", "speed_mps": "9" })), "speed_mps: must be"),
+        (feature(&here, json!({ "kind": "fire", "plan": "coast" })), "heading_deg: the plan"),
+        (feature(&here, json!({ "kind": "fire", "plan": "patrol" })), "plan: patrol does not fit"),
+        (feature(&here, json!({ "kind": "fire", "attributes": "Engine" })), "attributes: must be"),
+        (feature(&here, json!({ "kind": "fire", "name": "x".repeat(5_000) })), "an entity carries"),
+        (json!({ "geometry": { "type": "Polygon", "coordinates": [] } }), "unknown variant"),
+    ];
+    for (row, problem) in bad_rows {
+        write_features(&shell, "bad.geojson", &[engine(), row]);
+        shell.fails("load -w fire bad.geojson", &format!("bad.geojson:3: {problem}"));
+    }
+    write_features(&shell, "bad.geojson", &[engine(), engine(), engine()]);
+    shell.fails("load -w fire bad.geojson", "bad.geojson:4: this takes fire over its entities_max");
+    fs::write(shell.path("bad.parquet"), "kind,lon,lat").unwrap();
+    shell.fails("load -w fire bad.parquet", "bad.parquet: ");
+    assert!(!shell.path("fire/fire.load").exists());
+    assert_eq!(shell.json("check fire")["id"], id);
+}
+
+#[test]
+fn a_world_on_one_machine_is_loaded_as_it_is_made_and_an_export_can_be_loaded() {
+    let shell = Shell::new();
+    let init = |folder, load| format!("init {folder} --port {} --load {load}", shell.port());
+    shell.fails(&init("first", "agency-1=none.geojson"), "none.geojson");
+    write_features(&shell, "engine.geojson", &[engine()]);
+    shell.ok(&init("first", "agency-1=engine.geojson"));
+    let (up, _) = shell.up("first");
+    shell.ok("record kept -w first --until 2");
+    assert!(up.end("TERM").success());
+    shell.ok("export kept start.parquet --from 0 --to 0");
+
+    let problem = "start.parquet: row 1: agency: agency-0 cannot load an entity of agency-1";
+    shell.fails(&init("second", "agency-0=start.parquet"), problem);
+    shell.ok(&init("second", "agency-1=start.parquet"));
+    let [first, second] = ["first", "second"].map(|name| {
+        let bytes = fs::read(shell.path(&format!("{name}/genesis/0.bin"))).unwrap();
+        let Entity { kind, agency, motion, attributes, .. } =
+            decode::<Checkpoint>(&bytes).unwrap().residents.remove(0).entity;
+        (kind, agency, motion.from, attributes)
+    });
+    assert_eq!(first, second);
+}

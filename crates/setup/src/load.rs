@@ -1,0 +1,82 @@
+//! An agency's load: the entities that it has at the start, under its signature.
+//!
+//! Nothing commits before the start, so they cannot be spawned. They go into genesis, and so into
+//! the world's id. A load names no agency for its entities. They are its signer's.
+
+mod feature;
+mod geojson;
+
+use std::{fs, path::Path, sync::Arc};
+
+use baton_protocol::*;
+use borsh::{BorshDeserialize, BorshSerialize};
+pub use feature::{Feature, Importer};
+pub use geojson::read_geojson;
+
+use crate::FileError;
+
+const MAGIC: &[u8] = b"baton load\n";
+
+/// One entity of a load.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Entrant {
+    pub spawn: Spawn,
+    /// It stands still until this tick, and then begins its plan.
+    pub departs: Tick,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedLoad {
+    /// The id of the world [`without_entities`]. Its own id depends on every agency's load.
+    world: Hash,
+    agency: AgencyId,
+    entrants: Vec<Entrant>,
+    seal: Seal,
+}
+
+/// The world as it was assembled.
+pub fn without_entities(world: &World) -> Arc<World> {
+    let mut charter = Charter { parent: None, ..world.to_charter() };
+    for (plan, region) in charter.regions.iter_mut().zip(world.region_ids()) {
+        let empty = encode(&Checkpoint::genesis(region, []));
+        plan.genesis = CheckpointId::of(Height(0), Tick(0), &empty);
+    }
+    Arc::new(World::new(charter).expect("a world is as sound with no entities"))
+}
+
+impl SignedLoad {
+    pub fn sign(world: &World, agency: AgencyId, key: &SecretKey, entrants: Vec<Entrant>) -> Self {
+        let world = without_entities(world).id();
+        let seal = Seal::all(key, world, 0, &[Hash::of(Domain::Load, &entrants)]).remove(0);
+        Self { world, agency, entrants, seal }
+    }
+
+    pub fn agency(&self) -> AgencyId {
+        self.agency
+    }
+
+    pub fn entrants(&self) -> &[Entrant] {
+        &self.entrants
+    }
+
+    /// Fails unless the agency that it names has signed it, for this world.
+    pub fn read(path: &Path, world: &World) -> Result<Self, FileError> {
+        let wrong = |problem| FileError::new(path, problem);
+        let bytes = fs::read(path).map_err(|error| FileError::new(path, error))?;
+        let load = bytes.strip_prefix(MAGIC).and_then(|rest| decode::<Self>(rest).ok());
+        let load = load.ok_or_else(|| wrong("is not a load, or is damaged"))?;
+        let world = without_entities(world);
+        if load.world != world.id() {
+            return Err(wrong("was signed for another world"));
+        }
+        let stamp = load.seal.stamp(Hash::of(Domain::Load, &load.entrants));
+        let signed = Verifier::new(world).stamp(Party::Agency(load.agency), stamp);
+        signed.map(|()| load).map_err(|_| wrong("is not signed by the agency that it names"))
+    }
+
+    /// It replaces any file of that name, since a load can be made again.
+    pub fn write(&self, path: &Path) -> Result<(), FileError> {
+        fs::write(path, [MAGIC, &encode(self)].concat())
+            .map_err(|error| FileError::new(path, error))
+    }
+}
