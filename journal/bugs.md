@@ -552,17 +552,8 @@ None of these has been diagnosed, and a later commit may draw other faults from 
   1000000007338, 1000000007974.
 - **A server holds up to 15% more for others than is allowed** (3).
   7170314, 7182108, 7187329.
-- **An honest leader is deposed in a calm region** (83). The judge of that is new.
-  7007673, 7009925, 7012037, 7013095, 7013770, 7015084, 7015425, 7017068, 7019630, 7020412, 7020706, 7022035, 7022943, 7025385, 7025597, 7027984, 7028767,
-  7028773, 7033921, 7034118, 7034232, 7035178, 7036613, 7036985, 7039965, 7042970, 7046021, 7048624, 7050331, 7051602, 7051918, 7052525, 7055093, 7055974,
-  7062598, 7063301, 7063628, 7063759, 7064725, 7066317, 7066518, 7067703, 7075218, 7075577, 7079300, 7088569, 7093547, 7105576, 7109241, 7113393, 7114775,
-  7115484, 7117413, 7119013, 7120874, 7127768, 7127903, 7133581, 7134097, 7136367, 7143110, 7145029, 7145348, 7145632, 7146351, 7146532, 7148626, 7151149,
-  7151747, 7167842, 7170107, 7170132, 7174254, 7180843, 7181514, 7182281, 7182570, 7189587, 7191559, 7192032, 7197253, 1000000007164, 1000000007168.
-
-### A proven liar can lead for ten seconds after both clean seats were paused
-
-The outside check's seeds 2005 and 2017 fail on this ([`outsider.md`](outsider.md)). By reading `LeaderWatch::passes_over`: a replica counts neither itself nor a seat that has
-just failed. So when a group has two clean seats and each has seen the other fail, neither passes over a liar. Counting itself again would bring back two liars who pass each other over.
+- **An honest leader is deposed in a calm region** (83). [`judging-leaders.md`](judging-leaders.md#83-seeds-that-deposed-an-honest-leader) has the causes that were mended.
+  It still happens when an attack keeps a leader's link of 2 to 5 MB/s full for more than 0.8 s: 7007673, 7051602, 7067703, 7145632, 7170107.
 
 ### A whole run of the tests at `862af1a` failed the outside check, and its log was not kept
 

@@ -72,7 +72,7 @@ So the wish to drop the fading was a wrong guess. Taking the greater of the dela
 ## What failed on the way
 
 - **Former liars passed each other over, for 1.3 to 2 s at every height.** With real processes, three of a group's seats had lied in turn. Two had never heard of their own
-  conviction, so each took itself for the one clean seat. The amnesty had hidden that, and we had removed it. A replica no longer counts itself, and a lap that fails marks every seat as failed.
+  conviction, so each took itself for the one clean seat. The amnesty had hidden that, and we had removed it. A replica then stopped counting itself, and a lap that fails marks every seat as failed. The first was a mistake: see [`proven-liars.md`](proven-liars.md).
 - **A block that was old on arrival deposed an honest leader** when every link became slow. The votes had been slow and not the block, so nobody had probed. A height that is overdue now probes too.
 - **A flood deposed an honest leader** once commands were sent unasked. The likely cause is that they used up the share that real forwards need. They now count against the limit on forwarding, and the test passes.
 - **A replica that had been paused caught up too slowly,** because its pause lengthened its retries for seconds. A pause now only moves the time from which the leader is judged.
@@ -89,6 +89,24 @@ So the wish to drop the fading was a wrong guess. Taking the greater of the dela
 `announce` proposes blocks that run up to 40 ticks ahead of the clock. With the first fault planted again, 3 of seeds 2000 to 2899 failed. `frame` withholds its prevotes and gives a leader
 and one mate different lists, and in a siege the judge lets no honest leader be deposed. With a leader that ignored what its mates had forwarded, none of those seeds failed
 for it. So its random strikes are weaker than the planned ones in `lab/drill/tests/leaders`, which need more regions than the simulator's worlds have.
+
+## 83 seeds that deposed an honest leader
+
+All 83 had links of 2 to 32 MB/s, and a liar that sent long lists. We classed them by the reason that the replicas logged as they gave up.
+
+| cause | what changed |
+| --- | --- |
+| About 60: `frame` gave a leader a short list in one region and a long one in another. The short one waited behind the long one's three copies, and mates allowed only for its own size. | Missing commands get the time of the longest input. |
+| A forwarded input waited more than 128 ms on the leader's link, behind other long lists, and the leader was taken for a censor. | A leader that does not echo gets that same time. |
+| A replica on a small link caught up just as the group needed its vote. It had dropped the proposal, or counted its own lateness as the leader's. | A replica that comes late to a height waits for its mates to repeat their votes. |
+| A replica that had restarted took a leader whose link was yet to come up for dead. | The same. |
+
+The first change alone would let any liar that names a missing list stall its region for 0.8 s. It could do that before only by claiming a large size, which the lab's liars do not.
+So an input that a block has held already is refused at once, and so is a leader that has just been caught in a forgery. With those, `replay` and `forge` never get the longer wait.
+
+The third change at first had no limit, and seed 2069317 failed: a twin leader kept each block from some mates, who then waited at every height. A replica now makes its group wait like that once in 10 s.
+
+We first looked for a design in which a leader names only what its mates are known to hold. That costs every command a hop, and a forwarded long list would still fill the link.
 
 ## What stays, and what is left
 

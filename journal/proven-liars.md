@@ -27,3 +27,8 @@ late polka, at the end of each round from round 2. A round in which a quorum has
 That was not enough: the next run stalled for 836 ms. The logs showed the clean seat being waited for four times as long in round 4, since timeouts grow with the round.
 Rounds that were passed over no longer count towards that. Three runs then stalled for 262, 458 and 478 ms, which meets the bound with little to spare.
 We first tried not going back to a clean seat that had failed. That lets a liar lead after one hiccup of an honest leader, which two tests forbid, so we dropped it.
+
+**A replica counts itself after all.** For a time it did not, because a former liar may not know of its own conviction. Two clean seats that had each seen the other paused then
+both let a liar lead, and the outside check's seeds 2005 and 2017 failed. Now it counts itself, and its mates make sure that it knows.
+We first showed a liar the proof only when its round was passed over. That is too late: three former liars each took itself for clean, the votes split, and
+some regions of `field-rogue.toml` stalled for 790 ms. So the proof is repeated every second.

@@ -11,8 +11,8 @@ use baton_protocol::*;
 
 use crate::{
     message::Message,
-    tuning::{PROBE_COUNTS_FOR, RECEIPT_GRACE},
-    turn::Turn,
+    tuning::{AWAITED_BYTES_MAX, PROBE_COUNTS_FOR},
+    turn::{Turn, carrying},
 };
 
 /// Probes are numbered from 1.
@@ -97,7 +97,9 @@ impl Probes {
     /// a while after a quorum's, if it withholds that.
     pub fn receipt(&self, turn: &Turn, leader: Seat, probe: ProbeNumber) -> Option<Moment> {
         let own = self.echoes.get(leader.index()).filter(|echo| echo.number >= probe);
-        let assumed = self.quorum_echoed(turn, probe).map(|came| came + RECEIPT_GRACE);
+        // Every mate may be forwarding to it at once, from any region.
+        let grace = carrying(turn.me.mates.len() * AWAITED_BYTES_MAX);
+        let assumed = self.quorum_echoed(turn, probe).map(|came| came + grace);
         own.map(|echo| echo.came).into_iter().chain(assumed).min()
     }
 

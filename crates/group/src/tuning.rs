@@ -107,16 +107,15 @@ pub const SHORT_TERM: Duration = ms(2_000);
 pub const DOUBLINGS_MAX: u32 = 5;
 /// For this long after a seat has failed to lead, it is no reason to pass over a proven liar.
 pub const FAILURE_COUNTS_FOR: Duration = ms(10_000);
+/// A replica that comes late to a height makes its group wait for it at most this often.
+pub const LATECOMING_EXCUSED_EVERY: Duration = ms(10_000);
 /// A slow probe excuses the leader for this long after its echoes have come. If the delay lasts,
 /// heartbeats have measured it by then.
 pub const PROBE_COUNTS_FOR: Duration = ms(500);
 /// A sound link carries at least this much of inputs, counted before packing.
 pub const SOUND_BYTES_PER_MS: usize = 2 << 10;
-/// A leader that does not echo a probe is taken to have got it this long after a quorum did. That
-/// is time for the longest list of commands to have been ahead of it on the leader's link alone.
-pub const RECEIPT_GRACE: Duration = ms((COMMANDS_BYTES_MAX / SOUND_BYTES_PER_MS) as u64);
-/// The most bytes of missing inputs that a proposer is given time for. It only claims their size,
-/// so a liar can waste that time once, before it is deposed. It is the burst of `COMMANDS_PROPOSED`.
+/// The most bytes for each mate that an input may have to wait behind on a leader's link. It is the
+/// burst of `COMMANDS_PROPOSED`. A liar can waste that time once, before it is deposed.
 pub const AWAITED_BYTES_MAX: usize = 2 * COMMANDS_BYTES_MAX;
 
 // Blocks and the mempool.

@@ -98,9 +98,7 @@ impl LeaderWatch {
         is_rejoining: impl Fn(Seat) -> bool,
     ) -> bool {
         let may_lead = |seat| {
-            // We do not count ourselves, since we may be the last to hear of our own conviction. Two
-            // such seats would each pass over the other.
-            let is_up = seat != turn.me.seat && turn.timeouts.is_reachable(turn.me.server_at(seat));
+            let is_up = seat == turn.me.seat || turn.timeouts.is_reachable(turn.me.server_at(seat));
             let failed_lately = |(failed, at): &(Seat, Moment)| {
                 *failed == seat && turn.now - *at < FAILURE_COUNTS_FOR
             };

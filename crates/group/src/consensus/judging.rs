@@ -1,13 +1,14 @@
 //! When to give up on a round's proposer, and prevote for no block. That is always safe, so nothing
 //! here bears on safety. `LeaderWatch` has the sums, and `docs/liveness.md` the argument.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use baton_protocol::*;
 
 use super::{Consensus, Parts, voting::Voting};
 use crate::{
     effect::Path,
+    mempool::Assembly,
     message::size_of_inputs,
     tuning::{AWAITED_BYTES_MAX, FIRST_PATIENT_ROUND, WANT_AFTER},
     turn::{Turn, carrying},
@@ -16,28 +17,62 @@ use crate::{
 /// What we have done at this height that bears on how long we wait.
 #[derive(Default)]
 pub(super) struct Patience {
-    /// The round in which we lacked inputs of the proposed block, and the size of all its inputs.
-    awaited: Option<(Round, usize)>,
+    awaited: Option<Awaited>,
     /// The last round that was overdue, so that we probed.
     probed: Option<Round>,
     /// How many rounds we ended at once, because their proposers are proven liars.
     passed_over: u32,
 }
 
+/// What we have lacked of a proposed block.
+struct Awaited {
+    round: Round,
+    /// The size of all its inputs, as its proposer claims.
+    bytes: usize,
+    commands: BTreeSet<Hash>,
+}
+
 impl Patience {
-    pub fn awaits_inputs(&mut self, round: Round, bytes: usize) {
-        self.awaited = Some((round, bytes.min(AWAITED_BYTES_MAX)));
+    pub fn awaits_inputs(
+        &mut self,
+        round: Round,
+        bytes: usize,
+        commands: impl Iterator<Item = Hash>,
+    ) {
+        if self.awaited_in(round).is_none() {
+            self.awaited = Some(Awaited { round, bytes, commands: commands.collect() });
+        }
     }
 
-    /// The time that inputs which we lacked need to reach us, if they are at most so many bytes. An
-    /// agency can cause that wait by giving commands to the leader alone, and so can a full link.
-    fn for_inputs(&self, turn: &Turn, round: Round, bytes_max: usize) -> Duration {
-        self.awaited.filter(|(of, _)| *of == round).map_or(Duration::ZERO, |(_, bytes)| {
-            // Every mate may lack them, and all the copies share the proposer's link.
-            let copies = turn.me.mates.len() * bytes.min(bytes_max);
-            WANT_AFTER + turn.timeouts.round_trip() + carrying(copies)
-        })
+    pub fn has_awaited(&self, round: Round) -> bool {
+        self.awaited_in(round).is_some()
     }
+
+    fn awaited_in(&self, round: Round) -> Option<&Awaited> {
+        self.awaited.as_ref().filter(|awaited| awaited.round == round)
+    }
+
+    /// How much of our wait for inputs the leader is excused, now that we know what its block holds. Its own
+    /// agency's commands count for one copy only, since that agency has no reason to keep them from
+    /// its mates.
+    fn excuse(&self, turn: &Turn, block: &Block) -> Duration {
+        let Some(awaited) = self.awaited_in(Round(0)) else { return Duration::ZERO };
+        let agency = turn.me.world.edition().agency_of(turn.me.server_at(block.header.leader));
+        let commands = block.inputs.ticks.iter().flat_map(|tick| &tick.commands);
+        let (own, others): (Vec<_>, Vec<_>) = commands.partition(|it| it.agency == agency);
+        if others.iter().any(|it| awaited.commands.contains(&it.hash())) {
+            return asking_for(turn, AWAITED_BYTES_MAX);
+        }
+        let own: usize = own.into_iter().map(Hashed::size).sum();
+        asking_for(turn, size_of_inputs(block) - own + own / turn.me.mates.len())
+    }
+}
+
+/// The time that it takes to get inputs of this size from the proposer.
+fn asking_for(turn: &Turn, bytes: usize) -> Duration {
+    // Every mate may lack them, and all the copies share the proposer's link.
+    let copies = turn.me.mates.len() * bytes.min(AWAITED_BYTES_MAX);
+    WANT_AFTER + turn.timeouts.round_trip() + carrying(copies)
 }
 
 impl Consensus {
@@ -54,10 +89,25 @@ impl Consensus {
         }
     }
 
+    /// Nobody is blamed for the time before this.
+    fn judged_from(&self, turn: &Turn) -> Moment {
+        turn.peers.resumed().max(self.latecomer.ready(turn))
+    }
+
     /// When this round's block should have arrived.
     fn expected(&self, turn: &Turn, parts: &Parts, voting: &Voting) -> Moment {
         let free = parts.watch.free(turn, voting.voter.round, voting.voter.round_began);
-        turn.timetable.expected(free.max(turn.peers.resumed()), parts.chain.next_tick())
+        turn.timetable.expected(free.max(self.judged_from(turn)), parts.chain.next_tick())
+    }
+
+    /// How long to wait for the inputs that we lack. Batches come from the neighbours too, but only
+    /// the leader may have the commands, and an agency that gives it those can fill its link from
+    /// other regions. So however short they are, they get as long as any input.
+    fn time_for_inputs(&self, turn: &Turn, Voting { voter, patience, .. }: &Voting) -> Duration {
+        let Some(awaited) = patience.awaited_in(voter.round) else { return Duration::ZERO };
+        let lacks_commands = self.assembly.as_ref().is_some_and(Assembly::has_its_batches);
+        let may_queue = lacks_commands && voter.round == Round(0);
+        asking_for(turn, if may_queue { AWAITED_BYTES_MAX } else { awaited.bytes })
     }
 
     /// Checks whether the leader's valid block was late or left out inputs. If that is reason to
@@ -75,14 +125,13 @@ impl Consensus {
         // as having come then, so it gains no excuse for what it leaves out, or for ticks that wait.
         let arrived =
             arrived.max(turn.timetable.proposal_time(*last_tick, weight)).max(self.last_began);
-        let completed =
-            turn.now - voting.patience.for_inputs(turn, Round(0), excusable_bytes(turn, block));
+        let completed = turn.now - voting.patience.excuse(turn, block);
         let mut late = arrived.max(completed) - self.expected(turn, parts, voting);
         if last_tick.since(*first_tick) + 1 < weight.ticks_max() {
             // A block that leaves out ticks which were due counts as late. Otherwise a leader could
             // answer promptly and still let the region fall behind.
             let was_due = turn.timetable.prevote_time(last_tick.next());
-            late = late.max(arrived - was_due.max(turn.peers.resumed()));
+            late = late.max(arrived - was_due.max(self.judged_from(turn)));
         }
         let is_too_late = parts.watch.book(turn, late) || parts.watch.refuses(self.height());
         let is_censored = parts.mempool.is_censored(turn, parts.watch, (block, arrived));
@@ -94,13 +143,12 @@ impl Consensus {
 
     pub(super) fn time_proposer(&self, turn: &mut Turn, parts: &mut Parts, voting: &mut Voting) {
         let (round, is_undecided) = (voting.voter.round, voting.voter.awaits_proposal());
-        if is_undecided && self.is_hopeless(turn, parts, round) {
+        if is_undecided && self.is_hopeless(turn, parts, voting) {
             return self.give_up(turn, parts, voting, Path::LeaderLate);
         }
         // A leader's block that we have checked only waits for its time.
         let awaits_block = is_undecided && (round, voting.checked) != (Round(0), Some(round));
-        let expected = self.expected(turn, parts, voting)
-            + voting.patience.for_inputs(turn, round, usize::MAX);
+        let expected = self.expected(turn, parts, voting) + self.time_for_inputs(turn, voting);
         // Slow votes are worth a probe too, since they make the next block old when it comes.
         let for_votes = if awaits_block { Duration::ZERO } else { turn.timeouts.echo() };
         let overdue = expected + for_votes + turn.timeouts.jitter();
@@ -122,12 +170,14 @@ impl Consensus {
     }
 
     /// Whether there is no use in waiting for this round's block.
-    fn is_hopeless(&self, turn: &Turn, parts: &Parts, round: Round) -> bool {
+    fn is_hopeless(&self, turn: &Turn, parts: &Parts, voting: &Voting) -> bool {
+        let round = voting.voter.round;
         // Once f+1 have prevoted no block, the round is lost. Give up too, since the next round may
         // need our vote to start.
         let nil = self.vote_set.vote(round, VoteKind::Prevote, None);
+        let replays = || self.assembly.as_ref().is_some_and(|it| it.is_stale(parts.mempool));
         if (self.vote_set.count(&nil) > turn.me.world.f() && round < FIRST_PATIENT_ROUND)
-            || (round == Round(0) && parts.watch.refuses(self.height()))
+            || (round == Round(0) && (parts.watch.refuses(self.height()) || replays()))
         {
             return true;
         }
@@ -136,12 +186,15 @@ impl Consensus {
         // A silence is the proposer's own only if we can hear a quorum.
         let is_reachable = |mate: &&ServerId| turn.timeouts.is_reachable(**mate);
         let is_alone = || turn.me.mates.iter().filter(is_reachable).count() < 2 * turn.me.world.f();
-        // At the first block, a missing server may only be slow to boot.
+        // At the first block, a missing server may only be slow to boot. Just after our own restart,
+        // its link may be yet to come up.
         let is_gone = proposer != turn.me.seat
             && parts.chain.height() > Height(0)
+            && turn.now >= self.judged_from(turn)
             && (turn.peers.heard(server).is_none() || !(is_reachable(&&server) || is_alone()));
         let is_rejoining = round > Round(0) && parts.mempool.rejoins.is_asking(proposer);
-        (is_gone || is_rejoining) && self.vote_set.proposal(round).is_none()
+        (is_gone && voting.checked != Some(round))
+            || (is_rejoining && self.vote_set.proposal(round).is_none())
     }
 
     fn give_up(&self, turn: &mut Turn, parts: &mut Parts, voting: &mut Voting, why: Path) {
@@ -149,19 +202,10 @@ impl Consensus {
         let (region, round, allowance) =
             (turn.me.region, voting.voter.round, parts.watch.allowance(turn));
         let (height, has_block) = (self.height(), voting.checked == Some(round));
-        let lacks_inputs = voting.patience.awaited.is_some_and(|(of, _)| of == round);
+        let lacks_inputs = voting.patience.has_awaited(round);
         let refusals = self.vote_set.count(&self.vote_set.vote(round, VoteKind::Prevote, None));
         tracing::debug!(%region, %height, %round, ?why, has_block, lacks_inputs, refusals, ?allowance, "giving up on a proposer");
         parts.watch.note_failure(turn, turn.me.proposer(self.vote_set.leader, voting.voter.round));
         voting.voter.give_up_on_proposal(turn, &self.vote_set);
     }
-}
-
-/// How much of a block's inputs its leader is excused the time for. Its own agency's commands count
-/// for one copy only, since that agency has no reason to keep them from its mates.
-fn excusable_bytes(turn: &Turn, block: &Block) -> usize {
-    let own = turn.me.world.edition().agency_of(turn.me.server_at(block.header.leader));
-    let commands = block.inputs.ticks.iter().flat_map(|tick| &tick.commands);
-    let own_bytes: usize = commands.filter(|it| it.agency == own).map(Hashed::size).sum();
-    size_of_inputs(block) - own_bytes + own_bytes / turn.me.mates.len()
 }

@@ -68,6 +68,24 @@ impl Assembly {
         Some(Block { header: header.clone(), inputs })
     }
 
+    pub fn has_its_batches(&self) -> bool {
+        self.proposed.outline.batches().nth(self.batches.len()).is_none()
+    }
+
+    /// Whether the input at which the last try stopped is one that a block has held already, or that
+    /// is not next in its stream. It is then no use to ask for it.
+    pub fn is_stale(&self, mempool: &Mempool) -> bool {
+        let outline = &self.proposed.outline;
+        match outline.batches().nth(self.batches.len()) {
+            Some((from, hash)) => {
+                let place = self.taken.get(&from).copied().unwrap_or(0);
+                mempool.batch(from, place).is_some_and(|held| held.hash() != hash)
+            }
+            None => (outline.commands().nth(self.commands.len()))
+                .is_some_and(|hash| mempool.command_pool.was_included(&hash)),
+        }
+    }
+
     /// Lists the inputs to ask for, and notes the commands among them so that `give` accepts them.
     pub fn lacking(&mut self, mempool: &Mempool) -> Lacking {
         let outline = &self.proposed.outline;

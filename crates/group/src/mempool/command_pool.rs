@@ -91,9 +91,11 @@ impl CommandPool {
     pub fn has_repeats(&self, inputs: &Inputs) -> bool {
         let mut seen = BTreeSet::new();
         let all = inputs.ticks.iter().flat_map(|tick| &tick.commands);
-        all.map(Hashed::hash).any(|hash| {
-            matches!(self.known.get(&hash), Some(Known::Included { .. })) || !seen.insert(hash)
-        })
+        all.map(Hashed::hash).any(|hash| self.was_included(&hash) || !seen.insert(hash))
+    }
+
+    pub fn was_included(&self, hash: &Hash) -> bool {
+        matches!(self.known.get(hash), Some(Known::Included { .. }))
     }
 
     /// Verifies and pools commands from their client, or from the mate `via`. Commands that no

@@ -247,5 +247,5 @@ fn a_leader_answers_for_a_forwarded_input_from_its_own_echo_or_soon_after_a_quor
         follower.story.say(C, each_input()[1].0.clone()).unwrap();
         (0..20).take_while(|_| follower.prevotes(A, idle())).count()
     };
-    assert_eq!([&[][..], &[C], &[A], &[A, C]].map(blocks_allowed), [1, 1, 3, 20]);
+    assert_eq!([&[][..], &[C], &[A], &[A, C]].map(blocks_allowed), [1, 1, 16, 20]);
 }

@@ -297,7 +297,7 @@ fn a_leader_that_catches_up_as_fast_as_blocks_allow_is_not_blamed_for_the_ticks_
     story.restart_all(&[A, B, C, D]);
     story.run_until(|story| story[B].replica.status().tick > Tick(100));
     let blocks = story[B].disk.commits().map(|decided| wire::inputs_of(decided).ticks.len());
-    assert_eq!(Vec::from_iter(blocks), [1, 40, 40, 20]);
+    assert_eq!(Vec::from_iter(blocks), [1, 40, 40, 24]);
     assert_eq!(story[B].replica.status().leader_changes, 1, "only for the restart");
 }
 
@@ -317,12 +317,14 @@ fn a_leader_that_was_once_very_late_soon_works_off_its_debt() {
 }
 
 #[test]
-fn inputs_that_are_on_their_way_are_allowed_for_by_their_size_up_to_a_bound() {
+fn batches_that_are_on_their_way_are_allowed_for_by_their_size_up_to_a_bound() {
     let gives_up_at = |bytes| {
         let mut story = Story::solo(D);
-        let commands = vec![Hashed::new(commands(1, 1))];
-        let block =
-            story.branch(HOME).draft(A, one_tick(TickInputs { commands, ..TickInputs::default() }));
+        let slice = story.branch(EAST).grown(A, 1).slice(HOME, 0);
+        let batches = vec![(EAST, wire::batches_of(&slice).remove(0))];
+        let mut inputs = idle_for(2);
+        inputs.ticks[1].batches = batches;
+        let block = story.branch(HOME).draft(A, inputs);
         let (header, outline) = (block.header.clone(), block.inputs.outline());
         story.cast(&[A], proposal(0, &block));
         story.say(A, Message::Outline(BlockOutline { header, outline, bytes }.into())).unwrap();

@@ -32,7 +32,7 @@ fn a_liar_is_passed_over_on_the_first_lap_of_the_seats_and_nobody_else_is() {
 
 #[test]
 fn a_liar_is_passed_over_only_while_a_clean_seat_could_lead() {
-    assert!(!passes_over(&mut knowing(&[A, B, C]), 1));
+    assert!(passes_over(&mut knowing(&[A, B, C]), 1));
     assert!(passes_over(&mut knowing(&[A, B, D]), 1));
     assert!(!passes_over(&mut knowing(&[A, B, C, D]), 1));
 

@@ -25,8 +25,7 @@ fn a_liar_is_passed_over_on_the_first_lap_of_the_seats_alone() {
 
 #[test]
 fn a_liar_may_lead_if_every_clean_seat_is_down_or_rejoining() {
-    // `D` does not go by its own record.
-    assert!(!passes_over(&mut with_liars(&[A, B, C]), 1));
+    assert!(passes_over(&mut with_liars(&[A, B, C]), 1));
     assert!(passes_over(&mut with_liars(&[B, C, D]), 1));
     assert!(!passes_over(&mut with_liars(&[A, B, C, D]), 1));
 
@@ -49,6 +48,14 @@ fn a_clean_seat_that_has_just_failed_is_no_reason_to_pass_over_a_liar() {
         story.now = story.now + std::time::Duration::from_millis(later_ms);
         assert_eq!(passes_over(&mut story, 1), is_passed_over);
     }
+}
+
+/// The outside check's seeds 2005 and 2017, in which each of two clean seats saw the other fail.
+#[test]
+fn a_clean_seat_passes_over_a_liar_though_the_only_other_has_just_failed() {
+    let mut story = with_liars(&[B, C]);
+    story.run_until(|story| !story[D].signed.is_empty());
+    assert!(passes_over(&mut story, 1));
 }
 
 #[test]

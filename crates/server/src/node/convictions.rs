@@ -4,10 +4,13 @@
 //! the first proof against each liar to all its contacts. It repeats the proof to a contact that
 //! reconnects, which may have missed it or lost its disk.
 
+use std::collections::BTreeMap;
+
 use baton_group::{Envelope, Message};
 use baton_protocol::*;
 
 use super::Node;
+use crate::tuning::REMIND_LIARS_EVERY;
 
 impl Node {
     pub(super) fn convict(&mut self, evidence: Evidence, servers: Vec<ServerId>) {
@@ -35,6 +38,22 @@ impl Node {
         for evidence in Vec::from_iter(proofs.map(|(_, evidence)| evidence.clone())) {
             self.show(server, evidence);
         }
+    }
+
+    /// Shows each mate that has lied the proof against it, in case it has since been repaired. One
+    /// that took itself for a clean seat would pass over the other liars in vain.
+    pub(super) fn remind_liars(&mut self, now: Moment) {
+        if now < self.next_reminder {
+            return;
+        }
+        self.next_reminder = now + REMIND_LIARS_EVERY;
+        let mut proofs = BTreeMap::new();
+        for (liars, evidence) in self.store.convictions() {
+            for liar in liars.iter().filter(|liar| self.peers.is_mate(**liar)) {
+                proofs.entry(*liar).or_insert_with(|| evidence.clone());
+            }
+        }
+        proofs.into_iter().for_each(|(liar, evidence)| self.show(liar, evidence));
     }
 
     fn show(&mut self, to: ServerId, evidence: Evidence) {

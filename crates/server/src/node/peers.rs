@@ -195,6 +195,10 @@ impl Node {
         }
         tracing::warn!(?link, %why, "ignoring a sender for a while");
         self.reader.penalise(now, link);
+        // There is no use in waiting for a block from a leader whose frames we drop.
+        if let Link::Server(server) = link {
+            self.lose_touch(server);
+        }
         let path = match why {
             Offence::Undecodable => Path::RefusedUndecodable,
             Offence::Unproven(why) => why.into(),
@@ -238,8 +242,12 @@ impl Node {
     }
 
     pub(super) fn on_peer_down(&mut self, server: ServerId) {
-        self.peers.on_down(server);
         self.sender.forget(server);
+        self.lose_touch(server);
+    }
+
+    fn lose_touch(&mut self, server: ServerId) {
+        self.peers.on_down(server);
         self.replicas.values_mut().for_each(|hosted| hosted.alarm = Moment(0));
     }
 

@@ -131,3 +131,29 @@ fn a_lap_past_three_liars_costs_only_the_two_waits_for_the_clean_seat() {
     group.run(3);
     assert_eq!((group.status(1).leader, group.status(1).tick), (Seat(1), group.present().minus(1)));
 }
+
+#[test]
+fn a_liar_that_has_hidden_the_proof_from_itself_is_shown_it_again() {
+    let mut group = Group::new(Fixture::grid(1, 1, 1));
+    expose(&mut group, 3, (1, 2));
+    group.testnet.run_altering(10 * crate::group::TICK, |_, to, frame| {
+        if to == Link::Server(ServerId(3)) {
+            let mut opened: baton_server::PeerFrame = decode(frame).unwrap();
+            opened.envelopes.retain(|it| !matches!(it.message, Message::Evidence(_)));
+            *frame = encode(&opened).into();
+        }
+    });
+    assert!(group.node(3).status().evidence.is_empty());
+    group.run(30);
+    assert_eq!(group.node(3).status().evidence.len(), 1);
+}
+
+#[test]
+fn a_leader_that_is_ignored_for_a_forgery_is_not_waited_for() {
+    let mut group = Group::new(Fixture::grid(1, 1, 1));
+    group.run(5);
+    let rejoin = Message::Rejoin(Rejoin { seat: Seat(4), nonce: Hash::ZERO });
+    (1..4).for_each(|mate| group.tell(0, mate, REGION, vec![rejoin.clone()]));
+    group.testnet.run_for(crate::group::TICK * 11 / 10, |_, _, _| {});
+    assert_eq!((group.status(1).leader, group.status(1).tick), (Seat(1), group.present()));
+}
