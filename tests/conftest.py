@@ -147,6 +147,7 @@ class World:
         # Hundreds of megabytes, which pytest would keep for three runs. The logs stay.
         cleanup.callback(shutil.rmtree, self.folder / "data", ignore_errors=True)
         init = ["init", self.folder, "--port", free_ports(), "--origin", "150.1,-33.5", *options]
+        init += [] if "--start" in options else ["--start", "now"]
         subprocess.run([BATON, *map(str, init)], check=True, stdout=subprocess.DEVNULL)
         self.servers: dict[int, Process] = {}
         keys = sorted((self.folder / "keys").glob("*.server-*.key"))

@@ -27,7 +27,7 @@ impl Town {
     fn start() -> Self {
         let ports = Ports::reserve(4).unwrap();
         let adjust = |charter: &mut Charter| {
-            charter.start_unix_ms = now().unix_us as u64 / 1_000;
+            charter.start_unix_ms = Some(now().unix_us as u64 / 1_000);
             for (server, address) in charter.servers.iter_mut().zip(ports.addresses()) {
                 server.address = address.to_string();
             }

@@ -14,6 +14,7 @@ use crate::{
     log::{Log, Site},
     proofs::{Input, Proofs},
     region::Region,
+    schedules::Schedules,
     watchers::Delivery,
 };
 
@@ -45,6 +46,7 @@ pub struct Auditor {
     regions: Vec<Region>,
     proofs: Proofs,
     ledgers: Ledgers,
+    schedules: Schedules,
     convictions: BTreeSet<Conviction>,
     false_evidence: u64,
     /// Entries that have not been worked through, and their weight.
@@ -69,6 +71,7 @@ impl Auditor {
             regions: world.region_ids().map(|id| Region { id, ..Region::default() }).collect(),
             proofs: Proofs::new(&world),
             ledgers: Ledgers::default(),
+            schedules: Schedules::new(&world),
             convictions: BTreeSet::new(),
             false_evidence: 0,
             backlog: 0,
@@ -115,6 +118,7 @@ impl Auditor {
                 }
             }
             Entry::Evidence(evidence) => self.weigh(&evidence),
+            Entry::Schedule(signed) => self.schedules.add(&self.world, &signed, &mut self.log),
             Entry::Unrecorded(agency) => self.ledgers.excuse(agency),
         }
         if self.backlog >= BACKLOG_BLOCKS * self.regions.len()
@@ -166,6 +170,7 @@ impl Auditor {
             cut_short: false,
             start_tick: checked.start,
             ticks_checked,
+            clock: self.schedules.findings(&self.world, checked),
             entities,
             handoffs,
             commands,

@@ -54,6 +54,9 @@ pub enum Breach {
     /// Rejected for good, or out of date, and applied all the same.
     RejectedButApplied,
 
+    /// A schedule that f+1 agencies have not signed, or that the charter does not allow.
+    FalseSchedule,
+
     /// A release that is misnumbered, or not of an entity at that border.
     WrongRelease,
     ConsumedTwice,
@@ -84,6 +87,7 @@ impl Breach {
             Seizure | AlteredInTransit | Teleport | MissedWake | AppliedTwice
             | AppliedOutOfOrder | AppliedUnoffered | WrongAgency | WrongEffect
             | BadCommandApplied | GoodCommandRejected | RejectedButApplied => "P6",
+            FalseSchedule => "P7",
             Astray | WrongRelease => "H1",
             ConsumedTwice | ConsumedOutOfOrder | EarlyVerdict | UnexplainedRefusal
             | WrongAdmission => "H2",

@@ -66,6 +66,8 @@ pub enum Entry {
     /// This agency also commands through clients that record nothing, as a hostile one would.
     /// So a command of its own that nobody is known to have offered is no forgery.
     Unrecorded(AgencyId),
+    /// A schedule that a client found to be in force. The audit verifies it.
+    Schedule(Arc<SignedSchedule>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

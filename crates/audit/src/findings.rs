@@ -23,6 +23,7 @@ pub struct Findings {
     pub start_tick: Tick,
     /// The world ticks after `start_tick` for which every entity's owner was established.
     pub ticks_checked: u32,
+    pub clock: ClockFindings,
     /// How many entities there were at the last of those ticks.
     pub entities: u64,
     pub handoffs: HandoffCounts,
@@ -43,6 +44,17 @@ impl Findings {
     pub fn has(&self, kind: Breach) -> bool {
         self.violations.iter().any(|violation| violation.kind == kind)
     }
+}
+
+/// The checked ticks in exercise time and in wall time, which differ by pauses and changes of speed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct ClockFindings {
+    /// The number of the newest schedule among the entries.
+    pub schedule: u64,
+    pub exercise_ms: u64,
+    /// When the first and the last were due. `None` for a tick that the schedule does not reach.
+    pub start_unix_ms: Option<i64>,
+    pub end_unix_ms: Option<i64>,
 }
 
 /// A vehicle with its riders counts once.

@@ -36,6 +36,7 @@ mod recording;
 mod region;
 mod repeats;
 mod replay;
+mod schedules;
 mod served;
 mod timeline;
 mod watchers;
@@ -46,6 +47,7 @@ pub use custody::*;
 pub use entry::*;
 pub use findings::*;
 pub use recording::*;
+pub use schedules::recorded_schedule;
 pub use timeline::*;
 
 fn each<T: Send>(items: &mut [T], parallel: bool, work: impl Fn(&mut T) + Send + Sync) {

@@ -30,10 +30,16 @@ pub struct Blueprint {
     /// Ticks a second
     #[arg(long, default_value_t = 20, value_parser = value_parser!(u32).range(1..=1_000))]
     tick_hz: u32,
-    /// When the clock starts, such as 2027-03-01T09:00:00Z; servers that start later first catch
-    /// up with it [default: now]
-    #[arg(long, value_name = "UTC", value_parser = humantime::parse_rfc3339_weak)]
+    /// Agree on the start in advance, such as 2027-03-01T09:00:00Z, +5m or now [default: the world
+    /// waits for `baton clock start`]
+    #[arg(long, value_name = "UTC", value_parser = parse::time)]
     start: Option<SystemTime>,
+    /// The most times faster than real time that the clock may be set to run
+    #[arg(long, default_value_t = Limits::default().speed_max, value_name = "N")]
+    speed_max: u16,
+    /// After an outage of everything that is longer than this, the world waits to be resumed
+    #[arg(long, default_value_t = Limits::default().outage_s, value_name = "SECONDS")]
+    outage: u32,
     /// More, smaller patches spread a hot spot over more servers [default: as few as are even]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     patches_per_server: Option<u16>,
@@ -143,16 +149,22 @@ impl Draft<'_> {
             let steward = servers[group.servers[group.first_leader.index()].index()].agency;
             plans.push(group.into_plan(site.bounds, steward, genesis));
         }
-        let start = blueprint.start.unwrap_or_else(SystemTime::now).duration_since(UNIX_EPOCH)?;
+        let unix_ms =
+            |at: SystemTime| at.duration_since(UNIX_EPOCH).map(|it| it.as_millis() as u64);
         let charter = Charter {
             format: FORMAT,
             name: blueprint.name.clone(),
-            start_unix_ms: start.as_millis() as u64,
+            assembled_unix_ms: unix_ms(SystemTime::now())?,
+            start_unix_ms: blueprint.start.map(unix_ms).transpose()?,
             tick_hz: blueprint.tick_hz,
             f: blueprint.f,
             origin: blueprint.map.origin,
             parent: None,
-            limits: Limits::default(),
+            limits: Limits {
+                speed_max: blueprint.speed_max,
+                outage_s: blueprint.outage,
+                ..Limits::default()
+            },
             agencies,
             servers,
             regions: plans,

@@ -4,6 +4,7 @@ mod assemble;
 mod audit;
 mod branch;
 mod check;
+mod clock;
 mod custody;
 mod enrol;
 mod export;
@@ -33,6 +34,7 @@ pub enum Command {
     Up(up::Up),
     Serve(serve::Serve),
     Gateway(gateway::Gateway),
+    Clock(clock::Clock),
     Status(status::Status),
     Watch(watch::WatchCommand),
     Snapshot(snapshot::Snapshot),
@@ -70,6 +72,7 @@ impl Command {
             Self::Up(command) => command.run(),
             Self::Serve(command) => command.run(),
             Self::Gateway(command) => command.run(),
+            Self::Clock(command) => command.run(),
             Self::Status(command) => command.run(),
             Self::Watch(command) => command.run(),
             Self::Snapshot(command) => command.run(),

@@ -64,6 +64,16 @@ impl Identity {
         Ok((world, key))
     }
 
+    /// The key that was named, or else those of all the agencies in the world's folder.
+    pub fn agency_keys(&self) -> Result<Vec<SecretKey>> {
+        if self.agency.is_some() || self.key.is_some() {
+            return Ok(vec![self.credentials()?.1]);
+        }
+        let (world, folder) = self.world.open()?;
+        let read = |agency| Ok(folder.read_key(&world, Party::Agency(agency))?);
+        folder.own_agencies(&world).into_iter().map(read).collect()
+    }
+
     fn key_in(&self, folder: &WorldFolder, world: &World) -> Result<SecretKey> {
         let agency = match &self.agency {
             Some(name) => {

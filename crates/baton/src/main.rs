@@ -36,6 +36,7 @@ const EXAMPLES: &str = "\
 A world on this machine:
   baton init town --grid 3x2 --population 10000
   baton up town &
+  baton clock start --world town
   baton status --world town
 
 A world among agencies that do not trust each other:

@@ -56,7 +56,13 @@ impl Monitor {
             None => vec!["it is reading its disk".into()],
         };
         match path {
-            "/healthz" if troubles.is_empty() => Page::plain("200 OK", "ok"),
+            "/healthz" if troubles.is_empty() => {
+                let phase = reading.map(|it| it.phase(&self.world)).filter(|it| !it.is_running());
+                Page::plain(
+                    "200 OK",
+                    &phase.map_or("ok".into(), |it| format!("ok\nthe world is {it}")),
+                )
+            }
             "/healthz" => Page::plain("503 Service Unavailable", &troubles.join("\n")),
             "/metrics" => {
                 metrics::page(&self.world, self.server, reading.as_deref(), troubles.is_empty())
@@ -87,7 +93,12 @@ impl Machine for Watched {
             && let Ok(mut newest) = self.monitor.newest.try_lock()
         {
             let (status, paths) = (self.node.status(), self.node.paths().clone());
-            *newest = Some(Arc::new(Reading { taken: now, status, paths }));
+            *newest = Some(Arc::new(Reading {
+                taken: now,
+                status,
+                clock: self.node.clock().clone(),
+                paths,
+            }));
             self.next_reading = now.steady + READ_EVERY;
         }
         Ok(next_step)

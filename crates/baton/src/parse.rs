@@ -2,7 +2,7 @@
 
 mod when;
 
-use std::{path::PathBuf, str::FromStr, time::Duration};
+use std::{path::PathBuf, str::FromStr, time::{Duration, SystemTime}};
 
 use baton_protocol::{Kind, Point, SPEED_MAX, Velocity};
 use baton_setup::millimetres;
@@ -45,6 +45,17 @@ pub fn lon_lat(text: &str) -> Result<[f64; 2], &'static str> {
 pub fn seconds(text: &str) -> Result<Duration, &'static str> {
     let seconds = text.parse().ok().filter(|seconds| (0.0..=1e9).contains(seconds));
     seconds.map(Duration::from_secs_f64).ok_or("expected a number of seconds")
+}
+
+/// A time in UTC, or `now`, or a while from now.
+pub fn time(text: &str) -> Result<SystemTime, &'static str> {
+    let from_now = |wait| SystemTime::now().checked_add(humantime::parse_duration(wait).ok()?);
+    match text.strip_prefix('+') {
+        _ if text == "now" => Some(SystemTime::now()),
+        Some(wait) => from_now(wait),
+        None => humantime::parse_rfc3339_weak(text).ok(),
+    }
+    .ok_or("expected a time such as 2027-03-01T09:00:00Z, or +5m, or now")
 }
 
 /// From metres a second to millimetres a second.

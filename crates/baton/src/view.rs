@@ -1,6 +1,7 @@
 //! The protocol's values as people and their scripts want them: in metres, and with names.
 
 mod certificate;
+mod clock;
 mod entity;
 mod event;
 mod world;
@@ -9,6 +10,7 @@ use std::fmt;
 
 use baton_protocol::{AgencyId, FullLink, ServerId, World};
 pub use certificate::CertificateView;
+pub use clock::{ClockView, utc};
 pub use entity::EntityView;
 pub use event::EventView;
 use serde::Serialize;

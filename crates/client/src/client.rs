@@ -1,5 +1,6 @@
 //! The shell: a [`Session`] on a thread of its own, over real sockets.
 
+mod directing;
 mod reply;
 mod trace;
 mod worker;

@@ -6,16 +6,21 @@
 //! that is right is left alone. The bounds run on the steady clock, so a step of the wall clock
 //! does not move them.
 
+mod agreement;
 mod bounds;
 
 use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
+use agreement::Agreement;
 use baton_protocol::*;
 use bounds::Bounds;
 
 use crate::{
+    Error,
     connection::Connection,
-    tuning::{POLL, SAMPLE_LIFETIME, STEP_US, TOLERANCE_US, UNCERTAINTY_MAX, WARN_EVERY},
+    tuning::{
+        POLL, RESUMING_US, SAMPLE_LIFETIME, STEP_US, TOLERANCE_US, UNCERTAINTY_MAX, WARN_EVERY,
+    },
 };
 
 /// The groups' time, as well as the client knows it.
@@ -24,6 +29,7 @@ pub struct Time {
     /// The newest tick that is due, and never earlier than an answer that this client has had.
     pub tick: Tick,
     pub unix_us: i64,
+    pub phase: Phase,
     /// How wrong this machine's clock is. It is `None` until the servers have confirmed the time,
     /// since the client started or its clock was last stepped. Until then the rest is a guess.
     pub clock_error: Option<ClockError>,
@@ -34,6 +40,13 @@ impl Time {
         self.clock_error.is_some()
     }
 
+    /// Fails if a command sent now would have to wait for somebody to set the clock going.
+    pub fn check_running(&self) -> Result<(), Error> {
+        let is_soon = |at_us: i64| at_us.saturating_sub(self.unix_us) <= RESUMING_US;
+        let will_run = self.phase.is_running() || self.phase.ends_us().is_some_and(is_soon);
+        will_run.then_some(()).ok_or(Error::NotRunning(self.phase))
+    }
+
     /// What to tell an operator, if the clock is far enough off to need putting right.
     pub fn clock_warning(&self) -> Option<String> {
         let seconds = self.clock_error.filter(|error| error.is_large())?.seconds();
@@ -42,16 +55,14 @@ impl Time {
     }
 
     /// The time a while ago, by what is known now.
-    pub fn earlier(self, world: &World, by: Duration) -> Self {
+    pub fn earlier(self, schedule: &Schedule, by: Duration) -> Self {
         let unix_us = self.unix_us.saturating_sub_unsigned(by.as_micros() as u64);
-        Self { tick: world.schedule().tick_at(unix_us), unix_us, ..self }
+        Self { tick: schedule.tick_at(unix_us), unix_us, ..self }
     }
 
     /// How long it is until a tick is due: zero if it is already.
-    pub fn until(&self, world: &World, tick: Tick) -> Duration {
-        Duration::from_micros(
-            world.schedule().due_us(tick).saturating_sub(self.unix_us).max(0) as u64
-        )
+    pub fn until(&self, schedule: &Schedule, tick: Tick) -> Duration {
+        Duration::from_micros(schedule.due_us(tick).saturating_sub(self.unix_us).max(0) as u64)
     }
 }
 
@@ -84,6 +95,7 @@ struct Source {
 
 pub(crate) struct Clock {
     world: Arc<World>,
+    pub agreement: Agreement,
     /// Each set of servers that runs a region, once.
     groups: BTreeSet<Vec<ServerId>>,
     sources: Vec<Source>,
@@ -103,6 +115,7 @@ impl Clock {
         Self {
             groups: world.edition().groups().map(<[_]>::to_vec).collect(),
             sources: vec![Source::default(); world.edition().servers().len()],
+            agreement: Agreement::new(world.clone()),
             has_new_samples: false,
             bounds: None,
             is_confirmed: false,
@@ -133,21 +146,27 @@ impl Clock {
 
     /// Whether servers have vouched for the time since the start, or since the last step.
     pub fn is_confirmed(&self) -> bool {
-        self.is_confirmed
+        self.is_confirmed && self.agreement.is_known()
+    }
+
+    pub fn schedule(&self) -> &Arc<Schedule> {
+        self.agreement.in_force()
     }
 
     /// About how many whole ticks a frame takes to reach the servers. The time is uncertain by the
     /// quickest round trip of late, so a queue on the way does not count.
-    pub fn distance_ticks(&self) -> u32 {
+    pub fn distance_ticks(&self, now: Now) -> u32 {
         let one_way = self.bounds.map_or(Duration::ZERO, |bounds| bounds.width() / 2);
-        (one_way * self.world.tick_hz()).as_secs() as u32
+        let speed = self.schedule().speed_at(self.schedule().tick_at(now.unix_us));
+        (one_way * self.world.tick_hz()).mul_f64(speed.as_f64()).as_secs() as u32
     }
 
     pub fn time(&self, machine: Now) -> Time {
         let unix_us = self.correct(machine).unix_us;
         let error = ClockError { ahead_us: machine.unix_us.saturating_sub(unix_us) };
-        let clock_error = self.is_confirmed.then_some(error);
-        Time { tick: self.world.schedule().tick_at(unix_us), unix_us, clock_error }
+        let clock_error = self.is_confirmed().then_some(error);
+        let phase = self.agreement.phase_at(unix_us);
+        Time { tick: self.schedule().tick_at(unix_us), unix_us, phase, clock_error }
     }
 
     /// The question to send to a connected server, if one is due, and when the next will be.
@@ -180,6 +199,7 @@ impl Clock {
     /// Takes a server's answer about the time. `asked` is echoed by the server and may be a lie,
     /// but that spoils only the server's own sample.
     pub fn on_answer(&mut self, now: Moment, server: ServerId, asked: Moment, unix_us: i64) {
+        self.agreement.on_time_answer(server);
         let source = &mut self.sources[server.index()];
         if (self.stepped_at..=now).contains(&asked) && mem::take(&mut source.owes_answer) {
             source.answered = asked;

@@ -35,6 +35,14 @@ pub enum Error {
     /// More than f replicas of the region are faulty.
     #[error("what region {region} certified for tick {tick} does not fit its own past")]
     Inconsistent { region: RegionId, tick: Tick },
+    #[error("the world is {0}")]
+    NotRunning(Phase),
+    #[error("the clock is unchanged: {0}")]
+    Schedule(#[from] ScheduleError),
+    #[error("only {holding} agencies' servers confirmed the schedule, which may yet spread")]
+    ScheduleUnconfirmed { holding: usize },
+    #[error("only {heard} of {servers} servers answer, so the rest may not have been interrupted")]
+    OutageUncertain { heard: usize, servers: usize },
     #[error("the network failed: {0}")]
     Network(String),
     #[error("the client has stopped")]

@@ -49,6 +49,7 @@ mod servers;
 mod session;
 mod snapshot;
 mod status;
+mod submit;
 mod ticket;
 mod tuning;
 mod update;

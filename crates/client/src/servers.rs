@@ -64,11 +64,21 @@ impl Servers {
         self.verifier.world()
     }
 
+    pub fn schedule(&self) -> &Arc<Schedule> {
+        self.clock.schedule()
+    }
+
+    pub fn on_clock(&mut self, now: Now, server: ServerId, state: ClockState) {
+        if let Err(why) = self.clock.agreement.on_state(server, state) {
+            self.shun(now, server, &why);
+        }
+    }
+
     pub fn verifier(&mut self) -> &mut Verifier {
         &mut self.verifier
     }
 
-    /// Rises whenever a link comes or goes, a server falls under suspicion, or the time jumps.
+    /// Rises whenever a link comes or goes, a server falls under suspicion, or the time or the schedule changes.
     pub fn changes(&self) -> u64 {
         self.changes
     }
@@ -92,6 +102,7 @@ impl Servers {
             }
         };
         known.unpacker = FrameUnpacker::default();
+        self.clock.agreement.forget(server);
         self.changes += 1;
         None
     }
@@ -127,7 +138,7 @@ impl Servers {
     /// Takes in what the servers have said of the time, and returns the time by that.
     pub fn read_clock(&mut self, machine: Now) -> Now {
         self.clock.watch_for_step(machine);
-        self.changes += u64::from(self.clock.update(machine));
+        self.changes += u64::from(self.clock.update(machine) | self.clock.agreement.update());
         self.clock.correct(machine)
     }
 

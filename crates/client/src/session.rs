@@ -16,6 +16,7 @@ use crate::{
     servers::Servers,
     snapshot::Snapshots,
     status::Surveys,
+    submit::Submissions,
     update::Updates,
     *,
 };
@@ -45,6 +46,7 @@ pub struct Session {
     fetches: Fetches,
     snapshots: Snapshots,
     surveys: Surveys,
+    submissions: Submissions,
     waiters: Waiters,
     updates: Updates,
 }
@@ -63,6 +65,7 @@ impl Session {
             fetches: Fetches::default(),
             snapshots: Snapshots::default(),
             surveys: Surveys::default(),
+            submissions: Submissions::default(),
             waiters: Waiters::default(),
             updates: Updates::default(),
             world,
@@ -105,10 +108,17 @@ impl Session {
     /// Issues a command. It takes effect at most once, after this agency's earlier commands for
     /// the same entity (or, for a spawn or a closure, region), and gets one [`News::Answer`].
     /// It leaves only once the time is confirmed, and may be [`News::Redated`] then.
+    ///
+    /// It is refused while the clock stands still. If that is not known yet, it may end as
+    /// [`News::Unsent`]. One that a pause overtakes is answered after the resume.
     pub fn send(&mut self, now: Now, agency: AgencyId, order: Order) -> Result<Issued, Error> {
         self.check_room()?;
-        let now = self.servers.read_clock(now);
-        self.commander.issue(now, self.servers.clock.is_confirmed(), agency, order)
+        let (time, now) = (self.time(now), self.servers.clock.correct(now));
+        if time.is_confirmed() {
+            time.check_running()?;
+        }
+        self.commander.follow(self.servers.schedule());
+        self.commander.issue(now, time.is_confirmed(), agency, order)
     }
 
     /// Sends a command that the caller has numbered and dated, so that it could write the command
@@ -194,6 +204,36 @@ impl Session {
         // More than f slow clocks can set the time back. A read of "now" must still see the
         // caller's own commands.
         Time { tick: time.tick.max(self.updates.newest_answer()), ..time }
+    }
+
+    /// The schedule to go by, as far as it is known already. After an outage it ends at the tick at
+    /// which the servers have stopped the clock.
+    pub fn schedule(&self) -> &Arc<Schedule> {
+        self.servers.schedule()
+    }
+
+    /// The schedule as it was signed, and where an outage has stopped it.
+    pub fn clock(&self) -> &ClockState {
+        self.servers.clock.agreement.state()
+    }
+
+    /// What each server that has answered says of the clock. Any f of a group may be lying.
+    pub fn clocks(&self) -> impl Iterator<Item = (ServerId, &ClockState)> {
+        self.servers.clock.agreement.claims()
+    }
+
+    /// Sends a schedule to every server. It ends with [`News::Submitted`] once the servers of f+1
+    /// agencies have it on disk, from where it spreads to all, or with the reason for its refusal.
+    pub fn submit(
+        &mut self,
+        now: Now,
+        signed: Arc<SignedSchedule>,
+        timeout: Duration,
+    ) -> Result<Ticket, Error> {
+        signed.check(&self.world)?;
+        let ticket = self.ticket();
+        self.submissions.add(ticket, signed, now.steady + timeout);
+        Ok(ticket)
     }
 
     /// A [`News::Time`] as soon as the time is confirmed, or [`Error::TimeUnknown`]. If need be, it

@@ -61,6 +61,14 @@ pub const SLACK_US: i64 = 5_000;
 pub const FAR_US: u64 = 100_000;
 /// Two steady clocks drift apart by at most one part in this many, which is the limit of NTP.
 pub const DRIFT_PARTS: u64 = 2_000;
+/// A change of the clock takes effect this far ahead, unless its author names a time. That is time
+/// to sign it and for all servers to hear of it.
+pub const CHANGE_LEAD_US: i64 = 2_000_000;
+/// A command waits for a start or a resume that is this near, and is refused if it is further off.
+pub const RESUMING_US: i64 = CHANGE_LEAD_US + 1_000_000;
+/// Once enough servers hold a schedule that we submitted, the rest get this long to take it from us.
+/// They may be cut off from the others.
+pub const SUBMIT_LINGER: Duration = Duration::from_millis(500);
 // A server's answer still counts when the next one is lost.
 const _: () = assert!(2 * POLL.as_micros() < SAMPLE_LIFETIME.as_micros());
 // Drift and slack alone never make a clock look far off.

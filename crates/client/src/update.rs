@@ -25,6 +25,8 @@ pub enum News {
     /// The command may or may not have taken effect: the client was away for so long that the
     /// blocks which would say are gone.
     Unknown(CommandId, Error),
+    /// The command was issued before the client knew that the clock stands still. It was never sent.
+    Unsent(CommandId, Error),
     Checkpoint(Ticket, Box<VerifiedCheckpoint>),
     Snapshot(Ticket, Snapshot),
     /// Where f+1 replicas of a region say that the entity is. It is a hint, not a proof.
@@ -33,6 +35,10 @@ pub enum News {
     Status(Ticket, Vec<(ServerId, Option<Report>)>),
     /// The time, once the servers have confirmed it.
     Time(Ticket, Time),
+    /// A new schedule is in force.
+    Schedule(Arc<SignedSchedule>),
+    /// The schedule that was submitted is on enough servers' disks.
+    Submitted(Ticket),
     /// Ends the request.
     Failed(Ticket, Error),
     /// A region has certified two headers for one height. Streams keep to the branch they are on.

@@ -57,7 +57,7 @@ impl Drop for Running {
 fn town() -> (Client, Vec<Running>, Ports) {
     let ports = Ports::reserve(4).unwrap();
     let adjust = |charter: &mut Charter| {
-        charter.start_unix_ms = now().unix_us as u64 / 1_000;
+        charter.start_unix_ms = Some(now().unix_us as u64 / 1_000);
         (charter.limits.checkpoint_ticks, charter.limits.checkpoint_delay_ticks) = (20, 5);
         for (server, address) in charter.servers.iter_mut().zip(ports.addresses()) {
             server.address = address.to_string();

@@ -100,6 +100,9 @@ impl From<baton_client::Error> for Error {
             NotFound(_) => Code::NotFound,
             Retired { .. } => Code::Retired,
             Inconsistent { .. } => Code::Inconsistent,
+            NotRunning(_) | Schedule(_) => Code::Impossible,
+            ScheduleUnconfirmed { .. } => Code::Unknown,
+            OutageUncertain { .. } => Code::Unavailable,
             TimedOut(_) | TimeUnknown(_) | Network(_) | Stopped => Code::Unavailable,
         };
         code.because(error)

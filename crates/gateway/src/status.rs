@@ -43,7 +43,7 @@ impl Surveyor {
         let reports =
             client.status(&Vec::from_iter(world.edition().server_ids()), SURVEY_TIME).await?;
         // The first survey is also what tells the client the time.
-        let time = client.time().earlier(world, asked.elapsed());
+        let time = client.time().earlier(&client.schedule(), asked.elapsed());
         let due = time.tick;
         let offered = reports.iter().flat_map(|(_, report)| report).flat_map(|r| &r.convictions);
         offered.chain(&own_convictions(client)).for_each(|it| memory.note(it, due));

@@ -36,7 +36,7 @@ pub use effect::{Effect, Fence, History, LogRecord, Path};
 pub use forward_limit::ForwardLimit;
 pub use member::{Builder, Member, Recipients};
 pub use message::{
-    BlockOutline, Decided, Envelope, Lacking, Message, MessageKind, PackedDecided,
+    BlockOutline, ClockNews, Decided, Envelope, Lacking, Message, MessageKind, PackedDecided,
     RetransmitRequest, Want, pack_envelopes, unpack_envelopes,
 };
 pub use peers::{Heartbeat, Peers};

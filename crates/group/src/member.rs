@@ -15,6 +15,7 @@ pub type Builder =
 
 pub struct Member {
     pub(crate) world: Arc<World>,
+    pub(crate) schedule: Arc<Schedule>,
     pub(crate) rules: Arc<dyn Rules>,
     pub(crate) builder: Builder,
     pub(crate) region: RegionId,
@@ -39,7 +40,8 @@ impl Member {
         let mates =
             world.edition().group(region).iter().copied().filter(|s| *s != server).collect();
         let builder: Builder = Arc::new(|region, seat, inputs| region.stage(seat, inputs));
-        Some(Self { world, rules, builder, region, server, seat, mates, salt })
+        let schedule = world.first_schedule().clone();
+        Some(Self { world, schedule, rules, builder, region, server, seat, mates, salt })
     }
 
     pub(crate) fn server_at(&self, seat: Seat) -> ServerId {

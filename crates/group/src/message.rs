@@ -107,6 +107,22 @@ pub enum Message {
     /// inputs on the link.
     Probe(u64),
     Echo(u64),
+
+    /// It passes between servers, and concerns no replica.
+    Clock(ClockNews),
+}
+
+/// What one server tells another of the world's clock.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ClockNews {
+    /// The id of the sender's schedule.
+    pub holds: Hash,
+    /// That schedule, unless the receiver has said that it holds it.
+    pub schedule: Option<Arc<SignedSchedule>>,
+    /// The commit with the latest tick that the sender knows of, in any region.
+    pub frontier: Option<Arc<Commit>>,
+    /// Whether the receiver is to reply with its own news.
+    pub ask: bool,
 }
 
 impl Message {

@@ -78,12 +78,12 @@ impl TimingEstimate {
         if self.delay.is_zero() { self } else { Self { delay: self.delay.max(fading), ..self } }
     }
 
-    pub fn due(&self, world: &World, tick: Tick) -> Moment {
-        Moment(world.schedule().due_us(tick).saturating_sub(self.epoch_us).max(0) as u64)
+    pub fn due(&self, schedule: &Schedule, tick: Tick) -> Moment {
+        Moment(schedule.due_us(tick).saturating_sub(self.epoch_us).max(0) as u64)
     }
 
-    pub fn tick_at(&self, world: &World, moment: Moment) -> Tick {
-        world.schedule().tick_at(self.unix_us(moment))
+    pub fn tick_at(&self, schedule: &Schedule, moment: Moment) -> Tick {
+        schedule.tick_at(self.unix_us(moment))
     }
 
     pub fn unix_us(&self, moment: Moment) -> i64 {
@@ -191,7 +191,13 @@ impl Peers {
         }
     }
 
-    /// When this server's last pause ended. Nobody is blamed for the time before that.
+    /// Ticks are due at other times from now on. Our mates may hear of that a moment after us.
+    pub fn note_new_schedule(&mut self, now: Moment) {
+        self.resumed = now;
+    }
+
+    /// When this server's last pause ended, or it last learnt of a schedule. Nobody is blamed for
+    /// the time before that.
     pub(crate) fn resumed(&self) -> Moment {
         self.resumed
     }

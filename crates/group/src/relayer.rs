@@ -140,7 +140,8 @@ impl Relayer {
     }
 
     pub fn advance(&mut self, turn: &mut Turn, region: &Region, mempool: &Mempool) {
-        if !self.may_need_request {
+        // Nothing is settled in a pause, so reminders would go on all night.
+        if !self.may_need_request || !turn.timetable.is_scheduled(region.tip().tick.next()) {
             return;
         }
         let tick = Duration::from_secs(1) / turn.me.world.tick_hz();

@@ -43,7 +43,7 @@ impl Victim {
     fn new() -> Self {
         let fixture = Fixture::grid(1, 1, 1);
         let (world, genesis) = (fixture.world.clone(), fixture.genesis[0].clone());
-        let now = Now { steady: Moment(0), unix_us: world.schedule().due_us(Tick(0)) };
+        let now = Now { steady: Moment(0), unix_us: world.first_schedule().due_us(Tick(0)) };
         let me = Member::new(world.clone(), Arc::new(StandardRules), REGION, ME, 0).unwrap();
         let mut victim = Self {
             replica: Replica::new(

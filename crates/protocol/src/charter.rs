@@ -7,14 +7,18 @@ use crate::*;
 /// The longest side of a world: 2,000 km. That leaves room in an `i32` for a step past the edge.
 pub const WORLD_SIDE_MM_MAX: i32 = 2_000_000_000;
 pub const F_MAX: u8 = 10;
+/// Every start, and every resume, is before this. It is some 9,000 years away.
+pub const START_UNIX_MS_MAX: u64 = 1 << 48;
 
 /// A world as written down, not yet checked.
 #[derive(Clone, Debug, PartialEq, BorshSerialize)]
 pub struct Charter {
     pub format: Format,
     pub name: String,
-    /// Tick t is due `t / tick_hz` seconds after this.
-    pub start_unix_ms: u64,
+    /// When it was made. This only gives two worlds of the same members and map different ids.
+    pub assembled_unix_ms: u64,
+    /// A start that was agreed in advance. Without one the world waits until it is started.
+    pub start_unix_ms: Option<u64>,
     pub tick_hz: u32,
     pub f: u8,
     /// Longitude and latitude of the south-west corner.
@@ -75,6 +79,17 @@ pub struct Limits {
     pub mempool_bytes: u32,
     /// The memory that one member's messages for later heights may take in one replica.
     pub early_bytes: u32,
+    /// The most times faster than real time that a schedule may be.
+    pub speed_max: u16,
+    /// When ticks have been due for this long and no region has committed one, the servers stop
+    /// the clock, and wait for the agencies to resume or to catch up.
+    pub outage_s: u32,
+}
+
+impl Limits {
+    pub fn fastest(&self) -> Speed {
+        Speed::times(self.speed_max.into()).unwrap_or(Speed::REAL)
+    }
 }
 
 impl Default for Limits {
@@ -92,6 +107,8 @@ impl Default for Limits {
             leader_credit_ms: 30,
             mempool_bytes: 2 << 20,
             early_bytes: 512 << 10,
+            speed_max: 10,
+            outage_s: 60,
         }
     }
 }

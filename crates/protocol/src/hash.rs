@@ -26,6 +26,8 @@ pub enum Domain {
     TreeNode,
     Root,
     Load,
+    Schedule,
+    ScheduleSigned,
 }
 
 impl Domain {

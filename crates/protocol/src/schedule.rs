@@ -1,34 +1,160 @@
 //! When ticks are due. This is the only place that turns a tick into a wall time, or back.
+//!
+//! A tick is always 1/`tick_hz` of an exercise second. Starting, pausing and changing speed alter
+//! only when it is due, so regions, handoffs and the audit know nothing of them. A pause is a
+//! schedule that ends. `change` makes the next schedule, and `signed` says who may.
 
-use crate::{Charter, Tick};
+mod change;
+mod error;
+mod phase;
+mod signed;
+mod speed;
+mod state;
 
-#[derive(Debug)]
+use std::cmp::Reverse;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+pub use self::{change::*, error::*, phase::*, signed::*, speed::*, state::*};
+use crate::{Charter, Domain, Hash, Tick};
+
+/// When a tick is due that no schedule has reached yet. It leaves room to add and subtract.
+pub const NEVER_US: i64 = 1 << 62;
+/// A schedule with more spans than this forgets its oldest, so that it always fits in a message.
+pub const SPANS_MAX: usize = 1_024;
+
+/// A stretch of ticks at one speed. At `from_us` the world stands at the last tick of the span before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Span {
+    /// In microseconds of Unix time.
+    pub from_us: i64,
+    pub speed: Speed,
+    /// [`Tick::NEVER`] if it goes on until another schedule ends it.
+    pub last: Tick,
+}
+
+/// Each schedule repeats the spans of the one before, so the newest is all that anyone needs.
+/// One that was decoded means nothing until it has passed [`Schedule::check`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Schedule {
-    start_unix_ms: u64,
+    number: u64,
     tick_hz: u32,
+    /// The tick before the first span's first.
+    base: Tick,
+    spans: Vec<Span>,
+    /// When the agencies last agreed to play out the ticks that an outage had missed.
+    catch_up_us: i64,
+}
+
+/// Of two schedules, the one with the greater rank is in force: the higher number, and then the
+/// lower hash. So servers that have seen the same schedules agree, in whatever order they came.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Rank(u64, Reverse<Hash>);
+
+impl Rank {
+    /// The [`Schedule::id`].
+    pub fn id(self) -> Hash {
+        self.1.0
+    }
 }
 
 impl Schedule {
-    /// The charter must have been checked.
+    /// Number 0, which the charter itself gives. The charter must have been checked.
     pub(crate) fn of(charter: &Charter) -> Self {
-        Self { start_unix_ms: charter.start_unix_ms, tick_hz: charter.tick_hz }
+        let span = |ms| Span { from_us: ms as i64 * 1_000, speed: Speed::REAL, last: Tick::NEVER };
+        let spans = Vec::from_iter(charter.start_unix_ms.map(span));
+        let base = charter.parent.map_or(Tick(0), |parent| parent.tick);
+        Self { number: 0, tick_hz: charter.tick_hz, base, spans, catch_up_us: 0 }
     }
 
-    /// When tick 0 is due, in milliseconds of Unix time.
-    pub fn start_unix_ms(&self) -> u64 {
-        self.start_unix_ms
+    pub fn number(&self) -> u64 {
+        self.number
     }
 
-    /// When a tick is due, in microseconds of Unix time.
+    pub fn id(&self) -> Hash {
+        Hash::of(Domain::Schedule, self)
+    }
+
+    pub fn rank(&self) -> Rank {
+        Rank(self.number, Reverse(self.id()))
+    }
+
+    pub fn base(&self) -> Tick {
+        self.base
+    }
+
+    pub fn spans(&self) -> &[Span] {
+        &self.spans
+    }
+
+    pub fn catch_up_us(&self) -> i64 {
+        self.catch_up_us
+    }
+
+    /// The tick after which nothing is due. `None` if the world is to run on.
+    pub fn last_tick(&self) -> Option<Tick> {
+        Some(self.before(self.spans.len())).filter(|last| *last != Tick::NEVER)
+    }
+
+    /// When a tick is due, in microseconds of Unix time, or [`NEVER_US`]. The tick that the world
+    /// begins with counts as due at the start.
     pub fn due_us(&self, tick: Tick) -> i64 {
-        let elapsed = (u64::from(tick.0) * 1_000_000).div_ceil(self.tick_hz.into());
-        (self.start_unix_ms * 1_000 + elapsed) as i64
+        let index = self.spans.partition_point(|span| span.last < tick);
+        self.spans.get(index).map_or(NEVER_US, |span| {
+            let scaled = u64::from(tick.since(self.before(index))) * Self::SCALE;
+            span.from_us + scaled.div_ceil(self.rate(span)) as i64
+        })
     }
 
-    /// The newest tick that is due at this Unix time; 0 before the start.
+    /// [`Schedule::due_us`], unless the schedule ends before the tick.
+    pub fn due(&self, tick: Tick) -> Option<i64> {
+        Some(self.due_us(tick)).filter(|due_us| *due_us != NEVER_US)
+    }
+
+    /// The newest tick that is due at this Unix time.
     pub fn tick_at(&self, unix_us: i64) -> Tick {
-        let elapsed = unix_us.saturating_sub(self.due_us(Tick(0))).max(0);
-        let tick = elapsed.saturating_mul(self.tick_hz.into()) / 1_000_000;
-        Tick(tick.try_into().unwrap_or(u32::MAX))
+        let begun = self.spans.partition_point(|span| span.from_us <= unix_us);
+        let Some(index) = begun.checked_sub(1) else { return self.base };
+        let span = &self.spans[index];
+        let ticks = unix_us.abs_diff(span.from_us).saturating_mul(self.rate(span)) / Self::SCALE;
+        self.before(index).plus(ticks.try_into().unwrap_or(u32::MAX)).min(span.last)
+    }
+
+    /// What the clock is doing at this Unix time. It is never [`Phase::Interrupted`], which only the
+    /// servers can tell.
+    pub fn phase_at(&self, unix_us: i64) -> Phase {
+        let present = self.tick_at(unix_us);
+        let index = self.spans.partition_point(|span| span.last <= present);
+        match self.spans.get(index) {
+            Some(span) if span.from_us <= unix_us => Phase::Running { speed: span.speed },
+            next if index == 0 => Phase::NotStarted { starts_us: next.map(|span| span.from_us) },
+            next => Phase::Paused { resumes_us: next.map(|span| span.from_us) },
+        }
+    }
+
+    /// The speed of the span that holds this tick, or else of the last.
+    pub fn speed_at(&self, tick: Tick) -> Speed {
+        let span = self.spans.iter().find(|span| tick <= span.last).or(self.spans.last());
+        span.map_or(Speed::REAL, |span| span.speed)
+    }
+
+    /// The same schedule, with nothing due after `tick`.
+    pub fn stopped_at(&self, tick: Tick) -> Self {
+        let kept = (0..self.spans.len()).take_while(|index| self.before(*index) < tick);
+        let cut =
+            |index: usize| Span { last: tick.min(self.spans[index].last), ..self.spans[index] };
+        Self { spans: kept.map(cut).collect(), ..*self }
+    }
+
+    /// A span has `rate` ticks in `SCALE` microseconds.
+    const SCALE: u64 = 1_000_000 * Speed::REAL.hundredths() as u64;
+
+    fn rate(&self, span: &Span) -> u64 {
+        u64::from(self.tick_hz) * u64::from(span.speed.hundredths())
+    }
+
+    /// The tick at which the world stands when this span begins.
+    fn before(&self, index: usize) -> Tick {
+        index.checked_sub(1).map_or(self.base, |previous| self.spans[previous].last)
     }
 }

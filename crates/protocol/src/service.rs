@@ -47,6 +47,8 @@ pub enum Request {
     Time {
         asked_us: u64,
     },
+    /// Put this schedule in force. The answer is a `Clock` once it is on disk, or `ScheduleRefused`.
+    Schedule(Arc<SignedSchedule>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -76,6 +78,13 @@ pub enum Response {
     Time {
         asked_us: u64,
         unix_us: i64,
+    },
+    /// A client that has asked the time is sent this before the answer, and whenever it changes. If
+    /// none has come, the server's is the default.
+    Clock(ClockState),
+    ScheduleRefused {
+        id: Hash,
+        why: ScheduleError,
     },
 }
 

@@ -95,7 +95,8 @@ impl Fixture {
         let mut charter = Charter {
             format: FORMAT,
             name: "fixture".into(),
-            start_unix_ms: 1_000_000,
+            assembled_unix_ms: 0,
+            start_unix_ms: Some(1_000_000),
             tick_hz: 20,
             f,
             origin: [0.0, 0.0],
@@ -116,6 +117,15 @@ impl Fixture {
         let mut seals =
             Seal::all(&self.server_keys[server.index()], self.world.id(), 1, &[vote.hash()]);
         SignedVote { vote, seat, seal: seals.remove(0) }
+    }
+
+    /// Has the first f+1 agencies sign a schedule.
+    pub fn agree(&self, schedule: Schedule) -> Arc<SignedSchedule> {
+        let mut signed = SignedSchedule::unsigned(schedule);
+        for key in &self.agency_keys[..=self.world.f()] {
+            signed.sign(&self.world, key).expect("the schedule is sound");
+        }
+        Arc::new(signed)
     }
 
     /// Proof that a seat of region 0 prevoted two things in one round.

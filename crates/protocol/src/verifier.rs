@@ -165,6 +165,11 @@ impl Verifier {
         self.seal(edition, signer, signed.commands.hash(), &signed.seal)?;
         Ok(Verified(signed))
     }
+
+    pub fn schedule(&mut self, signed: &SignedSchedule) -> Result<(), ScheduleError> {
+        self.checks += signed.signatures.len().min(self.world.edition().agencies().len()) as u64;
+        signed.check(&self.world)
+    }
 }
 
 fn known(world: &World, edition: EditionId) -> Result<&Edition, ProofError> {

@@ -1,8 +1,10 @@
 //! A charter that has been checked, in three parts. The [`World`] itself holds what never changes:
-//! the id, the map, f and the tick rate. Its [`Edition`] says who the members are, and its
-//! [`Schedule`] says when ticks are due.
+//! the id, the map, f and the tick rate. Its [`Edition`] says who the members are, and its first
+//! [`Schedule`] says when ticks are due until the agencies sign another.
 
 mod check;
+
+use std::sync::Arc;
 
 use crate::*;
 
@@ -26,7 +28,8 @@ pub struct World {
     regions: Vec<MapRegion>,
     neighbours: Vec<Vec<RegionId>>,
     edition: Edition,
-    schedule: Schedule,
+    assembled_unix_ms: u64,
+    first_schedule: Arc<Schedule>,
 }
 
 impl World {
@@ -39,7 +42,8 @@ impl World {
         Ok(Self {
             id: Hash::of(Domain::World, &charter),
             edition: Edition::first(&charter, keys),
-            schedule: Schedule::of(&charter),
+            first_schedule: Arc::new(Schedule::of(&charter)),
+            assembled_unix_ms: charter.assembled_unix_ms,
             name: charter.name,
             tick_hz: charter.tick_hz,
             f: charter.f,
@@ -65,7 +69,8 @@ impl World {
         Charter {
             format: edition.format(),
             name: self.name.clone(),
-            start_unix_ms: self.schedule.start_unix_ms(),
+            assembled_unix_ms: self.assembled_unix_ms,
+            start_unix_ms: self.start_unix_ms(),
             tick_hz: self.tick_hz,
             f: self.f,
             origin: self.origin,
@@ -87,8 +92,14 @@ impl World {
         (id == self.edition.id()).then_some(&self.edition)
     }
 
-    pub fn schedule(&self) -> &Schedule {
-        &self.schedule
+    /// The charter's own schedule. The one in force may be newer, so ask a client or a server.
+    pub fn first_schedule(&self) -> &Arc<Schedule> {
+        &self.first_schedule
+    }
+
+    /// The start that the charter names, if any.
+    pub fn start_unix_ms(&self) -> Option<u64> {
+        self.first_schedule.spans().first().map(|span| span.from_us as u64 / 1_000)
     }
 
     /// The hash of the charter.

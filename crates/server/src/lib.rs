@@ -4,6 +4,7 @@
 //! [`Disk`], so the seeded simulator runs the very same code.
 
 mod backfill;
+mod clock;
 mod disk;
 mod error;
 mod node;

@@ -30,6 +30,7 @@ pub(crate) fn class_of(Envelope { region, message }: &Envelope) -> Class {
         Vote | Outline | Polka | Rejoin | Head => Class::Votes,
         Want | RetransmitRequest | Fetch | FetchChunk | FetchPast => Class::Votes,
         Block | Wanted | StreamSlice | Commands | Evidence | Fetched | Chunk | Past => Class::Bulk,
+        Clock => Class::Bulk,
         // They measure how long inputs wait.
         Probe | Echo => Class::Bulk,
     }
@@ -102,7 +103,7 @@ fn bytes_max(kind: MessageKind) -> usize {
     const SMALL: usize = 64 << 10;
     match kind {
         Vote | Polka | Head | Rejoin | RetransmitRequest | Evidence | Fetch | FetchChunk
-        | FetchPast | Probe | Echo => SMALL,
+        | FetchPast | Probe | Echo | Clock => SMALL,
         Outline | Want => SMALL + BLOCK_INPUTS_MAX * size_of::<(RegionId, Hash)>(),
         Commands | Wanted => SMALL + COMMANDS_BYTES_MAX,
         // These may be long, because nearly all of each stays undecoded until a certificate has

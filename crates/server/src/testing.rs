@@ -83,7 +83,7 @@ impl Outlet for Sent {
 
 /// The clocks this long after the world's start.
 pub fn at(world: &World, steady: Moment) -> Now {
-    Now { steady, unix_us: world.schedule().due_us(Tick(0)) + steady.0 as i64 }
+    Now { steady, unix_us: world.first_schedule().due_us(Tick(0)) + steady.0 as i64 }
 }
 
 /// Makes a disk on which a server may vote from the start.

@@ -43,6 +43,10 @@ pub const REMIND_LIARS_EVERY: Duration = ms(1_000);
 /// A subscription that begins this few ticks back, as after a fail-over, goes before downloads.
 pub const RECENT_TICKS: u32 = 40;
 
+/// A contact is told of the clock again this often, until it shows that it knows. That is also the
+/// most often that one contact is told, unless there is something new to tell.
+pub const CLOCK_NEWS_EVERY: Duration = ms(500);
+
 // What may wait.
 
 /// A link is closed when this much waits to be read for one payer, or to be sent to one server.

@@ -57,7 +57,7 @@ impl Group {
     /// Nearly the oldest tick that a client may ask for.
     fn old_tick(&self) -> Tick {
         let now = testing::at(&self.fixture.world, self.testnet.now);
-        self.fixture.world.schedule().tick_at(now.unix_us).minus(KEEP_TICKS - 5)
+        self.fixture.world.first_schedule().tick_at(now.unix_us).minus(KEEP_TICKS - 5)
     }
 
     fn ask(&mut self, server: ServerId, request: Request) -> Response {

@@ -24,7 +24,8 @@ struct WrittenFormat {
 struct Written {
     format: Format,
     name: String,
-    start_unix_ms: u64,
+    assembled_unix_ms: u64,
+    start_unix_ms: Option<u64>,
     tick_hz: u32,
     f: u8,
     #[serde(default)]
@@ -110,6 +111,7 @@ impl Written {
         Ok(Charter {
             format: self.format,
             name: self.name,
+            assembled_unix_ms: self.assembled_unix_ms,
             start_unix_ms: self.start_unix_ms,
             tick_hz: self.tick_hz,
             f: self.f,
@@ -166,7 +168,10 @@ impl fmt::Display for WorldText<'_> {
         writeln!(f, "# other change makes another world. `baton check` works the id out.\n")?;
         writeln!(f, "format = {}", charter.format)?;
         writeln!(f, "name = {}", quoted(&charter.name))?;
-        writeln!(f, "start_unix_ms = {}", charter.start_unix_ms)?;
+        writeln!(f, "assembled_unix_ms = {}", charter.assembled_unix_ms)?;
+        if let Some(start) = charter.start_unix_ms {
+            writeln!(f, "start_unix_ms = {start}")?;
+        }
         writeln!(f, "tick_hz = {}", charter.tick_hz)?;
         writeln!(f, "f = {}  # faults that each group of 3f+1 servers survives", charter.f)?;
         writeln!(

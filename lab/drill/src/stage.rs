@@ -109,7 +109,8 @@ impl Draft {
         let world = Arc::new(World::new(Charter {
             format: FORMAT,
             name: scenario.name.clone(),
-            start_unix_ms,
+            assembled_unix_ms: start_unix_ms,
+            start_unix_ms: Some(start_unix_ms),
             tick_hz: setting.tick_hz,
             f: setting.f,
             origin: setting.origin,
@@ -209,12 +210,12 @@ impl Stage {
 
     /// The Unix time that is this long after the world's start.
     pub fn unix_us(&self, elapsed: Duration) -> i64 {
-        self.world.schedule().due_us(Tick(0)) + elapsed.as_micros() as i64
+        self.world.first_schedule().due_us(Tick(0)) + elapsed.as_micros() as i64
     }
 
     /// `None` before the world's start.
     pub fn elapsed(&self, unix_us: i64) -> Option<Duration> {
-        u64::try_from(unix_us - self.world.schedule().due_us(Tick(0)))
+        u64::try_from(unix_us - self.world.first_schedule().due_us(Tick(0)))
             .ok()
             .map(Duration::from_micros)
     }

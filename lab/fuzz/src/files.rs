@@ -15,7 +15,7 @@ pub(crate) static SCRATCH: LazyLock<TempDir> = LazyLock::new(|| TempDir::new().u
 pub fn world_file(data: &[u8]) {
     let file = TomlFile::new("world.toml", String::from_utf8_lossy(data));
     let Ok(world) = parse_world(&file).inspect_err(|error| drop(error.to_string())) else { return };
-    world.schedule().tick_at(world.schedule().due_us(Tick::NEVER));
+    world.first_schedule().tick_at(world.first_schedule().due_us(Tick::NEVER));
     let again = parse_world(&TomlFile::new("again.toml", WorldText(&world).to_string()));
     assert_eq!(again.unwrap().id(), world.id());
 }

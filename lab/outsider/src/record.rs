@@ -45,7 +45,7 @@ impl RunRecord {
     /// The tick that was due when the last fault had been undone.
     pub(crate) fn healed(&self) -> Tick {
         let healed = self.entries.iter().find(|entry| matches!(entry.fact, Fact::Healed));
-        healed.map_or(Tick::NEVER, |entry| self.world.schedule().tick_at(entry.unix_us))
+        healed.map_or(Tick::NEVER, |entry| self.world.first_schedule().tick_at(entry.unix_us))
     }
 
     pub(crate) fn after_healing(&self) -> impl Iterator<Item = &Fact> {

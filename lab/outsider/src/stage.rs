@@ -105,7 +105,8 @@ impl Stage {
         let world = World::new(Charter {
             format: FORMAT,
             name: "outsider".to_owned(),
-            start_unix_ms: now().unix_us as u64 / 1_000 + SETUP_MS + LEAD_MS,
+            assembled_unix_ms: 0,
+            start_unix_ms: Some(now().unix_us as u64 / 1_000 + SETUP_MS + LEAD_MS),
             tick_hz: 20,
             f,
             origin: [0.0, 0.0],
@@ -131,7 +132,7 @@ impl Stage {
         }
         let made = Command::new(&programs.baton).arg("init-disks").arg(folder).output()?;
         ensure!(made.status.success(), "init-disks: {}", String::from_utf8_lossy(&made.stderr));
-        let ready_ms = world.schedule().start_unix_ms() - LEAD_MS;
+        let ready_ms = world.start_unix_ms().expect("the charter names a start") - LEAD_MS;
         sleep_ms(ready_ms.saturating_sub(now().unix_us as u64 / 1_000));
 
         let (folder, programs) = (folder.to_owned(), programs.clone());
@@ -217,7 +218,7 @@ impl Stage {
     }
 
     pub fn tick_due(&self) -> Tick {
-        self.world.schedule().tick_at(now().unix_us)
+        self.world.first_schedule().tick_at(now().unix_us)
     }
 
     pub fn note(&self, fact: Fact) {

@@ -82,7 +82,8 @@ impl Stage {
         let mut charter = Charter {
             format: FORMAT,
             name: "simulated".into(),
-            start_unix_ms: DAWN_UNIX_US as u64 / 1_000 + PRELUDE_MS,
+            assembled_unix_ms: 0,
+            start_unix_ms: Some(DAWN_UNIX_US as u64 / 1_000 + PRELUDE_MS),
             tick_hz,
             f,
             origin: [0.0, 0.0],
@@ -122,7 +123,7 @@ impl Stage {
     }
 
     pub fn due(&self, tick: Tick) -> Moment {
-        Moment((self.world.schedule().due_us(tick) - DAWN_UNIX_US) as u64)
+        Moment((self.world.first_schedule().due_us(tick) - DAWN_UNIX_US) as u64)
     }
 
     pub fn rects(&self) -> Vec<Rect> {

@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_audit::{Timeline, TimelineError};
+use baton_audit::{Timeline, TimelineError, recorded_schedule};
 use baton_protocol::{Kind, Tick, World};
 use clap::value_parser;
 use row::{Rows, Sink};
@@ -93,7 +93,8 @@ impl Export {
         };
         let to = self.to.unwrap_or(Tick::NEVER);
         ensure!(first_tick <= to, "the recording begins at tick {first_tick}, after --to");
-        let (maker, mut last_tick, mut rows) = (Rows::new(world), first_tick, 0);
+        let schedule = recorded_schedule(world, &self.recording.folder)?;
+        let (maker, mut last_tick, mut rows) = (Rows::new(world, schedule), first_tick, 0);
         for tick in (first_tick.0..=to.0).step_by(self.every as usize).map(Tick) {
             let owned = match timeline.at(tick) {
                 Err(TimelineError::TooLate(_)) if self.to.is_none() && tick > first_tick => break,

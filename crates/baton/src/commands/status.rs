@@ -18,7 +18,7 @@ use serde::Serialize;
 use crate::{
     connection::Connection,
     output::{Output, exit_code, listed, word},
-    view::{ServerView, agency_name},
+    view::{ClockView, ServerView, agency_name},
 };
 
 /// The exit code for a world that runs, but has less than its full tolerance of faults.
@@ -34,6 +34,7 @@ Evidence is verified. The rest is the servers' word: each figure is the (f+1)th 
 group, and a leader is one that f+1 name, so that f liars cannot make any of it up.
 Exits with 1 if some region has no quorum of voting replicas, or is stalled: all but at most f of
 the replicas that answer have committed nothing for 3 s. Each replica's reason is then shown.
+It also exits with 1 if an outage has interrupted the world. A pause is no fault.
 Exits with 3 if all regions run but some replica is down or not voting. So 0 means that it is safe
 to restart one server.")]
 pub struct Status {
@@ -48,6 +49,8 @@ struct Survey {
     world: Hash,
     /// The newest tick that was due when the servers were asked.
     tick_due: Tick,
+    /// Null if too few servers answered to tell.
+    clock: Option<ClockView>,
     /// How far this machine's clock is ahead of the servers'. Null if too few answered to tell.
     clock_error_s: Option<f64>,
     clock_warning: Option<String>,
@@ -120,12 +123,14 @@ impl Status {
         let servers = Vec::from_iter(world.edition().server_ids());
         let reports = client.status(&servers, self.connection.timeout).wait()?;
         // The servers have told the client the time along with their reports.
-        let time = client.time().earlier(world, asked.elapsed());
-        let survey = Survey {
+        let time = client.time().earlier(&client.schedule(), asked.elapsed());
+        let mut survey = Survey {
+            clock: time.is_confirmed().then(|| ClockView::of(&client, time)),
             clock_error_s: time.clock_error.map(ClockError::seconds),
             clock_warning: time.clock_warning(),
             ..Survey::new(world, time.tick, &reports)
         };
+        survey.ok &= time.phase != Phase::Interrupted;
         self.output.show(&survey)?;
         let mut replicas = survey.regions.iter().flat_map(|row| &row.replicas);
         let is_whole = replicas.all(|replica| replica.standing == Some(Standing::Voting));
@@ -154,6 +159,7 @@ impl Survey {
         Self {
             world: world.id(),
             tick_due,
+            clock: None,
             clock_error_s: None,
             clock_warning: None,
             ok,
@@ -235,7 +241,9 @@ impl ProgressView {
 
 impl fmt::Display for Survey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "world {:.12}; tick {} is due\n", self.world, self.tick_due)?;
+        writeln!(f, "world {:.12}; tick {} is due", self.world, self.tick_due)?;
+        self.clock.iter().try_for_each(|clock| writeln!(f, "{clock}"))?;
+        writeln!(f)?;
         writeln!(f, "region\ttick\tlag (ticks)\tentities\tleader\tchanges\tvoting\tnotes")?;
         self.regions.iter().try_for_each(|row| writeln!(f, "{row}"))?;
         self.regions.iter().try_for_each(|row| row.explain_stall(f))?;

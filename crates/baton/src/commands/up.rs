@@ -17,7 +17,12 @@ use baton_client::{Alarms, Client, Report};
 use baton_protocol::{AgencyId, Party, ServerId, World};
 use baton_setup::WorldFolder;
 
-use crate::{output::say, stop, view::ServerView, world_path::open_world};
+use crate::{
+    output::say,
+    stop,
+    view::{ClockView, ServerView},
+    world_path::open_world,
+};
 
 const GLANCE: Duration = Duration::from_millis(50);
 /// How long a silent server is waited for, when all are asked how they are.
@@ -100,8 +105,19 @@ impl Surveyor {
         client.status(&servers, SURVEY_TIME).wait().unwrap_or_default()
     }
 
+    /// Says so if the servers are up and nothing will happen.
+    fn report_clock(&self) {
+        let Some(client) = &self.0 else { return };
+        if let Ok(time) = client.confirm_time(&[], GRACE).wait()
+            && time.check_running().is_err()
+        {
+            eprintln!("{}", ClockView::of(client, time));
+        }
+    }
+
     fn report_stalls(&self, world: &World) {
         let mut alarms = Alarms::default();
+        self.report_clock();
         while self.0.is_some() {
             thread::sleep(Alarms::survey_gap(world));
             alarms.update(world, &self.survey()).iter().for_each(|news| eprintln!("{news}"));

@@ -32,6 +32,7 @@ pub fn page(world: &Arc<World>, me: ServerId, reading: Option<&Reading>, healthy
     if let Some(reading) = reading {
         let age = now().steady - reading.taken.steady;
         metrics.single("reading_age_seconds", "How old these figures are", age.as_secs_f64());
+        metrics.clock(reading);
         metrics.regions(reading);
         metrics.stalls(&reading.status);
         metrics.throttles(&reading.status);
@@ -44,6 +45,16 @@ pub fn page(world: &Arc<World>, me: ServerId, reading: Option<&Reading>, healthy
 }
 
 impl Metrics<'_> {
+    fn clock(&self, reading: &Reading) {
+        let (phase, number) =
+            (reading.phase(self.world), reading.clock.agreed(self.world).number());
+        let speed = if let Phase::Running { speed } = phase { speed.as_f64() } else { 0.0 };
+        self.single("clock_speed", "Times real time, or 0 while the clock stands still", speed);
+        self.single("clock_schedule", "The number of the schedule in force", number as f64);
+        let is_interrupted = phase == Phase::Interrupted;
+        self.single("clock_interrupted", "Whether an outage has stopped it", is_interrupted.into());
+    }
+
     fn regions(&self, reading: &Reading) {
         let gauge = |name, help| self.gauge(name, help, &["region"]);
         let tick = gauge("region_tick", "The newest committed tick");

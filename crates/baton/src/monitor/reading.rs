@@ -16,14 +16,19 @@ const AGE_MAX: Duration = Duration::from_secs(5);
 pub struct Reading {
     pub taken: Now,
     pub status: ServerStatus,
+    pub clock: ClockState,
     pub paths: BTreeMap<Path, u64>,
 }
 
 impl Reading {
+    pub fn phase(&self, world: &World) -> Phase {
+        self.clock.phase_at(world, self.taken.unix_us)
+    }
+
     /// For how long the replica's next tick had been due.
     pub fn lag(&self, world: &World, replica: &ReplicaStatus) -> Duration {
         let late_us =
-            self.taken.unix_us.saturating_sub(world.schedule().due_us(replica.tick.next()));
+            self.taken.unix_us.saturating_sub(self.clock.agreed(world).due_us(replica.tick.next()));
         Duration::from_micros(late_us.try_into().unwrap_or(0))
     }
 
@@ -33,6 +38,12 @@ impl Reading {
         let age = now - self.taken.steady;
         if age > AGE_MAX {
             return vec![format!("it has been stuck for {} s", age.as_secs())];
+        }
+        if let Some(tick) = self.clock.interrupted_at {
+            return vec![format!(
+                "the world is {} at tick {tick}, or this server is cut off",
+                Phase::Interrupted
+            )];
         }
         let trouble = |replica: &ReplicaStatus| {
             let (region, lag) = (replica.region, self.lag(world, replica));

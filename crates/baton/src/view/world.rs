@@ -1,9 +1,6 @@
 //! What an agency should know of a world before it joins.
 
-use std::{
-    fmt,
-    time::{Duration, UNIX_EPOCH},
-};
+use std::fmt;
 
 use baton_protocol::{Hash, Parent, PublicKey, Quotas, World};
 use baton_setup::metres;
@@ -14,7 +11,8 @@ pub struct WorldView {
     id: Hash,
     name: String,
     parent: Option<Parent>,
-    start: String,
+    /// Null if the world waits to be started.
+    start: Option<String>,
     tick_hz: u32,
     f: usize,
     regions: usize,
@@ -59,15 +57,11 @@ impl WorldView {
                 agencies[world.edition().agency_of(*server).index()].seats += 1;
             }
         }
-        // RFC 3339 ends with the year 9999, and a world file need not.
-        const LAST_MS: u64 = 253_402_300_799_000;
-        let start =
-            UNIX_EPOCH + Duration::from_millis(world.schedule().start_unix_ms().min(LAST_MS));
         Self {
             id: world.id(),
             name: world.name().to_owned(),
             parent: world.parent(),
-            start: humantime::format_rfc3339_seconds(start).to_string(),
+            start: world.start_unix_ms().map(|ms| super::utc(ms as i64 * 1_000)),
             tick_hz: world.tick_hz(),
             f: world.f(),
             regions: world.regions().len(),
@@ -85,6 +79,7 @@ impl fmt::Display for WorldView {
             writeln!(out, "branch\tof {world} at tick {tick}")?;
         }
         writeln!(out, "map\t{regions} regions on {width} m by {height} m, with f = {f}")?;
+        let start = start.as_deref().unwrap_or("`baton clock start`");
         writeln!(out, "clock\t{tick_hz} ticks a second from {start}\n")?;
         write!(out, "agency\tkey\tservers\tseats\tsteward of\tentities max\tcommands max")?;
         writeln!(out, "\theld MiB\tcommand KiB/s\tmotion KiB/s\tmotion KiB/tick\tpatch KiB/s")?;

@@ -29,7 +29,7 @@ pub fn enrolled() -> Shell {
 /// The clerk makes the world file, and posts it to each agency. Returns the world's id.
 pub fn assemble(shell: &Shell, options: &str) -> serde_json::Value {
     let cards = AGENCIES.map(|agency| format!("clerk/{agency}.card.toml")).join(" ");
-    let world = shell.json(&format!("assemble --out clerk {cards} {options}"));
+    let world = shell.json(&format!("assemble --out clerk {cards} {options} --start now"));
     AGENCIES.iter().for_each(|agency| post(shell, "clerk", agency, "world.toml"));
     world["id"].clone()
 }

@@ -112,7 +112,7 @@ impl Town {
     }
 
     fn tick(&self) -> u64 {
-        self.world.schedule().tick_at(self.clock.now().unix_us).0.into()
+        self.world.first_schedule().tick_at(self.clock.now().unix_us).0.into()
     }
 
     /// A client may be unsure of the time by a round trip, which is long on a busy machine.

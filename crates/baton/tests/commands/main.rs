@@ -8,6 +8,7 @@ mod exercise;
 mod injects;
 mod loads;
 mod local_world;
+mod nights;
 mod operating;
 mod recordings;
 mod relay;

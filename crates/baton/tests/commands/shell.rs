@@ -20,6 +20,8 @@ pub const PATIENCE: Duration = Duration::from_secs(60);
 pub struct Shell {
     folder: TempDir,
     ports: Ports,
+    /// Added to the environment of each command.
+    pub variables: Vec<(&'static str, String)>,
 }
 
 pub struct Ran {
@@ -30,7 +32,11 @@ pub struct Ran {
 
 impl Shell {
     pub fn new() -> Self {
-        Self { folder: TempDir::new().unwrap(), ports: Ports::reserve(16).unwrap() }
+        Self {
+            folder: TempDir::new().unwrap(),
+            ports: Ports::reserve(16).unwrap(),
+            variables: Vec::new(),
+        }
     }
 
     /// The first of 16 that are this shell's own.
@@ -57,6 +63,7 @@ impl Shell {
         let mut command = Command::new(words[0]);
         command.args(&words[1..]);
         command.args(line.split_whitespace()).current_dir(&self.folder).env_clear();
+        command.envs(self.variables.iter().cloned());
         command.env("BATON_TIMEOUT", PATIENCE.as_secs().to_string());
         command
     }

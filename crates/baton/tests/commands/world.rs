@@ -6,7 +6,13 @@ use serde_json::Value;
 
 use crate::shell::{Shell, eventually, list};
 
+/// A world that has started, and catches up by itself after any outage in a test.
 pub fn with_world(options: &str) -> Shell {
+    let start = if options.contains("--start") { "" } else { "--start now" };
+    with_waiting_world(&format!("{options} {start} --outage 3600"))
+}
+
+pub fn with_waiting_world(options: &str) -> Shell {
     let shell = Shell::new();
     shell.ok(&format!("init . --port {} {options}", shell.port()));
     shell

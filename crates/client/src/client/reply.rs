@@ -76,7 +76,7 @@ fn receive(news: &Receiver<News>, timeout: Duration, from: &[RegionId]) -> Resul
 
 fn open<T>(news: News, pick: fn(News) -> Option<T>) -> Result<T, Error> {
     match news {
-        News::Failed(_, error) | News::Unknown(_, error) => Err(error),
+        News::Failed(_, error) | News::Unknown(_, error) | News::Unsent(_, error) => Err(error),
         news => Ok(pick(news).expect("a request gets news of its own kind")),
     }
 }

@@ -87,14 +87,15 @@ impl Shared {
                     self.forks.push(evidence.clone());
                     continue;
                 }
-                News::Redated(_) => continue,
+                News::Redated(_) | News::Schedule(_) => continue,
                 News::Answer(answer) => self.answers.remove(&answer.id),
-                News::Unknown(id, _) => self.answers.remove(id),
+                News::Unknown(id, _) | News::Unsent(id, _) => self.answers.remove(id),
                 News::Checkpoint(ticket, _)
                 | News::Snapshot(ticket, _)
                 | News::Located(ticket, _)
                 | News::Status(ticket, _)
                 | News::Time(ticket, _)
+                | News::Submitted(ticket)
                 | News::Failed(ticket, _) => self.listeners.remove(ticket),
             };
             if let Some(sender) = last_word_to {

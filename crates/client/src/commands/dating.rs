@@ -21,13 +21,20 @@ impl Commander {
         (first, first.plus(self.validity_ticks - 1))
     }
 
-    /// Dates again the commands that were issued before the time was confirmed, if the clock was
-    /// wrong then. Call it once the time is confirmed.
+    /// Dates again the commands that were issued before the time was confirmed, if the clock or
+    /// the schedule was wrong then, or drops them if the world stands still. Call it once the time
+    /// is confirmed.
     pub(super) fn redate(&mut self, now: Now, clock: &Clock, updates: &mut Updates) {
         let tick_us = (Duration::from_secs(1) / self.world.tick_hz()).as_micros() as u64;
-        for Undated { id, issued_at } in mem::take(&mut self.undated) {
+        for Undated { id, issued_at, seemed } in mem::take(&mut self.undated) {
+            if let Err(why) = clock.time(now).check_running() {
+                self.withdraw(id, Tick(0));
+                updates.push(now, News::Unsent(id, why));
+                continue;
+            }
             let truly = clock.correct(issued_at);
-            let was_wrong = truly.unix_us.abs_diff(issued_at.unix_us) >= tick_us;
+            let was_wrong = truly.unix_us.abs_diff(issued_at.unix_us) >= tick_us
+                || clock.schedule().tick_at(issued_at.unix_us) != seemed;
             let Some(key) = self.queued.get(&id).copied().filter(|_| was_wrong) else { continue };
             let validity = self.validity(truly, key.target);
             let queue = self.queues.get_mut(&key).expect("a queued command has its queue");

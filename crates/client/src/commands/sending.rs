@@ -87,7 +87,7 @@ impl Commander {
                     frames.add(&signed, &to, servers);
                 }
             }
-            let distance = servers.clock.distance_ticks();
+            let distance = servers.clock.distance_ticks(now);
             for signed in self.seal(aim, loads, feeds) {
                 // Every replica gets each list, so that they can all see if the leader leaves it
                 // out.

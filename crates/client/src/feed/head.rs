@@ -117,21 +117,20 @@ impl HeadSubscription {
         block: CertifiedBlock,
         servers: &mut Servers,
     ) {
-        let (world, header) = (servers.world(), block.header());
+        let (world, schedule, header) = (servers.world(), servers.schedule(), block.header());
         let ticks = header.last_tick.since(header.first_tick).saturating_add(1);
-        let span = Duration::from_secs(ticks.into()) / world.tick_hz();
+        let speed = schedule.speed_at(header.first_tick).hundredths();
+        let span = Duration::from_secs(ticks.into()) * 100 / (world.tick_hz() * u32::from(speed));
         let gap = self.last.as_ref().map_or(Duration::ZERO, |(_, at)| now.steady - *at);
         // Blocks that come in a burst are a backlog, and say nothing about the usual lag.
         let may_rise = self.requests.len() > 1 && gap >= span / 2;
         if servers.clock.is_confirmed() {
-            self.lag.learn(
-                now.unix_us.saturating_sub(world.schedule().due_us(header.first_tick)),
-                may_rise,
-            );
+            self.lag
+                .learn(now.unix_us.saturating_sub(schedule.due_us(header.first_tick)), may_rise);
         }
         // Allow extra time after a long block that is still behind the clock. Another long one will
         // follow, and take longer than usual to come.
-        let behind = now.steady - now.moment_of(world.schedule().due_us(header.last_tick.next()));
+        let behind = now.steady - now.moment_of(schedule.due_us(header.last_tick.next()));
         self.grace = (self.grace + span / CATCH_UP_SPEEDUP)
             .min(now.steady + self.lag.patience())
             .max(now.steady + span.min(behind) / CATCH_UP_SPEEDUP);
@@ -146,7 +145,7 @@ impl HeadSubscription {
         self.position = Position::after(header);
         self.last = Some((block, now.steady));
         self.since_hedge = self.since_hedge.map(|blocks| blocks + 1);
-        let is_punctual = now.steady < self.due_by(now, world);
+        let is_punctual = now.steady < self.due_by(now, schedule);
         if mem::take(&mut self.is_awaiting) {
             self.choose(now, Some(from), servers);
             self.renew();
@@ -160,9 +159,13 @@ impl HeadSubscription {
     }
 
     /// When the next block is late by the clock.
-    fn due_by(&self, now: Now, world: &World) -> Moment {
-        self.position.next.map_or(Moment(0), |next| {
-            now.moment_of(world.schedule().due_us(next).saturating_add(self.lag.allowed_us()))
+    fn due_by(&self, now: Now, schedule: &Schedule) -> Moment {
+        // With no position we wait for the newest block, and there is none before the start.
+        let first = schedule.base().next();
+        let awaited =
+            self.position.next.or((schedule.due_us(first) > now.unix_us).then_some(first));
+        awaited.map_or(Moment(0), |next| {
+            now.moment_of(schedule.due_us(next).saturating_add(self.lag.allowed_us()))
         })
     }
 
@@ -192,7 +195,7 @@ impl HeadSubscription {
         allowed: impl Fn(ServerId) -> bool,
     ) -> Moment {
         self.drop_where(servers, |server, servers| servers.is_lost(now, server));
-        let is_late = now.steady >= self.late_at(now, servers.world());
+        let is_late = now.steady >= self.late_at(now, servers.schedule());
         let distrusts = |request: &HedgedRequest| {
             servers.suspected_at(request.source.server).is_some_and(|at| at > self.chosen_at)
         };
@@ -210,13 +213,13 @@ impl HeadSubscription {
                 next => source.subscribe(next, servers),
             }
         }
-        self.late_at(now, servers.world())
+        self.late_at(now, servers.schedule())
     }
 
     /// When to hedge, if the next block has not come.
-    fn late_at(&self, now: Now, world: &World) -> Moment {
+    fn late_at(&self, now: Now, schedule: &Schedule) -> Moment {
         let patience = if self.budget.is_used_up() { HEDGE_SILENCE } else { Duration::ZERO };
-        self.due_by(now, world).max(self.grace).max(self.quiet_since() + patience)
+        self.due_by(now, schedule).max(self.grace).max(self.quiet_since() + patience)
     }
 
     fn quiet_since(&self) -> Moment {

@@ -323,7 +323,7 @@ impl Feed {
 /// clock makes any old block look new.
 fn is_recent(now: Now, tick: Tick, servers: &Servers) -> bool {
     servers.clock.is_confirmed()
-        && tick.plus(RECENT_TICKS) >= servers.world().schedule().tick_at(now.unix_us)
+        && tick.plus(RECENT_TICKS) >= servers.schedule().tick_at(now.unix_us)
 }
 
 fn is_rested(excuses: &BTreeMap<ServerId, Excuse>, now: Now, server: ServerId) -> bool {

@@ -104,7 +104,7 @@ impl Bench {
 
     pub fn now(&self) -> Now {
         let unix_ms =
-            (self.fixture.world.schedule().start_unix_ms() + self.ms) as i64 + self.clock_error_ms;
+            (self.fixture.world.start_unix_ms().unwrap() + self.ms) as i64 + self.clock_error_ms;
         Now { steady: Moment((self.ms - self.slept_ms) * 1_000), unix_us: unix_ms * 1_000 }
     }
 

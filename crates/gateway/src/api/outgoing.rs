@@ -29,7 +29,7 @@ pub fn world(world: &World, agency: AgencyId) -> api::World {
         id: world.id().to_string(),
         name: world.name().to_owned(),
         agency: agency_name(world, agency),
-        start_unix_ms: world.schedule().start_unix_ms(),
+        start_unix_ms: world.start_unix_ms().unwrap_or(0),
         tick_hz: world.tick_hz(),
         f: world.f() as u32,
         bounds: Some(area(world, world.bounds())),
@@ -129,7 +129,8 @@ impl api::Entity {
 pub fn time(world: &World, tick: Tick) -> String {
     // The end of the year 9999, the last time that RFC 3339 can write.
     const LATEST_US: u64 = 253_402_300_799_000_000;
-    let due =
-        std::time::Duration::from_micros((world.schedule().due_us(tick) as u64).min(LATEST_US));
+    let due = std::time::Duration::from_micros(
+        (world.first_schedule().due_us(tick) as u64).min(LATEST_US),
+    );
     humantime::format_rfc3339_millis(std::time::UNIX_EPOCH + due).to_string()
 }

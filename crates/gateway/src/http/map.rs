@@ -85,7 +85,7 @@ fn packed(world: &World, picture: &Picture, filter: &Filter, limit: usize) -> Ve
     [
         b"BTV1".to_vec(),
         counts(&[tick.0 as usize, rows.len(), total]),
-        (world.schedule().due_us(tick) as f64 / 1e3).to_le_bytes().to_vec(),
+        (world.first_schedule().due_us(tick) as f64 / 1e3).to_le_bytes().to_vec(),
         counts(&[stale.len(), loading.len()]),
         column(&rows, |row| (row.entity.id.0 as f64).to_le_bytes()),
         column(&rows, |row| single(row.position.x)),

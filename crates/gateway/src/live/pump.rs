@@ -73,7 +73,7 @@ impl Pump {
 
     /// Sleeps a little, or until `tick` is due, and says whether it is.
     pub fn sleep_towards(&self, tick: Tick) -> bool {
-        let wait = || self.client.time().until(self.client.world(), tick);
+        let wait = || self.client.time().until(&self.client.schedule(), tick);
         thread::sleep(wait().min(5 * GLANCE));
         wait().is_zero()
     }

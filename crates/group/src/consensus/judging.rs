@@ -142,6 +142,10 @@ impl Consensus {
     }
 
     pub(super) fn time_proposer(&self, turn: &mut Turn, parts: &mut Parts, voting: &mut Voting) {
+        // Nobody is judged in a pause. A leader may be switched off, and still be back in time.
+        if !turn.timer.wait_until(turn.timetable.pooling_time(parts.chain.next_tick())) {
+            return;
+        }
         let (round, is_undecided) = (voting.voter.round, voting.voter.awaits_proposal());
         if is_undecided && self.is_hopeless(turn, parts, voting) {
             return self.give_up(turn, parts, voting, Path::LeaderLate);

@@ -5,6 +5,8 @@ mod messages;
 mod running;
 mod state;
 
+use std::sync::Arc;
+
 use baton_protocol::*;
 use baton_region::{RestoreError, Tip};
 use state::State;
@@ -66,6 +68,16 @@ impl Replica {
 
     pub fn build_blocks_with(&mut self, builder: Builder) {
         self.me.builder = builder;
+    }
+
+    /// Goes by this schedule from now on. Call [`Replica::advance`] afterwards.
+    pub fn follow(&mut self, schedule: Arc<Schedule>) {
+        self.me.schedule = schedule;
+    }
+
+    /// The region's newest commit.
+    pub fn head(&self) -> Option<Arc<Commit>> {
+        self.state.head()
     }
 
     /// Takes the newest measurements of the group's clocks and distances.
@@ -169,7 +181,7 @@ impl Replica {
 
     /// Whether it may answer clients, and is no more than half a second behind the clock.
     pub fn is_current(&self, now: Moment) -> bool {
-        let recent = self.timing.tick_at(&self.me.world, now - CURRENT_WITHIN);
+        let recent = self.timing.tick_at(&self.me.schedule, now - CURRENT_WITHIN);
         self.standing() != Standing::CatchingUp && self.tip().is_some_and(|tip| tip.tick >= recent)
     }
 

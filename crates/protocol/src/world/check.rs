@@ -18,7 +18,8 @@ pub(super) fn settings(charter: &Charter) -> Result<(), CharterError> {
     )?;
     require((1..=1_000).contains(&charter.tick_hz), "tick_hz", "must be from 1 to 1000")?;
     require((1..=F_MAX).contains(&charter.f), "f", format_args!("must be from 1 to {F_MAX}"))?;
-    require(charter.start_unix_ms < 1 << 48, "start_unix_ms", "is too far in the future")?;
+    let starts_in_time = charter.start_unix_ms < Some(START_UNIX_MS_MAX);
+    require(starts_in_time, "start_unix_ms", "is too far in the future")?;
     let [longitude, latitude] = charter.origin;
     let on_earth = longitude.abs() <= 180.0 && latitude.abs() <= 85.0;
     require(on_earth, "origin", "must be a longitude within 180 and a latitude within 85 degrees")?;
@@ -56,6 +57,9 @@ impl Limits {
             format_args!("must be from 1 to {OPEN_TICKS_MAX}"),
         )?;
         require(self.border_bytes_per_s > 0, "limits.border_bytes_per_s", "must be at least 1")?;
+        let is_speed = Speed::times(self.speed_max.into()).is_some();
+        require(is_speed, "limits.speed_max", "must be from 1 to 10")?;
+        require(self.outage_s >= 5, "limits.outage_s", "must be at least 5")?;
         require(self.mempool_bytes > 0, "limits.mempool_bytes", "must be at least 1")?;
         require(
             self.checkpoint_delay_ticks > 0,

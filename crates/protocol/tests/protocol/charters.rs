@@ -31,8 +31,8 @@ fn each_setting_is_refused_just_outside_its_range() {
     refused("f:", |c| c.f = 11);
     assert_eq!(Fixture::grid(1, 1, 10).world.group_size(), 31);
     refused("format:", |c| c.format.0 += 1);
-    accepted(|c| c.start_unix_ms = (1 << 48) - 1);
-    refused("start_unix_ms:", |c| c.start_unix_ms = 1 << 48);
+    accepted(|c| c.start_unix_ms = Some((1 << 48) - 1));
+    refused("start_unix_ms:", |c| c.start_unix_ms = Some(1 << 48));
     accepted(|c| c.origin = [-180.0, 85.0]);
     for origin in [[180.1, 0.0], [-180.1, 0.0], [0.0, 85.1], [0.0, -85.1], [f64::NAN, 0.0]] {
         assert!(world_after(|c| c.origin = origin).unwrap_err().starts_with("origin:"));
@@ -119,7 +119,8 @@ fn a_worlds_id_covers_all_of_its_charter_but_the_addresses() {
     assert_eq!(world_after(|c| c.servers[0].address = "elsewhere:1".into()).unwrap().id(), id);
     let changes: &[Change<Charter>] = &[
         |c| c.name.push('2'),
-        |c| c.start_unix_ms += 1,
+        |c| c.start_unix_ms = None,
+        |c| c.assembled_unix_ms += 1,
         |c| c.tick_hz += 1,
         |c| c.origin[1] += 1.0,
         |c| c.limits.open_releases += 1,
@@ -187,17 +188,20 @@ fn each_point_of_a_world_is_in_one_region() {
 
 #[test]
 fn a_tick_is_due_from_its_own_microsecond_and_no_sooner() {
-    let world = world_after(|c| (c.start_unix_ms, c.tick_hz) = (5_000, 3)).unwrap();
+    let world = world_after(|c| (c.start_unix_ms, c.tick_hz) = (Some(5_000), 3)).unwrap();
     assert_eq!(
-        [0, 1, 3].map(|tick| world.schedule().due_us(Tick(tick))),
+        [0, 1, 3].map(|tick| world.first_schedule().due_us(Tick(tick))),
         [5_000_000, 5_333_334, 6_000_000]
     );
     for tick in (1..10).map(Tick) {
-        assert_eq!(world.schedule().tick_at(world.schedule().due_us(tick)), tick);
-        assert_eq!(world.schedule().tick_at(world.schedule().due_us(tick) - 1), tick.minus(1));
+        assert_eq!(world.first_schedule().tick_at(world.first_schedule().due_us(tick)), tick);
+        assert_eq!(
+            world.first_schedule().tick_at(world.first_schedule().due_us(tick) - 1),
+            tick.minus(1)
+        );
     }
     assert_eq!(
-        [world.schedule().tick_at(i64::MIN), world.schedule().tick_at(i64::MAX)],
+        [world.first_schedule().tick_at(i64::MIN), world.first_schedule().tick_at(i64::MAX)],
         [Tick(0), Tick::NEVER]
     );
 }

@@ -10,6 +10,7 @@ mod packed;
 mod packing;
 mod quotas;
 mod samples;
+mod schedules;
 mod slices;
 mod stamps;
 mod values;

@@ -32,7 +32,9 @@ impl Node {
                 match request.map_err(|_| Offence::Undecodable)? {
                     Request::Commands(all) => all.into_iter(),
                     request => {
-                        self.on_request(now, (agency, link), request, out);
+                        self.billed(work, |node| {
+                            node.on_request(now, (agency, link), request, out)
+                        });
                         return Ok(None);
                     }
                 }
@@ -62,7 +64,9 @@ impl Node {
             Request::Subscribe { region, from } => (region, from.map(Owed::AllFrom)),
             Request::Await { region, tick } => (region, Some(Owed::One(tick))),
             Request::Unsubscribe { region } => return self.subscribers.unsubscribe(link, region),
+            Request::Schedule(signed) => return self.on_submitted(now, link, signed, out),
             Request::Time { asked_us } => {
+                self.clock.greet_client(link, out);
                 let time =
                     self.groups_time(now).map(|unix_us| Response::Time { asked_us, unix_us });
                 return time.into_iter().for_each(|time| out.send(link, &encode(&time)));
@@ -116,7 +120,7 @@ impl Node {
 
     /// The time by the first of our groups. Any one will do, since each group's time already leaves
     /// out its f most extreme clocks.
-    fn groups_time(&self, now: Moment) -> Option<i64> {
+    pub(super) fn groups_time(&self, now: Moment) -> Option<i64> {
         self.replicas.values().next().map(|hosted| hosted.replica.unix_us(now))
     }
 

@@ -170,6 +170,9 @@ impl Node {
         Envelope { region, message }: Envelope,
         out: &mut dyn Outlet,
     ) -> Result<(), ProofError> {
+        if let Message::Clock(news) = message {
+            return self.on_clock_news(now, from, news);
+        }
         let Some(message) = self.on_past_message(now, (region, from), message)? else {
             return Ok(());
         };
@@ -269,5 +272,6 @@ impl Node {
             hosted.replica.observe(&self.peers, now);
             hosted.alarm = Moment(0);
         }
+        self.watch_for_outage(now.steady);
     }
 }

@@ -42,6 +42,12 @@ impl Postdated {
         }
     }
 
+    /// Makes all the commands due, so that their times are worked out again from a new schedule.
+    pub fn release(&mut self) {
+        let waiting = std::mem::take(&mut self.waiting).into_iter();
+        self.waiting = waiting.map(|((_, arrival), it)| ((Moment(0), arrival), it)).collect();
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.bytes.values().sum()
     }

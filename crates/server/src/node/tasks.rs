@@ -17,6 +17,7 @@ impl Node {
                 self.sender.on_up(server);
                 self.heartbeat(now, server);
                 self.remind_of_liars(server);
+                self.clock.on_up(server);
             }
             LinkEvent::Up(Link::Client { .. }) => {}
             LinkEvent::Down(link) => {
@@ -24,7 +25,10 @@ impl Node {
                 self.requests.forget(link);
                 match link {
                     Link::Server(server) => self.on_peer_down(server),
-                    Link::Client { .. } => self.subscribers.forget(link),
+                    Link::Client { .. } => {
+                        self.subscribers.forget(link);
+                        self.clock.forget_client(link);
+                    }
                 }
             }
         }

@@ -1,6 +1,8 @@
 //! What the log's entries look like on disk. Blocks and events are packed as they are on a link,
 //! and a block is written once: with its lock, which its commit then points back to.
 
+use std::sync::Arc;
+
 use baton_group::LogRecord;
 use baton_protocol::*;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -28,6 +30,7 @@ pub(super) enum Entry {
         certificate: Held,
         events: Bytes,
     },
+    Schedule(Arc<SignedSchedule>),
 }
 
 /// The header of a committed block, and its inputs if we ever had them.

@@ -37,6 +37,7 @@ pub(super) struct Segment {
 pub(super) struct Index {
     pub regions: BTreeMap<RegionId, StoredRegion>,
     pub evidence: BTreeMap<Offence, Evidence>,
+    pub schedule: Option<Arc<SignedSchedule>>,
     pub segments: BTreeMap<u64, Segment>,
     damage_seen: BTreeSet<Place>,
 }
@@ -47,6 +48,7 @@ impl Index {
         Self {
             regions: world.edition().hosted_by(me).map(stored).collect(),
             evidence: BTreeMap::new(),
+            schedule: None,
             segments: BTreeMap::new(),
             damage_seen: BTreeSet::new(),
         }
@@ -76,6 +78,7 @@ impl Index {
             Entry::Evidence(evidence, servers) => {
                 self.evidence.insert(offence(&evidence, servers), evidence);
             }
+            Entry::Schedule(signed) => self.schedule = Some(signed),
             Entry::DamageSeen(place) => _ = self.damage_seen.insert(place),
             Entry::Lock { block, polka } => {
                 let block: Arc<Block> = unpack_alone(world, &block)?;
@@ -161,14 +164,17 @@ impl Index {
         }
     }
 
-    /// Appends the fences, the evidence and the notes of damage again. They belong to no height, so
-    /// they must survive the trimming of any segment.
+    /// Appends the fences, the evidence, the schedule and the notes of damage again. They belong to
+    /// no height, so they must survive the trimming of any segment.
     pub fn restate(&mut self, log: &mut Log) {
         for (region, stored) in &self.regions {
             log.append(&Entry::Replica(*region, LogRecord::Fence(stored.fence)));
         }
         for ((servers, ..), evidence) in &self.evidence {
             log.append(&Entry::Evidence(evidence.clone(), servers.clone()));
+        }
+        if let Some(signed) = &self.schedule {
+            log.append(&Entry::Schedule(signed.clone()));
         }
         self.damage_seen.retain(|place| self.segments.contains_key(&place.segment));
         for place in &self.damage_seen {

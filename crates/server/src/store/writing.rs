@@ -50,6 +50,13 @@ impl Store {
         self.index.note_commit(commit, extent);
     }
 
+    /// Returns the sequence number that the log must pass before the schedule is durable.
+    pub fn keep_schedule(&mut self, signed: Arc<SignedSchedule>) -> u64 {
+        self.log.append(&Entry::Schedule(signed.clone()));
+        self.index.schedule = Some(signed);
+        self.log.sequence
+    }
+
     /// Stores a proof unless we have one of the same offence, and returns whether it was new.
     pub fn add_evidence(&mut self, evidence: Evidence, servers: Vec<ServerId>) -> bool {
         let offence = offence(&evidence, servers.clone());

@@ -28,7 +28,7 @@ fn with_faults(more: &str) -> Shell {
 #[test]
 fn guests_are_served_and_audited_until_they_say_that_they_are_done() {
     let shell = with_faults("");
-    shell.ok(&format!("init town --port {} --grid 2x1 --population 100", shell.port()));
+    shell.ok(&format!("init town --port {} --grid 2x1 --population 100 --start now", shell.port()));
     let run = shell.start("run faults.toml --world town --record kept --report report.json");
     let spawn = "send --world town spawn vehicle --at 990,500 --speed 20 --to 1010,500";
     let after_the_scenario = |sent: &Value| sent["certificate"]["tick"].as_u64() > Some(120);

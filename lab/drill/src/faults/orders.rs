@@ -57,7 +57,7 @@ fn first_tick(world: &World, episode: &Episode) -> Option<Tick> {
     };
     let may_fork = world.region_ids().any(|region| colluders(region) > world.f());
     (may_fork && episode.fault.at_once != Some(true))
-        .then(|| world.schedule().tick_at(episode.window.start_us + COLLUDERS_MUSTER_US))
+        .then(|| world.first_schedule().tick_at(episode.window.start_us + COLLUDERS_MUSTER_US))
 }
 
 /// What the servers' processes imitate themselves: nothing, if links carry their packets.

@@ -26,7 +26,7 @@ impl Network {
     pub fn new(world: Arc<World>, me: ServerId) -> Self {
         Self {
             agency: world.edition().agency_of(me),
-            rng: Purpose::Jitter.rng(world.schedule().start_unix_ms(), me.index()),
+            rng: Purpose::Jitter.rng(world.start_unix_ms().unwrap_or(0), me.index()),
             in_flight: BTreeMap::new(),
             count: 0,
             last_arrival: BTreeMap::new(),

@@ -135,7 +135,8 @@ impl Adversary {
     }
 
     fn each_strategy(&mut self, mut play: impl FnMut(&mut dyn Strategy, &mut Scene, u64)) {
-        let (unix_us, tick) = (self.unix_us, self.signer.world.schedule().tick_at(self.unix_us));
+        let (unix_us, tick) =
+            (self.unix_us, self.signer.world.first_schedule().tick_at(self.unix_us));
         for Role { order, strategies, rng, beats } in &mut self.roles {
             let acts = self.acts.entry(order.fault).or_default();
             let (signer, memory, letters) = (&self.signer, &self.memory, &mut self.letters);

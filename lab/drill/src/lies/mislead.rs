@@ -140,7 +140,13 @@ impl Strategy for Mislead {
         let lie = match response {
             // Some are true, so that the client has reason to stay.
             Response::Block(_) if scene.roll(2) == 0 => return Some(response),
-            Response::Unavailable { .. } => return Some(response),
+            Response::Unavailable { .. } | Response::ScheduleRefused { .. } => {
+                return Some(response);
+            }
+            Response::Clock(_) if scene.roll(2) == 0 => None,
+            Response::Clock(state) => {
+                Some(Response::Clock(ClockState { interrupted_at: Some(Tick(1)), ..state }))
+            }
             Response::Block(block) => false_block(scene, block),
             Response::Checkpoint { region, proof } => Some(false_checkpoint(scene, region, proof)),
             Response::Chunk(chunk) => {

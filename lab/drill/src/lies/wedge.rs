@@ -59,7 +59,7 @@ impl Wedge {
             tick: scene
                 .signer
                 .world
-                .schedule()
+                .first_schedule()
                 .tick_at(scene.unix_us + rest_us + POOLING_LEAD_US)
                 .plus(2),
             has_sent_fillers: false,
@@ -80,7 +80,7 @@ impl Wedge {
     fn bait(&mut self, scene: &mut Scene, trap: &mut Trap) {
         let (region, tick, signer) = (trap.region, trap.tick, scene.signer);
         let now_us = scene.unix_us;
-        let is_open = |tick| now_us >= signer.world.schedule().due_us(tick) - POOLING_LEAD_US;
+        let is_open = |tick| now_us >= signer.world.first_schedule().due_us(tick) - POOLING_LEAD_US;
         if is_open(tick.minus(1)) && !std::mem::replace(&mut trap.has_sent_fillers, true) {
             for to in signer.others(region) {
                 for filler in self.fillers(scene, region, tick.minus(1)) {
@@ -136,7 +136,8 @@ impl Strategy for Wedge {
         let world = &scene.signer.world;
         self.silent.retain(|region, tick| {
             let reached = scene.memory.newest(*region).map_or(*tick, |it| it.header().last_tick);
-            world.schedule().due_us(reached) < world.schedule().due_us(*tick) + SILENCE_US
+            world.first_schedule().due_us(reached)
+                < world.first_schedule().due_us(*tick) + SILENCE_US
         });
         self.trap.take_if(|trap| scene.tick > trap.tick.next());
         let rest_us = if beat < 10 { 0 } else { REST_US };

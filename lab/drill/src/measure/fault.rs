@@ -118,7 +118,7 @@ impl Measure<'_> {
     fn caught_up_us(&self, region: RegionId, from_us: i64) -> Option<i64> {
         self.ledger.receipts(region).iter().find_map(|receipt| {
             let at_us = receipt.at_us.max(from_us);
-            let behind = self.ledger.world.schedule().tick_at(at_us).since(receipt.last_tick);
+            let behind = self.ledger.world.first_schedule().tick_at(at_us).since(receipt.last_tick);
             (behind <= HEALED_TICKS).then_some(at_us)
         })
     }

@@ -60,13 +60,13 @@ impl Measure<'_> {
     }
 
     fn due_us(&self, crossing: &Crossing) -> i64 {
-        self.ledger.world.schedule().due_us(crossing.reached)
+        self.ledger.world.first_schedule().due_us(crossing.reached)
     }
 
     /// A try after a closure carries on the wait of the tries before it.
     fn began_us(&self, crossing: &Crossing) -> i64 {
         let since = crossing.barred.map_or(crossing.reached, |(since, _)| since);
-        self.ledger.world.schedule().due_us(since.min(crossing.reached))
+        self.ledger.world.first_schedule().due_us(since.min(crossing.reached))
     }
 
     fn handoffs(&self, timed: Window) -> Handoffs {
@@ -110,7 +110,7 @@ impl Measure<'_> {
     }
 
     fn transfer_ms(&self, due: Window) -> Latency {
-        let schedule = self.ledger.world.schedule();
+        let schedule = self.ledger.world.first_schedule();
         let wait_us = |crossing: Crossing| {
             let start = crossing.released.map_or(crossing.reached, |it| it.min(crossing.reached));
             Some(self.wait_us(crossing)? + self.due_us(&crossing) - schedule.due_us(start))
@@ -122,7 +122,7 @@ impl Measure<'_> {
         let wait_us = |crossing: Crossing| {
             let ((_, kinds), end_us) = (crossing.barred?, self.end_us(&crossing)?);
             let closures = self.ledger.closures(crossing.to);
-            Some(end_us - closures.end_us(kinds, end_us, self.ledger.world.schedule())?)
+            Some(end_us - closures.end_us(kinds, end_us, self.ledger.world.first_schedule())?)
         };
         let due = self.ledger.crossings().filter(|c| self.began_us(c) <= timed.end_us);
         due.filter_map(wait_us).collect()
@@ -149,7 +149,7 @@ impl Measure<'_> {
 
     fn tick_lags_us(&self, due: Window, region: RegionId) -> impl Iterator<Item = i64> {
         (self.ledger.ticks(region))
-            .map(|(tick, at_us)| (self.ledger.world.schedule().due_us(tick), at_us))
+            .map(|(tick, at_us)| (self.ledger.world.first_schedule().due_us(tick), at_us))
             .take_while(move |(due_us, _)| *due_us <= due.end_us)
             .filter(move |(due_us, _)| due.holds(*due_us))
             .map(|(due_us, at_us)| at_us.unwrap_or(self.closed_us) - due_us)

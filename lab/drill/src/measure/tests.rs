@@ -13,7 +13,9 @@ struct Story(Ledger);
 
 impl Story {
     fn new() -> Self {
-        Self(Ledger::new(Fixture::with(3, 1, 1, |_, _| vec![], |c| c.start_unix_ms = 0).world))
+        Self(Ledger::new(
+            Fixture::with(3, 1, 1, |_, _| vec![], |c| c.start_unix_ms = Some(0)).world,
+        ))
     }
 
     fn block(&mut self, region: RegionId, last: u32, leader: u8, at_ms: i64, events: &[Event]) {

@@ -36,6 +36,10 @@ pub fn host(
         "guests could not reach servers behind imitated links: with --world, leave out \
          clients_remote, agency_mbit_s and throttle"
     );
+    ensure!(
+        world.start_unix_ms().is_some(),
+        "the faults are timed from the start, so give the world a --start"
+    );
     let folder = WorldFolder::new(root);
     let stage = Arc::new(Stage::adopt(scenario, world.clone(), &folder)?);
     ensure!(

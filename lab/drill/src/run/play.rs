@@ -61,11 +61,11 @@ pub(super) fn play(
 /// Whether all that was due by the end is finished, and every region is back with the clock.
 fn is_drained(stage: &Stage, clients: &Clients, end_us: i64) -> bool {
     let (ledger, world) = (clients.ledger(), &stage.world);
-    let end = world.schedule().tick_at(end_us);
+    let end = world.first_schedule().tick_at(end_us);
     let held = ledger.common_tick();
     held > end
         && (stage.scenario.faults.is_empty()
-            || world.schedule().tick_at(now_us()).since(held) <= HEALED_TICKS)
+            || world.first_schedule().tick_at(now_us()).since(held) <= HEALED_TICKS)
         && ledger.open_by(end) == 0
         && clients.all_answered()
 }

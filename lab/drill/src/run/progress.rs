@@ -43,7 +43,7 @@ impl Progress {
             let ledger = clients.ledger();
             (ledger.common_tick(), ledger.handoffs_so_far())
         };
-        let behind = stage.world.schedule().tick_at(now_us()).since(tick);
+        let behind = stage.world.first_schedule().tick_at(now_us()).since(tick);
         let phase = match phase {
             Phase::WarmUp => "warming up",
             Phase::Timed => "running",

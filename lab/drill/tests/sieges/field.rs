@@ -198,7 +198,8 @@ impl Field {
     #[track_caller]
     pub fn assert_on_time_where(&self, regions: impl Fn(RegionId) -> bool, behind: u32) {
         let world = &self.fixture.world;
-        let due = world.schedule().tick_at(testing::at(world, self.testnet.now).unix_us - 1_000);
+        let due =
+            world.first_schedule().tick_at(testing::at(world, self.testnet.now).unix_us - 1_000);
         let replicas = self.replicas().into_iter().filter(|replica| regions(replica.region));
         let ticks = Vec::from_iter(replicas.map(|replica| replica.tick));
         let is_on_time = |tick: &Tick| tick.plus(behind) >= due;

@@ -188,7 +188,7 @@ impl Hand<'_> {
                 _ => (disk != Disk::Flipped).then_some(Condition::NeedsForgetful),
             }
         };
-        let fresh = world.schedule().tick_at(since_us).plus(world.tick_hz());
+        let fresh = world.first_schedule().tick_at(since_us).plus(world.tick_hz());
         let shown = |r| condition(r) != Some(Condition::Quorum) || self.board.head(r) > fresh;
         eventually(|| world.region_ids().all(shown));
         let until_us = now().unix_us;

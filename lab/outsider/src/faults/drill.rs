@@ -6,7 +6,7 @@
 use std::{fmt::Write, fs};
 
 use anyhow::{Context, Result};
-use baton_protocol::{AgencyId, RegionId, ServerId};
+use baton_protocol::{AgencyId, RegionId, ServerId, Tick};
 use baton_transport::now;
 use rand::{RngExt, seq::SliceRandom};
 use rustix::process::Signal;
@@ -53,8 +53,7 @@ impl<'a> Script<'a> {
     }
 
     pub fn unix_us(&self, at_s: f64) -> i64 {
-        self.stage.world.schedule().start_unix_ms() as i64 * 1_000
-            + ((WARMUP_S + at_s) * 1e6) as i64
+        self.stage.world.first_schedule().due_us(Tick(0)) + ((WARMUP_S + at_s) * 1e6) as i64
     }
 
     pub fn note(&mut self, fact: Fact) {

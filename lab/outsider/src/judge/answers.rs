@@ -53,9 +53,8 @@ pub fn judge(record: &RunRecord, replay: &Replay, chains: &Chains, verdict: &mut
                 });
             }
             Fact::Sent { by: Sender::Forger, .. } => verdict.cases(Promise::Unforgeable, 1),
-            Fact::Healed => {
-                replay.judge_settled_by(record.world.schedule().tick_at(entry.unix_us), verdict)
-            }
+            Fact::Healed => replay
+                .judge_settled_by(record.world.first_schedule().tick_at(entry.unix_us), verdict),
             _ => {}
         }
     }

@@ -141,7 +141,7 @@ fn final_heads<'a>(
     let mut best = BTreeMap::<RegionId, (bool, &CertifiedBlock)>::new();
     for entry in &record.entries {
         match &entry.fact {
-            Fact::Healed => healed = Some(record.world.schedule().tick_at(entry.unix_us)),
+            Fact::Healed => healed = Some(record.world.first_schedule().tick_at(entry.unix_us)),
             Fact::Opened { stream, .. } if healed.is_some() => fresh_streams.push(*stream),
             Fact::Block { stream, block } => {
                 let new = (fresh_streams.contains(stream), block);
@@ -192,7 +192,7 @@ pub fn judge_streams(record: &RunRecord, verdict: &mut Verdict) {
             }
             Fact::Ended { stream, why } => {
                 let Some((region, from, last)) = streams.get(stream) else { continue };
-                let due = record.world.schedule().tick_at(entry.unix_us);
+                let due = record.world.first_schedule().tick_at(entry.unix_us);
                 let wanted = last.map(|last| last.last_tick.next()).or(*from).unwrap_or(due);
                 let too_old = due.since(wanted) >= record.world.limits().keep_ticks;
                 let trimmed = matches!(why, Failure::Trimmed { oldest, .. } if *oldest > wanted);

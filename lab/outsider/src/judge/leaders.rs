@@ -23,7 +23,7 @@ pub fn judge(record: &RunRecord, chains: &Chains, verdict: &mut Verdict) {
     let mut convicted = BTreeMap::new();
     for entry in &record.entries {
         if let Fact::Convicted(server) = entry.fact {
-            let known = record.world.schedule().tick_at(entry.unix_us + SPREADING_US);
+            let known = record.world.first_schedule().tick_at(entry.unix_us + SPREADING_US);
             convicted.entry(server).or_insert(known);
         }
     }
@@ -69,7 +69,7 @@ fn amnesties(record: &RunRecord, region: RegionId) -> Vec<(Seat, RangeInclusive<
         if header.region == region
             && block.commit.certificate.round.0 as usize >= world.group_size()
         {
-            let end = world.schedule().tick_at(entry.unix_us + AMNESTY_US + SPREADING_US);
+            let end = world.first_schedule().tick_at(entry.unix_us + AMNESTY_US + SPREADING_US);
             by_height.entry(header.height).or_insert((header.leader, header.first_tick..=end));
         }
     }

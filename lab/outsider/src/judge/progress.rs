@@ -25,13 +25,13 @@ pub fn judge(record: &RunRecord, chains: &Chains, verdict: &mut Verdict) {
     };
     let fast: Vec<_> = record.entries.iter().filter_map(|entry| fast(&entry.fact)).collect();
     for entry in &record.entries {
-        let due = world.schedule().tick_at(entry.unix_us);
+        let due = world.first_schedule().tick_at(entry.unix_us);
         let on_time = || !fast.iter().any(|span| span.contains(&entry.unix_us));
         match &entry.fact {
             Fact::Block { block, .. } if on_time() => {
                 let Header { region, last_tick, .. } = **block.header();
                 verdict.case(Promise::NotEarly, last_tick <= due, || {
-                    let early_us = world.schedule().due_us(last_tick) - entry.unix_us;
+                    let early_us = world.first_schedule().due_us(last_tick) - entry.unix_us;
                     format!("tick {last_tick} of region {region} came {early_us} us early")
                 });
             }
@@ -45,8 +45,10 @@ pub fn judge(record: &RunRecord, chains: &Chains, verdict: &mut Verdict) {
                 });
             }
             Fact::Spell { region, since_us, until_us, condition } => {
-                let (since, reached) =
-                    (world.schedule().tick_at(*since_us), reached(record, *region, *until_us));
+                let (since, reached) = (
+                    world.first_schedule().tick_at(*since_us),
+                    reached(record, *region, *until_us),
+                );
                 if *condition == Condition::Split {
                     judge_surveys(record, *region, since_us + STALL_US..*until_us, verdict);
                 }
@@ -59,12 +61,12 @@ pub fn judge(record: &RunRecord, chains: &Chains, verdict: &mut Verdict) {
                     Condition::TooManyLost => (Promise::HaltsAfterLoss, !ticked),
                 };
                 verdict.case(promise, held, || {
-                    let until = world.schedule().tick_at(*until_us);
+                    let until = world.first_schedule().tick_at(*until_us);
                     format!("region {region}, {condition:?} from tick {since} to {until}, reached {reached}")
                 });
             }
             Fact::Siege { rogues, begun_us, until_us } => {
-                let begun = world.schedule().tick_at(*begun_us);
+                let begun = world.first_schedule().tick_at(*begun_us);
                 let promise = Promise::InSpiteOfLiars;
                 let siege = Siege { record, chains, promise, rogues, begun, until_us: *until_us };
                 siege.judge_work(verdict);
@@ -72,7 +74,7 @@ pub fn judge(record: &RunRecord, chains: &Chains, verdict: &mut Verdict) {
             }
             Fact::Attack { how, rogues, since_us, begun_us, until_us } => {
                 let (promise, begun) =
-                    (Promise::WorksUnderAttack, world.schedule().tick_at(*begun_us));
+                    (Promise::WorksUnderAttack, world.first_schedule().tick_at(*begun_us));
                 Siege { record, chains, promise, rogues, begun, until_us: *until_us }
                     .judge_work(verdict);
                 judge_ticking(record, how, *since_us..*until_us, verdict);
@@ -149,8 +151,8 @@ impl Siege<'_> {
             _ => None,
         });
         let answered: FxHashSet<_> = answered.collect();
-        for entry in
-            entries().take_while(|e| self.record.world.schedule().tick_at(e.unix_us) <= self.begun)
+        for entry in entries()
+            .take_while(|e| self.record.world.first_schedule().tick_at(e.unix_us) <= self.begun)
         {
             // A rogue may spend its own agency's quota on a flood.
             if let Fact::Sent { id, by: Sender::Client, .. } = &entry.fact

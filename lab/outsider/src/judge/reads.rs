@@ -132,7 +132,7 @@ pub fn judge_failures(record: &RunRecord, replay: &Replay, verdict: &mut Verdict
     verdict.case(Promise::Heals, whole, || "there was no snapshot after the faults".to_owned());
     for entry in &record.entries {
         let Fact::ReadFailed(failure) = &entry.fact else { continue };
-        let due = record.world.schedule().tick_at(entry.unix_us);
+        let due = record.world.first_schedule().tick_at(entry.unix_us);
         let honest = match failure {
             Failure::TimedOut(_) => true,
             Failure::Trimmed { oldest, .. } => {

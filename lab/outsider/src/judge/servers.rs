@@ -31,7 +31,7 @@ pub fn judge(record: &RunRecord, chains: &Chains, verdict: &mut Verdict) {
     let mut behind = BTreeMap::<(ServerId, RegionId), (Disk, Height)>::new();
     let mut named = BTreeSet::new();
     for entry in &record.entries {
-        let due = world.schedule().tick_at(entry.unix_us);
+        let due = world.first_schedule().tick_at(entry.unix_us);
         match &entry.fact {
             Fact::Fault(name) => verdict.fault(name),
             Fact::Starved { percent } => verdict.starved(*percent),
@@ -89,7 +89,7 @@ fn convict(
 ) {
     let guilty = at_fault(record, chains, when.unix_us).contains(&server);
     verdict.case(Promise::Evidence, guilty, || {
-        let due = record.world.schedule().tick_at(when.unix_us);
+        let due = record.world.first_schedule().tick_at(when.unix_us);
         format!("at tick {due} server {server} was convicted, and had done nothing")
     });
 }
@@ -110,9 +110,11 @@ fn at_fault(record: &RunRecord, chains: &Chains, by_us: i64) -> BTreeSet<ServerI
                 let Some(region) = *leader_of else { continue };
                 // The drill does not say whom it took for the leader. In a stall, that is the
                 // builder of the last block before it.
-                let first = chains
-                    .at_tick(region, world.schedule().tick_at(*since_us).minus(world.tick_hz()));
-                let last = chains.at_tick(region, world.schedule().tick_at(*until_us));
+                let first = chains.at_tick(
+                    region,
+                    world.first_schedule().tick_at(*since_us).minus(world.tick_hz()),
+                );
+                let last = chains.at_tick(region, world.first_schedule().tick_at(*until_us));
                 let height = |header: Option<&Header>| header.map_or(0, |header| header.height.0);
                 let heights = height(first).saturating_sub(1)..=height(last);
                 let headers = heights.filter_map(|height| chains.at_height(region, height));

@@ -41,13 +41,19 @@ pub struct Row {
 
 pub struct Rows<'a> {
     world: &'a World,
+    schedule: Schedule,
     projection: Projection,
     kinds: [String; Kind::ALL.len()],
 }
 
 impl<'a> Rows<'a> {
-    pub fn new(world: &'a World) -> Self {
-        Self { world, projection: Projection::new(world.origin()), kinds: Kind::ALL.map(word) }
+    pub fn new(world: &'a World, schedule: Schedule) -> Self {
+        Self {
+            world,
+            schedule,
+            projection: Projection::new(world.origin()),
+            kinds: Kind::ALL.map(word),
+        }
     }
 
     pub fn row(&self, tick: Tick, &Owned { owner, entity, position }: &Owned) -> Row {
@@ -59,7 +65,7 @@ impl<'a> Rows<'a> {
         };
         Row {
             tick,
-            unix_us: self.world.schedule().due_us(tick),
+            unix_us: self.schedule.due_us(tick),
             entity: entity.id,
             kind: self.kinds[entity.kind as usize].clone(),
             agency: agency_name(self.world, entity.agency),

@@ -147,6 +147,7 @@ impl RecordingClient {
                 let mut convictions = reports.flat_map(|report| report.convictions);
                 convictions.try_for_each(|proven| self.on_evidence(proven.evidence, proven.servers))
             }
+            News::Schedule(signed) => Ok(self.recorder.append(&Entry::Schedule(signed))?),
             News::Fork(evidence) => {
                 let servers = evidence.verify(&mut Verifier::new(self.session.world().clone()))?;
                 self.on_evidence(evidence, servers)
@@ -224,8 +225,13 @@ impl RecordingClient {
     }
 
     fn warn_of_silence(&mut self, moment: Moment) {
-        let mut silent = Vec::new();
+        let (mut silent, due) = (Vec::new(), self.session.time(now()).tick);
         for (region, track) in self.tracks.iter_mut().enumerate() {
+            // A region that has every tick that is due is paused, and not silent.
+            let reached = track.ticks.map(|[_, last]| last);
+            if reached.or(track.checkpoint.as_ref().map(|(tick, _)| *tick)) >= Some(due) {
+                track.noted = moment;
+            }
             if moment - track.noted >= self.patience {
                 track.noted = moment;
                 silent.push(region);

@@ -13,7 +13,7 @@ fn reading(fixture: &Fixture, standing: Standing, tick: u32) -> Reading {
     Reading {
         taken: Now {
             steady: Moment(0),
-            unix_us: fixture.world.schedule().due_us(Tick(11)) + 3_500_000,
+            unix_us: fixture.world.first_schedule().due_us(Tick(11)) + 3_500_000,
         },
         status: ServerStatus {
             server: ServerId(0),
@@ -21,6 +21,7 @@ fn reading(fixture: &Fixture, standing: Standing, tick: u32) -> Reading {
             evidence,
             full_links: Vec::new(),
         },
+        clock: ClockState::default(),
         paths: [(Path::LeaderLate, 3)].into(),
     }
 }

@@ -8,9 +8,10 @@ use super::*;
 /// that tick, and the answer comes three ticks later. Returns each tick's lead, and whether it missed.
 fn play(needed_us: impl Fn(usize) -> i64) -> Vec<(i64, bool)> {
     let world = Fixture::grid(1, 1, 1).world;
-    let start_us = world.schedule().due_us(Tick(0));
+    let start_us = world.first_schedule().due_us(Tick(0));
     let at = |steady: Moment| Now { steady, unix_us: start_us + steady.0 as i64 };
-    let (mut cadence, mut answers, mut now) = (Cadence::new(world), VecDeque::new(), at(Moment(0)));
+    let (mut cadence, mut answers, mut now) =
+        (Cadence::new(world.first_schedule().clone()), VecDeque::new(), at(Moment(0)));
     cadence.resume(now);
     let send = |n| {
         now = at(cadence.next_send(now));

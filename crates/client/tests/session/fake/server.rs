@@ -76,6 +76,7 @@ impl FakeServer {
         }
         let misleads = self.conduct == Conduct::Mislead;
         let response = match request {
+            Request::Schedule(_) => return,
             Request::Await { region, tick } => {
                 self.on_request(Request::Subscribe { region, from: Some(tick) }, ms, groups, all);
                 self.awaited.insert(region);
@@ -129,7 +130,7 @@ impl FakeServer {
             }
             Request::Time { asked_us } => {
                 let unix_ms =
-                    (all.world.schedule().start_unix_ms() + ms) as i64 + self.clock_error_ms;
+                    (all.world.start_unix_ms().unwrap() + ms) as i64 + self.clock_error_ms;
                 Response::Time { asked_us, unix_us: unix_ms.saturating_mul(1_000) }
             }
             Request::Status => {

@@ -13,10 +13,10 @@ const TICK: Tick = Tick(10);
 fn with_round_trip<T>(ms: u64, ask: impl FnOnce(Timetable) -> T) -> T {
     let world = Fixture::grid(1, 1, 1).world;
     let me = Member::new(world.clone(), Arc::new(StandardRules), RegionId(0), ServerId(0), 0);
-    let start = Now { steady: Moment(0), unix_us: world.schedule().due_us(Tick(0)) };
+    let start = Now { steady: Moment(0), unix_us: world.first_schedule().due_us(Tick(0)) };
     let mut timing = Peers::default().timing(&me.unwrap(), start);
     timing.round_trip = Duration::from_millis(ms);
-    ask(Timetable::new(&world, timing))
+    ask(Timetable::new(world.first_schedule(), timing))
 }
 
 #[test]

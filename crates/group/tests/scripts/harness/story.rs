@@ -206,7 +206,7 @@ impl Story {
     pub fn clocks(&self) -> Now {
         Now {
             steady: self.now,
-            unix_us: self.fixture.world.schedule().due_us(Tick(0)) + self.now.0 as i64,
+            unix_us: self.fixture.world.first_schedule().due_us(Tick(0)) + self.now.0 as i64,
         }
     }
 

@@ -24,7 +24,7 @@ pub fn judge(record: &RunRecord, replay: &Replay, chains: &Chains, verdict: &mut
             });
         }
         let Fact::Http { path, sent, status, body } = &entry.fact else { continue };
-        let due = world.schedule().tick_at(entry.unix_us);
+        let due = world.first_schedule().tick_at(entry.unix_us);
         let what = || format!("at tick {due}, {path} got {status} {body:.200}");
         if let Some(rest) = path.strip_prefix("/v1/entities/") {
             // Only entities of genesis are asked for.

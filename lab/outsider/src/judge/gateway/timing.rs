@@ -16,7 +16,7 @@ use crate::{
 };
 
 pub fn judge(record: &RunRecord, verdict: &mut Verdict) {
-    let (schedule, lags) = (record.world.schedule(), lags(record));
+    let (schedule, lags) = (record.world.first_schedule(), lags(record));
     let (mut newest_answer, mut before_read, mut asked_us) = (0, 0, i64::MIN);
     for entry in &record.entries {
         let Fact::Http { path, sent, status, body } = &entry.fact else { continue };
@@ -54,10 +54,11 @@ fn tick_of_now(path: &str, body: &str) -> Option<u64> {
 /// The times at which no subscriber had some region's tick that was due a quarter of the gateway's
 /// timeout before. Outside them nothing stalls, and no handoff of three steps takes the whole timeout.
 fn lags(record: &RunRecord) -> Vec<Range<i64>> {
-    let late_from =
-        |head: Tick| record.world.schedule().due_us(head.next()) + GATEWAY_TIMEOUT_S * 250_000;
+    let late_from = |head: Tick| {
+        record.world.first_schedule().due_us(head.next()) + GATEWAY_TIMEOUT_S * 250_000
+    };
     let mut heads = vec![Tick(0); record.world.regions().len()];
-    let before_start = i64::MIN..record.world.schedule().due_us(Tick(1));
+    let before_start = i64::MIN..record.world.first_schedule().due_us(Tick(1));
     let mut lags = vec![before_start];
     for entry in &record.entries {
         let Fact::Block { block, .. } = &entry.fact else { continue };

@@ -234,8 +234,8 @@ fn rogues(record: &RunRecord) -> Vec<(AgencyId, RangeInclusive<Tick>)> {
             _ => continue,
         };
         // A region that is behind puts what it is sent now into the ticks that it missed.
-        let first = world.schedule().tick_at(*since_us).minus(COMMANDS_LIFETIME_TICKS);
-        let ticks = first..=world.schedule().tick_at(*until_us).plus(overhang);
+        let first = world.first_schedule().tick_at(*since_us).minus(COMMANDS_LIFETIME_TICKS);
+        let ticks = first..=world.first_schedule().tick_at(*until_us).plus(overhang);
         rogues.extend(agencies.into_iter().map(|agency| (agency, ticks.clone())));
     }
     rogues
@@ -247,7 +247,8 @@ fn bloaters(record: &RunRecord) -> Vec<(AgencyId, Tick)> {
         if let Fact::Attack { how, rogues, since_us, .. } = &entry.fact
             && how == "bloat"
         {
-            let first = record.world.schedule().tick_at(*since_us).minus(COMMANDS_LIFETIME_TICKS);
+            let first =
+                record.world.first_schedule().tick_at(*since_us).minus(COMMANDS_LIFETIME_TICKS);
             bloaters.extend(rogues.iter().map(|rogue| (*rogue, first)));
         }
     }

@@ -1,0 +1,213 @@
+//! `baton clock`.
+
+mod draft_file;
+
+use std::{
+    fmt,
+    path::PathBuf,
+    process::ExitCode,
+    sync::Arc,
+    thread,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use anyhow::{Context, Result, bail};
+use baton_client::{Client, Error};
+use baton_protocol::*;
+use serde::Serialize;
+
+use crate::{
+    connection::Connection,
+    output::{Output, listed},
+    parse,
+    view::{ClockView, ServerView},
+};
+
+/// A change that takes effect sooner than this is waited for, so that a script's next line sees it.
+const AWAITED: Duration = Duration::from_secs(3);
+/// How long silent servers are waited for, when all are asked which schedule they hold.
+const ROLL_CALL: Duration = Duration::from_secs(2);
+
+/// Show the exercise's clock, or start, pause, resume or step it, or change its speed
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  baton clock start --world town
+  baton clock speed 5
+  baton clock pause --at 2027-03-01T17:00:00Z --out night.schedule
+  baton clock sign night.schedule
+
+A change needs the signatures of f+1 agencies. It is signed with the agencies' keys that are in the
+world's folder, or with the one that --agency or --key names. If those are too few, name a time with
+--at, write it to a file with --out, and pass that on. Whoever completes it puts it in force.
+A signature cannot be taken back: a file that is abandoned stays good until the clock next changes.")]
+pub struct Clock {
+    #[command(subcommand)]
+    action: Option<Action>,
+    /// When it takes effect, such as 2027-03-01T09:00:00Z or +5m [default: in two seconds]
+    #[arg(long, global = true, value_name = "UTC", value_parser = parse::time)]
+    at: Option<SystemTime>,
+    /// If it lacks signatures, write it to this new file for other agencies to sign
+    #[arg(long, global = true, value_name = "FILE", requires = "at")]
+    out: Option<PathBuf>,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Start a new world
+    Start {
+        /// From 0.1 to 10 times real time
+        #[arg(long, default_value = "1")]
+        speed: Speed,
+    },
+    /// Stop every region at one tick. The servers can then be switched off
+    Pause,
+    /// Go on from where the world stopped, after a pause or an outage
+    Resume {
+        /// [default: the speed that it had]
+        #[arg(long)]
+        speed: Option<Speed>,
+    },
+    /// Play a few ticks of a paused world, and pause again
+    Step {
+        #[arg(default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+        ticks: u32,
+    },
+    /// Run faster or slower than real time
+    Speed {
+        /// From 0.1 to 10
+        times: Speed,
+    },
+    /// After an outage, play all the ticks that were missed, as fast as the servers can
+    CatchUp,
+    /// Add a signature to another agency's file, and put it in force if that completes it
+    Sign {
+        file: PathBuf,
+        /// Only say what it would do
+        #[arg(long)]
+        show: bool,
+    },
+}
+
+#[derive(Serialize)]
+struct Shown {
+    #[serde(flatten)]
+    clock: ClockView,
+    /// False for a file that has not been put in force. The rest then says what it would do.
+    in_force: bool,
+    /// The servers that say they hold another schedule.
+    dissenting: Vec<ServerView>,
+}
+
+impl Clock {
+    pub fn run(self) -> Result<ExitCode> {
+        let (client, timeout) = (self.connection.open()?, self.connection.timeout);
+        let regions = Vec::from_iter(client.world().region_ids());
+        client.confirm_time(&regions, timeout).wait()?;
+        let change = match &self.action {
+            None => return self.show(&client),
+            Some(Action::Sign { file, show }) => return self.countersign(&client, file, *show),
+            Some(Action::Start { speed }) => ClockChange::Start(*speed),
+            Some(Action::Pause) => ClockChange::Pause,
+            Some(Action::Resume { speed }) => ClockChange::Resume(*speed),
+            Some(Action::Step { ticks }) => ClockChange::Step(*ticks),
+            Some(Action::Speed { times }) => ClockChange::Speed(*times),
+            Some(Action::CatchUp) => ClockChange::CatchUp,
+        };
+        let at = self.at.map(|at| at.duration_since(UNIX_EPOCH)).transpose()?;
+        let draft = client.draft(change, at.map(|at| at.as_micros() as i64), timeout)?;
+        let signed = self.sign(&client, SignedSchedule::unsigned(draft))?;
+        match (signed.check(client.world()), &self.out) {
+            (Err(ScheduleError::Unsigned { .. }), Some(out)) => {
+                draft_file::create(out, &signed)?;
+                self.preview(&client, signed)
+            }
+            (Err(why @ ScheduleError::Unsigned { .. }), None) => {
+                bail!("{}. Use --at and --out to pass it to the others", Error::Schedule(why))
+            }
+            _ => self.submit(&client, signed),
+        }
+    }
+
+    fn countersign(&self, client: &Client, file: &PathBuf, only_show: bool) -> Result<ExitCode> {
+        let (world, signed) = (client.world(), draft_file::read(file)?);
+        let name = || file.display().to_string();
+        match signed.check(world) {
+            Ok(()) | Err(ScheduleError::Unsigned { .. }) => {}
+            Err(why) => return Err(Error::Schedule(why)).with_context(name),
+        }
+        client.check_draft(&signed.schedule).with_context(name)?;
+        if only_show {
+            return self.preview(client, signed);
+        }
+        let signed = self.sign(client, signed)?;
+        if signed.check(world).is_ok() {
+            return self.submit(client, signed);
+        }
+        draft_file::replace(file, &signed)?;
+        self.preview(client, signed)
+    }
+
+    fn sign(&self, client: &Client, mut signed: SignedSchedule) -> Result<SignedSchedule> {
+        let world = client.world();
+        for key in self.connection.agency_keys()? {
+            match signed.sign(world, &key) {
+                Ok(()) if signed.signatures.len() > world.f() => break,
+                Ok(()) | Err(ScheduleError::NoSeat) => {}
+                Err(why) => bail!(Error::Schedule(why)),
+            }
+        }
+        Ok(signed)
+    }
+
+    fn submit(&self, client: &Client, signed: SignedSchedule) -> Result<ExitCode> {
+        let new = signed.schedule.clone();
+        client.submit(signed, self.connection.timeout).wait()?;
+        let now_us = client.time().unix_us;
+        let turns = new.spans().iter().flat_map(|span| [span.from_us, new.due_us(span.last)]);
+        let waits = turns.filter_map(|at_us| u64::try_from(at_us - now_us).ok());
+        let wait = waits.map(Duration::from_micros).filter(|wait| *wait < AWAITED).max();
+        thread::sleep(wait.map_or(Duration::ZERO, |wait| wait + Duration::from_millis(1)));
+        self.show(client)
+    }
+
+    fn preview(&self, client: &Client, signed: SignedSchedule) -> Result<ExitCode> {
+        let state = ClockState { schedule: Some(Arc::new(signed)), interrupted_at: None };
+        let clock = ClockView::new(client.world(), &state, client.time().unix_us);
+        self.output.show(&Shown { clock, in_force: false, dissenting: Vec::new() })?;
+        Ok(ExitCode::SUCCESS)
+    }
+
+    fn show(&self, client: &Client) -> Result<ExitCode> {
+        let world = client.world();
+        let servers = Vec::from_iter(world.edition().server_ids());
+        client.status(&servers, self.connection.timeout.min(ROLL_CALL)).wait()?;
+        let ours = client.clock();
+        let others =
+            client.clocks().into_iter().filter(|(_, it)| it.agreed(world) != ours.agreed(world));
+        let dissenting = others.map(|(server, _)| ServerView::new(world, server)).collect();
+        let clock = ClockView::of(client, client.time());
+        self.output.show(&Shown { clock, in_force: true, dissenting })?;
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+impl fmt::Display for Shown {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if !self.in_force {
+            writeln!(f, "NOT YET IN FORCE. Once `baton clock sign` has completed it:")?;
+        }
+        writeln!(f, "{}", self.clock)?;
+        if !self.clock.signers.is_empty() {
+            writeln!(f, "signed by {}", listed(&self.clock.signers))?;
+        }
+        if !self.dissenting.is_empty() {
+            writeln!(f, "another schedule is held by {}", listed(&self.dissenting))?;
+        }
+        Ok(())
+    }
+}

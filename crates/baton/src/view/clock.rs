@@ -1,0 +1,93 @@
+//! What the world's clock is doing, and what it will do.
+
+use std::{
+    fmt,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use baton_client::{Client, Time};
+use baton_protocol::*;
+use serde::Serialize;
+
+use super::agency_name;
+
+#[derive(Serialize)]
+pub struct ClockView {
+    /// [`Phase::name`].
+    state: &'static str,
+    #[serde(skip)]
+    phase: Phase,
+    /// The newest tick that is due.
+    tick: Tick,
+    exercise_s: f64,
+    speed: f64,
+    /// When a clock that stands still will move, if that has been agreed.
+    runs_from: Option<String>,
+    /// The tick after which nothing is due, and when it is or was due.
+    last_tick: Option<Tick>,
+    stops_at: Option<String>,
+    /// The schedule's number. Number 0 is the world file's own, and has no signers.
+    schedule: u64,
+    pub signers: Vec<String>,
+}
+
+impl ClockView {
+    pub fn of(client: &Client, time: Time) -> Self {
+        Self::new(client.world(), &client.clock(), time.unix_us)
+    }
+
+    pub fn new(world: &World, clock: &ClockState, unix_us: i64) -> Self {
+        let (schedule, phase) = (clock.in_force(world), clock.phase_at(world, unix_us));
+        let (tick, last_tick) = (schedule.tick_at(unix_us), schedule.last_tick());
+        let signers = clock.schedule.iter().flat_map(|signed| signed.signers());
+        Self {
+            state: phase.name(),
+            phase,
+            tick,
+            exercise_s: f64::from(tick.0) / f64::from(world.tick_hz()),
+            speed: schedule.speed_at(tick.next()).as_f64(),
+            runs_from: phase.ends_us().map(utc),
+            last_tick,
+            stops_at: last_tick.and_then(|last| schedule.due(last)).map(utc),
+            schedule: schedule.number(),
+            signers: signers.map(|agency| agency_name(world, agency)).collect(),
+        }
+    }
+}
+
+/// Such as `2027-03-01T09:00:00Z`.
+pub fn utc(unix_us: i64) -> String {
+    // RFC 3339 ends with the year 9999, and a schedule need not.
+    const LAST_US: i64 = 253_402_300_799_000_000;
+    let time = UNIX_EPOCH + Duration::from_micros(unix_us.clamp(0, LAST_US) as u64);
+    humantime::format_rfc3339_seconds(time).to_string()
+}
+
+impl fmt::Display for ClockView {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { phase, tick, last_tick, stops_at, .. } = self;
+        let seconds = self.exercise_s as u64;
+        let (hours, minutes) = (seconds / 3_600, seconds / 60 % 60);
+        write!(
+            f,
+            "the world is {phase}, at tick {tick} ({hours}:{minutes:02}:{:02})",
+            seconds % 60
+        )?;
+        if let Some(from) = &self.runs_from {
+            write!(f, "\nit runs from {from}, at {}x", self.speed)?;
+        }
+        match (phase, last_tick.zip(stops_at.as_ref())) {
+            (_, Some((last, at))) if last > *tick => {
+                write!(f, "\nit pauses at tick {last}, at {at}")
+            }
+            (Phase::NotStarted { starts_us: None }, _) => {
+                write!(f, "\n`baton clock start` starts it")
+            }
+            (Phase::Interrupted, _) => write!(
+                f,
+                "\n`baton clock resume` goes on from there; `baton clock catch-up` plays the missed time"
+            ),
+            _ => Ok(()),
+        }
+    }
+}

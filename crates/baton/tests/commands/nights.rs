@@ -1,0 +1,190 @@
+//! An exercise that lasts for days: its start, its pauses, and nights with every server off.
+
+use std::{fs, process::Command};
+
+use serde_json::{Value, json};
+
+use crate::{
+    exercise::await_recorded,
+    servers::Servers,
+    shell::{Background, Shell, eventually, list},
+    world::{all_voting, with_waiting_world},
+};
+
+const NIGHT_S: u64 = 12 * 3_600;
+const PEOPLE: usize = 200;
+
+/// Every command from now on sees a wall clock that is so much later than the machine's.
+fn set_clocks_on(shell: &mut Shell, seconds: u64) {
+    let (source, library) =
+        (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/later/lib.rs"), shell.path("later.so"));
+    let mut rustc = Command::new("rustc");
+    rustc.args([source, "--edition=2024", "--crate-type=cdylib", "-o"]).arg(&library);
+    assert!(rustc.status().unwrap().success());
+    let library = library.display().to_string();
+    shell.variables = vec![("LD_PRELOAD", library), ("LATER_S", seconds.to_string())];
+}
+
+fn number(value: &Value) -> u64 {
+    value.as_u64().unwrap()
+}
+
+/// The tick of each replica.
+fn ticks(shell: &Shell) -> Vec<u64> {
+    let status = all_voting(shell);
+    let replicas = list(&status["regions"]).iter().flat_map(|it| list(&it["replicas"]));
+    replicas.map(|replica| number(&replica["tick"])).collect()
+}
+
+/// Waits until the clock stands still in this state and every replica is at its tick.
+fn at_rest(shell: &Shell, state: &str) -> u64 {
+    eventually(|| {
+        let clock = shell.json("clock");
+        let tick = number(&clock["tick"]);
+        (clock["state"] == state && ticks(shell).iter().all(|it| *it == tick)).then_some(tick)
+    })
+}
+
+fn leaders(shell: &Shell) -> Vec<Value> {
+    list(&all_voting(shell)["regions"]).iter().map(|it| it["leader"].clone()).collect()
+}
+
+/// A running world with a truck that has an hour of driving ahead of it, and a recorder.
+struct FirstDay {
+    truck: Value,
+    recorder: Background,
+}
+
+impl FirstDay {
+    fn begin(shell: &Shell) -> Self {
+        let recorder = shell.start("record kept");
+        shell.ok("clock start");
+        let truck =
+            shell.json("send spawn vehicle --at 999,500 --speed 0.25 --to 1900,500")["entity"]
+                .clone();
+        eventually(|| {
+            (shell.json(&format!("where {truck}"))["entity"]["region"] == 1).then_some(())
+        });
+        Self { truck, recorder }
+    }
+}
+
+/// Resumes, and checks that the world goes on from `stood` as if no time had passed.
+fn goes_on(shell: &Shell, truck: &Value, stood: u64) {
+    let east_m = |tick: u64| {
+        let listing = shell.json(&format!("snapshot --tick {tick}"));
+        assert_eq!(list(&listing["entities"]).len(), PEOPLE + 1);
+        let entity = list(&listing["entities"]).iter().find(|it| it["id"] == *truck).cloned();
+        entity.unwrap()["x_m"].as_f64().unwrap()
+    };
+    let before = east_m(stood);
+    assert_eq!(shell.json("clock resume")["state"], "running");
+    let applied = number(&shell.json(&format!("send set {truck} awake"))["certificate"]["tick"]);
+    assert!(applied < stood + 20 * 600, "tick {applied} is far past {stood}");
+    assert!((east_m(stood + 80) - before - 1.0).abs() < 0.01, "four seconds make a metre");
+
+    // The servers still hold the first day, so one recording spans the night.
+    shell.ok(&format!("record both --until {}", stood + 80));
+    let findings = shell.json("audit both");
+    assert_eq!((&findings["start_tick"], &findings["entities"]), (&json!(0), &json!(PEOPLE + 1)));
+    let clock = &findings["clock"];
+    let wall_ms = number(&clock["end_unix_ms"]) - number(&clock["start_unix_ms"]);
+    assert!(wall_ms >= number(&clock["exercise_ms"]) + NIGHT_S * 1_000, "{clock}");
+}
+
+#[test]
+fn a_paused_world_is_switched_off_for_twelve_hours_and_goes_on_from_where_it_stood() {
+    let mut shell = with_waiting_world(&format!("--grid 2x1 --population {PEOPLE}"));
+    let servers = Servers::start(&shell, 4);
+    let FirstDay { truck, recorder } = FirstDay::begin(&shell);
+    shell.ok("clock pause");
+    let stood = at_rest(&shell, "paused");
+    let evening = shell.json("snapshot");
+    await_recorded(&shell, "kept", stood - 1);
+    drop((servers, recorder));
+
+    set_clocks_on(&mut shell, NIGHT_S);
+    let servers = Servers::start(&shell, 4);
+    assert_eq!(servers.get(0, "/healthz"), (200, "ok\nthe world is paused\n".into()));
+    assert_eq!((at_rest(&shell, "paused"), shell.json("snapshot")), (stood, evening));
+    shell.fails(&format!("send set {truck} asleep"), "the world is paused");
+    goes_on(&shell, &truck, stood);
+}
+
+#[test]
+fn a_world_that_was_never_paused_waits_after_the_night_and_goes_on_from_where_it_stood() {
+    let mut shell = with_waiting_world(&format!("--grid 2x1 --population {PEOPLE} --outage 600"));
+    let servers = Servers::start(&shell, 4);
+    let FirstDay { truck, recorder } = FirstDay::begin(&shell);
+    let evening = shell.json("snapshot");
+    drop((servers, recorder));
+
+    set_clocks_on(&mut shell, NIGHT_S);
+    let _up = shell.up(".");
+    let stood = at_rest(&shell, "interrupted");
+    let last_seen = number(&evening["tick"]);
+    assert!((last_seen..last_seen + 20 * 600).contains(&stood), "{stood} after {last_seen}");
+    assert_eq!(shell.json(&format!("snapshot --tick {last_seen}")), evening);
+    assert!(shell.ends_with(1, "status").out.contains("`baton clock resume` goes on from there"));
+    shell.fails(&format!("send set {truck} asleep"), "interrupted by an outage");
+    goes_on(&shell, &truck, stood);
+}
+
+#[test]
+fn the_agencies_may_choose_to_play_the_time_that_an_outage_missed() {
+    let mut shell = with_waiting_world("--grid 1x1 --outage 300");
+    let servers = Servers::start(&shell, 4);
+    shell.ok("clock start");
+    drop(servers);
+    set_clocks_on(&mut shell, 600);
+    let _up = shell.up(".");
+    assert!(at_rest(&shell, "interrupted") < 20 * 300);
+    assert_eq!(shell.json("clock catch-up")["state"], "running");
+    assert!(number(&shell.json("send spawn person --at 5,5")["certificate"]["tick"]) > 20 * 600);
+}
+
+#[test]
+fn a_new_world_waits_and_then_starts_steps_and_changes_speed() {
+    let mut shell = with_waiting_world("--grid 2x1 --population 10 --speed-max 5");
+    set_clocks_on(&mut shell, 14 * NIGHT_S);
+    let _servers = Servers::start(&shell, 4);
+    assert_eq!(at_rest(&shell, "not_started"), 0);
+    assert!(shell.ok("status").contains("the world is not started"));
+    assert_eq!(list(&shell.json("snapshot")["entities"]).len(), 10);
+    shell.fails("send spawn person --at 5,5", "the world is not started");
+    shell.fails("clock resume", "the world is not started");
+    assert_eq!(leaders(&shell).len(), 2);
+
+    shell.ok("clock step 7");
+    assert_eq!(at_rest(&shell, "paused"), 7);
+    shell.fails("clock resume --speed 6", "it asks for 6x, and this world allows 5x");
+    shell.fails("clock resume --at 2020-01-01T00:00:00Z", "unchanged");
+    shell.ok("clock resume --speed 0.5");
+    shell.ok("clock speed 5");
+    eventually(|| (shell.json("clock")["speed"] == 5.0).then_some(()));
+    shell.ok("send spawn person --at 5,5");
+}
+
+#[test]
+fn one_agency_cannot_start_the_clock_and_a_second_can_sign_its_file() {
+    let shell = with_waiting_world("--grid 1x1");
+    let _servers = Servers::start(&shell, 4);
+    shell.fails("clock start --agency agency-1", "needs the signatures of 2 agencies, and has 1");
+    let drafted = shell.json("clock start --agency agency-1 --at +1h --out start.schedule");
+    assert_eq!(drafted["in_force"], false);
+    assert_eq!(shell.json("clock sign start.schedule --agency agency-1")["in_force"], false);
+    assert_eq!(shell.json("clock")["schedule"], 0);
+
+    let signed = shell.json("clock sign start.schedule --agency agency-3");
+    assert_eq!(
+        (&signed["in_force"], &signed["signers"]),
+        (&json!(true), &json!(["agency-1", "agency-3"]))
+    );
+    assert_eq!(
+        (&signed["state"], &signed["runs_from"]),
+        (&json!("not_started"), &drafted["runs_from"])
+    );
+    shell.fails("clock sign start.schedule --agency agency-2", "it is stale");
+    fs::write(shell.path("junk"), "00").unwrap();
+    shell.fails("clock sign junk", "junk is not a schedule");
+}

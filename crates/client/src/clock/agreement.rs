@@ -1,0 +1,151 @@
+//! Which schedule is in force, from what each connected server says.
+//!
+//! Signatures are not enough: a liar could show us a schedule that was signed and never submitted,
+//! and we would wait out a pause that is not happening. So the servers of f+1 agencies must hold it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+};
+
+use baton_protocol::*;
+
+struct Claim {
+    rank: Rank,
+    state: ClockState,
+}
+
+pub(crate) struct Agreement {
+    world: Arc<World>,
+    claims: BTreeMap<ServerId, Claim>,
+    has_new_claims: bool,
+    /// The servers have agreed at least once, and until then `state` is a guess.
+    is_known: bool,
+    state: ClockState,
+    rank: Rank,
+    in_force: Arc<Schedule>,
+    /// A schedule that the caller has yet to hear of.
+    news: Option<Arc<SignedSchedule>>,
+}
+
+impl Agreement {
+    pub fn new(world: Arc<World>) -> Self {
+        Self {
+            claims: BTreeMap::new(),
+            has_new_claims: false,
+            is_known: false,
+            state: ClockState::default(),
+            rank: world.first_schedule().rank(),
+            in_force: world.first_schedule().clone(),
+            news: None,
+            world,
+        }
+    }
+
+    pub fn is_known(&self) -> bool {
+        self.is_known
+    }
+
+    pub fn state(&self) -> &ClockState {
+        &self.state
+    }
+
+    pub fn in_force(&self) -> &Arc<Schedule> {
+        &self.in_force
+    }
+
+    pub fn phase_at(&self, unix_us: i64) -> Phase {
+        self.state.phase_at(&self.world, unix_us)
+    }
+
+    pub fn claims(&self) -> impl Iterator<Item = (ServerId, &ClockState)> {
+        self.claims.iter().map(|(server, claim)| (*server, &claim.state))
+    }
+
+    /// The rank of the schedule that a server says it holds.
+    pub fn held_by(&self, server: ServerId) -> Option<Rank> {
+        self.claims.get(&server).map(|claim| claim.rank)
+    }
+
+    pub fn take_news(&mut self) -> Option<Arc<SignedSchedule>> {
+        self.news.take()
+    }
+
+    /// A server that tells the time, and has said nothing else, holds the charter's schedule.
+    pub fn on_time_answer(&mut self, server: ServerId) {
+        if !self.claims.contains_key(&server) {
+            self.note(server, ClockState::default());
+        }
+    }
+
+    /// An error means that the server has lied.
+    pub fn on_state(&mut self, server: ServerId, state: ClockState) -> Result<(), ScheduleError> {
+        let is_checked = |claim: &Claim| claim.state.schedule == state.schedule;
+        if let Some(signed) = &state.schedule
+            && !self.claims.values().any(is_checked)
+        {
+            signed.check(&self.world)?;
+        }
+        self.note(server, state);
+        Ok(())
+    }
+
+    fn note(&mut self, server: ServerId, state: ClockState) {
+        self.claims.insert(server, Claim { rank: state.agreed(&self.world).rank(), state });
+        self.has_new_claims = true;
+    }
+
+    pub fn forget(&mut self, server: ServerId) {
+        self.has_new_claims |= self.claims.remove(&server).is_some();
+    }
+
+    /// How many agencies have a server of which this is true.
+    pub fn agencies(&self, is_it: impl Fn(Rank, &ClockState) -> bool) -> usize {
+        let servers = self.claims.iter().filter(|(_, claim)| is_it(claim.rank, &claim.state));
+        BTreeSet::from_iter(servers.map(|(server, _)| self.world.edition().agency_of(*server)))
+            .len()
+    }
+
+    /// Takes in the new claims, and returns whether what we go by has changed.
+    pub fn update(&mut self) -> bool {
+        if !mem::take(&mut self.has_new_claims) {
+            return false;
+        }
+        let ranks = BTreeMap::from_iter(self.claims.values().map(|it| (it.rank, &it.state)));
+        let is_vouched = |rank: Rank| self.agencies(|held, _| held == rank) > self.world.f();
+        let Some((&rank, state)) = ranks.iter().rfind(|(rank, _)| is_vouched(**rank)) else {
+            return false;
+        };
+        // A liar and a server that is behind may be the first to answer. If another has shown a newer
+        // schedule, wait for more answers.
+        let is_sure = ranks.keys().all(|other| *other <= rank)
+            || self.agencies(|_, _| true) >= self.world.quorum();
+        let (before, was_known) = (self.state.clone(), self.is_known);
+        if rank > self.rank {
+            self.state = ClockState { schedule: state.schedule.clone(), interrupted_at: None };
+            (self.rank, self.news) = (rank, self.state.schedule.clone());
+        }
+        self.is_known |= is_sure;
+        self.state.interrupted_at = self.interruption();
+        if self.state != before {
+            self.in_force = Arc::new(self.state.in_force(&self.world));
+        }
+        self.state != before || self.is_known != was_known
+    }
+
+    /// The clock is interrupted if more than f agencies say so and at most f deny it. One server that
+    /// is cut off says so honestly, and f liars could join it.
+    fn interruption(&self) -> Option<Tick> {
+        let f = self.world.f();
+        let say = |is_it: &dyn Fn(Option<Tick>) -> bool| {
+            self.agencies(|rank, state| rank == self.rank && is_it(state.interrupted_at)) > f
+        };
+        if say(&|at| at.is_none()) {
+            return None;
+        }
+        let ticks =
+            BTreeSet::from_iter(self.claims.values().filter_map(|it| it.state.interrupted_at));
+        ticks.into_iter().rfind(|tick| say(&|at| at >= Some(*tick))).or(self.state.interrupted_at)
+    }
+}

@@ -1,0 +1,210 @@
+//! Making schedules, reading them, and each reason for refusing one.
+
+use baton_protocol::{
+    ClockChange::{Pause, Resume, Start, Step},
+    ScheduleError::*,
+    testing::Fixture,
+    *,
+};
+use proptest::prelude::*;
+
+const S: i64 = 1_000_000;
+const DAWN: i64 = 1_000 * S;
+
+fn waiting() -> Fixture {
+    Fixture::with(
+        1,
+        1,
+        1,
+        |_, _| Vec::new(),
+        |charter| {
+            (charter.start_unix_ms, charter.limits.speed_max) = (None, 5);
+            let key = SecretKey::from_seed([7; 32]).public();
+            charter.agencies.push(Agency { name: "seatless".into(), key, quotas: Quotas::LIFTED });
+        },
+    )
+}
+
+fn times(times: f64) -> Speed {
+    Speed::times(times).unwrap()
+}
+
+/// Each change is so many seconds after dawn.
+fn after(world: &World, changes: &[(ClockChange, i64)]) -> Schedule {
+    let first = Schedule::clone(world.first_schedule());
+    changes.iter().fold(first, |it, (change, s)| it.changed(*change, DAWN + s * S).unwrap())
+}
+
+const START: (ClockChange, i64) = (Start(Speed::REAL), 0);
+
+#[test]
+fn a_day_has_a_start_a_pause_a_step_and_a_faster_spell() {
+    let world = waiting().world;
+    let first = world.first_schedule();
+    assert_eq!((first.tick_at(i64::MAX), first.due(Tick(1))), (Tick(0), None));
+    assert_eq!(first.phase_at(DAWN), Phase::NotStarted { starts_us: None });
+
+    let changes = [
+        START,
+        (Pause, 10),
+        (Step(3), 20),
+        (Resume(None), 30),
+        (ClockChange::Speed(times(5.0)), 40),
+    ];
+    let day = after(&world, &changes);
+    let due_ms = |tick| (day.due_us(Tick(tick)) - DAWN) / 1_000;
+    assert_eq!(
+        [1, 200, 201, 203, 204, 404, 405].map(due_ms),
+        [50, 10_000, 20_050, 20_150, 30_050, 40_050, 40_060]
+    );
+    assert_eq!(day.phase_at(DAWN - 1), Phase::NotStarted { starts_us: Some(DAWN) });
+    assert_eq!(day.phase_at(DAWN + 10 * S), Phase::Paused { resumes_us: Some(DAWN + 20 * S) });
+    assert_eq!(day.phase_at(DAWN + 50 * S), Phase::Running { speed: times(5.0) });
+    assert_eq!((day.number(), day.last_tick()), (5, None));
+}
+
+#[test]
+fn a_planned_pause_outlasts_a_change_of_speed_and_a_resume_calls_it_off() {
+    let world = waiting().world;
+    let ends = |last: ClockChange| after(&world, &[START, (Pause, 100), (last, 10)]).last_tick();
+    assert_eq!(
+        [ClockChange::Speed(times(2.0)), Resume(None), Pause].map(ends),
+        [Some(Tick(2_000)), None, Some(Tick(200))]
+    );
+}
+
+#[test]
+fn a_change_that_makes_no_sense_says_why() {
+    let world = waiting().world;
+    let refusal =
+        |changes: &[_], change| after(&world, changes).changed(change, DAWN + 20 * S).unwrap_err();
+    assert_eq!(
+        [Pause, Resume(None), ClockChange::Speed(times(2.0))].map(|it| refusal(&[], it)),
+        [NotStarted; 3]
+    );
+    assert_eq!(
+        [START.0, Resume(None), Step(1)].map(|it| refusal(&[START], it)),
+        [Started, Running, Running]
+    );
+    assert_eq!(
+        [Pause, ClockChange::Speed(times(2.0))].map(|it| refusal(&[START, (Pause, 10)], it)),
+        [Paused; 2]
+    );
+}
+
+#[test]
+fn a_schedule_needs_true_signatures_of_two_agencies_with_seats() {
+    let fixture = waiting();
+    let world = &fixture.world;
+    let good = SignedSchedule::clone(&fixture.agree(after(world, &[START])));
+    let refusal = |spoil: &dyn Fn(&mut SignedSchedule)| {
+        let mut signed = good.clone();
+        spoil(&mut signed);
+        signed.check(world).unwrap_err()
+    };
+    assert_eq!(good.check(world), Ok(()));
+    assert_eq!(refusal(&|it| it.signatures.truncate(1)), Unsigned { got: 1, needed: 2 });
+    assert_eq!(refusal(&|it| it.signatures[1] = it.signatures[0]), BadSignature(AgencyId(0)));
+    assert_eq!(refusal(&|it| it.signatures[1].1.0[0] ^= 1), BadSignature(AgencyId(1)));
+    assert_eq!(
+        refusal(&|it| it.schedule = after(world, &[(START.0, 1)])),
+        BadSignature(AgencyId(0))
+    );
+    assert_eq!(good.check(&Fixture::grid(1, 1, 1).world), Err(BadSignature(AgencyId(0))));
+
+    let seatless = SecretKey::from_seed([7; 32]);
+    let bytes = Hash::of(Domain::ScheduleSigned, &(world.id(), good.schedule.id()));
+    assert_eq!(refusal(&|it| it.signatures[1] = (AgencyId(4), seatless.sign(&bytes.0))), NoSeat);
+    assert_eq!(good.clone().sign(world, &fixture.server_keys[0]), Err(NoSeat));
+}
+
+#[test]
+fn a_schedule_that_is_too_fast_or_out_of_order_is_refused() {
+    let world = waiting().world;
+    let (asked, allowed) = (times(5.01), times(5.0));
+    assert_eq!(after(&world, &[(Start(allowed), 0)]).check(&world), Ok(()));
+    assert_eq!(after(&world, &[(Start(asked), 0)]).check(&world), Err(TooFast { asked, allowed }));
+
+    type Parts = (u64, u32, Tick, Vec<(i64, u16, Tick)>, i64);
+    let sound: Parts =
+        decode(&encode(&after(&world, &[START, (Pause, 10), (Resume(None), 10)]))).unwrap();
+    let check = |spoil: fn(&mut Parts)| {
+        let mut parts = sound.clone();
+        spoil(&mut parts);
+        decode::<Schedule>(&encode(&parts)).unwrap().check(&world)
+    };
+    assert_eq!(check(|_| {}), Ok(()));
+    let spoilers: [fn(&mut Parts); 8] = [
+        |it| it.0 = 0,
+        |it| it.1 = 200,
+        |it| it.3[1].0 -= 1,
+        |it| it.3[1].0 = i64::MAX,
+        |it| it.3[1].1 = 9,
+        |it| it.3[1].2 = Tick(200),
+        |it| it.3 = (1..=SPANS_MAX as u32 + 1).map(|n| (i64::from(n) * S, 100, Tick(n))).collect(),
+        |it| it.4 = i64::MAX,
+    ];
+    assert_eq!(spoilers.map(check), [Err(Malformed); 8]);
+}
+
+#[test]
+fn a_new_schedule_must_outrank_the_old_and_leave_the_past_alone() {
+    let fixture = waiting();
+    let world = &fixture.world;
+    let verdict = |held: &[_], new: &[_], interrupted_at| {
+        let clock =
+            ClockState { schedule: Some(fixture.agree(after(world, held))), interrupted_at };
+        clock.check_next(world, &after(world, new), DAWN + 20 * S)
+    };
+    let past = |tick| Err(RewritesPast { tick: Tick(tick) });
+    assert_eq!(verdict(&[START], &[START, (Pause, 20)], None), Ok(()));
+    assert_eq!(verdict(&[START], &[START, (Pause, 19)], None), past(381));
+    assert_eq!(verdict(&[START], &[(START.0, 1), (Pause, 30)], None), past(1));
+    assert_eq!(verdict(&[START], &[START], None), Err(Stale { held: 1 }));
+    assert_eq!(
+        verdict(&[START], &[START, (Pause, 40), (Pause, 30)], None),
+        Err(SkipsNumbers { held: 1 })
+    );
+    let paused = [START, (Pause, 10)];
+    assert_eq!(verdict(&paused, &[START, (Pause, 10), (Resume(None), 20)], None), Ok(()));
+    assert_eq!(verdict(&paused, &[START, (Pause, 10), (Resume(None), 19)], None), past(201));
+    // Ticks that an outage missed were never played, and may be given up.
+    assert_eq!(verdict(&[START], &paused, Some(Tick(200))), Ok(()));
+    assert_eq!(verdict(&[START], &paused, Some(Tick(201))), past(201));
+}
+
+#[test]
+fn no_number_of_changes_uses_the_clock_up() {
+    let world = waiting().world;
+    let mut held = Schedule::clone(world.first_schedule());
+    for step in 0..SPANS_MAX as u32 + 5 {
+        let now_us = DAWN + i64::from(step) * S;
+        let next = held.changed(Step(1), now_us).unwrap();
+        assert_eq!(next.check_follows(&held, now_us, Tick(step)), Ok(()));
+        held = next;
+    }
+    assert_eq!((held.check(&world), held.base()), (Ok(()), Tick(5)));
+}
+
+proptest! {
+    #[test]
+    fn any_run_of_changes_keeps_the_past_and_maps_ticks_both_ways(
+        steps in prop::collection::vec((0..5usize, 0.1..5.0f64, 1..3 * S, 0..3 * S), 1..20)
+    ) {
+        let world = waiting().world;
+        let (mut held, mut now_us) = (Schedule::clone(world.first_schedule()), DAWN);
+        for (kind, speed, gap_us, lead_us) in steps {
+            let change = [Start(times(speed)), Pause, Resume(None), Step(3), ClockChange::Speed(times(speed))][kind];
+            now_us += gap_us;
+            let Ok(next) = held.changed(change, now_us + lead_us) else { continue };
+            let played = held.tick_at(now_us);
+            prop_assert_eq!(next.check(&world).and(next.check_follows(&held, now_us, played)), Ok(()));
+            prop_assert!((1..=played.0).all(|tick| next.due(Tick(tick)) == held.due(Tick(tick))));
+            held = next;
+        }
+        for tick in (1..=held.tick_at(now_us + 9 * S).0).map(Tick) {
+            let due_us = held.due_us(tick);
+            prop_assert_eq!([held.tick_at(due_us - 1), held.tick_at(due_us)], [tick.minus(1), tick]);
+        }
+    }
+}

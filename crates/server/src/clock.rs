@@ -1,0 +1,139 @@
+//! A server's copy of the world's clock: which schedule is in force, and who has yet to hear of it.
+//!
+//! A schedule is no block's input, because a paused world commits nothing and could never resume.
+//! Nor need it be, since it bears only on when ticks are played. Servers pass it on until all their
+//! contacts hold it, and the one of the highest [`Rank`] wins.
+
+mod gossip;
+mod outage;
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use baton_group::ClockNews;
+use baton_protocol::*;
+use gossip::Gossip;
+use outage::Outage;
+
+pub(crate) struct Clock {
+    world: Arc<World>,
+    state: ClockState,
+    /// Of the agreed schedule.
+    rank: Rank,
+    in_force: Arc<Schedule>,
+    outage: Outage,
+    gossip: Gossip,
+    /// The clients that have asked the time, and what they have been told.
+    clients: BTreeSet<Link>,
+    told: ClockState,
+    /// Clients are told of the present state once the log's sequence number is this. One that has
+    /// put a schedule in force then knows that it will outlast a power cut.
+    tell_at: Option<u64>,
+}
+
+impl Clock {
+    pub fn new(
+        world: Arc<World>,
+        schedule: Option<Arc<SignedSchedule>>,
+        contacts: &BTreeSet<ServerId>,
+    ) -> Self {
+        let state = ClockState { schedule, interrupted_at: None };
+        Self {
+            rank: state.agreed(&world).rank(),
+            in_force: Arc::new(state.in_force(&world)),
+            outage: Outage::default(),
+            gossip: Gossip::new(contacts),
+            clients: BTreeSet::new(),
+            told: state.clone(),
+            tell_at: None,
+            state,
+            world,
+        }
+    }
+
+    pub fn state(&self) -> &ClockState {
+        &self.state
+    }
+
+    pub fn rank(&self) -> Rank {
+        self.rank
+    }
+
+    pub fn in_force(&self) -> &Arc<Schedule> {
+        &self.in_force
+    }
+
+    /// Takes a checked schedule that outranks ours. It is on disk once the log has passed `logged`.
+    pub fn adopt(&mut self, signed: Arc<SignedSchedule>, logged: u64) {
+        self.rank = signed.schedule.rank();
+        self.tell_at = Some(logged + 1);
+        self.outage.forget_progress();
+        self.gossip.hurry();
+        self.state.schedule = Some(signed);
+        self.in_force = Arc::new(self.state.in_force(&self.world));
+    }
+
+    /// Whether this commit is of a later tick than any that we know of.
+    pub fn is_beyond_frontier(&self, commit: &Commit) -> bool {
+        Some(commit.header.last_tick) > self.outage.frontier().map(|it| it.header.last_tick)
+    }
+
+    /// The commit must be checked, and beyond the frontier.
+    pub fn move_frontier(&mut self, commit: Arc<Commit>) {
+        self.outage.move_frontier(commit);
+    }
+
+    /// Stops the clock if the whole world has been out, or lets it go again. Returns whether the
+    /// schedule in force has changed.
+    pub fn review(&mut self, unix_us: i64) -> bool {
+        let stop = self.outage.review(&self.world, self.state.agreed(&self.world), unix_us);
+        match (self.state.interrupted_at, stop) {
+            (before, after) if before == after => return false,
+            (None, Some(tick)) => {
+                tracing::warn!(%tick, "no region is known to have committed for a long time, so the clock stands still until one has, or until `baton clock resume` or `baton clock catch-up`");
+                self.gossip.hurry();
+            }
+            (_, None) => tracing::info!("the clock is no longer interrupted"),
+            _ => {}
+        }
+        self.state.interrupted_at = stop;
+        self.in_force = Arc::new(self.state.in_force(&self.world));
+        self.tell_at.get_or_insert(0);
+        true
+    }
+
+    pub fn on_up(&mut self, server: ServerId) {
+        self.gossip.on_up(server);
+    }
+
+    pub fn on_news(&mut self, from: ServerId, news: &ClockNews) {
+        self.gossip.on_news(from, news);
+    }
+
+    /// What to tell other servers now. A world whose clock nobody has touched has nothing to tell.
+    pub fn take_news(&mut self, now: Moment) -> Vec<(ServerId, ClockNews)> {
+        self.gossip.take(now, (&self.state, self.rank.id()), self.outage.frontier())
+    }
+
+    /// When [`Clock::take_news`] may have more.
+    pub fn alarm(&self) -> Moment {
+        self.gossip.alarm()
+    }
+
+    pub fn greet_client(&mut self, link: Link, out: &mut dyn Outlet) {
+        if self.clients.insert(link) && self.told != ClockState::default() {
+            out.send(link, &encode(&Response::Clock(self.told.clone())));
+        }
+    }
+
+    pub fn forget_client(&mut self, link: Link) {
+        self.clients.remove(&link);
+    }
+
+    pub fn tell_clients(&mut self, synced: u64, out: &mut dyn Outlet) {
+        if self.tell_at.take_if(|needed| *needed <= synced).is_some() && self.told != self.state {
+            self.told = self.state.clone();
+            let frame = encode(&Response::Clock(self.told.clone()));
+            self.clients.iter().for_each(|link| out.send(*link, &frame));
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! Whom to tell of the clock, and when. Any message may be lost, so a contact is told again until
+//! it says that it holds our schedule. A liar that never says so, or that keeps asking, is sent one
+//! message every [`CLOCK_NEWS_EVERY`].
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use baton_group::ClockNews;
+use baton_protocol::*;
+
+use crate::tuning::CLOCK_NEWS_EVERY;
+
+#[derive(Default)]
+struct Contact {
+    /// The id of the schedule that it last said it holds.
+    holds: Option<Hash>,
+    has_asked: bool,
+    not_before: Moment,
+}
+
+pub(super) struct Gossip {
+    contacts: BTreeMap<ServerId, Contact>,
+    alarm: Moment,
+}
+
+impl Gossip {
+    pub fn new(contacts: &BTreeSet<ServerId>) -> Self {
+        let contacts = contacts.iter().map(|server| (*server, Contact::default())).collect();
+        Self { contacts, alarm: Moment(0) }
+    }
+
+    pub fn alarm(&self) -> Moment {
+        self.alarm
+    }
+
+    /// There is something new to tell or to ask.
+    pub fn hurry(&mut self) {
+        self.contacts.values_mut().for_each(|contact| contact.not_before = Moment(0));
+        self.alarm = Moment(0);
+    }
+
+    /// The contact may have restarted on another disk.
+    pub fn on_up(&mut self, server: ServerId) {
+        self.contacts.entry(server).and_modify(|contact| *contact = Contact::default());
+        self.alarm = Moment(0);
+    }
+
+    pub fn on_news(&mut self, from: ServerId, news: &ClockNews) {
+        if let Some(contact) = self.contacts.get_mut(&from) {
+            contact.holds = Some(news.holds);
+            contact.has_asked |= news.ask;
+            self.alarm = self.alarm.min(contact.not_before);
+        }
+    }
+
+    pub fn take(
+        &mut self,
+        now: Moment,
+        (state, holds): (&ClockState, Hash),
+        frontier: Option<&Arc<Commit>>,
+    ) -> Vec<(ServerId, ClockNews)> {
+        let mut all = Vec::new();
+        if now < self.alarm {
+            return all;
+        }
+        self.alarm = Moment::NEVER;
+        for (server, contact) in &mut self.contacts {
+            let schedule = state.schedule.clone().filter(|_| contact.holds != Some(holds));
+            let ask = schedule.is_some() || state.interrupted_at.is_some();
+            if (ask || contact.has_asked) && contact.not_before <= now {
+                all.push((
+                    *server,
+                    ClockNews { holds, schedule, frontier: frontier.cloned(), ask },
+                ));
+                (contact.has_asked, contact.not_before) = (false, now + CLOCK_NEWS_EVERY);
+            }
+            if ask || contact.has_asked {
+                self.alarm = self.alarm.min(contact.not_before);
+            }
+        }
+        all
+    }
+}

@@ -1,0 +1,93 @@
+//! Takes schedules from clients and other servers, and has the replicas follow the one in force.
+
+use std::sync::Arc;
+
+use baton_group::{ClockNews, Envelope, Message};
+use baton_protocol::*;
+
+use super::Node;
+
+impl Node {
+    pub fn clock(&self) -> &ClockState {
+        self.clock.state()
+    }
+
+    /// A client's schedule must leave the past alone. Another server's need not, since we may be
+    /// hearing late of what the rest have long been following.
+    pub(super) fn on_submitted(
+        &mut self,
+        now: Moment,
+        link: Link,
+        signed: Arc<SignedSchedule>,
+        out: &mut dyn Outlet,
+    ) {
+        let (new, id) = (&signed.schedule, signed.schedule.id());
+        let Some(unix_us) = self.groups_time(now).filter(|_| id != self.clock.rank().id()) else {
+            return;
+        };
+        let follows = self.clock().check_new(&self.world, new, unix_us);
+        match self.verifier.schedule(&signed).and(follows) {
+            Ok(()) => self.adopt(now, signed),
+            Err(why) => out.send(link, &encode(&Response::ScheduleRefused { id, why })),
+        }
+    }
+
+    pub(super) fn on_clock_news(
+        &mut self,
+        now: Moment,
+        from: ServerId,
+        news: ClockNews,
+    ) -> Result<(), ProofError> {
+        self.clock.on_news(from, &news);
+        if let Some(commit) = news.frontier.filter(|it| self.clock.is_beyond_frontier(it)) {
+            self.verifier.commit(&commit)?;
+            self.clock.move_frontier(commit);
+            self.watch_for_outage(now);
+        }
+        if let Some(signed) = news.schedule.filter(|it| it.schedule.rank() > self.clock.rank()) {
+            self.verifier.schedule(&signed).map_err(|_| ProofError::BadSignature)?;
+            self.adopt(now, signed);
+        }
+        Ok(())
+    }
+
+    fn adopt(&mut self, now: Moment, signed: Arc<SignedSchedule>) {
+        let (number, signers) = (signed.schedule.number(), Vec::from_iter(signed.signers()));
+        tracing::info!(number, ?signers, last_tick = ?signed.schedule.last_tick(), "a new schedule is in force");
+        let logged = self.store.keep_schedule(signed.clone());
+        self.unsealed.must_flush = true;
+        self.clock.adopt(signed, logged);
+        self.watch_for_outage(now);
+        self.follow_clock(now);
+    }
+
+    /// Call it before the replicas' turns whenever their clocks may have jumped, as at a start.
+    pub(super) fn watch_for_outage(&mut self, now: Moment) {
+        for head in self.replicas.values().filter_map(|hosted| hosted.replica.head()) {
+            if self.clock.is_beyond_frontier(&head) {
+                self.clock.move_frontier(head);
+            }
+        }
+        if self.groups_time(now).is_some_and(|unix_us| self.clock.review(unix_us)) {
+            self.follow_clock(now);
+        }
+    }
+
+    fn follow_clock(&mut self, now: Moment) {
+        self.peers.note_new_schedule(now);
+        self.postdated.release();
+        for hosted in self.replicas.values_mut() {
+            hosted.replica.follow(self.clock.in_force().clone());
+            hosted.alarm = Moment(0);
+        }
+    }
+
+    pub(super) fn spread_clock(&mut self, now: Moment) {
+        for (to, news) in self.clock.take_news(now) {
+            // An envelope must name one of its receiver's regions, and any will do.
+            if let Some(region) = self.world.edition().hosted_by(to).next() {
+                self.sender.add([to], Envelope { region, message: Message::Clock(news) });
+            }
+        }
+    }
+}
