@@ -61,6 +61,7 @@ impl Branch {
 
         let mut charter = parent.to_charter();
         charter.parent = Some(Parent { world: parent.id(), tick });
+        charter.start_unix_ms = None;
         charter.name = self.name.unwrap_or(charter.name);
         for path in &self.cards {
             let replaced = Card::read(path)?.replace_in(&mut charter);

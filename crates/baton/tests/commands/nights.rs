@@ -75,7 +75,7 @@ fn goes_on(shell: &Shell, truck: &Value, stood: u64) {
         let listing = shell.json(&format!("snapshot --tick {tick}"));
         assert_eq!(list(&listing["entities"]).len(), PEOPLE + 1);
         let entity = list(&listing["entities"]).iter().find(|it| it["id"] == *truck).cloned();
-        entity.unwrap()["x_m"].as_f64().unwrap()
+        entity.unwrap()["at_m"][0].as_f64().unwrap()
     };
     let before = east_m(stood);
     assert_eq!(shell.json("clock resume")["state"], "running");
