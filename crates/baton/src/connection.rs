@@ -26,7 +26,7 @@ pub struct Identity {
 #[command(next_help_heading = "Connecting")]
 pub struct Connection {
     #[command(flatten)]
-    identity: Identity,
+    pub identity: Identity,
     /// How long to wait for the servers
     #[arg(long, global = true, env = "BATON_TIMEOUT", default_value = "10")]
     #[arg(value_name = "SECONDS", value_parser = parse::seconds)]

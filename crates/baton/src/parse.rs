@@ -2,7 +2,11 @@
 
 mod when;
 
-use std::{path::PathBuf, str::FromStr, time::{Duration, SystemTime}};
+use std::{
+    path::PathBuf,
+    str::FromStr,
+    time::{Duration, SystemTime},
+};
 
 use baton_protocol::{Kind, Point, SPEED_MAX, Velocity};
 use baton_setup::millimetres;

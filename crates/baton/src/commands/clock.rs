@@ -4,7 +4,7 @@ mod draft_file;
 
 use std::{
     fmt,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::ExitCode,
     sync::Arc,
     thread,
@@ -133,7 +133,7 @@ impl Clock {
         }
     }
 
-    fn countersign(&self, client: &Client, file: &PathBuf, only_show: bool) -> Result<ExitCode> {
+    fn countersign(&self, client: &Client, file: &Path, only_show: bool) -> Result<ExitCode> {
         let (world, signed) = (client.world(), draft_file::read(file)?);
         let name = || file.display().to_string();
         match signed.check(world) {
@@ -154,7 +154,7 @@ impl Clock {
 
     fn sign(&self, client: &Client, mut signed: SignedSchedule) -> Result<SignedSchedule> {
         let world = client.world();
-        for key in self.connection.agency_keys()? {
+        for key in self.connection.identity.agency_keys()? {
             match signed.sign(world, &key) {
                 Ok(()) if signed.signatures.len() > world.f() => break,
                 Ok(()) | Err(ScheduleError::NoSeat) => {}

@@ -87,7 +87,7 @@ impl<'a> Player<'a> {
         let fate = match finding {
             Ok((tick, Ok(entity))) => Fate::Applied {
                 tick,
-                wall_time: wall_time(self.client.world().schedule().due_us(tick)),
+                wall_time: wall_time(self.client.schedule().due_us(tick)),
                 entity,
             },
             // It never took effect and never can, so it is safe to send under a new number.

@@ -154,6 +154,7 @@ fn a_branch_during_a_split_has_every_entity_once_and_plays_on() {
     shell.ok(&format!("init-disks {branch}"));
     let recorder = shell.start(&format!("record later -w {branch}"));
     let _up = shell.up(&branch);
+    shell.ok(&format!("clock start -w {branch}"));
     eventually(|| {
         let now = snapshot(&shell, &format!("-w {branch}"));
         assert!(now.keys().eq(before.keys()));
@@ -200,6 +201,7 @@ fn a_branch_is_the_way_out_when_a_group_has_lost_its_disks_and_keys() {
     assert!(branch["parent"]["tick"].as_u64() > Some(closed) && branch["entities"] == 50);
     shell.ok("init-disks new");
     let _up = shell.up("new");
+    shell.ok("clock start -w new");
     shell.ok("send -w new --agency agency-3 spawn person --at 5,5");
     assert_eq!(snapshot(&shell, "-w new").len(), 51);
     let folder = WorldFolder::new(shell.path("new"));

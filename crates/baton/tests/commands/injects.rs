@@ -199,6 +199,7 @@ fn a_row_stays_on_its_machine_until_its_time_and_its_cue_and_a_branch_plays_it_a
     shell.ok(&format!("branch kept again --world . --at {}", cued - 1));
     shell.ok("init-disks again");
     let _up = shell.up("again");
+    shell.ok("clock start -w again");
     assert_eq!(report(&shell, "-w again")["3"]["state"], "awaits_cue");
     shell.ok("inject list.csv -w again --cue 3");
     assert!(shell.start("inject list.csv -w again").line().contains("Cued"));

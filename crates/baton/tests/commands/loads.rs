@@ -141,6 +141,7 @@ fn a_world_on_one_machine_is_loaded_as_it_is_made_and_an_export_can_be_loaded() 
     write_features(&shell, "engine.geojson", &[engine()]);
     shell.ok(&init("first", "agency-1=engine.geojson"));
     let (up, _) = shell.up("first");
+    shell.ok("clock start -w first");
     shell.ok("record kept -w first --until 2");
     assert!(up.end("TERM").success());
     shell.ok("export kept start.parquet --from 0 --to 0");
