@@ -10,6 +10,8 @@ use crate::tuning::{
 #[derive(Default)]
 pub(super) struct HedgeBudget {
     spent_bytes: usize,
+    /// The size of the largest recent block.
+    largest: usize,
 }
 
 impl HedgeBudget {
@@ -18,11 +20,30 @@ impl HedgeBudget {
     pub fn on_block(&mut self, bytes: usize, copies: usize) {
         let bytes = bytes.max(HEDGE_BLOCK_BYTES_LEAST);
         self.spent_bytes = (self.spent_bytes + copies * bytes).saturating_sub(bytes / HEDGE_SHARE);
-        // Once a crowd has passed, its debt would take hours of small blocks to repay.
-        self.spent_bytes = self.spent_bytes.min(HEDGE_BURST_BYTES + HEDGE_DEBT_BLOCKS_MAX * bytes);
+        // Once a crowd has passed, its debt would take hours of small blocks to repay. But one small
+        // block among its large ones does not show that it has.
+        self.largest = bytes.max(self.largest - self.largest / HEDGE_DEBT_BLOCKS_MAX);
+        self.spent_bytes =
+            self.spent_bytes.min(HEDGE_BURST_BYTES + HEDGE_DEBT_BLOCKS_MAX * self.largest);
     }
 
     pub fn is_used_up(&self) -> bool {
         self.spent_bytes >= HEDGE_BURST_BYTES
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crowds_debt_outlasts_a_few_small_blocks_and_not_the_crowd() {
+        let mut budget = HedgeBudget::default();
+        budget.on_block(1 << 20, 3);
+        (0..4).for_each(|_| budget.on_block(0, 0));
+        (0..8).for_each(|_| budget.on_block(1 << 20, 0));
+        assert!(budget.is_used_up());
+        (0..120).for_each(|_| budget.on_block(0, 0));
+        assert!(!budget.is_used_up());
     }
 }
