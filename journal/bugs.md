@@ -595,11 +595,14 @@ Four tests of seeds and one drill failed in the same run, which `27cd024` and `5
 - **Fix.** That thread holds the room, and hands it to the task that waits for the answers.
 - **Test.** `a_batch_keeps_its_room_until_it_has_ended_though_its_caller_hangs_up_at_once`.
 
-## A longer route is taken for a queue (not fixed)
+## A longer route was taken for a queue
 
 - **Cause.** The queue is the rise in delay over the minimum of the last 10 to 20 s, and a new route raises the delay just as a queue does.
-- **Why it stays.** A shorter memory would take a standing queue for the route, and so would forgetting the minimum whenever slowing down does not help, since
-  the queue may be a sibling server's. Either needs measuring on full links first. [`limits.md`](../docs/limits.md#connections) states it.
+- **Not the fix.** A shorter memory would take a standing queue for the route, and so would forgetting the minimum whenever slowing down does not help, since
+  the queue may be a sibling server's.
+- **Fix.** A rise of more than any honest sender keeps, which stays level for a second, is the route. If that was wrong, the first shorter delay corrects it.
+  A rise of under 40 ms still slows large flows for 10 to 20 s, as [`limits.md`](../docs/limits.md#connections) says.
+- **Test.** `a_longer_route_is_taken_for_a_queue_for_only_a_second`, on made-up delays. No drill changes a route.
 
 ## The test of the order of writes and syncs failed on a busy disk
 

@@ -20,6 +20,11 @@ const ROUND_LEAST: Duration = Duration::from_millis(50);
 const ROUND_MAX: Duration = Duration::from_millis(500);
 /// The shortest delay is forgotten after one or two of these, since routes change and clocks drift.
 const MEMORY: Duration = Duration::from_secs(10);
+/// No honest sender keeps a longer queue than this.
+pub const QUEUE_KEPT_MAX: Duration = Duration::from_millis(40);
+/// So a longer one drains, or else it swings with the ticks' bursts and with lost packets. A delay that
+/// stays within half of that for this long is no queue, but a longer route.
+const STEADY_FOR: Duration = Duration::from_secs(1);
 
 /// What is known of a queue.
 #[derive(Clone, Copy, Debug)]
@@ -82,6 +87,29 @@ impl Lowest {
     }
 }
 
+/// The latest delays, as far back as they are close together.
+#[derive(Default)]
+struct Level {
+    since: Moment,
+    range: Option<(i64, i64)>,
+}
+
+impl Level {
+    /// Returns the lowest of them, once they have lasted for `STEADY_FOR`.
+    fn note(&mut self, now: Moment, delay: i64) -> Option<i64> {
+        let wider = self.range.map(|(low, high)| (low.min(delay), high.max(delay)));
+        self.range = wider.filter(|(low, high)| micros(high - low) < QUEUE_KEPT_MAX / 2);
+        if self.range.is_none() {
+            *self = Self { since: now, range: Some((delay, delay)) };
+        }
+        self.range.filter(|_| now - self.since >= STEADY_FOR).map(|(low, _)| low)
+    }
+}
+
+fn micros(count: i64) -> Duration {
+    Duration::from_micros(count.max(0) as u64)
+}
+
 #[derive(Default)]
 pub struct Delay {
     /// The `sent` of the other's last stamp, and when that arrived.
@@ -89,6 +117,7 @@ pub struct Delay {
     /// The first difference between the clocks. Delays count from it, so that they do not wrap round.
     offset: Option<u32>,
     shortest: Lowest,
+    level: Level,
     quickest: Lowest,
     round: Duration,
     /// The queues that the last few stamps met on their way here, newest first.
@@ -108,7 +137,13 @@ impl Delay {
         let difference = (arrived.0 as u32).wrapping_sub(stamp.sent);
         let delay =
             i64::from(difference.wrapping_sub(*self.offset.get_or_insert(difference)) as i32);
-        let queue = Duration::from_micros((delay - self.shortest.note(now, delay)) as u64);
+        let mut shortest = self.shortest.note(now, delay);
+        let level = self.level.note(now, delay);
+        if let Some(level) = level.filter(|level| micros(level - shortest) > QUEUE_KEPT_MAX) {
+            (self.shortest, self.quickest) = Default::default();
+            shortest = self.shortest.note(now, level);
+        }
+        let queue = micros(delay - shortest);
         let recent = self.inward.iter().take_while(|(at, _)| now - *at < ROUND_LEAST).count();
         self.inward.truncate(recent.clamp(1, SAMPLES - 1));
         self.inward.push_front((now, queue));
@@ -116,7 +151,7 @@ impl Delay {
         if stamp.queue.is_some() {
             let round_trip = (arrived.0 as u32).wrapping_sub(stamp.echo);
             let quickest = self.quickest.note(now, round_trip.into());
-            self.round = Duration::from_micros(quickest as u64) + 2 * STAMP_EVERY;
+            self.round = micros(quickest) + 2 * STAMP_EVERY;
         }
     }
 
@@ -195,6 +230,32 @@ mod tests {
                 assert_eq!(a.outward().unwrap().round, 100 * MS);
                 assert_eq!(a.inward().unwrap().queue, Duration::ZERO);
             }
+        }
+    }
+
+    /// The queue that is believed after each of 40 stamps, 50 ms apart, that take so much longer than the first.
+    fn believed(extra_ms: impl Fn(u32) -> u32) -> Vec<u128> {
+        let (mut a, mut b) = (Delay::default(), Delay::default());
+        pass(&mut a, &mut b, (Moment(1_000_000), Moment(1_015_000)));
+        let queues = (0..40).map(|n| {
+            let sent = Moment(2_000_000) + 50 * n * MS;
+            pass(&mut a, &mut b, (sent, sent + (15 + extra_ms(n)) * MS));
+            b.inward().unwrap().queue.as_millis()
+        });
+        queues.collect()
+    }
+
+    #[test]
+    fn a_longer_route_is_taken_for_a_queue_for_only_a_second() {
+        let queues = believed(|n| 60 + n % 5);
+        assert!(queues[1..20].iter().all(|it| *it >= 60) && queues[21..].iter().all(|it| *it < 5));
+    }
+
+    #[test]
+    fn a_queue_that_swings_or_grows_or_that_honest_senders_keep_is_not_taken_for_a_route() {
+        let cases: [fn(u32) -> u32; 3] = [|n| 60 + n % 5 * 6, |n| 60 + n * 3 / 2, |_| 40];
+        for extra_ms in cases {
+            assert!(believed(extra_ms)[1..].iter().all(|it| *it >= 40));
         }
     }
 
