@@ -11,7 +11,7 @@ pub const PEER_FRAME_BYTES_MAX: usize = 16 << 20;
 pub const CLIENT_FRAME_BYTES_MAX: usize = 1 << 20;
 
 /// A server is handed more bulk only while less than this is queued on its link. The rest waits as
-/// messages, which can still be overtaken.
+/// messages, which can still be overtaken. A message or block that is this long by itself is heavy.
 pub const BULK_ROOM_BYTES: usize = 64 << 10;
 
 /// The other end of a connection, as proven by its key.
@@ -81,6 +81,21 @@ pub trait Outlet {
     /// Bytes of bulk queued for `to` and not yet taken by the network.
     fn backlog(&self, to: Link) -> usize;
 
+    /// Queues a long frame of bulk, which ordinary frames may overtake. It overtakes nothing itself.
+    fn send_heavy(&mut self, to: Link, frame: &[u8]) {
+        self.send(to, frame);
+    }
+
+    /// The part of the backlog that an ordinary frame would overtake.
+    fn heavy_backlog(&self, _to: Link) -> usize {
+        0
+    }
+
+    /// The part that it would wait for.
+    fn ordinary_backlog(&self, to: Link) -> usize {
+        self.backlog(to) - self.heavy_backlog(to)
+    }
+
     /// Asks that no more of this class be read from a link before the next step. What is sent then
     /// waits in the sockets, and takes none of our memory.
     fn pause(&mut self, _from: Link, _class: Class) {}
@@ -88,7 +103,7 @@ pub trait Outlet {
     /// Hangs up. A `Down` follows, and a link between servers is then dialled again.
     fn close(&mut self, _link: Link) {}
 
-    /// Says that what was just queued for a client is part of a download. That can wait, so it is sent
+    /// Says that the heavy frame just queued for a client is part of a download. That can wait, so it is sent
     /// at a pace which starts low.
     fn note_download(&mut self, _to: Link) {}
 

@@ -50,6 +50,15 @@ impl FramePacker {
     }
 }
 
+impl PackedBlock {
+    /// A frame of only this block, which stands alone.
+    pub fn frame(&self, world: &World) -> Vec<u8> {
+        let mut frame = Vec::new();
+        FramePacker::without_memory().pack_blocks(world, std::slice::from_ref(self), &mut frame);
+        frame
+    }
+}
+
 impl FrameUnpacker {
     /// Reads a server's next frame, whether it is packed or plain.
     pub fn responses(&mut self, world: &World, frame: &[u8]) -> Result<Vec<Response>, FrameError> {

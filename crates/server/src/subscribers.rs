@@ -12,8 +12,8 @@ use bytes::Bytes;
 
 use crate::{
     store::Store,
-    traffic::{Payer, Shares, Task},
-    tuning::{CLIENT_ROOM_BYTES, RECENT_TICKS},
+    traffic::{Mark, Payer, Shares, Task},
+    tuning::RECENT_TICKS,
 };
 
 type Subscriber = (Link, RegionId);
@@ -33,6 +33,8 @@ struct Subscription {
     /// even when they are sent late. Otherwise a subscriber that fell behind a busy region could
     /// never catch up.
     began: Tick,
+    /// Its last heavy block, which the next must not overtake.
+    behind: Mark,
     /// Whether the last block that it was sent or offered was heavy.
     is_heavy: bool,
 }
@@ -51,16 +53,10 @@ impl Subscription {
         Some(if is_old { Payer::Answers(agency) } else { Payer::Ticks(agency) })
     }
 
-    /// Its next block is sent only while less than this is queued for its client. A stampede's blocks
-    /// thus leave most of the room to the other regions, and hold those up by about one block.
-    fn room(self) -> usize {
-        if self.is_heavy { BULK_ROOM_BYTES } else { CLIENT_ROOM_BYTES }
-    }
-
     /// What is left once the block that ends with this tick has been sent.
-    fn after(self, last_tick: Tick) -> Option<Self> {
+    fn after(self, last_tick: Tick, behind: Mark) -> Option<Self> {
         let owed = Owed::AllFrom(last_tick.next());
-        matches!(self.owed, Owed::AllFrom(_)).then_some(Self { owed, ..self })
+        matches!(self.owed, Owed::AllFrom(_)).then_some(Self { owed, behind, ..self })
     }
 }
 
@@ -83,6 +79,11 @@ impl Subscribers {
         self.sender.flush_all(out);
     }
 
+    /// Sends a client some other long frame, which blocks may overtake.
+    pub fn send_heavy(&mut self, to: Link, frame: &[u8], out: &mut dyn Outlet) {
+        self.sender.send_heavy(to, frame, out);
+    }
+
     /// `tip` is the region's newest tick.
     pub fn subscribe(
         &mut self,
@@ -95,7 +96,7 @@ impl Subscribers {
         self.place(
             now,
             subscriber,
-            Some(Subscription { owed, began: tip, is_heavy: false }),
+            Some(Subscription { owed, began: tip, behind: Mark::default(), is_heavy: false }),
             tip,
             shares,
         );
@@ -146,14 +147,14 @@ impl Subscribers {
         let parcel = Parcel::with_packed(block, events);
         level.retain(|link, owed| {
             let Some(payer) = owed.payer(*link) else { return false };
-            owed.is_heavy = parcel.size >= BULK_ROOM_BYTES;
+            owed.is_heavy = parcel.is_heavy();
             if (first_tick..=last_tick).contains(&owed.next())
-                && self.sender.backlog(*link, out) < owed.room()
+                && self.sender.has_room(*link, owed.behind, owed.is_heavy, out)
                 && shares.is_solvent(now, payer)
             {
-                let bytes = self.sender.send(*link, &parcel, out);
+                let (bytes, mark) = self.sender.send(*link, &parcel, out);
                 shares.charge(now, payer, Work::micros(3) + Work::bytes(bytes));
-                let Some(left) = owed.after(last_tick) else { return false };
+                let Some(left) = owed.after(last_tick, mark) else { return false };
                 *owed = left;
             }
             if owed.next() <= last_tick {
@@ -178,17 +179,21 @@ impl Subscribers {
         // The subscription may have ended or changed since its task was put in line.
         let owed = self.behind.get(&subscriber).filter(|owed| owed.payer(link) == Some(payer));
         let Some(&owed) = owed else { return };
-        if self.sender.backlog(link, out) >= owed.room() {
+        if !self.sender.has_room(link, owed.behind, owed.is_heavy, out) {
             return shares.block(now, payer, Task::Block(link, region));
         }
         let (left, making, bytes) = match store.block_at(region, owed.next()) {
             Ok(block) => {
-                let (left, parcel) = (owed.after(block.header().last_tick), Parcel::from(block));
-                let is_heavy = parcel.size >= BULK_ROOM_BYTES;
-                let left = left.map(|left| Subscription { is_heavy, ..left });
+                let (last_tick, parcel) = (block.header().last_tick, Parcel::from(block));
                 let packing = if out.carries_packed(link) { parcel.size } else { 0 };
                 let making = Work::bytes(parcel.size) + Work::unpacking(packing);
-                (left, making, self.sender.send(link, &parcel, out))
+                let owed = Subscription { is_heavy: parcel.is_heavy(), ..owed };
+                if self.sender.has_room(link, owed.behind, owed.is_heavy, out) {
+                    let (bytes, mark) = self.sender.send(link, &parcel, out);
+                    (owed.after(last_tick, mark), making, bytes)
+                } else {
+                    (Some(owed), making, 0)
+                }
             }
             Err(why) => {
                 let frame = encode(&Response::Unavailable { region, topic: Topic::Blocks, why });

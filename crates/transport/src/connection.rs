@@ -132,8 +132,6 @@ pub struct Connection {
     /// Whether anything has been read from it: ever, and since the last sweep.
     began: bool,
     heard: bool,
-    /// How many sweeps have seen the frame that is arriving.
-    frame_sweeps: u32,
     idle_sweeps: u32,
     /// Sweeps since we last heard from the other end or, until the link is up, since the connection
     /// began.
@@ -177,7 +175,6 @@ impl Connection {
             hung_up: false,
             began: false,
             heard: false,
-            frame_sweeps: 0,
             idle_sweeps: 0,
             silent_sweeps: 0,
         }
@@ -279,7 +276,6 @@ impl Connection {
         let (mut reader, mut is_astray) = (self.session.reader(), false);
         while let Ok(bytes @ [_, ..]) = reader.fill_buf() {
             self.inbox.take_in(bytes, limit, |frame| {
-                self.frame_sweeps = 0;
                 is_astray |= has_classes && Class::of(link, &frame) != self.class;
                 events.extend((!is_astray).then_some(LinkEvent::Frame(link, frame)));
             })?;
@@ -295,9 +291,11 @@ impl Connection {
         Some((stamp, self.arrived.filter(|_| is_last)))
     }
 
-    /// Whether it has as much bulk as a server hands to a connection.
-    pub fn is_full(&self) -> bool {
-        self.class == Class::Bulk && self.backlog() >= BULK_ROOM_BYTES
+    /// What a server waits for before it hands over more: whether there is room for ordinary bulk, and
+    /// whether the heavy frames have left.
+    pub fn room(&self) -> [bool; 2] {
+        let heavy = self.heavy_backlog();
+        [self.class == Class::Votes || self.backlog() - heavy < BULK_ROOM_BYTES, heavy == 0]
     }
 
     /// What is queued and not yet encrypted.
@@ -314,17 +312,21 @@ impl Connection {
         self.outbox.len() + self.unsent
     }
 
-    /// The memory taken by the frame that is arriving.
+    pub fn heavy_backlog(&self) -> usize {
+        self.outbox.heavy_len()
+    }
+
+    /// The memory taken by the frames that are arriving.
     pub fn partial_bytes(&self) -> usize {
         self.inbox.capacity()
     }
 
     pub fn partial_age(&self) -> u32 {
-        self.frame_sweeps
+        self.inbox.age()
     }
 
-    pub fn queue(&mut self, frame: &[u8]) {
-        self.outbox.push(frame);
+    pub fn queue(&mut self, frame: &[u8], push: fn(&mut Outbox, &[u8])) {
+        push(&mut self.outbox, frame);
         self.idle_sweeps = 0;
     }
 
@@ -357,7 +359,7 @@ impl Connection {
                 self.unsent = self.session.writer().write_vectored(&frames)?;
                 self.outbox.advance(self.unsent);
                 at_most -= self.unsent;
-                self.has_download &= self.outbox.len() > 0;
+                self.has_download &= self.outbox.heavy_len() > 0;
             }
             match self.session.write_tls(&mut self.socket) {
                 Ok(0) => return Err(Ending::Closed),
@@ -372,7 +374,7 @@ impl Connection {
     /// `is_second` says that it carries the bulk between two servers.
     pub fn sweep(&mut self, is_second: bool) -> Result<(), Ending> {
         let heard = std::mem::take(&mut self.heard) || self.readable;
-        self.frame_sweeps += u32::from(self.inbox.capacity() > 0);
+        self.inbox.sweep();
         self.silent_sweeps += 1;
         let (patience, ending) = match self.phase {
             Phase::Stranger { .. } => (bounds::HANDSHAKE_SWEEPS_MAX, Ending::SlowHandshake),

@@ -31,6 +31,7 @@ use crate::{
     clock::steady,
     connection::{Connection, Ending},
     dial::Dial,
+    frames::Outbox,
     knock::Knocks,
     pace::Pace,
     passive_links::PassiveLinks,
@@ -102,8 +103,8 @@ pub struct Endpoint {
     next_write: Moment,
     /// The pace of all the bulk that crosses our agency's link.
     uplink: Pace,
-    /// The pace of clients' downloads, within that.
-    downloads: Pace,
+    /// Within that, the paces of heavy frames: of those that are news, and of clients' downloads.
+    heavy: [Pace; 2],
     turns: Turns,
     own_link: OwnLink,
     /// Whether a connection that was full has room again, which ends a poll.
@@ -161,8 +162,8 @@ impl Endpoint {
             paths: BTreeMap::new(),
             held: BTreeSet::new(),
             next_write: Moment::NEVER,
-            uplink: Pace::new(bounds::UPLINK_LEAST),
-            downloads: Pace::for_downloads(bounds::UPLINK_LEAST),
+            uplink: Pace::for_all(bounds::UPLINK_LEAST),
+            heavy: [Pace::new, Pace::for_downloads].map(|new| new(bounds::UPLINK_LEAST)),
             turns: Turns::default(),
             own_link: OwnLink::new(),
             has_made_room: false,
@@ -245,6 +246,35 @@ impl Endpoint {
         }
     }
 
+    fn queue(&mut self, to: Link, frame: &[u8], push: fn(&mut Outbox, &[u8])) {
+        let longest = match (self.me, to) {
+            (Party::Agency(_), _) => CLIENT_FRAME_BYTES_MAX,
+            (_, Link::Server(server)) => bounds::server_frame_bytes(Party::Server(server)),
+            (_, Link::Client { agency, .. }) => bounds::server_frame_bytes(Party::Agency(agency)),
+        };
+        let Some(&token) = self.links.get(&to) else { return };
+        // Skipping a frame would leave the other end with a gap that it cannot know of.
+        if frame.len() > longest {
+            return self.end(token, Ending::TooLongToSend(frame.len()));
+        } else if !self.has_room(to) {
+            return self.end(token, Ending::NotReading);
+        }
+        let Some(token) = self.token_of(to, Class::of(to, frame)) else {
+            let Link::Server(server) = to else { return };
+            self.paths.entry(server).and_modify(|path| push(&mut path.early, frame));
+            return;
+        };
+        let connection = self.connections.get_mut(&token).expect("a link has its connection");
+        connection.queue(frame, push);
+        line_up(token, connection, &mut self.limits, &mut self.write_line);
+        if matches!(to, Link::Client { .. }) {
+            self.queued_for_clients += frame.len();
+            if self.queued_for_clients >= bounds::CLIENTS_CHECK_BYTES {
+                self.evict_hoarding_clients();
+            }
+        }
+    }
+
     /// The connection on which a link carries this class, if that is up.
     fn token_of(&self, link: Link, class: Class) -> Option<Token> {
         match (self.path_of(link), class) {
@@ -301,32 +331,11 @@ impl Outlet for Endpoint {
     }
 
     fn send(&mut self, to: Link, frame: &[u8]) {
-        let longest = match (self.me, to) {
-            (Party::Agency(_), _) => CLIENT_FRAME_BYTES_MAX,
-            (_, Link::Server(server)) => bounds::server_frame_bytes(Party::Server(server)),
-            (_, Link::Client { agency, .. }) => bounds::server_frame_bytes(Party::Agency(agency)),
-        };
-        let Some(&token) = self.links.get(&to) else { return };
-        // Skipping a frame would leave the other end with a gap that it cannot know of.
-        if frame.len() > longest {
-            return self.end(token, Ending::TooLongToSend(frame.len()));
-        } else if !self.has_room(to) {
-            return self.end(token, Ending::NotReading);
-        }
-        let Some(token) = self.token_of(to, Class::of(to, frame)) else {
-            let Link::Server(server) = to else { return };
-            self.paths.entry(server).and_modify(|path| path.early.push(frame));
-            return;
-        };
-        let connection = self.connections.get_mut(&token).expect("a link has its connection");
-        connection.queue(frame);
-        line_up(token, connection, &mut self.limits, &mut self.write_line);
-        if matches!(to, Link::Client { .. }) {
-            self.queued_for_clients += frame.len();
-            if self.queued_for_clients >= bounds::CLIENTS_CHECK_BYTES {
-                self.evict_hoarding_clients();
-            }
-        }
+        self.queue(to, frame, Outbox::push);
+    }
+
+    fn send_heavy(&mut self, to: Link, frame: &[u8]) {
+        self.queue(to, frame, Outbox::push_heavy);
     }
 
     fn pause(&mut self, from: Link, class: Class) {
@@ -348,9 +357,16 @@ impl Outlet for Endpoint {
         }
     }
 
+    fn heavy_backlog(&self, to: Link) -> usize {
+        match self.token_of(to, Class::Bulk) {
+            Some(token) => self.connections[&token].heavy_backlog(),
+            None => self.path_of(to).map_or(0, |path| path.early.heavy_len()),
+        }
+    }
+
     fn note_download(&mut self, to: Link) {
         if let Some(&token) = self.links.get(&to) {
-            self.connections.entry(token).and_modify(|it| it.has_download = it.plain_bytes() > 0);
+            self.connections.entry(token).and_modify(|it| it.has_download = it.heavy_backlog() > 0);
         }
     }
 

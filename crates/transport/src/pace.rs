@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use baton_protocol::{Moment, Now};
 
-use crate::delay::Sighting;
+use crate::delay::{QUEUE_KEPT_MAX, Sighting};
 
 /// The target is this many seconds, plus the time that `OWN_BYTES` take at the flow's rate, up to
 /// `TARGET_MAX`.
 const TARGET: f64 = 0.004;
 const OWN_BYTES: f64 = 8_000.0;
-const TARGET_MAX: f64 = 0.040;
+const TARGET_MAX: f64 = QUEUE_KEPT_MAX.as_secs_f64();
 /// A flow that has not met a queue may send this many bytes a second, or `HEADROOM` times what it has
 /// lately used. The second lets a tick's bytes leave in a small part of the tick.
 const START: f64 = 6e6;
@@ -53,6 +53,7 @@ const REST_EVERY_US: i64 = 5_000_000;
 pub struct Pace {
     start: f64,
     headroom: f64,
+    target_least: f64,
     /// In bytes a second: the least rate, what the path is thought to carry, and what was lately sent.
     least: f64,
     rate: f64,
@@ -72,6 +73,7 @@ impl Pace {
             least: least_bytes_per_s as f64,
             start: START,
             headroom: HEADROOM,
+            target_least: TARGET,
             rate: START,
             used: 0.0,
             brake: 1.0,
@@ -80,6 +82,12 @@ impl Pace {
             updated: Moment(0),
             over_target: None,
         }
+    }
+
+    /// For several flows together, each of which has a pace of its own. It has the highest target, so
+    /// that a large flow, ours or a sibling server's, gives way before it holds our small ones back.
+    pub fn for_all(least_bytes_per_s: usize) -> Self {
+        Self { target_least: TARGET_MAX, ..Self::new(least_bytes_per_s) }
     }
 
     pub fn for_downloads(least_bytes_per_s: usize) -> Self {
@@ -95,14 +103,15 @@ impl Pace {
         (self.used, self.updated) = (self.used * (-elapsed / LATELY).exp(), now.steady);
 
         let round = round.as_secs_f64();
-        let target = (TARGET + OWN_BYTES / self.used.max(1.0)).min(TARGET_MAX);
+        let target = (self.target_least + OWN_BYTES / self.used.max(1.0)).min(TARGET_MAX);
         let error = (target - queue.as_secs_f64()) / round;
         if error < 0.0 {
             self.over_target = Some(now.steady);
         }
         if error < -0.25 && !self.is_cut {
-            // Headroom is only a guess, and the guess was wrong.
-            self.rate = self.rate.min(self.used);
+            // Headroom is only a guess, and the guess was wrong. But a small flow keeps some, or one
+            // spike that others had caused would leave it behind for seconds.
+            self.rate = self.rate.min(self.used + OWN_BYTES / round);
         }
         self.is_cut = error < -0.25 || (self.is_cut && error < 0.0);
         let calm = self.over_target.map_or(f64::MAX, |at| (now.steady - at).as_secs_f64() / round);

@@ -52,6 +52,20 @@ fn votes_overtake_bulk_and_are_read_while_bulk_is_paused() {
 }
 
 #[test]
+fn ordinary_bulk_overtakes_a_heavy_frame_that_is_on_its_way() {
+    let (_, mut low, mut high) = Stage::linked_servers();
+    let frames = [1, 10 << 20, 2].map(|length| vec![Class::BULK_MARK; length]);
+    low.endpoint.send(S1, &frames[0]);
+    low.endpoint.send_heavy(S1, &frames[1]);
+    until(&mut [&mut low, &mut high], |all| all[1].frames().len() == 1);
+    assert!(low.endpoint.heavy_backlog(S1) > 0);
+    low.endpoint.send(S1, &frames[2]);
+    until(&mut [&mut low, &mut high], |all| all[1].frames().len() == 3);
+    assert!(high.frames() == [&frames[0], &frames[2], &frames[1]]);
+    assert_eq!(low.endpoint.backlog(S1), 0);
+}
+
+#[test]
 fn a_link_that_is_closed_loses_both_its_connections_and_comes_back_with_both() {
     let (_, mut low, mut high) = Stage::linked_servers();
     for round in 0..4 {
@@ -76,7 +90,7 @@ fn a_download_starts_slowly_and_arrives_whole() {
     let (stage, mut server) = Stage::listening(1);
     let (mut client, link) = stage.client_of(&mut server, 0);
     let (began, chunk) = (now().steady, vec![7; 2 << 20]);
-    server.endpoint.send(link, &chunk);
+    server.endpoint.send_heavy(link, &chunk);
     server.endpoint.note_download(link);
     until(&mut [&mut client, &mut server], |all| !all[0].events.is_empty());
     // Anything else of this length takes under 200 ms. A slow machine only makes it longer.

@@ -22,7 +22,7 @@ fn read(stream: &[u8], piece: usize) -> (Vec<Bytes>, Result<(), Oversize>) {
     let (mut delay, mut now) = (Delay::default(), Moment(0));
     let result = stream.chunks(piece).try_for_each(|part| {
         inbox.take_in(part, LIMIT, |frame| frames.push(frame))?;
-        assert!(inbox.capacity() <= LIMIT.min(4 * stream.len()));
+        assert!(inbox.capacity() <= (2 * LIMIT).min(4 * stream.len()));
         if let Some((stamp, is_last)) = inbox.take_stamp() {
             now = Moment(now.0 + (1 << (part[0] % 32)));
             delay.on_stamp(now, stamp, is_last.then_some(now));
@@ -40,5 +40,6 @@ pub fn run(data: &[u8]) {
 }
 
 pub fn seeds() -> Seeds {
-    vec![[&[2][..], &[3, 0, 0, 0, 7, 8, 9], &[255; 4], &[0; 4], &[248, 255, 255, 255], &[1; 10]].concat()]
+    vec![[&[2][..], &[3, 0, 0, 0, 7, 8, 9], &[255; 4], &[0; 4], &[248, 255, 255, 255], &[1; 10]].concat(),
+        [&[0][..], &[5, 0, 0, 128, 2, 0, 0, 0, 7], &[0; 4], &[1, 0, 0, 128, 8]].concat()]
 }

@@ -110,9 +110,11 @@ impl Node {
             _ => None,
         })?;
         let frame = encode(&response);
-        out.send(link, &frame);
         if matches!(response, Response::Chunk(_)) {
+            self.subscribers.send_heavy(link, &frame, out);
             out.note_download(link);
+        } else {
+            out.send(link, &frame);
         }
         self.shares.charge_bytes(now, payer, frame.len());
         Some(work + Work::micros(looks))

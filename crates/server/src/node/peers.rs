@@ -142,7 +142,7 @@ impl Node {
         // History waits until all other bulk has gone. What is needed for a vote takes its turn.
         let backlog = match payer {
             Payer::History(_) => self.sender.backlog(to, out),
-            _ => out.backlog(Link::Server(to)),
+            _ => out.ordinary_backlog(Link::Server(to)),
         };
         let is_ready = |request: &Envelope| {
             matches!(request.message, Message::Head { .. })

@@ -6,6 +6,11 @@ use std::{cell::OnceCell, collections::BTreeMap, sync::Arc};
 use baton_protocol::*;
 use bytes::Bytes;
 
+use crate::{
+    traffic::{HeavyLane, Mark},
+    tuning::CLIENT_ROOM_BYTES,
+};
+
 /// A block, in whichever forms its subscribers have needed so far.
 pub(super) struct Parcel {
     block: CertifiedBlock,
@@ -26,6 +31,10 @@ impl Parcel {
         let packed = PackedBlock::of_true_events(block.commit.clone(), events).into();
         Self { packed, ..block.into() }
     }
+
+    pub fn is_heavy(&self) -> bool {
+        self.size >= BULK_ROOM_BYTES
+    }
 }
 
 #[derive(Default)]
@@ -40,31 +49,41 @@ pub(super) struct BlockSender {
     world: Arc<World>,
     packers: BTreeMap<Link, FramePacker>,
     pending: BTreeMap<Link, Pending>,
+    lanes: BTreeMap<Link, HeavyLane>,
     frame: Vec<u8>,
 }
 
 impl BlockSender {
     pub fn new(world: Arc<World>) -> Self {
-        let (packers, pending, frame) = Default::default();
-        Self { world, packers, pending, frame }
+        let (packers, pending, lanes, frame) = Default::default();
+        Self { world, packers, pending, lanes, frame }
     }
 
-    /// The bytes for a client that the network has yet to take.
-    pub fn backlog(&self, to: Link, out: &dyn Outlet) -> usize {
-        out.backlog(to) + self.pending.get(&to).map_or(0, |pending| pending.bytes)
+    /// Whether a block may go now, if it must stay behind this mark. So a region has only one heavy
+    /// block queued, and that takes none of the room for ordinary ones.
+    pub fn has_room(&self, to: Link, behind: Mark, is_heavy: bool, out: &dyn Outlet) -> bool {
+        let queued = if is_heavy { out.backlog(to) } else { out.ordinary_backlog(to) };
+        self.lanes.get(&to).is_none_or(|lane| lane.has_left(behind, to, out))
+            && queued + self.pending.get(&to).map_or(0, |it| it.bytes) < CLIENT_ROOM_BYTES
     }
 
-    /// Returns how many bytes it will take on the link, if nothing of its commit is saved.
-    pub fn send(&mut self, to: Link, parcel: &Parcel, out: &mut dyn Outlet) -> usize {
+    /// Returns how many bytes it will take on the link, if nothing of its commit is saved, and the
+    /// mark that the region's next block must stay behind.
+    pub fn send(&mut self, to: Link, parcel: &Parcel, out: &mut dyn Outlet) -> (usize, Mark) {
         let Parcel { block, size, packed, plain } = parcel;
         let packed = out
             .carries_packed(to)
             .then(|| packed.get_or_init(|| PackedBlock::new(&self.world, block)))
             .filter(|packed| *size <= unpacked_blocks_max(packed.event_bytes()));
+        let as_plain = || plain.get_or_init(|| encode(&Response::Block(block.clone())));
+        if parcel.is_heavy() {
+            let alone = packed.map(|packed| packed.frame(&self.world));
+            let frame = alone.as_ref().unwrap_or_else(as_plain);
+            return (frame.len(), self.send_heavy(to, frame, out));
+        }
         let Some(packed) = packed else {
-            let frame = plain.get_or_init(|| encode(&Response::Block(block.clone())));
-            self.send_plain(to, frame, out);
-            return frame.len();
+            self.send_plain(to, as_plain(), out);
+            return (as_plain().len(), Mark::default());
         };
         let bytes = packed.event_bytes();
         let is_full = |it: &Pending| it.size + size > unpacked_blocks_max(it.bytes + bytes);
@@ -74,7 +93,12 @@ impl BlockSender {
         let pending = self.pending.entry(to).or_default();
         pending.blocks.push(packed.clone());
         (pending.size, pending.bytes) = (pending.size + size, pending.bytes + bytes);
-        bytes + (size - block.changes.len())
+        (bytes + (size - block.changes.len()), Mark::default())
+    }
+
+    pub fn send_heavy(&mut self, to: Link, frame: &[u8], out: &mut dyn Outlet) -> Mark {
+        self.flush(to, out);
+        self.lanes.entry(to).or_default().send(to, frame, out)
     }
 
     /// Sends a frame after the blocks that are already due to this client.
@@ -100,6 +124,7 @@ impl BlockSender {
     pub fn forget(&mut self, link: Link) {
         self.packers.remove(&link);
         self.pending.remove(&link);
+        self.lanes.remove(&link);
     }
 }
 

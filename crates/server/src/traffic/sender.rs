@@ -10,6 +10,7 @@ use std::{
 use baton_group::{Envelope, Heartbeat, Message, MessageKind};
 use baton_protocol::*;
 
+use super::{HeavyLane, Mark};
 use crate::{
     PeerFrame,
     peer_frame::{self, class_of, packing_cost},
@@ -33,9 +34,15 @@ struct Queued {
     purpose: Option<Purpose>,
 }
 
+/// Messages of one flow keep their order. Flows take turns.
+type Flow = (RegionId, usize);
+
 impl Queued {
-    /// Messages of one flow keep their order. Flows take turns.
-    fn flow(&self) -> (RegionId, usize) {
+    fn is_heavy(&self) -> bool {
+        self.bytes >= BULK_ROOM_BYTES
+    }
+
+    fn flow(&self) -> Flow {
         use MessageKind::*;
         let kind = match MessageKind::from(&self.envelope.message) {
             // A probe's echo is the receipt for the inputs that were forwarded before it.
@@ -51,6 +58,7 @@ struct Peer {
     heartbeat: Option<Heartbeat>,
     votes: Vec<Arc<Envelope>>,
     bulk: Vec<Queued>,
+    /// With what is parked.
     bulk_bytes: usize,
     /// The latest echo for each region that has one in `bulk`, which it will stand in for. It answers
     /// the earlier probes too, and they would all leave in the same round. So probing fills no queue.
@@ -59,6 +67,9 @@ struct Peer {
     handed: usize,
     /// What may still be in the connection's queue, each with the value of `handed` after it.
     leaving: VecDeque<(usize, Purpose)>,
+    lane: HeavyLane,
+    /// The flows that wait for a heavy message of theirs to leave. They have nothing in `bulk`.
+    parked: BTreeMap<Flow, (Mark, Vec<Queued>)>,
 }
 
 impl Peer {
@@ -67,8 +78,13 @@ impl Peer {
         let is_echo = matches!(message, Message::Echo(_));
         if !is_echo || self.echoes.insert(*region, queued.envelope.clone()).is_none() {
             self.bulk_bytes += queued.bytes;
-            self.bulk.push(queued);
+            let parked = self.parked.get_mut(&queued.flow());
+            parked.map_or(&mut self.bulk, |(_, parked)| parked).push(queued);
         }
+    }
+
+    fn queued(&self) -> impl Iterator<Item = &Queued> {
+        self.bulk.iter().chain(self.parked.values().flat_map(|(_, parked)| parked))
     }
 
     /// What to send for something that has been taken from `bulk`.
@@ -83,11 +99,10 @@ impl Peer {
         while self.leaving.pop_front_if(|(end, _)| *end <= left).is_some() {}
     }
 
-    /// Takes about one connection's worth from each flow, with the lightest flows first. So a
-    /// stampede's batches hold up other regions' by one batch, and not by all that have piled up.
+    /// Takes about one connection's worth from each flow, with the lightest flows first. So a busy
+    /// region's messages hold up other regions' by that much, and not by all that have piled up.
     fn take_round(&mut self) -> Vec<Queued> {
         if self.bulk_bytes <= BULK_ROOM_BYTES {
-            self.bulk_bytes = 0;
             return mem::take(&mut self.bulk);
         }
         let mut taken = BTreeMap::new();
@@ -97,9 +112,35 @@ impl Peer {
             *taken += if fits { queued.bytes } else { 0 };
             fits
         }));
-        self.bulk_bytes -= taken.values().sum::<usize>();
         round.sort_by_key(|queued| taken[&queued.flow()]);
         round
+    }
+
+    /// Hands the connection one round, and returns whether there was anything in it.
+    fn send_round(&mut self, to: Link, framer: &mut Framer, out: &mut dyn Outlet) -> bool {
+        self.forget_what_has_left(out.backlog(to));
+        let has_left = |_: &Flow, (mark, _): &mut (Mark, _)| self.lane.has_left(*mark, to, out);
+        self.bulk.extend(self.parked.extract_if(.., has_left).flat_map(|(_, (_, parked))| parked));
+        let round = self.take_round();
+        self.bulk_bytes -= round.iter().map(|it| it.bytes).sum::<usize>();
+        for part in round.chunk_by(|a, b| !a.is_heavy() && !b.is_heavy()) {
+            let envelopes = Vec::from_iter(part.iter().map(|it| self.latest(it)));
+            let (is_packed, is_heavy) = (out.carries_packed(to), part[0].is_heavy());
+            let remembered_by = (!is_heavy).then_some(to);
+            framer.write(is_packed, remembered_by, (Class::Bulk, None, &envelopes), |frame| {
+                self.handed += frame.len();
+                if is_heavy {
+                    let (flow, mark) = (part[0].flow(), self.lane.send(to, frame, out));
+                    let rest = self.bulk.extract_if(.., |it| it.flow() == flow).collect();
+                    self.parked.insert(flow, (mark, rest));
+                } else {
+                    out.send(to, frame);
+                }
+            });
+            let purposes = part.iter().filter_map(|queued| queued.purpose.clone());
+            self.leaving.extend(purposes.map(|purpose| (self.handed, purpose)));
+        }
+        !round.is_empty()
     }
 }
 
@@ -173,7 +214,7 @@ impl Sender {
     pub fn is_on_its_way(&mut self, to: ServerId, request: &Envelope, out: &dyn Outlet) -> bool {
         let Some(peer) = self.peers.get_mut(&to) else { return false };
         peer.forget_what_has_left(out.backlog(Link::Server(to)));
-        let queued = peer.bulk.iter().filter_map(|queued| queued.purpose.as_ref());
+        let queued = peer.queued().filter_map(|queued| queued.purpose.as_ref());
         queued.chain(peer.leaving.iter().map(|(_, it)| it)).any(|purpose| match purpose {
             Purpose::Answers(answered) => **answered == *request,
             Purpose::Stream { from, to } => matches!(&request.message,
@@ -183,13 +224,14 @@ impl Sender {
 
     /// What it costs to look through all that waits for a server.
     pub fn search_cost(&self, to: ServerId) -> Work {
-        Work::micros(self.peers.get(&to).map_or(0, |it| (it.bulk.len() + it.leaving.len()) / 64))
+        let count = |peer: &Peer| peer.queued().count() + peer.leaving.len();
+        Work::micros(self.peers.get(&to).map_or(0, count) / 64)
     }
 
     /// Whether an answer for this region would leave in the next round.
     pub fn has_room_for(&self, to: ServerId, region: RegionId) -> bool {
         let is_answer = |queued: &Queued| matches!(&queued.purpose, Some(Purpose::Answers(it)) if it.region == region);
-        !self.peers.get(&to).is_some_and(|peer| peer.bulk.iter().any(is_answer))
+        !self.peers.get(&to).is_some_and(|peer| peer.queued().any(is_answer))
     }
 
     /// The bulk for a server that the network has yet to take.
@@ -209,28 +251,18 @@ impl Sender {
             let to = Link::Server(server);
             if peer.heartbeat.is_some() || !peer.votes.is_empty() {
                 let votes = (Class::Votes, peer.heartbeat.take(), &peer.votes[..]);
-                self.framer.hand_over(to, votes, out);
+                self.framer.write(out.carries_packed(to), Some(to), votes, |it| out.send(to, it));
                 peer.votes.clear();
             }
-            while !peer.bulk.is_empty()
-                && let backlog @ ..BULK_ROOM_BYTES = out.backlog(to)
-            {
-                peer.forget_what_has_left(backlog);
-                // A frame is read only once it is whole, so a long message gets one of its own.
-                let round = peer.take_round();
-                for part in round.chunk_by(|a, b| a.bytes.max(b.bytes) < BULK_ROOM_BYTES) {
-                    let envelopes = Vec::from_iter(part.iter().map(|it| peer.latest(it)));
-                    let bulk = (Class::Bulk, None, &envelopes[..]);
-                    peer.handed += self.framer.hand_over(to, bulk, out);
-                    let purposes = part.iter().filter_map(|queued| queued.purpose.clone());
-                    peer.leaving.extend(purposes.map(|purpose| (peer.handed, purpose)));
-                }
-            }
+            while peer.bulk_bytes > 0
+                && out.ordinary_backlog(to) < BULK_ROOM_BYTES
+                && peer.send_round(to, &mut self.framer, out)
+            {}
             if peer.bulk_bytes > QUEUE_BYTES_MAX {
                 tracing::warn!(%server, "closing the link to a server that does not read");
                 out.close(to);
                 *peer = Peer::default();
-            } else if !peer.bulk.is_empty() {
+            } else if peer.bulk_bytes > 0 {
                 next = now + BLOCKED_RETRY;
             }
         }
@@ -247,25 +279,22 @@ struct Framer {
 }
 
 impl Framer {
-    /// Returns the frames' bytes.
-    fn hand_over(
+    /// Packed frames stand alone, unless a link remembers them.
+    fn write(
         &mut self,
-        to: Link,
+        is_packed: bool,
+        remembered_by: Option<Link>,
         contents @ (class, heartbeat, envelopes): (Class, Option<Heartbeat>, &[Arc<Envelope>]),
-        out: &mut dyn Outlet,
-    ) -> usize {
-        let (is_packed, mut bytes) = (out.carries_packed(to), 0);
-        let send = |frame: &[u8]| {
-            bytes += frame.len();
-            out.send(to, frame);
-        };
-        if is_packed {
-            let packer = self.packers.entry((to, class)).or_default();
-            PeerFrame::write_packed(&self.world, packer, contents, &mut self.frame, send);
-        } else {
-            peer_frame::write_plain(class, heartbeat, envelopes, &mut self.frame, send);
+        send: impl FnMut(&[u8]),
+    ) {
+        if !is_packed {
+            return peer_frame::write_plain(class, heartbeat, envelopes, &mut self.frame, send);
         }
-        bytes
+        let packer = match remembered_by {
+            Some(link) => self.packers.entry((link, class)).or_default(),
+            None => &mut FramePacker::without_memory(),
+        };
+        PeerFrame::write_packed(&self.world, packer, contents, &mut self.frame, send);
     }
 }
 

@@ -125,24 +125,45 @@ fn new_blocks_do_not_count_even_when_a_subscriber_gets_them_late() {
 }
 
 #[test]
-fn a_heavy_block_waits_for_a_client_whose_link_is_busy_and_a_light_one_does_not() {
-    struct Busy(Vec<Link>);
+fn a_regions_next_block_waits_for_its_heavy_one_and_a_light_one_for_no_other() {
+    /// The ticks that were sent, and the heavy bytes that have yet to leave.
+    struct Busy(Vec<u32>, usize);
     impl Outlet for Busy {
-        fn send(&mut self, to: Link, _: &[u8]) {
-            self.0.push(to);
+        fn send(&mut self, to: Link, frame: &[u8]) {
+            if let (true, Ok(Response::Block(block))) = (to == client(0), decode(frame)) {
+                self.0.push(block.header().last_tick.0);
+            }
         }
-        fn backlog(&self, _: Link) -> usize {
-            BULK_ROOM_BYTES
+        fn send_heavy(&mut self, to: Link, frame: &[u8]) {
+            self.1 += if to == client(0) { frame.len() } else { 0 };
+            self.send(to, frame);
+        }
+        fn backlog(&self, to: Link) -> usize {
+            self.heavy_backlog(to)
+        }
+        fn heavy_backlog(&self, to: Link) -> usize {
+            if to == client(0) { self.1 } else { 0 }
         }
     }
-    let mut group = heavy_world();
-    command_heavily(&mut group);
-    group.run(4);
-    let (now, mut busy) = (at(&group.fixture.world, group.testnet.now), Busy(Vec::new()));
     // Ticks 8 to 10 are light and 11 is heavy. A block's weight shows only once it has been read.
-    group.request(client(0), VICTIM, &Request::Subscribe { region: REGION, from: Some(Tick(8)) });
-    for _ in 0..5 {
-        group.testnet.machines[VICTIM.index()].step(now, &mut busy).unwrap();
+    for (queued, at_first) in [(0, 8..=11), (1 << 20, 8..=10)] {
+        let mut group = heavy_world();
+        command_heavily(&mut group);
+        group.run(4);
+        let subscribe = Request::Subscribe { region: REGION, from: Some(Tick(8)) };
+        group.request(client(0), VICTIM, &subscribe);
+        let (mut now, mut busy) = (group.testnet.now, Busy(Vec::new(), queued));
+        let mut run = |busy: &mut Busy| {
+            for _ in 0..5 {
+                now = now + TICK / 4;
+                let node = &mut group.testnet.machines[VICTIM.index()];
+                node.step(at(&group.fixture.world, now), busy).unwrap();
+            }
+        };
+        run(&mut busy);
+        assert_eq!(busy.0, Vec::from_iter(at_first.clone()));
+        busy.1 = 0;
+        run(&mut busy);
+        assert!(busy.0.starts_with(&Vec::from_iter(8..=at_first.end() + 1)), "{:?}", busy.0);
     }
-    assert_eq!(busy.0.iter().filter(|to| **to == client(0)).count(), 4);
 }

@@ -97,21 +97,18 @@ impl Endpoint {
             (outward, inward, now);
     }
 
-    pub(super) fn update_uplink(&mut self, now: Now) {
+    /// Returns the queue that it went by.
+    pub(super) fn update_uplink(&mut self, now: Now) -> Sighting {
         self.survey(now.steady);
         self.uplink.update(now, self.own_link.outward);
-        self.downloads.update(now, self.own_link.outward);
+        self.heavy.iter_mut().for_each(|pace| pace.update(now, self.own_link.outward));
+        self.own_link.outward
     }
 
-    /// Notes that bulk had to wait: for the pace of the path to `server`, or else for our own link's.
+    /// Notes that a queue has held bulk back: on the path to `server`, or else on our own link.
     pub(super) fn note_held(&mut self, now: Moment, server: Option<ServerId>) {
-        let (pace, limited) = match server.and_then(|server| self.paths.get_mut(&server)) {
-            Some(path) => (&path.pace, &mut path.limited),
-            None => (&self.uplink, &mut self.own_link.sending_limited),
-        };
-        if pace.is_congested() {
-            *limited = Some(now);
-        }
+        let path = server.and_then(|server| self.paths.get_mut(&server));
+        *path.map_or(&mut self.own_link.sending_limited, |path| &mut path.limited) = Some(now);
     }
 
     /// What a payer owes for having taken this much of our link, if that is more than for the work.

@@ -7,11 +7,15 @@ use mio::Token;
 
 use super::Endpoint;
 use crate::{
+    bounds,
     clock::{now, steady},
+    delay::Sighting,
+    pace::Pace,
     rate_limit::{Payer, Place},
 };
 
 /// A connection that has bulk to send, in one round of writing.
+#[derive(Clone, Copy)]
 struct Claim {
     token: Token,
     /// The agency's servers, or its clients.
@@ -19,29 +23,50 @@ struct Claim {
     server: Option<ServerId>,
     has_download: bool,
     place: Place,
+    /// Of what it wants, the ordinary frames go first.
+    ordinary: usize,
     wanted: usize,
     granted: usize,
+}
+
+impl Claim {
+    /// Which of [`Endpoint::heavy`] its next bytes keep to, if they are heavy.
+    fn heavy_pace(&self) -> Option<usize> {
+        (self.granted >= self.ordinary).then_some(self.has_download.into())
+    }
+}
+
+/// What goes to one agency's servers, or to its clients.
+struct Flow {
+    pace: Pace,
+    /// Its place among the flows, and the place of its last connection to be served.
+    place: Place,
+    front: Place,
 }
 
 /// Whose turn it is on our link, by start-time fair queueing: whoever has lately sent least goes first.
 #[derive(Default)]
 pub(super) struct Turns {
-    /// For each payer, its place among the payers, and the place of its last connection to be served.
-    places: BTreeMap<Payer, (Place, Place)>,
+    flows: BTreeMap<Payer, Flow>,
     front: Place,
 }
 
 impl Turns {
     /// Nobody gains by having been idle.
-    fn join(&mut self, claim: &mut Claim) {
-        let (place, own_front) = self.places.entry(claim.payer).or_default();
-        (*place, claim.place) = (self.front.max(*place), claim.place.max(*own_front));
+    fn join(&mut self, now: Now, own_link: Sighting, claim: &mut Claim) {
+        let (place, front) = Default::default();
+        let new = || Flow { pace: Pace::new(bounds::UPLINK_LEAST), place, front };
+        let flow = self.flows.entry(claim.payer).or_insert_with(new);
+        flow.pace.update(now, own_link);
+        (flow.place, claim.place) = (self.front.max(flow.place), claim.place.max(flow.front));
     }
 
     fn grant(&mut self, claim: &mut Claim, bytes: usize) {
-        let (place, own_front) = self.places.entry(claim.payer).or_default();
-        (self.front, *own_front) = (*place, claim.place);
-        (*place, claim.place) = (place.after(bytes as u64), claim.place.after(bytes as u64));
+        let flow = self.flows.get_mut(&claim.payer).expect("it has joined");
+        flow.pace.spend(bytes);
+        (self.front, flow.front) = (flow.place, claim.place);
+        (flow.place, claim.place) =
+            (flow.place.after(bytes as u64), claim.place.after(bytes as u64));
         claim.granted += bytes;
     }
 }
@@ -75,9 +100,9 @@ impl Endpoint {
         {
             connection.queue_stamp(stamp);
         }
-        let was_full = connection.is_full();
+        let before = connection.room();
         let result = connection.write(at_most);
-        self.has_made_room |= was_full && !connection.is_full();
+        self.has_made_room |= before.into_iter().zip(connection.room()).any(|(was, is)| is && !was);
         if let Err(ending) = result {
             self.end(token, ending);
         }
@@ -85,30 +110,31 @@ impl Endpoint {
 
     fn write_bulk(&mut self, now: Now) {
         let mut claims = self.claims();
-        self.update_uplink(now);
+        let own_link = self.update_uplink(now);
+        claims.iter_mut().for_each(|claim| self.turns.join(now, own_link, claim));
         for server in claims.iter().filter_map(|claim| claim.server) {
             self.paths.entry(server).and_modify(|path| path.update(now));
         }
         self.share_out(&mut claims);
         self.next_write = Moment::NEVER;
         self.ask_witnesses(now.steady, &claims);
-        for Claim { token, server, has_download, place, wanted, granted, .. } in claims {
+        for claim @ Claim { token, server, place, wanted, granted, .. } in claims {
             let is_held = granted < wanted;
             if is_held {
                 self.held.insert(token);
-                let path = server.and_then(|it| self.paths.get(&it)).map(|path| &path.pace);
-                let own = path.or(has_download.then_some(&self.downloads));
-                let pace = own.filter(|pace| pace.allowance() == 0);
-                self.next_write =
-                    self.next_write.min(now.steady + pace.unwrap_or(&self.uplink).wait());
-                self.note_held(now.steady, server.filter(|_| pace.is_some()));
+                let used_up = self.paces(&claim).filter(|(_, pace)| pace.allowance() == 0);
+                let wait = used_up.clone().map(|(_, pace)| pace.wait()).max().unwrap_or_default();
+                let full = Vec::from_iter(used_up.filter(|it| it.1.is_congested()).map(|it| it.0));
+                self.next_write = self.next_write.min(now.steady + wait);
+                full.into_iter().for_each(|path| self.note_held(now.steady, path));
             }
             // The stamp goes first, so that it measures the queue and not our own burst.
             if let Some(server) = server {
                 self.pulse(now.steady, server, is_held);
             }
             self.connections.entry(token).and_modify(|it| it.write_place = place);
-            self.write(token, granted);
+            // Cutting pieces adds a few bytes to what was wanted.
+            self.write(token, if is_held { granted } else { usize::MAX });
         }
     }
 
@@ -130,35 +156,48 @@ impl Endpoint {
             let (payer, place, wanted) =
                 (connection.payer, connection.write_place, connection.plain_bytes());
             let has_download = connection.has_download;
-            let mut claim = Claim { token, payer, server, has_download, place, wanted, granted: 0 };
-            self.turns.join(&mut claim);
-            claims.push(claim);
+            let ordinary = wanted - connection.heavy_backlog();
+            claims.push(Claim {
+                token,
+                payer,
+                server,
+                has_download,
+                place,
+                ordinary,
+                wanted,
+                granted: 0,
+            });
         }
         claims
     }
 
-    /// Grants what our link allows, a piece at a time, to those whose own paths allow it too.
+    /// Every pace that a claim must keep to. One that follows a single path comes with its server.
+    fn paces(
+        &self,
+        claim: &Claim,
+    ) -> impl Iterator<Item = (Option<ServerId>, &Pace)> + Clone + use<'_> {
+        let path = claim.server.and_then(|server| self.paths.get(&server));
+        let own = [&self.uplink, &self.turns.flows[&claim.payer].pace];
+        let own = own.into_iter().chain(claim.heavy_pace().map(|it| &self.heavy[it]));
+        own.map(|pace| (None, pace)).chain(path.map(|path| (claim.server, &path.pace)))
+    }
+
+    /// Grants what the paces allow, a piece at a time.
     fn share_out(&mut self, claims: &mut [Claim]) {
-        let Self { uplink, downloads, paths, turns, .. } = self;
-        while uplink.allowance() > 0 {
+        loop {
             let may_send = |claim: &&mut Claim| {
-                let path = claim.server.and_then(|server| paths.get(&server));
-                claim.granted < claim.wanted
-                    && (!claim.has_download || downloads.allowance() > 0)
-                    && path.is_none_or(|path| path.pace.allowance() > 0)
+                claim.granted < claim.wanted && self.paces(claim).all(|it| it.1.allowance() > 0)
             };
-            let order = |claim: &&mut Claim| (turns.places[&claim.payer].0, claim.place);
+            let order = |claim: &&mut Claim| (self.turns.flows[&claim.payer].place, claim.place);
             let Some(claim) = claims.iter_mut().filter(may_send).min_by_key(order) else { return };
-            let mut bytes = uplink.piece().min(claim.wanted - claim.granted);
+            let pieces = self.paces(claim).map(|(_, pace)| pace.piece());
+            let bytes = pieces.fold(claim.wanted - claim.granted, usize::min);
+            let Self { uplink, heavy, paths, turns, .. } = self;
             if let Some(path) = claim.server.and_then(|server| paths.get_mut(&server)) {
-                bytes = bytes.min(path.pace.piece());
                 path.pace.spend(bytes);
                 path.delay.sent_bulk(bytes);
             }
-            if claim.has_download {
-                bytes = bytes.min(downloads.piece());
-                downloads.spend(bytes);
-            }
+            claim.heavy_pace().into_iter().for_each(|it| heavy[it].spend(bytes));
             uplink.spend(bytes);
             turns.grant(claim, bytes);
         }

@@ -61,6 +61,48 @@ fn votes_leave_at_once_and_light_regions_overtake_a_heavy_one() {
     assert_eq!(out.frames, [(Class::Bulk, vec![1, 2]), (Class::Bulk, vec![0])]);
 }
 
+/// A connection that takes ordinary frames at once, and heavy ones only when it is told to.
+#[derive(Default)]
+struct Overtaking {
+    inner: Stalled,
+    heavy: Vec<Vec<u8>>,
+}
+
+impl Outlet for Overtaking {
+    fn send(&mut self, to: Link, frame: &[u8]) {
+        self.inner.send(to, frame);
+    }
+
+    fn send_heavy(&mut self, _: Link, frame: &[u8]) {
+        self.heavy.push(frame.to_vec());
+    }
+
+    fn backlog(&self, to: Link) -> usize {
+        self.heavy_backlog(to)
+    }
+
+    fn heavy_backlog(&self, _: Link) -> usize {
+        self.heavy.iter().map(Vec::len).sum()
+    }
+}
+
+#[test]
+fn a_heavy_message_holds_up_the_rest_of_its_own_flow_and_no_other() {
+    let (mut sender, mut out) = (setting().0, Overtaking::default());
+    let own = [bulk(0, 1), bulk(0, 100_000), bulk(0, 2), bulk(0, 100_001), bulk(0, 3)];
+    for (envelope, n) in own.iter().zip(1..) {
+        [envelope.clone(), bulk(1, n)].into_iter().for_each(|it| sender.add([PEER], it));
+        sender.send(NOW, &mut out);
+        assert_eq!(out.inner.envelopes.pop(), Some(bulk(1, n)));
+    }
+    while let Some(frame) = out.heavy.pop() {
+        assert!(out.heavy.is_empty());
+        out.send(Link::Server(PEER), &frame);
+        sender.send(NOW, &mut out);
+    }
+    assert!(out.inner.envelopes == own && sender.backlog(PEER, &out) == 0);
+}
+
 #[test]
 fn a_request_is_ignored_only_while_its_own_answer_has_yet_to_leave() {
     let (mut sender, mut out) = setting();
