@@ -5,9 +5,9 @@ const CACHE_LINE: usize = 64;
 
 /// Starts to draw a value into the processor's cache, and does not wait for it.
 #[inline]
-pub fn prefetch<T>(value: &T) {
+pub fn prefetch<T: ?Sized>(value: &T) {
     let start = std::ptr::from_ref(value).cast::<u8>();
-    let last = size_of::<T>().saturating_sub(1);
+    let last = size_of_val(value).saturating_sub(1);
     for offset in (0..last).step_by(CACHE_LINE).chain([last]) {
         branches::prefetch_read_data::<_, 0>(start.wrapping_add(offset));
     }

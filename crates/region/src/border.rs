@@ -5,14 +5,15 @@
 
 mod window;
 
-use std::{collections::BTreeMap, mem, ops::Add};
+use std::{mem, ops::Add};
 
 use baton_protocol::*;
+use smallvec::SmallVec;
 
 use self::window::{Load, Settled, Window};
 
 /// How far both streams have come.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Progress {
     severed: bool,
     consumed: Cursor,
@@ -26,6 +27,8 @@ struct Progress {
     open_offset: usize,
     /// Our first batch that the neighbour may still need.
     keep_from: u64,
+    /// The open releases of each agency that has any.
+    open: SmallMap<AgencyId, Load, 4>,
     /// The bytes that the open releases hold.
     open_bytes: u64,
     pace: Option<Pace>,
@@ -53,9 +56,6 @@ pub(crate) struct Border {
     state: BorderState,
     committed: Progress,
     staged: Progress,
-    /// Each agency's open releases.
-    committed_open: BTreeMap<AgencyId, Load>,
-    staged_open: BTreeMap<AgencyId, Load>,
     /// The staged block's batches, which continue `state.outbox`.
     sent: Vec<Hashed<Batch>>,
     /// This tick's batch so far.
@@ -65,7 +65,7 @@ pub(crate) struct Border {
     claims: Option<Vec<(AgencyId, u64)>>,
     /// The size of those releases, in all and for each agency.
     batch: BatchShare,
-    batch_shares: BTreeMap<AgencyId, BatchShare>,
+    batch_shares: SmallMap<AgencyId, BatchShare, 2>,
     settled_now: Option<Settled>,
 }
 
@@ -95,9 +95,9 @@ impl Border {
         if !(state.outbox_first_release..=released).contains(&state.settled) {
             return None;
         }
-        let mut open = BTreeMap::<_, Load>::new();
+        let mut open = SmallMap::<_, Load, _>::default();
         for (.., release) in state.open() {
-            open.entry(release.traveller.entity.agency).or_default().add(release.held_bytes());
+            open.at(release.traveller.entity.agency).add(release.held_bytes());
         }
         let progress = Progress {
             severed: state.severed,
@@ -110,14 +110,13 @@ impl Border {
             open_offset: (state.settled - state.outbox_first_release) as usize,
             keep_from: state.outbox_start.count,
             open_bytes: open.values().map(|load| load.bytes).sum(),
+            open,
             pace: state.pace,
         };
         let mut border = Self {
             state,
-            committed_open: open.clone(),
-            staged_open: open,
-            batch_shares: BTreeMap::new(),
-            committed: progress,
+            batch_shares: SmallMap::default(),
+            committed: progress.clone(),
             staged: progress,
             sent: Vec::new(),
             verdicts: Vec::new(),
@@ -127,7 +126,7 @@ impl Border {
             settled_now: None,
         };
         border.skip_settled_batches();
-        border.committed = border.staged;
+        border.committed = border.staged.clone();
         Some(border)
     }
 
@@ -153,7 +152,7 @@ impl Border {
     /// H5: whether the border can take another release of this agency's in this tick.
     pub fn has_room(&self, world: &World, now: Tick, agency: AgencyId) -> bool {
         let (limits, window) = (world.limits(), Window::new(world, self.staged.pace));
-        let open = self.staged_open.get(&agency).copied().unwrap_or_default();
+        let open = self.staged.open.get(&agency).copied().unwrap_or_default();
         let own = self.batch_shares.get(&agency).copied().unwrap_or_default();
         let fits_window = has_share(open.bytes, self.staged.open_bytes, window.in_all())
             && self.batch.load.bytes < window.per_tick();
@@ -178,12 +177,14 @@ impl Border {
     /// H1: appends a release, which takes this many bytes, to our stream.
     pub fn release(&mut self, release: Release, bytes: usize) {
         let (agency, held) = (release.traveller.entity.agency, release.held_bytes());
-        self.staged_open.entry(agency).or_default().add(held);
+        self.staged.open.at(agency).add(held);
         self.staged.open_bytes += held;
-        for share in [self.batch_shares.entry(agency).or_default(), &mut self.batch] {
+        for share in [self.batch_shares.at(agency), &mut self.batch] {
             share.load.add(held);
             share.encoded_bytes += bytes;
         }
+        // Most batches hold one release, and a list would begin with room for four.
+        self.releases.reserve_exact(self.releases.is_empty().into());
         self.releases.push(release);
         self.staged.released += 1;
     }
@@ -200,8 +201,12 @@ impl Border {
         let Progress { settled: number, open_batch, open_offset: offset, .. } = self.staged;
         let batch = self.batch(open_batch)?.clone();
         let release = &batch.releases[offset];
-        let held = release.held_bytes();
-        self.staged_open.entry(release.traveller.entity.agency).or_default().remove(held);
+        let (agency, held) = (release.traveller.entity.agency, release.held_bytes());
+        let open = self.staged.open.at(agency);
+        open.remove(held);
+        if open.releases == 0 {
+            self.staged.open.remove(&agency);
+        }
         self.staged.open_bytes -= held;
         let bytes = self.settled_now.map_or(0, |settled| settled.bytes) + held;
         // A checkpoint may date a release in the future, so its age may be zero.
@@ -271,16 +276,20 @@ impl Border {
         }
     }
 
+    /// Prefetches the lists of batches that a commit changes.
+    fn warm_batches(&self) {
+        self.sent.first().into_iter().chain(self.state.outbox.first()).for_each(prefetch);
+    }
+
     /// Gives where our stream ended before, and what has been added to it.
     fn commit(&mut self) -> (Cursor, Vec<Hashed<Batch>>) {
         let Progress { settled, released, keep_from, open_batch, head, .. } = self.staged;
         assert!(self.committed.settled <= settled && settled <= released, "H3: settled in order");
         assert!(keep_from <= open_batch && open_batch <= head.count, "open releases are kept");
         assert!(self.verdicts.is_empty() && self.releases.is_empty(), "a tick has ended its batch");
-        let open: usize = self.staged_open.values().map(|load| load.releases).sum();
+        let open: usize = self.staged.open.values().map(|load| load.releases).sum();
         assert_eq!(open as u64, released - settled, "each open release is some agency's");
-        let before = mem::replace(&mut self.committed, self.staged).head;
-        self.committed_open.clone_from(&self.staged_open);
+        let before = mem::replace(&mut self.committed, self.staged.clone()).head;
         let (state, staged) = (&mut self.state, &self.staged);
         (state.severed, state.consumed) = (staged.severed, staged.consumed);
         (state.judged, state.settled, state.pace) = (staged.judged, staged.settled, staged.pace);
@@ -299,17 +308,17 @@ pub(crate) type Sent = (RegionId, Cursor, Vec<Hashed<Batch>>);
 /// All of a region's borders. Those that a block leaves alone cost it nothing.
 #[derive(Clone)]
 pub(crate) struct Borders {
-    neighbours: Vec<RegionId>,
+    neighbours: SmallVec<[RegionId; 8]>,
     borders: Vec<Border>,
     /// The indexes, in order, of those that the staged block may have changed.
-    touched: Vec<usize>,
+    touched: SmallVec<[usize; 8]>,
 }
 
 impl Borders {
     /// In order of neighbour.
     pub fn new(borders: Vec<Border>) -> Self {
         let neighbours = borders.iter().map(|border| border.state.neighbour).collect();
-        Self { neighbours, borders, touched: Vec::new() }
+        Self { neighbours, borders, touched: SmallVec::new() }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Border> {
@@ -326,6 +335,7 @@ impl Borders {
         let index = self.neighbours.binary_search(&neighbour).expect("it is a neighbour");
         if let Err(place) = self.touched.binary_search(&index) {
             self.touched.insert(place, index);
+            prefetch(&self.borders[index]);
         }
         &mut self.borders[index]
     }
@@ -346,6 +356,8 @@ impl Borders {
     }
 
     pub fn commit(&mut self) -> Vec<Sent> {
+        self.touched.iter().for_each(|index| prefetch(&self.borders[*index]));
+        self.touched.iter().for_each(|index| self.borders[*index].warm_batches());
         let commit = |index: usize| {
             let (before, batches) = self.borders[index].commit();
             (!batches.is_empty()).then_some((self.neighbours[index], before, batches))
@@ -356,8 +368,7 @@ impl Borders {
     pub fn undo(&mut self) {
         for index in self.touched.drain(..) {
             let border = &mut self.borders[index];
-            border.staged = border.committed;
-            border.staged_open.clone_from(&border.committed_open);
+            border.staged = border.committed.clone();
             border.sent.clear();
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! Proofs, and that a batch is the next of its stream, are for the group to check.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use baton_protocol::*;
 
@@ -91,10 +91,10 @@ impl Check<'_> {
     /// Checks that the block spends only what each agency had before it, which needs no execution.
     /// The last list may overdraw the budget, so that even the largest list can get in.
     fn command_budgets(&self, inputs: &Inputs) -> Result<(), InvalidBlock> {
-        let mut spent = BTreeMap::<AgencyId, i64>::new();
+        let mut spent = SmallMap::<AgencyId, i64, 16>::default();
         for commands in inputs.ticks.iter().flat_map(|tick| &tick.commands) {
             let agency = commands.agency;
-            let spent = spent.entry(agency).or_default();
+            let spent = spent.at(agency);
             let balance = self.accounts[agency.index()].commands;
             require(*spent < balance, InvalidBlock::CommandsOverBudget(agency))?;
             *spent += commands_cost(commands);
@@ -108,7 +108,7 @@ impl Check<'_> {
     }
 
     fn commands(&self, all: &[Hashed<Commands>], now: Tick) -> Result<(), InvalidBlock> {
-        let mut counts = BTreeMap::<AgencyId, usize>::new();
+        let mut counts = SmallMap::<AgencyId, usize, 16>::default();
         for commands in all {
             let Commands { region, agency, tick, .. } = **commands;
             require(region == self.region, InvalidBlock::CommandsElsewhere(region))?;
@@ -118,7 +118,7 @@ impl Check<'_> {
             require(in_time, InvalidBlock::CommandsOutOfTime(agency))?;
             let sized = !commands.list.is_empty() && commands.size() <= COMMANDS_BYTES_MAX;
             require(sized, InvalidBlock::CommandsSize(agency))?;
-            let count = counts.entry(agency).or_default();
+            let count = counts.at(agency);
             *count += commands.list.len();
             require(*count <= quota as usize, InvalidBlock::CommandsOverQuota(agency))?;
         }

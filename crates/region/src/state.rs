@@ -6,7 +6,7 @@ use crate::{
     accounts::Accounts,
     border::{Borders, Sent},
     ledger::{self, Ledger},
-    population::{self, Population},
+    population::{self, Population, WARM_RUN},
 };
 
 /// One entity in one open release. An entity can be in several at once, as when it goes A→B→C→A and
@@ -87,6 +87,28 @@ impl State {
             }
             _ => self.retired.remembers(id, now).then_some(Presence::Retired),
         }
+    }
+
+    /// Prefetches what these inputs will touch first, so that the cache misses overlap. Nothing
+    /// about them has been checked yet.
+    pub fn warm(&self, inputs: &Inputs) {
+        let Some(TickInputs { batches, commands, .. }) = inputs.ticks.first() else { return };
+        self.accounts.warm();
+        let (batches, commands) = (batches.iter().take(WARM_RUN), commands.iter().take(WARM_RUN));
+        for (from, batch) in batches.clone() {
+            self.borders.get(*from).into_iter().for_each(prefetch);
+            prefetch(&**batch);
+        }
+        commands.clone().for_each(|commands| prefetch(&**commands));
+        let releases = batches.flat_map(|(_, batch)| &batch.releases);
+        let orders = commands.flat_map(|commands| &commands.list).map(|command| &command.order);
+        releases.clone().take(WARM_RUN).for_each(prefetch);
+        orders.clone().take(WARM_RUN).for_each(prefetch);
+        let targets = orders.filter_map(|order| match order {
+            Order::Entity(target, _) => Some(*target),
+            _ => None,
+        });
+        self.population.warm_ids(targets.chain(releases.map(|it| it.traveller.entity.id)));
     }
 
     pub fn commit(&mut self) -> Vec<Sent> {

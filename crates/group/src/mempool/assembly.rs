@@ -5,7 +5,7 @@
 //! so whether we can vote for a block does not depend on what anyone sent us earlier.
 //! `docs/liveness.md` has the whole argument.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, mem, sync::Arc};
 
 use baton_protocol::*;
 
@@ -24,7 +24,7 @@ pub(crate) struct Assembly {
     batches: Vec<Hashed<Batch>>,
     commands: Vec<Hashed<Commands>>,
     /// How many of those batches are from each neighbour.
-    taken: BTreeMap<RegionId, usize>,
+    taken: SmallMap<RegionId, usize, 8>,
     /// The commands that we have asked for, and those of them that have come.
     asked: BTreeMap<Hash, Option<Hashed<Commands>>>,
     given: BTreeMap<AgencyId, Given>,
@@ -52,7 +52,7 @@ impl Assembly {
     pub fn complete(&mut self, mempool: &Mempool) -> Option<Block> {
         let BlockOutline { header, outline, .. } = &*self.proposed;
         for (from, hash) in outline.batches().skip(self.batches.len()) {
-            let taken = self.taken.entry(from).or_default();
+            let taken = self.taken.at(from);
             self.batches.push(mempool.batch(from, *taken).filter(|it| it.hash() == hash)?.clone());
             *taken += 1;
         }
@@ -64,7 +64,9 @@ impl Assembly {
         if !outline.forks().all(|forked| mempool.forks.contains_key(&forked)) {
             return None;
         }
-        let inputs = outline.filled_with(self.batches.clone(), self.commands.clone());
+        let inputs =
+            outline.filled_with(mem::take(&mut self.batches), mem::take(&mut self.commands));
+        self.taken.clear();
         Some(Block { header: header.clone(), inputs })
     }
 
@@ -98,7 +100,7 @@ impl Assembly {
         }
         let mut taken = self.taken.clone();
         for (from, hash) in outline.batches().skip(self.batches.len()) {
-            let taken = taken.entry(from).or_default();
+            let taken = taken.at(from);
             if mempool.batch(from, *taken).is_none_or(|held| held.hash() != hash) {
                 add_once(&mut lacking.borders, from);
             }

@@ -1,9 +1,8 @@
 //! How much of a block is used. The leader fills by these rules and its mates check by them, so
 //! "there was no room" means the same to both.
 
-use std::collections::BTreeMap;
-
 use baton_protocol::*;
+use smallvec::SmallVec;
 
 use crate::tuning::{
     BLOCK_BYTES_FULL, BORDER_BYTES_FULL, INPUT_BYTES_LEAST, LISTS_OF_ONE_AGENCY_MAX,
@@ -26,11 +25,11 @@ pub(super) fn share_used_by(world: &World, commands: &Hashed<Commands>) -> usize
 
 pub(super) struct Room {
     /// What each agency has left of its command budget, by the rule that `Region::check` applies.
-    budgets: Vec<i64>,
+    budgets: SmallVec<[i64; 16]>,
     bytes: usize,
-    border_bytes: BTreeMap<RegionId, usize>,
-    agency_bytes: BTreeMap<AgencyId, usize>,
-    agency_commands: BTreeMap<(AgencyId, Tick), usize>,
+    border_bytes: SmallMap<RegionId, usize, 8>,
+    agency_bytes: SmallMap<AgencyId, usize, 16>,
+    agency_commands: SmallMap<(Tick, AgencyId), usize, 16>,
 }
 
 impl Room {
@@ -39,9 +38,9 @@ impl Room {
         Self {
             budgets: accounts.iter().map(|account| account.commands).collect(),
             bytes: 0,
-            border_bytes: BTreeMap::new(),
-            agency_bytes: BTreeMap::new(),
-            agency_commands: BTreeMap::new(),
+            border_bytes: SmallMap::default(),
+            agency_bytes: SmallMap::default(),
+            agency_commands: SmallMap::default(),
         }
     }
 
@@ -53,14 +52,14 @@ impl Room {
 
     pub fn take_batch(&mut self, from: RegionId, batch: &Hashed<Batch>) {
         self.bytes += weight(batch);
-        *self.border_bytes.entry(from).or_default() += batch.size();
+        *self.border_bytes.at(from) += batch.size();
     }
 
     pub fn fits_commands(&self, world: &World, tick: Tick, commands: &Hashed<Commands>) -> bool {
         let Some(agency) = world.edition().agencies().get(commands.agency.index()) else {
             return false;
         };
-        let count = self.agency_commands.get(&(commands.agency, tick)).copied().unwrap_or(0);
+        let count = self.agency_commands.get(&(tick, commands.agency)).copied().unwrap_or(0);
         let share = commands_share(world);
         (commands.tick..=commands.last_tick()).contains(&tick)
             && count + commands.list.len() <= agency.quotas.commands_max as usize
@@ -72,8 +71,8 @@ impl Room {
     pub fn take_commands(&mut self, world: &World, tick: Tick, commands: &Hashed<Commands>) {
         self.bytes += weight(commands);
         self.budgets[commands.agency.index()] -= commands_cost(commands);
-        *self.agency_bytes.entry(commands.agency).or_default() += share_used_by(world, commands);
-        *self.agency_commands.entry((commands.agency, tick)).or_default() += commands.list.len();
+        *self.agency_bytes.at(commands.agency) += share_used_by(world, commands);
+        *self.agency_commands.at((tick, commands.agency)) += commands.list.len();
     }
 
     /// What a block uses, or `None` if some agency has more than its share of it.

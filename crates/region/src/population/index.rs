@@ -3,7 +3,7 @@
 //! One table would stop a tick for tens of milliseconds when it doubled under a stampede. So there
 //! are many, and they take unequal shares of the ids, so that they do not all double at once.
 
-use baton_protocol::EntityId;
+use baton_protocol::{EntityId, prefetch};
 use hashbrown::HashTable;
 
 use super::slab::{Slab, Slot};
@@ -36,6 +36,17 @@ impl Index {
     pub fn find(&self, id: EntityId, slab: &Slab) -> Option<Slot> {
         let (table, hash) = place(id);
         self.0[table].find(hash, |slot| slab.at(*slot).entity.id == id).copied()
+    }
+
+    /// Prefetches what tells where the id's table is.
+    pub fn prefetch(&self, id: EntityId) {
+        prefetch(&self.0[place(id).0]);
+    }
+
+    /// The slots in which the id may be. It reads no record.
+    pub fn candidates(&self, id: EntityId) -> impl Iterator<Item = Slot> {
+        let (table, hash) = place(id);
+        self.0[table].iter_hash(hash).copied()
     }
 
     pub fn insert(&mut self, id: EntityId, slot: Slot, slab: &Slab) {

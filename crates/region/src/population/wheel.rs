@@ -6,7 +6,7 @@
 
 use std::mem;
 
-use baton_protocol::Tick;
+use baton_protocol::{Tick, prefetch};
 
 use super::Slot;
 
@@ -42,6 +42,9 @@ impl Wheel {
     }
 
     fn file(&mut self) {
+        let spokes = || self.unfiled.iter().map(|(due, _)| &self.spokes[spoke(*due)]);
+        spokes().for_each(prefetch);
+        spokes().filter_map(|spoke| spoke.last()).for_each(prefetch);
         for (due, slot) in self.unfiled.drain(..) {
             self.spokes[spoke(due)].push(slot);
         }

@@ -48,7 +48,7 @@ impl Execution<'_> {
                 reject_if(self.outgrows_quota(slot, action), Rejection::OverQuota)?;
                 self.acknowledge(id, Some(*target));
                 let caused = self.charge_events(id.agency, |tick| tick.act(slot, action));
-                *self.events.commanded.entry(id.agency).or_default() += caused;
+                *self.events.commanded.at(id.agency) += caused;
             }
             Order::Spawn(spawn) => {
                 reject_if(!self.bounds.contains(spawn.at), Rejection::Malformed)?;

@@ -1,27 +1,32 @@
 //! A block's [`Changes`](baton_protocol::Changes), encoded as they happen.
 
-use std::collections::BTreeMap;
+use std::cell::Cell;
 
-use baton_protocol::{AgencyId, Event, encode_into};
+use baton_protocol::{AgencyId, Event, SmallMap, encode_into};
 use bytes::Bytes;
 
-use crate::scratch::recycle;
+/// Enough for a tick of a stampede. A longer block does not keep its memory.
+const KEPT_BYTES: usize = 1 << 20;
 
-#[derive(Default)]
+thread_local! {
+    /// All of a server's regions write in one buffer, which therefore stays in the cache.
+    static BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
 pub(crate) struct Events {
     bytes: Vec<u8>,
     /// Where this tick's count of events goes, and that count so far.
     count_at: usize,
     count: u32,
     /// The bytes that each agency's commands to entities have caused.
-    pub(super) commanded: BTreeMap<AgencyId, usize>,
+    pub(super) commanded: SmallMap<AgencyId, usize, 16>,
 }
 
 impl Events {
-    pub fn begin_block(&mut self, ticks: usize) {
-        recycle(&mut self.bytes);
-        self.commanded.clear();
-        encode_into(&(ticks as u32), &mut self.bytes);
+    pub fn begin_block(ticks: usize) -> Self {
+        let mut bytes = BUFFER.take();
+        encode_into(&(ticks as u32), &mut bytes);
+        Self { bytes, count_at: 0, count: 0, commanded: SmallMap::default() }
     }
 
     pub(super) fn begin_tick(&mut self) {
@@ -42,9 +47,12 @@ impl Events {
         self.bytes[self.count_at..][..size_of::<u32>()].copy_from_slice(&self.count.to_le_bytes());
     }
 
-    /// The block's encoded changes, copied so as to have no spare capacity, since servers keep
-    /// blocks for minutes.
-    pub fn end_block(&mut self) -> Bytes {
-        Bytes::copy_from_slice(&self.bytes)
+    /// The block's encoded changes.
+    pub fn end_block(mut self) -> Bytes {
+        let changes = Bytes::copy_from_slice(&self.bytes);
+        self.bytes.clear();
+        self.bytes.shrink_to(KEPT_BYTES);
+        BUFFER.set(self.bytes);
+        changes
     }
 }
