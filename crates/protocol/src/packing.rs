@@ -22,7 +22,7 @@ mod multiproof;
 mod slices;
 mod votes;
 
-use std::{mem, sync::Arc};
+use std::{cell::Cell, mem, sync::Arc};
 
 use bits::{Reader, Writer};
 pub use blocks::PackedBlock;
@@ -34,6 +34,7 @@ use guesses::Guesses;
 pub use headers::{Implied, Position};
 pub use memory::Memory;
 use multiproof::Forest;
+use smallvec::SmallVec;
 
 use crate::*;
 
@@ -78,7 +79,7 @@ pub fn pack_with(
     let mut packer = Packer::new(world, memory);
     write(&mut packer);
     packer.forest.write(&mut packer.out, &mut packer.memory.stamps);
-    packer.out.finish(bytes);
+    packer.finish(bytes);
 }
 
 /// Unpacks untrusted bytes, and returns the work that it took, whether or not it succeeds.
@@ -96,6 +97,20 @@ pub fn unpack<T: Pack>(
     (value, Work::unpacking(bytes_max - from.input.allowance()))
 }
 
+thread_local! {
+    /// The last packer's buffers. A server packs dozens of things in a row, and new buffers would
+    /// each begin outside the cache.
+    static SPARE: Cell<Option<(Writer, Forest)>> = const { Cell::new(None) };
+}
+
+/// Takes a buffer for its next use. It keeps no more memory than ordinary frames need.
+fn emptied<T>(buffer: &mut Vec<T>) -> Vec<T> {
+    const KEPT_BYTES: usize = 64 << 10;
+    buffer.clear();
+    buffer.shrink_to(KEPT_BYTES / size_of::<T>());
+    mem::take(buffer)
+}
+
 pub struct Packer<'a> {
     world: &'a World,
     memory: &'a mut Memory,
@@ -110,13 +125,18 @@ pub struct Unpacker<'a> {
     input: Reader<'a>,
     guess: Guesses,
     /// What each blank seal so far is a seal of.
-    leaves: Vec<Hash>,
+    leaves: SmallVec<[Hash; 32]>,
 }
 
 impl<'a> Packer<'a> {
     fn new(world: &'a World, memory: &'a mut Memory) -> Self {
-        let (out, guess, forest) = Default::default();
-        Self { world, memory, out, guess, forest }
+        let (out, forest) = SPARE.take().unwrap_or_default();
+        Self { world, memory, out, guess: Guesses::default(), forest }
+    }
+
+    fn finish(mut self, bytes: &mut Vec<u8>) {
+        self.out.finish(bytes);
+        SPARE.set(Some((self.out, self.forest.emptied())));
     }
 
     pub fn flag(&mut self, flag: bool) -> bool {
@@ -153,7 +173,7 @@ impl<'a> Packer<'a> {
 impl<'a> Unpacker<'a> {
     fn new(world: &'a World, memory: &'a mut Memory, bytes: &'a [u8], bytes_max: usize) -> Self {
         let input = Reader::new(bytes, bytes_max);
-        Self { world, memory, input, guess: Guesses::default(), leaves: Vec::new() }
+        Self { world, memory, input, guess: Guesses::default(), leaves: SmallVec::new() }
     }
 
     pub fn flag(&mut self) -> Unpacked<bool> {
@@ -208,8 +228,7 @@ impl<'a> Unpacker<'a> {
     }
 
     fn with_seals<T: Pack>(&mut self, mut value: T) -> Unpacked<T> {
-        let leaves = mem::take(&mut self.leaves);
-        let mut seals = multiproof::read(&mut self.input, &mut self.memory.stamps, &leaves)?;
+        let mut seals = multiproof::read(&mut self.input, &mut self.memory.stamps, &self.leaves)?;
         self.input.finish()?;
         let mut is_whole = true;
         value.each_seal(&mut |blank| match seals

@@ -41,7 +41,9 @@ impl Seal {
         let signature = key.sign(&signed_bytes(world, sequence, root).0);
         let path = |leaf: usize| {
             let siblings = levels.iter().enumerate();
-            siblings.filter_map(|(depth, level)| level.get((leaf >> depth) ^ 1).copied()).collect()
+            let mut path = Vec::with_capacity(levels.len() - 1);
+            path.extend(siblings.filter_map(|(depth, level)| level.get((leaf >> depth) ^ 1)));
+            path
         };
         (0..leaves.len()).map(|leaf| Seal { sequence, signature, path: path(leaf) }).collect()
     }
@@ -64,10 +66,11 @@ pub(crate) fn parent(a: &Hash, b: &Hash) -> Hash {
     thread_local! {
         static LATEST: RefCell<[Option<[Hash; 3]>; SLOTS]> = const { RefCell::new([None; SLOTS]) };
     }
-    let (low, high) = (a.min(b), a.max(b));
     LATEST.with_borrow_mut(|latest| match &mut latest[usize::from(a.0[31] ^ b.0[31])] {
-        Some([left, right, above]) if (&*left, &*right) == (low, high) => *above,
-        slot => slot.insert([*low, *high, Hash::of_pair(Domain::TreeNode, low, high)])[2],
+        Some([left, right, above]) if (left == a && right == b) || (left == b && right == a) => {
+            *above
+        }
+        slot => slot.insert([*a, *b, Hash::of_pair(Domain::TreeNode, a.min(b), a.max(b))])[2],
     })
 }
 

@@ -72,7 +72,8 @@ pub fn pack_envelopes<'a>(to: &mut Packer, envelopes: impl Iterator<Item = &'a E
 
 /// Refuses more than `count_max` of them.
 pub fn unpack_envelopes(from: &mut Unpacker, count_max: usize) -> Unpacked<Vec<Envelope>> {
-    let mut envelopes = Vec::new();
+    // Enough for the votes of a usual patch.
+    let mut envelopes = Vec::with_capacity(24);
     while from.flag()? {
         from.charge(ENVELOPE_BYTES)?;
         let (outline, message) = match from.small()? {

@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
     UnpackError::{Malformed, TooLarge},
-    Unpacked,
+    Unpacked, emptied,
     fields::{Field, Sizes},
 };
 use crate::encode_into;
@@ -37,6 +37,7 @@ fn mask(width: u32) -> u64 {
     (1 << width) - 1
 }
 
+#[derive(Default)]
 pub(super) struct Writer {
     /// The `filled` bits that have yet to be put in `bits`.
     word: u64,
@@ -44,13 +45,6 @@ pub(super) struct Writer {
     bits: Vec<u8>,
     bytes: Vec<u8>,
     sizes: Sizes,
-}
-
-impl Default for Writer {
-    fn default() -> Self {
-        let (bits, bytes) = (Vec::with_capacity(1 << 10), Vec::with_capacity(1 << 10));
-        Self { word: 0, filled: 0, bits, bytes, sizes: Sizes::default() }
-    }
 }
 
 impl Writer {
@@ -116,7 +110,8 @@ impl Writer {
         encode_into(value, &mut self.bytes);
     }
 
-    pub fn finish(mut self, packed: &mut Vec<u8>) {
+    /// Appends all that was written, and begins afresh.
+    pub fn finish(&mut self, packed: &mut Vec<u8>) {
         self.bits.extend_from_slice(&self.word.to_le_bytes()[..self.filled.div_ceil(8) as usize]);
         packed.reserve(5 + self.bits.len() + self.bytes.len());
         // Seven bits of the length to a byte, whose top bit says that more follow.
@@ -128,6 +123,11 @@ impl Writer {
         packed.push(length as u8);
         packed.extend_from_slice(&self.bits);
         packed.extend_from_slice(&self.bytes);
+        *self = Self {
+            bits: emptied(&mut self.bits),
+            bytes: emptied(&mut self.bytes),
+            ..Self::default()
+        };
     }
 }
 

@@ -32,7 +32,7 @@ pub fn pack_changes(world: &World, region: RegionId, first_tick: Tick, changes: 
         to.out.number(Field::Length, changes.len());
         to.out.bytes(changes);
     }
-    to.out.finish(&mut packed);
+    to.finish(&mut packed);
     packed
 }
 

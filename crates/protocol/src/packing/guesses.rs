@@ -1,6 +1,8 @@
 //! What the next value is expected to be, from those before it in the same packed bytes. Both ends
 //! make the same guesses, so a right one costs a bit.
 
+use smallvec::SmallVec;
+
 use crate::*;
 
 #[derive(Default)]
@@ -52,7 +54,7 @@ pub(super) fn corners_of(world: &World, region: RegionId) -> [Point; 2] {
 
 /// A number for each of a few keys. It is short, so that no choice of keys makes a search slow.
 #[derive(Default)]
-pub(super) struct Table<K>(Vec<(K, u64)>);
+pub(super) struct Table<K>(SmallVec<[(K, u64); 16]>);
 
 impl<K: PartialEq> Table<K> {
     const KEYS_MAX: usize = 32;

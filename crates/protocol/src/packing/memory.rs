@@ -2,7 +2,9 @@
 //!
 //! A sender chooses what goes in, so every part is bounded: under a megabyte in all.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+
+use smallvec::SmallVec;
 
 use crate::*;
 
@@ -16,7 +18,9 @@ const NODES_MAX: usize = 128;
 
 #[derive(Default)]
 pub struct Memory {
-    regions: BTreeMap<RegionId, KnownRegion>,
+    /// Where each region is in `regions`, in order of region.
+    places: SmallVec<[(RegionId, u16); 32]>,
+    regions: Vec<KnownRegion>,
     pub(super) stamps: KnownStamps,
 }
 
@@ -30,11 +34,24 @@ pub(super) struct KnownRegion {
 }
 
 impl Memory {
+    /// A new memory, for packing one thing that is to stand alone.
+    pub fn for_one_use() -> Self {
+        let stamps = KnownStamps { is_unused: true, ..KnownStamps::default() };
+        Self { stamps, ..Self::default() }
+    }
+
     pub(super) fn of(&mut self, region: RegionId) -> &mut KnownRegion {
-        if self.regions.len() == REGIONS_MAX && !self.regions.contains_key(&region) {
-            self.regions.clear();
+        match self.places.binary_search_by_key(&region, |(region, _)| *region) {
+            Ok(at) => &mut self.regions[usize::from(self.places[at].1)],
+            Err(_) if self.regions.len() == REGIONS_MAX => {
+                (self.places, self.regions) = Default::default();
+                self.of(region)
+            }
+            Err(at) => {
+                self.places.insert(at, (region, self.regions.len() as u16));
+                self.regions.push_mut(KnownRegion::default())
+            }
         }
-        self.regions.entry(region).or_default()
     }
 }
 
@@ -61,6 +78,8 @@ impl KnownRegion {
 pub(super) struct KnownStamps {
     pub all: VecDeque<KnownStamp>,
     pub last_sequence: u64,
+    /// Whether nothing more will be packed with this memory, so that keeping a stamp is wasted work.
+    pub is_unused: bool,
 }
 
 pub(super) struct KnownStamp {
@@ -71,9 +90,12 @@ pub(super) struct KnownStamp {
 }
 
 impl KnownStamps {
-    pub fn keep(&mut self, stamp: KnownStamp) {
-        self.all.truncate((1 << STAMP_BITS) - 1);
-        self.all.push_front(stamp);
+    /// Begins to remember a stamp, in the place of the oldest if there are too many.
+    pub fn keep(&mut self, sequence: u64, signature: Signature) -> &mut KnownStamp {
+        let oldest = (self.all.len() == 1 << STAMP_BITS).then(|| self.all.pop_back()).flatten();
+        let mut nodes = oldest.map(|oldest| oldest.nodes).unwrap_or_default();
+        nodes.clear();
+        self.all.push_front_mut(KnownStamp { sequence, signature, nodes })
     }
 }
 

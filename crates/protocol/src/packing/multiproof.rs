@@ -7,11 +7,14 @@
 
 use std::ops::Range;
 
+use smallvec::SmallVec;
+
 use super::{
     Field,
     UnpackError::Malformed,
     Unpacked,
     bits::{Reader, Writer},
+    emptied,
     memory::{KnownStamp, KnownStamps, STAMP_BITS},
 };
 use crate::{seal::parent, *};
@@ -74,6 +77,11 @@ impl Forest {
         self.twins.push(self.nodes[at].seal.replace(number));
     }
 
+    pub fn emptied(mut self) -> Self {
+        let (trees, nodes) = (emptied(&mut self.trees), emptied(&mut self.nodes));
+        Self { trees, nodes, twins: emptied(&mut self.twins), overlong: Vec::new() }
+    }
+
     fn new_node(&mut self, hash: Hash) -> usize {
         self.nodes.push(Node { hash, children: None, seal: None });
         self.nodes.len() - 1
@@ -113,12 +121,9 @@ impl Forest {
             out.offset(Field::Sequence, *sequence, stamps.last_sequence);
             out.bytes(&signature.0);
             stamps.last_sequence = *sequence;
-            let mut new = KnownStamp { sequence: *sequence, signature: *signature, nodes: vec![] };
-            let kept = &mut out.flag(*is_kept).then_some(&mut new);
+            let is_kept = out.flag(*is_kept && !stamps.is_unused);
+            let kept = &mut is_kept.then(|| stamps.keep(*sequence, *signature));
             self.write_node(out, *root, kept, &mut order);
-            if *is_kept {
-                stamps.keep(new);
-            }
         }
     }
 
@@ -180,7 +185,7 @@ pub(super) fn read(
     stamps: &mut KnownStamps,
     leaves: &[Hash],
 ) -> Unpacked<Vec<Option<Seal>>> {
-    let (seals, order, found) = (vec![None; leaves.len()], LeafOrder::default(), Vec::new());
+    let (seals, order, found) = (vec![None; leaves.len()], LeafOrder::default(), SmallVec::new());
     let mut climber = Climber { input, leaves, seals, order, found };
     for _ in 0..climber.input.number::<u64>(Field::Small)? {
         climber.overlong()?;
@@ -199,7 +204,7 @@ struct Climber<'a, 'b> {
     seals: Vec<Option<Seal>>,
     order: LeafOrder,
     /// The numbers of this tree's seals, with their paths so far.
-    found: Vec<(usize, Vec<Hash>)>,
+    found: SmallVec<[(usize, Vec<Hash>); 32]>,
 }
 
 impl Climber<'_, '_> {
@@ -229,12 +234,8 @@ impl Climber<'_, '_> {
             let sequence = self.input.offset(Field::Sequence, stamps.last_sequence)?;
             let signature = Signature(self.input.array()?);
             stamps.last_sequence = sequence;
-            let (mut new, is_kept) =
-                (KnownStamp { sequence, signature, nodes: Vec::new() }, self.input.flag()?);
-            self.node(0, &mut is_kept.then_some(&mut new))?;
-            if is_kept {
-                stamps.keep(new);
-            }
+            let kept = &mut self.input.flag()?.then(|| stamps.keep(sequence, signature));
+            self.node(0, kept)?;
             (sequence, signature)
         };
         if self.found.is_empty() {

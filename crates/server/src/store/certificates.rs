@@ -71,7 +71,7 @@ impl Pack for Certified {
 /// Packs a value so that it can be read without anything that was logged before it.
 pub(super) fn pack_alone<T: Pack>(world: &World, value: &T) -> Vec<u8> {
     let mut bytes = Vec::new();
-    pack(world, &mut Memory::default(), value, &mut bytes);
+    pack(world, &mut Memory::for_one_use(), value, &mut bytes);
     bytes
 }
 
