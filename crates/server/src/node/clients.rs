@@ -143,7 +143,7 @@ impl Node {
     }
 
     fn locate(&self, now: Moment, query: u64, ids: &[EntityId]) -> Response {
-        let replicas = || self.replicas.values().map(|hosted| &hosted.replica);
+        let replicas = || self.replicas.values().map(|hosted| &*hosted.replica);
         let sightings = |&id| replicas().filter_map(move |replica| Some((id, replica.locate(id)?)));
         Response::Located {
             query,
@@ -154,7 +154,7 @@ impl Node {
 
     /// The replica of a region, if it has caught up and so may answer.
     fn serving(&self, region: RegionId) -> Result<&Replica, Unavailable> {
-        let replica = &self.replicas.get(&region).ok_or(Unavailable::NotHosted)?.replica;
+        let replica = &*self.replicas.get(&region).ok_or(Unavailable::NotHosted)?.replica;
         (replica.standing() != Standing::CatchingUp)
             .then_some(replica)
             .ok_or(Unavailable::CatchingUp)

@@ -4,6 +4,7 @@ use std::mem;
 
 use baton_group::{Context, Effect, Envelope, LogRecord, Replica};
 use baton_protocol::*;
+use smallvec::SmallVec;
 
 use super::Node;
 
@@ -72,12 +73,14 @@ impl Node {
                 });
             }
             let due = self.replicas.iter().filter(|(_, hosted)| hosted.alarm <= now);
-            let due = Vec::from_iter(due.map(|(region, _)| *region));
+            let due = SmallVec::<[_; 64]>::from_iter(due.map(|(region, _)| *region));
             if due.is_empty() {
                 let alarms = self.replicas.values().map(|hosted| hosted.alarm);
                 return alarms.fold(Moment::NEVER, Moment::min);
             }
-            for region in due {
+            for (n, &region) in due.iter().enumerate() {
+                // The next replica comes into the cache while this one has its turn.
+                due.get(n + 1).iter().for_each(|next| prefetch(&*self.replicas[next].replica));
                 let alarm =
                     self.with_replica(region, now, out, Replica::advance).unwrap_or(Moment::NEVER);
                 self.replicas.entry(region).and_modify(|hosted| hosted.alarm = alarm);
