@@ -1,7 +1,7 @@
 //! Fetching what the group decided without us: its blocks if a mate still has them, and otherwise
 //! a checkpoint. Nothing is believed without a certificate, and a mate that stalls is passed over.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use baton_protocol::*;
 
@@ -19,8 +19,8 @@ pub(crate) struct CatchUp {
     /// A height that some mate seems to have committed, and when we first heard so. It is unproven,
     /// and may be a lie.
     rumour: Option<(Height, Moment)>,
-    /// Chooses the mate to fetch blocks from.
-    requester: Requester,
+    /// Chooses the mate to fetch blocks from. Its requests are for the first block's height.
+    requester: Requester<Height>,
     /// The checkpoint being downloaded, and the commit that vouches for it. Genesis needs no
     /// commit.
     download: Option<(Download, Option<Arc<Commit>>)>,
@@ -38,7 +38,12 @@ fn sources(me: &Member) -> impl Iterator<Item = ServerId> {
 
 impl CatchUp {
     pub fn new(me: &Member) -> Self {
-        Self { best: None, rumour: None, requester: Requester::new(sources(me)), download: None }
+        Self {
+            best: None,
+            rumour: None,
+            requester: Requester::avoiding_copies(sources(me)),
+            download: None,
+        }
     }
 
     pub fn best(&self) -> Option<&Arc<Commit>> {
@@ -92,12 +97,12 @@ impl CatchUp {
         if !behind {
             return;
         }
-        let timeout = self.wait(turn);
+        let (timeout, from) = (self.wait(turn), height.map_or(Height(0), Height::next));
         if let Some(mate) =
-            self.requester.next(turn.now, timeout, |it| turn.timeouts.is_reachable(it))
+            self.requester.next(turn.now, timeout, from, |it| turn.timeouts.is_reachable(it))
         {
             self.rumour = None;
-            turn.outbox.tell(mate, Message::Fetch { from: height.map_or(Height(0), Height::next) });
+            turn.outbox.tell(mate, Message::Fetch { from });
         }
         turn.timer.wake_at(self.requester.alarm(turn.now, timeout));
     }
@@ -122,35 +127,41 @@ impl CatchUp {
         turn.timeouts.retry() * 2
     }
 
-    /// Decides what to do after a mate has answered a fetch. Its blocks advanced us by `gained`
-    /// heights, to `height`. If they gained nothing and a newer checkpoint exists, we download
-    /// that.
-    pub fn on_fetched(
+    /// A mate has answered a fetch with the blocks of these heights, and we are now at `height`.
+    /// They may have gained us nothing, if another mate was quicker.
+    pub fn on_blocks(
         &mut self,
-        turn: &mut Turn,
+        now: Moment,
         from: ServerId,
+        given: Range<Height>,
         height: Option<Height>,
-        gained: u32,
     ) {
+        // A mate that leaves us behind with less than a full answer may be lying, or as far behind
+        // as we are.
+        if given.end.since(given.start) < FETCH_BLOCKS && height < Some(self.proven_height()) {
+            self.requester.on_short_answer(now, from, given.start);
+        } else {
+            self.requester.on_answer(now, from, given.start);
+        }
+        self.requester.on_offer(from);
+    }
+
+    /// A mate has answered a fetch with no block of our chain. If a checkpoint is above our
+    /// `height` we download that, unless an older one is still arriving.
+    pub fn on_no_blocks(&mut self, turn: &mut Turn, from: ServerId, height: Option<Height>) {
         let id = self
             .best
             .as_ref()
             .map_or(turn.me.world.region(turn.me.region).genesis, |best| best.header.checkpoint);
-        let coming = self.download.as_ref().map(|(download, _)| download.id().height);
-        if gained == 0 && Some(id.height) > height.max(coming) {
+        let is_better = |(coming, _): &(Download, _)| {
+            id.height > coming.id().height && coming.is_starved(turn.me.world.f())
+        };
+        if Some(id.height) > height && self.download.as_ref().is_none_or(is_better) {
             let download = Download::new(turn.me.region, id, sources(turn.me));
             self.download = Some((download, self.best.clone()));
         }
-        // A mate that leaves us behind with less than a full answer may be lying, or as far behind
-        // as we are. Its back-off also stops two replicas keeping each other busy with empty answers.
-        if gained == 0 || (gained < FETCH_BLOCKS && height < Some(self.proven_height())) {
-            self.requester.on_refusal(turn.now, from);
-        } else {
-            self.requester.on_answer(turn.now, from, ());
-        }
-        if gained > 0 {
-            self.requester.on_offer(from);
-        }
+        // Its back-off stops two replicas keeping each other busy with empty answers.
+        self.requester.on_refusal(turn.now, from);
     }
 
     /// Returns the checkpoint, with its proof, once it is whole.

@@ -198,7 +198,8 @@ pub enum Want {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Lacking {
     pub forks: Vec<RegionId>,
-    pub borders: Vec<RegionId>,
+    /// Each with how many batches of its stream the sender has.
+    pub borders: Vec<(RegionId, u64)>,
     pub commands: Vec<Hash>,
 }
 

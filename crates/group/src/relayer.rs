@@ -67,7 +67,7 @@ impl Watched {
             return;
         };
         let timeout = turn.timeouts.retry();
-        if let Some(server) = lack.requester.next(turn.now, timeout, |_| true) {
+        if let Some(server) = lack.requester.next(turn.now, timeout, (), |_| true) {
             turn.outbox.send(
                 [server].into_iter().collect(),
                 inbox.neighbour,

@@ -35,7 +35,7 @@ impl Download {
         id: CheckpointId,
         sources: impl IntoIterator<Item = ServerId>,
     ) -> Self {
-        Self { region, id, chunks: BTreeMap::new(), requester: Requester::new(sources) }
+        Self { region, id, chunks: BTreeMap::new(), requester: Requester::avoiding_copies(sources) }
     }
 
     pub fn id(&self) -> CheckpointId {

@@ -7,6 +7,9 @@
 //!
 //! Each call is given the `timeout`: how long an honest source should need, as things are now. No
 //! deadline is stored, so one that was set in an overload does not outlast it.
+//!
+//! When more than f sources are slow, an honest one is, so the cause is probably our own link. Another
+//! copy would then only slow those that are on their way. So we wait longer instead.
 
 use std::time::Duration;
 
@@ -14,56 +17,115 @@ use crate::*;
 
 /// Each failure doubles the time until a source is asked again, up to this many times.
 const DOUBLINGS_MAX: u32 = 6;
+/// After this many timeouts we no longer reckon with an answer, however slow the link.
+const TIMEOUTS_MAX: u32 = 16;
+/// A slow answer is remembered for this many times as long as it took.
+const SLOW_COUNTS_FOR: u32 = 8;
+
+/// What a source has yet to answer.
+#[derive(Clone, Copy)]
+struct Owed<Q> {
+    what: Q,
+    first_asked: Moment,
+    last_asked: Moment,
+    /// After how many timeouts it is overdue.
+    timeouts: u32,
+    /// The source has failed, and may be asked for this again.
+    is_given_up: bool,
+}
+
+impl<Q> Owed<Q> {
+    fn overdue_at(&self, timeout: Duration) -> Moment {
+        self.last_asked + timeout * self.timeouts
+    }
+
+    fn lost_at(&self, timeout: Duration) -> Moment {
+        self.last_asked + timeout * TIMEOUTS_MAX
+    }
+}
 
 struct Source<Q> {
     server: ServerId,
     reachable: bool,
-    /// What we await from this source, and when we asked for it.
-    asked: Option<(Q, Moment)>,
+    owed: Option<Owed<Q>>,
     /// How long its last answer took. It starts at zero, so that every source gets a try.
     latency: Duration,
+    answered: Moment,
+    /// How long its last slow answer took, and until when that counts. Short answers come quickly on
+    /// any link, so they do not displace it.
+    slow: (Duration, Moment),
     /// When it last failed, if it has not answered since.
     failed: Option<Moment>,
     failures: u32,
 }
 
-impl<Q> Source<Q> {
+impl<Q: Copy + PartialEq> Source<Q> {
     fn fail(&mut self, now: Moment) {
-        (self.asked, self.failed) = (None, Some(now));
+        self.failed = Some(now);
         self.failures = (self.failures + 1).min(DOUBLINGS_MAX);
     }
 
-    /// When its request is given up for lost or, if it has none, when it may have the next.
+    /// Its request, unless that has been given up.
+    fn open(&self) -> Option<Owed<Q>> {
+        self.owed.filter(|owed| !owed.is_given_up)
+    }
+
+    /// When its request is given up or, if it has none, when it may have the next.
     fn busy_until(&self, timeout: Duration) -> Moment {
-        let backoff = timeout * (1 << self.failures);
-        match (&self.asked, self.failed) {
-            (Some((_, at)), _) => *at + 2 * backoff,
-            (None, Some(at)) if self.failures > 0 => at + backoff / 2,
+        let backoff = 1 << self.failures;
+        match (self.open(), self.failed) {
+            (Some(open), _) => open.last_asked + timeout * (2 * open.timeouts.max(backoff)),
+            (None, Some(at)) if self.failures > 0 => at + timeout * backoff / 2,
             (None, _) => Moment(0),
         }
     }
+
+    /// What it may still be sending us.
+    fn sending(&self, now: Moment, timeout: Duration) -> Option<Q> {
+        self.owed.filter(|owed| now < owed.lost_at(timeout)).map(|owed| owed.what)
+    }
+
+    fn slow(&self, now: Moment) -> Duration {
+        if now < self.slow.1 { self.slow.0 } else { Duration::ZERO }
+    }
+
+    /// The lowest is asked first: the quick by their speed, and then the others in turn. So a liar
+    /// gains little from the patience that a slow link has earned it.
+    fn rank(&self, timeout: Duration) -> (Option<Moment>, Duration) {
+        (self.failed.or((self.latency > timeout).then_some(self.answered)), self.latency)
+    }
 }
 
-/// `Q` says what a request is for, where several things are asked for at once.
+/// `Q` says what a request is for, so that a late answer is not taken for a later request's.
 pub struct Requester<Q = ()> {
     sources: Vec<Source<Q>>,
+    /// Each honest source that has been asked is taken to be sending its answer.
+    avoids_copies: bool,
 }
 
 impl<Q: Copy + PartialEq> Requester<Q> {
-    /// The sources are tried in the order given.
+    /// The sources are a group, or all of it but ourselves. They are tried in the order given.
     pub fn new(sources: impl IntoIterator<Item = ServerId>) -> Self {
         let source = |server| Source {
             server,
             reachable: true,
-            asked: None,
+            owed: None,
             latency: Duration::ZERO,
+            answered: Moment(0),
+            slow: Default::default(),
             failed: None,
             failures: 0,
         };
-        Self { sources: sources.into_iter().map(source).collect() }
+        Self { sources: sources.into_iter().map(source).collect(), avoids_copies: false }
     }
 
-    /// Gives up the requests that are lost. Call it before [`ask`](Self::ask).
+    /// For what the sources are nearly sure to have, and may take long to send. Once f+1 have been
+    /// asked for one thing, each further one is asked only after four times as long.
+    pub fn avoiding_copies(sources: impl IntoIterator<Item = ServerId>) -> Self {
+        Self { avoids_copies: true, ..Self::new(sources) }
+    }
+
+    /// Gives up the requests that are long overdue. Call it before [`ask`](Self::ask).
     pub fn review(
         &mut self,
         now: Moment,
@@ -72,8 +134,9 @@ impl<Q: Copy + PartialEq> Requester<Q> {
     ) {
         for source in &mut self.sources {
             source.reachable = is_reachable(source.server);
-            source.asked.take_if(|_| !source.reachable);
-            if source.asked.is_some() && now >= source.busy_until(timeout) {
+            source.owed.take_if(|_| !source.reachable);
+            if let Some(open) = source.open().filter(|_| now >= source.busy_until(timeout)) {
+                source.owed = Some(Owed { is_given_up: true, ..open });
                 source.fail(now);
             }
         }
@@ -81,27 +144,67 @@ impl<Q: Copy + PartialEq> Requester<Q> {
 
     /// What has been asked for, and is neither answered nor given up.
     pub fn asked(&self) -> impl Iterator<Item = Q> {
-        self.sources.iter().filter_map(|source| Some(source.asked?.0))
+        self.sources.iter().filter_map(|source| Some(source.open()?.what))
     }
 
-    /// Those of them that are not yet overdue.
+    /// What has been asked for, and is not yet overdue.
     pub fn awaited(&self, now: Moment, timeout: Duration) -> impl Iterator<Item = Q> {
-        let asked = self.sources.iter().filter_map(|source| source.asked);
-        asked.filter(move |(_, at)| now < *at + timeout).map(|(what, _)| what)
+        let owed = self.sources.iter().filter_map(|source| source.owed);
+        owed.filter(move |owed| now < owed.overdue_at(timeout)).map(|owed| owed.what)
     }
 
     /// The source to send this request to, if any is free.
     pub fn ask(&mut self, now: Moment, timeout: Duration, what: Q) -> Option<ServerId> {
-        let free =
-            self.sources.iter_mut().filter(|it| it.reachable && now >= it.busy_until(timeout));
-        let source = free.min_by_key(|source| (source.failed, source.latency))?;
-        source.asked = Some((what, now));
-        Some(source.server)
+        let is_free = |source: &Source<Q>| {
+            source.reachable
+                && now >= source.busy_until(timeout)
+                && source.sending(now, timeout).is_none_or(|it| it == what)
+        };
+        let free = self.sources.iter().enumerate().filter(|(_, source)| is_free(source));
+        // One that has been silent is not asked again while another gives good answers.
+        let is_any_sound = free.clone().any(|(_, source)| source.failed.is_none());
+        let free = free.filter(|(_, source)| !is_any_sound || source.owed.is_none());
+        let (index, source) = free.min_by_key(|(_, source)| source.rank(timeout))?;
+        let server = source.server;
+        let first_asked = source.owed.filter(|it| it.what == what).map_or(now, |it| it.first_asked);
+        let timeouts = self.patience(now, timeout, server, what);
+        self.sources[index].owed =
+            Some(Owed { what, first_asked, last_asked: now, timeouts, is_given_up: false });
+        Some(server)
+    }
+
+    /// How many timeouts to give a request: one, unless more than f sources have lately been slow,
+    /// or would now be sending us this same thing.
+    fn patience(&self, now: Moment, timeout: Duration, to: ServerId, what: Q) -> u32 {
+        let f = (self.sources.len() / 3).max(1);
+        let mut slow = Vec::from_iter(self.sources.iter().map(|source| source.slow(now)));
+        slow.sort();
+        let honest = slow.iter().nth_back(f).copied().unwrap_or_default();
+        let measured = (2 * honest).as_micros() / timeout.as_micros().max(1);
+        let is_sending =
+            |it: &&Source<Q>| it.server == to || it.sending(now, timeout) == Some(what);
+        let copies =
+            if self.avoids_copies { self.sources.iter().filter(is_sending).count() } else { 0 };
+        measured.max(4_u128.pow(copies.saturating_sub(f) as u32)).min(TIMEOUTS_MAX.into()) as u32
+    }
+
+    /// For one request at a time: the source to ask now, if none is awaited.
+    pub fn next(
+        &mut self,
+        now: Moment,
+        timeout: Duration,
+        what: Q,
+        is_reachable: impl Fn(ServerId) -> bool,
+    ) -> Option<ServerId> {
+        self.review(now, timeout, is_reachable);
+        let is_idle = self.awaited(now, timeout).next().is_none();
+        is_idle.then(|| self.ask(now, timeout, what))?
     }
 
     /// When there may next be a request to send, if no answer comes.
     pub fn alarm(&self, now: Moment, timeout: Duration) -> Moment {
-        let overdue = self.sources.iter().filter_map(|source| Some(source.asked?.1 + timeout));
+        let owed = self.sources.iter().filter_map(|source| source.owed);
+        let overdue = owed.flat_map(|owed| [owed.overdue_at(timeout), owed.lost_at(timeout)]);
         let free = self.sources.iter().map(|source| source.busy_until(timeout));
         overdue.chain(free).filter(|at| *at > now).fold(Moment::NEVER, Moment::min)
     }
@@ -112,7 +215,7 @@ impl<Q: Copy + PartialEq> Requester<Q> {
 
     /// Whether an answer from this source is still welcome.
     pub fn has_asked(&self, server: ServerId) -> bool {
-        self.sources.iter().any(|source| source.server == server && source.asked.is_some())
+        self.sources.iter().any(|source| source.server == server && source.owed.is_some())
     }
 
     /// How many sources can be reached, and have not failed since they last answered.
@@ -123,22 +226,35 @@ impl<Q: Copy + PartialEq> Requester<Q> {
     /// A good answer has come. It counts only if this source was asked for this.
     pub fn on_answer(&mut self, now: Moment, from: ServerId, what: Q) {
         if let Some(source) = self.source(from)
-            && let Some((_, at)) = source.asked.take_if(|(asked, _)| *asked == what)
+            && let Some(owed) = source.owed.take_if(|owed| owed.what == what)
         {
-            (source.latency, source.failed) = (now - at, None);
+            let latency = now - owed.first_asked;
+            (source.latency, source.answered, source.failed) = (latency, now, None);
+            if latency > source.slow(now) / 2 {
+                source.slow = (latency, now + latency * SLOW_COUNTS_FOR);
+            }
         }
     }
 
-    /// The source has answered with nothing, or with too little.
+    /// The same, but the answer holds less than it should, so the source loses its turn.
+    pub fn on_short_answer(&mut self, now: Moment, from: ServerId, what: Q) {
+        self.on_answer(now, from, what);
+        if let Some(source) = self.source(from).filter(|source| source.owed.is_none()) {
+            source.fail(now);
+        }
+    }
+
+    /// The source has answered with nothing.
     pub fn on_refusal(&mut self, now: Moment, from: ServerId) {
-        if let Some(source) = self.source(from).filter(|source| source.asked.is_some()) {
+        if let Some(source) = self.source(from).filter(|source| source.owed.is_some()) {
+            source.owed = None;
             source.fail(now);
         }
     }
 
     pub fn on_lie(&mut self, now: Moment, from: ServerId) {
         if let Some(source) = self.source(from) {
-            source.failures = DOUBLINGS_MAX;
+            (source.owed, source.failures) = (None, DOUBLINGS_MAX);
             source.fail(now);
         }
     }
@@ -154,20 +270,6 @@ impl<Q: Copy + PartialEq> Requester<Q> {
 
     fn source(&mut self, server: ServerId) -> Option<&mut Source<Q>> {
         self.sources.iter_mut().find(|source| source.server == server)
-    }
-}
-
-impl Requester {
-    /// For one request at a time: the source to ask now, if none is awaited.
-    pub fn next(
-        &mut self,
-        now: Moment,
-        timeout: Duration,
-        is_reachable: impl Fn(ServerId) -> bool,
-    ) -> Option<ServerId> {
-        self.review(now, timeout, is_reachable);
-        let is_idle = self.awaited(now, timeout).next().is_none();
-        is_idle.then(|| self.ask(now, timeout, ()))?
     }
 }
 

@@ -74,7 +74,7 @@ impl Backfill {
             Gap::Below(below) => {
                 let requester =
                     self.requesters.entry(region).or_insert_with(|| Requester::new(mates));
-                Some((requester.next(now, PATIENCE, |_| true)?, Message::FetchPast { below }))
+                Some((requester.next(now, PATIENCE, (), |_| true)?, Message::FetchPast { below }))
             }
             Gap::Checkpoint(vouched) => {
                 let start = || (Download::new(region, vouched.id, mates), vouched.proof);

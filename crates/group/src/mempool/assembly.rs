@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 use baton_protocol::*;
 
 use super::{
-    Mempool,
+    Inbox, Mempool,
     room::{commands_share, share_used_by},
 };
 use crate::{
@@ -92,9 +92,9 @@ impl Assembly {
     pub fn lacking(&mut self, mempool: &Mempool) -> Lacking {
         let outline = &self.proposed.outline;
         let mut lacking = Lacking::default();
-        let add_once = |list: &mut Vec<RegionId>, region| {
-            list.extend((!list.contains(&region)).then_some(region))
-        };
+        fn add_once<T: PartialEq>(list: &mut Vec<T>, item: T) {
+            list.extend((!list.contains(&item)).then_some(item))
+        }
         for forked in outline.forks().filter(|forked| !mempool.forks.contains_key(forked)) {
             add_once(&mut lacking.forks, forked);
         }
@@ -102,7 +102,8 @@ impl Assembly {
         for (from, hash) in outline.batches().skip(self.batches.len()) {
             let taken = taken.at(from);
             if mempool.batch(from, *taken).is_none_or(|held| held.hash() != hash) {
-                add_once(&mut lacking.borders, from);
+                let inbox = mempool.inboxes.iter().find(|inbox| inbox.neighbour == from);
+                add_once(&mut lacking.borders, (from, inbox.map_or(0, Inbox::received)));
             }
             *taken += 1;
         }

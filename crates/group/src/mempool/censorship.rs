@@ -102,7 +102,7 @@ impl Mempool {
                 is_overdue |= review.left_out(turn, (wait, bytes), |_| true);
             }
             if is_overdue {
-                forwards.extend(inbox.slice(turn.me.region).map(Message::StreamSlice));
+                forwards.extend(inbox.slice(turn.me.region, 0).map(Message::StreamSlice));
             }
         }
         forwards

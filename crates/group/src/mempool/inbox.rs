@@ -79,18 +79,21 @@ impl Inbox {
         );
     }
 
-    /// A stream slice for a mate, with as many of the waiting batches as one block can take.
-    pub fn slice(&self, to: RegionId) -> Option<StreamSlice> {
+    /// A stream slice for a mate that has `received` so many batches, with as many of the others that
+    /// wait here as one block can take.
+    pub fn slice(&self, to: RegionId, received: u64) -> Option<StreamSlice> {
         let Proof { commit, heads, rest } =
-            self.proof.as_ref().filter(|_| !self.batches.is_empty())?;
-        let (batches, mut later) =
-            split_for_slice(self.batches.iter().map(|(batch, _)| batch), BORDER_BYTES_FULL);
+            self.proof.as_ref().filter(|_| received.max(self.start.count) < self.end.count)?;
+        let mut waiting = self.batches.iter().map(|(batch, _)| batch);
+        let known = waiting.by_ref().take(received.saturating_sub(self.start.count) as usize);
+        let start = known.map(Hashed::hash).fold(self.start, Cursor::after);
+        let (batches, mut later) = split_for_slice(waiting, BORDER_BYTES_FULL);
         later.extend(rest);
         Some(StreamSlice {
             commit: commit.clone(),
             heads: heads.clone(),
             to,
-            start: self.start,
+            start,
             batches,
             rest: later,
         })

@@ -40,11 +40,15 @@ impl Running {
 
     /// Does all that is due at this height. `logged_votes` is `None` if the replica may not vote.
     pub fn advance(&mut self, turn: &mut Turn, logged_votes: Option<&mut LoggedVotes>) {
-        let Self { chain, consensus, mempool, watch, relayer } = self;
+        let Self { chain, consensus, mempool, watch, .. } = self;
         assert_eq!(consensus.height(), chain.height().next(), "we vote on the next block");
         consensus.advance(turn, &mut Parts { chain, mempool, watch }, logged_votes);
         watch.probes.advance(turn);
-        relayer.advance(turn, chain.region(), mempool);
+    }
+
+    /// Asks the neighbours for what their streams have lost.
+    pub fn tend_borders(&mut self, turn: &mut Turn) {
+        self.relayer.advance(turn, self.chain.region(), &self.mempool);
     }
 
     /// Commits the next block, whose certificate and inputs are verified, and returns its changes.

@@ -359,3 +359,38 @@ fn a_mate_whose_empty_answer_led_to_a_download_is_not_asked_for_the_blocks_after
     story.say(B, wire::fetched([chain.decided(next)], None)).unwrap();
     assert!(story[D].stands_on(chain.block(next)));
 }
+
+#[test]
+fn an_answer_that_took_many_timeouts_is_taken_and_meanwhile_few_mates_are_asked() {
+    let (mut story, chain) = behind(3);
+    for _ in 0..15 {
+        // The mates go on voting, which shows each time that they have what we lack.
+        story.cast(&[A, B, C], Vote { height: Height(4), ..prevote(0, chain.block(3)) });
+        story.run_ticks(1);
+    }
+    assert_eq!(fetches(&story), [(A, 1), (B, 1)]);
+    story.say(A, wire::fetched((1..=3).map(|height| chain.decided(height)), None)).unwrap();
+    assert_eq!(story[D].height(), 3);
+}
+
+#[test]
+fn blocks_that_another_mate_gave_first_do_not_start_a_download() {
+    let (mut story, chain) = behind(CHECKPOINT_TICKS + 5);
+    story.run_until(|story| fetches(story).len() == 2);
+    for mate in [B, A] {
+        story.say(mate, wire::fetched((1..=32).map(|height| chain.decided(height)), None)).unwrap();
+    }
+    assert!(!story[D].sent.iter().any(|letter| matches!(letter.message, Message::FetchChunk(_))));
+}
+
+#[test]
+fn a_replica_that_is_behind_does_not_ask_a_neighbour_for_the_batches_that_its_blocks_hold() {
+    for is_behind in [false, true] {
+        let mut story = if is_behind { behind(3).0 } else { Story::solo(D) };
+        let gap = story.branch(EAST).grown(A, 3).slice(HOME, 1);
+        story.say(story.server_of(EAST, 3), wire::slice(gap)).unwrap();
+        story.run_ticks(5);
+        let mut sent = story[D].sent.iter().map(|letter| &letter.message);
+        assert_eq!(sent.any(|it| matches!(it, Message::RetransmitRequest(_))), !is_behind);
+    }
+}

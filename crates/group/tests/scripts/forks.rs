@@ -235,11 +235,11 @@ fn the_proof_of_a_fork_is_given_to_a_mate_that_asks_for_it() {
     let mut story = Story::solo(D);
     story.say(A, Message::Evidence(Evidence::Fork(rivals(EAST)))).unwrap();
     story[D].sent.clear();
-    story.say(B, wire::want_proofs(&[], &[EAST])).unwrap();
+    story.say(B, wire::want_proofs(&[], &[(EAST, 0)])).unwrap();
     assert!(!was_told(&story, B));
     story.say(B, wire::want_proofs(F1.world.neighbours(HOME), &[])).unwrap();
     assert!(was_told(&story, B));
-    for (forks, borders) in [(&[EAST; 9][..], &[][..]), (&[], &[EAST; 9])] {
+    for (forks, borders) in [(&[EAST; 9][..], &[][..]), (&[], &[(EAST, 0); 9])] {
         assert_eq!(story.say(B, wire::want_proofs(forks, borders)), Err(ProofError::WrongContent));
     }
 }

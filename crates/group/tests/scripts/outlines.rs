@@ -64,7 +64,7 @@ fn a_replica_asks_the_proposer_for_just_the_proofs_that_it_lacks() {
     let (batches, commands) = (batches.collect(), vec![known.commands.clone()]);
     let forks = vec![EAST, EAST];
     let block = holding(one_tick(TickInputs { forks, batches, commands }), 1);
-    for (blocks, borders) in [(1, &[EAST][..]), (2, &[EAST]), (3, &[])] {
+    for (blocks, borders) in [(1, &[(EAST, 1)][..]), (2, &[(EAST, 2)]), (3, &[])] {
         let mut story = Story::solo(D);
         story.command(D, &known).unwrap();
         story.say(A, wire::slice(slice(blocks))).unwrap();
@@ -158,6 +158,9 @@ fn batches_that_we_hold_are_not_asked_for_though_they_come_after_one_that_we_lac
     story.propose(A, proposal(0, &block), &block);
     story.run_ms(5);
     assert!(
-        story[D].told(A).filter(|it| wire::is_want(it)).eq([&wire::want_proofs(&[], &[NORTH])])
+        story[D]
+            .told(A)
+            .filter(|it| wire::is_want(it))
+            .eq([&wire::want_proofs(&[], &[(NORTH, 0)])])
     );
 }

@@ -55,9 +55,20 @@ fn a_mate_is_given_a_blocks_worth_of_the_border_that_it_names_with_proof_of_the_
     slice.rest = slice.batches.drain(4..).map(|batch| batch.hash()).collect();
     story.say(A, wire::slice(slice)).unwrap();
     story.say(A, wire::slice(stream(NORTH, &[batch(7, 0)]))).unwrap();
-    story.say(B, wire::want_proofs(&[], &[EAST])).unwrap();
+    story.say(B, wire::want_proofs(&[], &[(EAST, 0)])).unwrap();
     let given = story[D].told(B).filter_map(wire::slice_in);
     assert!(given.map(|it| (it.source(), it.batches.len(), it.rest.len())).eq([(EAST, 2, 3)]));
+}
+
+#[test]
+fn a_mate_is_not_given_the_batches_that_it_has() {
+    let mut story = Story::solo(D);
+    let chain = Branch::new(&F1, EAST).grown(A, 3);
+    story.say(A, wire::slice(chain.slice(HOME, 0))).unwrap();
+    for received in [2, 3, u64::MAX] {
+        story.say(B, wire::want_proofs(&[], &[(EAST, received)])).unwrap();
+    }
+    assert!(story[D].told(B).filter_map(wire::slice_in).eq([chain.slice(HOME, 2)]));
 }
 
 #[test]

@@ -12,7 +12,7 @@ fn requester() -> Requester {
 
 /// Who is asked at which millisecond, if nobody answers.
 fn unanswered(requester: &mut Requester, millis: std::ops::Range<u64>) -> Vec<(u64, u16)> {
-    millis.filter_map(|at| Some((at, requester.next(ms(at), TIMEOUT, |_| true)?.0))).collect()
+    millis.filter_map(|at| Some((at, requester.next(ms(at), TIMEOUT, (), |_| true)?.0))).collect()
 }
 
 #[test]
@@ -47,4 +47,68 @@ fn an_offer_ends_its_own_sources_back_off_and_takes_no_others_turn() {
     }
     assert!(asked.iter().any(|(at, n)| *n == 2 && (60_300..=60_400).contains(at)), "{asked:?}");
     assert!(asked.iter().filter(|(_, n)| *n == 0).count() <= 3, "{asked:?}");
+}
+
+/// Fetches twenty things in turn, of which each takes the link three timeouts. Sources that send at
+/// the same time share it. Returns how many were asked for, and the milliseconds that it all took.
+fn over_a_slow_link(f: u16, is_silent: impl Fn(ServerId) -> bool) -> (usize, u64) {
+    let mut requester = Requester::avoiding_copies((0..3 * f).map(ServerId));
+    let (mut wanted, mut asked, mut sending) = (0, 0, Vec::new());
+    for at in 0..60_000 {
+        // Every source's votes say all the time that it is ahead of us.
+        (0..3 * f).for_each(|source| requester.on_offer(ServerId(source)));
+        if let Some(source) = requester.next(ms(at), TIMEOUT, wanted, |_| true)
+            && !is_silent(source)
+            && sending.iter().all(|(from, what, _)| (*from, *what) != (source, wanted))
+        {
+            sending.push((source, wanted, 300.0));
+            asked += 1;
+        }
+        let share = 1.0 / sending.len() as f64;
+        sending.iter_mut().for_each(|(_, _, left)| *left -= share);
+        for (source, what, _) in sending.extract_if(.., |(_, _, left)| *left <= 0.0) {
+            requester.on_answer(ms(at), source, what);
+            wanted = wanted.max(what + 1);
+        }
+        if wanted == 20 {
+            return (asked, at);
+        }
+    }
+    panic!("only {wanted} came, of {asked} that were sent");
+}
+
+#[test]
+fn a_link_that_is_slower_than_the_timeout_is_not_filled_with_copies() {
+    for f in 1..=3 {
+        let (asked, took) = over_a_slow_link(f, |_| false);
+        assert!(asked <= 20 + 3 * usize::from(f), "f = {f}: {asked} in {took} ms");
+    }
+}
+
+#[test]
+fn silent_liars_do_not_halve_what_a_slow_link_brings() {
+    for f in 1..=3 {
+        let (_, took) = over_a_slow_link(f, |source| source.0 < f);
+        assert!(took < 2 * 20 * 300, "f = {f}: {took} ms");
+    }
+}
+
+#[test]
+fn f_slow_sources_cannot_make_us_wait_longer_for_one_of_them() {
+    let mut requester = requester();
+    unanswered(&mut requester, 0..1);
+    requester.on_answer(ms(1_000), ServerId(0), ());
+    assert_eq!(unanswered(&mut requester, 1_000..1_150), [(1_000, 1), (1_100, 2)]);
+}
+
+#[test]
+fn a_source_that_is_slow_takes_turns_with_those_that_have_failed() {
+    let mut requester = requester();
+    for (source, at) in [(0, 0), (1, 1)] {
+        assert_eq!(unanswered(&mut requester, at..at + 1), [(at, source)]);
+        requester.on_refusal(ms(at), ServerId(source));
+    }
+    unanswered(&mut requester, 2..3);
+    requester.on_answer(ms(150), ServerId(2), ());
+    assert_eq!(unanswered(&mut requester, 150..151), [(150, 0)]);
 }

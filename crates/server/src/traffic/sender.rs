@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use baton_group::{Envelope, Heartbeat, Message, MessageKind};
+use baton_group::{Envelope, Heartbeat, Lacking, Message, MessageKind, Want};
 use baton_protocol::*;
 
 use super::{HeavyLane, Mark};
@@ -214,12 +214,18 @@ impl Sender {
     pub fn is_on_its_way(&mut self, to: ServerId, request: &Envelope, out: &dyn Outlet) -> bool {
         let Some(peer) = self.peers.get_mut(&to) else { return false };
         peer.forget_what_has_left(out.backlog(Link::Server(to)));
-        let queued = peer.queued().filter_map(|queued| queued.purpose.as_ref());
-        queued.chain(peer.leaving.iter().map(|(_, it)| it)).any(|purpose| match purpose {
-            Purpose::Answers(answered) => **answered == *request,
-            Purpose::Stream { from, to } => matches!(&request.message,
-                Message::RetransmitRequest(it) if (request.region, it.from) == (*from, *to)),
-        })
+        let queued = || peer.queued().filter_map(|queued| queued.purpose.as_ref());
+        let purposes = || queued().chain(peer.leaving.iter().map(|(_, it)| it));
+        let is_carried = |from, to| purposes().any(|it| *it == Purpose::Stream { from, to });
+        match &request.message {
+            Message::RetransmitRequest(theirs) => is_carried(request.region, theirs.from),
+            Message::Want(Want::Inputs(Lacking { forks, borders, commands }))
+                if forks.is_empty() && commands.is_empty() =>
+            {
+                borders.iter().all(|(from, _)| is_carried(*from, request.region))
+            }
+            _ => purposes().any(|it| matches!(it, Purpose::Answers(it) if **it == *request)),
+        }
     }
 
     /// What it costs to look through all that waits for a server.

@@ -46,7 +46,7 @@ pub(super) fn costly(
             Message::RetransmitRequest(RetransmitRequest { from, received, sent: Some(u64::MAX) })
         }
         4 => Message::Want(Want::Inputs(Lacking {
-            borders: neighbours.to_vec(),
+            borders: neighbours.iter().map(|region| (*region, 0)).collect(),
             ..Lacking::default()
         })),
         5 => {

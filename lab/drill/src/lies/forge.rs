@@ -142,7 +142,7 @@ fn for_mate(scene: &mut Scene, check: Check, model: &Arc<Commit>) -> Option<(For
             plain(Message::Rejoin(Rejoin { seat, nonce: model.header.hash() }))
         }
         Check::WantLength => {
-            let borders = vec![region; signer.world.neighbours(region).len() + 1];
+            let borders = vec![(region, 0); signer.world.neighbours(region).len() + 1];
             plain(Message::Want(Want::Inputs(Lacking { borders, ..Lacking::default() })))
         }
         _ if frame_up::CHECKS.contains(&check) => {

@@ -77,8 +77,9 @@ pub fn slice_in(message: &Message) -> Option<StreamSlice> {
     Some(slice.clone())
 }
 
-/// Asks for the proofs that these neighbours have forked, and for the batches of those.
-pub fn want_proofs(forks: &[RegionId], borders: &[RegionId]) -> Message {
+/// Asks for the proofs that these neighbours have forked, and for the batches of those, of which
+/// the sender has so many.
+pub fn want_proofs(forks: &[RegionId], borders: &[(RegionId, u64)]) -> Message {
     let (forks, borders) = (forks.to_vec(), borders.to_vec());
     Message::Want(Want::Inputs(Lacking { forks, borders, commands: Vec::new() }))
 }

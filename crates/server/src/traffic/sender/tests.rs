@@ -1,4 +1,3 @@
-use baton_group::Want;
 use baton_protocol::testing::{Fixture, chunk_of};
 
 use super::*;
@@ -168,5 +167,23 @@ fn an_echo_leaves_in_the_next_round_of_a_full_link_however_often_the_mate_probes
         out.backlog = 0;
         sender.send(NOW, &mut out);
         assert!(mem::take(&mut out.envelopes).contains(&echo(101 * round - 1)));
+    }
+}
+
+#[test]
+fn batches_that_have_yet_to_leave_are_not_sent_again_for_a_want() {
+    let (fixture, (mut sender, out)) = (Fixture::grid(1, 1, 1), setting());
+    let (commit, heads) =
+        (fixture.certify(Header::default()).into(), Hashed::new(StreamHeads::default()));
+    let (to, start, batches, rest) = (RegionId(9), Cursor::default(), Vec::new(), Vec::new());
+    let slice = StreamSlice { commit, heads, to, start, batches, rest };
+    sender.add([PEER], Envelope { region: to, message: Message::StreamSlice(slice) });
+    for (sources, commands, is_on_its_way) in
+        [(&[0][..], 0, true), (&[0], 1, false), (&[0, 1], 0, false)]
+    {
+        let borders = sources.iter().map(|source| (RegionId(*source), 0)).collect();
+        let lacking = Lacking { borders, commands: vec![Hash::ZERO; commands], forks: Vec::new() };
+        let want = Envelope { region: to, message: Message::Want(Want::Inputs(lacking)) };
+        assert_eq!(sender.is_on_its_way(PEER, &want, &out), is_on_its_way);
     }
 }
