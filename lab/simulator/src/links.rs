@@ -21,10 +21,16 @@ use crate::{
 };
 
 const FINITE_PERCENT: u32 = 40;
-/// From 16 Mbit/s, which is several times what the largest of these worlds needs.
+/// From 16 Mbit/s. That is several times what the largest of these worlds needs, but an agency that
+/// uses all of the default quotas can fill it.
 const USUAL_BYTES_PER_S: RangeInclusive<u64> = 2_000_000..=32_000_000;
 /// From too little for the votes of one region.
 const SHRUNK_BYTES_PER_S: RangeInclusive<u64> = 2_000..=512_000;
+/// A link is too small if it is this full for a whole recovery, with nothing counted twice. What is
+/// left of it could not make up for a few seconds' delay.
+const TOO_SMALL_PERCENT: u64 = 67;
+/// How many times larger such a link is then made.
+const WIDENING: u64 = 4;
 /// A connection sends this much in one turn.
 const PACKET_BYTES: i64 = 1_500;
 /// A busy link moves on in steps of this much time, and an idle one saves up for no longer.
@@ -44,6 +50,8 @@ struct Credit {
     bytes: i64,
     /// Votes may run up this much debt, so that they need not wait for the credit that bulk took.
     burst: i64,
+    /// What it has carried since [`Links::start_counting`].
+    carried: u64,
 }
 
 #[derive(Default)]
@@ -120,6 +128,40 @@ impl Links {
         self.queues.get(&(Class::Bulk, from, to)).map_or(0, |queue| queue.bytes)
     }
 
+    /// Returns whether there are any links to count the bytes of.
+    pub fn start_counting(&mut self) -> bool {
+        self.links.iter_mut().flat_map(|(_, ways)| ways).for_each(|way| way.carried = 0);
+        !self.links.is_empty()
+    }
+
+    /// Widens each link that has been too small, either way, for the `time` since the counting
+    /// began. `repeats` are the bytes that one server need not have sent another. Returns the
+    /// servers that are behind those links.
+    pub fn widen_too_small(
+        &mut self,
+        time: Duration,
+        repeats: &BTreeMap<(ServerId, ServerId), u64>,
+    ) -> Vec<ServerId> {
+        let mut widened = Vec::new();
+        for (agency, (rate, ways)) in self.links.iter_mut().enumerate() {
+            let is_ours = |server: ServerId| self.agencies[server.index()].index() == agency;
+            let percent = [0, 1].map(|way| {
+                let crossing = repeats.iter().filter(|((from, to), _)| {
+                    is_ours(*from) != is_ours(*to) && is_ours([*from, *to][way])
+                });
+                let needed = ways[way].carried.saturating_sub(crossing.map(|it| it.1).sum());
+                100_000 * needed / (*rate * time.as_millis() as u64)
+            });
+            tracing::info!(agency, rate, ?percent, "of the link was needed, up and down");
+            if percent.iter().any(|percent| *percent >= TOO_SMALL_PERCENT) {
+                *rate *= WIDENING;
+                let servers = (0..self.agencies.len() as u16).map(ServerId);
+                widened.extend(servers.filter(|server| is_ours(*server)));
+            }
+        }
+        widened
+    }
+
     /// Forgets what waits on a connection that has closed.
     pub fn clear(&mut self, from: Host, to: Host) {
         for (class, turns) in &mut self.turns {
@@ -179,7 +221,7 @@ impl Links {
         let ends =
             [(from, 0), (to, 1)].map(|(host, way)| Some((self.agencies.get(host)?.index(), way)));
         let has_credit = |(agency, way): &(usize, usize)| {
-            let Credit { bytes, burst } = self.links[*agency].1[*way];
+            let Credit { bytes, burst, .. } = self.links[*agency].1[*way];
             bytes > if class == Class::Votes { -burst } else { 0 }
         };
         if !ends.iter().flatten().all(has_credit) {
@@ -190,7 +232,9 @@ impl Links {
         let bytes = (length - queue.progress).min(PACKET_BYTES as usize);
         (queue.progress, queue.bytes) = (queue.progress + bytes, queue.bytes - bytes);
         for (agency, way) in ends.into_iter().flatten() {
-            self.links[agency].1[way].bytes -= bytes as i64;
+            let credit = &mut self.links[agency].1[way];
+            credit.bytes -= bytes as i64;
+            credit.carried += bytes as u64;
         }
         if let Some((at, frame)) = queue.frames.pop_front_if(|_| queue.progress == length) {
             self.delayed += u64::from(at < now);
@@ -229,6 +273,19 @@ mod tests {
             assert_eq!(links.backlog(long.0, long.1), 800_000);
             assert_eq!(departures(&mut links), [(1, 100), (20, 99_000), (90, 800_000)]);
             assert!(links.limit(long.0, long.1) && !links.limit(0, 1));
+        }
+    }
+
+    #[test]
+    fn a_link_is_widened_only_if_it_was_full_of_what_was_not_sent_twice() {
+        let (from, to) = (ServerId(2), ServerId(3));
+        for (bytes, repeated, widened) in
+            [(600_000, 0, vec![]), (900_000, 300_000, vec![]), (900_000, 200_000, vec![from, to])]
+        {
+            let mut links = links();
+            links.queue(Moment(0), Class::Bulk, (2, 3), vec![0; bytes].into());
+            departures(&mut links);
+            assert_eq!(links.widen_too_small(ms(1_000), &[((from, to), repeated)].into()), widened);
         }
     }
 

@@ -29,6 +29,8 @@ pub struct Summary {
     /// The seeds in which nothing crossed a border until it was made to, so that no fault met a
     /// handoff. That happens by chance in about one seed in 1,000,000.
     pub idle: Vec<u64>,
+    /// The seeds that recovered only when a link was widened, because an attacker had filled it.
+    pub overloaded: Vec<u64>,
     pub failures: BTreeMap<u64, Failure>,
     /// Of all the seeds that passed, in any order.
     pub digest: Hash,
@@ -97,6 +99,7 @@ impl Summary {
     fn add(&mut self, seed: u64, passed: &Passed) {
         self.passed += 1;
         self.idle.extend(passed.was_idle.then_some(seed));
+        self.overloaded.extend(passed.was_overloaded.then_some(seed));
         self.digest.0.iter_mut().zip(passed.digest.0).for_each(|(byte, other)| *byte ^= other);
         self.tally += &passed.tally;
         self.slowest_recovery = self.slowest_recovery.max((passed.recovery, seed));

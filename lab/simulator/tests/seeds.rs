@@ -158,6 +158,7 @@ fn the_first_seeds_pass_and_meet_every_fault() {
     let summary = pass(0..350);
     assert_eq!(summary.passed, 350);
     assert!(summary.idle.is_empty(), "no fault met a handoff in seeds {:?}", summary.idle);
+    assert!(summary.overloaded.is_empty(), "links were too small in {:?}", summary.overloaded);
     for (name, count) in summary.tally.counts() {
         let is_drawn =
             name.starts_with("fault.") || name.starts_with("plot.") || name.contains("Links");

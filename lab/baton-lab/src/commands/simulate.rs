@@ -41,6 +41,7 @@ fn range(text: &str) -> Result<Range<u64>, &'static str> {
 struct Simulated {
     passed: u64,
     failed: BTreeMap<u64, String>,
+    needed_larger_links: Vec<u64>,
     digest: Hash,
     slowest_recovery_ms: u128,
     slowest_seed: u64,
@@ -60,6 +61,7 @@ impl Simulate {
         self.output.show(&Simulated {
             passed: summary.passed,
             failed: summary.failures.iter().map(|(seed, why)| (*seed, why.to_string())).collect(),
+            needed_larger_links: summary.overloaded,
             digest: summary.digest,
             slowest_recovery_ms: summary.slowest_recovery.0.as_millis(),
             slowest_seed: summary.slowest_recovery.1,
@@ -81,6 +83,9 @@ impl fmt::Display for Simulated {
             "slowest recovery\t{} ms, in seed {}",
             self.slowest_recovery_ms, self.slowest_seed
         )?;
+        if !self.needed_larger_links.is_empty() {
+            writeln!(f, "needed larger links\t{}", listed(&self.needed_larger_links))?;
+        }
         writeln!(f, "digest\t{:.16}", self.digest)?;
         writeln!(f, "passed\t{}", self.passed)?;
         if self.failed.is_empty() {

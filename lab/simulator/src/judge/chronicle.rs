@@ -85,6 +85,11 @@ impl Chronicle {
         self.deposed.iter().copied()
     }
 
+    /// It was right to depose these servers, if they have been.
+    pub fn excuse_deposing(&mut self, servers: &[ServerId]) {
+        self.deposed.retain(|(_, server)| !servers.contains(server));
+    }
+
     /// Each open release's source, destination and tick.
     pub fn open(&self) -> impl Iterator<Item = (RegionId, RegionId, Tick)> {
         self.open.iter().map(|((from, to, _), tick)| (*from, *to, *tick))

@@ -16,7 +16,7 @@ const ANSWER_MAX: Duration = Duration::from_secs(2);
 pub struct TownWatch {
     tick_hz: u32,
     /// Whether faults may stop regions, whose commands and crossings then come all at once.
-    may_stall: bool,
+    pub may_stall: bool,
     throttled_ticks: u32,
     was_lent: bool,
     /// Where each refused car waits, for which neighbour, and since when.

@@ -15,7 +15,7 @@ use baton_protocol::*;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-use super::{Failure, require};
+use super::{Failure, repeats::Repeats, require};
 use crate::server::Repute;
 
 /// One step of one round, in which an honest server signs at most one vote.
@@ -36,6 +36,8 @@ pub struct Wire {
     /// Servers that may have cast votes which are not in `said`.
     unwatched: BTreeSet<ServerId>,
     interpreters: BTreeMap<ServerId, Interpreter>,
+    /// They are counted from the healing on.
+    pub repeats: Option<Repeats>,
 }
 
 impl Wire {
@@ -49,6 +51,7 @@ impl Wire {
             committed,
             unwatched,
             interpreters,
+            repeats: None,
         }
     }
 
@@ -88,9 +91,13 @@ impl Wire {
                 _ => Ok(()),
             });
         }
+        let bytes = frame.len();
         let Some(frame) = interpreter.peer_frame(to, frame).map_err(undecodable)? else {
             return Err(Failure::new(format!("honest server {from} goes on from no first frame")));
         };
+        if let (Some(repeats), Link::Server(to)) = (&mut self.repeats, to) {
+            repeats.on_frame((from, to), &frame.envelopes, bytes);
+        }
         for envelope in frame.envelopes {
             tracing::trace!(?to, ?envelope);
             match &envelope.message {
