@@ -539,17 +539,24 @@
 - **Fix.** No claims go to a neighbour that has left 2,048 batches unacknowledged. When it catches up it is sent every agency's sum, since a claim may have been withdrawn meanwhile.
 - **Test.** `claims_for_a_stalled_neighbour_stop_and_are_restated_when_it_has_caught_up`.
 
+## A replica on a small link never caught up
+
+- **Found** by 16 of 201,000 seeds at `cd7c24d`: 7034832, 7065590, 7079226, 7102923, 7118710, 7125247, 7142159, 7162483, 7162515, 7177765, 7183925, and the towns
+  1000000007206, 1000000007281, 1000000007293, 1000000007338 and 1000000007974. None was a halt. In each, an attacker made heavy blocks, and one server with a link of 2 to 5 MB/s had fallen behind.
+- **Cause.** An answer of a megabyte took longer than its timeout, so the next mate was asked for the same, and all of them shared the link. Late answers were thrown away, or taken for a refusal of the
+  next request. A replica was also sent batches that it had. [`requester.md`](requester.md#a-link-that-is-slower-than-the-timeout) has the designs and the figures.
+- **The test was wrong too,** in six of them: the link could not have carried even one copy of what the attacker caused. The simulator now measures that, and widens such a link ([`testing.md`](../docs/testing.md)).
+- **Tests.** `a_link_that_is_slower_than_the_timeout_is_not_filled_with_copies`, `an_answer_that_took_many_timeouts_is_taken_and_meanwhile_few_mates_are_asked`,
+  `blocks_that_another_mate_gave_first_do_not_start_a_download`, `a_mate_is_not_given_the_batches_that_it_has`, `batches_that_have_yet_to_leave_are_not_sent_again_for_a_want`,
+  `a_replica_that_is_behind_does_not_ask_a_neighbour_for_the_batches_that_its_blocks_hold`.
+
 ## Open
 
 ### 102 of 201,000 new seeds fail at `cd7c24d`
 
 `baton-lab simulate` on 7000000..7200000, where 95 fail, and on the towns of 1000000007000..1000000008000, where 7 do. The audit found no breach in any seed that ran to its end.
-None of these has been diagnosed, and a later commit may draw other faults from the same seed.
+Those that are not listed here have been mended. A later commit may draw other faults from the same seed.
 
-- **A replica is still behind 15 s after the healing** (14). Some are hundreds of ticks behind, so a halt is not ruled out.
-  7034832, 7065590, 7079226, 7102923, 7118710, 7125247, 7142159, 7162483, 7162515, 7177765, 7183925, 1000000007206, 1000000007281, 1000000007293.
-- **Clients lack a region's ticks, or a release is still open, 15 s after the healing** (2).
-  1000000007338, 1000000007974.
 - **A server holds up to 15% more for others than is allowed** (3).
   7170314, 7182108, 7187329.
 - **An honest leader is deposed in a calm region** (83). [`judging-leaders.md`](judging-leaders.md#83-seeds-that-deposed-an-honest-leader) has the causes that were mended.

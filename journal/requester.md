@@ -27,6 +27,24 @@ With none left, a silent replica is replaced after 400 ms, and a slow one when t
 In the client's tests, with every replica late by turns by up to 180 ms, the replicas sent 2,160 blocks in 1,200 ticks. That is more than an eighth extra, because each
 new subscription is also sent the blocks that are still on their way from the old one, and the budget does not count those.
 
+## A link that is slower than the timeout
+
+The first requester fed an overload too, as 16 simulator seeds showed ([`bugs.md`](bugs.md#a-replica-on-a-small-link-never-caught-up)). Its timeout came from the votes' round trip, about 180 ms, and a megabyte takes
+500 ms at 2 MB/s. In seed 7118710 a replica asked six mates in turn for the same blocks, each then took 3 s, and it gained about ten blocks in that time. It never backed off, since each vote of a mate's counted as an offer.
+
+| tried | of the 16 seeds, recovered | why not more |
+| --- | --- | --- |
+| A late answer counts. Wait twice as long as the fastest recent answer took. | 7 | One short, quick answer undid the longer wait. |
+| Wait twice as long as the (f+1)th slowest source took, which f liars cannot inflate. | 5 | Mates were asked for the next blocks before they had answered, so no answer was ever timed. |
+| Also: a mate that owes an answer is asked for nothing else, and after f+1 copies the wait grows fourfold. **Chosen.** | 10 | The other six links were too small. |
+
+In those six, 70 to 99% of the link went on first copies and on the attacker's own frames. Two regions with blocks of 62 KB need 2.5 MB/s, and seed 7142159 had 2.0. A replica keeps up there while it has the commands from their client,
+whose frames the simulator does not put on the link, and never once it has to fetch them.
+
+The fourfold wait is not used at borders, where silence usually means that the source has nothing.
+
+Not built: taking a small checkpoint in place of heavy blocks, and catching up one region at a time. Neither makes a link carry more than the blocks that keep coming.
+
 ## Not done
 
-`Want`, the rebroadcast of votes, and the client's older blocks, offers and searches still have their own rules for repeats. No run has measured the requester by itself.
+`Want`, the rebroadcast of votes, and the client's older blocks, offers and searches still have their own rules for repeats. So a replica that lacks a block with a polka still gets a copy from every mate.

@@ -2,7 +2,7 @@
 //! moment. Votes leave in the step that made them. Bulk leaves when its connection has room.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
     sync::Arc,
 };
@@ -216,13 +216,21 @@ impl Sender {
         peer.forget_what_has_left(out.backlog(Link::Server(to)));
         let queued = || peer.queued().filter_map(|queued| queued.purpose.as_ref());
         let purposes = || queued().chain(peer.leaving.iter().map(|(_, it)| it));
-        let is_carried = |from, to| purposes().any(|it| *it == Purpose::Stream { from, to });
+        let streams = || {
+            BTreeSet::from_iter(purposes().filter_map(|purpose| match purpose {
+                Purpose::Stream { from, to } => Some((*from, *to)),
+                Purpose::Answers(_) => None,
+            }))
+        };
         match &request.message {
-            Message::RetransmitRequest(theirs) => is_carried(request.region, theirs.from),
+            Message::RetransmitRequest(theirs) => {
+                streams().contains(&(request.region, theirs.from))
+            }
             Message::Want(Want::Inputs(Lacking { forks, borders, commands }))
                 if forks.is_empty() && commands.is_empty() =>
             {
-                borders.iter().all(|(from, _)| is_carried(*from, request.region))
+                let streams = streams();
+                borders.iter().all(|(from, _)| streams.contains(&(*from, request.region)))
             }
             _ => purposes().any(|it| matches!(it, Purpose::Answers(it) if **it == *request)),
         }
