@@ -550,6 +550,13 @@
   `blocks_that_another_mate_gave_first_do_not_start_a_download`, `a_mate_is_not_given_the_batches_that_it_has`, `batches_that_have_yet_to_leave_are_not_sent_again_for_a_want`,
   `a_replica_that_is_behind_does_not_ask_a_neighbour_for_the_batches_that_its_blocks_hold`.
 
+## A busy server answered a mate only once in a step
+
+- **Found** by restoring a test to what it demanded before `84c2a5e`. After one long step a client had its six chunks, and a mate had one.
+- **Cause.** One answer may wait for each mate and region, and the sender handed it over only at the end of a step.
+- **Fix.** An answer is handed over at once if that mate has asked for more.
+- **Test.** `a_server_too_busy_to_take_many_steps_still_gets_through_what_has_waited`.
+
 ## Open
 
 ### 102 of 201,000 new seeds fail at `cd7c24d`
@@ -565,14 +572,6 @@ Those that are not listed here have been mended. A later commit may draw other f
 ### A whole run of the tests at `862af1a` failed the outside check, and its log was not kept
 
 Four tests of seeds and one drill failed in the same run, which `27cd024` and `5c5e143` then mended. The outside check passed at `f1893fe`. Its cause is not proven to be the same.
-
-### A busy server answers a mate only once in a step
-
-- **Found** by restoring `a_server_too_busy_to_take_many_steps_still_gets_through_what_has_waited` in `crates/server/tests/hostile/turns.rs` to what it
-  demanded before 84c2a5e. Run it on `asking()`, and assert after the one step that `chunks(&sent)` is `[6, 6]`. It is `[1, 6]`: the client has all its chunks, and the mate has one.
-- **Cause.** `Sender::has_room_for` lets one answer wait for each mate and region, and the sender hands it over only at the end of a step. So however much
-  of its share a mate has saved, it gets one answer for a region in each step. A server whose steps are long serves a download slowly. Nothing is lost.
-- **Not fixed.** The sender would have to hand bulk over between the turns of a step. Until it does, the test has only its weaker form, with frames that are slow to read.
 
 ## A mate's probes filled the sender with echoes
 

@@ -157,6 +157,10 @@ impl Node {
         if out.carries_packed(Link::Server(to)) {
             work = work + cost.packing;
         }
+        // The next answer is made only when this one has left, and a busy server takes few steps.
+        if self.requests.has_any(Link::Server(to), payer) {
+            self.sender.send_bulk(to, out);
+        }
         if let Err(why) = result {
             self.penalise(Link::Server(to), now, why.into());
         }

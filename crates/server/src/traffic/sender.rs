@@ -116,6 +116,13 @@ impl Peer {
         round
     }
 
+    fn send_bulk(&mut self, to: Link, framer: &mut Framer, out: &mut dyn Outlet) {
+        while self.bulk_bytes > 0
+            && out.ordinary_backlog(to) < BULK_ROOM_BYTES
+            && self.send_round(to, framer, out)
+        {}
+    }
+
     /// Hands the connection one round, and returns whether there was anything in it.
     fn send_round(&mut self, to: Link, framer: &mut Framer, out: &mut dyn Outlet) -> bool {
         self.forget_what_has_left(out.backlog(to));
@@ -258,6 +265,13 @@ impl Sender {
         self.peers.remove(&server);
     }
 
+    /// Hands one server's connection the bulk that it has room for, before the end of the step.
+    pub fn send_bulk(&mut self, to: ServerId, out: &mut dyn Outlet) {
+        if let Some(peer) = self.peers.get_mut(&to) {
+            peer.send_bulk(Link::Server(to), &mut self.framer, out);
+        }
+    }
+
     /// Hands each connection what it has room for, and returns when to try again.
     pub fn send(&mut self, now: Moment, out: &mut dyn Outlet) -> Moment {
         let mut next = Moment::NEVER;
@@ -268,10 +282,7 @@ impl Sender {
                 self.framer.write(out.carries_packed(to), Some(to), votes, |it| out.send(to, it));
                 peer.votes.clear();
             }
-            while peer.bulk_bytes > 0
-                && out.ordinary_backlog(to) < BULK_ROOM_BYTES
-                && peer.send_round(to, &mut self.framer, out)
-            {}
+            peer.send_bulk(to, &mut self.framer, out);
             if peer.bulk_bytes > QUEUE_BYTES_MAX {
                 tracing::warn!(%server, "closing the link to a server that does not read");
                 out.close(to);

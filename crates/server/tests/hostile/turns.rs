@@ -92,11 +92,13 @@ fn a_proposal_leaves_after_one_turn_of_a_flood_and_the_rest_is_served_afterwards
 
 #[test]
 fn a_server_too_busy_to_take_many_steps_still_gets_through_what_has_waited() {
-    let (mut group, mut sent) = flooded_leader(chatter());
-    assert!(group.node(LEADER.0).held_bytes() > 0);
-    group.testnet.now = group.testnet.now + Duration::from_millis(250);
-    step(&mut group, &mut sent);
-    assert_eq!(group.node(LEADER.0).held_bytes(), 0);
+    for (frames, asked) in [(chatter(), 0), (asking(), 6)] {
+        let (mut group, mut sent) = flooded_leader(frames);
+        assert!(asked > 0 || group.node(LEADER.0).held_bytes() > 0);
+        group.testnet.now = group.testnet.now + Duration::from_millis(250);
+        step(&mut group, &mut sent);
+        assert_eq!((group.node(LEADER.0).held_bytes(), chunks(&sent)), (0, [asked; 2]));
+    }
 }
 
 #[derive(Default)]
