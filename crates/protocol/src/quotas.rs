@@ -191,15 +191,16 @@ pub fn weight(items: usize, bytes: usize) -> i64 {
     (bytes + bytes.saturating_sub(items * PACKABLE_BYTES)) as i64
 }
 
-/// What it costs to put a list into a block, whatever becomes of its commands. A replica logs a
-/// block's inputs twice.
+/// What it costs to put a list into a block, whatever becomes of its commands. Its bytes count
+/// twice: each replica is sent them, and logs them.
 pub fn commands_cost(commands: &Hashed<Commands>) -> i64 {
     let count = commands.list.len();
     LIST_COST + 2 * weight(count, commands.size()) + COMMAND_COST * count as i64
 }
 
 /// What it costs to release this many entities, which take this many bytes with their dedup
-/// counters. The destination logs them twice as input, and once as an event.
+/// counters. Their bytes count three times: the destination is sent them, logs them as an input, and
+/// logs them again as an event.
 pub fn release_cost(entities: usize, bytes: usize) -> i64 {
     RELEASE_COST + 3 * weight(entities, bytes) + ARRIVAL_CREDIT * entities as i64
 }

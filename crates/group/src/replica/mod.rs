@@ -153,15 +153,6 @@ impl Replica {
         self.state.running.as_ref().map_or(0, |running| running.held_bytes())
     }
 
-    /// A count that rises with each committed block and each new batch received. Both are certified
-    /// and count once, so the server can tell from it that a message was useful.
-    pub fn progress(&self) -> u64 {
-        self.state.running.as_ref().map_or(0, |running| {
-            let received = running.mempool.inboxes.iter().map(|inbox| inbox.received());
-            received.fold(running.chain.height().0.into(), u64::saturating_add)
-        })
-    }
-
     pub fn fence(&self) -> Fence {
         self.state.admission.fence()
     }

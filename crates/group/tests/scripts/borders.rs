@@ -250,19 +250,6 @@ fn a_retransmit_request_gets_what_its_sender_lacks_and_a_request_back_if_we_lack
     assert_eq!(answers(EAST, 1, None), []);
 }
 
-/// A sender is not charged for a message that makes progress.
-#[test]
-fn only_a_new_batch_or_a_new_block_counts_as_progress() {
-    let mut story = Story::solo(D);
-    let slice = wire::slice(story.branch(EAST).grown(A, 2).slice(HOME, 0));
-    for _ in 0..2 {
-        story.say(A, slice.clone()).unwrap();
-        assert_eq!(story[D].replica.progress(), 2);
-    }
-    story.decide(&[A, B], &story.first_block(A));
-    assert_eq!(story[D].replica.progress(), 3);
-}
-
 #[test]
 fn a_stream_that_is_moving_is_not_asked_for_again_however_often_we_are_reminded() {
     let mut story = Story::solo(D);
