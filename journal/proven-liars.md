@@ -31,4 +31,4 @@ We first tried not going back to a clean seat that had failed. That lets a liar 
 **A replica counts itself after all.** For a time it did not, because a former liar may not know of its own conviction. Two clean seats that had each seen the other paused then
 both let a liar lead, and the outside check's seeds 2005 and 2017 failed. Now it counts itself, and its mates make sure that it knows.
 We first showed a liar the proof only when its round was passed over. That is too late: three former liars each took itself for clean, the votes split, and
-some regions of `field-rogue.toml` stalled for 790 ms. So the proof is repeated every second.
+some regions of `field-rogue.toml` stalled for 790 ms. So the proof is repeated with the heartbeats.

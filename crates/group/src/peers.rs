@@ -138,7 +138,7 @@ impl Peers {
         self.convicted.insert(server)
     }
 
-    pub(crate) fn is_convicted(&self, server: ServerId) -> bool {
+    pub fn is_convicted(&self, server: ServerId) -> bool {
         self.convicted.contains(&server)
     }
 

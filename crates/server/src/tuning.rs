@@ -38,8 +38,9 @@ pub const TURN: Work = Work::micros(1_000);
 pub const TURN_OVERDUE: Duration = ms(50);
 /// A sender of something that no honest member would send is ignored for this long.
 pub const PENALTY: Duration = ms(500);
-/// A server that is proven to have lied is shown the proof this often.
-pub const REMIND_LIARS_EVERY: Duration = ms(1_000);
+/// The proofs of lies that are passed on with each heartbeat, besides those for the liars' own mates.
+/// Checking that many takes under a fiftieth of a core.
+pub const PROOFS_PER_HEARTBEAT: usize = 32;
 /// A subscription that begins this few ticks back, as after a fail-over, goes before downloads.
 pub const RECENT_TICKS: u32 = 40;
 

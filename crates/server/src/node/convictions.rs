@@ -1,16 +1,21 @@
 //! Spreads the proof that a server has lied, so that no group lets the liar lead.
 //!
-//! The liar's other groups may share no server with the one that caught it. So every server passes
-//! the first proof against each liar to all its contacts. It repeats the proof to a contact that
-//! reconnects, which may have missed it or lost its disk.
+//! The liar's mates need it at once. But its other groups may share no server with the one that
+//! caught it, so every server also passes the first proof against each liar to all its other
+//! contacts. That goes at a steady pace, because a whole agency's servers may be caught together.
+//! It repeats the proof to a contact that reconnects, which may have missed it or lost its disk.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 
 use baton_group::{Envelope, Message};
 use baton_protocol::*;
 
 use super::Node;
-use crate::tuning::REMIND_LIARS_EVERY;
+use crate::tuning::PROOFS_PER_HEARTBEAT;
+
+/// The proofs that can wait: whom each is against, and whom it is for. A contact is here at most
+/// once for each liar.
+pub(super) type Untold = VecDeque<(ServerId, ServerId)>;
 
 impl Node {
     pub(super) fn convict(&mut self, evidence: Evidence, servers: Vec<ServerId>) {
@@ -18,9 +23,34 @@ impl Node {
         if self.store.add_evidence(evidence.clone(), servers.clone()) {
             tracing::warn!(%region, offence, ?servers, "misbehaviour is proven");
         }
-        if servers.into_iter().filter(|server| self.peers.convict(*server)).count() > 0 {
-            for contact in self.contacts.clone() {
+        let liars = Vec::from_iter(servers.into_iter().filter(|it| self.peers.convict(*it)));
+        if liars.is_empty() {
+            return;
+        }
+        let edition = self.world.edition();
+        let mates = Vec::from_iter(liars.iter().map(|liar| edition.mates_of(*liar)));
+        for contact in self.contacts.clone() {
+            if mates.iter().any(|mates| mates.contains(&contact)) {
                 self.show(contact, evidence.clone());
+            } else {
+                self.untold.extend(liars.iter().map(|liar| (*liar, contact)));
+            }
+        }
+    }
+
+    /// Sends the next few proofs that can wait. When there are none, it shows each mate that has lied
+    /// the proof against it, in case it has since been repaired. One that took itself for a clean seat
+    /// would pass over the other liars in vain.
+    pub(super) fn spread_proofs(&mut self) {
+        if self.untold.is_empty() {
+            let liars = self.peers.mates().filter(|mate| self.peers.is_convicted(*mate));
+            self.untold.extend(liars.map(|liar| (liar, liar)));
+        }
+        let count = self.untold.len().min(PROOFS_PER_HEARTBEAT);
+        for (liar, contact) in Vec::from_iter(self.untold.drain(..count)) {
+            let proof = self.store.convictions().find(|(liars, _)| liars.contains(&liar));
+            if let Some(evidence) = proof.map(|(_, evidence)| evidence.clone()) {
+                self.show(contact, evidence);
             }
         }
     }
@@ -38,22 +68,6 @@ impl Node {
         for evidence in Vec::from_iter(proofs.map(|(_, evidence)| evidence.clone())) {
             self.show(server, evidence);
         }
-    }
-
-    /// Shows each mate that has lied the proof against it, in case it has since been repaired. One
-    /// that took itself for a clean seat would pass over the other liars in vain.
-    pub(super) fn remind_liars(&mut self, now: Moment) {
-        if now < self.next_reminder {
-            return;
-        }
-        self.next_reminder = now + REMIND_LIARS_EVERY;
-        let mut proofs = BTreeMap::new();
-        for (liars, evidence) in self.store.convictions() {
-            for liar in liars.iter().filter(|liar| self.peers.is_mate(**liar)) {
-                proofs.entry(*liar).or_insert_with(|| evidence.clone());
-            }
-        }
-        proofs.into_iter().for_each(|(liar, evidence)| self.show(liar, evidence));
     }
 
     fn show(&mut self, to: ServerId, evidence: Evidence) {
