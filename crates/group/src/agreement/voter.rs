@@ -93,6 +93,16 @@ impl Voter {
         self.expire(turn, vote_set, TimeoutKind::Propose);
     }
 
+    /// Leaves round 0, in which we have prevoted no block, without waiting for the others. We
+    /// precommit no block first, since they may need that vote to follow us. That is why it is only
+    /// for round 0: a replica repeats the votes of two rounds, so it must not get further ahead.
+    pub fn leave_first_round(&mut self, turn: &Turn, vote_set: &VoteSet) {
+        if self.round == Round(0) {
+            self.expire(turn, vote_set, TimeoutKind::Prevote);
+            self.skip_to(turn, vote_set, Round(1));
+        }
+    }
+
     pub fn propose(&mut self, turn: &Turn, vote_set: &VoteSet, value: Hash) {
         self.wants_block = false;
         self.feed(turn, vote_set, Input::ProposeValue(theirs(self.round), Value(value)));

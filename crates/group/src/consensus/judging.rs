@@ -7,6 +7,7 @@ use baton_protocol::*;
 
 use super::{Consensus, Parts, voting::Voting};
 use crate::{
+    agreement::Voter,
     effect::Path,
     mempool::Assembly,
     message::size_of_inputs,
@@ -85,7 +86,7 @@ impl Consensus {
         {
             turn.outbox.took(Path::LiarPassedOver);
             patience.passed_over += 1;
-            voter.give_up_on_proposal(turn, &self.vote_set);
+            self.refuse_round(turn, voter);
         }
     }
 
@@ -210,6 +211,15 @@ impl Consensus {
         let refusals = self.vote_set.count(&self.vote_set.vote(round, VoteKind::Prevote, None));
         tracing::debug!(%region, %height, %round, ?why, has_block, lacks_inputs, refusals, ?allowance, "giving up on a proposer");
         parts.watch.note_failure(turn, turn.me.proposer(self.vote_set.leader, voting.voter.round));
-        voting.voter.give_up_on_proposal(turn, &self.vote_set);
+        self.refuse_round(turn, &mut voting.voter);
+    }
+
+    /// Prevotes for no block. If the next round is ours we go on to it at once, so that our proposal
+    /// reaches the mates together with the votes that end this round.
+    fn refuse_round(&self, turn: &Turn, voter: &mut Voter) {
+        voter.give_up_on_proposal(turn, &self.vote_set);
+        if turn.me.proposer(self.vote_set.leader, Round(1)) == turn.me.seat {
+            voter.leave_first_round(turn, &self.vote_set);
+        }
     }
 }

@@ -433,13 +433,39 @@ fn a_probe_that_is_lost_is_sent_again() {
 }
 
 #[test]
-fn the_next_seat_proposes_as_soon_as_a_quorum_has_prevoted_no_block() {
+fn the_next_seat_proposes_as_it_gives_up_and_the_others_wait_for_a_quorum() {
     let mut story = Story::solo(B);
     let (lost, block) = (story.first_block(A), story.first_block(B));
-    story.cast(&[C], nil(prevote(0, &lost)));
     story.run_ms(45);
-    assert_eq!(story[B].signed, [nil(prevote(0, &lost))]);
-    story.cast(&[D], nil(prevote(0, &lost)));
-    assert_eq!(story[B].signed[1], nil(precommit(0, &block)));
+    assert_eq!(story[B].signed[..2], [nil(prevote(0, &lost)), nil(precommit(0, &lost))]);
+    assert_eq!(story[B].signed[2].round, Round(1));
     assert!(matches!(story[B].signed[2].kind, VoteKind::Proposal { .. }));
+
+    let mut story = Story::solo(D);
+    story.propose(B, proposal(1, &block), &block);
+    story.cast(&[B], nil(prevote(0, &lost)));
+    story.run_ms(45);
+    assert_eq!(story[D].signed, [nil(prevote(0, &lost))]);
+    story.cast(&[C], nil(prevote(0, &lost)));
+    assert_eq!(story[D].signed[1..], [nil(precommit(0, &lost)), prevote(1, &block)]);
+}
+
+#[test]
+fn a_next_seat_that_gives_up_alone_still_commits_the_leaders_block_and_goes_no_further_ahead() {
+    let mut story = Story::solo(B);
+    let block = story.first_block(A);
+    story.run_ticks(100);
+    assert_eq!(story[B].signed.iter().map(|vote| vote.round).max(), Some(Round(1)));
+    story.decide(&[A, C, D], &block);
+    assert!(story[B].stands_on(&block));
+}
+
+#[test]
+fn mates_that_lost_the_votes_with_which_the_next_seat_left_round_0_get_them_again() {
+    let mut story = Story::of(&F1, &[B, C, D]);
+    story.hold(|letter| letter.from == B && letter.vote().is_some());
+    story.run_ticks(10);
+    story.restart(B);
+    story.drop_held();
+    story.run_until(|story| story[C].height() > 0);
 }

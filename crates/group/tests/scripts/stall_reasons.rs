@@ -125,7 +125,7 @@ fn replicas_that_have_lost_their_disks_are_rejoining_and_their_mates_lack_their_
     story.run_ticks(10);
     story.drop_held();
     assert_eq!(diagnosis(&mut story, D).0, Rejoining);
-    assert_eq!(diagnosis(&mut story, B), (TooFewVotes, 0, vec![C, D]));
+    assert_eq!(diagnosis(&mut story, B), (TooFewVotes, 1, vec![C, D]));
 }
 
 #[test]
