@@ -52,9 +52,16 @@ impl Member {
         self.world.neighbours(self.region)
     }
 
-    /// The leader keeps round 0 of every height. Each later round tries the next seat.
+    /// The leader keeps round 0 of every height, and later rounds try the other seats in turn.
+    /// Which of them comes first depends on the region, so a server that fails leaves its regions to
+    /// all its mates and not to one.
     pub(crate) fn proposer(&self, leader: Seat, round: Round) -> Seat {
-        Seat(((u64::from(leader.0) + u64::from(round.0)) % self.world.group_size() as u64) as u8)
+        let seats = self.world.group_size() as u32;
+        let steps = match round.0 % seats {
+            0 => 0,
+            place => 1 + (place - 1 + u32::from(self.region.0)) % (seats - 1),
+        };
+        Seat(((u32::from(leader.0) + steps) % seats) as u8)
     }
 
     /// The servers of a neighbour to which this replica delivers stream slices.

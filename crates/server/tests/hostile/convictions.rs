@@ -118,7 +118,7 @@ fn a_lie_in_one_group_costs_the_lead_of_another_that_shares_no_other_server() {
             *frame = encode(&opened).into();
         }
     });
-    assert_eq!(group.status(9).leader, Seat(1));
+    assert_eq!(group.status(9).leader, Seat(3));
 }
 
 #[test]
