@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use baton_protocol::*;
+use baton_region::Tip;
 use foldhash::fast::FixedState;
 
 use super::wait::Wait;
@@ -22,7 +23,7 @@ pub(crate) struct Entry {
     /// it out. That is settled as it arrives, in the order in which the mate kept to the limit.
     pub is_backed: bool,
     /// The mate from which the entry first came, or `None` if it came from its client.
-    via: Option<ServerId>,
+    pub via: Option<ServerId>,
     /// Rises in order of arrival, from 1.
     number: u64,
 }
@@ -103,7 +104,7 @@ impl CommandPool {
     pub fn add(
         &mut self,
         turn: &mut Turn,
-        tip: Tick,
+        tip: Tip,
         via: Option<ServerId>,
         signed: SignedCommands,
     ) -> Result<(), ProofError> {
@@ -120,9 +121,12 @@ impl CommandPool {
         let sound = commands.region == turn.me.region
             && (1..=quota as usize).contains(&commands.list.len())
             && commands.size() <= COMMANDS_BYTES_MAX;
-        let timely =
-            commands.last_tick() > tip && turn.now >= turn.timetable.pooling_time(commands.tick);
+        let timely = commands.last_tick() > tip.tick
+            && turn.now >= turn.timetable.pooling_time(commands.tick);
+        // What the leader sends is for its own block. It must not use up the limit that the same
+        // server has for forwarding to us where we lead.
         let is_backed = via
+            .filter(|mate| *mate != turn.me.server_at(tip.leader))
             .is_some_and(|mate| turn.forward_limit.pays(turn.now, Party::Server(mate), commands));
         if let Some(place) = self.place_of(&commands.hash()) {
             self.entries[place].is_backed |= is_backed;

@@ -122,3 +122,15 @@ fn a_leader_cannot_make_a_replica_wait_as_a_latecomer_again_and_again() {
     story.run_ms(45);
     assert!(story[D].has_signed(nil(prevote(0, &chain.push(A, idle())))));
 }
+
+#[test]
+fn a_list_that_a_mate_has_forwarded_to_the_leader_alone_is_sent_with_the_proposal() {
+    let mut story = Story::of(&F1, &[A, B, C]);
+    story.run_ticks(1);
+    let signed = list_of(&story, 3);
+    story.send(D, A, Message::Commands(signed.clone())).unwrap();
+    story.run_ticks(2);
+    let mut blocks = story[B].disk.commits().flat_map(|decided| wire::inputs_of(decided).ticks);
+    assert!(blocks.any(|tick| tick.commands.contains(&signed.commands)));
+    assert!([B, C].iter().all(|mate| story[*mate].took(Path::InputWanted) == 0));
+}
