@@ -15,6 +15,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [signatures](signatures.md): the library checks every signature. Our own tables saved too little, and were removed.
 - [proofs-outside-blocks](proofs-outside-blocks.md): a block holds its inputs without their proofs, and a proposal only names them.
 - [judging-leaders](judging-leaders.md): a replica probes its mates before it blames its leader, so the allowance can be tight and a delay that is everybody's deposes nobody.
+- [succession](succession.md): most slow handoffs under lies came between the fail-overs; the next seat proposes as it gives up, and differs from region to region.
 - [fail-over](fail-over.md): a leader is deposed when its lateness uses up a credit, which grows with the machine's own hiccups.
 - [proven-liars](proven-liars.md): the rotation of leaders stays, and replicas vote for no block in a proven liar's round.
 - [lost-disks](lost-disks.md): when a group has lost k disks, and k is over f, operators trust only k − f of them.

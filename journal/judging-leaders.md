@@ -112,9 +112,8 @@ We first looked for a design in which a leader names only what its mates are kno
 
 - **`forward_limit.rs` stays,** though nothing is dropped any more. Quotas bound an agency in each region, but allow a long list in all of a leader's regions at once. Each goes to
   three mates. Only a limit for the whole server keeps that off the link.
-- **The next seat could propose as it gives up,** and save one more hop. A logged proposal would then have to stop counting as entry into its round, both on a restart and for its mates. It is not built.
 - **A leader can delay its prevote** by up to a step, if it also keeps its block from one mate. This is reasoned, and nothing judges it.
 - **A burst that fills one agency's uplink still deposes its leaders.** On real machines, `field.toml` had 11 to 24 changes. In the runs that were traced, all came after the load, when a client downloaded every checkpoint.
-- **Leaders still gather.** A seat that loses the lead gets it back only when others fail.
+- [`succession.md`](succession.md) has the later work on fail-over, and on leaders that gather.
 - **Why an equivocating agency stalled regions for 1 s at full size is not known.** One guess is that proofs against its servers were dropped by the rate limit on evidence, so that
   replicas disagreed about whom to pass over. Such disagreement gave stalls of that length above.

@@ -86,9 +86,8 @@ fn a_conviction_outlives_a_restart_and_is_shown_again_to_an_empty_disk() {
     assert_eq!(group.status(3).leader, Seat(2));
 }
 
-#[test]
-fn a_lie_in_one_group_costs_the_lead_of_another_that_shares_no_other_server() {
-    // Three regions in a row. Server 0 sits in the first and the last, and leads the last.
+/// Three regions in a row. Server 0 sits in the first and the last, and leads the last.
+fn three_in_a_row() -> Fixture {
     let key_of = |number: u16| SecretKey::from_seed([number as u8; 32]);
     let mut fixture = Fixture::with(
         3,
@@ -107,7 +106,12 @@ fn a_lie_in_one_group_costs_the_lead_of_another_that_shares_no_other_server() {
         },
     );
     fixture.server_keys.extend((4..12).map(key_of));
-    let mut group = Group::new(fixture);
+    fixture
+}
+
+#[test]
+fn a_lie_in_one_group_costs_the_lead_of_another_that_shares_no_other_server() {
+    let mut group = Group::new(three_in_a_row());
     assert_eq!(group.status(9).leader, Seat(0));
     expose(&mut group, 0, (1, 2));
     // The liar would not pass it on.
@@ -156,4 +160,27 @@ fn a_leader_that_is_ignored_for_a_forgery_is_not_waited_for() {
     (1..4).for_each(|mate| group.tell(0, mate, REGION, vec![rejoin.clone()]));
     group.testnet.run_for(crate::group::TICK * 11 / 10, |_, _, _| {});
     assert_eq!((group.status(1).leader, group.status(1).tick), (Seat(1), group.present()));
+}
+
+#[test]
+fn a_failed_leaders_regions_go_to_all_its_mates() {
+    let first_seat_leads = |charter: &mut Charter| {
+        charter.regions.iter_mut().for_each(|region| region.first_leader = Seat(0));
+    };
+    let mut group = Group::new(Fixture::with(6, 1, 1, |_, _| Vec::new(), first_seat_leads));
+    group.switch(0, false);
+    group.run(5);
+    let leaders = group.node(1).status().replicas.into_iter().map(|replica| replica.leader.0);
+    assert_eq!(Vec::from_iter(leaders), [1, 2, 3, 1, 2, 3]);
+}
+
+#[test]
+fn a_proof_goes_to_the_liars_mates_at_once_and_to_other_servers_with_a_heartbeat() {
+    let mut group = Group::new(three_in_a_row());
+    let knows = |group: &Group, server| !group.node(server).status().evidence.is_empty();
+    expose(&mut group, 0, (1, 2));
+    group.testnet.run_for(std::time::Duration::from_millis(1), |_, _, _| {});
+    assert!(knows(&group, 3) && !knows(&group, 4));
+    group.run(4);
+    assert!(knows(&group, 4));
 }

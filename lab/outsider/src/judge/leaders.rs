@@ -53,8 +53,10 @@ fn judge_region(
             format!("server {}, a proven liar, led region {region} at tick {tick}", group[new])
         });
         // The promise is put to the test when the lead moves, and a liar's turn comes on the way.
-        let steps = (new + group.len() - old) % group.len();
-        if (1..=steps).any(|step| has_lied((old + step) % group.len())) {
+        let mut turns = Vec::from_iter((1..group.len()).map(|step| (old + step) % group.len()));
+        turns.rotate_left(region.index() % (group.len() - 1));
+        let reached = turns.iter().position(|seat| *seat == new).map_or(0, |place| place + 1);
+        if turns[..reached].iter().any(|seat| has_lied(*seat)) {
             verdict.cases(Promise::LiarDoesNotLead, 1);
         }
     }
