@@ -141,18 +141,28 @@ class Gateway(Process):
 class World:
     """By default 2 by 2 regions of 1 km, on four servers of agency-0 to agency-3."""
 
-    def __init__(self, folder: Path, cleanup: contextlib.ExitStack, *options: object) -> None:
+    def __init__(
+        self, folder: Path, cleanup: contextlib.ExitStack, *options: object, waits: bool = False
+    ) -> None:
         self.folder = folder / "world"
         self.cleanup = cleanup
         # Hundreds of megabytes, which pytest would keep for three runs. The logs stay.
         cleanup.callback(shutil.rmtree, self.folder / "data", ignore_errors=True)
         init = ["init", self.folder, "--port", free_ports(), "--origin", "150.1,-33.5", *options]
-        init += [] if "--start" in options else ["--start", "now"]
+        init += [] if waits or "--start" in options else ["--start", "now"]
         subprocess.run([BATON, *map(str, init)], check=True, stdout=subprocess.DEVNULL)
         self.servers: dict[int, Process] = {}
+        self.start_servers()
+
+    def start_servers(self) -> None:
         keys = sorted((self.folder / "keys").glob("*.server-*.key"))
         for server in [self.serve(key) for key in keys]:
             self.servers[int(server.line().split()[1])] = server
+
+    def run(self, *arguments: object) -> str:
+        """A `baton` command in the world's folder."""
+        command = [BATON, *map(str, arguments)]
+        return subprocess.check_output(command, cwd=self.folder, text=True)
 
     def serve(self, key: Path) -> Process:
         log = self.folder.parent / f"{key.stem}.log"
@@ -182,7 +192,9 @@ def free_ports(count: int = 16) -> int:
 def make_world(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[..., World]]:
     """Starts a world with these options of `baton init`, for one test."""
     with contextlib.ExitStack() as cleanup:
-        yield lambda *options: World(tmp_path_factory.mktemp("baton"), cleanup, *options)
+        yield lambda *options, **more: World(
+            tmp_path_factory.mktemp("baton"), cleanup, *options, **more
+        )
 
 
 @pytest.fixture(scope="module")

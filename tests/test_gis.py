@@ -107,11 +107,11 @@ def view(gateway, query):
     magic, _, n, total, _, stale, loading = struct.unpack_from("<4sIIIdII", data)
     layout = [("id", "<f8", n), *((name, "<f4", n) for name in ["x", "y", "vx", "vy"])]
     layout += [("agency", "<u2", n), ("region", "<u2", n), ("behind", "<u2", stale + loading)]
-    columns, offset = {"total": total}, 32
+    columns, offset = {"total": total}, 40
     for name, dtype, count in [*layout, ("kind", "u1", n), ("state", "u1", n)]:
         columns[name] = np.frombuffer(data, dtype, count, offset)
         offset += columns[name].nbytes
-    assert (magic, offset) == (b"BTV1", len(data))
+    assert (magic, offset) == (b"BTV2", len(data))
     return None if stale + loading else columns
 
 

@@ -19,7 +19,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         .enum_attribute(".", "#[serde(rename_all = \"snake_case\")]")
         .message_attribute(".baton.v1.Command", "#[serde(transparent)]")
         .message_attribute(".baton.v1.Plan", "#[serde(transparent)]")
-        .field_attribute("KIND_UNSPECIFIED", "#[serde(skip_deserializing)]");
+        .field_attribute("KIND_UNSPECIFIED", "#[serde(skip_deserializing)]")
+        .field_attribute("CHANGE_UNSPECIFIED", "#[serde(skip_deserializing)]");
     for message in descriptors.file.iter().flat_map(|file| &file.message_type) {
         for field in &message.field {
             let enumeration = field.type_name().trim_start_matches(".baton.v1.");

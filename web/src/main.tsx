@@ -15,6 +15,7 @@ import type { Demo, Status, World } from "./gateway/types";
 import { openMap } from "./map/canvas";
 import { Labels } from "./map/Labels";
 import { Picture } from "./model/picture";
+import { ClockControls } from "./panels/ClockControls";
 import { DemoControls } from "./panels/DemoControls";
 import { EntityCard } from "./panels/EntityCard";
 import { Header } from "./panels/Header";
@@ -55,6 +56,7 @@ function Page({ picture, backdrop, demo }: Props & { demo: Demo | null }) {
       <Legend picture={picture} />
       <aside>
         {demo && <DemoControls first={demo} />}
+        <ClockControls picture={picture} canDirect={!demo && picture.world.role === "control"} />
         <Liars picture={picture} />
         <EntityCard picture={picture} />
         <Servers picture={picture} />

@@ -40,7 +40,7 @@ A world on this machine:
   baton status --world town
 
 A world among agencies that do not trust each other:
-  baton enrol, assemble, check, init-disks and serve, in that order
+  baton enrol, assemble, load, check, init-disks and serve, in that order
 
 Exit codes: 0 for yes, 1 for no (rejected, unwell, a promise broken), 2 if it could not be done.";
 

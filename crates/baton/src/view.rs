@@ -53,10 +53,3 @@ pub fn blame_for(world: &World, server: ServerId, link: FullLink) -> (AgencyId, 
         FullLink::To(other) => (world.edition().agency_of(other), "receiving"),
     }
 }
-
-/// A wall time in RFC 3339, which ends with the year 9999 though a schedule need not.
-pub fn wall_time(unix_us: i64) -> String {
-    const LAST_US: i64 = 253_402_300_799_000_000;
-    let since = std::time::Duration::from_micros(unix_us.clamp(0, LAST_US).unsigned_abs());
-    humantime::format_rfc3339_millis(std::time::UNIX_EPOCH + since).to_string()
-}

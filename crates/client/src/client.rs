@@ -26,6 +26,8 @@ use crate::*;
 pub struct Client {
     world: Arc<World>,
     agency: AgencyId,
+    /// `None` for a client that only reads.
+    signer: Option<SecretKey>,
     shared: Arc<Mutex<Shared>>,
     waker: Waker,
     thread: Option<JoinHandle<()>>,
@@ -69,7 +71,8 @@ impl Client {
             .name("baton-client".into())
             .spawn(move || worker::run(&for_thread, endpoint))
             .map_err(|error| Error::Network(error.to_string()))?;
-        Ok(Self { world, agency, shared, waker, thread: Some(thread) })
+        let signer = signers.first().cloned();
+        Ok(Self { world, agency, signer, shared, waker, thread: Some(thread) })
     }
 
     pub fn world(&self) -> &Arc<World> {

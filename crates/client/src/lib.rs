@@ -36,6 +36,7 @@ mod client;
 mod clock;
 mod commands;
 mod connection;
+mod drafts;
 mod error;
 mod feed;
 mod fetch;

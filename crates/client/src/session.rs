@@ -8,6 +8,7 @@ use baton_protocol::*;
 
 use crate::{
     commands::Commander,
+    drafts::Drafts,
     error::{check_kept, check_region},
     feed::{Feeds, Owner},
     fetch::{Fetches, Orderer},
@@ -46,6 +47,7 @@ pub struct Session {
     fetches: Fetches,
     snapshots: Snapshots,
     surveys: Surveys,
+    drafts: Drafts,
     submissions: Submissions,
     waiters: Waiters,
     updates: Updates,
@@ -65,6 +67,7 @@ impl Session {
             fetches: Fetches::default(),
             snapshots: Snapshots::default(),
             surveys: Surveys::default(),
+            drafts: Drafts::default(),
             submissions: Submissions::default(),
             waiters: Waiters::default(),
             updates: Updates::default(),
@@ -234,6 +237,18 @@ impl Session {
         let ticket = self.ticket();
         self.submissions.add(ticket, signed, now.steady + timeout);
         Ok(ticket)
+    }
+
+    /// Leaves a schedule that lacks signatures with every server, for [`DRAFT_LIFETIME`].
+    pub fn post_draft(&mut self, now: Now, draft: Arc<SignedSchedule>) {
+        self.drafts.post(now, draft);
+    }
+
+    /// The drafts that this agency's own servers have shown since the last call, by who left them.
+    /// Their signatures are still to be checked. After the first call, the session keeps asking.
+    pub fn take_drafts(&mut self, agency: AgencyId) -> BTreeMap<AgencyId, Arc<SignedSchedule>> {
+        self.drafts.watch(self.world.edition(), agency);
+        self.drafts.take()
     }
 
     /// A [`News::Time`] as soon as the time is confirmed, or [`Error::TimeUnknown`]. If need be, it

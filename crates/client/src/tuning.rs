@@ -261,3 +261,7 @@ pub const SILENCE_DOUBLINGS_MAX: u32 = 3;
 const _: () = assert!(2 * (SILENCE_TICKS << SILENCE_DOUBLINGS_MAX) < COMMANDS_LIFETIME_TICKS);
 // Waiting for a search never spaces the tries more widely than probing does.
 const _: () = assert!(SEARCH_TICKS <= PROBE_TICKS);
+
+/// How often an agency that countersigns looks for a draft. A change takes effect two seconds after
+/// it is drafted, and with f above 1 it is looked for twice in that time.
+pub const DRAFTS_POLL: Duration = Duration::from_millis(200);

@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use baton_client::{Answer, Reply};
-use baton_protocol::CommandId;
+use baton_protocol::{CommandId, NEVER_US};
 use futures_util::future::join_all;
 use tokio::{
     sync::OwnedSemaphorePermit,
@@ -21,6 +21,7 @@ use crate::{
     work::blocking,
 };
 
+const GLANCE: Duration = Duration::from_millis(50);
 const COMMANDS_MAX: usize = 10_000;
 /// The most commands of batches that are unanswered at once. A batch that would go beyond it waits,
 /// and so does its caller. The least budget answers this many in about a minute, so none expires
@@ -110,18 +111,27 @@ impl Gateway {
             Code::Unknown.because(format!("{why}. {advice}"))
         };
         let (mut reply, mut patience) = (reply.into_future(), self.timeout);
-        let tick = Duration::from_secs(1) / self.world().tick_hz();
         loop {
-            if let Ok(answer) = timeout(patience, &mut reply).await {
-                return answer.map_err(|error| unknown(&error.to_string()));
+            match timeout(patience, &mut reply).await {
+                // It waited for the time to be confirmed, and was then not sent.
+                Ok(Err(unsent @ baton_client::Error::NotRunning(_))) => return Err(unsent.into()),
+                Ok(answer) => return answer.map_err(|error| unknown(&error.to_string())),
+                Err(_) => {}
             }
             // With no progress to tell of, it has just been answered.
             let Some(progress) = self.client.progress(id) else { continue };
-            let stuck_for = tick * self.client.time().tick.since(progress);
+            let (time, moved_us) = (self.client.time(), self.client.schedule().due_us(progress));
+            if time.is_confirmed() && time.check_running().is_err() {
+                return Err(unknown(&format!("the world is {}, and had not answered", time.phase)));
+            }
+            let stuck_for = match moved_us {
+                NEVER_US => self.timeout,
+                _ => Duration::from_micros((time.unix_us - moved_us).max(0) as u64),
+            };
             if stuck_for >= self.timeout {
                 return Err(unknown("its region has not answered, or its border is held"));
             }
-            patience = tick.max(self.timeout - stuck_for);
+            patience = GLANCE.max(self.timeout - stuck_for);
         }
     }
 }

@@ -5,7 +5,9 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use baton_protocol::{Tick, World};
+use baton_client::Time;
+use baton_protocol::{Schedule, Tick, World};
+use baton_setup::{ExerciseTime, wall_time};
 use futures_util::{Stream, StreamExt, stream};
 use quick_xml::escape::escape;
 use tokio::{
@@ -14,16 +16,10 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 
-use crate::{
-    Gateway,
-    api::{self, outgoing::time},
-    error::Result,
-    filter::Filter,
-    params::Params,
-};
+use crate::{Gateway, api, error::Result, filter::Filter, params::Params};
 
 const ROUND: Duration = Duration::from_secs(2);
-const STALE_SECONDS: u32 = 10;
+const STALE_US: i64 = 10_000_000;
 /// The default limit on entities. A phone slows down with more markers than this.
 const LIMIT_DEFAULT: u32 = 2_000;
 const LIMIT_MAX: u32 = 20_000;
@@ -49,8 +45,9 @@ impl Feed {
 
     pub async fn round(&self) -> Result<String> {
         let (present, _turn) = self.gateway.present(&self.filter, self.limit).await?;
-        let world = self.gateway.world();
-        Ok(present.entities.iter().map(|entity| event(world, entity, present.tick)).collect())
+        let client = &self.gateway.client;
+        let (schedule, time) = (client.schedule(), Time { tick: present.tick, ..client.time() });
+        Ok(present.entities.iter().map(|it| event(client.world(), &schedule, it, time)).collect())
     }
 
     /// Yields a round of events every `ROUND`, until the gateway stops. A slow reader gets fewer
@@ -66,7 +63,7 @@ impl Feed {
     }
 }
 
-fn event(world: &World, entity: &api::Entity, now: Tick) -> String {
+fn event(world: &World, schedule: &Schedule, entity: &api::Entity, now: Time) -> String {
     let api::Entity { id, region, lat, lon, vx_mps, vy_mps, .. } = entity;
     let (kind, cot_type) = match entity.kind() {
         api::Kind::Person => ("person", "a-n-G"),
@@ -75,18 +72,23 @@ fn event(world: &World, entity: &api::Entity, now: Tick) -> String {
         api::Kind::Fire | api::Kind::Unspecified => ("fire", "a-h-X-i-f-w"),
     };
     let tick = Tick(entity.tick);
-    let (start, stale) =
-        (time(world, tick), time(world, tick.plus(STALE_SECONDS * world.tick_hz())));
+    // TAK goes by the wall clock. While the world stands still its newest tick is still the truth,
+    // so markers must not expire.
+    let stands = !now.phase.is_running() && tick >= now.tick;
+    let start_us = if stands { now.unix_us } else { schedule.due_us(tick).min(now.unix_us) };
+    let (start, stale) = (wall_time(start_us), wall_time(start_us + STALE_US));
     let callsign = escape(entity.name().map_or_else(|| format!("{kind} {id}"), str::to_owned));
     let (course, speed) =
         (vx_mps.atan2(*vy_mps).to_degrees().rem_euclid(360.0), vx_mps.hypot(*vy_mps));
+    let speed = if stands { 0.0 } else { speed };
 
     let mut remarks = format!("Commanded by {}. Owned by region {region}.", escape(&entity.agency));
     if let Some(to) = entity.to {
         let state = entity.state().as_str_name().trim_start_matches("STATE_").to_lowercase();
         remarks += &format!(" At the border with region {to}: {state}.");
     }
-    if tick < now {
+    remarks += &format!(" Exercise time {}, {}.", ExerciseTime::of(world, tick), now.phase);
+    if tick < now.tick {
         remarks += " STALE: its region is not being heard from.";
     }
     // 9999999 is "unknown", and how="m-s" is "simulated".

@@ -5,7 +5,7 @@ use axum::{
     http::StatusCode,
     response::{IntoResponse, Response},
 };
-use baton_protocol::Rejection;
+use baton_protocol::{Phase, Rejection};
 use serde_json::json;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -26,6 +26,9 @@ pub enum Code {
     NotFound,
     Retired,
     Impossible,
+    NotStarted,
+    Paused,
+    Interrupted,
     Expired,
     OutOfRange,
     TooLarge,
@@ -47,6 +50,9 @@ impl Code {
             Self::NotFound => ("not_found", Http::NOT_FOUND, Grpc::NotFound),
             Self::Retired => ("retired", Http::GONE, Grpc::NotFound),
             Self::Impossible => ("impossible", Http::CONFLICT, Grpc::FailedPrecondition),
+            Self::NotStarted => ("not_started", Http::CONFLICT, Grpc::FailedPrecondition),
+            Self::Paused => ("paused", Http::CONFLICT, Grpc::FailedPrecondition),
+            Self::Interrupted => ("interrupted", Http::CONFLICT, Grpc::FailedPrecondition),
             Self::Expired => ("expired", Http::CONFLICT, Grpc::Aborted),
             Self::OutOfRange => ("out_of_range", Http::BAD_REQUEST, Grpc::OutOfRange),
             Self::TooLarge => ("too_large", Http::PAYLOAD_TOO_LARGE, Grpc::InvalidArgument),
@@ -100,7 +106,10 @@ impl From<baton_client::Error> for Error {
             NotFound(_) => Code::NotFound,
             Retired { .. } => Code::Retired,
             Inconsistent { .. } => Code::Inconsistent,
-            NotRunning(_) | Schedule(_) => Code::Impossible,
+            NotRunning(Phase::NotStarted { .. }) => Code::NotStarted,
+            NotRunning(Phase::Interrupted) => Code::Interrupted,
+            NotRunning(_) => Code::Paused,
+            Schedule(_) => Code::Impossible,
             ScheduleUnconfirmed { .. } => Code::Unknown,
             OutageUncertain { .. } => Code::Unavailable,
             TimedOut(_) | TimeUnknown(_) | Network(_) | Stopped => Code::Unavailable,

@@ -5,10 +5,11 @@ use std::{sync::Arc, time::Duration};
 use baton_client::{Alarms, Client, Handoff, Time};
 use baton_protocol::*;
 use futures_util::{Stream, StreamExt, stream};
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
+    Role,
     api::{self, incoming::within, outgoing},
     commands::UNANSWERED_MAX,
     error::{Code, Error, Result},
@@ -38,6 +39,7 @@ pub struct Gateway {
     pub(crate) stopping: CancellationToken,
     pub(crate) watched_regions: Arc<Semaphore>,
     pub(crate) room_for_commands: Arc<Semaphore>,
+    pub(crate) clock_turn: Arc<Mutex<()>>,
     read_permits: ReadPermits,
 }
 
@@ -53,6 +55,7 @@ impl Gateway {
             stopping: CancellationToken::new(),
             watched_regions: Arc::new(Semaphore::new(WATCHED_REGIONS_MAX)),
             room_for_commands: Arc::new(Semaphore::new(UNANSWERED_MAX)),
+            clock_turn: Arc::default(),
             read_permits: ReadPermits::new(),
             client,
         })
@@ -67,8 +70,8 @@ impl Gateway {
         self.client.world()
     }
 
-    pub(crate) fn describe(&self) -> api::World {
-        outgoing::world(self.world(), self.client.agency())
+    pub(crate) fn describe(&self, role: Role) -> api::World {
+        outgoing::world(self.world(), self.client.agency(), role)
     }
 
     pub(crate) async fn status(&self) -> Result<Arc<api::Status>> {
@@ -89,13 +92,8 @@ impl Gateway {
     }
 
     /// The groups' time. It fails rather than go by this machine's clock alone.
-    async fn confirmed_time(&self, regions: &[RegionId]) -> Result<Time> {
+    pub(crate) async fn confirmed_time(&self, regions: &[RegionId]) -> Result<Time> {
         Ok(self.client.confirm_time(regions, self.timeout).await?)
-    }
-
-    pub(crate) async fn time(&self) -> Result<api::Time> {
-        let time = self.confirmed_time(&Vec::from_iter(self.world().region_ids())).await?;
-        Ok(api::Time { tick_due: time.tick.0, unix_ms: (time.unix_us / 1_000) as u64 })
     }
 
     async fn past(&self, field: &str, tick: u32, regions: &[RegionId]) -> Result<Tick> {

@@ -23,7 +23,7 @@ type Reply<T> = Result<Response<T>, Status>;
 type Replies<T> = BoxStream<'static, Result<T, Status>>;
 
 /// A call that is not listed here is never served.
-const CALLS: [(&str, Role); 9] = [
+const CALLS: [(&str, Role); 10] = [
     ("GetWorld", Role::View),
     ("GetTime", Role::View),
     ("GetStatus", Role::View),
@@ -33,6 +33,7 @@ const CALLS: [(&str, Role); 9] = [
     ("Find", Role::View),
     ("Send", Role::Command),
     ("SendMany", Role::Command),
+    ("ChangeClock", Role::Control),
 ];
 
 pub fn routes(gateway: Arc<Gateway>) -> Routes {
@@ -70,12 +71,16 @@ impl api::gateway_server::Gateway for Service {
     type SnapshotColumnsStream = Replies<api::Columns>;
     type WatchStream = Replies<api::Update>;
 
-    async fn get_world(&self, _: Request<api::GetWorldRequest>) -> Reply<api::World> {
-        Ok(self.0.describe().into())
+    async fn get_world(&self, request: Request<api::GetWorldRequest>) -> Reply<api::World> {
+        Ok(self.0.describe(role_of(&request)?).into())
     }
 
-    async fn get_time(&self, _: Request<api::GetTimeRequest>) -> Reply<api::Time> {
-        Ok(self.0.time().await?.into())
+    async fn get_time(&self, request: Request<api::GetTimeRequest>) -> Reply<api::Time> {
+        Ok(self.0.time(request.into_inner()).await?.into())
+    }
+
+    async fn change_clock(&self, request: Request<api::ClockChange>) -> Reply<api::Time> {
+        Ok(self.0.clone().change_clock(request.into_inner()).await?.into())
     }
 
     async fn get_status(&self, _: Request<api::GetStatusRequest>) -> Reply<api::Status> {

@@ -38,12 +38,9 @@ pub fn routes(gateway: Arc<Gateway>, web: Option<PathBuf>, backdrop: Option<Valu
     let body_limit = DefaultBodyLimit::max(REQUEST_BYTES_MAX);
     let files = map::files(web);
     Routes::default()
-        .route(
-            Role::View,
-            "/v1/world",
-            get(async |State(gateway): Shared| Json(gateway.describe())),
-        )
+        .route(Role::View, "/v1/world", get(world))
         .route(Role::View, "/v1/time", get(time))
+        .route(Role::Control, "/v1/clock", post(change_clock))
         .route(Role::View, "/v1/status", get(status))
         .route(Role::Command, "/v1/command", post(command).layer(body_limit))
         .route(Role::Command, "/v1/commands", post(commands).layer(body_limit))
@@ -58,7 +55,8 @@ pub fn routes(gateway: Arc<Gateway>, web: Option<PathBuf>, backdrop: Option<Valu
         .route(Role::View, "/v1/backdrop.geojson", map::backdrop(backdrop))
         .route(Role::View, "/v1/{*other}", any(no_route))
         .route(Role::View, "/metrics", get(scrape))
-        // Load balancers have no token, and it tells them only how many regions are well.
+        // Load balancers have no token, and it tells them only how many regions are well, and
+        // whether the clock runs.
         .public("/healthz", get(health))
         // The map's code is no secret, and must be running before it can send its link's token.
         .public("/", files.clone())
@@ -84,8 +82,21 @@ pub async fn observe(State(gateway): Shared, request: Request, next: Next) -> Re
     response
 }
 
-async fn time(State(gateway): Shared) -> Result<Json<api::Time>> {
-    Ok(Json(gateway.time().await?))
+async fn world(State(gateway): Shared, Extension(role): Extension<Role>) -> Json<api::World> {
+    Json(gateway.describe(role))
+}
+
+async fn time(State(gateway): Shared, mut params: Params) -> Result<Json<api::Time>> {
+    let request = api::GetTimeRequest { tick: params.one("tick")? };
+    params.finish()?;
+    Ok(Json(gateway.time(request).await?))
+}
+
+async fn change_clock(
+    State(gateway): Shared,
+    body: Payload<api::ClockChange>,
+) -> Result<Json<api::Time>> {
+    Ok(Json(gateway.change_clock(body.0).await?))
 }
 
 async fn status(State(gateway): Shared) -> Result<Response> {
@@ -170,12 +181,16 @@ async fn health(State(gateway): Shared) -> Result<Response> {
     let status = gateway.status().await?;
     let regions = status.regions.len();
     let regions_ok = status.regions.iter().filter(|it| it.health() == Health::Ok).count();
+    let phase = status.clock.as_ref().map(api::Clock::phase);
+    let is_interrupted = phase == Some(api::Phase::Interrupted);
     let (code, health) = match regions_ok {
         0 => (StatusCode::SERVICE_UNAVAILABLE, "cut_off"),
         ok if ok < regions => (StatusCode::OK, "degraded"),
+        _ if is_interrupted => (StatusCode::OK, "degraded"),
         _ => (StatusCode::OK, "ok"),
     };
     let mut body = json!({"health": health, "regions": regions, "regions_ok": regions_ok});
+    body["clock"] = json!(phase);
     if let Some(warning) = &status.clock_warning {
         body["clock_warning"] = json!(warning);
     }

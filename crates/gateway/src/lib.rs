@@ -3,7 +3,7 @@
 //! `docs/gateway.md` and `proto/` say what it serves.
 //!
 //! - `api` is the messages, which gRPC and JSON share, and the way to and from the protocol's types.
-//! - `gateway`, `commands` and `status` do what is asked. `live` keeps up with the regions in use.
+//! - `gateway`, `commands`, `clock` and `status` do what is asked. `live` keeps up with the regions in use.
 //! - `grpc`, `http` and `cot` are the three ways in. Each of their `routes` names a role, and `guard`
 //!   admits only requests that bear one of the `tokens` for it.
 //!
@@ -25,6 +25,7 @@
 //! ```
 
 mod api;
+mod clock;
 mod commands;
 mod cot;
 mod discovery;

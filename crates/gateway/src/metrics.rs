@@ -63,6 +63,11 @@ pub fn text(
         gauge(name, help, &[])?.with_label_values::<&str>(&[]).set(count as f64);
     }
 
+    if let Some(clock) = &status.clock {
+        let speed = if clock.phase() == api::Phase::Running { clock.speed } else { 0.0 };
+        let help = "Exercise seconds in a second of wall time; 0 while the clock stands still";
+        gauge("clock_speed", help, &[])?.with_label_values::<&str>(&[]).set(speed);
+    }
     if let Some(seconds) = status.clock_error_s {
         let help = "How far this machine's clock is ahead of the servers' time";
         gauge("clock_error_seconds", help, &[])?.with_label_values::<&str>(&[]).set(seconds);

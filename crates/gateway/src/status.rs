@@ -13,6 +13,7 @@ use tokio::sync::Mutex;
 
 use crate::{
     api::{self, Health, outgoing},
+    clock,
     error::Result,
 };
 
@@ -62,7 +63,8 @@ impl Surveyor {
             unix_ms: (time.unix_us / 1_000) as u64,
             clock_error_s: time.clock_error.map(ClockError::seconds),
             clock_warning: time.clock_warning(),
-            regions: regions(world, due, &reports),
+            clock: time.is_confirmed().then(|| clock::describe(client, due, time.phase)),
+            regions: regions(world, (due, time.phase), &reports),
             unreachable: silent.map(|(server, _)| outgoing::server(world, *server)).collect(),
             evidence: evidence.collect(),
         });
@@ -92,13 +94,13 @@ fn own_convictions(client: &Client) -> Vec<Conviction> {
 
 fn regions(
     world: &World,
-    due: Tick,
+    time: (Tick, Phase),
     reports: &[(ServerId, Option<Report>)],
 ) -> Vec<api::RegionStatus> {
-    GroupReport::all(world, reports).iter().map(|group| region(world, due, group)).collect()
+    GroupReport::all(world, reports).iter().map(|group| region(world, time, group)).collect()
 }
 
-fn region(world: &World, due: Tick, group: &GroupReport) -> api::RegionStatus {
+fn region(world: &World, (due, phase): (Tick, Phase), group: &GroupReport) -> api::RegionStatus {
     let unreachable = api::RegionStatus {
         region: group.region.0.into(),
         health: Health::Unreachable.into(),
@@ -106,8 +108,12 @@ fn region(world: &World, due: Tick, group: &GroupReport) -> api::RegionStatus {
         ..api::RegionStatus::default()
     };
     let Some(progress) = group.progress(world) else { return unreachable };
-    let lag_ms = due.since(progress.tick).saturating_mul(1_000) / world.tick_hz();
+    let speed = if let Phase::Running { speed } = phase { speed } else { Speed::REAL };
+    let ticks_per_s = f64::from(world.tick_hz()) * speed.as_f64();
+    let lag_ms = (f64::from(due.since(progress.tick)) * 1e3 / ticks_per_s) as u32;
     let health = match (lag_ms > LAGGING_MS, group.voting() >= world.quorum()) {
+        // A paused region cannot fall behind, and must not look ready to resume when it is not.
+        (false, false) if !phase.is_running() => Health::NoQuorum,
         (false, _) => Health::Ok,
         (true, true) => Health::Lagging,
         (true, false) => Health::NoQuorum,
@@ -154,9 +160,23 @@ mod tests {
     }
 
     fn west(reports: [Option<Report>; 4]) -> api::RegionStatus {
+        west_while(Phase::Running { speed: Speed::REAL }, reports)
+    }
+
+    fn west_while(phase: Phase, reports: [Option<Report>; 4]) -> api::RegionStatus {
         let world = Fixture::grid(2, 1, 1).world;
-        regions(&world, Tick(100), &Vec::from_iter(world.edition().server_ids().zip(reports)))
-            .remove(0)
+        let reports = Vec::from_iter(world.edition().server_ids().zip(reports));
+        regions(&world, (Tick(100), phase), &reports).remove(0)
+    }
+
+    #[test]
+    fn lag_is_in_wall_time_and_a_pause_does_not_hide_a_lost_quorum() {
+        let fast =
+            west_while(Phase::Running { speed: Speed::FASTEST }, [0; 4].map(|_| says(40, 0, 5, 0)));
+        assert_eq!((fast.health(), fast.lag_ms), (Health::Ok, Some(300)));
+        let (paused, level) = (Phase::Paused { resumes_us: None }, || says(100, 0, 5, 0));
+        assert_eq!(west_while(paused, [level(), level(), level(), None]).health(), Health::Ok);
+        assert_eq!(west_while(paused, [level(), level(), None, None]).health(), Health::NoQuorum);
     }
 
     #[test]

@@ -2,7 +2,7 @@
 //!
 //! Only blocks, checkpoints and evidence carry proof. Any other answer may be one server's lie.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -10,6 +10,8 @@ use crate::*;
 
 /// The most ids in one [`Request::Locate`].
 pub const LOCATE_IDS_MAX: usize = 4_096;
+/// Short, so that a change which was reported as not signed does not take effect later.
+pub const DRAFT_LIFETIME: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
@@ -49,6 +51,10 @@ pub enum Request {
     },
     /// Put this schedule in force. The answer is a `Clock` once it is on disk, or `ScheduleRefused`.
     Schedule(Arc<SignedSchedule>),
+    /// Keep this schedule, which lacks signatures, for other agencies to find. It replaces our
+    /// agency's last, and is kept for [`DRAFT_LIFETIME`].
+    Draft(Arc<SignedSchedule>),
+    Drafts,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -86,6 +92,8 @@ pub enum Response {
         id: Hash,
         why: ScheduleError,
     },
+    /// Each with the agency that left it. The server has not checked their signatures.
+    Drafts(Vec<(AgencyId, Arc<SignedSchedule>)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

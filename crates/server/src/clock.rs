@@ -4,6 +4,7 @@
 //! Nor need it be, since it bears only on when ticks are played. Servers pass it on until all their
 //! contacts hold it, and the one of the highest [`Rank`] wins.
 
+pub(crate) mod drafts;
 mod gossip;
 mod outage;
 

@@ -2,7 +2,6 @@
 //! file, keys, and the cards that agencies exchange.
 
 mod card;
-mod exercise_time;
 mod file;
 mod folder;
 mod key_file;
@@ -14,11 +13,11 @@ mod population;
 mod ports;
 mod projection;
 mod quotas;
+mod times;
 mod toml_file;
 mod world_file;
 
 pub use card::*;
-pub use exercise_time::ExerciseTime;
 pub use file::FileError;
 pub use folder::*;
 pub use key_file::*;
@@ -30,5 +29,6 @@ pub use population::*;
 pub use ports::*;
 pub use projection::*;
 pub use quotas::*;
+pub use times::*;
 pub use toml_file::*;
 pub use world_file::*;

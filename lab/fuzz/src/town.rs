@@ -93,6 +93,7 @@ pub fn requests() -> Vec<Request> {
         Request::Locate { query: 1, ids: vec![EntityId::new(region, 1)] },
         Request::Status,
         Request::Time { asked_us: 0 },
+        Request::Drafts,
         Request::Await { region, tick: Tick(2) },
     ]
 }

@@ -1,5 +1,6 @@
 """Command and watch a Baton world through your agency's gateway. Begin with `connect`."""
 
+from .clock import Clock, Phase, Time
 from .commands import (
     Alight,
     Answer,
@@ -21,6 +22,7 @@ from .errors import (
     ImpossibleError,
     InvalidError,
     NotFoundError,
+    NotRunningError,
     OutcomeUnknownError,
     UnavailableError,
 )
@@ -33,9 +35,10 @@ from .watch import Update, Watch
 from .world import World
 
 __all__ = [
-    "Alight", "Answer", "Area", "BatonError", "Board", "Close", "Coast", "Command", "Drive",
-    "Entity", "ForbiddenError", "Gateway", "Goto", "ImpossibleError", "InvalidError", "Invite",
-    "Kind", "LonLat", "Metres", "NotFoundError", "Orbit", "OutcomeUnknownError", "Patrol", "Place",
-    "Plan", "Receipt", "Retire", "Role", "Route", "Set", "Spawn", "State", "Steer", "Stop",
-    "Throttle", "UnavailableError", "Update", "Wander", "Watch", "World", "connect", "local_token",
+    "Alight", "Answer", "Area", "BatonError", "Board", "Clock", "Close", "Coast", "Command",
+    "Drive", "Entity", "ForbiddenError", "Gateway", "Goto", "ImpossibleError", "InvalidError",
+    "Invite", "Kind", "LonLat", "Metres", "NotFoundError", "NotRunningError", "Orbit",
+    "OutcomeUnknownError", "Patrol", "Phase", "Place", "Plan", "Receipt", "Retire", "Role", "Route",
+    "Set", "Spawn", "State", "Steer", "Stop", "Throttle", "Time", "UnavailableError", "Update",
+    "Wander", "Watch", "World", "connect", "local_token",
 ]  # fmt: skip

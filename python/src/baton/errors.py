@@ -26,6 +26,10 @@ class ImpossibleError(BatonError):
     """It had no effect, and may work later: the bus is too far off, or a quota is used up."""
 
 
+class NotRunningError(ImpossibleError):
+    """The world is not started, paused or interrupted, so the command was not sent."""
+
+
 class UnavailableError(BatonError, ConnectionError):
     """The gateway, or a region that it needs, cannot be reached."""
 
@@ -40,9 +44,13 @@ _KINDS: dict[type[BatonError], tuple[str | grpc.StatusCode, ...]] = {
     InvalidError: ("invalid", "out_of_range", _Status.INVALID_ARGUMENT, _Status.OUT_OF_RANGE),
     ForbiddenError: ("forbidden", _Status.PERMISSION_DENIED, _Status.UNAUTHENTICATED),
     NotFoundError: ("not_found", "retired", _Status.NOT_FOUND),
-    ImpossibleError: ("impossible", "expired", "exhausted", _Status.RESOURCE_EXHAUSTED),
+    ImpossibleError: (
+        *("impossible", "expired", "exhausted"),
+        *(_Status.RESOURCE_EXHAUSTED, _Status.FAILED_PRECONDITION),
+    ),
+    NotRunningError: ("not_started", "paused", "interrupted"),
     UnavailableError: ("unavailable", _Status.UNAVAILABLE),
-    OutcomeUnknownError: ("unknown",),
+    OutcomeUnknownError: ("unknown", _Status.DEADLINE_EXCEEDED),
 }
 
 

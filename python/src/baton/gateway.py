@@ -9,6 +9,7 @@ import grpc
 from tqdm import tqdm
 
 from . import commands
+from .clock import Clock
 from .commands import Answer, Command, Receipt
 from .entities import Entity, Kind, decode_entity, encode_filter
 from .errors import (
@@ -97,6 +98,7 @@ class Gateway:
                     ) from None
                 raise
         self.world: World = decode_world(world)
+        self.clock = Clock(self._stub, self._auth, address)
 
     def __enter__(self) -> Self:
         return self
@@ -109,8 +111,7 @@ class Gateway:
 
     def tick_due(self) -> int:
         """The newest tick that is due by the servers' time, whatever this machine's clock says."""
-        with plainly(self._address):
-            return self._stub.GetTime(wire.GetTimeRequest(), metadata=self._auth).tick_due
+        return self.clock.time().tick
 
     def throttled(self) -> list[Throttle]:
         """The quotas that are holding this gateway's agency back, each with how to raise it."""

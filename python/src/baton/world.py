@@ -14,8 +14,11 @@ class World:
     agency: str
     """The agency that this gateway acts for."""
     agencies: tuple[str, ...]
-    start_unix_ms: int
+    first_tick: int
+    """0, unless the world is a branch."""
     tick_hz: int
+    """Ticks in a second of the exercise. `Gateway.clock` has the wall time of a tick."""
+    speed_max: float
     regions: tuple[tuple[Metres, Metres], ...]
     """Each region's south-west and north-east corners."""
 
@@ -30,7 +33,8 @@ def decode_world(world: world_pb2.World) -> World:
         name=world.name,
         agency=world.agency,
         agencies=tuple(world.agencies),
-        start_unix_ms=world.start_unix_ms,
+        first_tick=world.first_tick,
+        speed_max=world.speed_max,
         tick_hz=world.tick_hz,
         regions=tuple(corners(region.bounds) for region in world.regions),
     )

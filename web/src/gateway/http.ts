@@ -21,9 +21,9 @@ export async function getJson<T>(path: string): Promise<T> {
   return (await request(path)).json();
 }
 
-export function post(path: string): Promise<Response> {
+export function post(path: string, body: object = {}): Promise<Response> {
   const headers = { "content-type": "application/json" };
-  return request(path, { method: "POST", headers, body: "{}" });
+  return request(path, { method: "POST", headers, body: JSON.stringify(body) });
 }
 
 export interface Poll<T> {

@@ -30,8 +30,9 @@ export interface World {
   id: string;
   name: string;
   agency: string;
-  start_unix_ms: number;
   tick_hz: number;
+  speed_max: number;
+  role: "view" | "command" | "control";
   f: number;
   bounds: Area;
   agencies: string[];
@@ -69,8 +70,23 @@ export interface Evidence {
   seen_tick: number;
 }
 
+export interface Clock {
+  phase: "not_started" | "running" | "paused" | "interrupted";
+  speed: number;
+  runs_from_unix_ms: number | null;
+  pauses_at_unix_ms: number | null;
+}
+
+export interface ClockChange {
+  change: "start" | "pause" | "resume" | "step" | "speed" | "catch_up";
+  speed?: number;
+  ticks?: number;
+}
+
 export interface Status {
   tick_due: number;
+  unix_ms: number;
+  clock: Clock | null;
   regions: RegionStatus[];
   unreachable: Server[];
   evidence: Evidence[];

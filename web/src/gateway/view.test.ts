@@ -3,17 +3,18 @@ import { decodeView } from "./view";
 
 test("each column is read from where docs/gateway.md puts it", async () => {
   const buffer = await new Blob([
-    "BTV1",
+    "BTV2",
     Uint32Array.of(812, 2, 9),
     Float64Array.of(1_799_058_640_600),
     Uint32Array.of(1, 2),
+    Float32Array.of(2.5, 60),
     Float64Array.of(7, 2 ** 47 + 1),
     Float32Array.of(1, 2, 3, 4, 5, 6, 7, 8),
     Uint16Array.of(10, 11, 20, 21, 21, 30, 31),
     Uint8Array.of(2, 4, 1, 131),
   ]).arrayBuffer();
-  const { tick, matched, dueUnixMs, ...columns } = decodeView(buffer);
-  expect([tick, matched, dueUnixMs]).toEqual([812, 9, 1_799_058_640_600]);
+  const { tick, matched, dueUnixMs, speed, leftS, ...columns } = decodeView(buffer);
+  expect([tick, matched, dueUnixMs, speed, leftS]).toEqual([812, 9, 1_799_058_640_600, 2.5, 60]);
   expect(Object.fromEntries(Object.entries(columns).map(([name, it]) => [name, [...it]]))).toEqual({
     id: [7, 2 ** 47 + 1],
     x: [1, 2],

@@ -7,6 +7,10 @@ export const STALE = 128;
 export interface View {
   tick: number;
   dueUnixMs: number;
+  /** Exercise seconds in a second of wall time; 0 while the clock stands still. */
+  speed: number;
+  /** Exercise seconds from `tick` to the next pause. */
+  leftS: number;
   /** How many are in the box. The columns hold a sample if that is too many. */
   matched: number;
   id: Float64Array;
@@ -23,7 +27,7 @@ export interface View {
   state: Uint8Array;
 }
 
-const HEADER_BYTES = 32;
+const HEADER_BYTES = 40;
 
 interface Column<T> {
   new (buffer: ArrayBuffer, offset: number, length: number): T;
@@ -31,7 +35,7 @@ interface Column<T> {
 }
 
 export function decodeView(buffer: ArrayBuffer): View {
-  if (new TextDecoder().decode(buffer.slice(0, 4)) !== "BTV1") {
+  if (new TextDecoder().decode(buffer.slice(0, 4)) !== "BTV2") {
     throw new Error("the gateway's view is in a format that this map does not know");
   }
   const header = new DataView(buffer, 0, HEADER_BYTES);
@@ -46,6 +50,8 @@ export function decodeView(buffer: ArrayBuffer): View {
     tick: u32(4),
     matched: u32(12),
     dueUnixMs: header.getFloat64(16, true),
+    speed: header.getFloat32(32, true),
+    leftS: header.getFloat32(36, true),
     id: next(Float64Array),
     x: next(Float32Array),
     y: next(Float32Array),

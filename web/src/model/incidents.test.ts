@@ -9,7 +9,7 @@ const FIRE = { server: 1, agency: "fire" };
 function status(changes: Partial<RegionStatus>[], more: Partial<Status> = {}): Status {
   const well = { health: "ok" as const, lag_ms: 0, leader: POLICE, entities: 5, held_borders: [] };
   const regions = [0, 1].map((region) => ({ region, throttled: [], ...well, ...changes[region] }));
-  return { tick_due: 40, regions, unreachable: [], evidence: [], ...more };
+  return { tick_due: 40, unix_ms: 0, clock: null, regions, unreachable: [], evidence: [], ...more };
 }
 
 const told = (before: Status | null, now: Status) => incidents(before, now).map(({ text }) => text);

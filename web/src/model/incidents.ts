@@ -2,10 +2,11 @@
 
 import type { RegionStatus, Server, Status } from "../gateway/types";
 import { CONDITION_WORDS, holds, throttles } from "./condition";
-import { count, regionNames, serverName } from "./words";
+import { clockState, count, regionNames, serverName } from "./words";
 
 export interface Incident {
   tick: number;
+  unixMs: number;
   tone: "good" | "plain" | "held" | "bad" | "lie";
   text: string;
 }
@@ -14,10 +15,15 @@ type Finding = [Incident["tone"], string];
 
 /** With no status before, all that is wrong is news. */
 export function incidents(before: Status | null, now: Status): Incident[] {
-  const findings = [servers, leaders, regions, borders, quotas, lies, clock].flatMap((of) =>
+  const findings = [phase, servers, leaders, regions, borders, quotas, lies, clock].flatMap((of) =>
     of(before, now),
   );
-  return findings.map(([tone, text]) => ({ tick: now.tick_due, tone, text }));
+  return findings.map(([tone, text]) => ({ tick: now.tick_due, unixMs: now.unix_ms, tone, text }));
+}
+
+function phase(before: Status | null, { clock }: Status): Finding[] {
+  if (!before?.clock || !clock || clockState(before.clock) === clockState(clock)) return [];
+  return [[clock.phase === "interrupted" ? "bad" : "plain", `the world is ${clockState(clock)}`]];
 }
 
 function servers(before: Status | null, now: Status): Finding[] {

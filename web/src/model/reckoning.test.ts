@@ -12,6 +12,8 @@ function viewAt(ms: number, ...rows: Row[]): View {
   return {
     tick: ms / 50,
     dueUnixMs: EPOCH_MS + ms,
+    speed: 1,
+    leftS: 1e6,
     matched: rows.length,
     id: Float64Array.from(rows, ({ id }) => id),
     x: Float32Array.from(rows, ({ x }) => x),
@@ -31,6 +33,14 @@ test("an entity goes on at its velocity, but only as far as the horizon", () => 
   const reckoning = new Reckoning(viewAt(0, { id: 7, x: 100, vx: 10 }), 0);
   expect(reckoning.at(250).x(0)).toBeCloseTo(102.5);
   expect(reckoning.at(60_000).x(0)).toBeCloseTo(100 + (10 * HORIZON_MS) / 1000);
+});
+
+test("it keeps to the clock's speed, and stops where the clock does", () => {
+  const after = (ms: number, clock: Partial<View>) =>
+    new Reckoning({ ...viewAt(0, { id: 7, x: 100, vx: 10 }), ...clock }, 0).at(ms).x(0);
+  expect(after(250, { speed: 10 })).toBeCloseTo(125);
+  expect(after(250, { speed: 10, leftS: 1 })).toBeCloseTo(110);
+  expect(after(900, { speed: 0 })).toBe(100);
 });
 
 test("one that is held is never drawn over the border", () => {

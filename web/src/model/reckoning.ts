@@ -42,6 +42,7 @@ export class Reckoning {
   private easeFrom(before: Reckoning) {
     const { id, vx, vy } = this.view;
     const [old, fresh] = [before.at(this.arrivedMs), this.at(this.arrivedMs)];
+    const jumpS = JUMP_S * Math.max(1, before.view.speed);
     for (let row = 0; row < id.length; row++) {
       const was = before.rowOf(id[row]);
       if (was === undefined) continue;
@@ -49,7 +50,7 @@ export class Reckoning {
       const dy = old.y(was) - fresh.y(row);
       const speed2 =
         vx[row] ** 2 + vy[row] ** 2 + before.view.vx[was] ** 2 + before.view.vy[was] ** 2;
-      if (dx * dx + dy * dy > speed2 * JUMP_S ** 2) continue;
+      if (dx * dx + dy * dy > speed2 * jumpS ** 2) continue;
       this.errorX[row] = dx;
       this.errorY[row] = dy;
     }
@@ -61,7 +62,9 @@ export class Reckoning {
 
   /** Where to draw each row at this time, in metres. */
   at(nowMs: number): Positions {
-    const aheadS = Math.min(nowMs - this.offsetMs - this.view.dueUnixMs, HORIZON_MS) / 1000;
+    const { dueUnixMs, speed, leftS } = this.view;
+    const wallS = Math.min(nowMs - this.offsetMs - dueUnixMs, HORIZON_MS) / 1000;
+    const aheadS = Math.min(wallS * speed, leftS);
     const errorLeft = Math.max(0, 1 - (nowMs - this.arrivedMs) / EASE_MS);
     return new Positions(this, aheadS, errorLeft);
   }

@@ -1,6 +1,6 @@
 /** How figures and names are written. */
 
-import type { Entity, Server, World } from "../gateway/types";
+import type { Clock, Entity, Server, World } from "../gateway/types";
 
 export const figure = new Intl.NumberFormat("en").format;
 export const roughly = new Intl.NumberFormat("en", {
@@ -25,9 +25,26 @@ export function regionNames(regions: number[]): string {
   return `${regions.length === 1 ? "region" : "regions"} ${regions.join(", ")}`;
 }
 
-/** The time of day at which a tick is due. */
-export function timeOf(world: World, tick: number): string {
-  return new Date(world.start_unix_ms + (tick * 1000) / world.tick_hz).toLocaleTimeString("en-GB");
+/** A tick as the time since the exercise began, such as `T+26:30:00`. */
+export function exerciseTime(world: World, tick: number): string {
+  const seconds = Math.floor(tick / world.tick_hz);
+  const parts = [Math.floor(seconds / 3600), Math.floor(seconds / 60) % 60, seconds % 60];
+  return `T+${parts.map((part) => `${part}`.padStart(2, "0")).join(":")}`;
+}
+
+/** The time of day, where the viewer is. */
+export function wallTime(unixMs: number): string {
+  return new Date(unixMs).toLocaleTimeString("en-GB");
+}
+
+/** It completes "the world is". */
+export function clockState({ phase, speed }: Clock): string {
+  if (phase === "running") return speed === 1 ? "running" : `running at ${speed}×`;
+  return phase === "interrupted" ? "interrupted by an outage" : phase.replace("_", " ");
+}
+
+export function capitalised(text: string): string {
+  return text[0].toUpperCase() + text.slice(1);
 }
 
 /** Its attributes, if they are a short plain text. */

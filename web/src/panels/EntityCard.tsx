@@ -3,7 +3,7 @@
 import type { Certificate, Entity, Found, Server } from "../gateway/types";
 import { agencyCss } from "../map/palette";
 import type { Picture } from "../model/picture";
-import { count, entityName, figure, timeOf } from "../model/words";
+import { count, entityName, exerciseTime, figure } from "../model/words";
 import { KindSymbol } from "./Legend";
 import { AgencyTag, ServerTag } from "./ServerTag";
 
@@ -30,7 +30,9 @@ export function EntityCard({ picture }: { picture: Picture }) {
           <h3>{entity ? (entityName(entity) ?? entity.kind) : "Asking its region…"}</h3>
           <p>
             id {id}
-            {entity && isLive && ` · ${doing(entity)} at ${timeOf(picture.world, entity.tick)}`}
+            {entity &&
+              isLive &&
+              ` · ${doing(entity)} at ${exerciseTime(picture.world, entity.tick)}`}
           </p>
         </div>
         <button type="button" aria-label="Close" onClick={close}>
@@ -38,7 +40,7 @@ export function EntityCard({ picture }: { picture: Picture }) {
         </button>
       </div>
       {entity && !isLive && (
-        <p class="problem">Stale: as it was at {timeOf(picture.world, entity.tick)}.</p>
+        <p class="problem">Stale: as it was at {exerciseTime(picture.world, entity.tick)}.</p>
       )}
       {picture.foundProblem.value && <p class="problem">{picture.foundProblem.value}</p>}
       {found && <Custody picture={picture} found={found} />}
@@ -99,7 +101,7 @@ function Custody({
               Region {release.region} → {accept.region}
             </b>
             <time>
-              {timeOf(picture.world, accept.tick)} · tick {figure(release.tick)} →{" "}
+              {exerciseTime(picture.world, accept.tick)} · tick {figure(release.tick)} →{" "}
               {figure(accept.tick)}
             </time>
             <dl>

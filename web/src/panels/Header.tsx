@@ -2,11 +2,20 @@
 
 import { throttles } from "../model/condition";
 import type { Picture } from "../model/picture";
-import { count, figure, lag, roughly, timeOf } from "../model/words";
+import {
+  capitalised,
+  clockState,
+  count,
+  exerciseTime,
+  figure,
+  lag,
+  roughly,
+  wallTime,
+} from "../model/words";
 
 export function Header({ picture }: { picture: Picture }) {
   const { world } = picture;
-  const { regions, unreachable, tick_due } = picture.status.value;
+  const { regions, unreachable, tick_due, unix_ms } = picture.status.value;
   const live = picture.conditions.value.filter((condition) => condition === "ok").length;
   const held = picture.holds.value.length;
   const lags = regions.flatMap(({ lag_ms }) => lag_ms ?? []);
@@ -45,7 +54,8 @@ export function Header({ picture }: { picture: Picture }) {
         )}
         {stat("borders held", figure(held), held > 0 && "held")}
         {stat("worst lag", allHeard ? lag(Math.max(...lags)) : "?", live < regions.length && "bad")}
-        {stat(`tick ${figure(tick_due)}`, timeOf(world, tick_due))}
+        {stat(`tick ${figure(tick_due)}`, exerciseTime(world, tick_due))}
+        {stat("wall time", wallTime(unix_ms))}
       </dl>
     </header>
   );
@@ -54,9 +64,16 @@ export function Header({ picture }: { picture: Picture }) {
 function summary(picture: Picture, stale: number): [string, string] {
   const held = picture.holds.value.length;
   if (!picture.inContact.value) return ["bad", "No contact with the gateway"];
+  const { clock } = picture.status.value;
+  if (clock && clock.phase !== "running") {
+    const tone = stale > 0 || clock.phase === "interrupted" ? "bad" : "held";
+    const trouble = stale > 0 ? `, ${count(stale, "region")} not ready` : "";
+    return [tone, capitalised(clockState(clock)) + trouble];
+  }
   if (stale > 0) return ["bad", `${count(stale, "region")} stale`];
   const all = [...throttles(picture.status.value).values()];
   const own = all.find(({ agency }) => agency === picture.world.agency);
   if (own) return ["held", `Throttled by ${own.quota}`];
-  return held > 0 ? ["held", `${count(held, "border")} held`] : ["good", "All regions live"];
+  if (held > 0) return ["held", `${count(held, "border")} held`];
+  return ["good", `All regions live${clock && clock.speed !== 1 ? `, at ${clock.speed}×` : ""}`];
 }

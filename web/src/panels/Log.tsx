@@ -1,7 +1,7 @@
 /** What has happened since the page was opened, newest first. */
 
 import type { Picture } from "../model/picture";
-import { timeOf } from "../model/words";
+import { exerciseTime, wallTime } from "../model/words";
 
 export function Log({ picture }: { picture: Picture }) {
   const lines = picture.log.value;
@@ -12,9 +12,9 @@ export function Log({ picture }: { picture: Picture }) {
         <p class="quiet">Nothing has gone wrong since this page was opened.</p>
       )}
       <ol>
-        {lines.map(({ tick, tone, text }) => (
-          <li key={`${tick} ${text}`} class={tone}>
-            <time>{timeOf(picture.world, tick)}</time>
+        {lines.map(({ tick, unixMs, tone, text }) => (
+          <li key={`${unixMs} ${text}`} class={tone}>
+            <time title={wallTime(unixMs)}>{exerciseTime(picture.world, tick)}</time>
             <span>{text}</span>
           </li>
         ))}

@@ -2,7 +2,7 @@
 
 import type { Server } from "../gateway/types";
 import type { Picture } from "../model/picture";
-import { count, regionNames, serverName, timeOf } from "../model/words";
+import { count, exerciseTime, regionNames, serverName } from "../model/words";
 import { AgencyTag } from "./ServerTag";
 
 export function Servers({ picture }: { picture: Picture }) {
@@ -56,7 +56,7 @@ export function Liars({ picture }: { picture: Picture }) {
         <b>{serverName(picture.world.servers[liar])}</b>
         <span>
           {[...offences].join(", ")} in {regionNames([...regions])}, proved by its own signature at{" "}
-          {timeOf(picture.world, tick)}
+          {exerciseTime(picture.world, tick)}
         </span>
       </p>
     );

@@ -7,7 +7,6 @@ use std::{
     path::{Path, PathBuf},
     process::ExitCode,
     sync::Arc,
-    thread,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
@@ -23,8 +22,6 @@ use crate::{
     view::{ClockView, ServerView},
 };
 
-/// A change that takes effect sooner than this is waited for, so that a script's next line sees it.
-const AWAITED: Duration = Duration::from_secs(3);
 /// How long silent servers are waited for, when all are asked which schedule they hold.
 const ROLL_CALL: Duration = Duration::from_secs(2);
 
@@ -38,8 +35,9 @@ Examples:
   baton clock sign night.schedule
 
 A change needs the signatures of f+1 agencies. It is signed with the agencies' keys that are in the
-world's folder, or with the one that --agency or --key names. If those are too few, name a time with
---at, write it to a file with --out, and pass that on. Whoever completes it puts it in force.
+world's folder, or with the one that --agency or --key names. If those are too few, it is offered to
+the gateways that countersign this agency. Or name a time with --at, write it to a file with --out,
+and pass that on. Whoever completes it puts it in force.
 A signature cannot be taken back: a file that is abandoned stays good until the clock next changes.")]
 pub struct Clock {
     #[command(subcommand)]
@@ -126,9 +124,6 @@ impl Clock {
                 draft_file::create(out, &signed)?;
                 self.preview(&client, signed)
             }
-            (Err(why @ ScheduleError::Unsigned { .. }), None) => {
-                bail!("{}. Use --at and --out to pass it to the others", Error::Schedule(why))
-            }
             _ => self.submit(&client, signed),
         }
     }
@@ -165,13 +160,13 @@ impl Clock {
     }
 
     fn submit(&self, client: &Client, signed: SignedSchedule) -> Result<ExitCode> {
-        let new = signed.schedule.clone();
-        client.submit(signed, self.connection.timeout).wait()?;
-        let now_us = client.time().unix_us;
-        let turns = new.spans().iter().flat_map(|span| [span.from_us, new.due_us(span.last)]);
-        let waits = turns.filter_map(|at_us| u64::try_from(at_us - now_us).ok());
-        let wait = waits.map(Duration::from_micros).filter(|wait| *wait < AWAITED).max();
-        thread::sleep(wait.map_or(Duration::ZERO, |wait| wait + Duration::from_millis(1)));
+        match client.enact(signed, self.connection.timeout) {
+            Err(why @ Error::Schedule(ScheduleError::Unsigned { .. })) => bail!(
+                "{why}. Use --at and --out to pass it to the others, or have them run \
+                 `baton gateway --countersign`"
+            ),
+            enacted => enacted?,
+        }
         self.show(client)
     }
 

@@ -19,6 +19,7 @@ use crate::{connection::Connection, output::say, stop, view::agency_name};
 Examples:
   baton gateway --world town
   baton gateway --world town --cot 127.0.0.1:8087 --cot-no-auth --cot-filter kind=vehicle,fire
+  baton gateway --world ours --countersign council
   baton gateway --world ours --listen 0.0.0.0:8400 --tls-cert c.pem --tls-key k.pem
 
 Every request needs a token: one views, one also commands the agency's entities, and one also
@@ -62,6 +63,9 @@ pub struct Gateway {
     /// Stream to whoever connects, including through any proxy or tunnel. Only on loopback
     #[arg(long, requires = "cot", group = "cot_clients")]
     cot_no_auth: bool,
+    /// Sign this agency's changes of the clock without asking, so that it can direct the exercise
+    #[arg(long, value_name = "AGENCY")]
+    countersign: Option<String>,
     /// Also stop when standard input ends
     #[arg(long, hide = true)]
     until_end_of_input: bool,
@@ -86,7 +90,15 @@ impl Gateway {
             }),
             ..Settings::new(self.listen, tokens)
         };
+        let director = self.countersign.map(|name| {
+            let director = client.world().edition().agency_named(&name);
+            let director = director.filter(|director| *director != client.agency());
+            director.with_context(|| format!("--countersign: {name} is not another agency"))
+        });
         let gateway = baton_gateway::Gateway::new(client, self.connection.timeout);
+        if let Some(director) = director {
+            gateway.countersign(director?).context("--countersign")?;
+        }
         let server = Server::start(gateway.clone(), settings)?;
         let _link = TokenLink::publish(server.address(), &folder);
         let stop = move || gateway.stop();

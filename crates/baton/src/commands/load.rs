@@ -87,6 +87,6 @@ impl fmt::Display for Shown {
         writeln!(f, "{}", self.world)?;
         self.loads
             .iter()
-            .try_for_each(|(name, count)| writeln!(f, "{name} has loaded {count} entities."))
+            .try_for_each(|(name, count)| writeln!(f, "entities loaded by {name}: {count}"))
     }
 }

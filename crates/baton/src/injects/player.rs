@@ -11,12 +11,12 @@ use std::{
 use anyhow::{Result, bail};
 use baton_client::{Client, Issued, Options};
 use baton_protocol::*;
+use baton_setup::wall_time;
 
 use super::{
     Fate, Inject, Journal,
     inquiry::{Finding, find_answer, may_hide_success},
 };
-use crate::view::wall_time;
 
 const GLANCE: Duration = Duration::from_millis(10);
 const TIME_PATIENCE: Duration = Duration::from_secs(1);
@@ -108,9 +108,13 @@ impl<'a> Player<'a> {
     fn send_due(&mut self) -> Result<Vec<&'a Inject>> {
         let (time, world) = (self.client.time(), self.client.world().clone());
         let mut skipped = Vec::new();
-        if !time.is_confirmed() {
+        // With the servers away, the ticks that seem due may never be played at these times.
+        if !time.is_confirmed() || self.client.clocks().len() <= world.f() {
             let regions = Vec::from_iter(world.region_ids());
             _ = self.client.confirm_time(&regions, TIME_PATIENCE).wait();
+            return Ok(skipped);
+        }
+        if !time.phase.is_running() {
             return Ok(skipped);
         }
         let due = self.waiting.iter().take_while(|(due, _)| *due <= Some(time.tick));

@@ -1,6 +1,10 @@
 //! Playing an event list, with the player killed at the worst moments.
 
-use std::{collections::BTreeMap, fs, thread, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fs, thread,
+    time::{Duration, Instant},
+};
 
 use baton_setup::WorldFolder;
 use serde_json::{Value, json};
@@ -8,7 +12,7 @@ use serde_json::{Value, json};
 use crate::{
     exercise::await_recorded,
     servers::Servers,
-    shell::{Shell, eventually, list},
+    shell::{PATIENCE, Shell, eventually, list, signal},
     world::with_world,
 };
 
@@ -68,8 +72,8 @@ fn each_row_applies_once_however_often_the_player_is_killed() {
         let player = shell.start("inject list.csv");
         let [before, _] = journalled(&shell);
         shell.ok(&format!("inject list.csv --cue s{n}"));
-        let deadline = std::time::Instant::now() + crate::shell::PATIENCE;
-        while journalled(&shell)[0] == before && std::time::Instant::now() < deadline {
+        let deadline = Instant::now() + PATIENCE;
+        while journalled(&shell)[0] == before && Instant::now() < deadline {
             thread::sleep(Duration::from_millis(1));
         }
         thread::sleep(Duration::from_millis(8 * n as u64));
@@ -124,7 +128,7 @@ fn a_row_whose_answer_was_lost_is_looked_up_and_one_that_never_left_is_sent() {
         assert_eq!(shell.json("inject list.csv"), first);
     }
 
-    // The player has learnt the time, and then loses every server before its row is cued.
+    // The player has learnt the time, and then every server freezes before its row is cued.
     write_list(
         &shell,
         &(rows + "3,0,,,close 0 fire\n4,,yes,,\"spawn fire --at 5,5 --attributes four\""),
@@ -132,10 +136,12 @@ fn a_row_whose_answer_was_lost_is_looked_up_and_one_that_never_left_is_sent() {
     let mut player = shell.start("inject list.csv");
     assert!(player.line().contains("applied"));
     shell.fails("inject list.csv", "another `baton inject` is playing");
-    drop([0, 1, 2, 3].map(|server| servers.process(server)));
+    let frozen = [0, 1, 2, 3].map(|server| servers.process(server));
+    assert!(frozen.iter().all(|server| signal(server.id(), "STOP")));
     shell.ok("inject list.csv --cue 4");
     eventually(|| (journalled(&shell) == [4, 3]).then_some(()));
     player.end("KILL");
+    drop(frozen);
     (0..4).for_each(|server| servers.serve(server));
     assert_eq!(shell.json("inject list.csv")["state"], "applied");
     assert_eq!(names(&shell, ""), ["four"]);
@@ -204,6 +210,36 @@ fn a_row_stays_on_its_machine_until_its_time_and_its_cue_and_a_branch_plays_it_a
     shell.ok("inject list.csv -w again --cue 3");
     assert!(shell.start("inject list.csv -w again").line().contains("Cued"));
     assert_eq!(names(&shell, "-w again"), ["cued", "second"]);
+}
+
+#[test]
+fn rows_keep_to_exercise_time_and_none_leaves_while_the_clock_stands() {
+    let shell = Shell::new();
+    shell.ok(&format!("init . --port {} --grid 1x1", shell.port()));
+    let _up = shell.up(".");
+    write_list(
+        &shell,
+        "1,0,,,\"spawn fire --at 5,5\"\n2,00:00:20,,,set @1 late\n3,,yes,,set @1 cued",
+    );
+    let player = shell.start("inject list.csv");
+    assert_eq!(shell.json("clock")["state"], "not_started");
+    assert_eq!(journalled(&shell), [0, 0]);
+    shell.ok("clock step 100");
+    eventually(|| (shell.json("clock")["state"] == "paused").then_some(()));
+    eventually(|| (journalled(&shell) == [1, 1]).then_some(()));
+
+    shell.ok("inject list.csv --cue 3");
+    let planned = shell.json("clock resume --speed 10 --at +5s");
+    assert!(planned["state"] == "running" || journalled(&shell) == [1, 1]);
+    assert!(player.wait().success());
+    let rows = report(&shell, "");
+    assert!(rows["3"]["tick"].as_u64() > Some(100) && rows["2"]["tick"].as_u64() > Some(400));
+    // From tick 100, each tick takes 5 ms of wall time.
+    let [cued, late] = ["3", "2"].map(|row| {
+        let time = humantime::parse_rfc3339(rows[row]["wall_time"].as_str().unwrap()).unwrap();
+        time - Duration::from_millis(5 * rows[row]["tick"].as_u64().unwrap())
+    });
+    assert_eq!(cued, late);
 }
 
 #[test]

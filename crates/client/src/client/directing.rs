@@ -1,6 +1,6 @@
 //! Reading and changing the world's clock: draft a schedule, have f+1 agencies sign it, submit it.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, thread, time::Duration};
 
 use baton_protocol::*;
 use baton_transport::now;
@@ -10,6 +10,10 @@ use crate::{Error, News, tuning::CHANGE_LEAD_US};
 
 /// How long silent servers are waited for, when it matters what each of them says.
 const ROLL_CALL: Duration = Duration::from_secs(2);
+/// A change that takes effect sooner than this is waited for, so that the caller's next request
+/// sees it.
+const AWAITED: Duration = Duration::from_secs(3);
+const GLANCE: Duration = Duration::from_millis(20);
 
 impl Client {
     /// See [`Session::schedule`](crate::Session::schedule). It is a guess until the time is confirmed.
@@ -63,6 +67,58 @@ impl Client {
             return Err(Error::OutageUncertain { heard, servers });
         }
         Ok(clock.check_next(&self.world, draft, time.unix_us)?)
+    }
+
+    /// Adds this client's agency to the signers.
+    pub fn sign(&self, signed: &mut SignedSchedule) -> Result<(), Error> {
+        Ok(signed.sign(&self.world, self.signer.as_ref().ok_or(Error::NoKey(self.agency))?)?)
+    }
+
+    /// Puts a schedule in force, and blocks until it has taken effect if that is soon. One that lacks
+    /// signatures is offered to the agencies that countersign ours, and fails if too few do.
+    pub fn enact(&self, signed: SignedSchedule, timeout: Duration) -> Result<(), Error> {
+        let new = signed.schedule.clone();
+        match signed.check(&self.world) {
+            Err(lack @ ScheduleError::Unsigned { .. }) => {
+                self.await_countersigning(signed, lack)?
+            }
+            _ => self.submit(signed, timeout).wait()?,
+        }
+        let now_us = self.time().unix_us;
+        let turns = new.spans().iter().flat_map(|span| [span.from_us, new.due_us(span.last)]);
+        let waits = turns.filter_map(|at_us| u64::try_from(at_us - now_us).ok());
+        let wait = waits.map(Duration::from_micros).filter(|wait| *wait < AWAITED).max();
+        thread::sleep(wait.map_or(Duration::ZERO, |wait| wait + Duration::from_millis(1)));
+        Ok(())
+    }
+
+    fn await_countersigning(
+        &self,
+        draft: SignedSchedule,
+        lack: ScheduleError,
+    ) -> Result<(), Error> {
+        let (new, deadline) = (draft.schedule.clone(), now().steady + 2 * DRAFT_LIFETIME);
+        self.post_draft(draft);
+        while now().steady < deadline {
+            match self.clock().agreed(&self.world) {
+                held if *held == new => return Ok(()),
+                held if held.number() >= new.number() => {
+                    return Err(ScheduleError::Stale { held: held.number() }.into());
+                }
+                _ => thread::sleep(GLANCE),
+            }
+        }
+        Err(lack.into())
+    }
+
+    /// See [`Session::post_draft`](crate::Session::post_draft).
+    pub fn post_draft(&self, draft: SignedSchedule) {
+        self.request(|shared| shared.session.post_draft(now(), Arc::new(draft)));
+    }
+
+    /// See [`Session::take_drafts`](crate::Session::take_drafts).
+    pub fn take_drafts(&self) -> BTreeMap<AgencyId, Arc<SignedSchedule>> {
+        self.request(|shared| shared.session.take_drafts(self.agency))
     }
 
     /// See [`Session::submit`](crate::Session::submit).

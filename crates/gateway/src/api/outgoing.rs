@@ -4,7 +4,7 @@ use baton_client::VerifiedBlock;
 use baton_protocol::*;
 use baton_setup::{Projection, metres};
 
-use crate::{api, seen::Seen};
+use crate::{Role, api, seen::Seen};
 
 impl From<Kind> for api::Kind {
     fn from(kind: Kind) -> Self {
@@ -17,7 +17,7 @@ impl From<Kind> for api::Kind {
     }
 }
 
-pub fn world(world: &World, agency: AgencyId) -> api::World {
+pub fn world(world: &World, agency: AgencyId, role: Role) -> api::World {
     let region = |id: RegionId| api::Region {
         region: id.0.into(),
         bounds: Some(area(world, world.region(id).bounds)),
@@ -29,7 +29,9 @@ pub fn world(world: &World, agency: AgencyId) -> api::World {
         id: world.id().to_string(),
         name: world.name().to_owned(),
         agency: agency_name(world, agency),
-        start_unix_ms: world.start_unix_ms().unwrap_or(0),
+        first_tick: world.first_tick().0,
+        speed_max: world.limits().fastest().as_f64(),
+        role: role.name().into(),
         tick_hz: world.tick_hz(),
         f: world.f() as u32,
         bounds: Some(area(world, world.bounds())),
@@ -123,14 +125,4 @@ impl api::Entity {
         let text = str::from_utf8(&self.attributes).ok()?;
         ((1..=NAME_BYTES_MAX).contains(&text.len()) && text.chars().all(is_plain)).then_some(text)
     }
-}
-
-/// When a tick was due, such as `2027-03-01T09:00:00.050Z`.
-pub fn time(world: &World, tick: Tick) -> String {
-    // The end of the year 9999, the last time that RFC 3339 can write.
-    const LATEST_US: u64 = 253_402_300_799_000_000;
-    let due = std::time::Duration::from_micros(
-        (world.first_schedule().due_us(tick) as u64).min(LATEST_US),
-    );
-    humantime::format_rfc3339_millis(std::time::UNIX_EPOCH + due).to_string()
 }

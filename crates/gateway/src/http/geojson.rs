@@ -6,8 +6,8 @@ use axum::{
     http::header::CONTENT_TYPE,
     response::{IntoResponse, Response},
 };
-use baton_protocol::{Point, Rect, Tick, World};
-use baton_setup::Projection;
+use baton_protocol::{Point, Rect, Schedule, Tick, World};
+use baton_setup::{ExerciseTime, Projection, wall_time};
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -40,7 +40,9 @@ struct Properties<'a> {
     #[serde(flatten)]
     entity: &'a api::Entity,
     name: Option<&'a str>,
-    time: String,
+    /// When its tick was due, unless the world is not started.
+    time: Option<String>,
+    exercise_s: f64,
     stale: bool,
 }
 
@@ -58,9 +60,11 @@ pub async fn entities(State(gateway): Shared, mut params: Params) -> Result<Resp
     let head = format!(
         r#"{{"type":"FeatureCollection","name":"entities","tick":{tick},"stale":{stale},"features":["#
     );
+    let schedule = gateway.client.schedule();
     let parts = permit.stream(move |send| {
         let features = entities.chunks(FEATURES_AT_ONCE).enumerate().map(|(n, part)| {
-            let features = joined(part.iter().map(|entity| point(gateway.world(), entity, tick)));
+            let features =
+                joined(part.iter().map(|entity| point(gateway.world(), &schedule, entity, tick)));
             if n == 0 { features } else { format!(",{features}") }
         });
         _ = [head].into_iter().chain(features).chain(["]}".into()]).all(send);
@@ -68,13 +72,19 @@ pub async fn entities(State(gateway): Shared, mut params: Params) -> Result<Resp
     Ok(streamed(GEOJSON, parts))
 }
 
-fn point<'a>(world: &World, entity: &'a api::Entity, now: Tick) -> Feature<Properties<'a>> {
+fn point<'a>(
+    world: &World,
+    schedule: &Schedule,
+    entity: &'a api::Entity,
+    now: Tick,
+) -> Feature<Properties<'a>> {
     let tick = Tick(entity.tick);
-    let (name, time) = (entity.name(), outgoing::time(world, tick));
+    let (name, time) = (entity.name(), schedule.due(tick).map(wall_time));
+    let exercise_s = ExerciseTime::of(world, tick).seconds();
     Feature {
         id: entity.id,
         geometry: json!({"type": "Point", "coordinates": [entity.lon, entity.lat]}),
-        properties: Properties { entity, name, time, stale: tick < now },
+        properties: Properties { entity, name, time, exercise_s, stale: tick < now },
     }
 }
 

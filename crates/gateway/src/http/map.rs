@@ -10,7 +10,8 @@ use axum::{
     response::{Html, IntoResponse, Response},
     routing::{MethodRouter, get, get_service},
 };
-use baton_protocol::{Velocity, World};
+use baton_client::Client;
+use baton_protocol::{Phase, Tick, Velocity};
 use serde_json::{Value, json};
 use tower_http::services::ServeDir;
 
@@ -68,14 +69,21 @@ pub async fn view(State(gateway): Shared, mut params: Params) -> Result<Response
     params.finish()?;
     filter.spans_at_most(VIEW_REGIONS_MAX)?;
     gateway.atlas.want(&filter.regions)?;
-    let bytes = blocking(move || packed(gateway.world(), &gateway.atlas.picture(), &filter, limit));
+    let bytes = blocking(move || packed(&gateway.client, &gateway.atlas.picture(), &filter, limit));
     Ok(([(CONTENT_TYPE, "application/octet-stream")], bytes.await).into_response())
 }
 
 /// Encodes the entities in view as binary columns. The widest come first, so that each is aligned.
-fn packed(world: &World, picture: &Picture, filter: &Filter, limit: usize) -> Vec<u8> {
+fn packed(client: &Client, picture: &Picture, filter: &Filter, limit: usize) -> Vec<u8> {
     let (mut rows, total) = picture.entities(filter, limit);
     let tick = picture.tick();
+    let (time, schedule) = (client.time(), client.schedule());
+    let (as_of_us, speed) = match time.phase {
+        Phase::Running { speed } => (schedule.due_us(tick).min(time.unix_us), speed.as_f64()),
+        _ => (time.unix_us, 0.0),
+    };
+    let ticks_left = schedule.last_tick().unwrap_or(Tick::NEVER).since(tick);
+    let left_s = ticks_left as f32 / client.world().tick_hz() as f32;
     let is_stale = |row: &Seen| row.tick < tick;
     rows.iter_mut().filter(|row| is_stale(row)).for_each(|row| row.velocity = Velocity::default());
     let (stale, loading): (Vec<_>, Vec<_>) =
@@ -83,10 +91,11 @@ fn packed(world: &World, picture: &Picture, filter: &Filter, limit: usize) -> Ve
     let counts = |counts: &[usize]| column(counts, |count| (*count as u32).to_le_bytes());
     let regions = |list: &[api::Stale]| column(list, |it| (it.region as u16).to_le_bytes());
     [
-        b"BTV1".to_vec(),
+        b"BTV2".to_vec(),
         counts(&[tick.0 as usize, rows.len(), total]),
-        (world.first_schedule().due_us(tick) as f64 / 1e3).to_le_bytes().to_vec(),
+        (as_of_us as f64 / 1e3).to_le_bytes().to_vec(),
         counts(&[stale.len(), loading.len()]),
+        column(&[speed as f32, left_s], |number| number.to_le_bytes()),
         column(&rows, |row| (row.entity.id.0 as f64).to_le_bytes()),
         column(&rows, |row| single(row.position.x)),
         column(&rows, |row| single(row.position.y)),

@@ -121,6 +121,11 @@ fn keep_up(atlas: &Weak<Atlas>, client: &Arc<Client>) {
         }
         // It steps even if no new tick is due, so that genesis is shown before the world starts.
         pump.sleep_towards(tick.next());
+        if pump.has_run_ahead() {
+            (pump, tick) = (Pump::new(client.clone()), client.time().tick);
+            *atlas.picture.write().expect("no reader has panicked") = Picture::default();
+            atlas.wanted().values_mut().for_each(|wanted| wanted.first = Instant::now());
+        }
         tick = tick.max(client.time().tick);
         atlas.step(&mut pump, tick);
     }

@@ -30,6 +30,8 @@ pub struct Pump {
     client: Arc<Client>,
     loading: BTreeMap<RegionId, Load>,
     feeds: BTreeMap<RegionId, Feed>,
+    /// The last tick that was gathered, and when it was due by the schedule of that moment.
+    gathered: Option<(Tick, i64)>,
 }
 
 /// A region that is being loaded. It has its own thread, so that replaying up to a minute of blocks
@@ -52,7 +54,7 @@ struct Feed {
 
 impl Pump {
     pub fn new(client: Arc<Client>) -> Self {
-        Self { client, loading: BTreeMap::new(), feeds: BTreeMap::new() }
+        Self { client, loading: BTreeMap::new(), feeds: BTreeMap::new(), gathered: None }
     }
 
     /// Starts to load the region as of `tick`, unless it is loading or live already.
@@ -78,8 +80,19 @@ impl Pump {
         wait().is_zero()
     }
 
+    /// Whether the clock has since stopped short of a tick that was gathered, as it does after an
+    /// outage. A picture never goes back, so it must be begun again.
+    pub fn has_run_ahead(&self) -> bool {
+        self.gathered.is_some_and(|(tick, due_us)| {
+            self.client.schedule().due_us(tick) > due_us && self.client.time().tick < tick
+        })
+    }
+
     /// What each region has up to `tick`. One that could not be loaded has nothing: add it again.
     pub fn gather(&mut self, tick: Tick) -> Vec<Delivery> {
+        if self.gathered.is_none_or(|(last, _)| last != tick) {
+            self.gathered = Some((tick, self.client.schedule().due_us(tick)));
+        }
         let mut sheets = BTreeMap::new();
         let mut absent = Vec::from_iter(self.loading.keys().copied());
         for (region, load) in self.loading.extract_if(.., |_, load| load.thread.is_finished()) {

@@ -72,14 +72,32 @@ impl WatchStream {
             Some(_) => return Ok(()),
         }
         loop {
-            tick = tick.plus(self.every_ticks);
-            self.wait_until(|| run.pump.sleep_towards(tick))?;
+            let (last, was_stale) = (tick, run.picture.stale(&self.filter.regions));
+            tick = self.await_next(&run.pump, last, !was_stale.is_empty())?;
             self.filter.regions.iter().for_each(|region| run.pump.add(*region, tick));
-            if !run.advance(tick) {
+            if run.pump.has_run_ahead() || !run.advance(tick) {
                 return Ok(());
             }
-            self.tell(&mut run, false)?;
+            if tick > last || run.picture.stale(&self.filter.regions) != was_stale {
+                self.tell(&mut run, false)?;
+            }
         }
+    }
+
+    /// Waits for the tick of the next update. A pause cuts an update short, so that the reader has
+    /// the world as it stands. During one, this gives the same tick again if there is cause to look.
+    fn await_next(&self, pump: &Pump, last: Tick, is_stale: bool) -> Result<Tick, ReaderLeft> {
+        let mut next = last;
+        self.wait_until(|| {
+            let end = self.client.schedule().last_tick().unwrap_or(Tick::NEVER);
+            next = last.plus(self.every_ticks).min(end.max(last.next()));
+            if pump.sleep_towards(next) {
+                return true;
+            }
+            next = last;
+            pump.has_run_ahead() || (is_stale && end <= last)
+        })?;
+        Ok(next)
     }
 
     fn wait_until(&self, mut is_over: impl FnMut() -> bool) -> Result<(), ReaderLeft> {

@@ -65,6 +65,7 @@ impl Node {
             Request::Await { region, tick } => (region, Some(Owed::One(tick))),
             Request::Unsubscribe { region } => return self.subscribers.unsubscribe(link, region),
             Request::Schedule(signed) => return self.on_submitted(now, link, signed, out),
+            Request::Draft(draft) => return self.drafts.keep(now, &self.world, agency, draft),
             Request::Time { asked_us } => {
                 self.clock.greet_client(link, out);
                 let time =
@@ -107,6 +108,7 @@ impl Node {
                 Some((node.locate(now, query, ids), ids.len() * replicas / 4))
             }
             Request::Status => Some((Response::Status(Box::new(node.status())), 2 * replicas)),
+            Request::Drafts => Some((Response::Drafts(node.drafts.fresh(now)), 0)),
             _ => None,
         })?;
         let frame = encode(&response);

@@ -140,7 +140,9 @@ impl Strategy for Mislead {
         let lie = match response {
             // Some are true, so that the client has reason to stay.
             Response::Block(_) if scene.roll(2) == 0 => return Some(response),
-            Response::Unavailable { .. } | Response::ScheduleRefused { .. } => {
+            Response::Unavailable { .. }
+            | Response::ScheduleRefused { .. }
+            | Response::Drafts(_) => {
                 return Some(response);
             }
             Response::Clock(_) if scene.roll(2) == 0 => None,

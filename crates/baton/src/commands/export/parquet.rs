@@ -20,7 +20,8 @@ use super::row::{Row, Sink};
 /// In the order of [`Parquet::write_group`].
 const SCHEMA: &str = "message entities {
     required int64 tick;
-    required int64 time (TIMESTAMP(MICROS, true));
+    optional int64 time (TIMESTAMP(MICROS, true));
+    required double exercise_s;
     required int64 entity;
     required binary kind (STRING);
     required binary agency (STRING);
@@ -72,7 +73,8 @@ impl Parquet {
     fn write_group(&mut self) -> Result<()> {
         let mut group = Group { writer: self.file.next_row_group()?, rows: &self.rows };
         group.column::<Int64Type>(|row| Some(row.tick.0.into()))?;
-        group.column::<Int64Type>(|row| Some(row.unix_us))?;
+        group.column::<Int64Type>(|row| row.unix_us)?;
+        group.column::<DoubleType>(|row| Some(row.exercise_s))?;
         group.column::<Int64Type>(|row| Some(row.entity.0.cast_signed()))?;
         group.column::<ByteArrayType>(|row| Some(row.kind.as_str().into()))?;
         group.column::<ByteArrayType>(|row| Some(row.agency.as_str().into()))?;

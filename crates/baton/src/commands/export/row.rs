@@ -1,11 +1,9 @@
 //! One entity at one tick, in the same columns for every format.
 
-use std::time::{Duration, UNIX_EPOCH};
-
 use anyhow::Result;
 use baton_audit::Owned;
 use baton_protocol::*;
-use baton_setup::{Projection, metres};
+use baton_setup::{ExerciseTime, Projection, metres, wall_time};
 use serde::{Serialize, Serializer};
 
 use crate::{output::word, view::agency_name};
@@ -18,9 +16,10 @@ pub trait Sink {
 #[derive(Serialize)]
 pub struct Row {
     pub tick: Tick,
-    /// When the tick was due.
+    /// When the tick was due. A group that was cut off may have played ticks that never were.
     #[serde(rename = "time", serialize_with = "as_date")]
-    pub unix_us: i64,
+    pub unix_us: Option<i64>,
+    pub exercise_s: f64,
     /// This is not called `id`, because GDAL takes a property of that name for the feature's own
     /// id, which must not repeat.
     pub entity: EntityId,
@@ -65,7 +64,8 @@ impl<'a> Rows<'a> {
         };
         Row {
             tick,
-            unix_us: self.schedule.due_us(tick),
+            unix_us: self.schedule.due(tick),
+            exercise_s: ExerciseTime::of(self.world, tick).seconds(),
             entity: entity.id,
             kind: self.kinds[entity.kind as usize].clone(),
             agency: agency_name(self.world, entity.agency),
@@ -81,13 +81,8 @@ impl<'a> Rows<'a> {
     }
 }
 
-fn as_date<S: Serializer>(unix_us: &i64, to: S) -> Result<S::Ok, S::Error> {
-    let time = UNIX_EPOCH + Duration::from_micros(unix_us.unsigned_abs());
-    let mut text = String::new();
-    // Formatting fails after the year 9999, and `collect_str` would make that a panic.
-    std::fmt::write(&mut text, format_args!("{}", humantime::format_rfc3339_millis(time)))
-        .map_err(|_| serde::ser::Error::custom("the world's time is out of range"))?;
-    to.serialize_str(&text)
+fn as_date<S: Serializer>(unix_us: &Option<i64>, to: S) -> Result<S::Ok, S::Error> {
+    unix_us.map(wall_time).serialize(to)
 }
 
 fn as_hex<S: Serializer>(bytes: &Attributes, to: S) -> Result<S::Ok, S::Error> {

@@ -76,7 +76,7 @@ impl FakeServer {
         }
         let misleads = self.conduct == Conduct::Mislead;
         let response = match request {
-            Request::Schedule(_) => return,
+            Request::Schedule(_) | Request::Draft(_) | Request::Drafts => return,
             Request::Await { region, tick } => {
                 self.on_request(Request::Subscribe { region, from: Some(tick) }, ms, groups, all);
                 self.awaited.insert(region);

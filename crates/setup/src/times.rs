@@ -1,9 +1,22 @@
-//! The time inside the exercise. It depends on the tick alone, whatever the pauses and speeds.
+//! The two times of a tick, as people read them: the time inside the exercise, which depends on the
+//! tick alone, and the wall time, which depends on the pauses and speeds before it.
 
-use std::{fmt, str::FromStr};
+use std::{
+    fmt,
+    str::FromStr,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use baton_protocol::{Tick, World};
 use serde::{Serialize, Serializer};
+
+/// Such as `2027-03-01T09:00:00.050Z`.
+pub fn wall_time(unix_us: i64) -> String {
+    // RFC 3339 ends with the year 9999, and a schedule need not.
+    const LAST_US: i64 = 253_402_300_799_000_000;
+    let since = Duration::from_micros(unix_us.clamp(0, LAST_US).unsigned_abs());
+    humantime::format_rfc3339_millis(UNIX_EPOCH + since).to_string()
+}
 
 /// The time since tick 0, written as `26:30:00.250`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

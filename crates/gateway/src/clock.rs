@@ -1,0 +1,125 @@
+//! Telling the exercise's time, and changing its clock.
+
+mod countersign;
+
+use std::{sync::Arc, thread};
+
+use baton_client::Client;
+use baton_protocol::*;
+use baton_setup::ExerciseTime;
+
+use self::countersign::Countersigner;
+use crate::{
+    Gateway,
+    api::{self, incoming::within},
+    error::{Code, Error, Result},
+    work::blocking,
+};
+
+impl Gateway {
+    /// From now on, signs whatever change of the clock this agency asks for, within the limits that
+    /// `docs/gateway.md` gives. Fails if our own agency may not sign.
+    pub fn countersign(&self, director: AgencyId) -> Result<(), baton_client::Error> {
+        let countersigner = Countersigner::new(self.client.clone(), director)?;
+        let stopping = self.stopping.clone();
+        thread::spawn(move || countersigner.run(&stopping));
+        Ok(())
+    }
+
+    pub(crate) async fn time(&self, request: api::GetTimeRequest) -> Result<api::Time> {
+        let now = self.confirmed_time(&Vec::from_iter(self.world().region_ids())).await?;
+        let (tick, unix_us, phase) = match request.tick.map(Tick) {
+            None => (now.tick, now.unix_us, now.phase),
+            Some(tick) => {
+                let schedule = self.client.schedule();
+                let due = schedule.due(tick).filter(|_| tick >= self.world().first_tick());
+                let problem = || format!("tick: the clock has no time for {tick}");
+                let due_us = due.ok_or_else(|| Code::OutOfRange.because(problem()))?;
+                (tick, due_us, schedule.phase_at(due_us))
+            }
+        };
+        Ok(api::Time {
+            tick_due: tick.0,
+            unix_ms: in_ms(unix_us),
+            exercise_s: ExerciseTime::of(self.world(), tick).seconds(),
+            clock: Some(describe(&self.client, tick, phase)),
+        })
+    }
+
+    pub(crate) async fn change_clock(
+        self: Arc<Self>,
+        request: api::ClockChange,
+    ) -> Result<api::Time> {
+        let change = change_in(self.world(), &request)?;
+        let at_us =
+            request.at_unix_ms.map(|ms| ms.saturating_mul(1_000).min(NEVER_US as u64) as i64);
+        // One at a time, or two callers would draft the same number and one would lose.
+        let turn = self.clock_turn.clone().lock_owned().await;
+        let (client, timeout) = (self.client.clone(), self.timeout);
+        let enact = move || {
+            let _turn = turn;
+            let mut signed = SignedSchedule::unsigned(client.draft(change, at_us, timeout)?);
+            client.sign(&mut signed)?;
+            client.enact(signed, timeout)
+        };
+        blocking(enact).await.map_err(|error| match error {
+            baton_client::Error::Schedule(ScheduleError::Unsigned { .. }) => {
+                let ours = &self.world().edition().agency(self.client.agency()).name;
+                let advice = format!("the others' gateways need --countersign {ours}");
+                Code::Impossible.because(format!("{error}: {advice}"))
+            }
+            error => error.into(),
+        })?;
+        tracing::info!(?change, "the clock was changed");
+        self.time(api::GetTimeRequest::default()).await
+    }
+}
+
+fn change_in(world: &World, request: &api::ClockChange) -> Result<ClockChange> {
+    let (slowest, fastest) = (Speed::SLOWEST.as_f64(), world.limits().fastest().as_f64());
+    request
+        .speed
+        .iter()
+        .try_for_each(|it| within("speed", *it, slowest, fastest, "times").map(drop))?;
+    Ok(match (request.change(), request.speed.and_then(Speed::times), request.ticks) {
+        (api::Change::Start, speed, None) => ClockChange::Start(speed.unwrap_or(Speed::REAL)),
+        (api::Change::Pause, None, None) => ClockChange::Pause,
+        (api::Change::Resume, speed, None) => ClockChange::Resume(speed),
+        (api::Change::Step, None, ticks @ (None | Some(1..))) => {
+            ClockChange::Step(ticks.unwrap_or(1))
+        }
+        (api::Change::Speed, Some(speed), None) => ClockChange::Speed(speed),
+        (api::Change::CatchUp, None, None) => ClockChange::CatchUp,
+        _ => {
+            return Err(Error::invalid(
+                "change: give start or resume, which may have a speed; speed, which needs one; \
+                 step, which may have 1 or more ticks; or pause or catch_up",
+            ));
+        }
+    })
+}
+
+/// The clock at a moment when this tick is the newest that is due.
+pub fn describe(client: &Client, tick: Tick, phase: Phase) -> api::Clock {
+    let (edition, schedule) = (client.world().edition(), client.schedule());
+    let signed = client.signed_schedule();
+    let signers = signed.iter().flat_map(|signed| signed.signers());
+    let pause = schedule.last_tick().filter(|last| *last > tick);
+    let word = match phase {
+        Phase::NotStarted { .. } => api::Phase::NotStarted,
+        Phase::Running { .. } => api::Phase::Running,
+        Phase::Paused { .. } => api::Phase::Paused,
+        Phase::Interrupted => api::Phase::Interrupted,
+    };
+    api::Clock {
+        phase: word.into(),
+        speed: schedule.speed_at(tick.next()).as_f64(),
+        runs_from_unix_ms: phase.ends_us().map(in_ms),
+        pauses_at_unix_ms: pause.and_then(|last| schedule.due(last)).map(in_ms),
+        signers: signers.map(|agency| edition.agency(agency).name.clone()).collect(),
+    }
+}
+
+fn in_ms(unix_us: i64) -> u64 {
+    (unix_us / 1_000) as u64
+}

@@ -1,0 +1,99 @@
+"""The exercise's clock, which every agency shares."""
+
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+from typing import Literal
+
+from .errors import InvalidError, plainly
+from .tokens import Metadata
+from .v1 import clock_pb2 as wire
+from .v1.gateway_pb2 import GetTimeRequest
+from .v1.gateway_pb2_grpc import GatewayStub
+
+Phase = Literal["not_started", "running", "paused", "interrupted"]
+PHASES: dict[int, Phase] = {
+    wire.PHASE_NOT_STARTED: "not_started",
+    wire.PHASE_RUNNING: "running",
+    wire.PHASE_PAUSED: "paused",
+    wire.PHASE_INTERRUPTED: "interrupted",
+}
+EPOCH = datetime.fromtimestamp(0, UTC)
+MILLISECOND = timedelta(milliseconds=1)
+
+
+@dataclass(frozen=True)
+class Time:
+    tick: int
+    """The newest tick that is due."""
+    exercise: timedelta
+    """That tick, as the time since the exercise began."""
+    wall: datetime
+    """By the servers, whatever this machine's clock says."""
+    phase: Phase
+    speed: float
+    runs_from: datetime | None
+    """When a clock that stands still will move, if that has been agreed."""
+    pauses_at: datetime | None
+
+
+class Clock:
+    """`Gateway.clock`. A change needs the control token, and f other gateways that countersign.
+
+    Each takes effect in two seconds, and returns then. With `at`, it returns once it is agreed.
+    """
+
+    def __init__(self, stub: GatewayStub, auth: Metadata, address: str) -> None:
+        self._stub, self._auth, self._address = stub, auth, address
+
+    def time(self, tick: int | None = None) -> Time:
+        """Now, or when that tick was due."""
+        with plainly(self._address):
+            return _decode(self._stub.GetTime(GetTimeRequest(tick=tick), metadata=self._auth))
+
+    def start(self, *, speed: float | None = None, at: datetime | None = None) -> Time:
+        return self._change(wire.ClockChange(change=wire.CHANGE_START, speed=speed), at)
+
+    def pause(self, *, at: datetime | None = None) -> Time:
+        return self._change(wire.ClockChange(change=wire.CHANGE_PAUSE), at)
+
+    def resume(self, *, speed: float | None = None, at: datetime | None = None) -> Time:
+        """Goes on from where the world stopped, after a pause or an outage."""
+        return self._change(wire.ClockChange(change=wire.CHANGE_RESUME, speed=speed), at)
+
+    def step(self, ticks: int = 1) -> Time:
+        """Plays some ticks of a paused world. Many may still be playing when it returns."""
+        if not 0 < ticks < 1 << 32:
+            raise InvalidError(f"ticks: give 1 or more, not {ticks}")
+        return self._change(wire.ClockChange(change=wire.CHANGE_STEP, ticks=ticks), None)
+
+    def set_speed(self, speed: float, *, at: datetime | None = None) -> Time:
+        """From 0.1 to `World.speed_max` times real time."""
+        return self._change(wire.ClockChange(change=wire.CHANGE_SPEED, speed=speed), at)
+
+    def catch_up(self) -> Time:
+        """After an outage, plays every tick that was missed, as fast as the servers can."""
+        return self._change(wire.ClockChange(change=wire.CHANGE_CATCH_UP), None)
+
+    def _change(self, change: wire.ClockChange, at: datetime | None) -> Time:
+        if at is not None:
+            if at.tzinfo is None or at < EPOCH:
+                raise InvalidError("at: give a time to come, with its time zone")
+            change.at_unix_ms = (at - EPOCH) // MILLISECOND
+        with plainly(self._address):
+            return _decode(self._stub.ChangeClock(change, metadata=self._auth))
+
+
+def _decode(time: wire.Time) -> Time:
+    def date(unix_ms: int) -> datetime:
+        return EPOCH + unix_ms * MILLISECOND
+
+    clock = time.clock
+    return Time(
+        tick=time.tick_due,
+        exercise=timedelta(seconds=time.exercise_s),
+        wall=date(time.unix_ms),
+        phase=PHASES[clock.phase],
+        speed=clock.speed,
+        runs_from=date(clock.runs_from_unix_ms) if clock.HasField("runs_from_unix_ms") else None,
+        pauses_at=date(clock.pauses_at_unix_ms) if clock.HasField("pauses_at_unix_ms") else None,
+    )

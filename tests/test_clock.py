@@ -1,0 +1,201 @@
+"""Directing an exercise through gateways: from Python, HTTP, the map and the command line."""
+
+import json
+import struct
+import subprocess
+from datetime import UTC, datetime, timedelta
+from urllib.error import HTTPError
+from xml.etree import ElementTree
+
+import baton
+import duckdb
+import pytest
+from baton import Coast, Metres, Spawn
+from playwright.sync_api import expect
+
+from conftest import BATON, MAP, eventually
+
+TRUCK = Spawn("vehicle", Metres(100, 500), speed_mps=2, plan=Coast(90))
+
+
+def directed(world, *options):
+    """The director's gateway and its Python client. Agency 1 countersigns."""
+    world.gateway("--countersign", "agency-0", agency="agency-1")
+    gateway = world.gateway(*options)
+    return gateway, baton.connect(gateway.address, role="control")
+
+
+def refusal(gateway, path, body):
+    with pytest.raises(HTTPError) as raised:
+        gateway.json(path, body)
+    return raised.value.code, json.load(raised.value)["error"]["code"]
+
+
+def cot(gateway):
+    with gateway.open("/v1/cot") as document:
+        (event,) = ElementTree.parse(document).findall("event")
+    return datetime.fromisoformat(event.get("stale")), event.find("detail/remarks").text
+
+
+def test_python_starts_speeds_pauses_steps_and_resumes_and_both_times_are_right(make_world):
+    world = make_world(waits=True)
+    gateway, director = directed(world)
+    recorder = subprocess.Popen([BATON, "record", "kept"], cwd=world.folder)
+    world.cleanup.callback(recorder.kill)
+    clock = director.clock
+    assert (clock.time().phase, clock.time().tick) == ("not_started", 0)
+    eventually(lambda: gateway.json("/v1/status")["regions"][0]["health"] == "ok", "a quorum")
+    assert gateway.json("/healthz")["clock"] == "not_started"
+    assert refusal(gateway, "/v1/command", {"retire": {"id": 1}}) == (409, "not_started")
+    assert refusal(gateway, "/v1/clock", {"change": "start"}) == (403, "forbidden")
+    assert len(director.snapshot()) == 0
+
+    assert clock.start().phase == "running"
+    truck = director.send(TRUCK)
+    watch = director.watch(every_ticks=200)
+    next(watch)
+    assert clock.set_speed(5).speed == 5
+    paused = clock.pause()
+    assert (paused.phase, paused.exercise) == ("paused", timedelta(seconds=paused.tick / 20))
+    with pytest.raises(baton.NotRunningError, match="paused"):
+        director.retire(truck.id)
+    assert refusal(gateway, "/v1/command", {"retire": {"id": 1}}) == (409, "paused")
+    assert next(update for update in watch if update.tick >= paused.tick).tick == paused.tick
+    watch.close()
+
+    # The world can be read where it stands, and TAK's markers outlive their tick by over 10 s.
+    stood_at = clock.time(paused.tick).wall
+    assert stood_at - clock.time(paused.tick - 10).wall == timedelta(milliseconds=100)
+    (feature,) = gateway.json("/v1/entities.geojson")["features"]
+    shown = feature["properties"]
+    assert shown["x_m"] == pytest.approx(100 + (paused.tick - truck.tick) / 10)
+    assert (datetime.fromisoformat(shown["time"]), shown["stale"]) == (stood_at, False)
+    assert shown["exercise_s"] == paused.exercise.total_seconds()
+    eventually(lambda: cot(gateway)[0] > stood_at + timedelta(seconds=11), "a renewed marker")
+    assert f"Exercise time 00:00:{paused.exercise.seconds:02}" in cot(gateway)[1]
+    assert gateway.json("/healthz") == {
+        "health": "ok",
+        "clock": "paused",
+        "regions": 4,
+        "regions_ok": 4,
+    }
+
+    stepped = clock.step(3)
+    assert (stepped.phase, stepped.tick) == ("paused", paused.tick + 3)
+    assert clock.resume(speed=1).phase == "running"
+    evening = datetime.now(UTC) + timedelta(hours=8)
+    assert abs(clock.pause(at=evening).pauses_at - evening) < timedelta(milliseconds=51)
+    last = director.send(TRUCK).tick
+
+    def is_recorded():
+        audit = [BATON, "audit", "kept", "--json"]
+        findings = subprocess.run(audit, cwd=world.folder, capture_output=True, check=False).stdout
+        return json.loads(findings)["ticks_checked"] >= last
+
+    eventually(is_recorded, "the recording")
+    world.run("export", "kept", "all.parquet", "--to", last)
+    query = f"select distinct tick, exercise_s, epoch_ms(time) from '{world.folder}/all.parquet'"
+    rows = duckdb.sql(query).fetchall()
+    assert {paused.tick, stepped.tick, last} <= {tick for tick, _, _ in rows}
+    for tick, exercise_s, unix_ms in rows:
+        assert exercise_s == tick / 20
+        assert abs(unix_ms - gateway.json(f"/v1/time?tick={tick}")["unix_ms"]) <= 1
+
+
+def test_only_the_agency_that_is_countersigned_can_change_the_clock(make_world):
+    world = make_world("--speed-max", 5)
+    _, director = directed(world)
+    player = baton.connect(world.gateway(agency="agency-2").address, role="control")
+    with pytest.raises(baton.ImpossibleError, match="--countersign agency-2"):
+        player.clock.pause()
+    with pytest.raises(baton.InvalidError, match="speed"):
+        director.clock.set_speed(10)
+    with pytest.raises(baton.ImpossibleError, match="rewrite the past"):
+        director.clock.pause(at=datetime.now(UTC) - timedelta(seconds=2))
+    assert json.loads(world.run("clock", "--json"))["schedule"] == 0
+
+    paused = json.loads(world.run("clock", "pause", "--agency", "agency-0", "--json"))
+    assert (paused["state"], paused["signers"]) == ("paused", ["agency-0", "agency-1"])
+    # Any f+1 can overrule a director.
+    draft = ["--at", "+3s", "--out", "go.schedule"]
+    world.run("clock", "resume", "--agency", "agency-2", *draft)
+    world.run("clock", "sign", "go.schedule", "--agency", "agency-3")
+    eventually(lambda: player.clock.time().phase == "running", "the resume")
+
+
+def test_with_f_of_two_it_takes_two_gateways_that_countersign(make_world):
+    world = make_world("-f", 2, "--grid", "1x1")
+    _, director = directed(world)
+    with pytest.raises(baton.ImpossibleError, match="signatures of 3 agencies"):
+        director.clock.pause()
+    world.gateway("--countersign", "agency-0", agency="agency-5")
+    assert director.clock.pause().phase == "paused"
+
+
+def test_a_gateway_that_outlives_an_outage_goes_back_to_where_the_world_stopped(make_world):
+    world = make_world("--outage", 5, "--grid", "1x1")
+    gateway, director = directed(world)
+    truck = director.send(TRUCK).id
+    watch = director.watch()
+    gateway.json("/v1/entities.geojson")
+    for server in world.servers.values():
+        server.kill()
+    stopped = director.tick_due()
+    next(update for update in watch if update.tick > stopped + 200)
+    world.start_servers()
+    interrupted = eventually(
+        lambda: (time := director.clock.time()).phase == "interrupted" and time, "the interruption"
+    )
+    assert interrupted.tick <= stopped + 1
+    assert refusal(gateway, "/v1/command", {"retire": {"id": truck}}) == (409, "interrupted")
+    again = next(update for update in watch if update.reset)
+    assert (again.tick, list(again.entities)) == (interrupted.tick, [truck])
+    watch.close()
+
+    def is_shown_fresh():
+        shown = gateway.json("/v1/entities.geojson")
+        return (shown["tick"], shown["stale"], len(shown["features"])) == (interrupted.tick, [], 1)
+
+    eventually(is_shown_fresh, "the map's picture to go back")
+    assert director.clock.resume().tick < stopped + 200
+    director.retire(truck)
+
+
+def test_the_maps_buttons_direct_the_clock_for_the_control_token_alone(make_world, page):
+    world = make_world(waits=True)
+    gateway, director = directed(world, "--web", MAP)
+    headline = page.locator(".headline")
+    page.goto(gateway.map_link)
+    expect(headline).to_have_text("Not started")
+    expect(page.locator(".clock")).to_have_count(0)
+
+    page.goto(f"{gateway.url}/#token={gateway.token('control')}")
+    for button, state in [
+        ("Start", "All regions live"),
+        ("2×", "All regions live, at 2×"),
+        ("Pause", "Paused"),
+    ]:
+        page.get_by_role("button", name=button, exact=True).click()
+        expect(headline).to_have_text(state)
+    paused = director.clock.time()
+    page.get_by_role("button", name="Step 1 s").click()
+    minutes, seconds = divmod(paused.exercise.seconds + 1, 60)
+    shown = f"tick {paused.tick + 20:,}T+00:{minutes:02}:{seconds:02}"
+    expect(page.locator("header dl")).to_contain_text(shown)
+    page.get_by_role("button", name="Resume").click()
+    expect(headline).to_have_text("All regions live, at 2×")
+    expect(page.locator(".log")).to_contain_text("the world is paused")
+
+
+def test_a_layer_of_geoparquet_is_loaded_and_can_be_read_before_the_start(make_world, tmp_path):
+    line = struct.pack("<BII6d", 1, 2, 3, 150.101, -33.499, 150.102, -33.499, 150.103, -33.498)
+    layer = tmp_path / "buses.parquet"
+    columns = "'vehicle' as kind, 'Bus 1' as name, 12.5 as speed_mps, 3 as depart_s"
+    table = f"select {columns}, unhex('{line.hex()}') as geometry"
+    duckdb.sql(f"copy ({table}) to '{layer}' (compression zstd)")
+    gateway = make_world("--load", f"agency-2={layer}", waits=True).gateway()
+    (feature,) = gateway.json("/v1/entities.geojson")["features"]
+    shown = feature["properties"]
+    assert feature["geometry"]["coordinates"] == pytest.approx([150.101, -33.499], abs=1e-7)
+    assert (shown["name"], shown["agency"], shown["speed_mps"]) == ("Bus 1", "agency-2", 12.5)
+    assert (shown["time"], shown["exercise_s"]) == (None, 0)
