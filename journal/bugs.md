@@ -557,6 +557,14 @@
 - **Fix.** An answer is handed over at once if that mate has asked for more.
 - **Test.** `a_server_too_busy_to_take_many_steps_still_gets_through_what_has_waited`.
 
+## A mate could cut the time that a leader had to send its inputs
+
+- **Found** by reading. No run has shown it.
+- **Cause.** An outline says how large its inputs are, nothing signs that, and the first copy was kept. Early messages are taken in order of their senders' ids, so
+  a liar could often be first, with a size of zero. Its agency had only to give the leader a long list that nobody else had.
+- **Fix.** Only the builder's word counts. Any other copy gets the longest wait, and the leader is still judged by the true size once the inputs have come.
+- **Test.** `a_mate_that_passes_an_outline_on_first_cannot_cut_the_time_for_its_inputs`.
+
 ## Open
 
 ### 102 of 201,000 new seeds fail at `cd7c24d`

@@ -168,7 +168,7 @@ pub(crate) fn size_of_inputs(block: &Block) -> usize {
 pub struct BlockOutline {
     pub header: Hashed<Header>,
     pub outline: Outline,
-    /// The size of the inputs, by the sender's word. A mate that lacks some allows time for them.
+    /// The size of the inputs, by the builder's word. A mate that lacks some allows time for them.
     pub bytes: u32,
 }
 
