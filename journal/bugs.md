@@ -565,6 +565,13 @@
 - **Fix.** Only the builder's word counts. Any other copy gets the longest wait, and the leader is still judged by the true size once the inputs have come.
 - **Test.** `a_mate_that_passes_an_outline_on_first_cannot_cut_the_time_for_its_inputs`.
 
+## The simulator's bound on memory left out the longest lists
+
+- **Found** by seeds 7170314, 7182108 and 7187329 at `cd7c24d`, in which a server held up to 15% more than the bound.
+- **Cause.** The test. A room in the mempool that is not full takes one more list, however long, and the bound took that list to be at most 32 KiB in memory. The lie `frame`, which came later, sends lists that take 771 KiB.
+  Each of those servers held about two of them, in a world whose rooms were a few kilobytes.
+- **Fix.** The judge looks at the lists that a server holds, and counts one long one for each of a liar's rooms as an ordinary one. Without a long list the bound is what it was.
+
 ## Open
 
 ### 102 of 201,000 new seeds fail at `cd7c24d`
@@ -572,8 +579,6 @@
 `baton-lab simulate` on 7000000..7200000, where 95 fail, and on the towns of 1000000007000..1000000008000, where 7 do. The audit found no breach in any seed that ran to its end.
 Those that are not listed here have been mended. A later commit may draw other faults from the same seed.
 
-- **A server holds up to 15% more for others than is allowed** (3).
-  7170314, 7182108, 7187329.
 - **An honest leader is deposed in a calm region** (83). [`judging-leaders.md`](judging-leaders.md#83-seeds-that-deposed-an-honest-leader) has the causes that were mended.
   It still happens when an attack keeps a leader's link of 2 to 5 MB/s full for more than 0.8 s: 7007673, 7051602, 7067703, 7145632, 7170107.
 

@@ -140,6 +140,10 @@ impl Assembly {
     }
 
     pub fn held_bytes(&self) -> usize {
-        3 * self.asked.values().flatten().map(Hashed::size).sum::<usize>()
+        self.held_lists().sum()
+    }
+
+    pub fn held_lists(&self) -> impl Iterator<Item = usize> {
+        self.asked.values().flatten().map(|commands| 3 * commands.size())
     }
 }

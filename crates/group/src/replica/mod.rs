@@ -153,6 +153,14 @@ impl Replica {
         self.state.running.as_ref().map_or(0, |running| running.held_bytes())
     }
 
+    /// How much of that each list of commands takes.
+    pub fn held_lists(&self) -> impl Iterator<Item = usize> {
+        self.state.running.iter().flat_map(|running| {
+            let pooled = running.mempool.command_pool.entries.iter();
+            pooled.map(|entry| entry.signed.footprint()).chain(running.consensus.held_lists())
+        })
+    }
+
     pub fn fence(&self) -> Fence {
         self.state.admission.fence()
     }

@@ -52,6 +52,10 @@ impl Postdated {
         self.bytes.values().sum()
     }
 
+    pub fn held_lists(&self) -> impl Iterator<Item = usize> {
+        self.waiting.values().map(|(_, signed)| bytes_of(signed))
+    }
+
     pub fn next_due(&self) -> Moment {
         self.waiting.first_key_value().map_or(Moment::NEVER, |((at, _), _)| *at)
     }
