@@ -582,6 +582,11 @@ Those that are not listed here have been mended. A later commit may draw other f
 - **An honest leader is deposed in a calm region** (83). [`judging-leaders.md`](judging-leaders.md#83-seeds-that-deposed-an-honest-leader) has the causes that were mended.
   It still happens when an attack keeps a leader's link of 2 to 5 MB/s full for more than 0.8 s: 7007673, 7051602, 7067703, 7145632, 7170107.
 
+### Commands are slow to catch an entity that crosses every tick or three
+
+With an uplink of 110 ms and a quota of two a tick, 50 commands took 29 s and 18 s in two of the 36 cases of `tries_do_not_fall_in_step_with_an_entity_that_crosses_to_and_fro`. The others take 5.4 s at most.
+Each command needs about eight tries. Letting the next command go on with the chase made it worse (42 s), and so did shorter gaps (36 s, or for ever). Chasing with two commands at a time gave 23 s.
+
 ### A whole run of the tests at `862af1a` failed the outside check, and its log was not kept
 
 Four tests of seeds and one drill failed in the same run, which `27cd024` and `5c5e143` then mended. The outside check passed at `f1893fe`. Its cause is not proven to be the same.

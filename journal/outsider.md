@@ -239,7 +239,7 @@ Each run had `--duration 45`, in a debug build, at a load average of 10 to 100 o
   That fits the rule in `liveness.md` that a seat which has just failed does not count for 10 s. The rule and this check disagree, and the check was not changed.
 - **The panic** was in the drill's liar, and not in `baton serve`: `lab/drill/src/lies/wire.rs` could not decode a frame that its own node had sent to a subscriber.
   By reading, the lie began between the node's handling of an event and its step, when a packed frame was already due. Orders now wait for the end of a step.
-  That has no test of its own.
+  Its test is `a_lie_that_is_ordered_in_the_middle_of_a_step_begins_after_it`.
 
 **On links of finite size.** Eight servers and 98,060 entities, at 30 ms and 30 Mbit/s with syncs of 2 ms, had a stampede into a closure, throttles to 2 and 5 Mbit/s, two power
 losses of all, a wipe, a split and four lies. Seed 2101 at `73536b0` and seed 2102 at `d01ba49` both exited with 0, and `baton audit` passed both recordings.

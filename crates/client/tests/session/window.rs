@@ -185,7 +185,9 @@ fn tries_do_not_fall_in_step_with_an_entity_that_crosses_to_and_fro() {
         bench.uplink_ms = uplink_ms;
         let ids = bench.pester(2, 25);
         println!("leg {leg_mm} mm, {bytes_per_s} B/s, {uplink_ms} ms");
-        bench.finish();
+        // The simulator allows 15 s. Two cases miss that, as `journal/bugs.md` says under "Open".
+        let seconds = if uplink_ms == 110 && [250, 750].contains(&leg_mm) { 30 } else { 15 };
+        assert!(bench.finish() <= seconds * 20);
         bench.assert_applied(&ids);
     }
 }

@@ -228,3 +228,35 @@ fn colluders_who_agree_on_a_block_fork_its_region_whenever_their_orders_come() {
         assert!(town.status(2).evidence.iter().any(forks), "{late_ms} ms late");
     }
 }
+
+/// Keeps nothing, and takes packed frames as a real connection does.
+struct Connections;
+
+impl Outlet for Connections {
+    fn send(&mut self, _: Link, _: &[u8]) {}
+
+    fn backlog(&self, _: Link) -> usize {
+        0
+    }
+
+    fn carries_packed(&self, _: Link) -> bool {
+        true
+    }
+}
+
+/// The node packs blocks for a subscriber as it handles the request, and no lie can read those.
+#[test]
+fn a_lie_that_is_ordered_in_the_middle_of_a_step_begins_after_it() {
+    use baton_server::Machine;
+    let mut town = Town::new();
+    let now = testing::at(&town.fixture.world, town.testnet.now);
+    let request = Request::Subscribe { region: RegionId(0), from: Some(Tick(1)) };
+    let client = Link::Client { agency: AgencyId(2), connection: 1 };
+    let event = LinkEvent::Frame(client, encode(&request).into());
+    town.testnet.machines[0].handle(now, event, &mut Connections);
+    town.order(&[0], Some(Lie::Silent));
+    town.testnet.machines[0].step(now, &mut Connections).unwrap();
+    assert_eq!(town.testnet.machines[0].take_acts(), []);
+    town.run(2);
+    assert!(town.testnet.machines[0].take_acts().iter().any(|act| act.count > 0));
+}

@@ -65,11 +65,18 @@ fn a_block_that_catches_up_holds_as_many_ticks_as_make_two_megabytes() {
     assert_eq!([0, 1 << 20, 1 << 30].map(ticks_max), [BLOCK_TICKS_MAX, 10, CATCH_UP_TICKS_LEAST]);
 }
 
-/// Simulator seed 5104162. The two round trips lie on either side of where a leader stops waiting.
+/// Simulator seed 5104162. The two round trips may lie on either side of where a leader stops waiting.
 #[test]
 fn a_leader_that_is_a_little_nearer_than_we_are_is_expected_to_wait_for_batches() {
-    let sent = with_round_trip(20, |it| it.proposal_time(TICK, Weight::default()));
     let expected = |ms| with_round_trip(ms, |it| it.expected(Moment(0), TICK));
-    assert_eq!(expected(23) - sent, Duration::from_micros(9_500));
+    for ours in 16..=30 {
+        for theirs in u64::div_ceil(3 * ours, 4)..=ours {
+            let sent = with_round_trip(theirs, |it| it.proposal_time(TICK, Weight::default()));
+            let comes = sent + Duration::from_millis(theirs) / 2;
+            // Most of the allowance for jitter must be left for jitter.
+            let slack = crate::tuning::STEP_TIMEOUT_LEAST / 4;
+            assert!(comes <= expected(ours) + slack, "we have {ours} ms, and the leader {theirs}");
+        }
+    }
     assert_eq!(expected(30), with_round_trip(30, |it| it.prevote_time(TICK)));
 }
