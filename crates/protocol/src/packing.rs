@@ -29,7 +29,7 @@ pub use blocks::PackedBlock;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use events::{pack_changes, unpack_changes};
 use fields::Field;
-pub use frames::{FramePacker, FrameUnpacker, is_packed};
+pub use frames::{FramePacker, FrameUnpacker, is_packed, stands_alone};
 use guesses::Guesses;
 pub use headers::{Implied, Position};
 pub use memory::Memory;

@@ -16,6 +16,11 @@ pub fn is_packed(frame: &[u8]) -> bool {
     frame.first().is_some_and(|first| first & PACKED != 0)
 }
 
+/// Whether the frame is packed, and needs no memory of those before it.
+pub fn stands_alone(frame: &[u8]) -> bool {
+    is_packed(frame) && frame[0] & NUMBER_MAX == ALONE
+}
+
 fn after(number: u8) -> u8 {
     if number == NUMBER_MAX { FIRST + 1 } else { number + 1 }
 }

@@ -1,7 +1,7 @@
 //! Tries to take an honest server's whole core, and so to make its leaders late.
 //!
 //! It keeps to one group, so that its strength is not spread thin, and presses on every rate limit
-//! at once: as a server with signatures, requests and things that are slow to decode, and as a
+//! at once: as a server with signatures, requests and things that are slow to decode or unpack, and as a
 //! client with the dearest questions. Between those it keeps the links full of bulk. Nearly all of
 //! it breaks no rule, since a sender that is caught is ignored, which is cheap.
 
@@ -12,7 +12,7 @@ use super::{
     flood::costly,
     junk::{self, Lists},
     strategy::{Scene, Strategy},
-    wire::frame_of,
+    wire::{frame_of, packed_frame_of},
 };
 
 /// The kind of message that is sent first uses up the whole rate limit. So the kinds take turns to
@@ -27,6 +27,7 @@ const ENVELOPES_MAX: usize = 1 << 16;
 struct Arsenal {
     region: RegionId,
     slow_to_decode: Vec<Vec<u8>>,
+    slow_to_unpack: Vec<Vec<u8>>,
     /// For filling the links, each in its own spell.
     bulk: [Vec<u8>; 4],
     /// The longest frame, all of empty batches. It is sure to be caught, so it gets one spell in ten.
@@ -48,6 +49,7 @@ impl Grind {
         let dense = self.lists.dense(scene, RegionId(u16::MAX), scene.tick, most);
         let mut slow = junk::slow_to_decode(&model.commit, most);
         slow.push(Message::Commands(dense.clone()));
+        let dense_again = dense.clone();
         let least = Message::Head { commit: None, ask: false };
         let ids = (0..LOCATE_IDS_MAX.min(most / 8)).map(|n| EntityId::new(region, n as u32));
         let short = self.lists.long(scene, region, Tick(0), 0);
@@ -61,6 +63,10 @@ impl Grind {
         Arsenal {
             region,
             slow_to_decode: slow.into_iter().map(frame).collect(),
+            slow_to_unpack: junk::slow_to_unpack(&model.commit, most, dense_again)
+                .into_iter()
+                .map(|messages| packed_frame_of(&scene.signer.world, region, messages))
+                .collect(),
             bulk: [
                 frame(junk::bulk(&model.commit, most / 16)),
                 frame(junk::bulk(&model.commit, most - most / 16)),
@@ -126,8 +132,10 @@ impl Strategy for Grind {
                     }
                     continue;
                 }
-                let mut frames = [small_talk.clone(), in_turn(&arsenal.slow_to_decode, beat)];
-                frames.rotate_left(spell as usize / 4 % 2);
+                let [plain, packed] =
+                    [&arsenal.slow_to_decode, &arsenal.slow_to_unpack].map(|it| in_turn(it, beat));
+                let mut frames = [small_talk.clone(), plain, packed];
+                frames.rotate_left(spell as usize / 4 % 3);
                 for frame in frames.into_iter().chain([in_turn(&arsenal.bulk, spell)]) {
                     scene.send_frame(to, frame);
                 }

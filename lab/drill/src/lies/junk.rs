@@ -12,6 +12,9 @@ use super::{signer::command, strategy::Scene};
 pub(super) const LIST_BYTES_MAX: usize = COMMANDS_BYTES_MAX - 256;
 /// A little under the most fields that a server will decode in one message.
 const FIELDS_MAX: usize = 120_000;
+/// The most envelopes that a packed frame may hold, and a little under the most bytes.
+const PACKED_ENVELOPES_MAX: usize = 4_096;
+const UNPACKED_BYTES_MAX: usize = 900 << 10;
 
 /// Makes lists of the liar's own agency's commands, each different from the last. Every command has
 /// expired, so that no entity is touched, but the list may still enter a block.
@@ -127,4 +130,46 @@ pub(super) fn slow_to_decode(model: &Arc<Commit>, bytes: usize) -> Vec<Message> 
         Message::Fetched { blocks: vec![decided], head: None },
         empty_batches(model, bytes.min(12 * FIELDS_MAX)),
     ]
+}
+
+/// The contents of packed frames that are short, and unpack to nearly the most that is allowed: in
+/// envelopes, in seals, in verdicts and in commands. `bytes` scales them. None is blamed on its sender.
+pub(super) fn slow_to_unpack(
+    model: &Arc<Commit>,
+    bytes: usize,
+    dense: SignedCommands,
+) -> Vec<Vec<Message>> {
+    let bytes = bytes.saturating_mul(8).min(UNPACKED_BYTES_MAX);
+    let filled_with = |message: Message| {
+        let count = (bytes / (encoded_len(&message) + 32)).clamp(1, PACKED_ENVELOPES_MAX);
+        vec![message; count]
+    };
+    let heads = [None, Some(model.clone())].map(|commit| Message::Head { commit, ask: false });
+    let long = [bulk(model, bytes / 4), Message::Commands(dense)];
+    heads.into_iter().chain(long).map(filled_with).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::testing::Fixture;
+    use baton_server::PeerFrame;
+
+    use super::{super::wire::packed_frame_of, *};
+
+    #[test]
+    fn what_is_slow_to_unpack_is_taken_and_is_near_a_limit() {
+        let (fixture, region) = (Fixture::grid(1, 1, 1), RegionId(0));
+        let model = fixture.certify(Header::default()).into();
+        let mut commands = command(region, AgencyId(0), Tick(1), 1, Action::Alight);
+        commands.list = vec![commands.list[0].clone(); 4_000];
+        let seal = Seal { sequence: 1, signature: Signature([0; 64]), path: Vec::new() };
+        let dense = SignedCommands { commands: Hashed::new(commands), seal };
+        for messages in slow_to_unpack(&model, PEER_FRAME_BYTES_MAX, dense) {
+            let frame = packed_frame_of(&fixture.world, region, messages);
+            let read = PeerFrame::read_packed(&fixture.world, &mut Default::default(), &frame);
+            let read = read.0.unwrap().unwrap();
+            let (count, bytes) = (read.envelopes.len(), encoded_len(&read));
+            assert!(count == PACKED_ENVELOPES_MAX || bytes > 600 << 10, "{count}, {bytes}");
+        }
+    }
 }

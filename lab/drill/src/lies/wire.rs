@@ -29,6 +29,15 @@ pub(super) fn frame_of(region: RegionId, messages: impl IntoIterator<Item = Mess
     encode(&PeerFrame { heartbeat: None, envelopes })
 }
 
+/// A packed frame that stands alone, and holds however much it is given.
+pub(super) fn packed_frame_of(world: &World, region: RegionId, messages: Vec<Message>) -> Vec<u8> {
+    let envelopes = messages.into_iter().map(|message| Envelope { region, message }).collect();
+    let (contents, mut frame) = (PeerFrame { heartbeat: None, envelopes }, Vec::new());
+    FramePacker::without_memory().pack(world, &mut frame, |to| contents.pack(to));
+    frame[0] |= if contents.class() == Class::Bulk { Class::BULK_MARK } else { 0 };
+    frame
+}
+
 /// A packed frame that stands alone, if the response has one.
 pub(super) fn packed(world: &World, response: &Response) -> Option<Vec<u8>> {
     let Response::Block(block) = response else { return None };
