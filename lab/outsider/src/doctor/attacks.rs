@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use baton_protocol::{
-    Budget, Changes, Event, Outcome, RegionId, Rejection, ServerId, decode, encode,
+    Budget, Changes, Event, Outcome, Quotas, RegionId, Rejection, ServerId, decode, encode,
 };
 
 use super::{Trial, edit_all_events, edit_event};
@@ -47,6 +47,22 @@ pub const OF_ATTACKS: &[Trial] = &[
             let Event::Lent { agency, budget, .. } = *event else { return None };
             Some(vec![Event::Lent { agency, budget, bytes: u32::MAX }])
         })
+    }),
+    ("two regions of a patch that each lend a whole allowance", Promise::OwnQuota, |entries| {
+        let bytes = Quotas::DEFAULT.patch_bytes_per_s / 20;
+        let lent = Event::Lent { agency: COMMANDERS[0], budget: Budget::Motion, bytes };
+        for entry in entries {
+            let Fact::Block { block, .. } = &mut entry.fact else { continue };
+            if [1, 2].contains(&block.header().region.0) {
+                let mut changes: Changes = decode(&block.changes).ok()?;
+                for events in &mut changes {
+                    events.retain(|event| !matches!(event, Event::Lent { .. }));
+                    events.insert(0, lent.clone());
+                }
+                block.changes = encode(&changes).into();
+            }
+        }
+        Some(())
     }),
     ("entities that stand still with budget left", Promise::Wakes, |entries| {
         edit_all_events(entries, |event| {

@@ -1,7 +1,9 @@
 //! Each agency's command budget, worked out from the answers in history, so that a region cannot
 //! say that an agency is throttled when it is not.
 
-use baton_protocol::{AgencyId, Budget, CommandId, encoded_len};
+use std::collections::BTreeSet;
+
+use baton_protocol::{AgencyId, Budget, CommandId, RegionId, World, encoded_len};
 
 use super::Step;
 use crate::promise::Promise;
@@ -16,6 +18,28 @@ const UNRECORDED_BYTES: usize = 64;
 /// Answers do not show where one list of a client ends and its next begins. A block holds at most
 /// 64 lists of an agency, so this much of its cost may be hidden.
 const HIDDEN_COST: i64 = 64 * LIST_COST;
+/// For how many ticks a region may lend as if alone, before it hears of the others' claims. After a
+/// stall each catches up in blocks of 40 ticks, and hears of one a block or two later.
+const UNHEARD_TICKS: u64 = 120;
+
+/// The regions that share an allowance with this one, itself included, in order.
+fn patch_of(world: &World, region: RegionId) -> Vec<RegionId> {
+    let crew = |region| BTreeSet::from_iter(world.edition().group(region));
+    let (mut patch, mut unseen) = (BTreeSet::new(), vec![region]);
+    while let Some(next) = unseen.pop() {
+        if crew(next) == crew(region) && patch.insert(next) {
+            unseen.extend(world.neighbours(next));
+        }
+    }
+    Vec::from_iter(patch)
+}
+
+/// What one patch has lent one agency, beyond its allowance for the ticks before `as_of`.
+#[derive(Default)]
+pub struct Loans {
+    bytes: u64,
+    as_of: u32,
+}
 
 /// Bytes beyond the first 256 count twice.
 fn weigh(bytes: usize) -> i64 {
@@ -70,6 +94,20 @@ impl Step<'_, '_> {
         let fits =
             allowance.is_some_and(|it| bytes <= it.quotas.patch_bytes_per_s / world.tick_hz());
         self.require(Promise::OwnQuota, fits, "that is more than a patch may lend");
+        let per_tick =
+            u64::from(allowance.map_or(0, |it| it.quotas.patch_bytes_per_s) / world.tick_hz());
+        let (patch, tick) = (patch_of(world, self.here), self.replay.tick.0);
+        let loans = self.replay.loans.entry((patch[0], agency)).or_default();
+        let allowed = u64::from(tick - loans.as_of) * per_tick * 21 / 20;
+        *loans =
+            Loans { bytes: loans.bytes.saturating_sub(allowed) + u64::from(bytes), as_of: tick };
+        let fits_together =
+            loans.bytes <= per_tick * (1 + UNHEARD_TICKS * (patch.len() as u64 - 1));
+        self.require(
+            Promise::OwnQuota,
+            fits_together,
+            "its patch has lent more than one allowance",
+        );
         if fits && budget == Budget::Commands {
             self.spending(agency).refill(bytes);
         }

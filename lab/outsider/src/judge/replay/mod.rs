@@ -18,7 +18,10 @@ use baton_protocol::{
 };
 use rustc_hash::FxHashMap;
 
-use self::{budgets::Spending, handoffs::Border};
+use self::{
+    budgets::{Loans, Spending},
+    handoffs::Border,
+};
 use super::{
     chains::Chains,
     proof::{Domain, hash_bytes},
@@ -46,6 +49,8 @@ pub struct Replay<'a> {
     /// Each agency that was told to bloat, with the first tick that may hold its spawns.
     bloaters: Vec<(AgencyId, Tick)>,
     spending: BTreeMap<(RegionId, AgencyId), Spending>,
+    /// By the first region of the patch.
+    loans: BTreeMap<(RegionId, AgencyId), Loans>,
     pub applied: FxHashMap<CommandId, (RegionId, Tick)>,
     /// The number of the last command that each client has had applied to each entity.
     last_applied: FxHashMap<(ClientId, EntityId), u64>,
@@ -120,6 +125,7 @@ impl<'a> Replay<'a> {
             rogues: rogues(record),
             bloaters: bloaters(record),
             spending: BTreeMap::new(),
+            loans: BTreeMap::new(),
             applied: FxHashMap::default(),
             last_applied: FxHashMap::default(),
             gateway_effects: BTreeMap::new(),
