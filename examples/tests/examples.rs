@@ -6,9 +6,10 @@ use std::{
     time::Duration,
 };
 
-use baton_client::Client;
+use baton_client::{Client, Options};
 use baton_protocol::{
-    Charter, Event, Kind, Order, Party, Plan, Point, RegionId, Spawn, Velocity, testing::Fixture,
+    Charter, ClientId, Event, Kind, Order, Party, Plan, Point, RegionId, Spawn, Velocity,
+    testing::Fixture,
 };
 use baton_server::Folder;
 use baton_setup::{Ports, WorldFolder};
@@ -80,13 +81,16 @@ fn handoff_shows_each_step_of_a_crossing_in_order() {
 #[test]
 fn speed_limit_slows_only_vehicles_that_are_too_fast() {
     let town = Town::start();
-    let client = Client::connect(town.fixture.world.clone(), &town.fixture.agency_keys[0]).unwrap();
+    let options = Options { whole_receipts: true, ..Options::new(ClientId(1)) };
+    let client =
+        Client::connect_with(town.fixture.world.clone(), &town.fixture.agency_keys[0], options)
+            .unwrap();
     let real_speed = |kind, speed| {
         let (at, plan) = (Point { x: 1_000, y: 1_000 }, Plan::Coast(Velocity { x: 1, y: 0 }));
         let spawn = Spawn { kind, at, speed, plan, attributes: Default::default() };
         let (_, reply) = client.send(Order::Spawn(Box::new(spawn))).unwrap();
         let answer = reply.wait_for(Duration::from_secs(60)).unwrap();
-        answer.block.events().find_map(|(_, event)| match event {
+        answer.block.whole().unwrap().events().find_map(|(_, event)| match event {
             Event::Spawned(it) if answer.result == Ok(Some(it.id)) => Some(it.motion.velocity.x),
             _ => None,
         })

@@ -3,8 +3,8 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
-use baton_client::{Client, Error};
-use baton_protocol::{AgencyId, Party, SecretKey, World};
+use baton_client::{Client, Error, Options};
+use baton_protocol::{AgencyId, ClientId, Party, SecretKey, World};
 use baton_setup::{WorldFolder, read_key};
 
 use crate::{output::listed, parse, world_path::WorldPath};
@@ -37,6 +37,13 @@ impl Connection {
     pub fn open(&self) -> Result<Client> {
         let (world, key) = self.credentials()?;
         Ok(Client::connect(world, &key)?)
+    }
+
+    /// A client whose answers come with their whole blocks.
+    pub fn open_for_proofs(&self) -> Result<Client> {
+        let (world, key) = self.credentials()?;
+        let options = Options { whole_receipts: true, ..Options::new(ClientId(rand::random())) };
+        Ok(Client::connect_with(world, &key, options)?)
     }
 
     pub fn folder(&self) -> Result<WorldFolder> {

@@ -8,6 +8,8 @@
 //! The readers that are furthest ahead are fed by the [`HeadSubscription`](head::HeadSubscription),
 //! which hedges. Readers that are behind it take turns on one other replica until they have caught
 //! up, so reading old blocks never delays new ones.
+//!
+//! A region's summaries are read in place of its blocks, for as long as no reader needs more.
 
 mod head;
 mod hedge_budget;
@@ -24,16 +26,25 @@ use region::Feed;
 
 use crate::servers::Servers;
 
-#[derive(Default)]
 pub(crate) struct Feeds {
+    whole_receipts: bool,
     feeds: BTreeMap<RegionId, Feed>,
     /// [`Servers::changes`] at the last step.
     peer_changes: u64,
 }
 
 impl Feeds {
+    pub fn new(whole_receipts: bool) -> Self {
+        Self { whole_receipts, feeds: BTreeMap::new(), peer_changes: 0 }
+    }
+
     pub fn add(&mut self, region: RegionId, owner: Owner, from: Option<Tick>) {
-        self.feeds.entry(region).or_insert_with(|| Feed::new(region)).add(owner, from);
+        let needs_whole = match owner {
+            Owner::Stream(_) | Owner::Snapshot(_) => true,
+            Owner::Commands => self.whole_receipts,
+            Owner::Tracker => false,
+        };
+        self.feeds.entry(region).or_insert_with(|| Feed::new(region)).add(owner, needs_whole, from);
     }
 
     pub fn remove(&mut self, region: RegionId, owner: Owner) {

@@ -66,4 +66,4 @@ pub use report::{Conviction, Report};
 pub use session::Session;
 pub use status::{Alarms, GroupReport, GroupStall, Progress};
 pub use ticket::Ticket;
-pub use update::{Answer, Issued, News, Update, VerifiedBlock};
+pub use update::{Answer, Issued, News, Receipt, Update, VerifiedBlock};

@@ -22,6 +22,9 @@ pub struct Options {
     pub places_max: usize,
     /// Servers to subscribe to first wherever they have a seat, such as the agency's own.
     pub prefer: Vec<ServerId>,
+    /// Whether every answer comes with its whole block. Otherwise only summaries are read of a region
+    /// that is not subscribed to, which takes about half the bytes.
+    pub whole_receipts: bool,
 }
 
 impl Options {
@@ -33,6 +36,7 @@ impl Options {
             untaken_bytes_max: DEFAULT_UNTAKEN_BYTES_MAX,
             places_max: DEFAULT_PLACES_MAX,
             prefer: Vec::new(),
+            whole_receipts: false,
         }
     }
 }

@@ -59,7 +59,7 @@ impl Session {
         Ok(Self {
             tickets: 0,
             servers: Servers::new(world.clone(), &options),
-            feeds: Feeds::default(),
+            feeds: Feeds::new(options.whole_receipts),
             streams: BTreeMap::new(),
             congested: false,
             commander: Commander::new(world.clone(), keys, &options)?,
@@ -147,6 +147,19 @@ impl Session {
         check_region(&self.world, region)?;
         self.commander.hint(id, region, tick);
         Ok(())
+    }
+
+    /// Keeps the hints up to date with all who leave or enter this region, from a tick (or the newest)
+    /// on, by reading its summaries. A subscription does that too, and takes more bytes.
+    pub fn track(&mut self, region: RegionId, from: Option<Tick>) -> Result<(), Error> {
+        self.untrack(region);
+        check_region(&self.world, region)?;
+        self.feeds.add(region, Owner::Tracker, from);
+        Ok(())
+    }
+
+    pub fn untrack(&mut self, region: RegionId) {
+        self.feeds.remove(region, Owner::Tracker);
     }
 
     /// Commands that have no answer yet.

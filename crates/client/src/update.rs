@@ -72,6 +72,48 @@ impl VerifiedBlock {
     }
 }
 
+/// A block whose certificate has been checked, whole or summed up. See [`Options::whole_receipts`](crate::Options::whole_receipts).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Receipt {
+    Block(Arc<VerifiedBlock>),
+    Summary(Arc<Verified<Summary>>),
+}
+
+impl Receipt {
+    pub fn commit(&self) -> &Arc<Commit> {
+        match self {
+            Self::Block(block) => &block.certified.commit,
+            Self::Summary(summary) => &summary.commit,
+        }
+    }
+
+    pub fn region(&self) -> RegionId {
+        self.commit().header.region
+    }
+
+    pub fn whole(&self) -> Option<&Arc<VerifiedBlock>> {
+        let Self::Block(block) = self else { return None };
+        Some(block)
+    }
+
+    /// Visits every notice in order, with its tick.
+    pub fn each_notice(&self, mut visit: impl FnMut(Tick, Notice)) {
+        match self {
+            Self::Block(block) => {
+                for (tick, event) in block.events() {
+                    Notice::of(event).for_each(|notice| visit(tick, notice));
+                }
+            }
+            Self::Summary(summary) => {
+                for (notices, n) in summary.notices.iter().zip(0..) {
+                    let tick = summary.commit.header.first_tick.plus(n);
+                    notices.iter().for_each(|notice| visit(tick, *notice));
+                }
+            }
+        }
+    }
+}
+
 /// A command as it was issued, for the record and for [`Session::replay`](crate::Session::replay).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Issued {
@@ -86,8 +128,8 @@ pub struct Answer {
     /// never did and never will.
     pub result: Result<Option<EntityId>, Rejection>,
     pub tick: Tick,
-    /// The acknowledgement: this block holds the `Answered` event, at `tick`.
-    pub block: Arc<VerifiedBlock>,
+    /// The acknowledgement: this block holds the answer, at `tick`.
+    pub block: Receipt,
 }
 
 /// The updates that the caller has yet to take.

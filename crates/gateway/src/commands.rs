@@ -43,7 +43,8 @@ impl Gateway {
     pub(crate) async fn send(&self, role: Role, command: api::Command) -> Result<api::Answer> {
         let answer = self.await_answer(self.issue(role, command), Instant::now()).await?;
         answer.result?;
-        let certificate = outgoing::certificate(self.world(), &answer.block, answer.tick, false);
+        let certificate =
+            outgoing::certificate(self.world(), answer.block.commit(), answer.tick, None);
         Ok(api::Answer { certificate: Some(certificate), ..told(Ok(answer)) })
     }
 

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use baton_client::{Alarms, Client, Handoff, Time};
+use baton_client::{Alarms, Client, Handoff, Time, VerifiedBlock};
 use baton_protocol::*;
 use futures_util::{Stream, StreamExt, stream};
 use tokio::sync::{Mutex, Semaphore};
@@ -168,8 +168,10 @@ impl Gateway {
             let (_permit, world) = (permit, client.world());
             let found = client.find(EntityId(request.id), timeout)?;
             let seen = Seen::listed(&found.listed, found.region, found.tick);
-            let proof =
-                |block, tick| Some(outgoing::certificate(world, block, tick, request.proofs));
+            let proof = |VerifiedBlock { certified, .. }: &VerifiedBlock, tick| {
+                let block = request.proofs.then_some(&**certified);
+                Some(outgoing::certificate(world, &certified.commit, tick, block))
+            };
             let handoffs = client.handoffs(&found, limit as usize, timeout)?;
             let handoffs = handoffs.iter().map(|handoff: &Handoff| api::Handoff {
                 traveller: handoff.traveller.0,

@@ -18,7 +18,7 @@ pub struct Header {
     pub last_tick: Tick,
     /// [`Inputs::hash`].
     pub inputs: Hash,
-    /// The hash of the encoded [`Changes`].
+    /// [`hash_changes`], which commits to the events and to their [`Summary`].
     pub changes: Hash,
     /// The hash of the [`StreamHeads`] after the block.
     pub streams: Hash,

@@ -19,6 +19,7 @@ mod guesses;
 mod headers;
 mod memory;
 mod multiproof;
+mod notices;
 mod slices;
 mod votes;
 

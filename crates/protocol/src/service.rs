@@ -1,6 +1,6 @@
 //! What a client asks a server, and what comes back.
 //!
-//! Only blocks, checkpoints and evidence carry proof. Any other answer may be one server's lie.
+//! Only blocks, their summaries, checkpoints and evidence carry proof. Any other answer may be one server's lie.
 
 use std::{sync::Arc, time::Duration};
 
@@ -55,6 +55,11 @@ pub enum Request {
     /// agency's last, and is kept for [`DRAFT_LIFETIME`].
     Draft(Arc<SignedSchedule>),
     Drafts,
+    /// Like `Subscribe`, but each block's [`Summary`] is sent in its place.
+    SubscribeToSummaries {
+        region: RegionId,
+        from: Option<Tick>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -94,6 +99,7 @@ pub enum Response {
     },
     /// Each with the agency that left it. The server has not checked their signatures.
     Drafts(Vec<(AgencyId, Arc<SignedSchedule>)>),
+    Summary(Summary),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -142,11 +142,19 @@ impl Verifier {
     }
 
     pub fn block(&mut self, block: CertifiedBlock) -> Result<Verified<CertifiedBlock>, ProofError> {
-        if Hash::of_bytes(Domain::Changes, &block.changes) != block.commit.header.changes {
+        if hash_changes(&block.changes) != block.commit.header.changes {
             return Err(ProofError::WrongContent);
         }
         self.commit(&block.commit)?;
         Ok(Verified(block))
+    }
+
+    pub fn summary(&mut self, summary: Summary) -> Result<Verified<Summary>, ProofError> {
+        if !summary.matches_header() {
+            return Err(ProofError::WrongContent);
+        }
+        self.commit(&summary.commit)?;
+        Ok(Verified(summary))
     }
 
     pub fn slice(&mut self, slice: StreamSlice) -> Result<Verified<StreamSlice>, ProofError> {

@@ -4,7 +4,7 @@
 
 mod block_sender;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{cell::LazyCell, collections::BTreeMap, sync::Arc};
 
 use baton_protocol::*;
 use block_sender::{BlockSender, Parcel};
@@ -18,11 +18,12 @@ use crate::{
 
 type Subscriber = (Link, RegionId);
 
-/// What a subscriber is still to be sent: all blocks from the one that holds a tick, or only that
-/// one.
+/// What a subscriber is still to be sent: all blocks from the one that holds a tick, or their
+/// summaries, or only that one.
 #[derive(Clone, Copy)]
 pub(crate) enum Owed {
     AllFrom(Tick),
+    SummariesFrom(Tick),
     One(Tick),
 }
 
@@ -41,7 +42,7 @@ struct Subscription {
 
 impl Subscription {
     fn next(self) -> Tick {
-        let (Owed::AllFrom(tick) | Owed::One(tick)) = self.owed;
+        let (Owed::AllFrom(tick) | Owed::SummariesFrom(tick) | Owed::One(tick)) = self.owed;
         // Tick 0 is genesis, which has no block.
         tick.max(Tick(1))
     }
@@ -55,8 +56,16 @@ impl Subscription {
 
     /// What is left once the block that ends with this tick has been sent.
     fn after(self, last_tick: Tick, behind: Mark) -> Option<Self> {
-        let owed = Owed::AllFrom(last_tick.next());
-        matches!(self.owed, Owed::AllFrom(_)).then_some(Self { owed, behind, ..self })
+        let owed = match self.owed {
+            Owed::AllFrom(_) => Owed::AllFrom(last_tick.next()),
+            Owed::SummariesFrom(_) => Owed::SummariesFrom(last_tick.next()),
+            Owed::One(_) => return None,
+        };
+        Some(Self { owed, behind, ..self })
+    }
+
+    fn wants_summaries(self) -> bool {
+        matches!(self.owed, Owed::SummariesFrom(_))
     }
 }
 
@@ -144,15 +153,17 @@ impl Subscribers {
         let Some(level) = self.level.get_mut(&region).filter(|level| !level.is_empty()) else {
             return;
         };
-        let parcel = Parcel::with_packed(block, events);
+        let summary = LazyCell::new(|| Parcel::summary_of(&block));
+        let whole = Parcel::with_packed(block.clone(), events);
         level.retain(|link, owed| {
             let Some(payer) = owed.payer(*link) else { return false };
+            let parcel = if owed.wants_summaries() { &summary } else { &whole };
             owed.is_heavy = parcel.is_heavy();
             if (first_tick..=last_tick).contains(&owed.next())
                 && self.sender.has_room(*link, owed.behind, owed.is_heavy, out)
                 && shares.is_solvent(now, payer)
             {
-                let (bytes, mark) = self.sender.send(*link, &parcel, out);
+                let (bytes, mark) = self.sender.send(*link, parcel, out);
                 shares.charge(now, payer, Work::micros(3) + Work::bytes(bytes));
                 let Some(left) = owed.after(last_tick, mark) else { return false };
                 *owed = left;
@@ -184,9 +195,14 @@ impl Subscribers {
         }
         let (left, making, bytes) = match store.block_at(region, owed.next()) {
             Ok(block) => {
-                let (last_tick, parcel) = (block.header().last_tick, Parcel::from(block));
-                let packing = if out.carries_packed(link) { parcel.size } else { 0 };
-                let making = Work::bytes(parcel.size) + Work::unpacking(packing);
+                let (last_tick, size) = (block.header().last_tick, encoded_len(&block));
+                let packing =
+                    if out.carries_packed(link) || owed.wants_summaries() { size } else { 0 };
+                let making = Work::bytes(size) + Work::unpacking(packing);
+                let parcel = match owed.wants_summaries() {
+                    true => Parcel::summary_of(&block),
+                    false => Delivery::Block(block).into(),
+                };
                 let owed = Subscription { is_heavy: parcel.is_heavy(), ..owed };
                 if self.sender.has_room(link, owed.behind, owed.is_heavy, out) {
                     let (bytes, mark) = self.sender.send(link, &parcel, out);

@@ -73,7 +73,7 @@ impl Keys {
     }
 
     pub fn block(&self, block: &mut CertifiedBlock, parent: Option<Hash>) {
-        let changes = Hash::of_bytes(Domain::Changes, &block.changes);
+        let changes = hash_changes(&block.changes);
         self.commit(&mut block.commit, |header| {
             (header.changes, header.parent) = (changes, parent.unwrap_or(header.parent));
         });

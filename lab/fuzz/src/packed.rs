@@ -23,9 +23,9 @@ fn write(packer: &mut FramePacker, sent: &PeerFrame) -> Vec<Vec<u8>> {
     frames
 }
 
-fn write_block(packer: &mut FramePacker, block: &CertifiedBlock) -> Vec<u8> {
+fn write_block(packer: &mut FramePacker, delivery: &Delivery) -> Vec<u8> {
     let mut frame = Vec::new();
-    packer.pack_blocks(&TOWN.world, &[PackedBlock::new(&TOWN.world, block)], &mut frame);
+    packer.pack_blocks(&TOWN.world, &[PackedBlock::of(&TOWN.world, delivery)], &mut frame);
     frame
 }
 
@@ -43,13 +43,17 @@ impl Ends {
     }
 
     fn carry_response(&mut self, response: Response) {
-        let Response::Block(block) = &response else { return };
-        if encoded_len(block)
-            > unpacked_blocks_max(PackedBlock::new(&TOWN.world, block).event_bytes())
+        let delivery = match response.clone() {
+            Response::Block(block) => Delivery::Block(block),
+            Response::Summary(summary) => Delivery::Summary(summary),
+            _ => return,
+        };
+        if encoded_len(&response)
+            > unpacked_blocks_max(PackedBlock::of(&TOWN.world, &delivery).event_bytes())
         {
             return;
         }
-        let frame = write_block(&mut self.0, block);
+        let frame = write_block(&mut self.0, &delivery);
         assert_eq!(self.1.responses(&TOWN.world, &frame).unwrap(), [response]);
     }
 }
@@ -85,7 +89,10 @@ pub fn seeds() -> Seeds {
             frames.push(plain.to_vec());
             match (to, decode(&plain)) {
                 (Link::Server(_), _) => frames.extend(write(packer, &decode(&plain).unwrap())),
-                (_, Ok(Response::Block(block))) => frames.push(write_block(packer, &block)),
+                (_, Ok(Response::Block(block))) => {
+                    frames.push(write_block(packer, &Delivery::Summary((&block).into())));
+                    frames.push(write_block(packer, &Delivery::Block(block)));
+                }
                 _ => {}
             }
         }

@@ -149,7 +149,7 @@ impl Story {
 
     pub fn certify(&self, header: Header, changes: Changes) -> CertifiedBlock {
         let changes = encode(&changes);
-        let header = Header { changes: Hash::of_bytes(Domain::Changes, &changes), ..header };
+        let header = Header { changes: hash_changes(&changes), ..header };
         CertifiedBlock { commit: self.fixture.certify(header).into(), changes: changes.into() }
     }
 

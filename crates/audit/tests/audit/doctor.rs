@@ -108,7 +108,7 @@ impl Doctor {
     pub fn certify_again(&mut self, region: RegionId) {
         let mut parent = Hash::ZERO;
         for (_, block) in self.blocks(region) {
-            let changes = Hash::of_bytes(Domain::Changes, &block.changes);
+            let changes = hash_changes(&block.changes);
             let header = Header { parent, changes, ..(**block.header()).clone() };
             if header != **block.header() {
                 block.commit = Arc::new(HONEST.fixture.certify(header));

@@ -69,7 +69,7 @@ fn a_header_that_skips_or_repeats_a_tick() {
 fn certified_changes_that_do_not_decode() {
     assert_stops(Breach::MalformedBlock, |block| {
         block.changes = vec![0xff; 9].into();
-        reissue(block, |header| header.changes = Hash::of_bytes(Domain::Changes, &[0xff; 9]));
+        reissue(block, |header| header.changes = hash_changes(&[0xff; 9]));
     });
 }
 

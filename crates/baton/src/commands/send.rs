@@ -43,7 +43,7 @@ struct Sent {
 
 impl Send {
     pub fn run(self) -> Result<ExitCode> {
-        let client = self.connection.open()?;
+        let client = self.connection.open_for_proofs()?;
         let no_rows = |row: &str| bail!("@{row} names a row, which only an event list has");
         let (issued, reply) = client.send(self.verb.into_order(client.world(), no_rows)?)?;
         let answer = match reply.wait_for(self.connection.timeout) {
@@ -61,11 +61,12 @@ impl Send {
             })?,
             answer => answer?,
         };
+        let block = answer.block.whole().expect("the client reads whole blocks");
         self.output.show(&Sent {
             applied: answer.result.is_ok(),
             entity: answer.result.ok().flatten(),
             rejection: answer.result.err(),
-            certificate: CertificateView::new(client.world(), &answer.block.certified, answer.tick),
+            certificate: CertificateView::new(client.world(), &block.certified, answer.tick),
         })?;
         Ok(exit_code(answer.result.is_ok()))
     }

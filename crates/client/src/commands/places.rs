@@ -93,21 +93,3 @@ impl Places {
         }
     }
 }
-
-/// Tells `note` of each entity whose place an event of `region` changes.
-pub(super) fn moves_in(
-    event: &Event,
-    region: RegionId,
-    tick: Tick,
-    mut note: impl FnMut(EntityId, Place),
-) {
-    let here = Place::live(region, tick);
-    match event {
-        Event::Released { to, id, .. } => note(*id, Place::crossing(region, *to, tick)),
-        Event::Arrived { entity, riders, .. } => {
-            riders.iter().chain([&**entity]).for_each(|entity| note(entity.id, here));
-        }
-        Event::Settled { id, verdict: Verdict::Refuse(_), .. } => note(*id, here),
-        _ => {}
-    }
-}

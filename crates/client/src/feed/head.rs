@@ -26,7 +26,7 @@ pub(super) struct HeadSubscription {
     region: RegionId,
     pub position: Position,
     /// The block before `position`, and when its first copy came.
-    last: Option<(CertifiedBlock, Moment)>,
+    last: Option<(Delivery, Moment)>,
     /// In order of joining.
     requests: Vec<HedgedRequest>,
     lag: Lag,
@@ -98,25 +98,18 @@ impl HeadSubscription {
 
     /// Notes that a slower replica in the race has also sent the last block. It must send the whole
     /// block, or it could win by sending cheap headers.
-    pub fn on_copy(&mut self, now: Now, server: ServerId, block: &CertifiedBlock) {
+    pub fn on_copy(&mut self, now: Now, server: ServerId, block: &Delivery) {
         let Some((last, first_at)) = &self.last else { return };
         let request = self.requests.iter_mut().find(|request| request.source.server == server);
         if let Some(request) = request.filter(|request| !request.has_last_block)
-            && last.header().hash() == block.header().hash()
-            && last.changes == block.changes
+            && last.has_content_of(block)
         {
             request.has_last_block = true;
             request.delay += now.steady - *first_at;
         }
     }
 
-    pub fn advance(
-        &mut self,
-        now: Now,
-        from: ServerId,
-        block: CertifiedBlock,
-        servers: &mut Servers,
-    ) {
+    pub fn advance(&mut self, now: Now, from: ServerId, block: Delivery, servers: &mut Servers) {
         let (world, schedule, header) = (servers.world(), servers.schedule(), block.header());
         let ticks = header.last_tick.since(header.first_tick).saturating_add(1);
         let speed = schedule.speed_at(header.first_tick).hundredths();
@@ -140,7 +133,7 @@ impl HeadSubscription {
             }
             request.has_last_block = request.source.server == from;
         }
-        self.budget.on_block(block.changes.len(), self.requests.len().saturating_sub(1));
+        self.budget.on_block(block.content_bytes(), self.requests.len().saturating_sub(1));
         self.raced = if self.requests.len() > 1 { self.raced + 1 } else { 0 };
         self.position = Position::after(header);
         self.last = Some((block, now.steady));
@@ -191,6 +184,7 @@ impl HeadSubscription {
     pub fn step(
         &mut self,
         now: Now,
+        is_whole: bool,
         servers: &mut Servers,
         allowed: impl Fn(ServerId) -> bool,
     ) -> Moment {
@@ -210,7 +204,7 @@ impl HeadSubscription {
         for HedgedRequest { source, .. } in &mut self.requests {
             match self.position.next {
                 Some(next) if self.is_awaiting => source.await_block(next, servers),
-                next => source.subscribe(next, servers),
+                next => source.subscribe(next, is_whole, servers),
             }
         }
         self.late_at(now, servers.schedule())

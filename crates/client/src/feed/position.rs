@@ -9,6 +9,8 @@ use crate::{Ticket, ticket::Part};
 pub(crate) enum Owner {
     Stream(Ticket),
     Commands,
+    /// See [`Session::track`](crate::Session::track).
+    Tracker,
     Snapshot(Part),
 }
 

@@ -10,13 +10,14 @@ use super::{
     source::Source,
 };
 use crate::{
-    VerifiedBlock,
+    Receipt, VerifiedBlock,
     servers::Servers,
     tuning::{BACK_PATIENCE, BACK_TICK_TIME, RECENT_COMMITS, RECENT_TICKS, REST_MAX, REST_MIN},
 };
 
 struct Reader {
     owner: Owner,
+    needs_whole: bool,
     position: Position,
     paused: bool,
 }
@@ -66,11 +67,12 @@ impl Feed {
         }
     }
 
-    pub fn add(&mut self, owner: Owner, next: Option<Tick>) {
+    pub fn add(&mut self, owner: Owner, needs_whole: bool, next: Option<Tick>) {
         let is_new = self.readers.iter().all(|reader| reader.owner != owner);
         assert!(is_new, "a reader with two places would get each block twice");
         self.readers.push(Reader {
             owner,
+            needs_whole,
             position: Position { next, parent: None },
             paused: false,
         });
@@ -87,6 +89,10 @@ impl Feed {
             reader.paused = paused;
             self.wake = Moment(0);
         }
+    }
+
+    fn needs_whole(&self) -> bool {
+        self.readers.iter().any(|reader| reader.needs_whole)
     }
 
     fn active(&self) -> impl Iterator<Item = &Reader> + Clone {
@@ -132,9 +138,12 @@ impl Feed {
         &mut self,
         now: Now,
         server: ServerId,
-        block: CertifiedBlock,
+        block: Delivery,
         servers: &mut Servers,
-    ) -> Option<(Arc<VerifiedBlock>, Vec<Owner>)> {
+    ) -> Option<(Receipt, Vec<Owner>)> {
+        if matches!(block, Delivery::Summary(_)) && self.needs_whole() {
+            return None;
+        }
         let header = block.header().clone();
         let is_head = self.head.wants(server, &header);
         let is_newest = is_head && self.head.position.next.is_none();
@@ -150,14 +159,14 @@ impl Feed {
             self.head.on_copy(now, server, &block);
             return None;
         }
-        let block = verify(now, server, block, servers)?;
+        let receipt = verify(now, server, block.clone(), servers)?;
         self.excuses.entry(server).and_modify(|excuse| excuse.rest = Duration::ZERO);
-        self.recent.entry(header.height).or_insert_with(|| block.certified.commit.clone());
+        self.recent.entry(header.height).or_insert_with(|| block.commit().clone());
         if self.recent.len() > RECENT_COMMITS {
             self.recent.pop_first();
         }
         if is_head {
-            self.head.advance(now, server, (*block.certified).clone(), servers);
+            self.head.advance(now, server, block, servers);
         }
         let mut owners = Vec::new();
         for reader in self.readers.iter_mut().filter(|reader| wants(reader)) {
@@ -165,27 +174,22 @@ impl Feed {
             owners.push(reader.owner);
         }
         if let Some(back) = self.back.as_mut().filter(|back| owners.contains(&back.owner)) {
-            let earned = BACK_TICK_TIME * block.ticks.len() as u32;
+            let earned =
+                BACK_TICK_TIME * header.last_tick.since(header.first_tick).saturating_add(1);
             back.deadline = (back.deadline + earned).min(now.steady + BACK_PATIENCE);
         }
         self.wake = Moment(0);
-        Some((block, owners))
+        Some((receipt, owners))
     }
 
     /// Handles an old block that a replica sent as its newest. Either the region has stalled, or a
     /// liar wants the stream to start at ticks that are trimmed. So we wait for f+1 such blocks and
     /// start from the newest, which is no older than an honest replica's.
-    fn on_stale_newest(
-        &mut self,
-        now: Now,
-        by: ServerId,
-        block: CertifiedBlock,
-        servers: &mut Servers,
-    ) {
+    fn on_stale_newest(&mut self, now: Now, by: ServerId, block: Delivery, servers: &mut Servers) {
         if !self.stale_newest.contains_key(&by)
             && let Some(block) = verify(now, by, block, servers)
         {
-            self.stale_newest.insert(by, block.header().first_tick);
+            self.stale_newest.insert(by, block.commit().header.first_tick);
         }
         if self.stale_newest.len() > servers.world().f() {
             let next = mem::take(&mut self.stale_newest).into_values().max();
@@ -250,7 +254,7 @@ impl Feed {
             }
             let taken = self.back.as_ref().map(|back| back.source.server);
             let allowed = |s| Some(s) != taken && is_rested(&self.excuses, now, s);
-            self.wake = self.wake.min(self.head.step(now, servers, allowed));
+            self.wake = self.wake.min(self.head.step(now, self.needs_whole(), servers, allowed));
         }
         self.wake
     }
@@ -312,8 +316,9 @@ impl Feed {
             let source = Source::open(server, self.region, servers);
             self.back = Some(Back { owner, source, deadline: now.steady + BACK_PATIENCE });
         }
+        let is_whole = self.needs_whole();
         self.back.as_mut().map_or(Moment::NEVER, |back| {
-            back.source.subscribe(next, servers);
+            back.source.subscribe(next, is_whole, servers);
             back.deadline
         })
     }
@@ -330,14 +335,17 @@ fn is_rested(excuses: &BTreeMap<ServerId, Excuse>, now: Now, server: ServerId) -
     excuses.get(&server).is_none_or(|excuse| now.steady >= excuse.rest_until)
 }
 
-fn verify(
-    now: Now,
-    server: ServerId,
-    block: CertifiedBlock,
-    servers: &mut Servers,
-) -> Option<Arc<VerifiedBlock>> {
+fn verify(now: Now, server: ServerId, block: Delivery, servers: &mut Servers) -> Option<Receipt> {
+    let block = match block {
+        Delivery::Block(block) => block,
+        Delivery::Summary(summary) => {
+            let verified = servers.verifier().summary(summary);
+            let summary = verified.inspect_err(|error| servers.shun(now, server, error)).ok()?;
+            return Some(Receipt::Summary(Arc::new(summary)));
+        }
+    };
     let verified = servers.verifier().block(block);
     let certified = verified.inspect_err(|error| servers.shun(now, server, error)).ok()?;
     let ticks = certified.ticks().inspect_err(|error| servers.shun(now, server, error)).ok()?;
-    Some(Arc::new(VerifiedBlock { certified, ticks }))
+    Some(Receipt::Block(Arc::new(VerifiedBlock { certified, ticks })))
 }

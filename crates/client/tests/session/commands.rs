@@ -532,3 +532,39 @@ fn history_that_is_gone_in_one_region_leaves_the_commands_for_another_alone() {
     bench.group(EAST).drops_commands = false;
     bench.run_until(|bench| bench.answers().any(|it| it.id == kept && it.result.is_ok()));
 }
+
+#[test]
+fn a_region_is_read_in_summaries_except_while_a_stream_needs_its_blocks() {
+    let mut bench = parked();
+    let is_whole = |bench: &mut Bench| {
+        bench.pester(1, 10);
+        bench.answers().last().unwrap().block.whole().is_some()
+    };
+    assert!(!is_whole(&mut bench));
+    let ticket = bench.subscribe(WEST, 1);
+    assert!(is_whole(&mut bench));
+    let ticks = Vec::from_iter(bench.blocks(ticket).map(|(block, _)| block.header().last_tick.0));
+    assert!(ticks.len() > 15 && ticks.iter().copied().eq(1..=ticks.len() as u32));
+    bench.ask(|session, _| session.unsubscribe(ticket));
+    assert!(!is_whole(&mut bench));
+    bench.finish();
+    assert_eq!(bench.answers().filter(|answer| answer.result.is_ok()).count(), 30);
+}
+
+#[test]
+fn a_command_goes_straight_to_an_entity_that_was_tracked_across_borders() {
+    let mut bench = driving_to(250);
+    for region in 0..3 {
+        bench.ask(|session, _| session.track(RegionId(region), Some(Tick(1)))).unwrap();
+    }
+    bench.ask(|session, _| session.hint(TRUCK, WEST, Tick(0))).unwrap();
+    bench.run_ticks(120);
+    let id = bench.send(set(TRUCK)).id;
+    assert_eq!(bench.answer_to(id), Ok(Some(TRUCK)));
+    let is_astray = |it: &SignedCommands| it.commands.region != RegionId(2);
+    let wasted = bench.count_requests(|it| match it {
+        Request::Commands(all) => all.iter().any(is_astray),
+        it => matches!(it, Request::Locate { .. } | Request::Subscribe { .. }),
+    });
+    assert_eq!(wasted, 0);
+}

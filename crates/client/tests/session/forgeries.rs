@@ -76,7 +76,7 @@ impl Bench {
     fn with_events(&self, block: &CertifiedBlock, ticks: Vec<Vec<Event>>) -> CertifiedBlock {
         let block = CertifiedBlock { changes: encode(&ticks).into(), ..block.clone() };
         self.recertified(&block, |header| {
-            header.changes = Hash::of_bytes(Domain::Changes, &block.changes);
+            header.changes = hash_changes(&block.changes);
             header.last_tick = header.first_tick.plus(ticks.len() as u32 - 1);
         })
     }

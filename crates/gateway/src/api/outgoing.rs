@@ -1,6 +1,5 @@
 //! From the protocol's numbers to names, metres and degrees.
 
-use baton_client::VerifiedBlock;
 use baton_protocol::*;
 use baton_setup::{Projection, metres};
 
@@ -97,22 +96,22 @@ pub fn entities(world: &World, tick: Tick, seen: &[Seen]) -> api::Entities {
     api::Entities { tick: tick.0, entities: seen.iter().map(|seen| entity(world, seen)).collect() }
 }
 
-/// The proof of something that happened at `tick`. With `whole`, it holds the block itself.
+/// The proof of something that happened at `tick`. It holds the block itself, if that is given.
 pub fn certificate(
     world: &World,
-    block: &VerifiedBlock,
+    commit: &Commit,
     tick: Tick,
-    whole: bool,
+    block: Option<&CertifiedBlock>,
 ) -> api::Certificate {
-    let Commit { header, certificate } = &*block.certified.commit;
+    let Commit { header, certificate } = commit;
     api::Certificate {
         region: header.region.0.into(),
         tick: tick.0,
         height: header.height.0,
         round: certificate.round.0,
         header: header.hash().to_string(),
-        signers: servers(world, &block.certified.commit.signers(world)),
-        block: if whole { encode::<CertifiedBlock>(&block.certified) } else { Vec::new() },
+        signers: servers(world, &commit.signers(world)),
+        block: block.map(encode).unwrap_or_default(),
     }
 }
 

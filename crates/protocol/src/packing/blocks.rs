@@ -1,10 +1,13 @@
-//! A block in each of its three forms: with its inputs, with their outline, and with its events.
+//! A block in each of its forms: with its inputs, with their outline, with its events, and summed up.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::{Field, Implied, Pack, Packer, Unpacked, Unpacker};
+use super::{
+    Field, Implied, Pack, Packer, Unpacked, Unpacker,
+    notices::{pack_notices, unpack_notices},
+};
 use crate::*;
 
 impl Packer<'_> {
@@ -83,13 +86,15 @@ impl Pack for Block {
     }
 }
 
-/// A [`CertifiedBlock`] whose events have been packed, once for all who are to get it.
+/// A [`Delivery`] whose events or notices have been packed, once for all who are to get it.
 #[derive(Clone, Debug)]
 pub struct PackedBlock {
     commit: Arc<Commit>,
     events: Bytes,
-    /// The hash of the events in Borsh.
+    /// What follows from them for [`Header::changes`].
     hash: Hash,
+    /// For a summary, [`Summary::events`].
+    left_out: Option<Hash>,
 }
 
 impl PackedBlock {
@@ -98,13 +103,30 @@ impl PackedBlock {
         Self {
             commit: block.commit.clone(),
             events: pack_changes(world, region, first_tick, &block.changes).into(),
-            hash: Hash::of_bytes(Domain::Changes, &block.changes),
+            hash: hash_changes(&block.changes),
+            left_out: None,
+        }
+    }
+
+    pub fn of_summary(world: &World, Summary { commit, events, notices }: &Summary) -> Self {
+        Self {
+            commit: commit.clone(),
+            events: pack_notices(world, commit.header.region, notices).into(),
+            hash: hash_with_notices(*events, notices),
+            left_out: Some(*events),
+        }
+    }
+
+    pub fn of(world: &World, delivery: &Delivery) -> Self {
+        match delivery {
+            Delivery::Block(block) => Self::new(world, block),
+            Delivery::Summary(summary) => Self::of_summary(world, summary),
         }
     }
 
     /// For events from [`pack_changes`] that are known to be the header's.
     pub fn of_true_events(commit: Arc<Commit>, events: Bytes) -> Self {
-        Self { hash: commit.header.changes, commit, events }
+        Self { hash: commit.header.changes, commit, events, left_out: None }
     }
 
     pub fn header(&self) -> &Hashed<Header> {
@@ -116,8 +138,14 @@ impl PackedBlock {
         self.events.len()
     }
 
-    /// Writes what [`CertifiedBlock`] unpacks from.
-    pub fn pack(&self, to: &mut Packer) {
+    /// Writes what [`Delivery`] unpacks from.
+    pub(crate) fn deliver(&self, to: &mut Packer) {
+        to.flag(self.left_out.is_some());
+        self.left_out.iter().for_each(|hash| to.plain(hash));
+        self.pack(to);
+    }
+
+    fn pack(&self, to: &mut Packer) {
         to.position_of(self.header());
         to.out.number(Field::Length, self.events.len());
         to.out.bytes(&self.events);
@@ -139,12 +167,39 @@ impl Pack for CertifiedBlock {
         // Events that fail to unpack may have taken any amount of work.
         from.charge(changes.as_ref().map_or(room, Vec::len))?;
         let changes = Bytes::from(changes?);
-        let hash = Hash::of_bytes(Domain::Changes, &changes);
+        let hash = hash_changes(&changes);
         let header = from.header_at(at, Implied { changes: Some(hash), ..Implied::default() })?;
         Ok(Self { commit: Arc::new(from.commit_of(header)?), changes })
     }
 
     fn each_seal(&mut self, visit: &mut dyn FnMut(&mut Seal)) {
         self.commit.each_seal(visit);
+    }
+}
+
+impl Pack for Delivery {
+    fn pack(&self, to: &mut Packer) {
+        PackedBlock::of(to.world, self).deliver(to);
+    }
+
+    fn unpack(from: &mut Unpacker) -> Unpacked<Self> {
+        if !from.flag()? {
+            return CertifiedBlock::unpack(from).map(Self::Block);
+        }
+        let (events, at) = (from.plain()?, from.position()?);
+        let length = from.input.number(Field::Length)?;
+        let (packed, room) = (from.input.bytes(length)?, from.input.allowance());
+        let notices = unpack_notices(from.world, at.region, packed, room);
+        from.charge(notices.as_ref().map_or(room, encoded_len))?;
+        let notices = notices?;
+        let changes = Some(hash_with_notices(events, &notices));
+        let header = from.header_at(at, Implied { changes, ..Implied::default() })?;
+        Ok(Self::Summary(Summary { commit: Arc::new(from.commit_of(header)?), events, notices }))
+    }
+
+    fn each_seal(&mut self, visit: &mut dyn FnMut(&mut Seal)) {
+        let (Self::Block(CertifiedBlock { commit, .. }) | Self::Summary(Summary { commit, .. })) =
+            self;
+        commit.each_seal(visit);
     }
 }

@@ -81,7 +81,7 @@ impl Packer<'_> {
         self.guess.event_tag = tag;
     }
 
-    fn neighbour(&mut self, neighbour: RegionId) {
+    pub(super) fn neighbour(&mut self, neighbour: RegionId) {
         if !self.flag(neighbour == self.guess.neighbour) {
             self.out.offset(Field::Neighbour, neighbour.0, self.guess.region.0);
         }
@@ -102,6 +102,13 @@ impl Packer<'_> {
                 self.out.number(Field::FirstNumber, number);
             }
         }
+    }
+
+    pub(super) fn applied(&mut self, command: CommandId, id: EntityId) {
+        self.agency(command.agency);
+        let client = self.client(command.client);
+        self.command_number(client, command.number);
+        self.id(id);
     }
 
     fn event(&mut self, event: &Event) {
@@ -131,10 +138,7 @@ impl Packer<'_> {
             }
             Event::Answered { command, outcome: Outcome::Applied(Some(id)) } => {
                 self.event_tag(APPLIED);
-                self.agency(command.agency);
-                let client = self.client(command.client);
-                self.command_number(client, command.number);
-                self.id(*id);
+                self.applied(*command, *id);
             }
             Event::Changed(entity) | Event::Spawned(entity) => {
                 self.event_tag(if matches!(event, Event::Changed(_)) { CHANGED } else { SPAWNED });
@@ -176,7 +180,7 @@ impl Unpacker<'_> {
         settle(self, changes)
     }
 
-    fn neighbour(&mut self) -> Unpacked<RegionId> {
+    pub(super) fn neighbour(&mut self) -> Unpacked<RegionId> {
         if !self.flag()? {
             self.guess.neighbour.0 = self.input.offset(Field::Neighbour, self.guess.region.0)?;
         }
@@ -198,6 +202,12 @@ impl Unpacker<'_> {
             }
         };
         Ok((key.1, number))
+    }
+
+    pub(super) fn applied(&mut self) -> Unpacked<(CommandId, Outcome)> {
+        let (agency, (client, place)) = (self.agency()?, self.client()?);
+        let command = CommandId { agency, client, number: self.command_number(place)? };
+        Ok((command, Outcome::Applied(Some(self.id()?))))
     }
 
     fn reached(&mut self) -> Unpacked<Tick> {
@@ -226,9 +236,8 @@ impl Unpacker<'_> {
                 Event::Settled { to, number, id: self.id()?, verdict: Verdict::Accept }
             }
             APPLIED => {
-                let (agency, (client, place)) = (self.agency()?, self.client()?);
-                let command = CommandId { agency, client, number: self.command_number(place)? };
-                Event::Answered { command, outcome: Outcome::Applied(Some(self.id()?)) }
+                let (command, outcome) = self.applied()?;
+                Event::Answered { command, outcome }
             }
             CHANGED => Event::Changed(self.entity()?.into()),
             SPAWNED => Event::Spawned(self.entity()?.into()),

@@ -164,7 +164,7 @@ fn a_vote_is_bound_to_its_seat_and_to_all_that_it_says() {
 }
 
 fn certified(fixture: &Fixture, changes: Vec<u8>) -> CertifiedBlock {
-    let header = Header { changes: Hash::of_bytes(Domain::Changes, &changes), ..header() };
+    let header = Header { changes: hash_changes(&changes), ..header() };
     CertifiedBlock { commit: commit(fixture, header), changes: changes.into() }
 }
 

@@ -52,8 +52,12 @@ fn events() -> Vec<Event> {
 
 fn certified(fixture: &Fixture) -> CertifiedBlock {
     let changes = encode(&vec![events(), Vec::new(), events()]);
-    let header = Header { changes: Hash::of_bytes(Domain::Changes, &changes), ..header() };
+    let header = Header { changes: hash_changes(&changes), ..header() };
     CertifiedBlock { commit: commit(fixture, header), changes: changes.into() }
+}
+
+fn deliveries(fixture: &Fixture) -> Vec<Delivery> {
+    vec![Delivery::Summary((&certified(fixture)).into()), Delivery::Block(certified(fixture))]
 }
 
 fn orders() -> Hashed<Commands> {
@@ -151,6 +155,7 @@ proptest! {
         survives(&fixture.world, ends, block(), &damage);
         survives(&fixture.world, ends, vec![slice(fixture); 2], &damage);
         survives(&fixture.world, ends, vec![certified(fixture); 2], &damage);
+        survives(&fixture.world, ends, deliveries(fixture), &damage);
     }
 
     #[test]
@@ -161,6 +166,7 @@ proptest! {
         withstands(&fixture.world, block(), &damage);
         withstands(&fixture.world, slice(fixture), &damage);
         withstands(&fixture.world, certified(fixture), &damage);
+        withstands(&fixture.world, deliveries(fixture), &damage);
     }
 
     #[test]
@@ -184,6 +190,7 @@ fn no_field_is_left_out() {
     check(fixture, block());
     check(fixture, slice(fixture));
     check(fixture, certified(fixture));
+    check(fixture, deliveries(fixture).remove(0));
 }
 
 #[test]
@@ -245,6 +252,9 @@ fn a_few_bytes_that_would_unpack_to_many_are_refused() {
     check(world, vec![votes(&fixture, 1_024)[0].clone(); 100]);
     for changes in [vec![vec![events()[9].clone(); 1_000]], vec![Vec::new(); 9_000]] {
         check(world, CertifiedBlock { changes: encode(&changes).into(), ..certified(&fixture) });
+    }
+    for notices in [vec![vec![Notice::Here(EntityId(7)); 9_000]], vec![Vec::new(); 9_000]] {
+        check(world, Delivery::Summary(Summary { notices, ..(&certified(&fixture)).into() }));
     }
 }
 

@@ -2,7 +2,9 @@
 
 use std::cell::Cell;
 
-use baton_protocol::{AgencyId, Event, SmallMap, encode_into};
+use baton_protocol::{
+    AgencyId, Domain, Event, Hash, Notice, Notices, SmallMap, encode_into, hash_with_notices,
+};
 use bytes::Bytes;
 
 /// Enough for a tick of a stampede. A longer block does not keep its memory.
@@ -15,6 +17,7 @@ thread_local! {
 
 pub(crate) struct Events {
     bytes: Vec<u8>,
+    notices: Notices,
     /// Where this tick's count of events goes, and that count so far.
     count_at: usize,
     count: u32,
@@ -26,17 +29,25 @@ impl Events {
     pub fn begin_block(ticks: usize) -> Self {
         let mut bytes = BUFFER.take();
         encode_into(&(ticks as u32), &mut bytes);
-        Self { bytes, count_at: 0, count: 0, commanded: SmallMap::default() }
+        Self {
+            bytes,
+            notices: Vec::with_capacity(ticks),
+            count_at: 0,
+            count: 0,
+            commanded: SmallMap::default(),
+        }
     }
 
     pub(super) fn begin_tick(&mut self) {
         (self.count_at, self.count) = (self.bytes.len(), 0);
         encode_into(&self.count, &mut self.bytes);
+        self.notices.push(Vec::with_capacity(16));
     }
 
     pub(super) fn push(&mut self, event: &Event) {
         self.count += 1;
         encode_into(event, &mut self.bytes);
+        self.notices.last_mut().expect("a tick has begun").extend(Notice::of(event));
     }
 
     pub(super) fn bytes(&self) -> usize {
@@ -47,12 +58,13 @@ impl Events {
         self.bytes[self.count_at..][..size_of::<u32>()].copy_from_slice(&self.count.to_le_bytes());
     }
 
-    /// The block's encoded changes.
-    pub fn end_block(mut self) -> Bytes {
+    /// The block's encoded changes, and the hash for its header.
+    pub fn end_block(mut self) -> (Bytes, Hash) {
+        let hash = hash_with_notices(Hash::of_bytes(Domain::Changes, &self.bytes), &self.notices);
         let changes = Bytes::copy_from_slice(&self.bytes);
         self.bytes.clear();
         self.bytes.shrink_to(KEPT_BYTES);
         BUFFER.set(self.bytes);
-        changes
+        (changes, hash)
     }
 }

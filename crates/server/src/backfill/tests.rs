@@ -67,7 +67,7 @@ fn chain(fixture: &Fixture, region: RegionId, block_bytes: usize) -> Vec<Certifi
     let (changes, mut parent) = (bytes::Bytes::from(vec![0; block_bytes]), Hash::ZERO);
     let common = Header {
         region,
-        changes: Hash::of_bytes(Domain::Changes, &changes),
+        changes: hash_changes(&changes),
         checkpoint: fixture.world.region(region).genesis,
         ..Header::default()
     };

@@ -60,9 +60,10 @@ impl Node {
         request: Request,
         out: &mut dyn Outlet,
     ) {
-        let (region, owed) = match request {
-            Request::Subscribe { region, from } => (region, from.map(Owed::AllFrom)),
-            Request::Await { region, tick } => (region, Some(Owed::One(tick))),
+        let (region, from, owed): (_, _, fn(_) -> _) = match request {
+            Request::Subscribe { region, from } => (region, from, Owed::AllFrom),
+            Request::SubscribeToSummaries { region, from } => (region, from, Owed::SummariesFrom),
+            Request::Await { region, tick } => (region, Some(tick), Owed::One),
             Request::Unsubscribe { region } => return self.subscribers.unsubscribe(link, region),
             Request::Schedule(signed) => return self.on_submitted(now, link, signed, out),
             Request::Draft(draft) => return self.drafts.keep(now, &self.world, agency, draft),
@@ -79,7 +80,7 @@ impl Node {
         };
         match self.tip(region) {
             Ok(tip) => {
-                let owed = owed.unwrap_or(Owed::AllFrom(tip));
+                let owed = owed(from.unwrap_or(tip));
                 self.subscribers.subscribe(now, (link, region), owed, tip, &mut self.shares);
             }
             Err(why) => out

@@ -11,25 +11,32 @@ use crate::{
     tuning::CLIENT_ROOM_BYTES,
 };
 
-/// A block, in whichever forms its subscribers have needed so far.
+/// A block or its summary, in whichever forms its subscribers have needed so far.
 pub(super) struct Parcel {
-    block: CertifiedBlock,
-    /// Its length in Borsh.
-    pub size: usize,
+    delivery: Delivery,
+    /// Its length in Borsh, and its commit's part of that.
+    size: usize,
+    commit_size: usize,
     packed: OnceCell<PackedBlock>,
     plain: OnceCell<Vec<u8>>,
 }
 
-impl From<CertifiedBlock> for Parcel {
-    fn from(block: CertifiedBlock) -> Self {
-        Self { size: encoded_len(&block), block, packed: OnceCell::new(), plain: OnceCell::new() }
+impl From<Delivery> for Parcel {
+    fn from(delivery: Delivery) -> Self {
+        let commit_size = encoded_len(delivery.commit()) + size_of::<Hash>();
+        let (size, (packed, plain)) = (commit_size + delivery.content_bytes(), Default::default());
+        Self { delivery, size, commit_size, packed, plain }
     }
 }
 
 impl Parcel {
     pub fn with_packed(block: CertifiedBlock, events: Bytes) -> Self {
         let packed = PackedBlock::of_true_events(block.commit.clone(), events).into();
-        Self { packed, ..block.into() }
+        Self { packed, ..Delivery::Block(block).into() }
+    }
+
+    pub fn summary_of(block: &CertifiedBlock) -> Self {
+        Delivery::Summary(block.into()).into()
     }
 
     pub fn is_heavy(&self) -> bool {
@@ -70,12 +77,12 @@ impl BlockSender {
     /// Returns how many bytes it will take on the link, if nothing of its commit is saved, and the
     /// mark that the region's next block must stay behind.
     pub fn send(&mut self, to: Link, parcel: &Parcel, out: &mut dyn Outlet) -> (usize, Mark) {
-        let Parcel { block, size, packed, plain } = parcel;
+        let Parcel { delivery, size, commit_size, packed, plain } = parcel;
         let packed = out
             .carries_packed(to)
-            .then(|| packed.get_or_init(|| PackedBlock::new(&self.world, block)))
+            .then(|| packed.get_or_init(|| PackedBlock::of(&self.world, delivery)))
             .filter(|packed| *size <= unpacked_blocks_max(packed.event_bytes()));
-        let as_plain = || plain.get_or_init(|| encode(&Response::Block(block.clone())));
+        let as_plain = || plain.get_or_init(|| encode(&Response::from(delivery.clone())));
         if parcel.is_heavy() {
             let alone = packed.map(|packed| packed.frame(&self.world));
             let frame = alone.as_ref().unwrap_or_else(as_plain);
@@ -93,7 +100,7 @@ impl BlockSender {
         let pending = self.pending.entry(to).or_default();
         pending.blocks.push(packed.clone());
         (pending.size, pending.bytes) = (pending.size + size, pending.bytes + bytes);
-        (bytes + (size - block.changes.len()), Mark::default())
+        (bytes + commit_size, Mark::default())
     }
 
     pub fn send_heavy(&mut self, to: Link, frame: &[u8], out: &mut dyn Outlet) -> Mark {
@@ -170,7 +177,9 @@ mod tests {
         blocks.extend([bomb, block(&fixture, 500, 2)]);
         let (mut sender, mut socket) = (BlockSender::new(world.clone()), Socket(Vec::new()));
         let client = Link::Client { agency: AgencyId(0), connection: 0 };
-        blocks.iter().for_each(|it| _ = sender.send(client, &it.clone().into(), &mut socket));
+        blocks.iter().for_each(|it| {
+            _ = sender.send(client, &Delivery::Block(it.clone()).into(), &mut socket)
+        });
         sender.flush_all(&mut socket);
         let mut unpacker = FrameUnpacker::default();
         let read = socket.0.iter().flat_map(|frame| unpacker.responses(world, frame).unwrap());

@@ -24,6 +24,20 @@ fn a_subscriber_gets_every_tick_from_the_one_that_it_names_whether_past_or_futur
 }
 
 #[test]
+fn a_subscriber_to_summaries_gets_that_of_every_block_old_and_new() {
+    let mut cluster = Cluster::new();
+    cluster.request(CLIENT, Request::SubscribeToSummaries { region: HOME, from: Some(Tick(3)) });
+    cluster.request(OTHER_AGENCY, subscribe(3));
+    let sent = cluster.run_ms(500);
+    let summed_up = sent.responses(OTHER_AGENCY).into_iter().map(|response| match response {
+        Response::Block(block) => Response::Summary((&block).into()),
+        other => panic!("{other:?}"),
+    });
+    assert_eq!(sent.tick_numbers(OTHER_AGENCY), ticks(3..=18));
+    assert_eq!(sent.responses(CLIENT), Vec::from_iter(summed_up));
+}
+
+#[test]
 fn old_blocks_are_sent_though_no_new_one_comes() {
     let mut cluster = Cluster::new();
     cluster.cut_off = Some(ME);

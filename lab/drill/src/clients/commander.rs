@@ -138,7 +138,7 @@ fn briefed_station(stage: &Stage, remit: &Remit) -> Result<Station> {
     let crowds: BTreeSet<_> =
         flows.filter_map(|flow| stage.scenario.crowd_named(&flow.crowd)).collect();
     for &home in &remit.homes {
-        station.session.subscribe(home, Some(Tick(1)))?;
+        station.session.track(home, Some(Tick(1)))?;
         for &crowd in &crowds {
             for member in stage.census.members(crowd, home) {
                 station.session.hint(stage.census.id(crowd, member), home, Tick(0))?;

@@ -226,11 +226,15 @@ impl Strategy for Forge {
     }
 
     /// True blocks under certificates that are not quite theirs.
-    fn answer(&mut self, scene: &mut Scene, response: Response) -> Option<Response> {
-        let Response::Block(mut block) = response else { return Some(response) };
+    fn answer(&mut self, scene: &mut Scene, mut response: Response) -> Option<Response> {
+        let (Response::Block(CertifiedBlock { commit, .. })
+        | Response::Summary(Summary { commit, .. })) = &mut response
+        else {
+            return Some(response);
+        };
         let defect = scene.choose(Defect::OF_A_TRUTH);
-        block.commit = scene.signer.spoil(&block.commit, defect);
-        Some(scene.forged(Check::ClientBlockCertificate.with(defect), Response::Block(block)))
+        *commit = scene.signer.spoil(commit, defect);
+        Some(scene.forged(Check::ClientBlockCertificate.with(defect), response))
     }
 
     fn beat(&mut self, scene: &mut Scene, beat: u64) {

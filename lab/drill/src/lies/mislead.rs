@@ -61,6 +61,21 @@ fn false_block(scene: &mut Scene, block: CertifiedBlock) -> Option<Response> {
     Some(Response::Block(false_block))
 }
 
+/// A gap, an excuse, or a summary in which every command has expired.
+fn false_summary(scene: &mut Scene, mut summary: Summary) -> Option<Response> {
+    match scene.roll(3) {
+        0 => return None,
+        1 => return Some(trimmed(scene, summary.commit.header.region, Topic::Blocks)),
+        _ => summary.notices[0].push(Notice::Here(EntityId(0))),
+    }
+    for notice in summary.notices.iter_mut().flatten() {
+        if let Notice::Answered { outcome, .. } = notice {
+            *outcome = Outcome::Rejected(Rejection::Expired);
+        }
+    }
+    Some(scene.forged(Check::ClientBlockChanges.into(), Response::Summary(summary)))
+}
+
 /// Genesis whatever was asked for, none at all, another region's, or one that is not proven.
 fn false_checkpoint(scene: &mut Scene, region: RegionId, proof: Option<Arc<Commit>>) -> Response {
     let offer = |proof| Response::Checkpoint { region, proof };
@@ -139,7 +154,9 @@ impl Strategy for Mislead {
     fn answer(&mut self, scene: &mut Scene, response: Response) -> Option<Response> {
         let lie = match response {
             // Some are true, so that the client has reason to stay.
-            Response::Block(_) if scene.roll(2) == 0 => return Some(response),
+            Response::Block(_) | Response::Summary(_) if scene.roll(2) == 0 => {
+                return Some(response);
+            }
             Response::Unavailable { .. }
             | Response::ScheduleRefused { .. }
             | Response::Drafts(_) => {
@@ -150,6 +167,7 @@ impl Strategy for Mislead {
                 Some(Response::Clock(ClockState { interrupted_at: Some(Tick(1)), ..state }))
             }
             Response::Block(block) => false_block(scene, block),
+            Response::Summary(summary) => false_summary(scene, summary),
             Response::Checkpoint { region, proof } => Some(false_checkpoint(scene, region, proof)),
             Response::Chunk(chunk) => {
                 Some(scene.forged(Check::ClientChunkHash.into(), Response::Chunk(spoiled(chunk))))

@@ -123,7 +123,7 @@ impl LiarSigner {
 /// The header, made to commit to these changes, and their encoding.
 pub(super) fn claiming(header: &Header, changes: &Changes) -> (Header, Bytes) {
     let bytes = encode(changes);
-    (Header { changes: Hash::of_bytes(Domain::Changes, &bytes), ..header.clone() }, bytes.into())
+    (Header { changes: hash_changes(&bytes), ..header.clone() }, bytes.into())
 }
 
 /// A header that could come `heights` after this one.

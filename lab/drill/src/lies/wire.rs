@@ -40,10 +40,13 @@ pub(super) fn packed_frame_of(world: &World, region: RegionId, messages: Vec<Mes
 
 /// A packed frame that stands alone, if the response has one.
 pub(super) fn packed(world: &World, response: &Response) -> Option<Vec<u8>> {
-    let Response::Block(block) = response else { return None };
-    let (blocks, mut frame) = ([PackedBlock::new(world, block)], Vec::new());
-    FramePacker::without_memory().pack_blocks(world, &blocks, &mut frame);
-    (encoded_len(block) <= unpacked_blocks_max(frame.len())).then_some(frame)
+    let delivery = match response.clone() {
+        Response::Block(block) => Delivery::Block(block),
+        Response::Summary(summary) => Delivery::Summary(summary),
+        _ => return None,
+    };
+    let frame = PackedBlock::of(world, &delivery).frame(world);
+    (encoded_len(response) <= unpacked_blocks_max(frame.len())).then_some(frame)
 }
 
 /// Catches what the node sends.

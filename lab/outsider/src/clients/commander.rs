@@ -47,7 +47,7 @@ fn collect(pending: &mut Vec<(Issued, Reply<Answer>)>, orders: &mut Orders) {
     pending.retain(|(issued, reply)| match reply.wait_for(Duration::ZERO) {
         Ok(answer) => {
             let (result, tick) = (answer.result, answer.tick);
-            let commit = answer.block.certified.commit.clone();
+            let commit = answer.block.commit().clone();
             orders.stage.note(Fact::Answered { id: issued.id, result, tick, commit });
             if let Ok(Some(id)) = result {
                 orders.learn(&issued.command.order, id);

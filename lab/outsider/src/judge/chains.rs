@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use baton_protocol::{CertifiedBlock, Changes, Commit, Event, Header, RegionId, Tick};
+use baton_protocol::{
+    Budget, CertifiedBlock, Changes, Commit, Event, Header, Notice, RegionId, Tick,
+};
 use rustc_hash::FxHashMap;
 
 use super::proof::{Digest, Domain, Proofs, hash, hash_bytes};
@@ -96,6 +98,25 @@ impl<'a> Chain<'a> {
     }
 }
 
+/// A header commits to a block's events, and beside them to the summary that a commanding client reads.
+fn hash_of_changes(bytes: &[u8]) -> Digest {
+    let notices = |event: Event| match event {
+        Event::Answered { command, outcome } => vec![Notice::Answered { command, outcome }],
+        Event::Throttled { agency, budget: Budget::Commands } => vec![Notice::Throttled(agency)],
+        Event::Released { id, to, .. } => vec![Notice::Released { id, to }],
+        Event::Settled { id, verdict, .. } if verdict != baton_protocol::Verdict::Accept => {
+            vec![Notice::Here(id)]
+        }
+        Event::Arrived { entity, riders, .. } => {
+            riders.iter().chain([&*entity]).map(|it| Notice::Here(it.id)).collect()
+        }
+        _ => Vec::new(),
+    };
+    let ticks = borsh::from_slice::<Changes>(bytes).unwrap_or_default().into_iter();
+    let summary = Vec::from_iter(ticks.map(|it| Vec::from_iter(it.into_iter().flat_map(notices))));
+    hash(Domain::Changes, &(hash_bytes(Domain::Changes, bytes), hash(Domain::Changes, &summary)))
+}
+
 /// Checks every certificate in the record, and gathers the blocks and commits.
 fn certified<'a>(record: &'a RunRecord, verdict: &mut Verdict) -> (Blocks<'a>, Vec<&'a Commit>) {
     let mut proofs = Proofs::new(&record.world);
@@ -104,7 +125,7 @@ fn certified<'a>(record: &'a RunRecord, verdict: &mut Verdict) -> (Blocks<'a>, V
         match &entry.fact {
             Fact::Block { block, .. } => {
                 let header = &**block.header();
-                let whole = hash_bytes(Domain::Changes, &block.changes) == header.changes.0;
+                let whole = hash_of_changes(&block.changes) == header.changes.0;
                 verdict.require(Promise::Certified, whole, || {
                     format!("the events of {} are not those that were signed", place(header))
                 });

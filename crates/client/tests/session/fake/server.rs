@@ -48,6 +48,8 @@ pub struct FakeServer {
     pub subscriptions: BTreeMap<RegionId, Tick>,
     /// The streams that end with their next block.
     awaited: BTreeSet<RegionId>,
+    /// The streams of summaries.
+    pub summed_up: BTreeSet<RegionId>,
     pub blocks_sent: usize,
     is_up: Option<bool>,
     responses: Vec<Response>,
@@ -64,6 +66,7 @@ impl FakeServer {
             evidence: Vec::new(),
             subscriptions: BTreeMap::new(),
             awaited: BTreeSet::new(),
+            summed_up: BTreeSet::new(),
             blocks_sent: 0,
             is_up: None,
             responses: Vec::new(),
@@ -82,7 +85,13 @@ impl FakeServer {
                 self.awaited.insert(region);
                 return;
             }
+            Request::SubscribeToSummaries { region, from } => {
+                self.on_request(Request::Subscribe { region, from }, ms, groups, all);
+                self.summed_up.insert(region);
+                return;
+            }
             Request::Subscribe { region, from } => {
+                self.summed_up.remove(&region);
                 self.awaited.remove(&region);
                 let from = from.unwrap_or(groups[region.index()].region.tip().tick.max(Tick(1)));
                 let oldest = if misleads { Tick::NEVER } else { self.oldest };
@@ -165,7 +174,10 @@ impl FakeServer {
                     Conduct::Rewind => &blocks[0],
                     _ => block,
                 };
-                self.responses.push(Response::Block(sent.clone()));
+                self.responses.push(match self.summed_up.contains(region) {
+                    true => Response::Summary(sent.into()),
+                    false => Response::Block(sent.clone()),
+                });
             }
         }
         let delay = |response: &Response| match (self.conduct, response) {
@@ -191,8 +203,15 @@ impl FakeServer {
                 let forged = vec![vec![Event::Retired(EntityId(0))]; ticks.len()];
                 block.changes = encode(&forged).into();
             }
-            (Conduct::ShortCertificate, Response::Block(block)) => {
-                Arc::make_mut(&mut block.commit).certificate.seals.pop();
+            (Conduct::Forge, Response::Summary(summary)) => {
+                summary.notices[0] = vec![Notice::Here(EntityId(0))];
+            }
+            (
+                Conduct::ShortCertificate,
+                Response::Block(CertifiedBlock { commit, .. })
+                | Response::Summary(Summary { commit, .. }),
+            ) => {
+                Arc::make_mut(commit).certificate.seals.pop();
             }
             _ => {}
         }

@@ -19,7 +19,7 @@ fn commanded() -> (Bench, CommandId, CertifiedBlock) {
 
 fn after(event: impl FnOnce(CommandId) -> Event) -> Bench {
     let (mut bench, id, block) = commanded();
-    bench.say(0, &Response::Block(bench.with_events(&block, vec![vec![event(id)]])));
+    bench.say(0, &Response::Summary((&bench.with_events(&block, vec![vec![event(id)]])).into()));
     bench.run_ticks(2);
     bench
 }
@@ -37,6 +37,49 @@ fn an_answer_needs_a_whole_certificate() {
     assert_eq!(bench.answers().count(), 0);
     bench.say(1, &Response::Block(block));
     assert_eq!(bench.answers().count(), 1);
+}
+
+#[test]
+fn a_summary_answers_only_if_it_is_the_certified_one() {
+    let flaws: [fn(&mut Summary); 5] = [
+        |_| {},
+        |it| it.notices[0].push(Notice::Here(TRUCK)),
+        |it| it.notices[0].clear(),
+        |it| it.events = Hash::ZERO,
+        |it| FLAWS[0](Arc::make_mut(&mut it.commit)),
+    ];
+    for (flaw, n) in flaws.into_iter().zip(0..) {
+        let (mut bench, _, block) = commanded();
+        let mut summary = Summary::from(&block);
+        flaw(&mut summary);
+        bench.say(0, &Response::Summary(summary));
+        assert_eq!(bench.answers().count(), usize::from(n == 0));
+        bench.say(1, &Response::Summary((&block).into()));
+        assert_eq!(bench.answers().count(), 1, "a false one must not hide the answer");
+    }
+}
+
+#[test]
+fn a_summary_needs_one_list_for_each_of_its_ticks() {
+    let (mut bench, id, block) = commanded();
+    let answer = Event::Answered { command: id, outcome: Outcome::Applied(Some(TRUCK)) };
+    let long = bench.with_events(&block, vec![vec![], vec![answer]]);
+    let cut = bench.recertified(&long, |header| header.last_tick = header.first_tick);
+    for (server, block, answers) in [(0, cut, 0), (1, long, 1)] {
+        bench.say(server, &Response::Summary((&block).into()));
+        assert_eq!(bench.answers().count(), answers);
+    }
+}
+
+#[test]
+fn a_summary_does_not_pass_for_a_block_that_a_stream_waits_for() {
+    let (mut bench, _, block) = commanded();
+    let ticket = bench.subscribe(WEST, block.header().first_tick.0);
+    for (response, count) in [(Response::Summary((&block).into()), 0), (Response::Block(block), 1)]
+    {
+        bench.say(0, &response);
+        assert_eq!((bench.blocks(ticket).count(), bench.answers().count()), (count, count));
+    }
 }
 
 #[test]
