@@ -158,7 +158,7 @@ impl Subscribers {
         level.retain(|link, owed| {
             let Some(payer) = owed.payer(*link) else { return false };
             let parcel = if owed.wants_summaries() { &summary } else { &whole };
-            owed.is_heavy = parcel.is_heavy();
+            owed.is_heavy = parcel.is_heavy;
             if (first_tick..=last_tick).contains(&owed.next())
                 && self.sender.has_room(*link, owed.behind, owed.is_heavy, out)
                 && shares.is_solvent(now, payer)
@@ -190,7 +190,10 @@ impl Subscribers {
         // The subscription may have ended or changed since its task was put in line.
         let owed = self.behind.get(&subscriber).filter(|owed| owed.payer(link) == Some(payer));
         let Some(&owed) = owed else { return };
-        if !self.sender.has_room(link, owed.behind, owed.is_heavy, out) {
+        // Old blocks are a download. They all go as heavy ones do, and so cannot overtake each other.
+        let is_old = matches!(payer, Payer::Answers(_));
+        let behind = if is_old { Mark::default() } else { owed.behind };
+        if !self.sender.has_room(link, behind, owed.is_heavy || is_old, out) {
             return shares.block(now, payer, Task::Block(link, region));
         }
         let (left, making, bytes) = match store.block_at(region, owed.next()) {
@@ -199,13 +202,17 @@ impl Subscribers {
                 let packing =
                     if out.carries_packed(link) || owed.wants_summaries() { size } else { 0 };
                 let making = Work::bytes(size) + Work::unpacking(packing);
-                let parcel = match owed.wants_summaries() {
+                let mut parcel = match owed.wants_summaries() {
                     true => Parcel::summary_of(&block),
                     false => Delivery::Block(block).into(),
                 };
-                let owed = Subscription { is_heavy: parcel.is_heavy(), ..owed };
-                if self.sender.has_room(link, owed.behind, owed.is_heavy, out) {
+                let owed = Subscription { is_heavy: parcel.is_heavy, ..owed };
+                parcel.is_heavy |= is_old;
+                if self.sender.has_room(link, behind, parcel.is_heavy, out) {
                     let (bytes, mark) = self.sender.send(link, &parcel, out);
+                    if is_old {
+                        out.note_download(link);
+                    }
                     (owed.after(last_tick, mark), making, bytes)
                 } else {
                     (Some(owed), making, 0)

@@ -17,6 +17,8 @@ pub(super) struct Parcel {
     /// Its length in Borsh, and its commit's part of that.
     size: usize,
     commit_size: usize,
+    /// Whether other blocks may overtake it.
+    pub is_heavy: bool,
     packed: OnceCell<PackedBlock>,
     plain: OnceCell<Vec<u8>>,
 }
@@ -25,7 +27,7 @@ impl From<Delivery> for Parcel {
     fn from(delivery: Delivery) -> Self {
         let commit_size = encoded_len(delivery.commit()) + size_of::<Hash>();
         let (size, (packed, plain)) = (commit_size + delivery.content_bytes(), Default::default());
-        Self { delivery, size, commit_size, packed, plain }
+        Self { delivery, size, commit_size, is_heavy: size >= BULK_ROOM_BYTES, packed, plain }
     }
 }
 
@@ -37,10 +39,6 @@ impl Parcel {
 
     pub fn summary_of(block: &CertifiedBlock) -> Self {
         Delivery::Summary(block.into()).into()
-    }
-
-    pub fn is_heavy(&self) -> bool {
-        self.size >= BULK_ROOM_BYTES
     }
 }
 
@@ -77,13 +75,13 @@ impl BlockSender {
     /// Returns how many bytes it will take on the link, if nothing of its commit is saved, and the
     /// mark that the region's next block must stay behind.
     pub fn send(&mut self, to: Link, parcel: &Parcel, out: &mut dyn Outlet) -> (usize, Mark) {
-        let Parcel { delivery, size, commit_size, packed, plain } = parcel;
+        let Parcel { delivery, size, commit_size, is_heavy, packed, plain } = parcel;
         let packed = out
             .carries_packed(to)
             .then(|| packed.get_or_init(|| PackedBlock::of(&self.world, delivery)))
             .filter(|packed| *size <= unpacked_blocks_max(packed.event_bytes()));
         let as_plain = || plain.get_or_init(|| encode(&Response::from(delivery.clone())));
-        if parcel.is_heavy() {
+        if *is_heavy {
             let alone = packed.map(|packed| packed.frame(&self.world));
             let frame = alone.as_ref().unwrap_or_else(as_plain);
             return (frame.len(), self.send_heavy(to, frame, out));

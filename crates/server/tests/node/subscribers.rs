@@ -46,6 +46,54 @@ fn old_blocks_are_sent_though_no_new_one_comes() {
 }
 
 #[test]
+fn old_blocks_go_as_a_download_and_recent_ones_wait_until_they_have_left() {
+    /// The ticks that went as ordinary frames and as heavy ones, and those that were downloads.
+    #[derive(Default)]
+    struct Lanes([Vec<u32>; 3], usize);
+    fn tick_in(frame: &[u8]) -> Option<u32> {
+        let Ok(Response::Block(block)) = decode(frame) else { return None };
+        Some(block.header().last_tick.0)
+    }
+    impl Outlet for Lanes {
+        fn send(&mut self, to: Link, frame: &[u8]) {
+            self.0[0].extend(tick_in(frame).filter(|_| to == CLIENT));
+        }
+        fn send_heavy(&mut self, _: Link, frame: &[u8]) {
+            self.0[1].extend(tick_in(frame));
+            self.1 += frame.len();
+        }
+        fn note_download(&mut self, _: Link) {
+            let last = self.0[1].last().copied();
+            self.0[2].extend(last);
+        }
+        fn backlog(&self, to: Link) -> usize {
+            self.heavy_backlog(to)
+        }
+        fn heavy_backlog(&self, _: Link) -> usize {
+            self.1
+        }
+    }
+    let (mut cluster, mut out) = (Cluster::new(), Lanes::default());
+    cluster.run_ms(2_100);
+    cluster.request(CLIENT, subscribe(3));
+    let (world, mut now) = (cluster.fixture.world.clone(), cluster.testnet.now);
+    let mut run = |out: &mut Lanes| {
+        for _ in 0..9 {
+            now = now + Duration::from_millis(2);
+            cluster.testnet.machines[ME.index()]
+                .node
+                .step(baton_server::testing::at(&world, now), out)
+                .unwrap();
+        }
+    };
+    run(&mut out);
+    assert_eq!(out.0, [vec![], ticks(3..=10), ticks(3..=10)]);
+    out.1 = 0;
+    run(&mut out);
+    assert_eq!(out.0, [ticks(11..=50), ticks(3..=10), ticks(3..=10)]);
+}
+
+#[test]
 fn a_subscriber_gets_the_block_that_holds_its_tick_though_that_begins_earlier() {
     let mut cluster = Cluster::new();
     cluster.request(CLIENT, subscribe(15));
