@@ -103,7 +103,8 @@ pub const HEDGE_BURST_BYTES: usize = 512 << 10;
 pub const HEDGE_BLOCK_BYTES_LEAST: usize = 8 << 10;
 /// A race may overdraw the budget, but by no more than this many blocks.
 pub const HEDGE_DEBT_BLOCKS_MAX: usize = 8;
-/// With no budget, other replicas are asked only when no block at all has come for this long.
+/// With no budget, other replicas are asked only when no block at all has come for this long, or more
+/// if the blocks are long.
 pub const HEDGE_SILENCE: Duration = Duration::from_millis(400);
 /// A stream that is behind must gain on the clock: this many ticks in the time of one.
 pub const CATCH_UP_SPEEDUP: u32 = 4;

@@ -9,10 +9,7 @@ use baton_protocol::*;
 use super::{hedge_budget::HedgeBudget, lag::Lag, position::Position, source::Source};
 use crate::{
     servers::Servers,
-    tuning::{
-        CATCH_UP_SPEEDUP, CONNECT_PATIENCE, DEAD_HEAT, HEDGE_SILENCE, LONG_STALL, RACE_BLOCKS,
-        RENEWAL,
-    },
+    tuning::{CATCH_UP_SPEEDUP, CONNECT_PATIENCE, DEAD_HEAT, LONG_STALL, RACE_BLOCKS, RENEWAL},
 };
 
 struct HedgedRequest {
@@ -133,7 +130,7 @@ impl HeadSubscription {
             }
             request.has_last_block = request.source.server == from;
         }
-        self.budget.on_block(block.content_bytes(), self.requests.len().saturating_sub(1));
+        self.budget.on_block(block.content_bytes(), self.requests.len().saturating_sub(1), gap);
         self.raced = if self.requests.len() > 1 { self.raced + 1 } else { 0 };
         self.position = Position::after(header);
         self.last = Some((block, now.steady));
@@ -212,7 +209,7 @@ impl HeadSubscription {
 
     /// When to hedge, if the next block has not come.
     fn late_at(&self, now: Now, schedule: &Schedule) -> Moment {
-        let patience = if self.budget.is_used_up() { HEDGE_SILENCE } else { Duration::ZERO };
+        let patience = self.budget.silence().unwrap_or_default();
         self.due_by(now, schedule).max(self.grace).max(self.quiet_since() + patience)
     }
 
@@ -222,7 +219,7 @@ impl HeadSubscription {
 
     fn hedge(&mut self, now: Now) {
         let quiet_since = self.quiet_since();
-        let long = if self.budget.is_used_up() { HEDGE_SILENCE } else { LONG_STALL };
+        let long = self.budget.silence().unwrap_or(LONG_STALL);
         let has_stalled =
             !self.is_awaiting && self.has_advanced() && now.steady - quiet_since >= long;
         self.is_awaiting |= has_stalled;
