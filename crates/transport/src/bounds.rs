@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use baton_protocol::{PEER_FRAME_BYTES_MAX, Party, SERVER_FRAME_BYTES_MAX};
 
+use crate::pace::Flow;
+
 /// Links are checked for timeouts this often. The timeouts count sweeps and not time, so a pause of
 /// our own, however long, is one sweep and is never blamed on a peer.
 pub const SWEEP: Duration = Duration::from_millis(250);
@@ -17,13 +19,20 @@ const _: () = assert!(SILENT_SWEEPS > 4 * IDLE_SWEEPS);
 /// for votes already watches for a partition.
 pub const BULK_SILENT_SWEEPS: u32 = 40;
 
-/// However long the queue, so many bytes a second may go to one server, and to all together.
-pub const PATH_LEAST: usize = 4_000;
-pub const UPLINK_LEAST: usize = 32_000;
-/// Reading is slowed only for a queue that is this much longer than a sender should allow, and to no
-/// less than this many bytes a second for each payer.
+/// The bulk to one server. A tick's ordinary bytes leave in a small part of the tick.
+pub const PATH: Flow = Flow { least: 4e3, start: 6e6, headroom: 8.0, own_bytes: 8e3 };
+/// All heavy frames together.
+pub const HEAVY: Flow = Flow { least: 32e3, ..PATH };
+/// All bulk together. It stands for several flows, so it gives way later than they do. Otherwise a
+/// sibling server's heavy frames would hold our ordinary ones back.
+pub const UPLINK: Flow = Flow { own_bytes: 24e3, ..HEAVY };
+/// Downloads fill any link, and many may begin at once. So they double only in about 350 ms, and do
+/// not outgrow the link by much before the news of a queue comes.
+pub const DOWNLOADS: Flow = Flow { start: 1e6, headroom: 1.2, ..HEAVY };
+/// What is read from one payer. That is slowed only for a queue that is `READING_PATIENCE` longer than
+/// a sender should allow.
+pub const READING: Flow = Flow { least: 200e3, ..PATH };
 pub const READING_PATIENCE: Duration = Duration::from_millis(15);
-pub const READING_LEAST: usize = 200_000;
 
 /// A handshake that we start times out after this many sweeps. That doubles after each timeout, up
 /// to `HANDSHAKE_SWEEPS_MAX`.

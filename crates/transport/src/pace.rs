@@ -11,19 +11,21 @@ use baton_protocol::{Moment, Now};
 
 use crate::delay::{QUEUE_KEPT_MAX, Sighting};
 
-/// The target is this many seconds, plus the time that `OWN_BYTES` take at the flow's rate, up to
-/// `TARGET_MAX`.
+/// A kind of flow. Rates are in bytes a second.
+#[derive(Clone, Copy)]
+pub struct Flow {
+    /// What it may send however long the queue.
+    pub least: f64,
+    /// Until it meets a queue it may send `start`, or `headroom` times what it has lately used.
+    pub start: f64,
+    pub headroom: f64,
+    /// How much of the queue it may take for its own.
+    pub own_bytes: f64,
+}
+
+/// The target is this many seconds, plus the time that the flow's own bytes take at its rate, up to
+/// `QUEUE_KEPT_MAX`.
 const TARGET: f64 = 0.004;
-const OWN_BYTES: f64 = 8_000.0;
-const TARGET_MAX: f64 = QUEUE_KEPT_MAX.as_secs_f64();
-/// A flow that has not met a queue may send this many bytes a second, or `HEADROOM` times what it has
-/// lately used. The second lets a tick's bytes leave in a small part of the tick.
-const START: f64 = 6e6;
-const HEADROOM: f64 = 8.0;
-/// The same for downloads. They fill any link, and many may begin at once, so theirs must not outgrow
-/// the link by much before the news of a queue comes.
-const DOWNLOAD_START: f64 = 1e6;
-const DOWNLOAD_HEADROOM: f64 = 1.5;
 /// The time over which use is averaged, in seconds.
 const LATELY: f64 = 0.15;
 /// In each round the rate changes by this times the queue's error, as a share of a round.
@@ -51,11 +53,8 @@ const REST_US: i64 = 40_000;
 const REST_EVERY_US: i64 = 5_000_000;
 
 pub struct Pace {
-    start: f64,
-    headroom: f64,
-    target_least: f64,
-    /// In bytes a second: the least rate, what the path is thought to carry, and what was lately sent.
-    least: f64,
+    flow: Flow,
+    /// In bytes a second: what the path is thought to carry, and what was lately sent.
     rate: f64,
     used: f64,
     /// The share of `rate` that may go now. It follows the queue at once, while `rate` follows it slowly.
@@ -68,13 +67,10 @@ pub struct Pace {
 }
 
 impl Pace {
-    pub fn new(least_bytes_per_s: usize) -> Self {
+    pub fn new(flow: Flow) -> Self {
         Self {
-            least: least_bytes_per_s as f64,
-            start: START,
-            headroom: HEADROOM,
-            target_least: TARGET,
-            rate: START,
+            flow,
+            rate: flow.start,
             used: 0.0,
             brake: 1.0,
             is_cut: false,
@@ -84,17 +80,6 @@ impl Pace {
         }
     }
 
-    /// For several flows together, each of which has a pace of its own. It has the highest target, so
-    /// that a large flow, ours or a sibling server's, gives way before it holds our small ones back.
-    pub fn for_all(least_bytes_per_s: usize) -> Self {
-        Self { target_least: TARGET_MAX, ..Self::new(least_bytes_per_s) }
-    }
-
-    pub fn for_downloads(least_bytes_per_s: usize) -> Self {
-        let (start, headroom) = (DOWNLOAD_START, DOWNLOAD_HEADROOM);
-        Self { start, headroom, rate: start, ..Self::new(least_bytes_per_s) }
-    }
-
     /// Brings the rate and the allowance up to date. Call it before any of the others.
     pub fn update(&mut self, now: Now, Sighting { queue, round }: Sighting) {
         let elapsed = (now.steady - self.updated).as_secs_f64();
@@ -102,8 +87,8 @@ impl Pace {
         self.tokens = (self.tokens + self.bytes_per_s() * elapsed).min(burst);
         (self.used, self.updated) = (self.used * (-elapsed / LATELY).exp(), now.steady);
 
-        let round = round.as_secs_f64();
-        let target = (self.target_least + OWN_BYTES / self.used.max(1.0)).min(TARGET_MAX);
+        let (Flow { least, start, headroom, own_bytes }, round) = (self.flow, round.as_secs_f64());
+        let target = (TARGET + own_bytes / self.used.max(1.0)).min(QUEUE_KEPT_MAX.as_secs_f64());
         let error = (target - queue.as_secs_f64()) / round;
         if error < 0.0 {
             self.over_target = Some(now.steady);
@@ -111,7 +96,7 @@ impl Pace {
         if error < -0.25 && !self.is_cut {
             // Headroom is only a guess, and the guess was wrong. But a small flow keeps some, or one
             // spike that others had caused would leave it behind for seconds.
-            self.rate = self.rate.min(self.used + OWN_BYTES / round);
+            self.rate = self.rate.min(self.used + own_bytes / round);
         }
         self.is_cut = error < -0.25 || (self.is_cut && error < 0.0);
         let calm = self.over_target.map_or(f64::MAX, |at| (now.steady - at).as_secs_f64() / round);
@@ -121,14 +106,14 @@ impl Pace {
             change => change.min(GROWTH_MAX),
         };
         self.rate *= (change * (elapsed / round).min(4.0)).exp();
-        self.rate = self.rate.min(self.start.max(self.headroom * self.used)).max(self.least);
+        self.rate = self.rate.min(start.max(headroom * self.used)).max(least);
 
         let rests = self.is_congested() && now.unix_us.rem_euclid(REST_EVERY_US) < REST_US;
         self.brake = if rests { 0.0 } else { (1.0 + error / 2.0).max(0.0) };
     }
 
     pub fn bytes_per_s(&self) -> f64 {
-        (self.rate * self.brake).max(self.least)
+        (self.rate * self.brake).max(self.flow.least)
     }
 
     pub fn is_congested(&self) -> bool {

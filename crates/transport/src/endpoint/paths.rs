@@ -32,7 +32,7 @@ pub(super) struct Path {
 impl Path {
     pub fn new() -> Self {
         let (early, delay) = Default::default();
-        Self { bulk: None, early, delay, pace: Pace::new(bounds::PATH_LEAST), limited: None }
+        Self { bulk: None, early, delay, pace: Pace::new(bounds::PATH), limited: None }
     }
 
     pub fn update(&mut self, now: Now) {
@@ -97,12 +97,10 @@ impl Endpoint {
             (outward, inward, now);
     }
 
-    /// Returns the queue that it went by.
-    pub(super) fn update_uplink(&mut self, now: Now) -> Sighting {
+    pub(super) fn update_uplink(&mut self, now: Now) {
         self.survey(now.steady);
         self.uplink.update(now, self.own_link.outward);
         self.heavy.iter_mut().for_each(|pace| pace.update(now, self.own_link.outward));
-        self.own_link.outward
     }
 
     /// Notes that a queue has held bulk back: on the path to `server`, or else on our own link.
@@ -125,7 +123,7 @@ impl Endpoint {
         }
         self.survey(now.steady);
         let OwnLink { inward, reading, reading_limited, .. } = &mut self.own_link;
-        let pace = reading.entry(payer).or_insert_with(|| Pace::new(bounds::READING_LEAST));
+        let pace = reading.entry(payer).or_insert_with(|| Pace::new(bounds::READING));
         let queue = inward.queue.saturating_sub(bounds::READING_PATIENCE);
         pace.update(now, Sighting { queue, ..*inward });
         pace.note(bytes);

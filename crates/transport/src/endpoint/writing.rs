@@ -7,9 +7,7 @@ use mio::Token;
 
 use super::Endpoint;
 use crate::{
-    bounds,
     clock::{now, steady},
-    delay::Sighting,
     pace::Pace,
     rate_limit::{Payer, Place},
 };
@@ -36,37 +34,25 @@ impl Claim {
     }
 }
 
-/// What goes to one agency's servers, or to its clients.
-struct Flow {
-    pace: Pace,
-    /// Its place among the flows, and the place of its last connection to be served.
-    place: Place,
-    front: Place,
-}
-
 /// Whose turn it is on our link, by start-time fair queueing: whoever has lately sent least goes first.
 #[derive(Default)]
 pub(super) struct Turns {
-    flows: BTreeMap<Payer, Flow>,
+    /// For each payer, its place among the payers, and the place of its last connection to be served.
+    places: BTreeMap<Payer, (Place, Place)>,
     front: Place,
 }
 
 impl Turns {
     /// Nobody gains by having been idle.
-    fn join(&mut self, now: Now, own_link: Sighting, claim: &mut Claim) {
-        let (place, front) = Default::default();
-        let new = || Flow { pace: Pace::new(bounds::UPLINK_LEAST), place, front };
-        let flow = self.flows.entry(claim.payer).or_insert_with(new);
-        flow.pace.update(now, own_link);
-        (flow.place, claim.place) = (self.front.max(flow.place), claim.place.max(flow.front));
+    fn join(&mut self, claim: &mut Claim) {
+        let (place, own_front) = self.places.entry(claim.payer).or_default();
+        (*place, claim.place) = (self.front.max(*place), claim.place.max(*own_front));
     }
 
     fn grant(&mut self, claim: &mut Claim, bytes: usize) {
-        let flow = self.flows.get_mut(&claim.payer).expect("it has joined");
-        flow.pace.spend(bytes);
-        (self.front, flow.front) = (flow.place, claim.place);
-        (flow.place, claim.place) =
-            (flow.place.after(bytes as u64), claim.place.after(bytes as u64));
+        let (place, own_front) = self.places.entry(claim.payer).or_default();
+        (self.front, *own_front) = (*place, claim.place);
+        (*place, claim.place) = (place.after(bytes as u64), claim.place.after(bytes as u64));
         claim.granted += bytes;
     }
 }
@@ -110,8 +96,8 @@ impl Endpoint {
 
     fn write_bulk(&mut self, now: Now) {
         let mut claims = self.claims();
-        let own_link = self.update_uplink(now);
-        claims.iter_mut().for_each(|claim| self.turns.join(now, own_link, claim));
+        self.update_uplink(now);
+        claims.iter_mut().for_each(|claim| self.turns.join(claim));
         for server in claims.iter().filter_map(|claim| claim.server) {
             self.paths.entry(server).and_modify(|path| path.update(now));
         }
@@ -177,8 +163,7 @@ impl Endpoint {
         claim: &Claim,
     ) -> impl Iterator<Item = (Option<ServerId>, &Pace)> + Clone + use<'_> {
         let path = claim.server.and_then(|server| self.paths.get(&server));
-        let own = [&self.uplink, &self.turns.flows[&claim.payer].pace];
-        let own = own.into_iter().chain(claim.heavy_pace().map(|it| &self.heavy[it]));
+        let own = [&self.uplink].into_iter().chain(claim.heavy_pace().map(|it| &self.heavy[it]));
         own.map(|pace| (None, pace)).chain(path.map(|path| (claim.server, &path.pace)))
     }
 
@@ -188,7 +173,7 @@ impl Endpoint {
             let may_send = |claim: &&mut Claim| {
                 claim.granted < claim.wanted && self.paces(claim).all(|it| it.1.allowance() > 0)
             };
-            let order = |claim: &&mut Claim| (self.turns.flows[&claim.payer].place, claim.place);
+            let order = |claim: &&mut Claim| (self.turns.places[&claim.payer].0, claim.place);
             let Some(claim) = claims.iter_mut().filter(may_send).min_by_key(order) else { return };
             let pieces = self.paces(claim).map(|(_, pace)| pace.piece());
             let bytes = pieces.fold(claim.wanted - claim.granted, usize::min);

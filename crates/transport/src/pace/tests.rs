@@ -47,7 +47,7 @@ fn run_with_news(
     (from_ms, until_ms): (u64, u64),
     late_ms: fn(u64) -> u64,
 ) -> Outcome {
-    let mut flows = Vec::from_iter(per_tick.iter().map(|_| (Pace::new(4_000), 0, 0)));
+    let mut flows = Vec::from_iter(per_tick.iter().map(|_| (Pace::new(crate::bounds::PATH), 0, 0)));
     let (sent, longest_wait) = (vec![0.0; flows.len()], vec![0; flows.len()]);
     let mut outcome = Outcome { queues: Vec::new(), sent, longest_wait };
     let (mut queued, mut news, mut queue) = (0.0, VecDeque::new(), Duration::ZERO);
