@@ -1,8 +1,8 @@
 //! Decides when a replica that has just started may answer clients, and when it may vote.
 //!
 //! The replica first hears from 2f mates and catches up with them. If it has forgotten its votes,
-//! it also waits for the group to commit a fresh nonce of its own, and votes only above that
-//! height. `lab/spec/` checks these rules.
+//! it also waits for the group to commit a fresh nonce of its own, and then one more block,
+//! for which it may have prevoted ahead. It votes only above that. `lab/spec/` checks these rules.
 
 use std::collections::BTreeSet;
 
@@ -17,6 +17,7 @@ use crate::{
 pub(crate) struct Admission {
     fence: Fence,
     nonce: Hash,
+    is_nonce_committed: bool,
     replied: BTreeSet<ServerId>,
     /// The height to catch up to: the highest that had been proven when the first 2f replies came.
     target: Height,
@@ -30,6 +31,7 @@ impl Admission {
         Self {
             fence,
             nonce,
+            is_nonce_committed: false,
             replied: BTreeSet::new(),
             target: Height(0),
             caught_up: false,
@@ -69,11 +71,12 @@ impl Admission {
 
     pub fn on_commit(&mut self, turn: &mut Turn, height: Height, inputs: &Inputs) {
         let ours = Rejoin { seat: turn.me.seat, nonce: self.nonce };
-        if self.fence == Fence::Forgotten && inputs.rejoins.contains(&ours) {
+        if self.fence == Fence::Forgotten && self.is_nonce_committed {
             self.fence = Fence::Above(height);
             turn.outbox.emit(Effect::Log(LogRecord::Fence(self.fence)));
             turn.outbox.took(Path::Rejoined);
         }
+        self.is_nonce_committed |= inputs.rejoins.contains(&ours);
     }
 
     /// `height` is the replica's own, if it has a state at all.
@@ -83,7 +86,8 @@ impl Admission {
         if !heard_enough && turn.timer.wait_to_retry(&mut self.next_try) {
             turn.outbox.tell_group(Message::Head { commit: None, ask: true });
         }
-        if self.standing() == Standing::Rejoining && turn.timer.wait_to_retry(&mut self.next_try) {
+        let is_asking = self.standing() == Standing::Rejoining && !self.is_nonce_committed;
+        if is_asking && turn.timer.wait_to_retry(&mut self.next_try) {
             turn.outbox
                 .tell_group(Message::Rejoin(Rejoin { seat: turn.me.seat, nonce: self.nonce }));
         }

@@ -54,6 +54,8 @@ pub enum LogRecord {
         changes: Bytes,
     },
     Fence(Fence),
+    /// A prevote that we are about to sign for the height after the one that is being decided.
+    PrevoteAhead(Vote),
 }
 
 /// Whether the disk holds every vote that could still matter.
@@ -87,6 +89,8 @@ pub enum Path {
     ProposedAgain,
     /// The leader proposed a height before the last had ended. That is usual between distant sites.
     ProposedAhead,
+    /// A replica prevoted at a height before the last had ended.
+    PrevotedAhead,
     ProposalForgone,
     LockRestored,
     RoundsSkipped,

@@ -8,8 +8,6 @@ use baton_protocol::*;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use packing::{pack_envelopes, unpack_envelopes};
 
-use crate::agreement::is_proposal;
-
 /// A message, and the region of the replica that it is for. On the wire the message follows its
 /// length, so that a receiver can skip it without decoding it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -146,14 +144,16 @@ impl Message {
         }
     }
 
-    /// The height that the sender has committed, if it is honest. A leader may propose one height
-    /// further ahead than it votes.
+    /// The height that the sender has committed, if it is honest. It may propose and prevote one
+    /// height further ahead than it precommits.
     pub(crate) fn implied_commit(&self) -> Option<Height> {
-        let is_proposal = match self {
-            Self::Vote(signed) => is_proposal(&signed.vote),
+        let may_be_ahead = match self {
+            Self::Vote(SignedVote { vote, .. }) => {
+                vote.round == Round(0) && vote.kind != VoteKind::Precommit && vote.value.is_some()
+            }
             other => matches!(other, Self::Outline(_)),
         };
-        Some(self.height()?.minus(1 + u32::from(is_proposal)))
+        Some(self.height()?.minus(1 + u32::from(may_be_ahead)))
     }
 }
 

@@ -66,7 +66,7 @@ impl LeaderWatch {
             turn.outbox.took(Path::LeaderChanged);
         } else if commit.certificate.round > Round(0) {
             // Otherwise a liar could fail in round 0 at every height and still keep the lead.
-            self.term.refused_through = self.term.refused_through.max(height.next());
+            self.refuse_through(height.next());
         }
         builder != leader
     }
@@ -82,6 +82,10 @@ impl LeaderWatch {
     pub fn convict(&mut self, height: Height) -> bool {
         let (term, for_good) = (&mut self.term, Height(u32::MAX));
         height >= term.began.1 && std::mem::replace(&mut term.refused_through, for_good) < for_good
+    }
+
+    pub fn refuse_through(&mut self, height: Height) {
+        self.term.refused_through = self.term.refused_through.max(height);
     }
 
     pub fn refuses(&self, height: Height) -> bool {
@@ -143,7 +147,7 @@ impl LeaderWatch {
     /// When the proposer of a round that began here at `began` was free to propose.
     ///
     /// A late block makes the next height begin late, which would excuse the next block, and so on
-    /// for ever. So the leader must make up for it, as an honest one does by proposing on the polka.
+    /// for ever. So the leader must make up for it, as an honest one does by proposing ahead.
     pub fn free(&self, turn: &Turn, round: Round, began: Moment) -> Moment {
         let behind = if round == Round(0) { self.term.behind } else { Duration::ZERO };
         began - behind.min(turn.timeouts.round_trip())

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use baton_group::{Envelope, Message, Path};
+use baton_group::{Envelope, LogRecord, Message, Path};
 use baton_protocol::{testing::Fixture, *};
 use baton_server::{
     Node, PeerFrame,
@@ -168,7 +168,9 @@ fn no_vote_leaves_before_it_is_synced_whatever_the_other_regions_do() {
 }
 
 fn is_logged(disk: &CachedDisk, vote: &Vote) -> bool {
-    let record = encode(&(vote.region, baton_group::LogRecord::Vote(*vote)));
     let files = disk.durable.files();
-    files.values().rev().any(|file| memchr::memmem::find(file, &record).is_some())
+    [LogRecord::Vote(*vote), LogRecord::PrevoteAhead(*vote)].into_iter().any(|record| {
+        let record = encode(&(vote.region, record));
+        files.values().rev().any(|file| memchr::memmem::find(file, &record).is_some())
+    })
 }

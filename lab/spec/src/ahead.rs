@@ -1,4 +1,4 @@
-//! Proposing on the polka, by a leader that may restart between any two of its steps.
+//! Two heights in flight, with a leader that may restart between any two of its steps.
 //!
 //! The group has an honest leader, two honest followers and a liar. As in [`rejoin`](crate::rejoin),
 //! the liar has signed every vote, so two honest votes make a quorum, and what was sent may be seen
@@ -18,11 +18,14 @@ pub const ONE_PROPOSAL: &str = "the leader never proposes two blocks for one rou
 pub const ONE_VOTE: &str = "the leader never votes for two blocks in one slot";
 /// The liar may fall silent, and then the group needs every honest vote.
 pub const MAY_VOTE: &str = "the leader's log has not moved past a height that is undecided";
+/// A replica takes a polka as proof that a block is valid.
+pub const SOUND_POLKAS: &str = "only a child of the committed block has a polka";
 
 pub const AHEAD_COMMITTED: &str = "a block that was proposed ahead is committed";
 pub const PARENT_LOST: &str = "the leader still leads after the parent of its proposal has lost";
 pub const RESTARTED_AHEAD: &str = "the leader restarts with a proposal that its log lacks";
-pub const REJOINED_AHEAD: &str = "a wiped leader may vote again where it had proposed";
+pub const ORPHAN_PREVOTED: &str = "the leader has prevoted a block whose parent has lost";
+pub const REJOINED_AHEAD: &str = "a wiped leader had prevoted above the block with its nonce";
 
 const HEIGHTS_MAX: usize = 3;
 
@@ -40,10 +43,16 @@ pub enum Flaw {
     DoubtsOneHeight,
     /// A replica votes for a block without checking that its parent is the committed one.
     ParentUnchecked,
-    /// A replica votes for a block as soon as its parent has a polka.
-    VoteOnPolka,
-    /// The liar's block may name the leader as its builder.
-    BuilderUnchecked,
+    /// A replica prevotes ahead without being locked on the parent.
+    PrevotesUnlocked,
+    /// A prevote that is cast ahead is logged like any other, which ends the present height.
+    PrevoteEndsHeight,
+    /// A restart forgets a prevote that was cast ahead.
+    PrevoteForgotten,
+    /// A restart does not doubt the height after such a prevote.
+    DoubtIgnoresPrevote,
+    /// A wiped leader votes again straight above the block that holds its nonce.
+    FenceAtNonce,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -83,6 +92,7 @@ pub enum Step {
     /// It logs the proposal that it made ahead.
     TakeUp,
     LogVote(Vote),
+    LogPrevoteAhead(Vote),
     /// It logs something that is no vote for a block, such as the votes that took it to a later round.
     LogOther(u8),
     /// Its log reaches the disk, and what waited for that is sent. The server's other regions may
@@ -114,6 +124,11 @@ impl State {
     fn committed(&self, height: u8) -> impl Iterator<Item = Block> {
         let in_round = move |block, round| self.has_quorum(height, round, Kind::Precommit, block);
         Block::BOTH.into_iter().filter(move |&it| (0..ROUNDS_MAX).any(|round| in_round(it, round)))
+    }
+
+    /// The blocks that have a polka in round 0.
+    fn polkas(&self, height: u8) -> impl Iterator<Item = Block> {
+        Block::BOTH.into_iter().filter(move |it| self.has_quorum(height, 0, Kind::Prevote, *it))
     }
 
     /// The block on which this height has begun, if it has.
@@ -148,18 +163,34 @@ impl Ahead {
         self.flaw == Some(flaw)
     }
 
-    /// Tendermint's rules, for a replica that remembers these votes of its own. They are the
-    /// same with or without proposing ahead.
+    /// Whether a replica that remembers these votes of its own may cast this one once the height
+    /// has begun.
     fn may_vote(&self, state: &State, own: Votes, vote: Vote) -> bool {
-        let Vote { height, round, kind, block } = vote;
-        let Some(Content { parent, .. }) = state.content(height, block) else { return false };
-        let follows = match state.tip_below(height) {
-            Some(tip) => tip == parent || self.has(Flaw::ParentUnchecked),
-            None => {
-                self.has(Flaw::VoteOnPolka)
-                    && state.has_quorum(height - 1, 0, Kind::Prevote, parent)
-            }
+        let (Some(tip), Some(Content { parent, .. })) =
+            (state.tip_below(vote.height), state.content(vote.height, vote.block))
+        else {
+            return false;
         };
+        (tip == parent || self.has(Flaw::ParentUnchecked)) && self.allows(state, own, vote, parent)
+    }
+
+    /// The same before it has seen the height begin. The one below may have been decided meanwhile.
+    fn may_vote_ahead(&self, state: &State, own: Votes, vote: Vote) -> bool {
+        let (Some(below), Some(Content { parent, .. })) =
+            (vote.height.checked_sub(1), state.content(vote.height, vote.block))
+        else {
+            return false;
+        };
+        let kind = if self.has(Flaw::PrevotesUnlocked) { Kind::Prevote } else { Kind::Precommit };
+        own.contains(Vote { height: below, round: 0, kind, block: parent })
+            && (own.highest_round(below), vote.round) == (Some(0), 0)
+            && vote.kind == Kind::Prevote
+            && self.allows(state, own, vote, parent)
+    }
+
+    /// Tendermint's rules, which are the same ahead of a height as in it.
+    fn allows(&self, state: &State, own: Votes, vote: Vote, parent: Block) -> bool {
+        let Vote { height, round, kind, block } = vote;
         let is_proposed = round > 0
             || !state.is_led_honestly(height, parent)
             || state.leader.has_sent_proposal(height, block);
@@ -170,8 +201,8 @@ impl Ahead {
             (Kind::Prevote, Some(lock)) => lock.block == block || (lock.round..round).any(polka),
         };
         let has_left = own.highest_round(height) > Some(round)
-            || self.heights().any(|above| above > height && own.highest_round(above).is_some());
-        follows && is_proposed && is_justified && !has_left && !own.fills_slot_of(vote)
+            || self.heights().any(|above| above > height && own.lock(above).is_some());
+        is_proposed && is_justified && !has_left && !own.fills_slot_of(vote)
     }
 
     fn makings(&self, state: &State, height: u8, steps: &mut Vec<Step>) {
@@ -179,7 +210,7 @@ impl Ahead {
             return;
         };
         let has_later_rounds = self.rounds[usize::from(height)] > 1;
-        let may_be_leaders = state.leader.may_act_at(height) || self.has(Flaw::BuilderUnchecked);
+        let may_be_leaders = state.leader.may_act_at(height);
         let holds_nonce = state.leader.is_rejoining();
         let mut make = |by_leader| {
             steps.push(Step::Make(height, block, Content { parent, by_leader, holds_nonce }));
@@ -209,12 +240,11 @@ impl Ahead {
         // The leader need not know that the height below has been decided meanwhile.
         let Some(below) = height.checked_sub(1) else { return };
         let may_go_ahead = leader.may_act_at(below)
+            && state.tip_below(below).is_some()
             && leader.ahead.is_none_or(|(at, _)| at < height)
             && (leader.has_reserved(height) || self.has(Flaw::NotReserved));
         for parent in Block::BOTH.into_iter().filter(|_| may_go_ahead) {
-            if leader.has_sent_proposal(below, parent)
-                && state.has_quorum(below, 0, Kind::Prevote, parent)
-            {
+            if leader.has_sent_proposal(below, parent) {
                 steps.push(Step::ProposeAhead(height, block, parent));
             }
         }
@@ -238,10 +268,15 @@ impl Model for Ahead {
             self.proposals(state, height, steps);
             let acts = leader.may_act_at(height);
             for vote in Vote::all(height, self.rounds[usize::from(height)]) {
-                let followers = (0..2).filter(|n| self.may_vote(state, state.followers[*n], vote));
+                let may_follow =
+                    |own| self.may_vote(state, own, vote) || self.may_vote_ahead(state, own, vote);
+                let followers = (0..2).filter(|n| may_follow(state.followers[*n]));
                 steps.extend(followers.map(|n| Step::Follow(n, vote)));
                 if acts && self.may_vote(state, leader.logged_votes(), vote) {
                     steps.push(Step::LogVote(vote));
+                }
+                if acts && self.may_vote_ahead(state, leader.logged_votes(), vote) {
+                    steps.push(Step::LogPrevoteAhead(vote));
                 }
             }
             if acts && state.tip_below(height).is_some() {
@@ -270,11 +305,17 @@ impl Model for Ahead {
             }
             Step::TakeUp => state.leader.take_up(),
             Step::LogVote(vote) => state.leader.log_vote(vote),
+            Step::LogPrevoteAhead(vote) if self.has(Flaw::PrevoteEndsHeight) => {
+                state.leader.log_vote(vote)
+            }
+            Step::LogPrevoteAhead(vote) => state.leader.log_prevote_ahead(vote),
             Step::LogOther(height) => state.leader.log_other(height),
             Step::Sync => state.leader.sync(),
             Step::Restart => state.leader.restart(self.flaw),
             Step::Wipe => state.leader.wipe(),
-            Step::SeeNonce(height) => state.leader.rejoin(height),
+            Step::SeeNonce(height) => {
+                state.leader.rejoin(height + u8::from(!self.has(Flaw::FenceAtNonce)))
+            }
         }
         (state != *before).then_some(state)
     }
@@ -299,6 +340,20 @@ impl Model for Ahead {
             P::always(MAY_VOTE, |_, state| {
                 state.leader.height_on_disk().is_none_or(|height| state.tip_below(height).is_some())
             }),
+            P::always(SOUND_POLKAS, |model, state| {
+                model.heights().all(|height| {
+                    let tip = state.tip_below(height);
+                    let mut parents =
+                        state.polkas(height).filter_map(|it| state.content(height, it));
+                    parents.all(|it| tip.is_none_or(|tip| tip == it.parent))
+                })
+            }),
+            P::sometimes(ORPHAN_PREVOTED, |_, state| {
+                let lost = |it: Content| state.tip_below(1).is_some_and(|tip| tip != it.parent);
+                let mut prevoted =
+                    Block::BOTH.into_iter().filter(|it| state.leader.sent.mentions(1, *it));
+                prevoted.any(|block| state.content(1, block).is_some_and(lost))
+            }),
             P::sometimes(AHEAD_COMMITTED, |_, state| {
                 let is_committed = |(at, block)| state.committed(at).any(|it| it == block);
                 state.leader.ahead.is_some_and(is_committed)
@@ -316,7 +371,8 @@ impl Model for Ahead {
             }),
             P::sometimes(REJOINED_AHEAD, |model, state| {
                 let leader = &state.leader;
-                let is_back = |at| leader.is_fenced_just_below(at) && leader.has_proposed(at);
+                let is_back =
+                    |at| leader.is_fenced_at(at) && leader.sent.highest_round(at).is_some();
                 model.heights().any(is_back)
             }),
         ]

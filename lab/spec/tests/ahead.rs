@@ -1,4 +1,4 @@
-//! Proposing on the polka costs no safety and halts nothing, and each rule is needed for that.
+//! Two heights in flight cost no safety and halt nothing, and each rule is needed for that.
 
 mod search;
 
@@ -11,7 +11,11 @@ const fn group(rounds: &'static [u8], wipe: bool) -> Ahead {
 
 fn assert_sound(model: Ahead, reached: &[&'static str]) {
     let checker = model.checker().threads(2).symmetry_fn(State::sorted).spawn_dfs().join();
-    search::assert_sound(&checker, &[ONE_CHAIN, ONE_PROPOSAL, ONE_VOTE, MAY_VOTE], reached);
+    search::assert_sound(
+        &checker,
+        &[ONE_CHAIN, ONE_PROPOSAL, ONE_VOTE, MAY_VOTE, SOUND_POLKAS],
+        reached,
+    );
 }
 
 fn assert_breaks(flaw: Flaw, model: Ahead, invariant: &'static str) {
@@ -20,7 +24,7 @@ fn assert_breaks(flaw: Flaw, model: Ahead, invariant: &'static str) {
 
 #[test]
 fn a_leader_may_restart_or_lose_its_disk_between_any_two_steps() {
-    let reached = [AHEAD_COMMITTED, PARENT_LOST, RESTARTED_AHEAD, REJOINED_AHEAD];
+    let reached = [AHEAD_COMMITTED, PARENT_LOST, RESTARTED_AHEAD, ORPHAN_PREVOTED, REJOINED_AHEAD];
     assert_sound(group(&[2, 1], true), &reached);
 }
 
@@ -60,11 +64,26 @@ fn voting_for_a_block_on_a_losing_parent_breaks_the_chain() {
 }
 
 #[test]
-fn voting_on_the_polka_too_breaks_the_chain() {
-    assert_breaks(Flaw::VoteOnPolka, group(&[2, 1], false), ONE_CHAIN);
+fn prevoting_ahead_without_a_lock_can_give_a_polka_to_an_orphan() {
+    assert_breaks(Flaw::PrevotesUnlocked, group(&[2, 1], false), SOUND_POLKAS);
 }
 
 #[test]
-fn a_block_that_names_a_wiped_leader_as_its_builder_makes_it_propose_twice() {
-    assert_breaks(Flaw::BuilderUnchecked, group(&[2, 1], true), ONE_PROPOSAL);
+fn logging_the_prevote_like_any_other_shuts_the_leader_out_of_the_open_height() {
+    assert_breaks(Flaw::PrevoteEndsHeight, group(&[1, 1], false), MAY_VOTE);
+}
+
+#[test]
+fn forgetting_the_prevote_votes_twice() {
+    assert_breaks(Flaw::PrevoteForgotten, group(&[2, 1], false), ONE_VOTE);
+}
+
+#[test]
+fn a_restart_that_does_not_count_the_prevote_proposes_twice() {
+    assert_breaks(Flaw::DoubtIgnoresPrevote, group(&[1, 1, 1], false), ONE_PROPOSAL);
+}
+
+#[test]
+fn rejoining_straight_above_the_nonce_votes_twice() {
+    assert_breaks(Flaw::FenceAtNonce, group(&[2, 1], true), ONE_VOTE);
 }

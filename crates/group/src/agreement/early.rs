@@ -3,12 +3,16 @@
 //! Only small messages are held: votes, polkas and outlines, and never whole blocks. Dropping one
 //! is safe, because replicas send their votes again when a height is overdue.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use baton_protocol::*;
 
 use crate::{
-    message::Message,
+    member::Member,
+    message::{BlockOutline, Message},
     tuning::{EARLY_MESSAGES_MAX, HEIGHTS_AHEAD},
     turn::Turn,
 };
@@ -55,6 +59,26 @@ impl Early {
             queue.remove(index)
         })?;
         Some((waiting.arrived, waiting.message))
+    }
+
+    /// The first block that a seat has itself sent as its proposal for this slot, and when it came.
+    pub fn proposal(
+        &self,
+        me: &Member,
+        seat: Seat,
+        slot: Vote,
+    ) -> Option<(&Arc<BlockOutline>, Moment)> {
+        let queue = self.0.get(&me.server_at(seat))?;
+        let value = queue.iter().find_map(|held| match &held.message {
+            Message::Vote(it) if it.seat == seat && Vote { value: None, ..it.vote } == slot => {
+                it.vote.value
+            }
+            _ => None,
+        })?;
+        queue.iter().find_map(|held| match &held.message {
+            Message::Outline(it) if it.header.hash() == value => Some((it, held.arrived)),
+            _ => None,
+        })
     }
 
     pub fn held_bytes(&self) -> usize {

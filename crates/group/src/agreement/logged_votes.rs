@@ -1,5 +1,5 @@
-//! All that a replica must remember across a crash: what it signed at its newest height, and its
-//! lock.
+//! All that a replica must remember across a crash: what it signed at its newest height, its
+//! lock, and its prevote for the height after if it cast that ahead.
 //!
 //! Every vote is synced to disk before it is sent, with one exception. A leader may send its
 //! proposal for round 0 at once if one of its votes at the previous height is on disk. That vote
@@ -11,7 +11,10 @@ use std::sync::Arc;
 use baton_protocol::*;
 
 use super::is_proposal;
-use crate::effect::LogRecord;
+use crate::{
+    effect::{Effect, LogRecord},
+    turn::Turn,
+};
 
 #[derive(Clone, Debug, Default)]
 pub struct LoggedVotes {
@@ -19,6 +22,8 @@ pub struct LoggedVotes {
     pub(crate) votes: Vec<Vote>,
     pub(crate) lock: Option<(Arc<Block>, Certificate)>,
     pub(crate) heard: Vec<SignedVote>,
+    /// Our prevote at the next height, which had not begun.
+    ahead: Option<Vote>,
     /// The height after that of our newest vote which is known to be on disk.
     reserved: Option<Height>,
     /// The highest height at which we may have proposed in round 0, and left no trace in the log.
@@ -32,16 +37,29 @@ impl LoggedVotes {
             return;
         };
         if height > self.height {
+            // This does not end the present height, whose lock may yet be needed.
+            if let LogRecord::PrevoteAhead(vote) = record {
+                self.ahead = self.ahead.filter(|ahead| ahead.height > height).or(Some(*vote));
+                return;
+            }
             (self.height, self.lock) = (height, None);
             self.votes.clear();
             self.heard.clear();
+            let begun = self.ahead.take_if(|ahead| ahead.height <= height);
+            self.votes.extend(begun.filter(|vote| vote.height == height));
         }
         match record {
-            LogRecord::Vote(vote) => self.add_vote(*vote),
+            LogRecord::Vote(vote) | LogRecord::PrevoteAhead(vote) => self.add_vote(*vote),
             LogRecord::Lock { block, polka } => self.lock = Some((block.clone(), polka.clone())),
             LogRecord::Heard(votes) => self.heard.clone_from(votes),
             LogRecord::Commit { .. } | LogRecord::Fence(_) => {}
         }
+    }
+
+    /// Applies a new record, and has it appended to the log.
+    pub(crate) fn log(&mut self, turn: &mut Turn, record: LogRecord) {
+        self.note(&record);
+        turn.outbox.emit(Effect::Log(record));
     }
 
     /// Adds one of our votes, and drops those from before the last two rounds, which would
@@ -55,9 +73,22 @@ impl LoggedVotes {
         self.votes.push(vote);
     }
 
-    /// The newest height at which a vote was logged.
+    /// The newest height that had begun when a vote was logged at it.
     pub fn height(&self) -> Height {
         self.height
+    }
+
+    /// The newest height at which a vote was logged, which is the next if we have prevoted ahead.
+    pub fn highest(&self) -> Height {
+        self.ahead.map_or(self.height, |vote| vote.height)
+    }
+
+    pub(crate) fn votes_at(&self, height: Height) -> impl Iterator<Item = Vote> {
+        self.votes.iter().copied().filter(move |vote| vote.height == height)
+    }
+
+    pub(crate) fn prevote_ahead_at(&self, height: Height) -> Option<Vote> {
+        self.ahead.filter(|vote| vote.height == height)
     }
 
     /// Log records that reproduce this state. They give the same result whichever of the original
@@ -65,13 +96,14 @@ impl LoggedVotes {
     pub fn records(&self) -> impl Iterator<Item = LogRecord> {
         let lock = self.lock.clone().map(|(block, polka)| LogRecord::Lock { block, polka });
         let heard = (!self.heard.is_empty()).then(|| LogRecord::Heard(self.heard.clone()));
-        lock.into_iter().chain(heard).chain(self.votes.iter().copied().map(LogRecord::Vote))
+        let votes = self.votes.iter().copied().map(LogRecord::Vote);
+        lock.into_iter().chain(heard).chain(votes).chain(self.ahead.map(LogRecord::PrevoteAhead))
     }
 
     /// Marks the next height as one where we may have proposed before the restart. Call it at
     /// start-up, once the whole log has been noted.
     pub(crate) fn recovered(self) -> Self {
-        Self { in_doubt: (self.height > Height(0)).then(|| self.height.next()), ..self }
+        Self { in_doubt: (self.height > Height(0)).then(|| self.highest().next()), ..self }
     }
 
     pub(crate) fn on_sealed(&mut self, vote: &Vote) {
@@ -107,7 +139,7 @@ impl LogRecord {
     /// The height until whose commit the record must be kept, if it is about voting.
     pub fn logged_height(&self) -> Option<Height> {
         match self {
-            Self::Vote(vote) => Some(vote.height),
+            Self::Vote(vote) | Self::PrevoteAhead(vote) => Some(vote.height),
             Self::Lock { block, .. } => Some(block.header.height),
             Self::Heard(votes) => votes.first().map(|signed| signed.vote.height),
             Self::Commit { .. } | Self::Fence(_) => None,

@@ -54,9 +54,9 @@ impl Voter {
         voter
     }
 
-    /// Restores the lock, round and step that we had before a restart. The driver has no setters,
-    /// so we feed it inputs that lead it there. The votes that it asks for on the way are dropped,
-    /// and the logged votes are signed and sent again instead.
+    /// Restores the lock, round and step that we had before a restart, or reached ahead of the
+    /// height. The driver has no setters, so we feed it inputs that lead it there. The votes that
+    /// it asks for on the way are dropped, since the logged ones stand.
     fn retrace(&mut self, turn: &mut Turn, vote_set: &VoteSet, logged_votes: &LoggedVotes) {
         if let Some((block, polka)) = &logged_votes.lock {
             let value = block.header.hash();
@@ -81,7 +81,6 @@ impl Voter {
             }
         }
         self.asked.clear();
-        logged_votes.votes.iter().for_each(|vote| turn.outbox.emit(Effect::Sign(*vote)));
     }
 
     pub fn awaits_proposal(&self) -> bool {
@@ -191,21 +190,18 @@ impl Voter {
             assert!(vote.height >= logged_votes.height, "a vote below the newest logged height");
             let opens_round = logged_votes.height != vote.height
                 || logged_votes.votes.iter().all(|ours| ours.round != vote.round);
-            let mut log = |turn: &mut Turn, record: LogRecord| {
-                logged_votes.note(&record);
-                turn.outbox.emit(Effect::Log(record));
-            };
             if vote.round > Round(0) && opens_round {
-                log(turn, LogRecord::Heard(vote_set.around(vote.round).cloned().collect()));
+                logged_votes
+                    .log(turn, LogRecord::Heard(vote_set.around(vote.round).cloned().collect()));
             }
             if let (VoteKind::Precommit, Some(value)) = (vote.kind, vote.value) {
                 let (block, _) =
                     vote_set.block(value).expect("the driver locks only on a block that we judged");
                 let polka =
                     vote_set.polka(vote.round, value).expect("the driver locks only on a polka");
-                log(turn, LogRecord::Lock { block: block.clone(), polka });
+                logged_votes.log(turn, LogRecord::Lock { block: block.clone(), polka });
             }
-            log(turn, LogRecord::Vote(vote));
+            logged_votes.log(turn, LogRecord::Vote(vote));
             let sign =
                 if logged_votes.has_reserved(&vote) { Effect::SignAtOnce } else { Effect::Sign };
             turn.outbox.emit(sign(vote));

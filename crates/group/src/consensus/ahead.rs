@@ -1,8 +1,9 @@
-//! Proposing on the polka: the leader proposes the next height once a quorum has prevoted its block.
+//! Beginning the next height before this one has ended, so that two are in flight.
 //!
-//! A height takes three hops, which is more than a tick between distant sites. This takes the first
-//! hop off that path: the next proposal travels while the precommits do. Mates hold it until they
-//! have committed its parent, so no vote or lock changes. `docs/tendermint.md` says why it is safe.
+//! A height takes three hops and two syncs, which is more than a tick between distant sites. So the
+//! leader proposes the next block on top of its last, and a replica that is locked on that one
+//! prevotes the next. Only the precommits wait for the parent's commit. `docs/tendermint.md` says
+//! why it is safe.
 
 use std::sync::Arc;
 
@@ -10,39 +11,56 @@ use baton_protocol::*;
 
 use super::{Consensus, Parts};
 use crate::{
-    agreement::{LoggedVotes, Voter},
+    agreement::{LoggedVotes, Voter, is_proposal},
     effect::{Effect, LogRecord, Path},
+    mempool::Assembly,
     message::Message,
     turn::Turn,
 };
 
+const PROPOSAL: VoteKind = VoteKind::Proposal { polka: None };
+
+/// The next height's block, which we have proposed or prevoted.
 pub(super) struct Ahead {
     block: Arc<Block>,
-    proposal: Vote,
-    /// There is one if the proposal was sealed before its height began.
-    seal: Option<Seal>,
+    arrived: Moment,
+    /// Ours, until it is logged.
+    proposal: Option<Vote>,
+    /// Our votes that were sealed before their height began.
+    sealed: Vec<SignedVote>,
+}
+
+/// How far a follower has got with the block that its leader has proposed ahead.
+#[derive(Default)]
+pub(super) enum NextBlock {
+    #[default]
+    Awaited,
+    Gathering(Assembly, Moment),
+    /// It is executed once. If that failed, it is left until its height begins.
+    Executed,
 }
 
 impl Consensus {
-    /// Proposes the next height, if our block has a polka in round 0 and the next tick's time has
-    /// come.
+    fn next_slot(&self, kind: VoteKind, value: Option<Hash>) -> Vote {
+        Vote { height: self.height().next(), ..self.vote_set.vote(Round(0), kind, value) }
+    }
+
+    /// Proposes the next height on top of our block of round 0, if the next tick's time has come.
     pub(super) fn propose_ahead(
         &mut self,
         turn: &mut Turn,
         Parts { chain, mempool, .. }: &mut Parts,
         logged_votes: &mut LoggedVotes,
     ) {
-        let (me, height) = (turn.me, self.vote_set.height.next());
-        let kind = VoteKind::Proposal { polka: None };
-        let slot = Vote { height, ..self.vote_set.vote(Round(0), kind, None) };
+        let (me, slot) = (turn.me, self.next_slot(PROPOSAL, None));
         if (self.vote_set.leader, self.vote_set.round) != (me.seat, Round(0))
             || !logged_votes.has_reserved(&slot)
-            || logged_votes.may_have_proposed(height, Round(0))
+            || logged_votes.may_have_proposed(slot.height, Round(0))
         {
             return;
         }
-        let Some((_, value)) = self.vote_set.last_polka(Round(1)) else { return };
-        let Some((parent, _)) = self.vote_set.block(value) else { return };
+        let value = self.vote_set.proposal(Round(0)).and_then(|ours| ours.vote.value);
+        let Some((parent, _)) = value.and_then(|value| self.vote_set.block(value)) else { return };
         let Some(weight) = chain.weight_if_staged(parent) else { return };
         let first = parent.header.last_tick.next();
         if !turn.timer.wait_until(turn.timetable.proposal_time(first, weight)) {
@@ -55,7 +73,7 @@ impl Consensus {
         // If there is no block now, we propose one when its height begins, like any other.
         let Some(Ok(block)) = chain.build_ahead(me, gather) else { return };
         let proposal = Vote { value: Some(block.header.hash()), ..slot };
-        self.ahead = Some(Ahead { block: Arc::new(block), proposal, seal: None });
+        self.ahead = Some(Ahead { proposal: Some(proposal), ..Ahead::new(block, turn.now) });
         // The proposal must not be logged yet. The log keeps the votes of one height, so a restart
         // would then forget our lock at this one.
         logged_votes.note_unlogged(&proposal);
@@ -63,44 +81,109 @@ impl Consensus {
         turn.outbox.took(Path::ProposedAhead);
     }
 
-    /// Sends this vote with its outline if it is our proposal for the next height, and returns
-    /// whether it was.
+    /// Prevotes the leader's next block, if we are locked on its parent in round 0 and its time has
+    /// come. Anything unusual is left until its height begins.
+    pub(super) fn prevote_ahead(
+        &mut self,
+        turn: &mut Turn,
+        parts: &mut Parts,
+        next: &mut NextBlock,
+        logged_votes: &mut LoggedVotes,
+    ) {
+        let height = self.height().next();
+        let Some((parent, _)) = logged_votes.lock.clone() else { return };
+        if (parent.header.height, self.round()) != (self.height(), Round(0))
+            || logged_votes.prevote_ahead_at(height).is_some()
+            || parts.watch.refuses(height)
+            || turn.peers.is_convicted(turn.me.server_at(self.leader()))
+        {
+            return;
+        }
+        if self.ahead.is_none() {
+            self.ahead = self.execute_ahead(turn, parts, &parent, next);
+        }
+        let Some(Ahead { block, .. }) = &self.ahead else { return };
+        if block.header.parent == parent.header.hash()
+            && turn.timer.wait_until(turn.timetable.prevote_time(block.header.last_tick))
+        {
+            let prevote = self.next_slot(VoteKind::Prevote, Some(block.header.hash()));
+            logged_votes.log(turn, LogRecord::PrevoteAhead(prevote));
+            turn.outbox.emit(Effect::Sign(prevote));
+            turn.outbox.took(Path::PrevotedAhead);
+        }
+    }
+
+    /// Puts together the block that the leader has proposed on `parent`, and returns it if it is true.
+    fn execute_ahead(
+        &self,
+        turn: &mut Turn,
+        Parts { chain, mempool, .. }: &mut Parts,
+        parent: &Block,
+        next: &mut NextBlock,
+    ) -> Option<Ahead> {
+        if matches!(next, NextBlock::Awaited) {
+            let (leader, slot) = (self.leader(), self.next_slot(PROPOSAL, None));
+            let (proposed, arrived) = self.early.proposal(turn.me, leader, slot)?;
+            // The parent is usually committed before then, which saves staging two blocks.
+            let is_time =
+                turn.timer.wait_until(turn.timetable.prevote_time(proposed.header.last_tick));
+            if !is_time || proposed.header.leader != leader {
+                return None;
+            }
+            *next =
+                NextBlock::Gathering(Assembly::after(&parent.inputs, proposed.clone()), arrived);
+        }
+        let NextBlock::Gathering(assembly, arrived) = next else { return None };
+        let ahead = Ahead::new(assembly.complete(mempool)?, *arrived);
+        *next = NextBlock::Executed;
+        chain.execute_ahead(parent, &ahead.block).then_some(ahead)
+    }
+
+    /// Sends this vote if it is one of ours for the next height, and returns whether it was.
     pub(super) fn send_ahead(&mut self, turn: &mut Turn, signed: &SignedVote) -> bool {
         let is_early = signed.vote.height > self.vote_set.height;
-        let Some(ahead) = self.ahead.as_mut().filter(|it| is_early && it.proposal == signed.vote)
-        else {
-            return false;
-        };
-        ahead.seal = Some(signed.seal.clone());
+        let Some(ahead) = self.ahead.as_mut().filter(|_| is_early) else { return false };
+        ahead.sealed.push(signed.clone());
         turn.outbox.tell_group(Message::Vote(signed.clone()));
-        turn.outbox.tell_group(Message::outline_of(&ahead.block));
+        if is_proposal(&signed.vote) {
+            turn.outbox.tell_group(Message::outline_of(&ahead.block));
+        }
         true
     }
 
-    /// Enters our proposal in the vote set of the height that has just begun after the block
-    /// `tip`. If it was built on another block it is of no use, and we will let the round pass.
+    /// Enters the block and our votes in the vote set of the height that has just begun after the
+    /// block `tip`. If it was built on another block it is of no use, and we will let the round pass.
     pub(super) fn enter_ahead(&mut self, turn: &mut Turn, tip: Hash) {
         self.ahead.take_if(|ahead| ahead.block.header.parent != tip);
-        let Some(Ahead { block, proposal, seal }) = &mut self.ahead else { return };
-        self.vote_set.keep_block(block.clone(), turn.now);
-        if let Some(seal) = seal.take() {
-            self.vote_set.add(turn, SignedVote { vote: *proposal, seat: turn.me.seat, seal }).ok();
+        let Some(Ahead { block, arrived, sealed, .. }) = &mut self.ahead else { return };
+        self.vote_set.keep_block(block.clone(), *arrived);
+        for signed in sealed.drain(..) {
+            self.vote_set.add(turn, signed).ok();
         }
     }
 
-    /// Logs the proposal that we made ahead of this height, when the voter asks for a block.
+    /// Starts our voter, and logs what we signed ahead of this height among the height's own votes.
     pub(super) fn take_up_ahead(
         &mut self,
         turn: &mut Turn,
-        voter: &mut Voter,
         logged_votes: &mut LoggedVotes,
-    ) {
-        let wanted = voter.wants_block.then_some((self.vote_set.height, voter.round));
-        let is_wanted = |it: &mut Ahead| wanted == Some((it.proposal.height, it.proposal.round));
-        if let Some(Ahead { proposal, .. }) = self.ahead.take_if(is_wanted) {
-            voter.wants_block = false;
-            logged_votes.note(&LogRecord::Vote(proposal));
-            turn.outbox.emit(Effect::Log(LogRecord::Vote(proposal)));
+    ) -> Voter {
+        let height = self.height();
+        let ahead = self.ahead.take().filter(|ahead| ahead.block.header.height == height);
+        let proposal = ahead.as_ref().and_then(|ahead| ahead.proposal);
+        for vote in proposal.into_iter().chain(logged_votes.prevote_ahead_at(height)) {
+            logged_votes.log(turn, LogRecord::Vote(vote));
         }
+        // Any other logged votes are from before a restart, or were not entered in the vote set.
+        if ahead.is_none() {
+            logged_votes.votes_at(height).for_each(|vote| turn.outbox.emit(Effect::Sign(vote)));
+        }
+        Voter::start(turn, &self.vote_set, logged_votes)
+    }
+}
+
+impl Ahead {
+    fn new(block: Block, arrived: Moment) -> Self {
+        Self { block: Arc::new(block), arrived, proposal: None, sealed: Vec::new() }
     }
 }

@@ -139,6 +139,9 @@ impl Consensus {
         if voting.voter.awaits_proposal() && (is_censored || is_too_late) {
             let why = if is_censored { Path::LeaderCensored } else { Path::LeaderLate };
             self.give_up(turn, parts, voting, why);
+        } else if voting.prevoted_ahead && (is_censored || is_too_late) {
+            // It is too late to refuse this block, so we refuse the next.
+            parts.watch.refuse_through(self.height().next());
         }
     }
 

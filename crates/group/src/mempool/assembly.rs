@@ -44,6 +44,15 @@ impl Assembly {
         Self { proposed, batches, commands, taken, asked, given, is_overfull }
     }
 
+    /// For a block on top of one that has these inputs, and is not committed yet.
+    pub fn after(parent: &Inputs, proposed: Arc<BlockOutline>) -> Self {
+        let mut assembly = Self::new(proposed);
+        for (from, _) in parent.ticks.iter().flat_map(|tick| &tick.batches) {
+            *assembly.taken.at(*from) += 1;
+        }
+        assembly
+    }
+
     pub fn value(&self) -> Hash {
         self.proposed.header.hash()
     }

@@ -113,14 +113,17 @@ fn only_this_incarnations_nonce_for_this_seat_lets_a_replica_rejoin() {
         assert_eq!(story[D].replica.standing(), Standing::Rejoining);
     }
     story.decide(&[A, B, C], &with_rejoin(&mut chain, ours));
-    assert_eq!(story[D].replica.fence(), Fence::Above(Height(3)));
+    // Before it lost its disk, it may have prevoted ahead at the next height.
+    assert_eq!(story[D].replica.standing(), Standing::Rejoining);
+    story.decide(&[A, B, C], &chain.push(A, idle()));
+    assert_eq!(story[D].replica.fence(), Fence::Above(Height(4)));
     assert_eq!(story[D].signed, []);
 
     let next = chain.push(A, idle());
     story.propose(A, proposal(0, &next), &next);
     story.run_until(|story| story[D].has_signed(prevote(0, &next)));
     story.restart(D);
-    assert_eq!(story[D].replica.fence(), Fence::Above(Height(3)));
+    assert_eq!(story[D].replica.fence(), Fence::Above(Height(4)));
 }
 
 #[test]
@@ -129,10 +132,11 @@ fn a_nonce_is_good_once_so_forgetting_again_takes_a_new_one() {
     let mut chain = story.branch(HOME);
     story.decide(&[A, B, C], &with_rejoin(&mut chain, first));
     story.decide(&[A, B, C], &with_rejoin(&mut chain, first));
-    assert_eq!(story[D].replica.fence(), Fence::Above(Height(1)));
+    assert_eq!(story[D].replica.fence(), Fence::Above(Height(2)));
 
     let now = story.now;
     story[D].call(now, |replica, context| replica.forget_votes(context, Hash([8; 32])));
+    story.decide(&[A, B, C], &with_rejoin(&mut chain, first));
     story.decide(&[A, B, C], &with_rejoin(&mut chain, first));
     assert_eq!(story[D].replica.fence(), Fence::Forgotten);
 }

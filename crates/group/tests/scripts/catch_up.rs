@@ -280,7 +280,7 @@ fn a_replica_that_is_one_block_behind_waits_a_moment_for_the_votes_and_then_fetc
     for votes_come in [true, false] {
         let mut story = Story::solo(D);
         let chain = story.branch(HOME).grown(A, 2);
-        story.cast(&[A], prevote(0, chain.block(2)));
+        story.cast(&[A], precommit(0, chain.block(2)));
         story.run_ms(2);
         if votes_come {
             story.decide(&[A, B, C], chain.block(1));

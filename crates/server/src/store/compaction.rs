@@ -73,7 +73,7 @@ impl Store {
     /// newest.
     fn copy_logged_votes(&mut self, from: u64, region: RegionId, bytes_left: &mut usize) {
         let stored = self.index.regions.get_mut(&region).expect("only hosted regions are logged");
-        if stored.votes_logged_since > from || stored.logged_votes.height() <= stored.floor {
+        if stored.votes_logged_since > from || stored.logged_votes.highest() <= stored.floor {
             return;
         }
         stored.votes_logged_since = self.log.end.segment;

@@ -115,10 +115,11 @@ impl Index {
             }
             _ => {}
         }
-        if record.logged_height() > Some(stored.logged_votes.height()) {
+        let before = stored.logged_votes.height();
+        stored.logged_votes.note(record);
+        if stored.logged_votes.height() > before {
             stored.votes_logged_since = extent.place.segment;
         }
-        stored.logged_votes.note(record);
         self.note_height(region, record.logged_height().unwrap_or_default(), extent);
     }
 

@@ -1,7 +1,7 @@
 //! The honest leader: its log, the part of it that is on disk, and what a restart forgets.
 
 use super::Flaw;
-use crate::vote::{Block, Vote, Votes};
+use crate::vote::{Block, Kind, Vote, Votes};
 
 /// What a log comes to. It keeps the records of its newest height only.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -10,14 +10,32 @@ struct Log {
     /// For round 0.
     proposal: Option<Block>,
     votes: Votes,
+    /// The height and block of a prevote that was cast before its height began.
+    prevote_ahead: Option<(u8, Block)>,
 }
 
 impl Log {
     fn at(&mut self, height: u8) -> &mut Self {
         if Some(height) > self.height {
+            let begun = self.prevote_ahead().filter(|vote| vote.height == height);
             *self = Self { height: Some(height), ..Self::default() };
+            begun.into_iter().for_each(|vote| self.votes.insert(vote));
         }
         self
+    }
+
+    fn prevote_ahead(self) -> Option<Vote> {
+        let (height, block) = self.prevote_ahead?;
+        Some(Vote { height, round: 0, kind: Kind::Prevote, block })
+    }
+
+    fn all_votes(mut self) -> Votes {
+        self.prevote_ahead().into_iter().for_each(|vote| self.votes.insert(vote));
+        self.votes
+    }
+
+    fn highest(self) -> Option<u8> {
+        self.prevote_ahead.map(|(height, _)| height).or(self.height)
     }
 }
 
@@ -60,7 +78,7 @@ impl Leader {
     }
 
     pub fn logged_votes(&self) -> Votes {
-        self.written.votes
+        self.written.all_votes()
     }
 
     pub fn height_on_disk(&self) -> Option<u8> {
@@ -71,8 +89,8 @@ impl Leader {
         self.fence == Fence::Forgotten
     }
 
-    pub fn is_fenced_just_below(&self, height: u8) -> bool {
-        matches!(self.fence, Fence::Above(fence) if fence + 1 == height)
+    pub fn is_fenced_at(&self, height: u8) -> bool {
+        self.fence == Fence::Above(height)
     }
 
     /// It does nothing below its log's height, where it no longer knows what it has signed.
@@ -86,7 +104,7 @@ impl Leader {
     }
 
     pub fn has_reserved(&self, height: u8) -> bool {
-        self.synced.height.is_some_and(|synced| synced + 1 == height)
+        [self.synced.height, self.synced.highest()].contains(&height.checked_sub(1)) && height > 0
     }
 
     /// In round 0, which it leaves with its first vote.
@@ -129,6 +147,10 @@ impl Leader {
         self.written.at(vote.height).votes.insert(vote);
     }
 
+    pub fn log_prevote_ahead(&mut self, vote: Vote) {
+        self.written.prevote_ahead = Some((vote.height, vote.block));
+    }
+
     pub fn log_other(&mut self, height: u8) {
         self.written.at(height);
     }
@@ -136,14 +158,19 @@ impl Leader {
     /// Syncing and sending are one step. A crash between them looks like a vote that nobody received.
     pub fn sync(&mut self) {
         self.synced = self.written;
-        self.sent = self.sent.union(self.synced.votes);
+        self.sent = self.sent.union(self.synced.all_votes());
         if let Log { height: Some(height), proposal: Some(block), .. } = self.synced {
             self.proposed |= bit(height, block);
         }
     }
 
     pub fn restart(&mut self, flaw: Option<Flaw>) {
-        let after_last = self.synced.height.map(|height| height + 1);
+        let last = match flaw {
+            Some(Flaw::DoubtIgnoresPrevote) => self.synced.height,
+            _ => self.synced.highest(),
+        };
+        self.synced.prevote_ahead.take_if(|_| flaw == Some(Flaw::PrevoteForgotten));
+        let after_last = last.map(|height| height + 1);
         self.in_doubt = after_last.filter(|_| flaw != Some(Flaw::AgainAfterRestart));
         (self.written, self.ahead) = (self.synced, None);
     }
@@ -154,7 +181,7 @@ impl Leader {
             Self { fence: Fence::Forgotten, sent, proposed, was_wiped: true, ..Self::default() };
     }
 
-    pub fn rejoin(&mut self, nonce_height: u8) {
-        self.fence = Fence::Above(nonce_height);
+    pub fn rejoin(&mut self, fence: u8) {
+        self.fence = Fence::Above(fence);
     }
 }

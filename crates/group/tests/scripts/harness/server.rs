@@ -156,7 +156,8 @@ impl Server {
                 self.disk.log.push(record)
             }
             Effect::Sign(vote) => {
-                let is_logged = self.disk.log.contains(&LogRecord::Vote(vote));
+                let records = [LogRecord::Vote(vote), LogRecord::PrevoteAhead(vote)];
+                let is_logged = records.iter().any(|record| self.disk.log.contains(record));
                 assert!(is_logged || vote.kind == VoteKind::Accusation, "{vote:?} is not logged");
                 self.disk.sync();
                 self.unsealed.push(vote);

@@ -191,3 +191,20 @@ fn a_block_that_cannot_be_read_stops_the_server_and_is_not_dropped() {
     assert!(rig.store.flush(rig.store.sequence() + 1).is_err());
     rig.after_power_loss().assert_west_is_whole();
 }
+
+#[test]
+fn a_prevote_that_was_cast_ahead_outlives_its_segment_and_so_does_the_lock() {
+    for is_parent_committed in [false, true] {
+        let mut rig = halted(300);
+        let ahead = LogRecord::PrevoteAhead(vote(WEST, HALT + 2, 0, VoteKind::Prevote));
+        rig.run(OVERDUE_STEPS / 2, &[EAST]);
+        rig.store.append(WEST, &ahead);
+        rig.run(u32::from(is_parent_committed), &[WEST]);
+        let segments = rig.files("log-");
+        rig.run(3 * OVERDUE_STEPS, &[EAST]);
+        assert!(rig.files("log-").iter().all(|name| !segments.contains(name)));
+        let records = Vec::from_iter(rig.after_power_loss().logged_votes[&WEST].records());
+        assert!(records.contains(&ahead));
+        assert!(is_parent_committed || records.contains(&rig.lock(WEST, HALT + 1, 0)));
+    }
+}

@@ -1,0 +1,180 @@
+//! A replica that is locked on a block prevotes the leader's next before that one is committed.
+
+use std::sync::Arc;
+
+use crate::harness::*;
+
+/// `D` alone. It has prevoted `A`'s first block, and has locked on it if `B` and `C` prevote too.
+fn following(prevoters: &[ServerId]) -> (Story, Branch) {
+    let mut story = Story::solo(D);
+    let chain = story.branch(HOME).grown(A, 1);
+    story.propose(A, proposal(0, chain.block(1)), chain.block(1));
+    story.cast(prevoters, prevote(0, chain.block(1)));
+    (story, chain)
+}
+
+fn prevotes_ahead(story: &mut Story, proposer: ServerId, vote: Vote, block: &Arc<Block>) -> bool {
+    story.propose(proposer, vote, block);
+    story.run_ticks(1);
+    assert_eq!(story[D].height(), 0);
+    story[D].signed.iter().any(|vote| vote.height == Height(2))
+}
+
+fn prevoted_ahead() -> (Story, Branch) {
+    let (mut story, mut chain) = following(&[B, C]);
+    let block = chain.push(A, idle());
+    assert!(prevotes_ahead(&mut story, A, proposal(0, &block), &block));
+    (story, chain)
+}
+
+#[test]
+fn it_prevotes_once_and_not_before_the_time_and_precommits_when_the_parent_is_committed() {
+    let (mut story, mut chain) = following(&[B, C]);
+    let block = chain.push(A, idle());
+    story.propose(A, proposal(0, &block), &block);
+    story.run_ms(91 - story.now.0 / 1_000);
+    assert!(!story[D].has_signed(prevote(0, &block)));
+    story.run_ms(1);
+    assert!(story[D].has_sent(prevote(0, &block)));
+
+    // Its own prevote completes the polka.
+    story.cast(&[A, B], prevote(0, &block));
+    story.run_ms(10);
+    assert!(!story[D].has_signed(precommit(0, &block)));
+    story.cast(&[A, B], precommit(0, chain.block(1)));
+    assert_eq!(story[D].signed[2..], [prevote(0, &block), precommit(0, &block)]);
+}
+
+#[test]
+fn it_does_not_without_a_lock_on_the_parent_or_after_round_0() {
+    let (mut story, mut chain) = following(&[B]);
+    let block = chain.push(A, idle());
+    assert!(!prevotes_ahead(&mut story, A, proposal(0, &block), &block));
+
+    let (mut story, _) = following(&[B, C]);
+    story.cast(&[B, C], nil(prevote(1, chain.block(1))));
+    assert!(!prevotes_ahead(&mut story, A, proposal(0, &block), &block));
+}
+
+#[test]
+fn it_does_not_for_another_seats_proposal_a_later_round_or_a_block_that_is_not_true() {
+    let mut chain = following(&[]).1;
+    let (ours, theirs) = (chain.draft(A, idle()), chain.draft(B, idle()));
+    let altered = with_header(&ours, |header| header.changes = Hash::ZERO);
+    let mut other = Branch::new(&F1, HOME);
+    other.push(A, rival_inputs());
+    let orphan = other.draft(A, idle());
+    let cases = [
+        (B, 0, &ours),
+        (B, 0, &theirs),
+        (A, 0, &theirs),
+        (A, 4, &ours),
+        (A, 0, &altered),
+        (A, 0, &orphan),
+    ];
+    for (case, (proposer, round, block)) in cases.into_iter().enumerate() {
+        let (mut story, _) = following(&[B, C]);
+        assert!(!prevotes_ahead(&mut story, proposer, proposal(round, block), block), "{case}");
+        story.cast(&[A, B], precommit(0, chain.block(1)));
+        assert!(story[D].stands_on(chain.block(1)), "{case}");
+    }
+}
+
+#[test]
+fn it_waits_for_the_inputs_and_takes_a_neighbours_batches_after_the_parents() {
+    let mut story = Story::solo(D);
+    let east = story.branch(EAST).grown(A, 1);
+    let first = east.slice(HOME, 0);
+    let both = east.grown(A, 1).slice(HOME, 0);
+    let mut chain = story.branch(HOME);
+    story.decide(&[A, B], &chain.push(A, idle()));
+    for batch in wire::batches_of(&both) {
+        chain.push(
+            A,
+            one_tick(TickInputs { batches: vec![(EAST, batch)], ..TickInputs::default() }),
+        );
+    }
+    story.say(story.server_of(EAST, 0), wire::slice(first)).unwrap();
+    story.lead(chain.block(2), 0);
+    story.cast(&[B, C], prevote(0, chain.block(2)));
+    story.lead(chain.block(3), 0);
+    assert!(!story[D].has_signed(prevote(0, chain.block(3))));
+    story.say(story.server_of(EAST, 0), wire::slice(both)).unwrap();
+    assert_eq!((story[D].height(), story[D].has_signed(prevote(0, chain.block(3)))), (1, true));
+}
+
+#[test]
+fn a_restart_keeps_both_the_lock_and_the_prevote() {
+    for rewritten in [false, true] {
+        let (mut story, chain) = prevoted_ahead();
+        // A server writes its votes out afresh when it trims its log.
+        if rewritten {
+            let mut logged_votes = LoggedVotes::default();
+            story[D].disk.log.iter().for_each(|record| logged_votes.note(record));
+            story[D].disk.log.retain(|record| record.logged_height().is_none());
+            story[D].disk.log.extend(logged_votes.records());
+            story[D].disk.sync();
+        }
+        story.restart(D);
+        assert!(story[D].has_signed(precommit(0, chain.block(1))));
+        let rival = story.branch(HOME).grown(A, 1).draft(A, rival_inputs());
+        story.decide(&[A, B], chain.block(1));
+        story.propose(A, proposal(0, &rival), &rival);
+        story.run_ticks(2);
+        let at_2 = story[D].signed.iter().filter(|vote| vote.height == Height(2));
+        assert_eq!(Vec::from_iter(at_2), [&prevote(0, chain.block(2))]);
+    }
+}
+
+#[test]
+fn if_the_parent_loses_the_prevote_stands_and_the_replica_goes_along_with_a_polka() {
+    let (mut story, chain) = prevoted_ahead();
+    let winner = story.branch(HOME).grown(B, 2);
+    story.propose(B, proposal(1, winner.block(1)), winner.block(1));
+    story.cast(&[A, B, C], precommit(1, winner.block(1)));
+    story.propose(B, proposal(0, winner.block(2)), winner.block(2));
+    story.cast(&[A, B, C], prevote(0, winner.block(2)));
+    assert!(story[D].has_signed(precommit(0, winner.block(2))));
+    assert!(story[D].has_signed(prevote(0, chain.block(2))));
+    assert!(!story[D].has_signed(prevote(0, winner.block(2))));
+}
+
+/// The leader is judged only when the height begins, which is after the prevote.
+#[test]
+fn an_unfair_block_that_was_prevoted_ahead_costs_the_leader_its_next() {
+    for is_fair in [true, false] {
+        let mut story = Story::solo(D);
+        let lists =
+            [1, if is_fair { 2 } else { 1 }].map(|n| story.seal(AgencyId(0), commands(n, 1)));
+        let mut chain = story.branch(HOME);
+        for list in &lists {
+            story.command(D, list).unwrap();
+            let commands = vec![list.commands.clone()];
+            chain.push(A, one_tick(TickInputs { commands, ..TickInputs::default() }));
+        }
+        let last = chain.push(A, idle());
+        story.propose(A, proposal(0, chain.block(1)), chain.block(1));
+        story.cast(&[B, C], prevote(0, chain.block(1)));
+        assert!(prevotes_ahead(&mut story, A, proposal(0, chain.block(2)), chain.block(2)));
+        story.cast(&[A, B], precommit(0, chain.block(1)));
+        story.cast(&[A, B], prevote(0, chain.block(2)));
+        story.propose(A, proposal(0, &last), &last);
+        story.run_ticks(1);
+        story.cast(&[A, B], precommit(0, chain.block(2)));
+        assert_eq!(story[D].has_signed(prevote(0, &last)), is_fair);
+        assert_eq!(story[D].has_signed(nil(prevote(0, &last))), !is_fair);
+    }
+}
+
+#[test]
+fn a_prevote_may_have_been_cast_ahead_and_so_is_no_sign_that_its_parent_was_committed() {
+    let (mut story, chain) = prevoted_ahead();
+    story.cast(&[A, B, C], prevote(0, chain.block(2)));
+    story.run_ms(30);
+    assert!(!story[D].sent.iter().any(|letter| matches!(letter.message, Message::Fetch { .. })));
+}
+
+/// Inputs that make a block differ from an idle one.
+fn rival_inputs() -> Inputs {
+    Inputs { rejoins: vec![Rejoin { seat: seat(B), nonce: Hash::ZERO }], ..idle() }
+}
