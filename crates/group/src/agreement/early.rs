@@ -81,6 +81,10 @@ impl Early {
         })
     }
 
+    pub fn bytes_at(&self, height: Height) -> usize {
+        self.0.values().flatten().filter(|held| held.height == height).map(|held| held.bytes).sum()
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.0.values().map(bytes_of).sum()
     }

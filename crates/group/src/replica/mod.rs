@@ -161,6 +161,12 @@ impl Replica {
         })
     }
 
+    /// The part of that which is messages for the very next height. They go with the next commit, and
+    /// between distant sites there are always some.
+    pub fn in_flight_bytes(&self) -> usize {
+        self.state.running.as_ref().map_or(0, |running| running.consensus.in_flight_bytes())
+    }
+
     pub fn fence(&self) -> Fence {
         self.state.admission.fence()
     }
