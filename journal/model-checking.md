@@ -108,3 +108,18 @@ The fifth was the rule as it stood, and was enough while every proposal was logg
 a wiped leader's safety now rests on a check that used to bear only on who leads. The last is why only the proposal may come early.
 
 **Left out:** nil votes, accusations, the mempool, checkpoints, old disks, and progress beyond the one invariant that the leader's log never passes an open height.
+
+## Two heights in flight
+
+The same model now has [the prevote that is cast ahead](two-heights.md), and a leader that does not wait for the polka. A fifth invariant says that only a child of the committed block has a polka.
+Two of the flaws above are gone. Naming another builder no longer harms a wiped leader, which sits out that height, and the prevote is now meant to come early.
+
+| flaw | what breaks | steps |
+| --- | --- | --- |
+| logs the prevote like any other | it can no longer vote at the open height | 11 |
+| prevotes ahead without a lock | an orphan has a polka | 12 |
+| a restart forgets the prevote | two votes | 17 |
+| a restart does not doubt the height after it | two proposals | 12 |
+| rejoins straight above its nonce | two votes | 18 |
+
+**Left out:** a lying leader that proposes ahead, which the simulator has.

@@ -1,0 +1,43 @@
+# Two heights in flight
+
+**The problem.** After [proposing on the polka](polka.md), a group could commit once in two hops and two syncs. At a round trip of 30 ms that was 49 ms of a 50 ms tick.
+The calm benchmark met its bounds, and so I took the cliff for a matter of longer distances. Two runs showed that it was the main problem at 30 ms too.
+
+- In field-rogue the p99 handoff stayed at 165 to 200 ms for the whole four seconds of a silent or slow agency, long after the fail-over. With one mate missing a quorum needs
+  the slowest of the rest, the cycle passes a tick, and the group falls behind until a block takes two ticks.
+- In [the whole exercise](whole-exercise.md) the *median* was 145 ms with no fault at all. Busy machines and links had added a few milliseconds to each hop.
+
+**The options.**
+
+| design | a height takes, at 30 ms | why not |
+| --- | --- | --- |
+| as it was | 49 ms | |
+| send the first prevote without a sync, and sit that round out after a crash | about 44 | It breaks the rule that a vote is on disk before it is sent, and moves the cliff by only 5 ms. Not built. |
+| log the prevote before the parent commits, and send it after | about 44 | It needs all the machinery of the next, for the same 5 ms. Not built. |
+| **prevote ahead, on a lock; propose ahead without a polka** | **about 31** | |
+| precommit ahead too, and stage three blocks | about 22 | The log would need two locks, and the region a deeper undo. It would help only beyond 55 ms. Not built. |
+
+Those times are sums of hops and syncs. [`docs/tendermint.md`](../docs/tendermint.md#two-heights-in-flight) has the rules.
+Both halves are needed: if the leader waits for the polka, its own cycle is still two hops and a sync.
+
+**What it gave,** on twelve real machines, one run each, against `4349f8a`:
+
+| p99, ms | before | after |
+| --- | --- | --- |
+| field, handoff | 96 to 97 | 96 |
+| field-rogue, handoff in seconds 3 to 6, after the silent agency was replaced | 165, 174, 170, 126 | 110, 130, 111, 106 |
+| field-rogue, handoff in seconds 9 to 12, likewise for the slow one | 139, 202, 191, 159 | 116, 118, 115, 111 |
+| field-rogue, handoff overall (transfer is 50 more) | 190 | 176 |
+| field at a round trip of 50, handoff and tick lag | not run here; 234 and 123 in a small world | 165 and 67 |
+
+At 50 ms a batch from another server misses the second block after its own, which costs a tick however promptly the groups commit.
+
+**Traps.**
+
+- *A lost disk.* A replica used to vote again straight above the block that held its nonce. But it may have prevoted there ahead, on a parent that then lost to that very block.
+  It now sits out one more height. The model finds the double vote in 18 steps.
+- *Judging.* The leader is judged against the committed parent, which is after the prevote. So a replica that finds fault refuses the *next* block. A censor gains one block.
+- *Why the lock.* Prevoting ahead on one's own prevote would be sooner still. But then a block whose parent loses can get a polka, and several rules take a polka as proof that a block is valid.
+- *Seed 7003348* failed the simulator's check for leaks, which wanted each server to be seen holding nothing for others. A server of many distant groups now always holds some proposal
+  for the next height. The check leaves out just those messages.
+- I first gave the model the goal of a polka before the parent's commit, and it was unreachable. The model's liar signs everything, so two honest locks *are* a commit. That is the argument for safety, found again.
