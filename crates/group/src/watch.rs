@@ -144,13 +144,12 @@ impl LeaderWatch {
         least_credit(turn).max(turn.timeouts.echo()).max(DELAYS_OF_CREDIT * self.delay(turn))
     }
 
-    /// When the proposer of a round that began here at `began` was free to propose.
+    /// How much of the wait for its last blocks is the leader's own fault.
     ///
-    /// A late block makes the next height begin late, which would excuse the next block, and so on
-    /// for ever. So the leader must make up for it, as an honest one does by proposing ahead.
-    pub fn free(&self, turn: &Turn, round: Round, began: Moment) -> Moment {
-        let behind = if round == Round(0) { self.term.behind } else { Duration::ZERO };
-        began - behind.min(turn.timeouts.round_trip())
+    /// A late block makes the next heights begin late, which would excuse their blocks, and so on for
+    /// ever. So the leader must make up for it. It is asked for half, so that one hiccup fades.
+    pub fn owed(&self, turn: &Turn) -> Duration {
+        self.term.behind.min(turn.timeouts.round_trip()) / 2
     }
 
     /// When to give up on a block that was `expected`, having waited in vain for so many proposers

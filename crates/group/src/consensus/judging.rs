@@ -8,6 +8,7 @@ use baton_protocol::*;
 use super::{Consensus, Parts, voting::Voting};
 use crate::{
     agreement::Voter,
+    chain::Chain,
     effect::Path,
     mempool::Assembly,
     message::size_of_inputs,
@@ -56,16 +57,16 @@ impl Patience {
     /// How much of our wait for inputs the leader is excused, now that we know what its block holds. Its own
     /// agency's commands count for one copy only, since that agency has no reason to keep them from
     /// its mates.
-    fn excuse(&self, turn: &Turn, block: &Block) -> Duration {
-        let Some(awaited) = self.awaited_in(Round(0)) else { return Duration::ZERO };
+    fn excuse(&self, turn: &Turn, block: &Block) -> Option<Duration> {
+        let awaited = self.awaited_in(Round(0))?;
         let agency = turn.me.world.edition().agency_of(turn.me.server_at(block.header.leader));
         let commands = block.inputs.ticks.iter().flat_map(|tick| &tick.commands);
         let (own, others): (Vec<_>, Vec<_>) = commands.partition(|it| it.agency == agency);
         if others.iter().any(|it| awaited.commands.contains(&it.hash())) {
-            return asking_for(turn, AWAITED_BYTES_MAX);
+            return Some(asking_for(turn, AWAITED_BYTES_MAX));
         }
         let own: usize = own.into_iter().map(Hashed::size).sum();
-        asking_for(turn, size_of_inputs(block) - own + own / turn.me.mates.len())
+        Some(asking_for(turn, size_of_inputs(block) - own + own / turn.me.mates.len()))
     }
 }
 
@@ -95,9 +96,22 @@ impl Consensus {
         turn.peers.resumed().max(self.latecomer.ready(turn))
     }
 
+    /// When the leader was free to propose at this height, which `began` here then. It can usually
+    /// propose ahead, once the last height has begun and it has dealt with that block.
+    fn leader_free(&self, turn: &Turn, chain: &Chain, began: Moment) -> Moment {
+        if self.last_vote_set.leader != self.leader() || !chain.allowed_ahead() {
+            return began;
+        }
+        let ahead = self.last_began + carrying(chain.weight().bytes);
+        ahead.clamp(began - turn.timeouts.round_trip(), began)
+    }
+
     /// When this round's block should have arrived.
     fn expected(&self, turn: &Turn, parts: &Parts, voting: &Voting) -> Moment {
-        let free = parts.watch.free(turn, voting.voter.round, voting.voter.round_began);
+        let free = match (voting.voter.round, voting.voter.round_began) {
+            (Round(0), began) => self.leader_free(turn, parts.chain, began) - parts.watch.owed(turn),
+            (_, began) => began,
+        };
         turn.timetable.expected(free.max(self.judged_from(turn)), parts.chain.next_tick())
     }
 
@@ -126,7 +140,7 @@ impl Consensus {
         // as having come then, so it gains no excuse for what it leaves out, or for ticks that wait.
         let arrived =
             arrived.max(turn.timetable.proposal_time(*last_tick, weight)).max(self.last_began);
-        let completed = turn.now - voting.patience.excuse(turn, block);
+        let completed = voting.patience.excuse(turn, block).map_or(arrived, |it| turn.now - it);
         let mut late = arrived.max(completed) - self.expected(turn, parts, voting);
         if last_tick.since(*first_tick) + 1 < weight.ticks_max() {
             // A block that leaves out ticks which were due counts as late. Otherwise a leader could
