@@ -37,6 +37,9 @@ At 50 ms a batch from another server misses the second block after its own, whic
 - *A lost disk.* A replica used to vote again straight above the block that held its nonce. But it may have prevoted there ahead, on a parent that then lost to that very block.
   It now sits out one more height. The model finds the double vote in 18 steps.
 - *Judging.* The leader is judged against the committed parent, which is after the prevote. So a replica that finds fault refuses the *next* block. A censor gains one block.
+- *A late leader hid in the slack.* One that is 40 ms late no longer makes its group fall behind, and at a round trip of 50 ms it kept its seat: each height began late, which excused the next block.
+  Its block is now expected from when it could have proposed ahead. A test of starved groups had failed too, with two leaders deposed. It passes since this and `4cd164b`, and which of them mended it is not known.
+- *Two blocks to ask for.* Commands that only the leader had cost a round trip in both blocks that were in flight: the worst lag at 70 ms rose from 147 to 249. The first answer now brings the second block's too, which gives 162. The test that pins the figure of `docs/limits.md` was changed to that.
 - *Why the lock.* Prevoting ahead on one's own prevote would be sooner still. But then a block whose parent loses can get a polka, and several rules take a polka as proof that a block is valid.
 - *Seed 7003348* failed the simulator's check for leaks, which wanted each server to be seen holding nothing for others. A server of many distant groups now always holds some proposal
   for the next height. The check leaves out just those messages.

@@ -45,6 +45,10 @@ impl Consensus {
         Vote { height: self.height().next(), ..self.vote_set.vote(Round(0), kind, value) }
     }
 
+    pub(super) fn proposed_ahead(&self) -> Option<&Block> {
+        self.ahead.as_ref().filter(|ahead| ahead.proposal.is_some()).map(|ahead| &*ahead.block)
+    }
+
     /// Proposes the next height on top of our block of round 0, if the next tick's time has come.
     pub(super) fn propose_ahead(
         &mut self,

@@ -109,7 +109,9 @@ impl Consensus {
     /// When this round's block should have arrived.
     fn expected(&self, turn: &Turn, parts: &Parts, voting: &Voting) -> Moment {
         let free = match (voting.voter.round, voting.voter.round_began) {
-            (Round(0), began) => self.leader_free(turn, parts.chain, began) - parts.watch.owed(turn),
+            (Round(0), began) => {
+                self.leader_free(turn, parts.chain, began) - parts.watch.owed(turn)
+            }
             (_, began) => began,
         };
         turn.timetable.expected(free.max(self.judged_from(turn)), parts.chain.next_tick())

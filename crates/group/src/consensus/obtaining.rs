@@ -100,7 +100,9 @@ impl Consensus {
         want: &Want,
     ) -> Result<(), ProofError> {
         let answer = match want {
-            Want::Inputs(lacking) => return mempool.answer(turn, to, lacking),
+            Want::Inputs(lacking) => {
+                return mempool.answer(turn, to, lacking, self.proposed_ahead());
+            }
             Want::Outline(value) => self.sound_block(chain, *value).map(Message::outline_of),
             Want::Block(value) => self.sound_block(chain, *value).map(Message::whole),
         };
