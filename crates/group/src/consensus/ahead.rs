@@ -35,7 +35,7 @@ pub(super) struct Ahead {
 pub(super) enum NextBlock {
     #[default]
     Awaited,
-    Gathering(Assembly, Moment),
+    Gathering(Box<Assembly>, Moment),
     /// It is executed once. If that failed, it is left until its height begins.
     Executed,
 }
@@ -134,8 +134,10 @@ impl Consensus {
             if !is_time || proposed.header.leader != leader {
                 return None;
             }
-            *next =
-                NextBlock::Gathering(Assembly::after(&parent.inputs, proposed.clone()), arrived);
+            *next = NextBlock::Gathering(
+                Box::new(Assembly::after(&parent.inputs, proposed.clone())),
+                arrived,
+            );
         }
         let NextBlock::Gathering(assembly, arrived) = next else { return None };
         let ahead = Ahead::new(assembly.complete(mempool)?, *arrived);
