@@ -37,5 +37,4 @@ All of these were found by reading, and each now has a test.
 - A watch that merges ticks would have stopped up to 200 ticks short of a pause.
 - Lag was in exercise time, so at 10x a region 100 ms behind counted as lagging. And a paused region never lags, so it looked well with no quorum.
 - Cursor-on-Target markers would have expired ten seconds into a pause.
-
-A command that a pause overtook would also have held its caller all night, because patience was counted in ticks. It is now counted in wall time. No test reaches that case.
+- A command that a pause overtook would have held its caller all night, because patience was counted in ticks.

@@ -26,3 +26,7 @@ The design had rows sent ahead with `valid_from` at their tick. We send them whe
 and if a pause falls between, it lies there all night.
 
 One case cannot be settled: the player dies with a row under way, the servers drop those blocks, and nobody has a recording. The row is then reported as unknown, and is not sent again.
+
+## What failed
+
+The first importer read every column of a Parquet file. A layer with an interval in a column that we do not even use made the library's row reader panic. Only the known columns are read now.

@@ -132,6 +132,22 @@ def test_with_f_of_two_it_takes_two_gateways_that_countersign(make_world):
     assert director.clock.pause().phase == "paused"
 
 
+def test_a_command_that_a_pause_overtakes_does_not_hold_its_caller(make_world):
+    world = make_world("--grid", "1x1")
+    _, director = directed(world, "--timeout", 10)
+    truck = director.send(TRUCK).id
+    director.clock.pause(at=datetime.now(UTC) + timedelta(seconds=7))
+    halted = [world.servers[2], world.servers[3]]
+    for server in halted:
+        server.pause()
+    with pytest.raises(baton.OutcomeUnknownError, match="the world is paused"):
+        director.retire(truck)
+    for server in halted:
+        server.resume()
+    director.clock.resume()
+    eventually(lambda: director.snapshot().empty, "the command to take effect")
+
+
 def test_a_gateway_that_outlives_an_outage_goes_back_to_where_the_world_stopped(make_world):
     world = make_world("--outage", 5, "--grid", "1x1")
     gateway, director = directed(world)
@@ -191,6 +207,8 @@ def test_a_layer_of_geoparquet_is_loaded_and_can_be_read_before_the_start(make_w
     line = struct.pack("<BII6d", 1, 2, 3, 150.101, -33.499, 150.102, -33.499, 150.103, -33.498)
     layer = tmp_path / "buses.parquet"
     columns = "'vehicle' as kind, 'Bus 1' as name, 12.5 as speed_mps, 3 as depart_s"
+    columns += ", uuid() as u, interval 1 day as i, [{'a': 1}] as l, now()::timestamp_ns as t"
+    columns += ", time '12:00' as h, map {1: 2} as m"
     table = f"select {columns}, unhex('{line.hex()}') as geometry"
     duckdb.sql(f"copy ({table}) to '{layer}' (compression zstd)")
     gateway = make_world("--load", f"agency-2={layer}", waits=True).gateway()

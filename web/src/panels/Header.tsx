@@ -54,8 +54,7 @@ export function Header({ picture }: { picture: Picture }) {
         )}
         {stat("borders held", figure(held), held > 0 && "held")}
         {stat("worst lag", allHeard ? lag(Math.max(...lags)) : "?", live < regions.length && "bad")}
-        {stat(`tick ${figure(tick_due)}`, exerciseTime(world, tick_due))}
-        {stat("wall time", wallTime(unix_ms))}
+        {stat(`${wallTime(unix_ms)} · tick ${figure(tick_due)}`, exerciseTime(world, tick_due))}
       </dl>
     </header>
   );

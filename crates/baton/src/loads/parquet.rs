@@ -5,8 +5,11 @@ use std::{fs::File, path::Path};
 use baton_setup::{Feature, FileError};
 use geo_traits::{CoordTrait, GeometryTrait, GeometryType, LineStringTrait, PointTrait};
 use parquet::{
-    file::reader::SerializedFileReader,
+    basic::ConvertedType,
+    errors::ParquetError,
+    file::reader::{FileReader, SerializedFileReader},
     record::{Field, Row},
+    schema::types::{Type, TypePtr},
 };
 use serde_json::Value;
 
@@ -16,14 +19,32 @@ pub fn read(
     mut take: impl FnMut(Feature) -> Result<(), String>,
 ) -> Result<(), FileError> {
     let file = File::open(path).map_err(|error| FileError::new(path, error))?;
-    let rows = SerializedFileReader::new(file).map_err(|error| FileError::new(path, error))?;
-    rows.into_iter().zip(1_u64..).try_for_each(|(row, number)| {
+    let file = SerializedFileReader::new(file).map_err(|error| FileError::new(path, error))?;
+    let columns = known_columns(file.metadata().file_metadata().schema());
+    let rows = columns.and_then(|columns| file.get_row_iter(Some(columns)));
+    rows.map_err(|error| FileError::new(path, error))?.zip(1_u64..).try_for_each(|(row, number)| {
         let taken = row.map_err(|error| error.to_string()).and_then(feature).and_then(&mut take);
         taken.map_err(|problem| FileError {
             key: Some(format!("row {number}")),
             ..FileError::new(path, problem)
         })
     })
+}
+
+/// The others are not read at all, since the reader panics on some types, such as an interval.
+fn known_columns(schema: &Type) -> Result<Type, ParquetError> {
+    let is_known = |column: &&TypePtr| Feature::COLUMNS.contains(&column.name());
+    let columns = Vec::from_iter(schema.get_fields().iter().filter(is_known).cloned());
+    let is_odd = |column: &&TypePtr| {
+        !column.is_primitive()
+            || column.get_basic_info().converted_type() == ConvertedType::INTERVAL
+    };
+    let problem = match columns.iter().find(is_odd) {
+        Some(odd) => format!("the column {} must hold text, bytes or numbers", odd.name()),
+        None if columns.is_empty() => "there is no column kind".into(),
+        None => return Type::group_type_builder(schema.name()).with_fields(columns).build(),
+    };
+    Err(ParquetError::General(problem))
 }
 
 fn feature(row: Row) -> Result<Feature, String> {

@@ -135,8 +135,17 @@ impl<'a> Importer<'a> {
 }
 
 impl Feature {
+    /// Every property that is read.
+    #[rustfmt::skip]
+    pub const COLUMNS: [&str; 19] = [
+        "agency", "kind", "name", "attributes", "lon", "lat", "x_m", "y_m", "to_lon", "to_lat",
+        "to_x_m", "to_y_m", "plan", "speed_mps", "depart_s", "heading_deg", "turn_s", "radius_m",
+        "geometry",
+    ];
+
     /// An empty cell counts as none.
     fn get(&self, column: &str) -> Option<&Value> {
+        debug_assert!(Self::COLUMNS.contains(&column), "Parquet would not give {column}");
         self.properties.get(column).filter(|value| !value.is_null() && *value != "")
     }
 
