@@ -70,7 +70,7 @@ demo: build
 # The standard scenarios that fit on one machine. Every one is run, whatever became of those before.
 # Those from `field` on imitate links with real packets, and need root: see docs/scenarios.md.
 BENCH = small evacuation wan stampede split rogue-agency blackout siege shelter backlog \
-	field field-stampede field-siege field-rogue overrun brownout
+	field field-stampede field-siege field-rogue overrun brownout two-days
 
 bench: build
 	@mkdir -p target/bench; status=0; for name in $(BENCH); do \

@@ -199,7 +199,6 @@ impl Clock {
     /// Takes a server's answer about the time. `asked` is echoed by the server and may be a lie,
     /// but that spoils only the server's own sample.
     pub fn on_answer(&mut self, now: Moment, server: ServerId, asked: Moment, unix_us: i64) {
-        self.agreement.on_time_answer(server);
         let source = &mut self.sources[server.index()];
         if (self.stepped_at..=now).contains(&asked) && mem::take(&mut source.owes_answer) {
             source.answered = asked;

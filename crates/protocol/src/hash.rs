@@ -28,6 +28,7 @@ pub enum Domain {
     Load,
     Schedule,
     ScheduleSigned,
+    ClockState,
 }
 
 impl Domain {

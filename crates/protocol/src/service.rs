@@ -60,6 +60,8 @@ pub enum Request {
         region: RegionId,
         from: Option<Tick>,
     },
+    /// Send the last `Clock` again.
+    Clock,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -89,9 +91,11 @@ pub enum Response {
     Time {
         asked_us: u64,
         unix_us: i64,
+        /// The [`ClockState::digest`] of the last `Clock`, so that a client notices if it missed one.
+        clock: Option<Hash>,
     },
-    /// A client that has asked the time is sent this before the answer, and whenever it changes. If
-    /// none has come, the server's is the default.
+    /// A client that has asked the time is sent this before the first answer, unless it is the
+    /// default, and whenever it changes.
     Clock(ClockState),
     ScheduleRefused {
         id: Hash,

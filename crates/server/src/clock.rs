@@ -25,7 +25,7 @@ pub(crate) struct Clock {
     gossip: Gossip,
     /// The clients that have asked the time, and what they have been told.
     clients: BTreeSet<Link>,
-    told: ClockState,
+    told: (ClockState, Option<Hash>),
     /// Clients are told of the present state once the log's sequence number is this. One that has
     /// put a schedule in force then knows that it will outlast a power cut.
     tell_at: Option<u64>,
@@ -44,7 +44,7 @@ impl Clock {
             outage: Outage::default(),
             gossip: Gossip::new(contacts),
             clients: BTreeSet::new(),
-            told: state.clone(),
+            told: (state.clone(), state.digest()),
             tell_at: None,
             state,
             world,
@@ -120,10 +120,16 @@ impl Clock {
         self.gossip.alarm()
     }
 
-    pub fn greet_client(&mut self, link: Link, out: &mut dyn Outlet) {
-        if self.clients.insert(link) && self.told != ClockState::default() {
-            out.send(link, &encode(&Response::Clock(self.told.clone())));
+    /// A client has asked the time. Returns the digest of what it has been told.
+    pub fn greet_client(&mut self, link: Link, out: &mut dyn Outlet) -> Option<Hash> {
+        if self.clients.insert(link) && self.told.1.is_some() {
+            out.send(link, &encode(&self.for_clients()));
         }
+        self.told.1
+    }
+
+    pub fn for_clients(&self) -> Response {
+        Response::Clock(self.told.0.clone())
     }
 
     pub fn forget_client(&mut self, link: Link) {
@@ -131,9 +137,9 @@ impl Clock {
     }
 
     pub fn tell_clients(&mut self, synced: u64, out: &mut dyn Outlet) {
-        if self.tell_at.take_if(|needed| *needed <= synced).is_some() && self.told != self.state {
-            self.told = self.state.clone();
-            let frame = encode(&Response::Clock(self.told.clone()));
+        if self.tell_at.take_if(|needed| *needed <= synced).is_some() && self.told.0 != self.state {
+            self.told = (self.state.clone(), self.state.digest());
+            let frame = encode(&self.for_clients());
             self.clients.iter().for_each(|link| out.send(*link, &frame));
         }
     }

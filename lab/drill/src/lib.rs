@@ -4,6 +4,7 @@
 //! - [`scenario`] reads and checks the file, and [`Stage`] is the world that it describes;
 //! - [`population`] makes the first entities, and [`traffic`] the commands and the watchers;
 //! - [`faults`] says who suffers what and when, and [`lies`] is a server that lies;
+//! - [`ClockPlan`] has the schedules that pause the world and change its speed;
 //! - [`measure`] turns what clients received into the figures of the [`report`].
 //!
 //! These do it for real:
@@ -15,6 +16,7 @@
 
 mod apart;
 mod clients;
+mod clock_plan;
 pub mod faults;
 pub mod faulty_server;
 mod fleet;
@@ -29,4 +31,5 @@ mod seed;
 mod stage;
 pub mod traffic;
 
+pub use clock_plan::ClockPlan;
 pub use stage::{Draft, Stage};

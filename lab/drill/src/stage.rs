@@ -12,7 +12,7 @@ use bytes::Bytes;
 use rayon::prelude::*;
 
 use crate::{
-    apart,
+    ClockPlan, apart,
     faults::{self, Cast},
     measure::Window,
     population::{self, Census},
@@ -37,6 +37,7 @@ pub struct Stage {
     pub census: Census,
     pub cast: Cast,
     pub world: Arc<World>,
+    pub clock: ClockPlan,
     pub server_keys: Vec<SecretKey>,
     pub agency_keys: Vec<SecretKey>,
     /// Whether clients other than the drill's own command this world.
@@ -106,6 +107,9 @@ impl Draft {
             key: key.public(),
             address,
         };
+        // A scenario's outages are caught up with, since it has no operator to choose otherwise.
+        let outage_s =
+            setting.limits.outage_s.saturating_add(scenario.timed().end.as_secs() as u32);
         let world = Arc::new(World::new(Charter {
             format: FORMAT,
             name: scenario.name.clone(),
@@ -115,12 +119,13 @@ impl Draft {
             f: setting.f,
             origin: setting.origin,
             parent: None,
-            limits: setting.limits,
+            limits: Limits { outage_s, ..setting.limits },
             agencies: agency_keys.iter().enumerate().map(agency).collect(),
             servers: server_keys.iter().zip(addresses).zip(0..).map(server).collect(),
             regions,
         })?);
         Ok(Stage {
+            clock: ClockPlan::new(&scenario, &world),
             scenario,
             map,
             census,
@@ -174,7 +179,18 @@ impl Stage {
         let server_keys = keys(|n| Party::Server(ServerId(n)), scenario.world.servers)?;
         let agency_keys = keys(|n| Party::Agency(AgencyId(n)), scenario.world.agencies)?;
         let census = Census::of(&scenario, &map);
-        Ok(Self { scenario, map, census, cast, world, server_keys, agency_keys, has_guests: true })
+        let clock = ClockPlan::new(&scenario, &world);
+        Ok(Self {
+            scenario,
+            map,
+            census,
+            cast,
+            world,
+            clock,
+            server_keys,
+            agency_keys,
+            has_guests: true,
+        })
     }
 
     /// The drill does not see what guests send.

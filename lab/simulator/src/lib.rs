@@ -8,6 +8,7 @@
 mod clients;
 mod clock;
 mod dice;
+mod director;
 mod disk;
 mod faults;
 mod inbox;
@@ -21,6 +22,7 @@ mod sweep;
 mod tally;
 mod town;
 
+pub use director::FIRST_CLOCK_SEED;
 pub use faults::Plot;
 pub use judge::Failure;
 pub use simulation::{Passed, plot_of, simulate};

@@ -27,6 +27,8 @@ pub struct Stage {
     pub uses_ed25519: bool,
     /// If so, every quota and every limit that holds work back is the default.
     pub has_town: bool,
+    /// Whether a director changes its clock.
+    pub is_directed: bool,
     pub segment_bytes: u64,
     /// The least time that a frame takes.
     pub latency: Duration,
@@ -34,7 +36,7 @@ pub struct Stage {
 
 impl Stage {
     /// For a fork, servers 0 to f sit together in region 0's group and in no other.
-    pub fn draw(dice: &mut Dice, plot: Plot, has_town: bool) -> Self {
+    pub fn draw(dice: &mut Dice, plot: Plot, has_town: bool, is_directed: bool) -> Self {
         let collusion = plot == Plot::Fork;
         let f: u8 = match dice.roll(0..100) {
             0..2 => 3,
@@ -104,6 +106,10 @@ impl Stage {
                 ..Limits::default()
             };
         }
+        if is_directed {
+            charter.start_unix_ms = charter.start_unix_ms.filter(|_| dice.percent(70));
+            charter.limits.outage_s = dice.among([5, 60]);
+        }
         let mut world = World::new(charter).expect("every drawn charter is sound");
         let uses_ed25519 = dice.roll(0..ED25519_ONE_IN) == 0;
         if !uses_ed25519 {
@@ -117,13 +123,15 @@ impl Stage {
             genesis,
             uses_ed25519,
             has_town,
+            is_directed,
             segment_bytes: dice.among([32, 64, 128, 256]) << 10,
             latency: dice.micros(200..=20_000),
         }
     }
 
+    /// When a tick is due, if the world starts on time and nobody changes its clock.
     pub fn due(&self, tick: Tick) -> Moment {
-        Moment((self.world.first_schedule().due_us(tick) - DAWN_UNIX_US) as u64)
+        Moment(PRELUDE_MS * 1_000) + Duration::from_secs(tick.0.into()) / self.world.tick_hz()
     }
 
     pub fn rects(&self) -> Vec<Rect> {

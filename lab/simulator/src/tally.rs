@@ -44,6 +44,13 @@ pub(crate) enum Seen {
     FramesDelayedByLinks,
     GroupsOfSevenOrMore,
     WorldsWithEd25519,
+    Pauses,
+    ChangesOfSpeed,
+    RivalSchedules,
+    SchedulesSentToSome,
+    SchedulesSentLate,
+    SchedulesUnsigned,
+    Interruptions,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, thread};
 
-use baton_simulator::{FIRST_TOWN_SEED, Plot, Summary, plot_of, simulate, sweep};
+use baton_simulator::{FIRST_CLOCK_SEED, FIRST_TOWN_SEED, Plot, Summary, plot_of, simulate, sweep};
 
 /// `journal/bugs.md` says what each found. Any change to the system or to the draws can steer a
 /// seed away from its bug, so these are a cheap second look, and no substitute for a long sweep.
@@ -193,6 +193,17 @@ fn an_honest_town_is_not_held_back_by_the_default_quotas_or_by_closures() {
         |plot| (FIRST_TOWN_SEED..).filter(move |seed| plot_of(*seed) == plot).take(TOWN_SEEDS);
     let summary = pass([Plot::Calm, Plot::Siege, Plot::Storm].into_iter().flat_map(of_plot));
     assert!(BTreeMap::from_iter(summary.tally.counts())["seen.RefusedClosed"] > 1_000);
+}
+
+#[test]
+fn worlds_outlast_pauses_speeds_and_schedules_that_are_partial_late_or_in_conflict() {
+    let summary = pass(FIRST_CLOCK_SEED..FIRST_CLOCK_SEED + 200);
+    let counts = BTreeMap::from_iter(summary.tally.counts());
+    let schedules =
+        ["RivalSchedules", "SchedulesSentToSome", "SchedulesSentLate", "SchedulesUnsigned"];
+    for name in ["Pauses", "ChangesOfSpeed", "Interruptions"].into_iter().chain(schedules) {
+        assert!(counts[&format!("seen.{name}")] > 0, "{name} never happened");
+    }
 }
 
 #[test]

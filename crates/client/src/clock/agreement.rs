@@ -13,6 +13,7 @@ use baton_protocol::*;
 
 struct Claim {
     rank: Rank,
+    digest: Option<Hash>,
     state: ClockState,
 }
 
@@ -72,11 +73,13 @@ impl Agreement {
         self.news.take()
     }
 
-    /// A server that tells the time, and has said nothing else, holds the charter's schedule.
-    pub fn on_time_answer(&mut self, server: ServerId) {
-        if !self.claims.contains_key(&server) {
+    /// Takes the digest in an answer about the time, and returns whether we have what it stands for.
+    pub fn on_digest(&mut self, server: ServerId, digest: Option<Hash>) -> bool {
+        let is_known = self.claims.get(&server).is_some_and(|claim| claim.digest == digest);
+        if !is_known && digest.is_none() {
             self.note(server, ClockState::default());
         }
+        is_known || digest.is_none()
     }
 
     /// An error means that the server has lied.
@@ -92,7 +95,10 @@ impl Agreement {
     }
 
     fn note(&mut self, server: ServerId, state: ClockState) {
-        self.claims.insert(server, Claim { rank: state.agreed(&self.world).rank(), state });
+        self.claims.insert(
+            server,
+            Claim { rank: state.agreed(&self.world).rank(), digest: state.digest(), state },
+        );
         self.has_new_claims = true;
     }
 

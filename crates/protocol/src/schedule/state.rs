@@ -16,6 +16,11 @@ pub struct ClockState {
 }
 
 impl ClockState {
+    /// `None` for the default.
+    pub fn digest(&self) -> Option<Hash> {
+        (*self != Self::default()).then(|| Hash::of(Domain::ClockState, self))
+    }
+
     pub fn agreed<'a>(&'a self, world: &'a World) -> &'a Schedule {
         self.schedule.as_ref().map_or(world.first_schedule(), |signed| &signed.schedule)
     }

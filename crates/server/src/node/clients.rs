@@ -68,9 +68,12 @@ impl Node {
             Request::Schedule(signed) => return self.on_submitted(now, link, signed, out),
             Request::Draft(draft) => return self.drafts.keep(now, &self.world, agency, draft),
             Request::Time { asked_us } => {
-                self.clock.greet_client(link, out);
-                let time =
-                    self.groups_time(now).map(|unix_us| Response::Time { asked_us, unix_us });
+                let clock = self.clock.greet_client(link, out);
+                let time = self.groups_time(now).map(|unix_us| Response::Time {
+                    asked_us,
+                    unix_us,
+                    clock,
+                });
                 return time.into_iter().for_each(|time| out.send(link, &encode(&time)));
             }
             question => {
@@ -108,6 +111,7 @@ impl Node {
                 let ids = &ids[..ids.len().min(LOCATE_IDS_MAX)];
                 Some((node.locate(now, query, ids), ids.len() * replicas / 4))
             }
+            Request::Clock => Some((node.clock.for_clients(), 0)),
             Request::Status => Some((Response::Status(Box::new(node.status())), 2 * replicas)),
             Request::Drafts => Some((Response::Drafts(node.drafts.fresh(now)), 0)),
             _ => None,

@@ -12,6 +12,11 @@ impl Node {
         self.clock.state()
     }
 
+    /// The one that the replicas go by.
+    pub fn schedule(&self) -> &Arc<Schedule> {
+        self.clock.in_force()
+    }
+
     /// A client's schedule must leave the past alone. Another server's need not, since we may be
     /// hearing late of what the rest have long been following.
     pub(super) fn on_submitted(

@@ -183,6 +183,6 @@ fn an_agency_that_asks_too_much_loses_its_answers_and_keeps_its_ticks() {
 #[test]
 fn a_client_is_told_the_groups_time_with_its_own_reading() {
     let mut cluster = Cluster::new();
-    let told = Response::Time { asked_us: 7, unix_us: cluster.now().unix_us };
+    let told = Response::Time { asked_us: 7, unix_us: cluster.now().unix_us, clock: None };
     assert_eq!(cluster.ask(CLIENT, Request::Time { asked_us: 7 }), [told]);
 }

@@ -2,6 +2,7 @@
 //! so that what is asserted is that something happens, and never how fast.
 
 mod borders;
+mod clock;
 mod crashes;
 mod drill;
 mod lies;

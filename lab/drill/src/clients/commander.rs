@@ -9,7 +9,7 @@ use std::{
 use anyhow::Result;
 use baton_audit::{CommandCounts, Entry, Fate, Flaw, Intent};
 use baton_client::{Answer, Issued, News};
-use baton_protocol::{AgencyId, CommandId, Now, RegionId, Tick};
+use baton_protocol::{AgencyId, CommandId, Now, RegionId, Schedule, Tick};
 use baton_transport::now;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustc_hash::FxHashMap;
@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     Stage,
-    measure::{Sieges, Window},
+    measure::{Sieges, Window, wait_us},
     report::Latency,
     traffic::{Offer, Traffic},
 };
@@ -59,9 +59,9 @@ impl Tally {
         CommandCounts { unanswered: unanswered.count() as u64, ..self.counts }
     }
 
-    pub fn latency(&self, sieges: &Sieges) -> Latency {
+    pub fn latency(&self, sieges: &Sieges, schedule: &Schedule) -> Latency {
         let waits = self.waits.iter().filter(|it| sieges.counts(it.agency, Some(it.ended_us)));
-        waits.map(|wait| wait.ended_us - wait.due_us).collect()
+        waits.map(|wait| wait_us(schedule, wait.due_us, wait.ended_us)).collect()
     }
 }
 
@@ -109,18 +109,27 @@ pub(super) fn run(context: &ThreadContext, remit: Remit) -> Result<Tally> {
     let mut busy = true;
     while context.is_open() {
         let now = now();
-        let elapsed = stage.elapsed(now.unix_us);
+        // An offer that a pause has just overtaken waits for the resume.
+        let time = commander.station.session.time(now);
+        let is_ready = if time.is_confirmed() {
+            time.check_running().is_ok()
+        } else {
+            stage.clock.changes.is_empty()
+        };
+        let elapsed = stage.clock.world_time(now.unix_us).filter(|_| is_ready);
         while let Some(offer) = elapsed.and_then(|elapsed| traffic.take_due(elapsed)) {
             if remit.covers(&offer) {
                 commander.offer(now, offer)?;
             }
         }
-        let improvised = std::mem::take(&mut *context.shared.improvised());
+        let improvised =
+            if is_ready { std::mem::take(&mut *context.shared.improvised()) } else { Vec::new() };
         if !improvised.is_empty() && !std::mem::replace(&mut busy, true) {
             context.shared.busy_commanders.fetch_add(1, Relaxed);
         }
         improvised.into_iter().try_for_each(|offer| commander.offer(now, offer))?;
-        let until = |due| Duration::from_micros((stage.unix_us(due) - now.unix_us).max(0) as u64);
+        let until =
+            |due| Duration::from_micros((stage.clock.unix_us(due) - now.unix_us).max(0) as u64);
         commander.station.turn(traffic.next_due().map_or(GLANCE, until).clamp(PACE, GLANCE));
         commander.take_answers();
         if busy && traffic.next_due().is_none() && commander.is_answered() {
@@ -161,7 +170,7 @@ impl Commander<'_> {
             }
             None => session.send(now, offer.agency, offer.order)?,
         };
-        let due_us = self.context.stage().unix_us(offer.at);
+        let due_us = self.context.stage().clock.unix_us(offer.at);
         self.tally.counts.offered += u64::from(self.timed.holds(due_us));
         self.context.record(Entry::Offered {
             id: issued.id,

@@ -76,8 +76,7 @@ impl ThreadContext {
         let Header { region, first_tick, last_tick, leader, .. } = **block.header();
         let round = block.commit.certificate.round;
         if round > Round(0) || last_tick > first_tick {
-            let late_ms =
-                (held_us - self.stage().world.first_schedule().due_us(first_tick)) / 1_000;
+            let late_ms = (held_us - self.stage().clock.schedule.due_us(first_tick)) / 1_000;
             tracing::debug!(%region, %first_tick, %last_tick, ?round, ?leader, late_ms, "a late or contested block");
         }
         self.shared.ledger().enter(block.header(), ticks, held_us);

@@ -13,6 +13,7 @@ mod observer;
 mod remote;
 mod sampler;
 mod station;
+mod timekeeper;
 mod watcher;
 
 use std::{
@@ -97,6 +98,7 @@ impl Clients {
             context.shared.busy_commanders.fetch_add(1, Relaxed);
             driver.commanders.push(context.spawn("driver", |context| remote::hear(context, line))?);
         }
+        driver.readers.push(context.spawn("timekeeper", timekeeper::run)?);
         let shared = context.shared.clone();
         Ok(Self {
             checker: spawn("audit", move || checker::run(&shared, to_check, recorder))?,

@@ -45,7 +45,7 @@ impl Duty {
         };
         Self {
             watch: WatcherPlan { agency, regions, naps: None },
-            from: stage.world.first_schedule().tick_at(episode.window.start_us).max(Tick(1)),
+            from: stage.clock.schedule.tick_at(episode.window.start_us).max(Tick(1)),
             until_us: stage
                 .unix_us(stage.scenario.span(episode.fault.at_s, episode.fault.for_s).end),
             prefer: Some(liar),

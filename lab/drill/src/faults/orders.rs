@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Episode;
 use crate::{
-    Stage,
+    ClockPlan, Stage,
     scenario::{Fault, Harm, Lie, Network, Scenario},
 };
 
@@ -51,13 +51,16 @@ pub struct LieOrder {
 /// the tick that is due this long after the fault starts, unless the scenario says `at_once`.
 const COLLUDERS_MUSTER_US: i64 = 500_000;
 
-fn first_tick(world: &World, episode: &Episode) -> Option<Tick> {
+fn first_tick(scenario: &Scenario, world: &World, episode: &Episode) -> Option<Tick> {
     let colluders = |region| {
         world.edition().group(region).iter().filter(|server| episode.who.contains(server)).count()
     };
     let may_fork = world.region_ids().any(|region| colluders(region) > world.f());
-    (may_fork && episode.fault.at_once != Some(true))
-        .then(|| world.first_schedule().tick_at(episode.window.start_us + COLLUDERS_MUSTER_US))
+    (may_fork && episode.fault.at_once != Some(true)).then(|| {
+        ClockPlan::new(scenario, world)
+            .schedule
+            .tick_at(episode.window.start_us + COLLUDERS_MUSTER_US)
+    })
 }
 
 /// What the servers' processes imitate themselves: nothing, if links carry their packets.
@@ -102,7 +105,7 @@ impl Orders {
                 delay: millis(episode.fault.delay_ms.unwrap_or(SLOW_MS_DEFAULT)),
                 accomplices: doing(Harm::Lie).flat_map(|lie| lie.who.iter().copied()).collect(),
                 target: episode.target,
-                from: first_tick(world, episode),
+                from: first_tick(scenario, world, episode),
             })
         };
         let skew_ms: f64 = to_me(Harm::Skew).filter_map(|episode| episode.fault.skew_ms).sum();

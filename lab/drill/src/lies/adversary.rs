@@ -1,6 +1,6 @@
 //! Runs a liar's strategies, each on what the one before has left, and counts their acts.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use baton_group::{Envelope, Message};
 use baton_protocol::*;
@@ -56,6 +56,8 @@ pub(super) struct Adversary {
     acts: BTreeMap<usize, u64>,
     pub forgeries: Vec<(Forgery, Vec<u8>)>,
     unix_us: i64,
+    /// The one that its node goes by.
+    pub schedule: Arc<Schedule>,
     next_beat: Moment,
 }
 
@@ -63,6 +65,7 @@ impl Adversary {
     pub fn new(kit: Kit, peers: Vec<ServerId>) -> Self {
         let (flood_per_s, signer) = (kit.flood_per_s, LiarSigner::new(kit));
         Self {
+            schedule: signer.world.first_schedule().clone(),
             memory: Memory::new(&signer, peers),
             signer,
             flood_per_s,
@@ -135,14 +138,23 @@ impl Adversary {
     }
 
     fn each_strategy(&mut self, mut play: impl FnMut(&mut dyn Strategy, &mut Scene, u64)) {
-        let (unix_us, tick) =
-            (self.unix_us, self.signer.world.first_schedule().tick_at(self.unix_us));
+        let (unix_us, tick) = (self.unix_us, self.schedule.tick_at(self.unix_us));
         for Role { order, strategies, rng, beats } in &mut self.roles {
             let acts = self.acts.entry(order.fault).or_default();
             let (signer, memory, letters) = (&self.signer, &self.memory, &mut self.letters);
-            let forgeries = &mut self.forgeries;
-            let mut scene =
-                Scene { signer, memory, order, rng, unix_us, tick, letters, acts, forgeries };
+            let (forgeries, schedule) = (&mut self.forgeries, &*self.schedule);
+            let mut scene = Scene {
+                signer,
+                memory,
+                order,
+                rng,
+                unix_us,
+                schedule,
+                tick,
+                letters,
+                acts,
+                forgeries,
+            };
             strategies.iter_mut().for_each(|strategy| play(&mut **strategy, &mut scene, *beats));
         }
     }

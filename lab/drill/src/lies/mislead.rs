@@ -188,11 +188,11 @@ impl Strategy for Mislead {
                 false_status(scene, &mut status);
                 Some(Response::Status(status))
             }
-            Response::Time { asked_us, unix_us } => {
+            Response::Time { asked_us, unix_us, clock } => {
                 // From seconds to days, either way.
                 let error_us = 1_000_000i64 << scene.roll(18);
                 let error_us = if scene.roll(2) == 0 { error_us } else { -error_us };
-                Some(Response::Time { asked_us, unix_us: unix_us.saturating_add(error_us) })
+                Some(Response::Time { asked_us, unix_us: unix_us.saturating_add(error_us), clock })
             }
         };
         scene.act(lie)

@@ -144,6 +144,7 @@ impl Liar {
         let result = call(&mut self.node, &mut tap);
         let (letters, mut adversary) = (tap.letters, lock(&self.adversary));
         adversary.memory.note_backlogs(|peer| self.wire.backlog(Link::Server(peer), out));
+        adversary.schedule = self.node.schedule().clone();
         let letters = adversary.rewrite(now, letters);
         let delay = adversary.delay(letters.len());
         self.wire.enqueue(now.steady + delay, letters, !adversary.is_flooding(), out);

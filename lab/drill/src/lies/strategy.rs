@@ -46,6 +46,7 @@ pub(super) struct Scene<'a> {
     pub order: &'a LieOrder,
     pub rng: &'a mut ChaCha8Rng,
     pub unix_us: i64,
+    pub schedule: &'a Schedule,
     /// The newest tick that is due.
     pub tick: Tick,
     pub letters: &'a mut Vec<Letter>,

@@ -56,12 +56,7 @@ impl Wedge {
         let led = open().find(|header| scene.signer.seat_in(header.region) == Some(header.leader));
         Some(Trap {
             region: led.or_else(|| open().choose(scene.rng))?.region,
-            tick: scene
-                .signer
-                .world
-                .first_schedule()
-                .tick_at(scene.unix_us + rest_us + POOLING_LEAD_US)
-                .plus(2),
+            tick: scene.schedule.tick_at(scene.unix_us + rest_us + POOLING_LEAD_US).plus(2),
             has_sent_fillers: false,
             has_sent_private_lists: false,
         })
@@ -79,8 +74,8 @@ impl Wedge {
     /// Sends each kind of list as soon as a mempool would take it.
     fn bait(&mut self, scene: &mut Scene, trap: &mut Trap) {
         let (region, tick, signer) = (trap.region, trap.tick, scene.signer);
-        let now_us = scene.unix_us;
-        let is_open = |tick| now_us >= signer.world.first_schedule().due_us(tick) - POOLING_LEAD_US;
+        let (now_us, schedule) = (scene.unix_us, scene.schedule);
+        let is_open = |tick| now_us >= schedule.due_us(tick) - POOLING_LEAD_US;
         if is_open(tick.minus(1)) && !std::mem::replace(&mut trap.has_sent_fillers, true) {
             for to in signer.others(region) {
                 for filler in self.fillers(scene, region, tick.minus(1)) {
@@ -133,11 +128,9 @@ impl Strategy for Wedge {
     }
 
     fn beat(&mut self, scene: &mut Scene, beat: u64) {
-        let world = &scene.signer.world;
         self.silent.retain(|region, tick| {
             let reached = scene.memory.newest(*region).map_or(*tick, |it| it.header().last_tick);
-            world.first_schedule().due_us(reached)
-                < world.first_schedule().due_us(*tick) + SILENCE_US
+            scene.schedule.due_us(reached) < scene.schedule.due_us(*tick) + SILENCE_US
         });
         self.trap.take_if(|trap| scene.tick > trap.tick.next());
         let rest_us = if beat < 10 { 0 } else { REST_US };

@@ -44,11 +44,18 @@ impl Measure<'_> {
             longest_stall_ms: stalls.max().map(ms),
             handoff_ms: self.handoff_ms(during, |c| hit.contains(&c.from) || hit.contains(&c.to)),
             bystander_tick_lag_ms: self.tick_lag_ms(during, bystanders),
-            heal_ms: healed_us.filter(|at| !prevented(at)).map(|at| ms(at - during.end_us)),
+            heal_ms: healed_us
+                .filter(|at| !prevented(at))
+                .map(|at| ms(self.between_us(during.end_us, at))),
         }
     }
 
-    fn quorum_at(&self, region: RegionId, at_us: i64, all: &[Episode]) -> Option<Vec<ServerId>> {
+    pub(super) fn quorum_at(
+        &self,
+        region: RegionId,
+        at_us: i64,
+        all: &[Episode],
+    ) -> Option<Vec<ServerId>> {
         quorum_side(&self.ledger.world, region, all.iter().filter(|other| other.is_on(at_us)))
     }
 
@@ -85,7 +92,9 @@ impl Measure<'_> {
         };
         let replaced = |region| self.ledger.leader_changes(region).find(|at| window.holds(*at));
         let times = self.ledger.world.region_ids().filter(must_go).map(replaced);
-        Some(times.collect::<Option<Vec<_>>>()?.into_iter().max()? - window.start_us)
+        Some(
+            self.between_us(window.start_us, times.collect::<Option<Vec<_>>>()?.into_iter().max()?),
+        )
     }
 
     /// The longest gap between ticks that overlaps the window. A gap that began before the window
@@ -96,7 +105,7 @@ impl Measure<'_> {
         let arrivals = self.ledger.receipts(region).iter().map(|receipt| receipt.at_us);
         for at_us in arrivals.chain([self.closed_us]) {
             if at_us > window.start_us {
-                longest_us = longest_us.max(at_us - previous_us);
+                longest_us = longest_us.max(self.between_us(previous_us, at_us));
             }
             previous_us = previous_us.max(at_us);
             if at_us >= window.end_us {
@@ -118,7 +127,7 @@ impl Measure<'_> {
     fn caught_up_us(&self, region: RegionId, from_us: i64) -> Option<i64> {
         self.ledger.receipts(region).iter().find_map(|receipt| {
             let at_us = receipt.at_us.max(from_us);
-            let behind = self.ledger.world.first_schedule().tick_at(at_us).since(receipt.last_tick);
+            let behind = self.ledger.schedule.tick_at(at_us).since(receipt.last_tick);
             (behind <= HEALED_TICKS).then_some(at_us)
         })
     }

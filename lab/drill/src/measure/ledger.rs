@@ -108,6 +108,8 @@ struct RegionLog {
 
 pub struct Ledger {
     pub(super) world: Arc<World>,
+    /// The newest that clients have been told of.
+    pub schedule: Schedule,
     regions: Vec<RegionLog>,
     borders: BTreeMap<(RegionId, RegionId), Border>,
     accepted: u64,
@@ -120,6 +122,7 @@ impl Ledger {
     pub fn new(world: Arc<World>) -> Self {
         let regions = world.region_ids().map(|_| RegionLog::default()).collect();
         Self {
+            schedule: Schedule::clone(world.first_schedule()),
             world,
             regions,
             borders: BTreeMap::new(),
@@ -132,7 +135,9 @@ impl Ledger {
     pub fn for_stage(stage: &Stage) -> Self {
         let mut ledger = Self::new(stage.world.clone());
         for closure in &stage.scenario.closures {
-            let end_us = stage.unix_us(stage.scenario.span(closure.at_s, closure.for_s).end);
+            let end_us = stage
+                .clock
+                .unix_us(stage.clock.world_span(&stage.scenario, closure.at_s, closure.for_s).end);
             let kinds = closure.kinds.iter().copied().collect();
             ledger.plan_reopening(stage.map.region(closure.region), kinds, end_us);
         }

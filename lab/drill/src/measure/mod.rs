@@ -3,6 +3,7 @@
 //! Every wait counts from when the thing was due. What never came counts as having waited until
 //! the clients stopped listening, so that a stall cannot hide by lasting.
 
+mod clock;
 mod closures;
 mod fault;
 mod ledger;
@@ -14,6 +15,7 @@ mod tests;
 use std::collections::BTreeMap;
 
 use baton_protocol::{EntityId, RegionId};
+pub use clock::{AFTERMATH_US, wait_us};
 pub use fault::HEALED_TICKS;
 pub use ledger::Ledger;
 use ledger::{Crossing, Ending};
@@ -60,13 +62,13 @@ impl Measure<'_> {
     }
 
     fn due_us(&self, crossing: &Crossing) -> i64 {
-        self.ledger.world.first_schedule().due_us(crossing.reached)
+        self.ledger.schedule.due_us(crossing.reached)
     }
 
     /// A try after a closure carries on the wait of the tries before it.
     fn began_us(&self, crossing: &Crossing) -> i64 {
         let since = crossing.barred.map_or(crossing.reached, |(since, _)| since);
-        self.ledger.world.first_schedule().due_us(since.min(crossing.reached))
+        self.ledger.schedule.due_us(since.min(crossing.reached))
     }
 
     fn handoffs(&self, timed: Window) -> Handoffs {
@@ -106,14 +108,17 @@ impl Measure<'_> {
     /// A wait for a closure counts only in `reopened_ms`.
     fn wait_us(&self, crossing: Crossing) -> Option<i64> {
         let end_us = self.end_us(&crossing).filter(|_| crossing.barred.is_none())?;
-        Some(end_us - self.due_us(&crossing))
+        Some(self.between_us(self.due_us(&crossing), end_us))
     }
 
     fn transfer_ms(&self, due: Window) -> Latency {
-        let schedule = self.ledger.world.first_schedule();
+        let schedule = &self.ledger.schedule;
         let wait_us = |crossing: Crossing| {
             let start = crossing.released.map_or(crossing.reached, |it| it.min(crossing.reached));
-            Some(self.wait_us(crossing)? + self.due_us(&crossing) - schedule.due_us(start))
+            Some(
+                self.wait_us(crossing)?
+                    + self.between_us(schedule.due_us(start), self.due_us(&crossing)),
+            )
         };
         self.ledger.crossings().filter(|c| due.holds(self.due_us(c))).filter_map(wait_us).collect()
     }
@@ -122,7 +127,7 @@ impl Measure<'_> {
         let wait_us = |crossing: Crossing| {
             let ((_, kinds), end_us) = (crossing.barred?, self.end_us(&crossing)?);
             let closures = self.ledger.closures(crossing.to);
-            Some(end_us - closures.end_us(kinds, end_us, self.ledger.world.first_schedule())?)
+            Some(self.between_us(closures.end_us(kinds, end_us, &self.ledger.schedule)?, end_us))
         };
         let due = self.ledger.crossings().filter(|c| self.began_us(c) <= timed.end_us);
         due.filter_map(wait_us).collect()
@@ -149,7 +154,7 @@ impl Measure<'_> {
 
     fn tick_lags_us(&self, due: Window, region: RegionId) -> impl Iterator<Item = i64> {
         (self.ledger.ticks(region))
-            .map(|(tick, at_us)| (self.ledger.world.first_schedule().due_us(tick), at_us))
+            .map(|(tick, at_us)| (self.ledger.schedule.due_us(tick), at_us))
             .take_while(move |(due_us, _)| *due_us <= due.end_us)
             .filter(move |(due_us, _)| due.holds(*due_us))
             .map(|(due_us, at_us)| at_us.unwrap_or(self.closed_us) - due_us)

@@ -9,7 +9,7 @@ impl Measure<'_> {
     pub fn stampede_bystander_tick_lag_ms(&self, stage: &Stage) -> Latency {
         let lags_us = |stampede: &Stampede| {
             let [from, to] = [stampede.from, stampede.to].map(|cell| stage.map.region(cell));
-            let start_us = stage.unix_us(stage.scenario.elapsed(stampede.at_s));
+            let start_us = stage.clock.unix_us(stage.scenario.elapsed(stampede.at_s));
             let crossings = (self.ledger.crossings())
                 .filter(|c| (c.from, c.to) == (from, to) && stage.census.in_stampede(c.id));
             // If none of it was seen, it is not over.

@@ -32,6 +32,7 @@ pub struct Report {
     /// By agency: how often a region ended a tick with one of its budgets used up.
     pub throttled: std::collections::BTreeMap<baton_protocol::AgencyId, u64>,
     pub faults: Vec<FaultReport>,
+    pub clock: Vec<ClockReport>,
     pub cost: Cost,
     /// Absent unless links were imitated.
     pub links: Option<LinksReport>,
@@ -79,6 +80,17 @@ pub struct FaultReport {
     pub bystander_tick_lag_ms: Latency,
     pub heal_ms: Option<f64>,
     pub worst_honest_server: ServerCost,
+}
+
+/// One `[[clock]]`, from its start until 2 s after its end.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct ClockReport {
+    pub speed: f64,
+    /// These two are absent unless it is a pause.
+    pub overrun_ticks: Option<u32>,
+    pub resume_ms: Option<f64>,
+    pub tick_lag_ms: Latency,
+    pub leader_changes: u64,
 }
 
 /// What one server spent. The figures are absent if no such server ran on this machine.
@@ -160,9 +172,11 @@ impl Report {
         }
     }
 
-    pub(crate) fn has_figure(key: &str, faults: usize) -> bool {
-        let (faults, links) = (vec![FaultReport::default(); faults], Some(LinksReport::default()));
-        let blank = Self { faults, links, ..Self::default() };
+    pub(crate) fn has_figure(key: &str, scenario: &Scenario) -> bool {
+        let clock = vec![ClockReport::default(); scenario.clock.len()];
+        let (faults, links) =
+            (vec![FaultReport::default(); scenario.faults.len()], Some(LinksReport::default()));
+        let blank = Self { faults, clock, links, ..Self::default() };
         let is_figure = |v: &Value| v.is_number() || v.is_null() || v.is_boolean() || v.is_array();
         at(&blank.json(), key).is_some_and(is_figure)
     }

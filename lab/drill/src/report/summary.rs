@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{Expectation, FaultReport, Latency, LinksReport, NetCost, Report};
+use super::{ClockReport, Expectation, FaultReport, Latency, LinksReport, NetCost, Report};
 
 /// Links that were later than this at the 99th percentile have spoilt the run's latencies.
 const LINKS_LATE_MS_MAX: f64 = 2.0;
@@ -15,6 +15,9 @@ impl Display for Report {
         self.counts(f)?;
         for (number, fault) in self.faults.iter().enumerate() {
             write!(f, "\nfault {number}, {fault}")?;
+        }
+        for (number, entry) in self.clock.iter().enumerate() {
+            write!(f, "\nclock {number}, {entry}")?;
         }
         if !self.expect.is_empty() {
             writeln!(f)?;
@@ -137,6 +140,25 @@ impl Display for FaultReport {
         cores.map_or(Ok(()), |cores| {
             writeln!(f, "  worst honest server: {cores:.2} cores, {rss} MB, disk {disk} MB/s")
         })
+    }
+}
+
+impl Display for ClockReport {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self.overrun_ticks {
+            Some(ticks) => write!(
+                f,
+                "a pause: overrun by {ticks} ticks, resumed in {} ms, ",
+                figure(self.resume_ms)
+            )?,
+            None => write!(f, "{}x: ", self.speed)?,
+        }
+        writeln!(
+            f,
+            "p99 lag {} ms, {} leader changes",
+            figure(self.tick_lag_ms.p99),
+            self.leader_changes
+        )
     }
 }
 

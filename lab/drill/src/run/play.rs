@@ -10,7 +10,12 @@ use anyhow::{Result, ensure};
 
 use super::{Director, Phase, Progress, now_us, reporting};
 use crate::{
-    Stage, clients::Clients, faults::Cue, fleet::Fleet, measure::HEALED_TICKS, report::Report,
+    Stage,
+    clients::Clients,
+    faults::Cue,
+    fleet::Fleet,
+    measure::{AFTERMATH_US, HEALED_TICKS},
+    report::Report,
     scenario::Harm,
 };
 
@@ -60,12 +65,17 @@ pub(super) fn play(
 
 /// Whether all that was due by the end is finished, and every region is back with the clock.
 fn is_drained(stage: &Stage, clients: &Clients, end_us: i64) -> bool {
-    let (ledger, world) = (clients.ledger(), &stage.world);
-    let end = world.first_schedule().tick_at(end_us);
+    let ledger = clients.ledger();
+    let watched =
+        stage.clock.windows.iter().map(|it| ledger.schedule.tick_at(it.end_us + AFTERMATH_US));
+    let end = ledger.schedule.tick_at(end_us);
     let held = ledger.common_tick();
-    held > end
+    // Only guests can leave the world paused, and it then has no tick after the end.
+    (held > end
+        || Some(held) == ledger.schedule.last_tick().filter(|_| stage.clock.changes.is_empty()))
+        && watched.max() <= Some(held)
         && (stage.scenario.faults.is_empty()
-            || world.first_schedule().tick_at(now_us()).since(held) <= HEALED_TICKS)
+            || ledger.schedule.tick_at(now_us()).since(held) <= HEALED_TICKS)
         && ledger.open_by(end) == 0
         && clients.all_answered()
 }

@@ -39,11 +39,11 @@ impl Progress {
     }
 
     pub fn show(&mut self, stage: &Stage, phase: Phase, clients: &Clients) {
-        let (tick, handoffs) = {
+        let (tick, due, handoffs) = {
             let ledger = clients.ledger();
-            (ledger.common_tick(), ledger.handoffs_so_far())
+            (ledger.common_tick(), ledger.schedule.tick_at(now_us()), ledger.handoffs_so_far())
         };
-        let behind = stage.world.first_schedule().tick_at(now_us()).since(tick);
+        let behind = due.since(tick);
         let phase = match phase {
             Phase::WarmUp => "warming up",
             Phase::Timed => "running",

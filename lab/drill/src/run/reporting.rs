@@ -43,6 +43,7 @@ pub(super) fn report(
     problems.extend(unchecked.map(|violation| violation.message));
     let mut violations = std::mem::take(&mut findings.violations);
     violations.extend(reuses(stage, &findings, episodes));
+    let entries = stage.scenario.clock.iter().zip(&stage.clock.windows);
     let mut report = Report {
         name: stage.scenario.name.clone(),
         seed: stage.scenario.seed,
@@ -59,9 +60,12 @@ pub(super) fn report(
             lost: findings.commands.sent.lost,
             ..commands.counts(&ledger.sieges)
         },
-        command_ms: commands.latency(&ledger.sieges),
+        command_ms: commands.latency(&ledger.sieges, &ledger.schedule),
         throttled: ledger.throttled.clone(),
         faults,
+        clock: entries
+            .map(|(entry, window)| measure.clock(entry.speed, *window, episodes))
+            .collect(),
         cost,
         links,
         expect: Vec::new(),

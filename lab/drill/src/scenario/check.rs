@@ -66,6 +66,9 @@ pub(super) fn check(scenario: &Scenario) -> Checked {
         nth("fault", n).fault(fault)?;
         nth("fault", n).who(&fault.who)?;
     }
+    for (n, entry) in scenario.clock.iter().enumerate() {
+        nth("clock", n).clock(entry, &scenario.clock[..n])?;
+    }
     scenario.expect.iter().try_for_each(|(key, bound)| table("expect.").bound(key, bound))
 }
 
@@ -98,6 +101,17 @@ impl Table<'_> {
         let problem = format!("must be at least 0, and before the run ends at {duration_s} s");
         self.require((0.0..duration_s).contains(&at_s), "at_s", problem)?;
         for_s.map_or(Ok(()), |for_s| self.within("for_s", for_s, 0.001..=SECONDS_MAX))
+    }
+
+    fn clock(&self, entry: &ClockEntry, earlier: &[ClockEntry]) -> Checked {
+        self.span(entry.at_s, entry.for_s)?;
+        let fastest = self.scenario.world.limits.fastest().as_f64();
+        let is_allowed = entry.speed == 0.0 || (0.1..=fastest).contains(&entry.speed);
+        self.require(is_allowed, "speed", format!("must be 0, or from 0.1 to {fastest}"))?;
+        let span = |it: &ClockEntry| self.scenario.span(it.at_s, it.for_s);
+        let overlaps =
+            |other| span(other).start < span(entry).end && span(entry).start < span(other).end;
+        self.require(!earlier.iter().any(overlaps), "at_s", "overlaps another [[clock]]")
     }
 
     fn members(&self, world: &Setting) -> Checked {
@@ -293,7 +307,7 @@ impl Table<'_> {
     }
 
     fn bound(&self, key: &str, bound: &Bound) -> Checked {
-        let known = Report::has_figure(key, self.scenario.faults.len());
+        let known = Report::has_figure(key, self.scenario);
         self.require(known, key, "the report has no such figure")?;
         self.require(bound.min.is_some() || bound.max.is_some(), key, "needs a min or a max")?;
         let possible = bound.min.unwrap_or(f64::MIN) <= bound.max.unwrap_or(f64::MAX);

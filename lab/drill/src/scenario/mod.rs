@@ -40,6 +40,8 @@ pub struct Scenario {
     pub watchers: Option<Watchers>,
     #[serde(default, rename = "fault")]
     pub faults: Vec<Fault>,
+    #[serde(default)]
+    pub clock: Vec<ClockEntry>,
     /// Bounds on the report, by dotted key.
     #[serde(default)]
     pub expect: BTreeMap<String, Bound>,
@@ -195,6 +197,16 @@ pub struct Closure {
     #[serde(default)]
     pub at_s: f64,
     pub for_s: Option<f64>,
+}
+
+/// One `[[clock]]` table.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClockEntry {
+    pub at_s: f64,
+    pub for_s: Option<f64>,
+    /// Times real time, or 0 for a pause.
+    pub speed: f64,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]

@@ -32,7 +32,7 @@ impl<'a> Flow<'a> {
     pub fn new(stage: &'a Stage, number: usize) -> Self {
         let scenario = &stage.scenario;
         let table = &scenario.commands[number];
-        let mut span = scenario.span(table.at_s.unwrap_or(0.0), table.for_s);
+        let mut span = stage.clock.world_span(scenario, table.at_s.unwrap_or(0.0), table.for_s);
         if table.at_s.is_none() {
             span.start = Duration::ZERO;
         }

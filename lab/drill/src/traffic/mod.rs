@@ -19,7 +19,7 @@ use crate::{Stage, scenario::Closure, seed::Purpose};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Offer {
-    /// When it is due, from the world's start.
+    /// When it is due, by the world's time.
     pub at: Duration,
     /// The same for all offers with the same target, so one client can take them in order.
     pub home: RegionId,
@@ -73,7 +73,7 @@ impl<'a> Traffic<'a> {
 /// At each start and end of a closure, the steward names all that is closed from then on.
 fn closures(stage: &Stage) -> VecDeque<Offer> {
     let scenario = &stage.scenario;
-    let span = |closure: &Closure| scenario.span(closure.at_s, closure.for_s);
+    let span = |closure: &Closure| stage.clock.world_span(scenario, closure.at_s, closure.for_s);
     let mut changes: Vec<_> = (scenario.closures.iter())
         .flat_map(|closure| [span(closure).start, span(closure).end].map(|at| (at, closure.region)))
         .collect();

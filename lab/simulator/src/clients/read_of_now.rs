@@ -2,12 +2,9 @@
 
 use std::time::Duration;
 
-use baton_protocol::Tick;
+use baton_protocol::{Moment, Tick};
 
-use crate::{
-    judge::{Failure, require},
-    stage::Stage,
-};
+use crate::judge::{ClockWatch, Failure, require};
 
 /// The most by which a client may be unsure of the time, while the groups know it.
 const STALE_MAX: Duration = Duration::from_secs(2);
@@ -16,16 +13,25 @@ const STALE_MAX: Duration = Duration::from_secs(2);
 pub struct ReadOfNow {
     /// The newest tick that was due, by the true time.
     pub due: Tick,
+    /// When that was due.
+    pub since: Moment,
     /// The tick of the newest answer that the client had had.
     pub answered: Tick,
 }
 
 impl ReadOfNow {
     /// `time_doubt` is how far more than f slow clocks may have set a group's time back.
-    pub fn check(&self, given: Tick, stage: &Stage, time_doubt: Duration) -> Result<(), Failure> {
-        let Self { due, answered } = *self;
+    pub fn check(
+        &self,
+        given: Tick,
+        clock: &ClockWatch,
+        time_doubt: Duration,
+    ) -> Result<(), Failure> {
+        let Self { due, since, answered } = *self;
         require!(
-            stage.due(due) - stage.due(given) <= STALE_MAX + time_doubt,
+            given >= due
+                || since - clock.due(given) <= STALE_MAX + time_doubt + clock.pause_after(given)
+                || clock.is_disputed,
             "tick {given} was given as the present at tick {due}"
         );
         require!(

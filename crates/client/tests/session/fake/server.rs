@@ -79,7 +79,7 @@ impl FakeServer {
         }
         let misleads = self.conduct == Conduct::Mislead;
         let response = match request {
-            Request::Schedule(_) | Request::Draft(_) | Request::Drafts => return,
+            Request::Schedule(_) | Request::Draft(_) | Request::Drafts | Request::Clock => return,
             Request::Await { region, tick } => {
                 self.on_request(Request::Subscribe { region, from: Some(tick) }, ms, groups, all);
                 self.awaited.insert(region);
@@ -140,7 +140,7 @@ impl FakeServer {
             Request::Time { asked_us } => {
                 let unix_ms =
                     (all.world.start_unix_ms().unwrap() + ms) as i64 + self.clock_error_ms;
-                Response::Time { asked_us, unix_us: unix_ms.saturating_mul(1_000) }
+                Response::Time { asked_us, unix_us: unix_ms.saturating_mul(1_000), clock: None }
             }
             Request::Status => {
                 let (server, evidence) = (self.id, self.evidence.clone());

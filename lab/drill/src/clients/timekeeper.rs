@@ -1,0 +1,56 @@
+//! Signs and submits the scenario's schedules, and tells the ledger and the audit of each that comes
+//! into force, whoever signed it.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, bail};
+use baton_audit::Entry;
+use baton_client::News;
+use baton_protocol::{Schedule, SignedSchedule};
+use baton_transport::now;
+
+use super::{
+    ThreadContext,
+    station::{GLANCE, Station},
+};
+use crate::Stage;
+
+const PATIENCE: Duration = Duration::from_secs(10);
+
+pub(super) fn run(context: &ThreadContext) -> Result<()> {
+    let stage = context.stage();
+    let mut station = Station::reader(stage, stage.peaceful_agency(0), None)?;
+    // Connect in advance, to every server if there will be schedules to submit.
+    let regions = stage.world.region_ids().filter(|_| !stage.clock.changes.is_empty());
+    station.session.confirm_time(now(), &Vec::from_iter(regions), PATIENCE)?;
+    let (mut changes, mut submitted) = (stage.clock.changes.iter().peekable(), None);
+    while context.is_open() {
+        let is_due = |(at_us, _): &&(i64, _)| submitted.is_none() && *at_us <= now().unix_us;
+        if let Some((_, schedule)) = changes.next_if(is_due) {
+            let ticket = station.session.submit(now(), sign(stage, schedule)?, PATIENCE)?;
+            submitted = Some((ticket, schedule.number()));
+        }
+        station.turn(GLANCE);
+        while let Some(update) = station.session.next_update() {
+            match (update.news, submitted) {
+                (News::Schedule(signed), _) => {
+                    context.shared.ledger().schedule = signed.schedule.clone();
+                    context.record(Entry::Schedule(signed));
+                }
+                (News::Submitted(_), _) => submitted = None,
+                (News::Failed(of, why), Some((ticket, number))) if of == ticket => {
+                    bail!("schedule {number}: {why}")
+                }
+                _ => {}
+            }
+        }
+    }
+    Ok(())
+}
+
+fn sign(stage: &Stage, schedule: &Schedule) -> Result<Arc<SignedSchedule>> {
+    let mut signed = SignedSchedule::unsigned(schedule.clone());
+    let mut signers = stage.agency_keys.iter().filter(|key| signed.sign(&stage.world, key).is_ok());
+    signers.nth(stage.world.f()).context("too few agencies can sign the schedule")?;
+    Ok(Arc::new(signed))
+}

@@ -1,0 +1,184 @@
+//! Changes the clock while the faults strike, and sets it going again after the healing.
+//!
+//! In a storm it is careless. It drafts from any server's schedule, gives little notice or sends a
+//! schedule long after signing it, reaches only some servers, and has rivals signed. In a calm it
+//! may still reach a single server or have rivals signed, but gives a pause enough notice.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_protocol::*;
+
+use crate::{
+    Plot, Tally,
+    clients::Client,
+    clock::DAWN_UNIX_US,
+    dice::{Dice, ms},
+    judge::{Failure, require},
+    network::Network,
+    server::Server,
+    stage::Stage,
+    tally::Seen,
+};
+
+/// The seeds from this one up to the towns' have a director.
+pub const FIRST_CLOCK_SEED: u64 = 10_000_000_000;
+/// Time for a schedule to go from one server to all, while nothing is wrong.
+const NOTICE: Duration = ms(600);
+
+pub struct Director {
+    stage: Arc<Stage>,
+    plot: Plot,
+    dice: Dice,
+    next: Moment,
+    heals: Moment,
+    /// Schedules that were signed, and are being held back.
+    withheld: Vec<Arc<SignedSchedule>>,
+    pub tally: Tally,
+}
+
+fn unix_us(now: Moment) -> i64 {
+    DAWN_UNIX_US + now.0 as i64
+}
+
+/// What each honest server that is running holds.
+fn clocks(servers: &[Server]) -> impl Iterator<Item = (ServerId, &ClockState)> {
+    let honest = servers.iter().filter(|server| !server.repute.has_lied);
+    honest.filter_map(|server| Some((server.id, server.honest_node()?.clock())))
+}
+
+/// The highest schedule that an honest server holds.
+pub fn newest<'a>(world: &World, servers: &'a [Server]) -> Option<&'a ClockState> {
+    clocks(servers).map(|(_, clock)| clock).max_by_key(|clock| clock.agreed(world).rank())
+}
+
+impl Director {
+    pub fn new(stage: Arc<Stage>, plot: Plot, mut dice: Dice, heals: Moment) -> Self {
+        let next = Moment(0) + ms(400) + dice.up_to(ms(1_000));
+        Self { stage, plot, dice, next, heals, withheld: Vec::new(), tally: Tally::default() }
+    }
+
+    pub fn meddle(&mut self, now: Moment, servers: &[Server], network: &mut Network) {
+        if now < self.next || now >= self.heals {
+            return;
+        }
+        let (world, is_careless) = (self.stage.world.clone(), self.plot.is_stormy());
+        self.next = now
+            + if is_careless {
+                self.dice.millis(20..=2_500)
+            } else {
+                NOTICE + self.dice.up_to(ms(1_500))
+            };
+        let any = self.dice.pick(clocks(servers)).filter(|_| is_careless && self.dice.percent(30));
+        let Some(clock) = any.map(|(_, clock)| clock).or(newest(&world, servers)) else { return };
+        self.tally.saw(Seen::Interruptions, clock.interrupted_at.is_some());
+        let mut signed = Vec::new();
+        for rival in 0..self.dice.among([1, 1, 1, 2]) {
+            let Some(schedule) = self.draft(now, clock) else { continue };
+            self.tally.saw(Seen::RivalSchedules, rival > 0 && !signed.is_empty());
+            let signers = if self.dice.percent(10) { world.f() } else { world.f() + 1 };
+            self.tally.saw(Seen::SchedulesUnsigned, signers == world.f());
+            signed.push(self.sign(schedule, signers));
+        }
+        if is_careless && self.dice.percent(20) {
+            std::mem::swap(&mut signed, &mut self.withheld);
+            self.tally.saw(Seen::SchedulesSentLate, signed.len() as u64);
+        }
+        signed.into_iter().for_each(|signed| self.deliver(now, signed, servers, network));
+    }
+
+    fn draft(&mut self, now: Moment, clock: &ClockState) -> Option<Schedule> {
+        use ClockChange::{CatchUp, Pause, Resume, Start, Step};
+        let (world, dice) = (&self.stage.world, &mut self.dice);
+        let speed = Speed::times(dice.among([0.1, 0.5, 1.0, 1.0, 2.0, 5.0, 10.0]))?;
+        let step = Step(dice.scale(1..=30) as u32);
+        let (least, phase) = (2 * self.stage.latency + ms(10), clock.phase_at(world, unix_us(now)));
+        // A resume with little notice reaches some servers only after its first tick is due.
+        let is_hasty = self.plot.is_stormy() || (phase.ends_us().is_none() && !phase.is_running());
+        let at_us = unix_us(now + if is_hasty { least } else { NOTICE } + dice.millis(1..=800));
+        let change = match clock.phase_at(world, at_us) {
+            Phase::NotStarted { .. } => dice.among([Start(speed), Start(speed), step]),
+            Phase::Running { .. } => dice.among([Pause, ClockChange::Speed(speed)]),
+            Phase::Paused { .. } => dice.among([Resume(None), Resume(Some(speed)), step]),
+            Phase::Interrupted => dice.among([Resume(Some(speed)), Pause, CatchUp]),
+        };
+        self.tally.saw(Seen::Pauses, change == Pause);
+        self.tally.saw(Seen::ChangesOfSpeed, matches!(change, ClockChange::Speed(_)));
+        clock.draft(world, change, at_us).ok()
+    }
+
+    fn sign(&mut self, schedule: Schedule, signers: usize) -> Arc<SignedSchedule> {
+        let mut signed = SignedSchedule::unsigned(schedule);
+        for key in self.dice.shuffled(&self.stage.agency_keys) {
+            if signed.signatures.len() < signers {
+                // An agency with no seat cannot sign.
+                signed.sign(&self.stage.world, key).ok();
+            }
+        }
+        Arc::new(signed)
+    }
+
+    fn deliver(
+        &mut self,
+        now: Moment,
+        signed: Arc<SignedSchedule>,
+        servers: &[Server],
+        network: &mut Network,
+    ) {
+        let is_seated = |id: &ServerId| self.stage.world.edition().hosted_by(*id).next().is_some();
+        let one = self.dice.pick(clocks(servers).map(|(id, _)| id).filter(is_seated));
+        let share = self.dice.among([0, 0, 40, 100]);
+        self.tally.saw(Seen::SchedulesSentToSome, share < 100);
+        let frame = bytes::Bytes::from(encode(&Request::Schedule(signed)));
+        for server in servers.iter().filter(|it| Some(it.id) == one || self.dice.percent(share)) {
+            let host = server.id.index();
+            network.send_as_client(now, (host, AgencyId(0)), host, frame.clone());
+        }
+    }
+
+    /// After the healing, demands that all agree on the clock and have obeyed it, and then has a real
+    /// client set it to real time. It fails until that is done.
+    pub fn restore(
+        &mut self,
+        now: Moment,
+        servers: &[Server],
+        client: &mut Client,
+    ) -> Result<(), Failure> {
+        let world = self.stage.world.clone();
+        let clock = client.clock().clone();
+        let is_seated = |id: &ServerId| world.edition().hosted_by(*id).next().is_some();
+        for (id, theirs) in clocks(servers).filter(|(id, _)| is_seated(id)) {
+            let [ours, its] =
+                [&clock, theirs].map(|it| (it.agreed(&world).rank(), it.interrupted_at));
+            require!(ours == its, "server {id} has the clock {its:?}, and a client has {ours:?}");
+        }
+        let (schedule, phase) = (clock.in_force(&world), clock.phase_at(&world, unix_us(now)));
+        let due = schedule.tick_at(unix_us(now));
+        let honest =
+            servers.iter().filter(|it| !it.repute.has_lied).filter_map(Server::honest_node);
+        let ticks =
+            Vec::from_iter(honest.flat_map(|node| node.status().replicas).map(|it| it.tick));
+        // A group that has overrun a pause waits for the clock, which must then hurry to it.
+        let lead = ticks.iter().max().map_or(0, |furthest| furthest.since(due));
+        let speed = if lead > 3 * world.tick_hz() { Speed::times(5.0) } else { None }
+            .unwrap_or(Speed::REAL);
+        let is_set =
+            schedule.spans().last().is_some_and(|it| (it.speed, it.last) == (speed, Tick::NEVER));
+        if !is_set && now >= self.next {
+            self.tally.saw(Seen::Interruptions, phase == Phase::Interrupted);
+            let at_us = unix_us(now + NOTICE);
+            let catches_up = phase == Phase::Interrupted && self.dice.percent(50);
+            let changes = [
+                ClockChange::Start(speed),
+                ClockChange::Resume(Some(speed)),
+                ClockChange::Speed(speed),
+            ];
+            let mut changes = catches_up.then_some(ClockChange::CatchUp).into_iter().chain(changes);
+            let draft = changes.find_map(|change| clock.draft(&world, change, at_us).ok());
+            client.submit(now, self.sign(draft.expect("one suits every phase"), world.f() + 1));
+            self.next = now + NOTICE;
+        }
+        let is_real = is_set && phase == Phase::Running { speed: Speed::REAL };
+        require!(is_real, "the world is {phase}, with a region {lead} ticks ahead of the clock");
+        Ok(())
+    }
+}
