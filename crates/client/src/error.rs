@@ -37,6 +37,8 @@ pub enum Error {
     Inconsistent { region: RegionId, tick: Tick },
     #[error("the world is {0}")]
     NotRunning(Phase),
+    #[error("the world's clock was set back to before the command was sent")]
+    ClockSetBack,
     #[error("the clock is unchanged: {0}")]
     Schedule(#[from] ScheduleError),
     #[error("only {holding} agencies' servers confirmed the schedule, which may yet spread")]

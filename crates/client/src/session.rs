@@ -120,7 +120,7 @@ impl Session {
         if time.is_confirmed() {
             time.check_running()?;
         }
-        self.commander.follow(self.servers.schedule());
+        self.commander.follow(now, self.servers.schedule(), &mut self.feeds, &mut self.updates);
         self.commander.issue(now, time.is_confirmed(), agency, order)
     }
 

@@ -66,6 +66,9 @@ pub const DRIFT_PARTS: u64 = 2_000;
 pub const CHANGE_LEAD_US: i64 = 2_000_000;
 /// A command waits for a start or a resume that is this near, and is refused if it is further off.
 pub const RESUMING_US: i64 = CHANGE_LEAD_US + 1_000_000;
+/// Commands are given up if a new schedule leaves any of them further ahead than this, in exercise
+/// time. A pause that is heard of a moment late does not.
+pub const SET_BACK_SECONDS: u32 = 2;
 /// Once enough servers hold a schedule that we submitted, the rest get this long to take it from us.
 /// They may be cut off from the others.
 pub const SUBMIT_LINGER: Duration = Duration::from_millis(500);

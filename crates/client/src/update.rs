@@ -23,7 +23,7 @@ pub enum News {
     /// The final answer to a command.
     Answer(Answer),
     /// The command may or may not have taken effect: the client was away for so long that the
-    /// blocks which would say are gone.
+    /// blocks which would say are gone, or the clock was set back.
     Unknown(CommandId, Error),
     /// The command was issued before the client knew that the clock stands still. It was never sent.
     Unsent(CommandId, Error),

@@ -110,7 +110,7 @@ impl From<baton_client::Error> for Error {
             NotRunning(Phase::Interrupted) => Code::Interrupted,
             NotRunning(_) => Code::Paused,
             Schedule(_) => Code::Impossible,
-            ScheduleUnconfirmed { .. } => Code::Unknown,
+            ScheduleUnconfirmed { .. } | ClockSetBack => Code::Unknown,
             OutageUncertain { .. } => Code::Unavailable,
             TimedOut(_) | TimeUnknown(_) | Network(_) | Stopped => Code::Unavailable,
         };

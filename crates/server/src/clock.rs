@@ -15,6 +15,8 @@ use baton_protocol::*;
 use gossip::Gossip;
 use outage::Outage;
 
+use crate::tuning::SCHEDULE_LATE_MAX;
+
 pub(crate) struct Clock {
     world: Arc<World>,
     state: ClockState,
@@ -61,6 +63,18 @@ impl Clock {
 
     pub fn in_force(&self) -> &Arc<Schedule> {
         &self.in_force
+    }
+
+    /// Whether to take a contact's schedule, which is well signed and outranks ours.
+    ///
+    /// We may be hearing of it late, so it may change the recent past. To change more, it must be
+    /// what f+1 agencies are following. Otherwise an agency that was asked for the last signature
+    /// could keep the schedule, and bring it out hours later.
+    pub fn is_credible(&self, new: &Schedule, unix_us: i64) -> bool {
+        let holders = self.gossip.holders(new.id()).map(|it| self.world.edition().agency_of(it));
+        let lately_us = unix_us.saturating_sub(SCHEDULE_LATE_MAX.as_micros() as i64);
+        self.state.check_new(&self.world, new, lately_us).is_ok()
+            || BTreeSet::from_iter(holders).len() > self.world.f()
     }
 
     /// Takes a checked schedule that outranks ours. It is on disk once the log has passed `logged`.

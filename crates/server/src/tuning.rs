@@ -48,6 +48,9 @@ pub const RECENT_TICKS: u32 = 40;
 /// most often that one contact is told, unless there is something new to tell.
 pub const CLOCK_NEWS_EVERY: Duration = ms(500);
 
+/// How long after it should have taken effect a schedule is still taken from a single contact.
+pub const SCHEDULE_LATE_MAX: Duration = ms(60_000);
+
 // What may wait.
 
 /// A link is closed when this much waits to be read for one payer, or to be sent to one server.

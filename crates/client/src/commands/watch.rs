@@ -98,6 +98,11 @@ impl RegionWatches {
         }
     }
 
+    pub fn clear(&mut self, feeds: &mut Feeds) {
+        let watched = std::mem::take(&mut self.0).into_iter().filter(|(_, it)| it.until.is_some());
+        watched.for_each(|(region, _)| feeds.remove(region, Owner::Commands));
+    }
+
     pub fn on_trimmed(&mut self, region: RegionId, oldest: Tick) {
         let seen = self.seen(region).max(oldest.minus(1));
         self.0.insert(region, RegionWatch { seen, ..RegionWatch::default() });

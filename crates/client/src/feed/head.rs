@@ -9,7 +9,7 @@ use baton_protocol::*;
 use super::{hedge_budget::HedgeBudget, lag::Lag, position::Position, source::Source};
 use crate::{
     servers::Servers,
-    tuning::{CATCH_UP_SPEEDUP, CONNECT_PATIENCE, DEAD_HEAT, LONG_STALL, RACE_BLOCKS, RENEWAL},
+    tuning::{CATCH_UP_SPEEDUP, CONNECT_PATIENCE, DEAD_HEAT, LONG_STALL, RACE_BLOCKS, RENEWAL, UNCERTAINTY_MAX},
 };
 
 struct HedgedRequest {
@@ -114,9 +114,10 @@ impl HeadSubscription {
         let gap = self.last.as_ref().map_or(Duration::ZERO, |(_, at)| now.steady - *at);
         // Blocks that come in a burst are a backlog, and say nothing about the usual lag.
         let may_rise = self.requests.len() > 1 && gap >= span / 2;
-        if servers.clock.is_confirmed() {
-            self.lag
-                .learn(now.unix_us.saturating_sub(schedule.due_us(header.first_tick)), may_rise);
+        // Nor does a block of a group that has overrun a pause.
+        let lag_us = now.unix_us.saturating_sub(schedule.due_us(header.first_tick));
+        if servers.clock.is_confirmed() && lag_us > -(UNCERTAINTY_MAX.as_micros() as i64) {
+            self.lag.learn(lag_us, may_rise);
         }
         // Allow extra time after a long block that is still behind the clock. Another long one will
         // follow, and take longer than usual to come.

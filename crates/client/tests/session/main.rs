@@ -6,6 +6,7 @@ mod doubts;
 mod fake;
 mod forgeries;
 mod reading;
+mod schedules;
 mod subscribing;
 mod trickles;
 mod window;

@@ -55,6 +55,11 @@ impl Gossip {
         }
     }
 
+    /// The contacts that say they hold this schedule.
+    pub fn holders(&self, id: Hash) -> impl Iterator<Item = ServerId> {
+        self.contacts.iter().filter(move |(_, it)| it.holds == Some(id)).map(|(server, _)| *server)
+    }
+
     pub fn take(
         &mut self,
         now: Moment,

@@ -17,8 +17,7 @@ impl Node {
         self.clock.in_force()
     }
 
-    /// A client's schedule must leave the past alone. Another server's need not, since we may be
-    /// hearing late of what the rest have long been following.
+    /// A client's schedule must leave the past alone.
     pub(super) fn on_submitted(
         &mut self,
         now: Moment,
@@ -51,7 +50,10 @@ impl Node {
         }
         if let Some(signed) = news.schedule.filter(|it| it.schedule.rank() > self.clock.rank()) {
             self.verifier.schedule(&signed).map_err(|_| ProofError::BadSignature)?;
-            self.adopt(now, signed);
+            if self.groups_time(now).is_some_and(|us| self.clock.is_credible(&signed.schedule, us))
+            {
+                self.adopt(now, signed);
+            }
         }
         Ok(())
     }

@@ -42,6 +42,7 @@ pub struct FakeServer {
     pub conduct: Conduct,
     pub is_wanted: bool,
     pub clock_error_ms: i64,
+    pub clock: ClockState,
     pub oldest: Tick,
     pub evidence: Vec<Evidence>,
     /// The tick that each stream sends next.
@@ -62,6 +63,7 @@ impl FakeServer {
             conduct: Conduct::Honest,
             is_wanted: false,
             clock_error_ms: 0,
+            clock: ClockState::default(),
             oldest: Tick(0),
             evidence: Vec::new(),
             subscriptions: BTreeMap::new(),
@@ -79,7 +81,8 @@ impl FakeServer {
         }
         let misleads = self.conduct == Conduct::Mislead;
         let response = match request {
-            Request::Schedule(_) | Request::Draft(_) | Request::Drafts | Request::Clock => return,
+            Request::Schedule(_) | Request::Draft(_) | Request::Drafts => return,
+            Request::Clock => Response::Clock(self.clock.clone()),
             Request::Await { region, tick } => {
                 self.on_request(Request::Subscribe { region, from: Some(tick) }, ms, groups, all);
                 self.awaited.insert(region);
@@ -140,7 +143,11 @@ impl FakeServer {
             Request::Time { asked_us } => {
                 let unix_ms =
                     (all.world.start_unix_ms().unwrap() + ms) as i64 + self.clock_error_ms;
-                Response::Time { asked_us, unix_us: unix_ms.saturating_mul(1_000), clock: None }
+                Response::Time {
+                    asked_us,
+                    unix_us: unix_ms.saturating_mul(1_000),
+                    clock: self.clock.digest(),
+                }
             }
             Request::Status => {
                 let (server, evidence) = (self.id, self.evidence.clone());

@@ -1,0 +1,216 @@
+//! Schedules: who may set one, how it spreads, and what a server does after an outage.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_group::ClockNews;
+use baton_protocol::ClockChange::{Pause, Resume};
+
+use crate::cluster::*;
+
+fn draft(cluster: &mut Cluster, change: ClockChange, in_ms: i64) -> Schedule {
+    let (world, at_us) = (cluster.fixture.world.clone(), cluster.now().unix_us + in_ms * 1_000);
+    cluster.me().node.clock().draft(&world, change, at_us).unwrap()
+}
+
+fn agreed(cluster: &mut Cluster, change: ClockChange, in_ms: i64) -> Arc<SignedSchedule> {
+    let schedule = draft(cluster, change, in_ms);
+    cluster.fixture.agree(schedule)
+}
+
+/// Only the watched server is told.
+fn change(cluster: &mut Cluster, change: ClockChange, in_ms: i64) {
+    let signed = agreed(cluster, change, in_ms);
+    cluster.request(CLIENT, Request::Schedule(signed));
+}
+
+fn everywhere<T: Ord>(cluster: &Cluster, figure: impl Fn(ReplicaStatus) -> T) -> Vec<T> {
+    let replicas = cluster.testnet.machines.iter().flat_map(|host| host.node.status().replicas);
+    Vec::from_iter(std::collections::BTreeSet::from_iter(replicas.map(figure)))
+}
+
+fn ticks(cluster: &Cluster) -> Vec<u32> {
+    everywhere(cluster, |replica| replica.tick.0)
+}
+
+fn offer(cluster: &mut Cluster, from: ServerId, signed: &Arc<SignedSchedule>) {
+    let (holds, schedule) = (signed.schedule.id(), Some(signed.clone()));
+    cluster.tell(
+        from,
+        HOME,
+        Message::Clock(ClockNews { holds, schedule, frontier: None, ask: true }),
+    );
+}
+
+fn number(cluster: &mut Cluster) -> u64 {
+    cluster.me().node.schedule().number()
+}
+
+#[test]
+fn a_pause_that_one_server_is_told_of_stops_all_at_one_tick_and_a_resume_deposes_nobody() {
+    let mut cluster = Cluster::new();
+    change(&mut cluster, Pause, 200);
+    cluster.run_ms(2_000);
+    assert_eq!(ticks(&cluster), [12]);
+    let paused = cluster.run_ms(100_000);
+    assert_eq!((paused.messages(MATE), paused.messages(NEIGHBOUR)), (vec![], vec![]));
+    assert_eq!(everywhere(&cluster, |replica| replica.stall.is_some()), [false]);
+
+    // The leaders are off for a while, as far as their mates can tell.
+    for leader in [0, 1, 6].map(ServerId) {
+        cluster.cut_off = Some(leader);
+        cluster.run_ms(3_000);
+    }
+    cluster.cut_off = None;
+    cluster.run_ms(500);
+    change(&mut cluster, Resume(None), 100);
+    cluster.run_ms(1_110);
+    assert_eq!(ticks(&cluster), [32]);
+    assert_eq!(everywhere(&cluster, |replica| replica.leader_changes), [0]);
+}
+
+#[test]
+fn a_resume_that_comes_late_is_not_blamed_on_the_leader() {
+    let mut cluster = Cluster::new();
+    cluster.testnet.one_way = Duration::from_millis(5);
+    change(&mut cluster, Pause, 200);
+    cluster.run_ms(3_000);
+    let resume = agreed(&mut cluster, Resume(None), 0);
+    cluster.run_ms(1_000);
+    let news = ClockNews { holds: Hash::ZERO, schedule: Some(resume), frontier: None, ask: false };
+    cluster
+        .deliver(LinkEvent::Frame(Link::Server(MATE), frame_of(HOME, Message::Clock(news)).into()));
+    cluster.run_ms(1_030);
+    assert_eq!(ticks(&cluster), [52]);
+    assert_eq!(everywhere(&cluster, |replica| replica.leader_changes), [0]);
+}
+
+#[test]
+fn a_schedule_that_is_unsigned_stale_or_too_late_is_refused_and_changes_nothing() {
+    let mut cluster = Cluster::new();
+    let (early, late) = (agreed(&mut cluster, Pause, 5_000), agreed(&mut cluster, Pause, -100));
+    let mut unsigned = SignedSchedule::clone(&early);
+    unsigned.signatures.pop();
+    let refuses = |cluster: &mut Cluster, signed: Arc<SignedSchedule>, why| {
+        let (before, id) = (cluster.me().node.clock().clone(), signed.schedule.id());
+        assert_eq!(
+            cluster.ask(CLIENT, Request::Schedule(signed)),
+            [Response::ScheduleRefused { id, why }]
+        );
+        assert_eq!(*cluster.me().node.clock(), before);
+    };
+    refuses(&mut cluster, unsigned.clone().into(), ScheduleError::Unsigned { got: 1, needed: 2 });
+    refuses(&mut cluster, late, ScheduleError::RewritesPast { tick: Tick(7) });
+    offer(&mut cluster, MATE, &unsigned.into());
+    assert!(number(&mut cluster) == 0 && !cluster.listens_to(MATE));
+    change(&mut cluster, Pause, 9_000);
+    change(&mut cluster, Pause, 8_000);
+    refuses(&mut cluster, early, ScheduleError::Stale { held: 2 });
+}
+
+#[test]
+fn rivals_of_one_number_end_with_the_same_one_everywhere() {
+    let mut cluster = Cluster::new();
+    let rivals = [1_000, 2_000].map(|in_ms| agreed(&mut cluster, Pause, in_ms));
+    for (server, rival) in [ME, NEIGHBOUR].into_iter().zip(&rivals) {
+        let frame = encode(&Request::Schedule(rival.clone())).into();
+        cluster.testnet.deliver(server, LinkEvent::Frame(CLIENT, frame));
+    }
+    cluster.run_ms(3_000);
+    let winner = rivals.iter().min_by_key(|it| it.schedule.id()).unwrap();
+    assert_eq!(ticks(&cluster), [winner.schedule.last_tick().unwrap().0]);
+}
+
+#[test]
+fn one_agency_cannot_bring_out_a_pause_that_was_signed_long_ago() {
+    let mut cluster = Cluster::new();
+    let withheld = agreed(&mut cluster, Pause, 0);
+    cluster.run_ms(61_000);
+    // These two servers are one agency's.
+    [MATE, ServerId(6)].into_iter().for_each(|server| offer(&mut cluster, server, &withheld));
+    assert_eq!(number(&mut cluster), 0);
+    offer(&mut cluster, NEIGHBOUR, &withheld);
+    assert_eq!(number(&mut cluster), 1, "two agencies hold it, so we are the one that missed it");
+}
+
+#[test]
+fn a_client_hears_of_a_schedule_once_it_is_on_disk_and_may_ask_again() {
+    let mut cluster = Cluster::new();
+    cluster.ask(CLIENT, Request::Time { asked_us: 0 });
+    let pause = agreed(&mut cluster, Pause, 200);
+    let state = ClockState { schedule: Some(pause.clone()), interrupted_at: None };
+    assert_eq!(cluster.ask(CLIENT, Request::Schedule(pause)), [Response::Clock(state.clone())]);
+    cluster.restart();
+    assert_eq!(*cluster.me().node.clock(), state);
+    let told = cluster.ask(OTHER_AGENCY, Request::Time { asked_us: 0 });
+    assert!(
+        matches!(&told[..], [Response::Clock(_), Response::Time { clock, .. }] if *clock == state.digest())
+    );
+    assert_eq!(cluster.ask(OTHER_AGENCY, Request::Clock), [Response::Clock(state)]);
+}
+
+#[test]
+fn a_schedule_outlasts_the_segment_that_it_was_logged_in() {
+    let mut cluster = Cluster::new();
+    change(&mut cluster, Pause, 3_600_000);
+    cluster.run_ms(40_000);
+    cluster.restart();
+    assert_eq!(number(&mut cluster), 1);
+}
+
+#[test]
+fn a_liar_that_keeps_asking_is_told_of_the_clock_twice_a_second() {
+    let mut cluster = Cluster::new();
+    let ask = || {
+        Message::Clock(ClockNews { holds: Hash::ZERO, schedule: None, frontier: None, ask: true })
+    };
+    let told = (0..20).flat_map(|_| cluster.tell(MATE, HOME, ask()));
+    assert_eq!(told.filter(|it| matches!(it, Message::Clock(_))).count(), 1);
+}
+
+/// As if every machine had slept for an hour.
+fn sleep(cluster: &mut Cluster) {
+    cluster.testnet.now = cluster.testnet.now + Duration::from_secs(3_600);
+    cluster.run_ms(2_000);
+}
+
+#[test]
+fn a_world_that_has_been_out_waits_and_no_liar_can_set_it_going() {
+    let mut cluster = Cluster::new();
+    sleep(&mut cluster);
+    assert_eq!(
+        (ticks(&cluster), cluster.me().node.clock().interrupted_at),
+        (vec![8], Some(Tick(8)))
+    );
+
+    let mut commit =
+        cluster.fixture.certify(Header { last_tick: Tick(72_000), ..Header::default() });
+    commit.certificate.seals.pop();
+    let frontier = Some(Arc::new(commit));
+    cluster.tell(
+        MATE,
+        HOME,
+        Message::Clock(ClockNews { holds: Hash::ZERO, schedule: None, frontier, ask: false }),
+    );
+    assert_eq!(cluster.me().node.clock().interrupted_at, Some(Tick(8)));
+
+    cluster.run_ms(1_000);
+    change(&mut cluster, Resume(None), 100);
+    cluster.run_ms(1_110);
+    assert_eq!(ticks(&cluster), [28]);
+}
+
+#[test]
+fn a_group_that_was_out_alone_catches_up_by_itself() {
+    let mut cluster = Cluster::new();
+    // With no quorum it commits nothing, and it hears nothing of the others.
+    let is_abroad = |server: ServerId| server >= NEIGHBOUR;
+    cluster.testnet.run_altering(Duration::from_secs(70), |from, to, frame| {
+        if is_abroad(from) || matches!(to, Link::Server(to) if is_abroad(to)) {
+            *frame = encode(&PeerFrame::default()).into();
+        }
+    });
+    let abroad = &cluster.testnet.machines[NEIGHBOUR.index()].node;
+    assert_eq!(abroad.clock().interrupted_at, Some(Tick(8)));
+    cluster.run_ms(3_000);
+    assert_eq!(ticks(&cluster), [1_468]);
+}
