@@ -138,7 +138,7 @@ impl Servers {
     /// Takes in what the servers have said of the time, and returns the time by that.
     pub fn read_clock(&mut self, machine: Now) -> Now {
         self.clock.watch_for_step(machine);
-        self.changes += u64::from(self.clock.update(machine) | self.clock.agreement.update());
+        self.changes += u64::from(self.clock.agreement.update() | self.clock.update(machine));
         self.clock.correct(machine)
     }
 

@@ -97,6 +97,10 @@ impl Clock {
         self.outage.move_frontier(commit);
     }
 
+    pub fn note_lock(&mut self, through: Tick) {
+        self.outage.locked = self.outage.locked.max(through);
+    }
+
     /// Stops the clock if the whole world has been out, or lets it go again. Returns whether the
     /// schedule in force has changed.
     pub fn review(&mut self, unix_us: i64) -> bool {

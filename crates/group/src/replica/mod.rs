@@ -75,6 +75,12 @@ impl Replica {
         self.me.schedule = schedule;
     }
 
+    /// The last tick of the block that it is locked on. Its group may have committed that block, and
+    /// told clients so, just before every server lost power.
+    pub fn locked_through(&self) -> Option<Tick> {
+        self.state.logged_votes.lock.as_ref().map(|(block, _)| block.header.last_tick)
+    }
+
     /// The region's newest commit.
     pub fn head(&self) -> Option<Arc<Commit>> {
         self.state.head()

@@ -12,6 +12,9 @@ use baton_protocol::*;
 #[derive(Default)]
 pub(super) struct Outage {
     frontier: Option<Arc<Commit>>,
+    /// The latest tick that one of our replicas has locked. A commit reaches the disk a moment after
+    /// clients hear of it, so after a power cut the lock may be its only trace.
+    pub locked: Tick,
     /// Whether the frontier has moved since the last review.
     has_moved: bool,
     /// When we last saw it move with the clock running. A world that is far behind and still
@@ -37,7 +40,8 @@ impl Outage {
     /// The tick at which the clock must stand, if the world is interrupted.
     pub fn review(&mut self, world: &World, agreed: &Schedule, unix_us: i64) -> Option<Tick> {
         let first = world.first_schedule().base();
-        let reached = self.frontier.as_ref().map_or(first, |commit| commit.header.last_tick);
+        let reached =
+            self.frontier.as_ref().map_or(first, |commit| commit.header.last_tick).max(self.locked);
         let since_us = agreed.due_us(reached.next()).max(agreed.catch_up_us()).max(self.moved_us);
         let is_out =
             unix_us.saturating_sub(since_us) > i64::from(world.limits().outage_s) * 1_000_000;

@@ -70,8 +70,9 @@ impl Node {
 
     /// Call it before the replicas' turns whenever their clocks may have jumped, as at a start.
     pub(super) fn watch_for_outage(&mut self, now: Moment) {
-        for head in self.replicas.values().filter_map(|hosted| hosted.replica.head()) {
-            if self.clock.is_beyond_frontier(&head) {
+        for replica in self.replicas.values().map(|hosted| &hosted.replica) {
+            self.clock.note_lock(replica.locked_through().unwrap_or_default());
+            if let Some(head) = replica.head().filter(|head| self.clock.is_beyond_frontier(head)) {
                 self.clock.move_frontier(head);
             }
         }

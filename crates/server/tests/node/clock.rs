@@ -167,6 +167,17 @@ fn a_liar_that_keeps_asking_is_told_of_the_clock_twice_a_second() {
     assert_eq!(told.filter(|it| matches!(it, Message::Clock(_))).count(), 1);
 }
 
+#[test]
+fn a_pause_is_no_outage_even_if_its_last_commit_never_reached_the_disk() {
+    let mut cluster = Cluster::new();
+    change(&mut cluster, Pause, 200);
+    cluster.run_ms(192);
+    assert_eq!(cluster.status().tick, Tick(12));
+    cluster.testnet.now = cluster.testnet.now + Duration::from_secs(3_600);
+    cluster.restart();
+    assert_eq!((cluster.status().tick, cluster.me().node.clock().interrupted_at), (Tick(11), None));
+}
+
 /// As if every machine had slept for an hour.
 fn sleep(cluster: &mut Cluster) {
     cluster.testnet.now = cluster.testnet.now + Duration::from_secs(3_600);

@@ -233,6 +233,15 @@ impl Traffic {
         self.unanswered.remove(&id);
     }
 
+    /// A copy of a command that was given up may come after a later one, and is then rejected.
+    pub fn on_given_up(&mut self, id: CommandId, auditor: &mut Auditor) {
+        if let Some((Issued { command, .. }, Intent::Good | Intent::MayNotFit)) =
+            self.unanswered.remove(&id)
+        {
+            auditor.feed(Entry::Offered { id, command, intent: Intent::Doubtful });
+        }
+    }
+
     pub fn on_answer(&mut self, answer: &Answer) {
         tracing::debug!(id = ?answer.id, result = ?answer.result, tick = %answer.tick);
         let (Some((issued, _)), Ok(entity)) = (self.unanswered.remove(&answer.id), answer.result)
