@@ -36,8 +36,8 @@ pub use effect::{Effect, Fence, History, LogRecord, Path};
 pub use forward_limit::ForwardLimit;
 pub use member::{Builder, Member, Recipients};
 pub use message::{
-    BlockOutline, ClockNews, Decided, Envelope, Lacking, Message, MessageKind, PackedDecided,
-    RetransmitRequest, Want, pack_envelopes, unpack_envelopes,
+    BlockOutline, ClockNews, Decided, Envelope, Frontier, Lacking, Message, MessageKind,
+    PackedDecided, RetransmitRequest, Want, pack_envelopes, unpack_envelopes,
 };
 pub use peers::{Heartbeat, Peers};
 pub use replica::Replica;

@@ -117,10 +117,38 @@ pub struct ClockNews {
     pub holds: Hash,
     /// That schedule, unless the receiver has said that it holds it.
     pub schedule: Option<Arc<SignedSchedule>>,
-    /// The commit with the latest tick that the sender knows of, in any region.
-    pub frontier: Option<Arc<Commit>>,
+    /// The latest that the sender knows of, in any region.
+    pub frontier: Option<Frontier>,
     /// Whether the receiver is to reply with its own news.
     pub ask: bool,
+}
+
+/// Proof that a region has reached a tick.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Frontier {
+    Committed(Arc<Commit>),
+    /// With its polka. A commit reaches the disk a moment after clients hear of it, so after a power
+    /// cut the locks may be its only trace.
+    Locked(Hashed<Header>, Certificate),
+}
+
+impl Frontier {
+    pub fn tick(&self) -> Tick {
+        match self {
+            Self::Committed(commit) => commit.header.last_tick,
+            Self::Locked(header, _) => header.last_tick,
+        }
+    }
+
+    pub fn verify(&self, verifier: &mut Verifier) -> Result<(), ProofError> {
+        match self {
+            Self::Committed(commit) => verifier.commit(commit),
+            Self::Locked(header, polka) => {
+                let quorum = verifier.world().quorum();
+                verifier.seals(&header.vote(polka.round, VoteKind::Prevote), &polka.seals, quorum)
+            }
+        }
+    }
 }
 
 impl Message {

@@ -10,7 +10,7 @@ mod outage;
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use baton_group::ClockNews;
+use baton_group::{ClockNews, Frontier};
 use baton_protocol::*;
 use gossip::Gossip;
 use outage::Outage;
@@ -87,18 +87,14 @@ impl Clock {
         self.in_force = Arc::new(self.state.in_force(&self.world));
     }
 
-    /// Whether this commit is of a later tick than any that we know of.
-    pub fn is_beyond_frontier(&self, commit: &Commit) -> bool {
-        Some(commit.header.last_tick) > self.outage.frontier().map(|it| it.header.last_tick)
+    /// The latest tick that any region is known to have reached.
+    pub fn reached(&self) -> Tick {
+        self.outage.reached(&self.world)
     }
 
-    /// The commit must be checked, and beyond the frontier.
-    pub fn move_frontier(&mut self, commit: Arc<Commit>) {
-        self.outage.move_frontier(commit);
-    }
-
-    pub fn note_lock(&mut self, through: Tick) {
-        self.outage.locked = self.outage.locked.max(through);
+    /// It must be checked, and later than [`Clock::reached`].
+    pub fn move_frontier(&mut self, frontier: Frontier) {
+        self.outage.move_frontier(frontier);
     }
 
     /// Stops the clock if the whole world has been out, or lets it go again. Returns whether the

@@ -18,7 +18,7 @@ use crate::{
     effect::Fence,
     forks::Forks,
     member::{Builder, Member},
-    message::Message,
+    message::{Frontier, Message},
     peers::{Peers, TimingEstimate},
     stall::Watchdog,
     tuning::CURRENT_WITHIN,
@@ -75,15 +75,17 @@ impl Replica {
         self.me.schedule = schedule;
     }
 
-    /// The last tick of the block that it is locked on. Its group may have committed that block, and
-    /// told clients so, just before every server lost power.
-    pub fn locked_through(&self) -> Option<Tick> {
-        self.state.logged_votes.lock.as_ref().map(|(block, _)| block.header.last_tick)
-    }
-
-    /// The region's newest commit.
-    pub fn head(&self) -> Option<Arc<Commit>> {
-        self.state.head()
+    /// Its newest block, committed or locked, if that goes beyond this tick.
+    pub fn frontier_beyond(&self, tick: Tick) -> Option<Frontier> {
+        let is_beyond = |header: &Header, tick| header.last_tick > tick;
+        let head = self.state.head().filter(|head| is_beyond(&head.header, tick));
+        let tick = head.as_ref().map_or(tick, |head| head.header.last_tick);
+        match &self.state.logged_votes.lock {
+            Some((block, polka)) if is_beyond(&block.header, tick) => {
+                Some(Frontier::Locked(block.header.clone(), polka.clone()))
+            }
+            _ => head.map(Frontier::Committed),
+        }
     }
 
     /// Takes the newest measurements of the group's clocks and distances.

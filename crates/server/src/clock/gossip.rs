@@ -2,12 +2,9 @@
 //! it says that it holds our schedule. A liar that never says so, or that keeps asking, is sent one
 //! message every [`CLOCK_NEWS_EVERY`].
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-use baton_group::ClockNews;
+use baton_group::{ClockNews, Frontier};
 use baton_protocol::*;
 
 use crate::tuning::CLOCK_NEWS_EVERY;
@@ -64,7 +61,7 @@ impl Gossip {
         &mut self,
         now: Moment,
         (state, holds): (&ClockState, Hash),
-        frontier: Option<&Arc<Commit>>,
+        frontier: Option<&Frontier>,
     ) -> Vec<(ServerId, ClockNews)> {
         let mut all = Vec::new();
         if now < self.alarm {

@@ -43,9 +43,9 @@ impl Node {
         news: ClockNews,
     ) -> Result<(), ProofError> {
         self.clock.on_news(from, &news);
-        if let Some(commit) = news.frontier.filter(|it| self.clock.is_beyond_frontier(it)) {
-            self.verifier.commit(&commit)?;
-            self.clock.move_frontier(commit);
+        if let Some(frontier) = news.frontier.filter(|it| it.tick() > self.clock.reached()) {
+            frontier.verify(&mut self.verifier)?;
+            self.clock.move_frontier(frontier);
             self.watch_for_outage(now);
         }
         if let Some(signed) = news.schedule.filter(|it| it.schedule.rank() > self.clock.rank()) {
@@ -70,10 +70,9 @@ impl Node {
 
     /// Call it before the replicas' turns whenever their clocks may have jumped, as at a start.
     pub(super) fn watch_for_outage(&mut self, now: Moment) {
-        for replica in self.replicas.values().map(|hosted| &hosted.replica) {
-            self.clock.note_lock(replica.locked_through().unwrap_or_default());
-            if let Some(head) = replica.head().filter(|head| self.clock.is_beyond_frontier(head)) {
-                self.clock.move_frontier(head);
+        for hosted in self.replicas.values() {
+            if let Some(frontier) = hosted.replica.frontier_beyond(self.clock.reached()) {
+                self.clock.move_frontier(frontier);
             }
         }
         if self.groups_time(now).is_some_and(|unix_us| self.clock.review(unix_us)) {

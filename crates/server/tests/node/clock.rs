@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use baton_group::ClockNews;
+use baton_group::{ClockNews, Frontier};
 use baton_protocol::ClockChange::{Pause, Resume};
 
 use crate::cluster::*;
@@ -195,14 +195,16 @@ fn a_world_that_has_been_out_waits_and_no_liar_can_set_it_going() {
 
     let mut commit =
         cluster.fixture.certify(Header { last_tick: Tick(72_000), ..Header::default() });
+    let precommits_as_polka = Frontier::Locked(commit.header.clone(), commit.certificate.clone());
     commit.certificate.seals.pop();
-    let frontier = Some(Arc::new(commit));
-    cluster.tell(
-        MATE,
-        HOME,
-        Message::Clock(ClockNews { holds: Hash::ZERO, schedule: None, frontier, ask: false }),
-    );
-    assert_eq!(cluster.me().node.clock().interrupted_at, Some(Tick(8)));
+    for (liar, forged) in
+        [(MATE, Frontier::Committed(commit.into())), (NEIGHBOUR, precommits_as_polka)]
+    {
+        let news =
+            ClockNews { holds: Hash::ZERO, schedule: None, frontier: Some(forged), ask: false };
+        cluster.tell(liar, HOME, Message::Clock(news));
+        assert_eq!(cluster.me().node.clock().interrupted_at, Some(Tick(8)));
+    }
 
     cluster.run_ms(1_000);
     change(&mut cluster, Resume(None), 100);
