@@ -22,6 +22,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [proven-liars](proven-liars.md): the rotation of leaders stays, and replicas vote for no block in a proven liar's round.
 - [lost-disks](lost-disks.md): when a group has lost k disks, and k is over f, operators trust only k − f of them.
 - [editions](editions.md): a world is split into what never changes, an edition and a schedule, with one format number.
+- [clock](clock.md): pauses and speeds are signed schedules that servers gossip; how an outage of everything is told from one's own.
 
 ## Limits on one agency
 

@@ -13,6 +13,7 @@ fn main() -> io::Result<()> {
         ("certified_frames", node::envelope_seeds()),
         ("requests", node::request_seeds()),
         ("responses", session::seeds()),
+        ("schedule", schedule::seeds()),
         ("gateway", gateway::seeds()),
         ("disk", disk::seeds()),
         ("checkpoint", region::checkpoint_seeds()),

@@ -13,6 +13,7 @@ pub mod packed;
 mod played;
 pub mod recording;
 pub mod region;
+pub mod schedule;
 pub mod session;
 mod town;
 

@@ -254,7 +254,10 @@ fn rare_messages() -> Vec<Message> {
         Message::Vote(sign(Vote { height, kind: VoteKind::Accusation, ..vote })),
         Message::Want(Want::Outline(Hash::ZERO)),
         Message::Want(Want::Block(Hash::ZERO)),
-        Message::Want(Want::Inputs(Lacking { borders: vec![(RegionId(1), 0)], ..Lacking::default() })),
+        Message::Want(Want::Inputs(Lacking {
+            borders: vec![(RegionId(1), 0)],
+            ..Lacking::default()
+        })),
         Message::Wanted(town::commands().into()),
         Message::whole(&Block { header: commit.header.clone(), inputs }),
         Message::RetransmitRequest(RetransmitRequest {

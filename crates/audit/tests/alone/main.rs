@@ -13,5 +13,6 @@ mod motion;
 mod quotas;
 mod reads;
 mod recordings;
+mod schedules;
 mod story;
 mod window;

@@ -9,7 +9,10 @@ use baton_protocol::*;
 use super::{hedge_budget::HedgeBudget, lag::Lag, position::Position, source::Source};
 use crate::{
     servers::Servers,
-    tuning::{CATCH_UP_SPEEDUP, CONNECT_PATIENCE, DEAD_HEAT, LONG_STALL, RACE_BLOCKS, RENEWAL, UNCERTAINTY_MAX},
+    tuning::{
+        CATCH_UP_SPEEDUP, CONNECT_PATIENCE, DEAD_HEAT, LONG_STALL, RACE_BLOCKS, RENEWAL,
+        UNCERTAINTY_MAX,
+    },
 };
 
 struct HedgedRequest {
