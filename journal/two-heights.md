@@ -44,3 +44,13 @@ At 50 ms a batch from another server misses the second block after its own, whic
 - *Seed 7003348* failed the simulator's check for leaks, which wanted each server to be seen holding nothing for others. A server of many distant groups now always holds some proposal
   for the next height. The check leaves out just those messages.
 - I first gave the model the goal of a polka before the parent's commit, and it was unreachable. The model's liar signs everything, so two honest locks *are* a commit. That is the argument for safety, found again.
+
+## A leader's disk is off the path
+
+Calm runs of field had 0 to 35 leader changes, against a bound of 10. I had blamed the download of the closing snapshot. The servers' logs showed a machine whose disk took 65 ms
+over one sync, after which its 16 regions were taken from it. Syncs of 25 to 80 ms were in most runs' logs. A proposal needed the leader's vote at the height before to be on disk, so a slow sync stopped its blocks,
+though the other three could have committed them.
+
+A longer credit would have cost every real fail-over the same time. Instead a vote on disk now reserves four heights, and a restart doubts four. Doubt alone would make
+each new leader after a blackout forgo its next block in turn, so it ends when the replica is elected with a block that is newer than its log. The model has the reservation, with two heights.
+It is too small to reach an election, which has a scripted test.

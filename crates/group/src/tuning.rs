@@ -1,6 +1,7 @@
 //! Every number that tunes a replica, and the relations that must hold between them.
 //!
-//! None of them bears on safety. Limits that all members must agree on are in the world file, or
+//! None of them bears on safety, but `HEIGHTS_RESERVED` must never be lowered for a disk that is in
+//! use. Limits that all members must agree on are in the world file, or
 //! beside the formats in `baton_protocol`.
 
 use std::time::Duration;
@@ -36,6 +37,9 @@ pub const CATCH_UP_TICKS_LEAST: u32 = 4;
 const _: () = assert!(PREVOTE_LEAD.as_millis() < PROPOSAL_LEAD.as_millis());
 const _: () = assert!(PROPOSAL_LEAD.as_millis() < COMMANDS_LEAD.as_millis());
 const _: () = assert!(CATCH_UP_TICKS_LEAST > 1 && CATCH_UP_TICKS_LEAST <= BLOCK_TICKS_MAX);
+
+/// A vote on disk lets a leader propose at this many later heights without waiting for its disk.
+pub const HEIGHTS_RESERVED: u32 = 4;
 
 // Heartbeats, and what is estimated from them.
 

@@ -51,6 +51,8 @@ pub enum Flaw {
     PrevoteForgotten,
     /// A restart does not doubt the height after such a prevote.
     DoubtIgnoresPrevote,
+    /// A restart doubts fewer heights than were reserved.
+    DoubtsTooFew,
     /// A wiped leader votes again straight above the block that holds its nonce.
     FenceAtNonce,
 }
@@ -61,6 +63,8 @@ pub struct Ahead {
     pub rounds: &'static [u8],
     /// Whether the leader's disk may be wiped, once. Restarts are not limited.
     pub wipe: bool,
+    /// At how many later heights a record on disk lets the leader propose without a sync.
+    pub reserves: u8,
     pub flaw: Option<Flaw>,
 }
 
@@ -256,7 +260,7 @@ impl Model for Ahead {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State::default()]
+        vec![State { leader: Leader::reserving(self.reserves), ..State::default() }]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {

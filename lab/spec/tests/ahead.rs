@@ -6,7 +6,7 @@ use baton_spec::ahead::*;
 use stateright::{Checker, Model};
 
 const fn group(rounds: &'static [u8], wipe: bool) -> Ahead {
-    Ahead { rounds, wipe, flaw: None }
+    Ahead { rounds, wipe, reserves: 1, flaw: None }
 }
 
 fn assert_sound(model: Ahead, reached: &[&'static str]) {
@@ -31,6 +31,13 @@ fn a_leader_may_restart_or_lose_its_disk_between_any_two_steps() {
 #[test]
 fn it_may_propose_ahead_on_a_block_that_it_proposed_ahead() {
     assert_sound(group(&[1, 1, 1], true), &[AHEAD_COMMITTED, RESTARTED_AHEAD]);
+}
+
+#[test]
+fn one_record_may_reserve_several_heights_if_a_restart_doubts_them_all() {
+    let model = Ahead { reserves: 2, ..group(&[1, 1, 1], false) };
+    assert_sound(model, &[AHEAD_COMMITTED, RESTARTED_AHEAD]);
+    assert_breaks(Flaw::DoubtsTooFew, model, ONE_PROPOSAL);
 }
 
 #[test]

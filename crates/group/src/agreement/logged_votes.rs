@@ -2,9 +2,9 @@
 //! lock, and its prevote for the height after if it cast that ahead.
 //!
 //! Every vote is synced to disk before it is sent, with one exception. A leader may send its
-//! proposal for round 0 at once if one of its votes at the previous height is on disk. That vote
-//! reserves the proposal's slot: after a crash the replica assumes that it has already proposed
-//! there, and lets the next seat propose instead.
+//! proposal for round 0 at once if one of its votes at the last few heights is on disk, so a hiccup
+//! of its disk delays no block. That vote reserves the proposal's slot: after a crash the replica
+//! assumes that it has already proposed there, and lets the next seat propose instead.
 
 use std::sync::Arc;
 
@@ -13,6 +13,7 @@ use baton_protocol::*;
 use super::is_proposal;
 use crate::{
     effect::{Effect, LogRecord},
+    tuning::HEIGHTS_RESERVED,
     turn::Turn,
 };
 
@@ -24,8 +25,8 @@ pub struct LoggedVotes {
     pub(crate) heard: Vec<SignedVote>,
     /// Our prevote at the next height, which had not begun.
     ahead: Option<Vote>,
-    /// The height after that of our newest vote which is known to be on disk.
-    reserved: Option<Height>,
+    /// The height of our newest vote which is known to be on disk.
+    on_disk: Option<Height>,
     /// The highest height at which we may have proposed in round 0, and left no trace in the log.
     in_doubt: Option<Height>,
 }
@@ -100,21 +101,31 @@ impl LoggedVotes {
         lock.into_iter().chain(heard).chain(votes).chain(self.ahead.map(LogRecord::PrevoteAhead))
     }
 
-    /// Marks the next height as one where we may have proposed before the restart. Call it at
+    /// Marks the reserved heights as ones where we may have proposed before the restart. Call it at
     /// start-up, once the whole log has been noted.
     pub(crate) fn recovered(self) -> Self {
-        Self { in_doubt: (self.height > Height(0)).then(|| self.highest().next()), ..self }
+        Self {
+            in_doubt: (self.height > Height(0)).then(|| self.highest().plus(HEIGHTS_RESERVED)),
+            ..self
+        }
     }
 
     pub(crate) fn on_sealed(&mut self, vote: &Vote) {
         if matches!(vote.kind, VoteKind::Prevote | VoteKind::Precommit) {
-            self.reserved = Some(vote.height.next());
+            self.on_disk = self.on_disk.max(Some(vote.height));
         }
     }
 
     /// Whether the vote may be signed without waiting for the disk.
     pub(crate) fn has_reserved(&self, vote: &Vote) -> bool {
-        is_proposal(vote) && (Some(vote.height), vote.round) == (self.reserved, Round(0))
+        let is_near = |on_disk| (1..=HEIGHTS_RESERVED).contains(&vote.height.since(on_disk));
+        is_proposal(vote) && vote.round == Round(0) && self.on_disk.is_some_and(is_near)
+    }
+
+    /// We have taken the lead from another seat with our block at this height. If the log had no
+    /// vote there at the restart, that block is newer, and so nothing was proposed on top of it.
+    pub(crate) fn on_elected(&mut self, height: Height) {
+        self.in_doubt.take_if(|in_doubt| height.plus(HEIGHTS_RESERVED) > *in_doubt);
     }
 
     /// Notes a proposal that is signed before it can be logged, so that no other takes its slot.

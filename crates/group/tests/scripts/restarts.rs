@@ -189,16 +189,56 @@ fn a_proposer_that_restarts_repeats_its_logged_proposal_and_builds_no_other() {
     assert!(story[B].has_sent(proposal(1, &block)));
 }
 
-#[test]
-fn a_proposal_that_was_not_synced_does_not_let_the_next_one_go_without_a_sync() {
+/// `A` alone has voted at the first height. The others commit its blocks before it votes again.
+fn leading_on_one_vote(blocks: u32) -> (Story, Branch) {
     let mut story = Story::solo(A);
-    let chain = story.branch(HOME).grown(A, 3);
-    story.cast(&[B, C, D], precommit(0, chain.block(1)));
-    story.run_until(|story| story[A].has_signed(proposal(0, chain.block(2))));
-    story.cast(&[B, C, D], precommit(0, chain.block(2)));
-    assert!(!story[A].has_signed(prevote(0, chain.block(2))));
-    story.run_until(|story| story[A].has_signed(proposal(0, chain.block(3))));
-    assert_eq!(story[A].signed_without_sync, [proposal(0, chain.block(2))]);
+    let chain = story.branch(HOME).grown(A, blocks);
+    for height in 2..=blocks {
+        story.cast(&[B, C, D], precommit(0, chain.block(height - 1)));
+        story.run_until(|story| story[A].has_signed(proposal(0, chain.block(height))));
+        assert!(!story[A].has_signed(prevote(0, chain.block(height))));
+    }
+    (story, chain)
+}
+
+#[test]
+fn a_vote_on_disk_lets_four_proposals_go_without_a_sync_and_they_let_no_more() {
+    let (story, _) = leading_on_one_vote(6);
+    assert!(story[A].signed_without_sync.iter().map(|vote| vote.height.0).eq(2..=5));
+}
+
+#[test]
+fn a_leader_that_restarts_proposes_again_at_none_of_the_heights_that_it_had_reserved() {
+    let (mut story, chain) = leading_on_one_vote(5);
+    story.restart_after(A, prevote(0, chain.block(1)));
+    story.say(B, head(Some(chain.commit(4)))).unwrap();
+    story.say(B, wire::fetched((1..=4).map(|height| chain.decided(height)), None)).unwrap();
+    story.run_ticks(2);
+    assert_eq!(story[A].height(), 4);
+    assert!(story[A].has_signed(nil(prevote(0, chain.block(5)))));
+    assert!(story[A].signed.iter().all(|vote| vote.height.0 < 5 || vote.value.is_none()));
+}
+
+#[test]
+fn a_restarted_replica_that_is_elected_leads_at_once_unless_its_block_may_be_from_before() {
+    for (voted_at, leads) in [(1, true), (2, false)] {
+        let mut story = Story::solo(B);
+        let mut chain = story.branch(HOME).grown(A, 1);
+        story.decide(&[A, C], chain.block(1));
+        story.run_ms(40);
+        let own = chain.push(B, idle());
+        if voted_at == 2 {
+            story.cast(&[A, C, D], nil(precommit(0, &own)));
+        }
+        story[B].disk.sync();
+        story.restart(B);
+        story.cast(&[A, C, D], nil(precommit(0, &own)));
+        story.run_until(|story| story[B].has_signed(proposal(1, &own)));
+        story.say(A, wire::proposed_block(&own)).unwrap();
+        story.cast(&[A, C, D], precommit(1, &own));
+        story.run_ticks(1);
+        assert_eq!(story[B].has_signed(proposal(0, &chain.push(B, idle()))), leads);
+    }
 }
 
 #[test]

@@ -49,6 +49,7 @@ enum Fence {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Leader {
+    reserves: u8,
     written: Log,
     synced: Log,
     /// On disk.
@@ -69,6 +70,10 @@ fn bit(height: u8, block: Block) -> u8 {
 }
 
 impl Leader {
+    pub fn reserving(reserves: u8) -> Self {
+        Self { reserves, ..Self::default() }
+    }
+
     pub fn has_sent_proposal(&self, height: u8, block: Block) -> bool {
         self.proposed & bit(height, block) != 0
     }
@@ -104,7 +109,8 @@ impl Leader {
     }
 
     pub fn has_reserved(&self, height: u8) -> bool {
-        [self.synced.height, self.synced.highest()].contains(&height.checked_sub(1)) && height > 0
+        let reserves = |synced: u8| synced < height && height <= synced + self.reserves;
+        [self.synced.height, self.synced.highest()].into_iter().flatten().any(reserves)
     }
 
     /// In round 0, which it leaves with its first vote.
@@ -170,15 +176,21 @@ impl Leader {
             _ => self.synced.highest(),
         };
         self.synced.prevote_ahead.take_if(|_| flaw == Some(Flaw::PrevoteForgotten));
-        let after_last = last.map(|height| height + 1);
+        let doubted = self.reserves - u8::from(flaw == Some(Flaw::DoubtsTooFew));
+        let after_last = last.map(|height| height + doubted);
         self.in_doubt = after_last.filter(|_| flaw != Some(Flaw::AgainAfterRestart));
         (self.written, self.ahead) = (self.synced, None);
     }
 
     pub fn wipe(&mut self) {
         let Self { sent, proposed, .. } = *self;
-        *self =
-            Self { fence: Fence::Forgotten, sent, proposed, was_wiped: true, ..Self::default() };
+        *self = Self {
+            fence: Fence::Forgotten,
+            sent,
+            proposed,
+            was_wiped: true,
+            ..Self::reserving(self.reserves)
+        };
     }
 
     pub fn rejoin(&mut self, fence: u8) {
