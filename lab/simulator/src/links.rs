@@ -28,7 +28,7 @@ const USUAL_BYTES_PER_S: RangeInclusive<u64> = 2_000_000..=32_000_000;
 const SHRUNK_BYTES_PER_S: RangeInclusive<u64> = 2_000..=512_000;
 /// A link is too small if it is this full for a whole recovery, with nothing counted twice. What is
 /// left of it could not make up for a few seconds' delay.
-const TOO_SMALL_PERCENT: u64 = 67;
+const TOO_SMALL_PERCENT: u64 = 75;
 /// How many times larger such a link is then made.
 const WIDENING: u64 = 4;
 /// A connection sends this much in one turn.
@@ -135,12 +135,13 @@ impl Links {
     }
 
     /// Widens each link that has been too small, either way, for the `time` since the counting
-    /// began. `repeats` are the bytes that one server need not have sent another. Returns the
-    /// servers that are behind those links.
+    /// began. `repeats` are the bytes that one server need not have sent another. A link that only
+    /// liars are behind is left as it is. Returns the servers behind those that were widened.
     pub fn widen_too_small(
         &mut self,
         time: Duration,
         repeats: &BTreeMap<(ServerId, ServerId), u64>,
+        is_honest: impl Fn(ServerId) -> bool,
     ) -> Vec<ServerId> {
         let mut widened = Vec::new();
         for (agency, (rate, ways)) in self.links.iter_mut().enumerate() {
@@ -153,10 +154,11 @@ impl Links {
                 100_000 * needed / (*rate * time.as_millis() as u64)
             });
             tracing::info!(agency, rate, ?percent, "of the link was needed, up and down");
-            if percent.iter().any(|percent| *percent >= TOO_SMALL_PERCENT) {
+            let servers = (0..self.agencies.len() as u16).map(ServerId).filter(|it| is_ours(*it));
+            if percent.iter().any(|it| *it >= TOO_SMALL_PERCENT) && servers.clone().any(&is_honest)
+            {
                 *rate *= WIDENING;
-                let servers = (0..self.agencies.len() as u16).map(ServerId);
-                widened.extend(servers.filter(|server| is_ours(*server)));
+                widened.extend(servers);
             }
         }
         widened
@@ -280,12 +282,13 @@ mod tests {
     fn a_link_is_widened_only_if_it_was_full_of_what_was_not_sent_twice() {
         let (from, to) = (ServerId(2), ServerId(3));
         for (bytes, repeated, widened) in
-            [(600_000, 0, vec![]), (900_000, 300_000, vec![]), (900_000, 200_000, vec![from, to])]
+            [(700_000, 0, vec![]), (900_000, 200_000, vec![]), (900_000, 100_000, vec![to])]
         {
             let mut links = links();
             links.queue(Moment(0), Class::Bulk, (2, 3), vec![0; bytes].into());
             departures(&mut links);
-            assert_eq!(links.widen_too_small(ms(1_000), &[((from, to), repeated)].into()), widened);
+            let repeats = [((from, to), repeated)].into();
+            assert_eq!(links.widen_too_small(ms(1_000), &repeats, |it| it == to), widened);
         }
     }
 
