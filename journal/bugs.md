@@ -582,6 +582,14 @@ Those that are not listed here have been mended. A later commit may draw other f
 - **An honest leader is deposed in a calm region** (83). [`judging-leaders.md`](judging-leaders.md#83-seeds-that-deposed-an-honest-leader) has the causes that were mended.
   It still happens when an attack keeps a leader's link of 2 to 5 MB/s full for more than 0.8 s: 7007673, 7051602, 7067703, 7145632, 7170107.
 
+### Three towns under attack still fail, on links of 20 to 26 Mbit/s
+
+All are on less than half of what [`sizing.md`](../docs/sizing.md#the-link) demands. None halts.
+
+- **1000000007293** (f = 3). A replica is still behind after 15 s. Its link is full, and 28% of that is second copies, which is more than the judge excuses.
+- **1000000007338.** The attacker leaves a group while another replica is behind, so the region stalls, and a command waits 4.2 s.
+- **1000000007974.** A region needs a replica whose link is too small, and its leader, whose own link is sound, is deposed.
+
 ### Commands are slow to catch an entity that crosses every tick or three
 
 With an uplink of 110 ms and a quota of two a tick, 50 commands took 29 s and 18 s in two of the 36 cases of `tries_do_not_fall_in_step_with_an_entity_that_crosses_to_and_fro`. The others take 5.4 s at most.

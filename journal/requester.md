@@ -41,6 +41,11 @@ The first requester fed an overload too, as 16 simulator seeds showed ([`bugs.md
 In those six, 70 to 99% of the link went on first copies and on the attacker's own frames. Two regions with blocks of 62 KB need 2.5 MB/s, and seed 7142159 had 2.0. A replica keeps up there while it has the commands from their client,
 whose frames the simulator does not put on the link, and never once it has to fetch them.
 
+Later the fourfold wait was made to count late answers to any request, and not only copies of this one. With nine sources (seed 1000000007293), the useful part of the link rose from 53 to 72%.
+
+Which seeds recover changes with every change to the servers, since all are near what their links can carry. The simulator's test of a link that is too small first had its line at two thirds, and counted liars' own links.
+The old code then passed 8 of the 16, so the line was moved to three quarters, of an honest server's link.
+
 The fourfold wait is not used at borders, where silence usually means that the source has nothing.
 
 Not built: taking a small checkpoint in place of heavy blocks, and catching up one region at a time. Neither makes a link carry more than the blocks that keep coming.

@@ -119,8 +119,8 @@ impl<Q: Copy + PartialEq> Requester<Q> {
         Self { sources: sources.into_iter().map(source).collect(), avoids_copies: false }
     }
 
-    /// For what the sources are nearly sure to have, and may take long to send. Once f+1 have been
-    /// asked for one thing, each further one is asked only after four times as long.
+    /// For what the sources are nearly sure to have, and may take long to send. Once f of them
+    /// are late, each further one is given four times as long as the last.
     pub fn avoiding_copies(sources: impl IntoIterator<Item = ServerId>) -> Self {
         Self { avoids_copies: true, ..Self::new(sources) }
     }
@@ -167,22 +167,24 @@ impl<Q: Copy + PartialEq> Requester<Q> {
         let (index, source) = free.min_by_key(|(_, source)| source.rank(timeout))?;
         let server = source.server;
         let first_asked = source.owed.filter(|it| it.what == what).map_or(now, |it| it.first_asked);
-        let timeouts = self.patience(now, timeout, server, what);
+        let timeouts = self.patience(now, timeout, server);
         self.sources[index].owed =
             Some(Owed { what, first_asked, last_asked: now, timeouts, is_given_up: false });
         Some(server)
     }
 
     /// How many timeouts to give a request: one, unless more than f sources have lately been slow,
-    /// or would now be sending us this same thing.
-    fn patience(&self, now: Moment, timeout: Duration, to: ServerId, what: Q) -> u32 {
+    /// or with this one would be sending us answers that are late.
+    fn patience(&self, now: Moment, timeout: Duration, to: ServerId) -> u32 {
         let f = (self.sources.len() / 3).max(1);
         let mut slow = Vec::from_iter(self.sources.iter().map(|source| source.slow(now)));
         slow.sort();
         let honest = slow.iter().nth_back(f).copied().unwrap_or_default();
         let measured = (2 * honest).as_micros() / timeout.as_micros().max(1);
-        let is_sending =
-            |it: &&Source<Q>| it.server == to || it.sending(now, timeout) == Some(what);
+        let is_sending = |it: &&Source<Q>| {
+            let is_overdue = it.owed.is_some_and(|owed| now >= owed.last_asked + timeout);
+            it.server == to || (is_overdue && it.sending(now, timeout).is_some())
+        };
         let copies =
             if self.avoids_copies { self.sources.iter().filter(is_sending).count() } else { 0 };
         measured.max(4_u128.pow(copies.saturating_sub(f) as u32)).min(TIMEOUTS_MAX.into()) as u32
