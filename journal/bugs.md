@@ -561,9 +561,9 @@
 
 - **Found** by reading. No run has shown it.
 - **Cause.** An outline says how large its inputs are, nothing signs that, and the first copy was kept. Early messages are taken in order of their senders' ids, so
-  a liar could often be first, with a size of zero. Its agency had only to give the leader a long list that nobody else had.
+  a liar could often be first, with a size of zero. A follower that still lacked a stampede's batches then gave up on an honest leader.
 - **Fix.** Only the builder's word counts. Any other copy gets the longest wait, and the leader is still judged by the true size once the inputs have come.
-- **Test.** `a_mate_that_passes_an_outline_on_first_cannot_cut_the_time_for_its_inputs`.
+- **Test.** `a_mate_that_passes_an_outline_on_first_cannot_cut_the_time_for_its_inputs`. Its first form passed without the fix: it used commands, which are waited for whatever their size.
 
 ## The simulator's bound on memory left out the longest lists
 

@@ -167,19 +167,19 @@ fn batches_that_we_hold_are_not_asked_for_though_they_come_after_one_that_we_lac
 
 #[test]
 fn a_mate_that_passes_an_outline_on_first_cannot_cut_the_time_for_its_inputs() {
-    let mut story = Story::solo(D);
-    let mut long = commands(1, 1);
-    long.list[0].order = Order::Entity(EntityId(0), Action::Set(vec![0; 250_000][..].into()));
-    long.agency = AgencyId(1);
-    let signed = story.seal(AgencyId(1), long);
-    let commands = vec![signed.commands.clone()];
-    let block =
-        story.branch(HOME).draft(A, one_tick(TickInputs { commands, ..TickInputs::default() }));
-    let (header, outline) = (block.header.clone(), block.inputs.outline());
-    story.cast(&[A], proposal(0, &block));
-    story.say(B, Message::Outline(BlockOutline { header, outline, bytes: 0 }.into())).unwrap();
-    story.say(A, wire::proposed_block(&block)).unwrap();
-    story.run_ms(100);
-    story.say(A, wire::wanted_commands(signed)).unwrap();
-    assert_eq!(story[D].signed, [prevote(0, &block)]);
+    for (first, has_given_up) in [(A, true), (B, false)] {
+        let mut story = Story::solo(D);
+        let slice = story.branch(EAST).grown(A, 1).slice(HOME, 0);
+        let mut inputs = idle_for(2);
+        inputs.ticks[1].batches = vec![(EAST, wire::batches_of(&slice).remove(0))];
+        let block = story.branch(HOME).draft(A, inputs);
+        let (header, outline) = (block.header.clone(), block.inputs.outline());
+        story.cast(&[A], proposal(0, &block));
+        for (from, bytes) in [(first, 0), (A, 200 << 10)] {
+            let claim = BlockOutline { header: header.clone(), outline: outline.clone(), bytes };
+            story.say(from, Message::Outline(claim.into())).unwrap();
+        }
+        story.run_ms(200);
+        assert_eq!(story[D].has_signed(nil(prevote(0, &block))), has_given_up);
+    }
 }
