@@ -6,4 +6,5 @@
 pub mod ahead;
 pub mod handoff;
 pub mod rejoin;
+pub mod reseat;
 mod vote;
