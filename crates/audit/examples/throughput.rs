@@ -82,7 +82,7 @@ fn play(
     let step = |(index, (region, inputs)): (usize, &mut (Region, TickInputs))| {
         let commands = steer(RegionId(index as u16), region, tick);
         inputs.commands.extend((!commands.list.is_empty()).then(|| Hashed::new(commands.clone())));
-        let inputs = Inputs { ticks: vec![mem::take(inputs)], rejoins: Vec::new() };
+        let inputs = Inputs { ticks: vec![mem::take(inputs)], rejoins: Vec::new(), amending: None };
         let staged = region.stage(Seat(0), &inputs).expect("the block is valid");
         ((staged, commands), region.commit().sent)
     };

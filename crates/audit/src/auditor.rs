@@ -119,6 +119,12 @@ impl Auditor {
             }
             Entry::Evidence(evidence) => self.weigh(&evidence),
             Entry::Schedule(signed) => self.schedules.add(&self.world, &signed, &mut self.log),
+            Entry::Amendment(enacted) => {
+                if let Err(why) = self.proofs.verifier().learn(enacted) {
+                    let message = format_args!("an amendment is unsound: {why}");
+                    self.log.report(Breach::WrongEdition, Site::default(), message);
+                }
+            }
             Entry::Unrecorded(agency) => self.ledgers.excuse(agency),
         }
         if self.backlog >= BACKLOG_BLOCKS * self.regions.len()
@@ -211,8 +217,10 @@ impl Auditor {
     }
 
     fn weigh(&mut self, evidence: &Evidence) {
-        let Ok(servers) = evidence.verify(self.proofs.verifier()) else {
-            return self.false_evidence += 1;
+        let servers = match evidence.verify(self.proofs.verifier()) {
+            Ok(servers) => servers,
+            Err(ProofError::Retired) => return,
+            Err(_) => return self.false_evidence += 1,
         };
         let conviction = Conviction::new(&self.world, evidence.name(), evidence.region(), servers);
         if let (Evidence::Fork([commit, _]), false) =

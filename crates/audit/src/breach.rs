@@ -20,7 +20,8 @@ pub enum Breach {
     MissingCertificate,
     ShortCertificate,
     FalseCertificate,
-    /// A header names an edition that the world does not have.
+    /// A header names another edition than the one that its region has adopted, or an amendment is
+    /// unsound.
     WrongEdition,
 
     Fork,

@@ -17,6 +17,8 @@ pub struct Link {
     pub height: Height,
     pub first_tick: Tick,
     pub last_tick: Tick,
+    /// The edition of the next block.
+    next_edition: EditionId,
     round: Round,
     /// A bit for each seat that certified it.
     signers: u32,
@@ -27,7 +29,8 @@ const _: () = assert!(3 * (F_MAX as u32) < u32::BITS);
 impl Link {
     fn unsigned(header: &Hashed<Header>) -> Self {
         let Header { height, first_tick, last_tick, .. } = **header;
-        Self { hash: header.hash(), height, first_tick, last_tick, ..Self::default() }
+        let (hash, next_edition) = (header.hash(), header.next_edition());
+        Self { hash, height, first_tick, last_tick, next_edition, ..Self::default() }
     }
 
     /// The commit must have been verified.
@@ -93,7 +96,7 @@ impl Chain {
             }
             return false;
         }
-        if let Some(kind) = misfit(header, &head) {
+        if let Some(kind) = misfit(world, header, &head) {
             let message = format_args!(
                 "height {} (ticks {} to {}, parent {:?}) does not continue height {} (to tick {}, {:?})",
                 header.height,
@@ -120,7 +123,8 @@ impl Chain {
             return false;
         };
         let both = if ours.round == theirs.round { ours.signers & theirs.signers } else { 0 };
-        let seats = world.edition().group(header.region).iter().enumerate();
+        let edition = world.edition_named(header.edition).expect("the commit has been verified");
+        let seats = edition.group(header.region).iter().enumerate();
         let servers = seats.filter(|(seat, _)| both >> seat & 1 == 1).map(|(_, server)| *server);
         let conviction = Conviction::new(world, FORK, header.region, servers.collect());
         conviction.report_fork(header, log);
@@ -137,13 +141,18 @@ impl Chain {
     }
 }
 
-fn misfit(header: &Header, head: &Link) -> Option<Breach> {
+fn misfit(world: &World, header: &Header, head: &Link) -> Option<Breach> {
+    // A recording may end before it has the last amendment that a region adopts.
+    let next = world.edition_named(header.next_edition());
+    let adopts_another = matches!((header.amending, next), (Amending::Adopts(hash), Some(next)) if hash != next.hash());
     if header.height > head.height.next() || header.first_tick > head.last_tick.next() {
         Some(Breach::TickGap)
     } else if header.first_tick <= head.last_tick {
         Some(Breach::Rewind)
     } else if header.parent != head.hash {
         Some(Breach::BrokenParent)
+    } else if header.edition != head.next_edition || adopts_another {
+        Some(Breach::WrongEdition)
     } else if !(header.first_tick..header.first_tick.plus(BLOCK_TICKS_MAX))
         .contains(&header.last_tick)
     {
@@ -157,7 +166,7 @@ pub fn report_unproven(commit: &Commit, error: ProofError, log: &mut Log) {
     let kind = match error {
         ProofError::TooFewSigners { got: 0, .. } => Breach::MissingCertificate,
         ProofError::TooFewSigners { .. } | ProofError::RepeatedSigner => Breach::ShortCertificate,
-        ProofError::UnknownEdition(_) => Breach::WrongEdition,
+        ProofError::UnknownEdition(_) | ProofError::Retired => Breach::WrongEdition,
         _ => Breach::FalseCertificate,
     };
     let Header { region, first_tick, height, .. } = *commit.header;

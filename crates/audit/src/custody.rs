@@ -82,6 +82,8 @@ pub fn custody(world: Arc<World>, dir: &Path, id: EntityId) -> Result<Custody, C
                 search.begin(proof.header.region, Input::Checkpoint(proof, bytes))?;
             }
             Entry::Block(block) => search.find_tenures(&block)?,
+            // Without it, the blocks that it vouches for fail their check.
+            Entry::Amendment(enacted) => _ = search.verifier.learn(enacted),
             _ => {}
         }
     }

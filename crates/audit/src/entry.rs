@@ -68,6 +68,8 @@ pub enum Entry {
     Unrecorded(AgencyId),
     /// A schedule that a client found to be in force. The audit verifies it.
     Schedule(Arc<SignedSchedule>),
+    /// Amendments come in order, each before any block of the edition that it makes.
+    Amendment(Arc<Enacted>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

@@ -65,6 +65,8 @@ pub struct Recorder {
     path: PathBuf,
     file: BufWriter<File>,
     scratch: Vec<u8>,
+    /// The edition that the last amendment in it makes.
+    edition: EditionId,
 }
 
 impl Recorder {
@@ -79,7 +81,7 @@ impl Recorder {
             writeln!(file, "{}", world.edition().format())?;
             write_frame(&mut file, &encode(&(world.id(), coverage)))?;
             file.flush()?;
-            Ok(Self { path: path.clone(), file, scratch: Vec::new() })
+            Ok(Self { path: path.clone(), file, scratch: Vec::new(), edition: EditionId::FIRST })
         })
     }
 
@@ -95,13 +97,23 @@ impl Recorder {
         let spans = recording.spans()?;
         at(&path, || Ok(file.set_len(recording.size - recording.unread)?))?;
         let file = BufWriter::with_capacity(BUFFER_BYTES, file);
-        Ok((Self { path, file, scratch: Vec::new() }, spans))
+        Ok((Self { path, file, scratch: Vec::new(), edition: EditionId::FIRST }, spans))
     }
 
     pub fn append(&mut self, entry: &Entry) -> Result<(), RecordingError> {
         self.scratch.clear();
         encode_into(entry, &mut self.scratch);
         at(&self.path, || Ok(write_frame(&mut self.file, &self.scratch)?))
+    }
+
+    /// Appends the world's amendments that the recording lacks. Call it before appending anything that
+    /// was verified with them.
+    pub fn append_amendments(&mut self, world: &World) -> Result<(), RecordingError> {
+        for enacted in world.amendments_after(self.edition) {
+            self.append(&Entry::Amendment(enacted.clone()))?;
+            self.edition = enacted.bill.amendment.number();
+        }
+        Ok(())
     }
 
     /// Makes what has been appended so far outlast a crash.

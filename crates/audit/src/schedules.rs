@@ -20,7 +20,7 @@ impl Schedules {
     }
 
     pub fn add(&mut self, world: &World, signed: &SignedSchedule, log: &mut Log) {
-        if let Err(why) = signed.check(world) {
+        if let Err(why) = signed.check_held(world) {
             let message = format_args!("schedule {}: {why}", signed.schedule.number());
             log.report(Breach::FalseSchedule, Site::default(), message);
         } else if signed.schedule.rank() > self.newest.rank() {

@@ -60,7 +60,10 @@ impl Timeline {
         while self.auditor.reached() < Some(tick) {
             match self.recording.next().transpose()? {
                 Some(
-                    entry @ (Entry::Genesis { .. } | Entry::Checkpoint { .. } | Entry::Block(_)),
+                    entry @ (Entry::Genesis { .. }
+                    | Entry::Checkpoint { .. }
+                    | Entry::Block(_)
+                    | Entry::Amendment(_)),
                 ) => {
                     self.auditor.feed(entry);
                 }

@@ -1,5 +1,6 @@
 //! The commands, in the order in which `--help` lists them.
 
+mod amend;
 mod assemble;
 mod audit;
 mod branch;
@@ -53,6 +54,7 @@ pub enum Command {
     Check(check::Check),
     InitDisks(init_disks::InitDisks),
     TrustDisk(trust_disk::TrustDisk),
+    Amend(amend::Amend),
 }
 
 impl Command {
@@ -90,6 +92,7 @@ impl Command {
             Self::Check(command) => command.run(),
             Self::InitDisks(command) => command.run(),
             Self::TrustDisk(command) => command.run(),
+            Self::Amend(command) => command.run(),
         }
     }
 }

@@ -83,12 +83,7 @@ impl Identity {
 
     fn key_in(&self, folder: &WorldFolder, world: &World) -> Result<SecretKey> {
         let agency = match &self.agency {
-            Some(name) => {
-                let names = world.edition().agencies().iter().map(|agency| &agency.name);
-
-                let problem = || format!("there is no agency {name}: there are {}", listed(names));
-                world.edition().agency_named(name).with_context(problem)?
-            }
+            Some(name) => agency_named(world, name)?,
             None => *folder.own_agencies(world).first().context(
                 "the world's folder has no key of any of its agencies: give one with --key",
             )?,
@@ -102,4 +97,10 @@ pub fn agency_with(world: &World, key: &SecretKey) -> Result<AgencyId> {
         Some(Party::Agency(agency)) => Ok(agency),
         _ => Err(Error::NotAnAgency.into()),
     }
+}
+
+pub fn agency_named(world: &World, name: &str) -> Result<AgencyId> {
+    let names = world.edition().agencies().iter().map(|agency| &agency.name);
+    let problem = || format!("there is no agency {name}: there are {}", listed(names));
+    world.edition().agency_named(name).with_context(problem)
 }

@@ -34,7 +34,10 @@ impl ServerPaths {
         let key = read_key(&self.key)?;
         let Some(Party::Server(id)) = world.edition().party_with(&key.public()) else {
             let path = self.key.display();
-            bail!("{path} is not the key of any server in the world {:?}", world.name());
+            bail!(
+                "{path} is not the key of any server in the world {:?}. If an amendment has added it, `baton amend status` fetches that",
+                world.name()
+            );
         };
         Ok(OwnServer { world, id, key, data: self.data.unwrap_or_else(|| folder.data_folder(id)) })
     }

@@ -29,13 +29,15 @@ impl WorldPath {
     }
 }
 
-/// The world, and the folder in which to look for its keys and disks.
+/// The world with the amendments that are beside its file, and the folder in which to look for its keys and disks.
 pub fn open_world(path: &Path) -> Result<(Arc<World>, WorldFolder), FileError> {
     let (file, folder) = match path.parent() {
         Some(parent) if !path.is_dir() => (path.to_owned(), WorldFolder::new(parent)),
         _ => (WorldFolder::new(path).world_file(), WorldFolder::new(path)),
     };
-    Ok((Arc::new(read_world(&file)?), folder))
+    let world = Arc::new(read_world(&file)?);
+    folder.read_amendments(&world)?;
+    Ok((world, folder))
 }
 
 /// A folder for a new world. It is made when the first file is written.

@@ -61,6 +61,7 @@ impl Client {
         let Some(Party::Agency(agency)) = world.edition().party_with(&key.public()) else {
             return Err(Error::NotAnAgency);
         };
+        let world = world.detached();
         let session = Session::new(world.clone(), signers, options)?;
         let endpoint = Endpoint::new(world.clone(), key, None)
             .map_err(|error| Error::Network(error.to_string()))?;
@@ -75,6 +76,7 @@ impl Client {
         Ok(Self { world, agency, signer, shared, waker, thread: Some(thread) })
     }
 
+    /// The client's own copy of the world, which follows its amendments.
     pub fn world(&self) -> &Arc<World> {
         &self.world
     }
@@ -193,6 +195,23 @@ impl Client {
             |session| session.status(now(), servers, timeout),
             |news| if let News::Status(_, reports) = news { Some(reports) } else { None },
         )
+    }
+
+    /// The status of every server that is not retired, after the client has caught up with the
+    /// amendments that they know.
+    pub fn survey(&self, timeout: Duration) -> Result<Vec<(ServerId, Option<Report>)>, Error> {
+        loop {
+            let edition = self.world.edition();
+            let reports = self.status(&Vec::from_iter(edition.active_servers()), timeout).wait()?;
+            if self.world.edition().id() == edition.id() {
+                return Ok(reports);
+            }
+        }
+    }
+
+    /// See [`Session::submit_bill`].
+    pub fn submit_bill(&self, bill: Arc<Bill>) -> Result<(), AmendmentError> {
+        self.request(|shared| shared.session.submit_bill(bill))
     }
 
     /// The forks that this client has seen, at most one for each region.

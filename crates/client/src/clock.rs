@@ -126,6 +126,15 @@ impl Clock {
         }
     }
 
+    /// Takes the groups of the world's newest edition.
+    pub fn regroup(&mut self) {
+        let edition = self.world.edition();
+        self.groups = edition.groups().map(<[_]>::to_vec).collect();
+        self.sources.resize(edition.servers().len(), Source::default());
+        let retired = edition.server_ids().filter(|server| edition.is_retired(*server));
+        retired.for_each(|server| self.agreement.forget(server));
+    }
+
     /// Notices when the wall clock has jumped against the steady clock. Call it with each reading
     /// of the machine's clocks, before anything else.
     pub fn watch_for_step(&mut self, machine: Now) {

@@ -126,8 +126,10 @@ impl Fetches {
         let Some(fetch) = self.current(region).filter(|fetch| fetch.awaits(server)) else { return };
         let mut id = servers.world().region(region).genesis;
         if let Some(commit) = &proof {
-            if commit.header.region != region || servers.verifier().commit(commit).is_err() {
-                return servers.shun(now, server, &"a checkpoint's proof is false");
+            let is_ours =
+                (commit.header.region == region).then_some(()).ok_or(ProofError::WrongContent);
+            if let Err(why) = is_ours.and_then(|()| servers.verifier().commit(commit)) {
+                return servers.refuse(now, server, why);
             }
             id = commit.header.checkpoint;
         }

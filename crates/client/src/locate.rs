@@ -200,7 +200,9 @@ impl Locator {
 fn servers_for(asked: &[(EntityId, Reach)], world: &World) -> BTreeSet<ServerId> {
     let mut regions = BTreeSet::new();
     for (_, reach) in asked {
-        let Reach::Around(region) = reach else { return world.edition().server_ids().collect() };
+        let Reach::Around(region) = reach else {
+            return world.edition().active_servers().collect();
+        };
         regions.extend(world.neighbours(*region).iter().chain([region]));
     }
     regions.into_iter().flat_map(|region| world.edition().group(region)).copied().collect()

@@ -45,17 +45,16 @@ impl Report {
         full_links.sort();
         full_links.dedup_by_key(|(link, _)| *link);
         status.evidence.truncate(EVIDENCE_MAX);
-        let offered = status.evidence.len();
-        let convict = |evidence: Evidence| {
-            Some(Conviction { servers: evidence.verify(verifier).ok()?, evidence })
-        };
-        let convictions: Vec<_> = status.evidence.into_iter().filter_map(convict).collect();
-        Self {
-            replicas: status.replicas,
-            false_evidence: offered - convictions.len(),
-            convictions,
-            full_links,
+        let (mut convictions, mut false_evidence) = (Vec::new(), 0);
+        for evidence in status.evidence {
+            match evidence.verify(verifier) {
+                Ok(servers) => convictions.push(Conviction { evidence, servers }),
+                // It may have been true when the server took it.
+                Err(ProofError::Retired) => {}
+                Err(_) => false_evidence += 1,
+            }
         }
+        Self { replicas: status.replicas, false_evidence, convictions, full_links }
     }
 }
 

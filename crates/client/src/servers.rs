@@ -1,6 +1,8 @@
 //! What this client knows of each server. A server that lies or lags in one region is distrusted in
 //! all.
 
+mod members;
+
 use std::{collections::VecDeque, sync::Arc};
 
 use baton_protocol::*;
@@ -35,6 +37,7 @@ struct Known {
 pub(crate) struct Servers {
     pub clock: Clock,
     verifier: Verifier,
+    members: members::Members,
     known: Vec<Known>,
     /// Makes different clients start from different seats.
     salt: usize,
@@ -53,6 +56,7 @@ impl Servers {
             salt: (options.client.0 % world.group_size() as u64) as usize,
             clock: Clock::new(world.clone()),
             verifier: Verifier::new(world),
+            members: Default::default(),
             changes: 0,
             refusals: 0,
             wanted: VecDeque::new(),
@@ -104,6 +108,7 @@ impl Servers {
         known.unpacker = FrameUnpacker::default();
         self.clock.agreement.forget(server);
         self.changes += 1;
+        self.greet(server);
         None
     }
 
@@ -197,6 +202,11 @@ impl Servers {
     /// Whether it is pointless to wait for an answer from this server.
     pub fn is_lost(&self, now: Now, server: ServerId) -> bool {
         matches!(self.known[server.index()].state, State::Down) || self.is_shunned(now, server)
+    }
+
+    /// Whether the server is not lost, and still has its seat in the region.
+    pub fn may_serve(&self, now: Now, region: RegionId, server: ServerId) -> bool {
+        !self.is_lost(now, server) && self.world().edition().seat_of(region, server).is_some()
     }
 
     /// Whether it is worth sending to the group now: at least one link is up, and none is still

@@ -76,6 +76,8 @@ impl Session {
         })
     }
 
+    /// The copy that it was made with. The session adds to it each amendment that it learns of, so no
+    /// other session may have the same copy: see [`World::detached`].
     pub fn world(&self) -> &Arc<World> {
         &self.world
     }
@@ -301,6 +303,18 @@ impl Session {
         let ticket = self.ticket();
         self.surveys.add(ticket, servers, now.steady + timeout);
         Ok(ticket)
+    }
+
+    /// Sends a bill to the clerk, in place of any earlier one, until the world has an edition of its
+    /// number. The hash of that edition shows whether it was this bill that made it.
+    pub fn submit_bill(&mut self, bill: Arc<Bill>) -> Result<(), AmendmentError> {
+        let (amends, newest) = (bill.amendment.amends, self.world.edition().id());
+        if amends < newest {
+            return Err(AmendmentError::Outdated { amends, newest });
+        }
+        self.servers.verifier().bill(&bill)?;
+        self.servers.submit(bill);
+        Ok(())
     }
 
     fn ticket(&mut self) -> Ticket {

@@ -47,6 +47,11 @@ impl Surveys {
                 servers.ask_once(*server, &mut question.asked, || Request::Status);
                 is_waiting |= !servers.is_lost(now, *server);
             }
+            // The reports are read against the edition that their servers have.
+            is_waiting |= survey
+                .questions
+                .keys()
+                .any(|it| servers.is_ahead(*it) && !servers.is_lost(now, *it));
             !is_waiting || now.steady >= survey.deadline
         };
         for survey in self.0.extract_if(.., is_over) {

@@ -269,3 +269,6 @@ const _: () = assert!(SEARCH_TICKS <= PROBE_TICKS);
 /// How often an agency that countersigns looks for a draft. A change takes effect two seconds after
 /// it is drafted, and with f above 1 it is looked for twice in that time.
 pub const DRAFTS_POLL: Duration = Duration::from_millis(200);
+
+/// A bill is sent to the clerk again this often, until its number is taken.
+pub const BILL_REPEAT: Duration = Duration::from_millis(500);

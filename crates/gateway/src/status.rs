@@ -42,7 +42,7 @@ impl Surveyor {
         }
         let (world, asked) = (client.world(), Instant::now());
         let reports =
-            client.status(&Vec::from_iter(world.edition().server_ids()), SURVEY_TIME).await?;
+            client.status(&Vec::from_iter(world.edition().active_servers()), SURVEY_TIME).await?;
         // The first survey is also what tells the client the time.
         let time = client.time().earlier(&client.schedule(), asked.elapsed());
         let due = time.tick;

@@ -10,6 +10,7 @@ use baton_protocol::*;
 
 use crate::{
     effect::{Effect, Fence, LogRecord, Path},
+    mempool::ready,
     message::Message,
     turn::Turn,
 };
@@ -18,7 +19,7 @@ pub(crate) struct Admission {
     fence: Fence,
     nonce: Hash,
     is_nonce_committed: bool,
-    replied: BTreeSet<ServerId>,
+    replied: BTreeSet<Seat>,
     /// The height to catch up to: the highest that had been proven when the first 2f replies came.
     target: Height,
     caught_up: bool,
@@ -62,9 +63,11 @@ impl Admission {
     }
 
     /// A mate has said where it is. `proven` is the highest height that any mate has proven.
-    pub fn on_reply(&mut self, turn: &Turn, from: ServerId, proven: Height) {
-        if self.replied.len() < 2 * turn.me.world.f() && turn.peers.has_greeted(from) {
-            self.replied.insert(from);
+    /// A seat counts once, even while it changes hands.
+    pub fn on_reply(&mut self, turn: &Turn, from: ServerId, seat: Seat, proven: Height) {
+        let is_wanted = self.replied.len() < 2 * turn.me.world.f() && seat != turn.me.seat;
+        if is_wanted && turn.peers.has_greeted(from) {
+            self.replied.insert(seat);
             self.target = proven;
         }
     }
@@ -90,6 +93,13 @@ impl Admission {
         if is_asking && turn.timer.wait_to_retry(&mut self.next_try) {
             turn.outbox
                 .tell_group(Message::Rejoin(Rejoin { seat: turn.me.seat, nonce: self.nonce }));
+        }
+        if self.standing() == Standing::Voting
+            && turn.me.is_learner()
+            && turn.timer.wait_to_retry(&mut self.next_try)
+        {
+            let (region, newest) = (turn.me.region, turn.me.world.edition());
+            turn.outbox.emit(Effect::Sign(ready(region, newest.roster_since(region))));
         }
     }
 }

@@ -28,12 +28,9 @@ pub(crate) struct CatchUp {
 
 /// Regions start from different mates, to share out the work.
 fn sources(me: &Member) -> impl Iterator<Item = ServerId> {
-    me.mates
-        .iter()
-        .copied()
-        .cycle()
-        .skip(me.region.index() % me.mates.len().max(1))
-        .take(me.mates.len())
+    let mut sources = me.audience();
+    sources.rotate_left(me.region.index() % me.mates.len().max(1));
+    sources.into_iter()
 }
 
 impl CatchUp {
@@ -43,6 +40,18 @@ impl CatchUp {
             rumour: None,
             requester: Requester::avoiding_copies(sources(me)),
             download: None,
+        }
+    }
+
+    /// Starts again with those who are in the group now.
+    pub fn regroup(&mut self, me: &Member) {
+        *self = Self { best: self.best.take(), ..Self::new(me) };
+    }
+
+    /// Takes a commit that our server has verified, however it came by it.
+    pub fn on_proven(&mut self, commit: &Arc<Commit>) {
+        if commit.header.height > self.proven_height() {
+            self.best = Some(commit.clone());
         }
     }
 

@@ -32,6 +32,8 @@ pub enum Effect {
         bytes: Vec<u8>,
     },
     Convict(Evidence, Vec<ServerId>),
+    /// The clerk has enacted an amendment. Add it to the world, and tell the others.
+    Enact(Arc<Enacted>),
     /// The replica took one of its rarer paths.
     Took(Path),
 }
@@ -108,6 +110,9 @@ pub enum Path {
     VotesForgotten,
     Rejoined,
     ForkFound,
+    AmendmentAdopted,
+    /// A newcomer was not ready in time, and was seated all the same.
+    SeatedUnready,
     /// A sender was ignored for a while, for sending what no honest member would. There is one
     /// of these for each reason.
     RefusedUndecodable,
@@ -121,7 +126,9 @@ pub enum Path {
 impl From<ProofError> for Path {
     fn from(why: ProofError) -> Self {
         match why {
-            ProofError::Stranger | ProofError::UnknownEdition(_) => Self::RefusedStranger,
+            ProofError::Stranger | ProofError::UnknownEdition(_) | ProofError::Retired => {
+                Self::RefusedStranger
+            }
             ProofError::BadSignature => Self::RefusedSignature,
             ProofError::TooFewSigners { .. } => Self::RefusedTooFewSigners,
             ProofError::RepeatedSigner => Self::RefusedRepeatedSigner,

@@ -54,7 +54,11 @@ impl Forks {
         {
             return Err(ProofError::Stranger);
         }
+        if turn.verifier.would_close(&theirs.header) {
+            turn.verifier.commit(&theirs)?;
+        }
         let shown = self.shown.entry(region).or_default();
+        shown.retain(|server, _| world.edition().seat_of(region, *server).is_some());
         for other in shown.values().filter(|other| other.header.rivals(&theirs.header)) {
             turn.verifier.commit(&theirs)?;
             if turn.verifier.commit(other).is_ok() {

@@ -1,6 +1,6 @@
 //! Who a replica is, and whom it talks to.
 
-use std::sync::Arc;
+use std::{mem, sync::Arc};
 
 use baton_protocol::*;
 use baton_region::{InvalidBlock, Region, Rules, Staged};
@@ -20,15 +20,51 @@ pub struct Member {
     pub(crate) builder: Builder,
     pub(crate) region: RegionId,
     pub(crate) server: ServerId,
+    /// The seat that we have, are to be given, or have just left.
     pub(crate) seat: Seat,
-    /// The rest of the group.
+    /// The rest of the group, as it is in the roster that decides the next block.
     pub(crate) mates: Recipients,
+    /// The servers that an amendment has given a seat, until the region has adopted it. They are told
+    /// all that mates are, so as to be ready by then.
+    pub(crate) learners: Recipients,
+    /// Whether the next block is ours to vote on.
+    pub(crate) is_seated: bool,
+    /// What those four were worked out from.
+    editions: Followed,
     /// Seeds the command pool's hash table, whose keys clients choose. It affects no result.
     pub(crate) salt: u64,
 }
 
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Followed {
+    /// The edition of our next block.
+    adopted: EditionId,
+    /// The same, unless we know that the group has left that roster behind.
+    present: EditionId,
+    newest: EditionId,
+}
+
+/// What another server is to a replica.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Role {
+    Mate(Seat),
+    Learner(Seat),
+    /// It had a seat until the last change. It may not have heard that the change is over.
+    Leaver,
+}
+
+impl Role {
+    pub fn seat(self) -> Option<Seat> {
+        match self {
+            Self::Mate(seat) | Self::Learner(seat) => Some(seat),
+            Self::Leaver => None,
+        }
+    }
+}
+
 impl Member {
-    /// `None` if the server has no seat in the region. `salt` must be random and secret.
+    /// `None` unless the server has a seat in the region, or had one until its last change. `salt`
+    /// must be random and secret.
     pub fn new(
         world: Arc<World>,
         rules: Arc<dyn Rules>,
@@ -36,16 +72,86 @@ impl Member {
         server: ServerId,
         salt: u64,
     ) -> Option<Self> {
-        let seat = world.edition().seat_of(region, server)?;
-        let mates =
-            world.edition().group(region).iter().copied().filter(|s| *s != server).collect();
+        let newest = world.edition();
+        let former = newest.former_group(region).iter().position(|it| *it == server);
+        let seat = newest.seat_of(region, server).or(former.map(|seat| Seat(seat as u8)))?;
         let builder: Builder = Arc::new(|region, seat, inputs| region.stage(seat, inputs));
         let schedule = world.first_schedule().clone();
-        Some(Self { world, schedule, rules, builder, region, server, seat, mates, salt })
+        let (mates, learners, is_seated, editions) = Default::default();
+        let mut me = Self {
+            world,
+            schedule,
+            rules,
+            builder,
+            region,
+            server,
+            seat,
+            mates,
+            learners,
+            is_seated,
+            editions,
+            salt,
+        };
+        me.look_up_group();
+        Some(me)
+    }
+
+    /// Takes the edition of our next block, and what the server knows of later ones. Returns whether
+    /// that changes whom we talk to.
+    pub(crate) fn follow(&mut self, adopted: EditionId, verifier: &Verifier) -> bool {
+        let newest = self.world.edition().id();
+        let present = adopted.max(verifier.oldest_open(self.region).id());
+        let editions = Followed { adopted, present, newest };
+        if mem::replace(&mut self.editions, editions) == editions {
+            return false;
+        }
+        let before = self.audience();
+        self.look_up_group();
+        self.audience() != before
+    }
+
+    fn look_up_group(&mut self) {
+        let (region, server) = (self.region, self.server);
+        let [present, newest] =
+            [self.editions.present, self.editions.newest].map(|it| self.edition(it));
+        let held = present.seat_of(region, server);
+        let seat = held.or(newest.seat_of(region, server)).unwrap_or(self.seat);
+        let group = present.group(region);
+        let is_seated = held.is_some() && self.editions.adopted >= present.roster_since(region);
+        let mates = group.iter().copied().filter(|it| *it != group[seat.index()]).collect();
+        let learners = newest.group(region).iter().copied();
+        let learners = learners.filter(|it| !group.contains(it) && *it != server).collect();
+        (self.seat, self.is_seated, self.mates, self.learners) = (seat, is_seated, mates, learners);
+    }
+
+    fn edition(&self, id: EditionId) -> &Edition {
+        self.world.edition_named(id).expect("a replica follows only editions that it knows")
+    }
+
+    /// Whether our place in the group was worked out for a block of this edition.
+    pub(crate) fn has_followed(&self, adopted: EditionId) -> bool {
+        self.editions.adopted == adopted
+    }
+
+    /// Whether we have been given a seat that the region has yet to hand over.
+    pub(crate) fn is_learner(&self) -> bool {
+        self.role_of(self.server) == Some(Role::Learner(self.seat))
+    }
+
+    pub(crate) fn role_of(&self, server: ServerId) -> Option<Role> {
+        let (region, newest) = (self.region, self.world.edition());
+        let mate = self.edition(self.editions.present).seat_of(region, server).map(Role::Mate);
+        mate.or_else(|| newest.seat_of(region, server).map(Role::Learner))
+            .or_else(|| newest.former_group(region).contains(&server).then_some(Role::Leaver))
+    }
+
+    /// The mates and the learners.
+    pub(crate) fn audience(&self) -> Recipients {
+        self.mates.iter().chain(&self.learners).copied().collect()
     }
 
     pub(crate) fn server_at(&self, seat: Seat) -> ServerId {
-        self.world.edition().group(self.region)[seat.index()]
+        self.edition(self.editions.present).group(self.region)[seat.index()]
     }
 
     pub(crate) fn neighbours(&self) -> &[RegionId] {
@@ -73,8 +179,7 @@ impl Member {
         let theirs = self.world.edition().group(neighbour);
         let paired =
             (0..=self.world.f()).map(|step| theirs[(self.seat.index() + step) % theirs.len()]);
-        let remote =
-            paired.filter(|server| self.world.edition().seat_of(self.region, *server).is_none());
+        let remote = paired.filter(|server| !self.mates.contains(server) && *server != self.server);
         remote.chain(theirs.contains(&self.server).then_some(self.server)).collect()
     }
 }

@@ -57,6 +57,7 @@ pub enum Message {
     /// 2f+1 prevotes for one block. They travel together because one may be a liar's second vote,
     /// which the receiver's vote set would not take by itself.
     Polka {
+        edition: EditionId,
         height: Height,
         value: Hash,
         certificate: Certificate,
@@ -106,6 +107,10 @@ pub enum Message {
     Probe(u64),
     Echo(u64),
 
+    /// Passed on within the clerk's group, because the leader has left it out.
+    Bill(Arc<Bill>),
+    /// It is for the server, whichever region it names.
+    Editions(Editions),
     /// It passes between servers, and concerns no replica.
     Clock(ClockNews),
 }
@@ -145,7 +150,9 @@ impl Frontier {
             Self::Committed(commit) => verifier.commit(commit),
             Self::Locked(header, polka) => {
                 let quorum = verifier.world().quorum();
-                verifier.seals(&header.vote(polka.round, VoteKind::Prevote), &polka.seals, quorum)
+                let prevote = header.vote(polka.round, VoteKind::Prevote);
+                verifier.seals(&prevote, &polka.seals, quorum)?;
+                verifier.require_open(header)
             }
         }
     }
@@ -208,6 +215,7 @@ impl BlockOutline {
             outline.forks().count() + outline.batches().count() + outline.commands().count();
         let sound = outline.ticks.len() <= BLOCK_TICKS_MAX as usize
             && outline.rejoins.len() <= world.group_size()
+            && encoded_len(&outline.amending) <= 2 + BILL_BYTES_MAX
             && inputs <= BLOCK_INPUTS_MAX
             && outline.hash() == header.inputs;
         sound.then_some(()).ok_or(ProofError::WrongContent)

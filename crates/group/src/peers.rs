@@ -125,6 +125,12 @@ impl Peers {
         }
     }
 
+    /// Keeps what has been measured of those who are still mates.
+    pub fn regroup(&mut self, mates: &BTreeSet<ServerId>) {
+        self.peers.retain(|server, _| mates.contains(server));
+        mates.iter().for_each(|mate| _ = self.peers.entry(*mate).or_default());
+    }
+
     pub fn mates(&self) -> impl Iterator<Item = ServerId> {
         self.peers.keys().copied()
     }

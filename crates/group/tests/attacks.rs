@@ -96,7 +96,8 @@ impl Victim {
     fn block(&self, leader: Seat) -> Arc<Block> {
         let (world, genesis) = (self.fixture.world.clone(), &self.fixture.genesis[0]);
         let mut region = Region::restore(world, Arc::new(StandardRules), REGION, genesis).unwrap();
-        let inputs = Inputs { ticks: vec![TickInputs::default()], rejoins: Vec::new() };
+        let inputs =
+            Inputs { ticks: vec![TickInputs::default()], rejoins: Vec::new(), amending: None };
         Arc::new(Block { header: region.stage(leader, &inputs).unwrap().header, inputs })
     }
 
@@ -164,7 +165,12 @@ fn signatures_for_a_later_height_are_checked_while_their_sender_can_be_charged()
 
     let seals = (0..3).map(|seat| (Seat(seat), signed.seal.clone())).collect();
     let certificate = Certificate { round: Round(0), seals };
-    let polka = Message::Polka { height: Height(2), value: Hash::ZERO, certificate };
+    let polka = Message::Polka {
+        height: Height(2),
+        value: Hash::ZERO,
+        certificate,
+        edition: EditionId::FIRST,
+    };
     assert_eq!(victim.hear(LIAR, polka), Err(ProofError::BadSignature));
     let forged = Message::Vote(SignedVote { seat: Seat(1), ..signed });
     assert_eq!(victim.hear(LIAR, forged), Err(ProofError::BadSignature));
@@ -176,7 +182,7 @@ fn an_invalid_block_is_accused_at_once_and_neither_asked_about_nor_passed_on() {
     let batch = Batch::default();
     let batches = (1..2_000).map(|from| (RegionId(from), Hashed::new(batch.clone()))).collect();
     let tick = TickInputs { batches, ..TickInputs::default() };
-    let inputs = Inputs { ticks: vec![tick], rejoins: Vec::new() };
+    let inputs = Inputs { ticks: vec![tick], rejoins: Vec::new(), amending: None };
     let header = Header { height: Height(1), inputs: inputs.hash(), ..Header::default() };
     let (value, header) = (header.hash(), Hashed::new(header));
     let proposal = victim.lie(1, VoteKind::Proposal { polka: None }, value);

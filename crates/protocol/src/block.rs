@@ -47,6 +47,7 @@ pub struct Rejoin {
 pub struct Inputs {
     pub ticks: Vec<TickInputs>,
     pub rejoins: Vec<Rejoin>,
+    pub amending: Option<AmendingStep>,
 }
 
 /// A block as replicas see it.

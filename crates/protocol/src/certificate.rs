@@ -14,6 +14,9 @@ pub enum VoteKind {
     Precommit,
     /// "I executed this proposal, and its header is false."
     Accusation,
+    /// "I have caught up, and may vote as soon as the region adopts the edition that seats me." It
+    /// names that edition, and no height or block.
+    Ready,
 }
 
 /// A replica's statement about a block. Proposals and accusations share the format of prevotes and
@@ -43,8 +46,9 @@ impl Vote {
             (self.kind, other.kind),
             (Proposal { .. }, Proposal { .. }) | (Prevote, Prevote) | (Precommit, Precommit)
         );
-        same_step
-            && (self.region, self.height, self.round) == (other.region, other.height, other.round)
+        // In another edition the seat may be another server's.
+        let place = |vote: &Vote| (vote.edition, vote.region, vote.height, vote.round);
+        same_step && place(self) == place(other)
     }
 }
 

@@ -79,6 +79,8 @@ pub struct Limits {
     pub mempool_bytes: u32,
     /// The memory that one member's messages for later heights may take in one replica.
     pub early_bytes: u32,
+    /// How long a region waits for a newcomer to catch up, before it hands over the seat all the same.
+    pub newcomer_ticks: u32,
     /// The most times faster than real time that a schedule may be.
     pub speed_max: u16,
     /// When ticks have been due for this long and no region has committed one, the servers stop
@@ -107,6 +109,7 @@ impl Default for Limits {
             leader_credit_ms: 30,
             mempool_bytes: 2 << 20,
             early_bytes: 512 << 10,
+            newcomer_ticks: 6_000,
             speed_max: 10,
             outage_s: 60,
         }

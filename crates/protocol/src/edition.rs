@@ -2,7 +2,12 @@
 //!
 //! Every lookup of a member goes through an [`Edition`]. Headers and votes name theirs by number.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod amending;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use crate::{keys::CheckingKey, *};
 
@@ -14,9 +19,14 @@ pub enum Party {
 }
 
 /// Who runs one region.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Roster {
     servers: Vec<ServerId>,
+    /// The edition that last changed these seats, and who had them until then.
+    since: EditionId,
+    former: Vec<ServerId>,
+    /// A commit by the former servers, if they were not the charter's. It closes all before them.
+    closing: Option<Arc<Commit>>,
     first_leader: Seat,
     steward: AgencyId,
 }
@@ -26,32 +36,42 @@ pub(crate) type Keys = (BTreeMap<PublicKey, Party>, BTreeMap<Party, CheckingKey>
 
 /// The members of a world. A method that returns no `Option` panics on an id that is not this
 /// edition's, so check any id from a peer first.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Edition {
     id: EditionId,
+    hash: Hash,
+    enacted: Option<Arc<Enacted>>,
     format: Format,
     agencies: Vec<Agency>,
     servers: Vec<Server>,
-    /// By region.
-    rosters: Vec<Roster>,
+    /// By region. Editions share those that have not changed.
+    rosters: Vec<Arc<Roster>>,
+    /// The servers that have had a seat and have none now.
+    retired: BTreeSet<ServerId>,
     parties: BTreeMap<PublicKey, Party>,
     checking_keys: BTreeMap<Party, CheckingKey>,
 }
 
 impl Edition {
     /// The edition that a world begins with. The charter must have been checked.
-    pub(crate) fn first(charter: &Charter, (parties, checking_keys): Keys) -> Self {
+    pub(crate) fn first(charter: &Charter, world: Hash, (parties, checking_keys): Keys) -> Self {
         let roster = |plan: &RegionPlan| Roster {
             servers: plan.servers.clone(),
+            since: EditionId::FIRST,
+            former: Vec::new(),
+            closing: None,
             first_leader: plan.first_leader,
             steward: plan.steward,
         };
         Self {
             id: EditionId::FIRST,
+            hash: world,
+            enacted: None,
             format: charter.format,
             agencies: charter.agencies.clone(),
             servers: charter.servers.clone(),
-            rosters: charter.regions.iter().map(roster).collect(),
+            rosters: charter.regions.iter().map(roster).map(Arc::new).collect(),
+            retired: BTreeSet::new(),
             parties,
             checking_keys,
         }
@@ -59,6 +79,16 @@ impl Edition {
 
     pub fn id(&self) -> EditionId {
         self.id
+    }
+
+    /// The hash of the amendment that made it, or the world's id.
+    pub fn hash(&self) -> Hash {
+        self.hash
+    }
+
+    /// The amendment that made it. The first edition has none.
+    pub fn enacted(&self) -> Option<&Arc<Enacted>> {
+        self.enacted.as_ref()
     }
 
     pub fn format(&self) -> Format {
@@ -91,6 +121,15 @@ impl Edition {
         (0..self.servers.len() as u16).map(ServerId)
     }
 
+    /// All but those that have lost their last seat, whose keys are retired.
+    pub fn active_servers(&self) -> impl Iterator<Item = ServerId> {
+        self.server_ids().filter(|server| !self.is_retired(*server))
+    }
+
+    pub fn is_retired(&self, server: ServerId) -> bool {
+        self.retired.contains(&server)
+    }
+
     pub fn server(&self, server: ServerId) -> &Server {
         &self.servers[server.index()]
     }
@@ -102,6 +141,29 @@ impl Edition {
     /// A region's 3f+1 servers, by seat.
     pub fn group(&self, region: RegionId) -> &[ServerId] {
         &self.rosters[region.index()].servers
+    }
+
+    /// The region's servers until its seats were last changed. It is empty if they never were.
+    pub fn former_group(&self, region: RegionId) -> &[ServerId] {
+        self.rosters.get(region.index()).map_or(&[], |roster| &roster.former)
+    }
+
+    /// The first edition in which the region had the servers that it has in this one.
+    pub fn roster_since(&self, region: RegionId) -> EditionId {
+        self.rosters[region.index()].since
+    }
+
+    pub(crate) fn closing(&self, region: RegionId) -> Option<&Arc<Commit>> {
+        self.rosters.get(region.index())?.closing.as_ref()
+    }
+
+    /// The servers that have a seat. The others are retired, or have yet to be given one.
+    pub fn seated_servers(&self) -> BTreeSet<ServerId> {
+        self.groups().flatten().copied().collect()
+    }
+
+    pub fn seated_agencies(&self) -> BTreeSet<AgencyId> {
+        self.seated_servers().into_iter().map(|server| self.agency_of(server)).collect()
     }
 
     /// Every region's group, in order of region.

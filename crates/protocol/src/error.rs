@@ -16,6 +16,8 @@ pub enum ProofError {
     Stranger,
     #[error("it names edition {0} of the world, which is not known here")]
     UnknownEdition(EditionId),
+    #[error("its signers have been replaced since")]
+    Retired,
     #[error("a signature is false")]
     BadSignature,
     #[error("{got} signers where {needed} are needed")]

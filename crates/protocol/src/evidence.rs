@@ -34,6 +34,10 @@ impl Evidence {
     }
 
     /// Checks the proof, and names the servers that it convicts.
+    ///
+    /// A false block or a fork counts only until its region's seats are changed, and is then
+    /// [`ProofError::Retired`]. One retired key and f liars could otherwise frame an honest proposer,
+    /// or forge a rival to an old header and so freeze the region's borders.
     pub fn verify(&self, verifier: &mut Verifier) -> Result<Vec<ServerId>, ProofError> {
         let holds = |condition: bool| condition.then_some(()).ok_or(ProofError::WrongContent);
         let (vote, seats) = match self {
@@ -46,13 +50,15 @@ impl Evidence {
             Self::FalseBlock { proposal, accusers } => {
                 holds(matches!(proposal.vote.kind, VoteKind::Proposal { .. }))?;
                 verifier.vote(proposal)?;
+                verifier.require_newest(proposal.vote.region, proposal.vote.edition)?;
                 let accusation = Vote { kind: VoteKind::Accusation, ..proposal.vote };
                 verifier.seals(&accusation, accusers, verifier.world().f() + 1)?;
                 (proposal.vote, vec![proposal.seat])
             }
             Self::Fork([a, b]) => {
                 holds(a.header.rivals(&b.header))?;
-                verifier.commit(a).and(verifier.commit(b))?;
+                verifier.certificate(a).and(verifier.certificate(b))?;
+                verifier.require_newest(a.header.region, a.header.edition.min(b.header.edition))?;
                 // Seats are convicted only if both certificates are from one round, since an honest
                 // seat may precommit different blocks in different rounds. Otherwise the fork is
                 // proven, but these two certificates do not say who caused it.

@@ -29,6 +29,7 @@ pub enum Domain {
     Schedule,
     ScheduleSigned,
     ClockState,
+    Amendment,
 }
 
 impl Domain {

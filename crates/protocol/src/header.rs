@@ -24,9 +24,19 @@ pub struct Header {
     pub streams: Hash,
     /// The newest checkpoint that the group vouches for.
     pub checkpoint: CheckpointId,
+    pub amending: Amending,
 }
 
 impl Header {
+    /// The edition of the next block.
+    pub fn next_edition(&self) -> EditionId {
+        if matches!(self.amending, Amending::Adopts(_)) {
+            self.edition.next()
+        } else {
+            self.edition
+        }
+    }
+
     /// Whether the two headers cannot be on one chain: they differ, yet share a height or a tick.
     pub fn rivals(&self, other: &Header) -> bool {
         let share_a_tick = self.first_tick <= other.last_tick && other.first_tick <= self.last_tick;

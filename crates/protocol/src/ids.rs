@@ -103,12 +103,16 @@ number!(
     Format(u16)
 );
 
-index!(RegionId, ServerId, AgencyId, Seat);
+index!(EditionId, RegionId, ServerId, AgencyId, Seat);
 counter!(Tick, Height, Round);
 
 impl EditionId {
     /// The members that the charter lists.
     pub const FIRST: Self = Self(0);
+
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
 }
 
 impl Tick {

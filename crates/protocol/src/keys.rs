@@ -1,7 +1,7 @@
 //! Ed25519 under the ZIP-215 rules, by which every verifier agrees on every signature.
 //! `ed25519-zebra` makes and checks them all.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, str::FromStr, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -66,16 +66,16 @@ impl fmt::Debug for SecretKey {
 }
 
 /// A public key, decompressed once.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) enum CheckingKey {
-    Ed25519(Box<ed25519_zebra::VerificationKey>),
+    Ed25519(Arc<ed25519_zebra::VerificationKey>),
     #[cfg(feature = "testing")]
     StandIn(PublicKey),
 }
 
 impl CheckingKey {
     pub(crate) fn new(key: PublicKey) -> Option<Self> {
-        Some(Self::Ed25519(Box::new(key.0.try_into().ok()?)))
+        Some(Self::Ed25519(Arc::new(key.0.try_into().ok()?)))
     }
 
     pub(crate) fn accepts(&self, message: &[u8], signature: &Signature) -> bool {

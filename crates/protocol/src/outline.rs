@@ -9,6 +9,7 @@ use crate::*;
 pub struct Outline {
     pub ticks: Vec<TickOutline>,
     pub rejoins: Vec<Rejoin>,
+    pub amending: Option<AmendingStep>,
 }
 
 /// [`TickInputs`], with hashes in place of the batches and the commands.
@@ -30,7 +31,8 @@ impl Inputs {
             batches: tick.batches.iter().map(|(from, batch)| (*from, batch.hash())).collect(),
             commands: tick.commands.iter().map(Hashed::hash).collect(),
         });
-        Outline { ticks: ticks.collect(), rejoins: self.rejoins.clone() }
+        let (rejoins, amending) = (self.rejoins.clone(), self.amending.clone());
+        Outline { ticks: ticks.collect(), rejoins, amending }
     }
 
     /// The hash of the outline. It uses the inputs' own hashes, so their bytes are hashed only
@@ -67,7 +69,8 @@ impl Outline {
             batches: tick.batches.iter().map(|(from, _)| *from).zip(&mut batches).collect(),
             commands: commands.by_ref().take(tick.commands.len()).collect(),
         });
-        Inputs { ticks: ticks.collect(), rejoins: self.rejoins.clone() }
+        let (rejoins, amending) = (self.rejoins.clone(), self.amending.clone());
+        Inputs { ticks: ticks.collect(), rejoins, amending }
     }
 }
 

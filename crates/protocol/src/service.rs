@@ -62,6 +62,9 @@ pub enum Request {
     },
     /// Send the last `Clock` again.
     Clock,
+    Editions(Editions),
+    /// Send this to every replica of the clerk. Once it is enacted, they tell of a new edition.
+    Bill(Arc<Bill>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -104,6 +107,7 @@ pub enum Response {
     /// Each with the agency that left it. The server has not checked their signatures.
     Drafts(Vec<(AgencyId, Arc<SignedSchedule>)>),
     Summary(Summary),
+    Editions(Editions),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -148,6 +152,8 @@ pub struct ServerStatus {
 pub struct ReplicaStatus {
     pub region: RegionId,
     pub standing: Standing,
+    /// The edition that the region has adopted, as far as this replica has got.
+    pub edition: EditionId,
     pub height: Height,
     pub tick: Tick,
     pub leader: Seat,

@@ -112,8 +112,8 @@ impl Fixture {
     }
 
     pub fn sign(&self, seat: Seat, vote: Vote) -> SignedVote {
-        let server =
-            self.world.edition().server_at(vote.region, seat).expect("a seat of the region");
+        let edition = self.world.edition_named(vote.edition).unwrap_or(self.world.edition());
+        let server = edition.server_at(vote.region, seat).expect("a seat of the region");
         let mut seals =
             Seal::all(&self.server_keys[server.index()], self.world.id(), 1, &[vote.hash()]);
         SignedVote { vote, seat, seal: seals.remove(0) }
@@ -142,6 +142,55 @@ impl Fixture {
         Evidence::Equivocation([None, Some(Hash::ZERO)].map(|it| self.sign(seat, vote(it))).into())
     }
 
+    /// Adds a server of the leaver's agency, whose key comes from `seed`, and gives it the leaver's
+    /// seat in every region.
+    pub fn replacement(&mut self, leaver: ServerId, seed: u8) -> Amendment {
+        let (edition, key) = (self.world.edition(), SecretKey::from_seed([seed; 32]));
+        let (agency, server) =
+            (edition.agency_of(leaver), ServerId(edition.servers().len() as u16));
+        let added = Clause::AddServer { agency, key: key.public(), address: "127.0.0.1:1".into() };
+        let reseat = |region| {
+            Some(Clause::Reseat { region, seat: edition.seat_of(region, leaver)?, server })
+        };
+        self.server_keys.truncate(server.index());
+        self.server_keys.push(key);
+        Amendment::to(
+            edition,
+            [added].into_iter().chain(self.world.region_ids().filter_map(reseat)).collect(),
+        )
+    }
+
+    /// A bill that these agencies have signed. Its closings are at height 10.
+    pub fn bill(&self, amendment: Amendment, signers: &[u16]) -> Bill {
+        let seal = |n: &u16| {
+            (AgencyId(*n), amendment.seal(&self.world, &self.agency_keys[usize::from(*n)]))
+        };
+        let closing = |region| Arc::new(self.certify(Self::header(amendment.amends, region, 10)));
+        Bill {
+            seals: signers.iter().map(seal).collect(),
+            closings: amendment
+                .closings_needed(self.world.edition())
+                .into_iter()
+                .map(closing)
+                .collect(),
+            amendment: Hashed::new(amendment),
+        }
+    }
+
+    /// The bill with a block of the clerk's that enacts it.
+    pub fn enact(&self, bill: Bill) -> Arc<Enacted> {
+        let amending = Amending::Enacts(bill.amendment.hash());
+        let commit =
+            self.certify(Header { amending, ..Self::header(bill.amendment.amends, CLERK, 11) });
+        Arc::new(Enacted { bill: Arc::new(bill), commit: Arc::new(commit) })
+    }
+
+    /// Of a block with one tick, whose number is its height.
+    pub fn header(edition: EditionId, region: RegionId, height: u32) -> Header {
+        let (height, tick) = (Height(height), Tick(height));
+        Header { edition, region, height, first_tick: tick, last_tick: tick, ..Header::default() }
+    }
+
     /// Has the first 2f+1 seats precommit a header in round 0.
     pub fn certify(&self, header: Header) -> Commit {
         let certificate = Certificate { round: Round(0), seals: Vec::new() };
@@ -160,6 +209,7 @@ pub fn replica_status(tick: u32, held: u64) -> ReplicaStatus {
     ReplicaStatus {
         region: RegionId(0),
         standing: Standing::Voting,
+        edition: EditionId::FIRST,
         height: Height(tick),
         tick: Tick(tick),
         leader: Seat(1),

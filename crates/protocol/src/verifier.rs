@@ -1,5 +1,7 @@
 //! The one place where signatures and quorums are checked.
 
+mod closings;
+
 use std::{mem, ops::Deref, sync::Arc};
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -31,6 +33,9 @@ pub struct Verifier {
     older: FxHashSet<(Party, Stamp)>,
     highest: FxHashMap<Party, Stamp>,
     checks: u64,
+    /// For each region whose seats have changed, a commit by the newest roster that has made one.
+    closings: FxHashMap<RegionId, Arc<Commit>>,
+    closings_seen: u64,
 }
 
 impl Verifier {
@@ -39,8 +44,8 @@ impl Verifier {
     const GENERATION: usize = 1_792;
 
     pub fn new(world: Arc<World>) -> Self {
-        let (recent, older, highest) = Default::default();
-        Self { world, recent, older, highest, checks: 0 }
+        let (recent, older, highest, closings) = Default::default();
+        Self { world, recent, older, highest, checks: 0, closings, closings_seen: 0 }
     }
 
     pub fn world(&self) -> &Arc<World> {
@@ -94,7 +99,7 @@ impl Verifier {
         }
     }
 
-    fn seal(
+    pub(crate) fn seal(
         &mut self,
         edition: EditionId,
         signer: Party,
@@ -137,8 +142,15 @@ impl Verifier {
         })
     }
 
-    pub fn commit(&mut self, commit: &Commit) -> Result<(), ProofError> {
+    /// Checks only that a quorum of the roster that the commit names has signed it.
+    pub fn certificate(&mut self, commit: &Commit) -> Result<(), ProofError> {
         self.seals(&commit.vote(), &commit.certificate.seals, self.world.quorum())
+    }
+
+    /// Checks the certificate, and that its roster was not closed by then.
+    pub fn commit(&mut self, commit: &Commit) -> Result<(), ProofError> {
+        self.certificate(commit)?;
+        self.note_commit(commit)
     }
 
     pub fn block(&mut self, block: CertifiedBlock) -> Result<Verified<CertifiedBlock>, ProofError> {
@@ -162,6 +174,7 @@ impl Verifier {
             return Err(ProofError::WrongContent);
         }
         self.commit(&slice.commit)?;
+        self.require_open(&slice.commit.header)?;
         Ok(Verified(slice))
     }
 
@@ -177,6 +190,18 @@ impl Verifier {
     pub fn schedule(&mut self, signed: &SignedSchedule) -> Result<(), ScheduleError> {
         self.checks += signed.signatures.len().min(self.world.edition().agencies().len()) as u64;
         signed.check(&self.world)
+    }
+
+    /// See [`SignedSchedule::check_held`].
+    pub fn held_schedule(&mut self, signed: &SignedSchedule) -> Result<(), ScheduleError> {
+        self.schedule(signed).or_else(|why| match self.world.edition().id() {
+            EditionId::FIRST => Err(why),
+            newest => {
+                // Each edition's seats are gone through, which costs about as much as a signature.
+                self.checks += u64::from(newest.0);
+                signed.check_held(&self.world)
+            }
+        })
     }
 }
 

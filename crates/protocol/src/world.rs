@@ -1,10 +1,13 @@
 //! A charter that has been checked, in three parts. The [`World`] itself holds what never changes:
-//! the id, the map, f and the tick rate. Its [`Edition`] says who the members are, and its first
+//! the id, the map, f and the tick rate. Its [`Edition`]s say who the members are, and its first
 //! [`Schedule`] says when ticks are due until the agencies sign another.
 
 mod check;
 
-use std::sync::Arc;
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex},
+};
 
 use crate::*;
 
@@ -27,7 +30,11 @@ pub struct World {
     bounds: Rect,
     regions: Vec<MapRegion>,
     neighbours: Vec<Vec<RegionId>>,
-    edition: Edition,
+    /// Every edition that this copy knows, from the first. The list only grows, so all who share the
+    /// copy learn of an amendment together, and no reference to an edition goes stale.
+    editions: boxcar::Vec<Arc<Edition>>,
+    /// Held while an edition is added.
+    amending: Mutex<()>,
     assembled_unix_ms: u64,
     first_schedule: Arc<Schedule>,
 }
@@ -39,9 +46,11 @@ impl World {
         check::groups(&charter)?;
         let (bounds, neighbours) = check::tiling(&charter)?;
         let on_map = |plan: &RegionPlan| MapRegion { bounds: plan.bounds, genesis: plan.genesis };
+        let id = Hash::of(Domain::World, &charter);
         Ok(Self {
-            id: Hash::of(Domain::World, &charter),
-            edition: Edition::first(&charter, keys),
+            id,
+            editions: boxcar::vec![Arc::new(Edition::first(&charter, id, keys))],
+            amending: Mutex::default(),
             first_schedule: Arc::new(Schedule::of(&charter)),
             assembled_unix_ms: charter.assembled_unix_ms,
             name: charter.name,
@@ -58,10 +67,14 @@ impl World {
 
     /// A copy of the charter that the world was made from, for writing it down again.
     pub fn to_charter(&self) -> Charter {
-        let edition = &self.edition;
+        self.charter_with(self.first_edition())
+    }
+
+    /// A charter like this world's, but with the members of one of its editions.
+    pub fn charter_with(&self, edition: &Edition) -> Charter {
         let plan = |region| RegionPlan {
             bounds: self.region(region).bounds,
-            servers: edition.group(region).to_vec(),
+            servers: BTreeSet::from_iter(edition.group(region)).into_iter().copied().collect(),
             first_leader: edition.first_leader(region),
             steward: edition.steward(region),
             genesis: self.region(region).genesis,
@@ -82,14 +95,52 @@ impl World {
         }
     }
 
-    /// The members as they are now. To judge a header or a vote, use [`World::edition_named`].
+    /// The newest edition that is known here, which a region may not have adopted yet. To judge a
+    /// header or a vote, use [`World::edition_named`].
     pub fn edition(&self) -> &Edition {
-        &self.edition
+        &self.editions[self.editions.count() - 1]
+    }
+
+    /// The members that the charter lists.
+    pub fn first_edition(&self) -> &Edition {
+        &self.editions[0]
+    }
+
+    /// The amendments after this edition, in order.
+    pub fn amendments_after(&self, id: EditionId) -> impl Iterator<Item = &Arc<Enacted>> {
+        (id.index() + 1..self.editions.count()).filter_map(|n| self.editions[n].enacted())
+    }
+
+    /// A copy that knows what this one does, and learns of later amendments by itself.
+    pub fn detached(&self) -> Arc<Self> {
+        Arc::new(Self {
+            name: self.name.clone(),
+            regions: self.regions.clone(),
+            neighbours: self.neighbours.clone(),
+            editions: self.editions.clone(),
+            amending: Mutex::default(),
+            first_schedule: self.first_schedule.clone(),
+            ..*self
+        })
+    }
+
+    /// Does nothing if another user of this copy has just added it.
+    pub(crate) fn add_edition(&self, edition: Edition) -> Result<(), AmendmentError> {
+        let _held = self.amending.lock().expect("nothing panics while holding the lock");
+        match self.edition_named(edition.id()) {
+            None => _ = self.editions.push(Arc::new(edition)),
+            Some(known) if known.hash() == edition.hash() => {}
+            Some(_) => {
+                let (amends, newest) = (EditionId(edition.id().0 - 1), self.edition().id());
+                return Err(AmendmentError::Outdated { amends, newest });
+            }
+        }
+        Ok(())
     }
 
     /// `None` for an edition that this copy of the world does not know.
     pub fn edition_named(&self, id: EditionId) -> Option<&Edition> {
-        (id == self.edition.id()).then_some(&self.edition)
+        self.editions.get(id.index()).map(|edition| &**edition)
     }
 
     /// The charter's own schedule. The one in force may be newer, so ask a client or a server.
@@ -179,6 +230,7 @@ impl World {
 
     #[cfg(feature = "testing")]
     pub(crate) fn accept_stand_ins(&mut self) {
-        self.edition.accept_stand_ins();
+        let first = self.editions.get_mut(0).expect("a world has a first edition");
+        Arc::make_mut(first).accept_stand_ins();
     }
 }

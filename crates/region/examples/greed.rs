@@ -73,7 +73,9 @@ fn main() {
             log_bytes += 2 * commands.iter().map(Hashed::size).sum::<usize>();
             let ticks = vec![TickInputs { commands, ..TickInputs::default() }];
             let start = Instant::now();
-            let staged = region.stage(Seat(0), &Inputs { ticks, rejoins: Vec::new() }).unwrap();
+            let staged = region
+                .stage(Seat(0), &Inputs { ticks, rejoins: Vec::new(), amending: None })
+                .unwrap();
             log_bytes += staged.changes.len();
             checkpoint_bytes += region.commit().checkpoint.map_or(0, |it| it.encode().1.len());
             busy += start.elapsed().as_secs_f64();

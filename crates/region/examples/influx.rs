@@ -50,8 +50,10 @@ fn measure(quotas: Quotas, attribute_bytes: usize) {
             let inputs = Vec::from_iter(next.iter_mut().map(mem::take));
             for (region, tick) in regions.iter_mut().zip(inputs) {
                 let batches: usize = tick.batches.iter().map(|(_, batch)| batch.size()).sum();
-                let (inputs, start) =
-                    (Inputs { ticks: vec![tick], rejoins: Vec::new() }, Instant::now());
+                let (inputs, start) = (
+                    Inputs { ticks: vec![tick], rejoins: Vec::new(), amending: None },
+                    Instant::now(),
+                );
                 let staged = region.stage(Seat(0), &inputs).unwrap();
                 for (to, _, sent) in region.commit().sent {
                     next[to.index()].batches.extend(sent.into_iter().map(|it| (region.id(), it)));

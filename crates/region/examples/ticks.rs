@@ -65,7 +65,7 @@ impl Bench {
         let inputs: Vec<_> = self.inboxes.iter_mut().map(mem::take).collect();
         let mut times = Vec::with_capacity(inputs.len());
         for (region, tick) in self.regions.iter_mut().zip(inputs) {
-            let inputs = Inputs { ticks: vec![tick], rejoins: Vec::new() };
+            let inputs = Inputs { ticks: vec![tick], rejoins: Vec::new(), amending: None };
             let start = Instant::now();
             let staged = region.stage(Seat(0), &inputs).unwrap();
             let committed = region.commit();

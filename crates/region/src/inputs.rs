@@ -13,6 +13,8 @@ use crate::border::Borders;
 pub enum InvalidBlock {
     #[error("the block names edition {0}, which is not the one that the region has adopted")]
     WrongEdition(EditionId),
+    #[error("the block enacts or adopts an amendment out of turn")]
+    AmendmentOutOfTurn,
     #[error("a block holds from 1 to {BLOCK_TICKS_MAX} ticks, and ends before time does")]
     Ticks,
     #[error("the block's batches and commands take more than {BLOCK_INPUT_BYTES_MAX} bytes")]
@@ -54,6 +56,7 @@ pub(crate) struct Check<'a> {
     pub borders: &'a Borders,
     pub accounts: &'a [Account],
     pub tick: Tick,
+    pub amending: Amending,
 }
 
 impl Check<'_> {
@@ -67,6 +70,8 @@ impl Check<'_> {
         for seat in inputs.rejoins.iter().map(|rejoin| rejoin.seat).chain([leader]) {
             require(seat.index() < seats, InvalidBlock::NoSuchSeat(seat))?;
         }
+
+        inputs.amending.iter().try_for_each(|step| self.amending(step))?;
 
         let (mut forked, mut bytes, mut now) = (BTreeSet::new(), 0, self.tick);
         for tick in &inputs.ticks {
@@ -86,6 +91,22 @@ impl Check<'_> {
         }
         require(bytes <= BLOCK_INPUT_BYTES_MAX, InvalidBlock::TooLarge)?;
         self.command_budgets(inputs)
+    }
+
+    /// The clerk enacts one amendment to each edition, and every region adopts that one.
+    fn amending(&self, step: &AmendingStep) -> Result<(), InvalidBlock> {
+        let is_in_turn = match step {
+            AmendingStep::Enact(bill) => {
+                let Amendment { amends, follows, .. } = *bill.amendment;
+                (self.region, amends, follows) == (CLERK, self.edition.id(), self.edition.hash())
+                    && !self.amending.is_enacted()
+            }
+            AmendingStep::Adopt(hash) => {
+                let next = self.world.edition_named(self.edition.id().next());
+                next.is_some_and(|next| next.hash() == *hash && next.id() > self.edition.id())
+            }
+        };
+        require(is_in_turn, InvalidBlock::AmendmentOutOfTurn)
     }
 
     /// Checks that the block spends only what each agency had before it, which needs no execution.

@@ -76,7 +76,9 @@ impl Lending {
         region: RegionId,
         claims: &[((AgencyId, Claimant), u64)],
     ) -> Option<Self> {
-        let links = links(world, edition, region);
+        // Neighbours must agree on the tree, and they adopt amendments at different times. So the
+        // patches stay those of the charter, wherever their seats go.
+        let links = links(world, world.first_edition(), region);
         let is_sound = |&((agency, claimant), amount): &((AgencyId, Claimant), u64)| {
             edition.agencies().get(agency.index()).is_some_and(|agency| match claimant {
                 Claimant::Here(_) => (1..=agency.quotas.patch_bytes_per_s.into()).contains(&amount),

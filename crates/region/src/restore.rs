@@ -94,7 +94,7 @@ fn tip(world: &World, region: RegionId, checkpoint: &Checkpoint) -> Result<Tip, 
     }
     let Some(header) = header else {
         let (edition, checkpoint) = (EditionId::FIRST, world.region(region).genesis);
-        let leader = world.edition().first_leader(region);
+        let leader = world.first_edition().first_leader(region);
         return Ok(Tip {
             edition,
             height: Height(0),
@@ -102,11 +102,12 @@ fn tip(world: &World, region: RegionId, checkpoint: &Checkpoint) -> Result<Tip, 
             hash: Hash::ZERO,
             leader,
             checkpoint,
+            amending: Amending::No,
         });
     };
     let possible = (1..=header.last_tick.0).contains(&header.height.0)
         && header.leader.index() < world.group_size()
-        && world.edition_named(header.edition).is_some();
+        && world.edition_named(header.next_edition()).is_some();
     possible.then(|| Tip::after(header)).ok_or(RestoreError::Header)
 }
 

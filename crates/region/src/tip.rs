@@ -15,6 +15,7 @@ pub struct Tip {
     pub leader: Seat,
     /// The newest checkpoint that the group vouches for; genesis at first.
     pub checkpoint: CheckpointId,
+    pub amending: Amending,
 }
 
 impl Tip {
@@ -25,7 +26,8 @@ impl Tip {
     }
 
     pub(crate) fn after(header: &Hashed<Header>) -> Self {
-        let Header { edition, height, last_tick: tick, leader, checkpoint, .. } = **header;
-        Self { edition, height, tick, hash: header.hash(), leader, checkpoint }
+        let Header { height, last_tick: tick, leader, checkpoint, amending, .. } = **header;
+        let (edition, hash) = (header.next_edition(), header.hash());
+        Self { edition, height, tick, hash, leader, checkpoint, amending }
     }
 }

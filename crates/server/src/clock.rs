@@ -116,6 +116,10 @@ impl Clock {
         true
     }
 
+    pub fn regroup(&mut self, contacts: &BTreeSet<ServerId>) {
+        self.gossip.regroup(contacts);
+    }
+
     pub fn on_up(&mut self, server: ServerId) {
         self.gossip.on_up(server);
     }

@@ -26,11 +26,14 @@ pub(crate) fn class_of(Envelope { region, message }: &Envelope) -> Class {
     if matches!(message, Message::Head { commit: Some(it), .. } if it.header.region != *region) {
         return Class::Bulk;
     }
+    if matches!(message, Message::Editions(baton_protocol::Editions::Here(_))) {
+        return Class::Bulk;
+    }
     match MessageKind::from(message) {
-        Vote | Outline | Polka | Rejoin | Head => Class::Votes,
+        Vote | Outline | Polka | Rejoin | Head | Editions => Class::Votes,
         Want | RetransmitRequest | Fetch | FetchChunk | FetchPast => Class::Votes,
         Block | Wanted | StreamSlice | Commands | Evidence | Fetched | Chunk | Past => Class::Bulk,
-        Clock => Class::Bulk,
+        Clock | Bill => Class::Bulk,
         // They measure how long inputs wait.
         Probe | Echo => Class::Bulk,
     }
@@ -104,7 +107,9 @@ fn bytes_max(kind: MessageKind) -> usize {
     match kind {
         Vote | Polka | Head | Rejoin | RetransmitRequest | Evidence | Fetch | FetchChunk
         | FetchPast | Probe | Echo | Clock => SMALL,
-        Outline | Want => SMALL + BLOCK_INPUTS_MAX * size_of::<(RegionId, Hash)>(),
+        Want => SMALL + BLOCK_INPUTS_MAX * size_of::<(RegionId, Hash)>(),
+        Outline => bytes_max(Want) + BILL_BYTES_MAX,
+        Bill | Editions => SMALL + BILL_BYTES_MAX,
         Commands | Wanted => SMALL + COMMANDS_BYTES_MAX,
         // These may be long, because nearly all of each stays undecoded until a certificate has
         // vouched for it.

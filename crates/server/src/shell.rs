@@ -9,17 +9,17 @@ use std::{
     thread,
 };
 
-use baton_protocol::{LinkEvent, Moment, Now, Outlet, Party, ServerId};
+use baton_protocol::{EditionId, LinkEvent, Moment, Now, Outlet, Party, ServerId};
 use baton_transport::{Endpoint, now};
 
 use crate::{
     Job, ServerError,
-    tuning::{PIECE_REST, SLOW},
+    tuning::{PEERS_CHECKED_EVERY, PIECE_REST, SLOW},
 };
 
 /// A server's state machine, as its shell sees it.
 pub trait Machine {
-    /// The servers to stay connected to.
+    /// The servers to stay connected to. They change only in a world that has been amended.
     fn peers(&self) -> Vec<ServerId>;
 
     fn handle(&mut self, now: Now, event: LinkEvent, out: &mut dyn Outlet);
@@ -32,6 +32,9 @@ pub trait Machine {
 }
 
 /// Runs a machine until `stop` is set. Stopping needs no ceremony: what was promised is on disk.
+///
+/// The machine and the endpoint must share one copy of the world, so as to learn of amendments
+/// together.
 ///
 /// It lets go of the disk before it closes the port, so whoever finds the port free can start again.
 pub fn serve(
@@ -78,6 +81,7 @@ fn run(
     stop: &AtomicBool,
 ) -> Result<(), ServerError> {
     connect(&machine, endpoint);
+    let mut connected = (EditionId::FIRST, Moment(0));
     let (mut events, mut next_step) = (Vec::new(), now().steady);
     while !stop.load(Ordering::Relaxed) {
         let due = next_step;
@@ -88,6 +92,11 @@ fn run(
         // The jobs go first, so that the log is synced while the frames are sent.
         iter::from_fn(|| machine.take_job()).for_each(&hand_over);
         endpoint.flush();
+        let edition = endpoint.world().edition().id();
+        if edition != connected.0 || (edition > EditionId::FIRST && arrived.steady > connected.1) {
+            connect(&machine, endpoint);
+            connected = (edition, arrived.steady + PEERS_CHECKED_EVERY);
+        }
         let done = now().steady;
         // `overslept` is how long after its alarm the operating system woke us.
         let (took, overslept) = (done - arrived.steady, arrived.steady - due);
@@ -100,11 +109,10 @@ fn run(
 
 fn connect(machine: &impl Machine, endpoint: &mut Endpoint) {
     let Party::Server(me) = endpoint.me() else { return };
-    let mates = endpoint.world().edition().mates_of(me);
-    for peer in machine.peers() {
+    let (mates, peers) = (endpoint.world().edition().mates_of(me), machine.peers());
+    endpoint.disconnect_all_but(&peers);
+    for peer in peers {
         endpoint.keep_connected(peer);
-        if !mates.contains(&peer) {
-            endpoint.make_passive(peer);
-        }
+        endpoint.set_passive(peer, !mates.contains(&peer));
     }
 }

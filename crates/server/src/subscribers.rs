@@ -134,6 +134,17 @@ impl Subscribers {
         self.behind.remove(&(link, region));
     }
 
+    /// Ends every subscription to a region that the server no longer hosts.
+    pub fn dismiss(&mut self, region: RegionId, out: &mut dyn Outlet) {
+        let level = self.level.remove(&region).unwrap_or_default().into_keys();
+        let behind = self.behind.extract_if(.., |(_, of), _| *of == region);
+        let why = Unavailable::NotHosted;
+        let frame = encode(&Response::Unavailable { region, topic: Topic::Blocks, why });
+        for link in level.chain(behind.map(|((link, _), _)| link)) {
+            self.sender.send_plain(link, &frame, out);
+        }
+    }
+
     pub fn forget(&mut self, link: Link) {
         self.sender.forget(link);
         self.level.values_mut().for_each(|level| _ = level.remove(&link));

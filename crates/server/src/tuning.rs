@@ -109,3 +109,6 @@ pub mod backfill {
     pub const REST: Duration = ms(250);
     const _: () = assert!(FRAME_BYTES_FULL + BYTES + BLOCK_BYTES_MAX < PEER_FRAME_BYTES_MAX);
 }
+
+/// In a world that has been amended, the link to a server that has left is closed within this time.
+pub(crate) const PEERS_CHECKED_EVERY: Duration = Duration::from_secs(1);

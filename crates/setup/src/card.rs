@@ -144,16 +144,15 @@ impl Card {
         Ok(())
     }
 
-    /// Whether the world has this agency exactly as the card says: no server more, and none less.
+    /// Whether the world began with this agency exactly as the card says: no server more, and none less.
     pub fn check_against(&self, world: &World) -> Result<(), &'static str> {
-        let agency = world
-            .edition()
-            .agency_named(&self.name)
-            .ok_or("the world has no agency of this name")?;
-        if world.edition().agency(agency).key != self.key {
+        let edition = world.first_edition();
+        let agency =
+            edition.agency_named(&self.name).ok_or("the world has no agency of this name")?;
+        if edition.agency(agency).key != self.key {
             return Err("the world gives this agency another key");
         }
-        let theirs = world.edition().servers().iter().filter(|server| server.agency == agency);
+        let theirs = edition.servers().iter().filter(|server| server.agency == agency);
         if !theirs.clone().map(|s| s.key).eq(self.servers.iter().map(|s| s.key)) {
             return Err("the world gives this agency other servers");
         }

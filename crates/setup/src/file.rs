@@ -62,3 +62,11 @@ pub(crate) fn create(path: &Path, readers: Readers, bytes: &[u8]) -> Result<File
 pub(crate) fn create_synced(path: &Path, readers: Readers, text: &str) -> Result<(), FileError> {
     create(path, readers, text.as_bytes())?.sync_all().map_err(|error| FileError::new(path, error))
 }
+
+/// Writes a public file so that a reader finds all of it or none, in place of any that is there.
+pub(crate) fn replace(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
+    let unfinished = path.with_extension(format!("unfinished-{}", std::process::id()));
+    let file = create(&unfinished, Readers::Anyone, bytes)?;
+    let renamed = file.sync_all().and_then(|()| fs::rename(&unfinished, path));
+    renamed.map_err(|error| FileError::new(path, error))
+}

@@ -3,6 +3,7 @@
 //! ```text
 //! world.toml                  public
 //! genesis/12.bin              public: region 12's first state; an empty region needs none
+//! amendments/3.bin            public: the third amendment, with the proof that it was enacted
 //! fire.card.toml              public: the agency's card
 //! fire.load                   public: the entities that the agency starts with, signed
 //! keys/fire.key               private: the agency's key
@@ -20,6 +21,7 @@ use std::{
     fs,
     io::{self, ErrorKind},
     path::PathBuf,
+    sync::Arc,
 };
 
 use baton_protocol::*;
@@ -133,6 +135,42 @@ impl WorldFolder {
         write_world(&self.world_file(), world)
     }
 
+    fn amendment_file(&self, edition: EditionId) -> PathBuf {
+        self.root.join(format!("amendments/{edition}.bin"))
+    }
+
+    /// Checks the amendments that are here, and adds them to the world.
+    pub fn read_amendments(&self, world: &Arc<World>) -> Result<(), FileError> {
+        let mut verifier = Verifier::new(world.clone());
+        loop {
+            let number = world.edition().id().next();
+            let path = self.amendment_file(number);
+            let bytes = match fs::read(&path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+                other => other.map_err(|error| FileError::new(&path, error))?,
+            };
+            let enacted = decode::<Arc<Enacted>>(&bytes).ok();
+            let enacted = enacted.filter(|it| it.bill.amendment.number() == number);
+            let problem = format!(
+                "is not amendment {number}: delete it, and `baton amend status` fetches it"
+            );
+            verifier
+                .learn(enacted.ok_or_else(|| FileError::new(&path, problem))?)
+                .map_err(|why| FileError::new(&path, why))?;
+        }
+    }
+
+    /// Keeps the world's amendments that are not here yet.
+    pub fn write_amendments(&self, world: &World) -> Result<(), FileError> {
+        for enacted in world.amendments_after(EditionId::FIRST) {
+            let path = self.amendment_file(enacted.bill.amendment.number());
+            if !path.exists() {
+                file::replace(&path, &encode(enacted))?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn read_key(&self, world: &World, party: Party) -> Result<SecretKey, FileError> {
         let path = self.key_file(world, party);
         let key = read_key(&path)?;
@@ -152,10 +190,10 @@ impl WorldFolder {
         agencies.filter(|agency| self.key_file(world, Party::Agency(*agency)).exists()).collect()
     }
 
-    /// The servers whose keys are here.
+    /// The servers whose keys are here, but for those that are retired.
     pub fn own_servers(&self, world: &World) -> Vec<ServerId> {
         let is_here = |server: &ServerId| self.key_file(world, Party::Server(*server)).exists();
-        world.edition().server_ids().filter(is_here).collect()
+        world.edition().active_servers().filter(is_here).collect()
     }
 
     /// The encoded checkpoint that the world file names.

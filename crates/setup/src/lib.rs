@@ -2,6 +2,7 @@
 //! file, keys, and the cards that agencies exchange.
 
 mod card;
+mod draft;
 mod file;
 mod folder;
 mod key_file;
@@ -13,11 +14,13 @@ mod population;
 mod ports;
 mod projection;
 mod quotas;
+mod seating;
 mod times;
 mod toml_file;
 mod world_file;
 
 pub use card::*;
+pub use draft::*;
 pub use file::FileError;
 pub use folder::*;
 pub use key_file::*;
@@ -29,6 +32,7 @@ pub use population::*;
 pub use ports::*;
 pub use projection::*;
 pub use quotas::*;
+pub use seating::*;
 pub use times::*;
 pub use toml_file::*;
 pub use world_file::*;

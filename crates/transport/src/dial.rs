@@ -48,6 +48,13 @@ impl Dial {
         }
     }
 
+    /// Dials this name from the next attempt on.
+    pub fn move_to(&mut self, name: &str) {
+        if self.name != name {
+            *self = Self { attempt: self.attempt, reported: self.reported, ..Self::new(name) };
+        }
+    }
+
     /// The address to dial now. While the name is being looked up, it returns `None` and puts the
     /// attempt off.
     pub fn next_address(&mut self, now: Moment) -> io::Result<Option<SocketAddr>> {

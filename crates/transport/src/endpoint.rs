@@ -207,14 +207,29 @@ impl Endpoint {
         self.peers[agency.index()].insert(server);
         if !matches!(self.me, Party::Server(me) if me >= server) {
             let address = &self.world.edition().server(server).address;
-            self.dials.entry(server).or_insert_with(|| Dial::new(address));
+            self.dials.entry(server).or_insert_with(|| Dial::new(address)).move_to(address);
             self.next_dial = Moment(0);
         }
     }
 
-    /// From its next connection on, what this server sends may wait a few milliseconds to be read.
-    pub fn make_passive(&mut self, server: ServerId) {
-        self.passive.servers.insert(server);
+    /// Closes the links to all other servers, and neither dials nor accepts them again.
+    pub fn disconnect_all_but(&mut self, kept: &[ServerId]) {
+        let gone =
+            self.peers.iter_mut().flat_map(|peers| peers.extract_if(.., |it| !kept.contains(it)));
+        for server in Vec::from_iter(gone) {
+            self.dials.remove(&server);
+            self.close(Link::Server(server));
+        }
+    }
+
+    /// From its next connection on, what a passive server sends may wait a few milliseconds to be
+    /// read. A link that ceases to be passive is made afresh, since votes will come on it.
+    pub fn set_passive(&mut self, server: ServerId, is_passive: bool) {
+        if is_passive {
+            self.passive.servers.insert(server);
+        } else if self.passive.servers.remove(&server) {
+            self.close(Link::Server(server));
+        }
     }
 
     /// Flushes, and then waits until there are events to append, the deadline has passed, a full

@@ -2,8 +2,8 @@
 
 use std::{fs, path::Path, sync::LazyLock};
 
-use baton_drill::{Draft, scenario::Scenario};
-use baton_protocol::{AgencyId, Point, Tick};
+use baton_drill::scenario::Scenario;
+use baton_protocol::{AgencyId, Amendment, Point, SecretKey, ServerId, Tick};
 use baton_setup::*;
 use tempfile::TempDir;
 
@@ -24,7 +24,7 @@ pub fn world_seeds() -> Seeds {
     vec![WorldText(&TOWN.world).to_string().into()]
 }
 
-/// A card, a key, a load, a layer of entities, or a table of where people live.
+/// A card, a key, a draft, a load, a layer of entities, or a table of where people live.
 pub fn small_files(data: &[u8]) {
     let path = SCRATCH.path().join("file");
     if !path.exists() {
@@ -35,6 +35,11 @@ pub fn small_files(data: &[u8]) {
     read_key(&path).ok();
     if let Ok(card) = Card::read(&path) {
         card.check_against(&TOWN.world).ok();
+    }
+    if let Ok(mut draft) = Draft::read(&path) {
+        draft.keep_true_seals(&TOWN.world);
+        draft.amendment.check_signers(&TOWN.world, &draft.seals.keys().copied().collect()).ok();
+        draft.amendment.outcome(&TOWN.world).ok();
     }
     SignedLoad::read(&path, &TOWN.world).ok();
     let mut importer = Importer::new(&TOWN.world, AgencyId(0));
@@ -57,7 +62,11 @@ pub fn small_seeds() -> Seeds {
     let load_file = folder.path().join("load");
     let load = SignedLoad::sign(&TOWN.world, AgencyId(0), &TOWN.agency_keys[0], Vec::new());
     load.write(&load_file).unwrap();
+    let newcomer = (ServerId(0), SecretKey::from_seed([77; 32]).public(), "a:1".into());
+    let (edition, draft_file) = (TOWN.world.edition(), folder.path().join("draft"));
+    Draft::new(Amendment::to(edition, replacing(edition, [newcomer]))).create(&draft_file).unwrap();
     vec![
+        fs::read(draft_file).unwrap(),
         fs::read(load_file).unwrap(),
         br#"{"features":[{"geometry":{"type":"LineString","coordinates":[[1e-5,1e-5],[2e-5,1e-5]]},
             "properties":{"kind":"fire","plan":"orbit","radius_m":2,"speed_mps":3,"depart_s":1}}]}"#
@@ -81,7 +90,7 @@ pub fn scenario(data: &[u8]) {
     let small = columns * rows <= 16
         && scenario.world.servers <= 16
         && crowds.chain(stampedes).sum::<f64>() < 500.0;
-    if small && let Ok((draft, _)) = Draft::new(scenario.clone(), |_| true) {
+    if small && let Ok((draft, _)) = baton_drill::Draft::new(scenario.clone(), |_| true) {
         draft.open(1_000_000, vec!["127.0.0.1:1".into(); scenario.world.servers.into()]).ok();
     }
 }

@@ -107,11 +107,16 @@ impl Keys {
             Message::Block { header, inputs } => {
                 *header = Hashed::new(Header { inputs: named(inputs), ..Header::clone(header) });
             }
-            Message::Polka { height, value, certificate: Certificate { round, seals } } => {
+            Message::Polka {
+                edition,
+                height,
+                value,
+                certificate: Certificate { round, seals },
+            } => {
                 let (height, round, value) = (*height, *round, Some(*value));
                 self.seals(
                     &Vote {
-                        edition: EditionId::FIRST,
+                        edition: *edition,
                         region,
                         height,
                         round,

@@ -239,7 +239,7 @@ fn rare_messages() -> Vec<Message> {
         batches: vec![(RegionId(1), crate::region::batch())],
         commands: vec![town::commands().commands],
     };
-    let inputs = Inputs { ticks: vec![tick], rejoins: Vec::new() };
+    let inputs = Inputs { ticks: vec![tick], ..Inputs::default() };
     vec![
         Message::StreamSlice(StreamSlice {
             commit: commit.clone(),
@@ -249,7 +249,12 @@ fn rare_messages() -> Vec<Message> {
             batches: vec![crate::region::batch().into()],
             rest: vec![Hash::ZERO],
         }),
-        Message::Polka { height, value: Hash::ZERO, certificate: certificate.clone() },
+        Message::Polka {
+            edition: EditionId::FIRST,
+            height,
+            value: Hash::ZERO,
+            certificate: certificate.clone(),
+        },
         Message::Vote(sign(proposal)),
         Message::Vote(sign(Vote { height, kind: VoteKind::Accusation, ..vote })),
         Message::Want(Want::Outline(Hash::ZERO)),

@@ -67,7 +67,7 @@ pub(crate) fn batch() -> Hashed<Batch> {
 fn story() -> Vec<Inputs> {
     let block = |first: TickInputs, quiet: usize| Inputs {
         ticks: [first].into_iter().chain(vec![TickInputs::default(); quiet]).collect(),
-        rejoins: Vec::new(),
+        ..Inputs::default()
     };
     vec![
         block(TickInputs { commands: vec![town::commands().commands], ..Default::default() }, 5),

@@ -7,6 +7,7 @@
 
 mod clients;
 mod clock;
+mod council;
 mod dice;
 mod director;
 mod disk;
@@ -22,6 +23,7 @@ mod sweep;
 mod tally;
 mod town;
 
+pub use council::FIRST_COUNCIL_SEED;
 pub use director::FIRST_CLOCK_SEED;
 pub use faults::Plot;
 pub use judge::Failure;

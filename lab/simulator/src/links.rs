@@ -18,6 +18,7 @@ use crate::{
     dice::{Dice, ms},
     faults::Plot,
     network::{Host, Hosts},
+    stage::Stage,
 };
 
 const FINITE_PERCENT: u32 = 40;
@@ -80,13 +81,13 @@ pub struct Links {
 
 impl Links {
     /// Links shrink only in a storm, and are whole again when it `heals`.
-    pub fn draw(mut dice: Dice, world: &World, plot: Plot, heals: Moment) -> Self {
+    pub fn draw(mut dice: Dice, stage: &Stage, plot: Plot, heals: Moment) -> Self {
         if !dice.percent(FINITE_PERCENT) {
             return Self::default();
         }
-        let count = world.edition().agencies().len();
+        let count = stage.world.edition().agencies().len();
         let rates = Vec::from_iter((0..count).map(|_| dice.scale(USUAL_BYTES_PER_S)));
-        let agencies = Vec::from_iter(world.edition().servers().iter().map(|it| it.agency));
+        let agencies = stage.hosts.clone();
         tracing::info!(?rates, ?agencies, "links");
         let throttles = if plot.is_stormy() { dice.roll(0..4) } else { 0 };
         let throttle = |_| {

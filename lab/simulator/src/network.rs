@@ -95,6 +95,7 @@ pub enum HostState {
 struct Lane {
     latency: Duration,
     wanted: bool,
+    refused: bool,
     /// The number of the connection, if there is one.
     connection: Option<u64>,
     /// When it last worked, or was last tried.
@@ -159,6 +160,24 @@ impl Network {
 
     pub fn keep_connected(&mut self, host: Host, server: ServerId) {
         self.lanes[host][server.index()].wanted = true;
+    }
+
+    /// From now on this server dials and accepts only these servers. Otherwise one end's wish is
+    /// enough, since the two are always of one mind in a world that is never amended.
+    pub fn keep_only(&mut self, now: Moment, host: Host, peers: &[ServerId]) {
+        for peer in 0..self.servers {
+            let wanted = peers.contains(&ServerId(peer as u16));
+            (self.lanes[host][peer].wanted, self.lanes[host][peer].refused) = (wanted, !wanted);
+            if !wanted {
+                self.close(now, host, peer);
+            }
+        }
+    }
+
+    /// Slips a frame into a connection, and returns whether there is one.
+    pub fn send_forged(&mut self, now: Moment, from: Host, to: Host, frame: Bytes) -> bool {
+        let is_up = self.lanes[from][to].connection.is_some() && !self.is_cut(now, from, to);
+        is_up.then(|| self.send_on(now, from, to, frame)).is_some()
     }
 
     /// What the others call `host` on a connection.
@@ -356,7 +375,9 @@ impl Network {
             }
             let running = self.host_states[a] == HostState::Running
                 && self.host_states[b] == HostState::Running;
-            let works = running && !self.is_cut(now, a, b) && !self.is_cut(now, b, a);
+            let is_refused = self.lanes[a][b].refused || self.lanes[b][a].refused;
+            let works =
+                running && !is_refused && !self.is_cut(now, a, b) && !self.is_cut(now, b, a);
             let Lane { connection, heard, down_reported, .. } = self.lanes[a][b];
             let silent = now - heard > SILENCE_MAX;
             match connection {

@@ -20,7 +20,14 @@ const PRELUDE_MS: u64 = 300;
 const ED25519_ONE_IN: u32 = 100;
 
 pub struct Stage {
+    /// With every amendment that any server has learnt of.
     pub world: Arc<World>,
+    /// The world as it began, which is all that the first servers and the clients are given.
+    pub charter: Arc<World>,
+    /// The agency of each server, those that a council may add included.
+    pub hosts: Vec<AgencyId>,
+    /// Whether its regions wait only a moment for a newcomer.
+    pub is_impatient: bool,
     pub server_keys: Vec<SecretKey>,
     pub agency_keys: Vec<SecretKey>,
     pub genesis: Vec<Checkpoint>,
@@ -36,7 +43,13 @@ pub struct Stage {
 
 impl Stage {
     /// For a fork, servers 0 to f sit together in region 0's group and in no other.
-    pub fn draw(dice: &mut Dice, plot: Plot, has_town: bool, is_directed: bool) -> Self {
+    pub fn draw(
+        dice: &mut Dice,
+        plot: Plot,
+        has_town: bool,
+        is_directed: bool,
+        spares: usize,
+    ) -> Self {
         let collusion = plot == Plot::Fork;
         let f: u8 = match dice.roll(0..100) {
             0..2 => 3,
@@ -63,8 +76,8 @@ impl Stage {
                 0 => (0..agencies).collect(),
                 _ => dice.shuffled(1..agencies),
             };
-            let spares = if collusion { agencies } else { servers };
-            let server_of = |agency: &u16| dice.pick((*agency..spares).step_by(agencies.into()));
+            let seatable = if collusion { agencies } else { servers };
+            let server_of = |agency: &u16| dice.pick((*agency..seatable).step_by(agencies.into()));
             let group: BTreeSet<_> = seated[..size.into()].iter().filter_map(server_of).collect();
             regions.push(RegionPlan {
                 bounds: *bounds,
@@ -110,6 +123,15 @@ impl Stage {
             charter.start_unix_ms = charter.start_unix_ms.filter(|_| dice.percent(70));
             charter.limits.outage_s = dice.among([5, 60]);
         }
+        let mut hosts = Vec::from_iter(charter.servers.iter().map(|server| server.agency));
+        for _ in 0..spares {
+            hosts.push(hosts[dice.roll(0..hosts.len())]);
+            server_keys.push(SecretKey::from_seed(dice.bytes()));
+        }
+        let is_impatient = spares > 0 && dice.percent(20);
+        if is_impatient {
+            charter.limits.newcomer_ticks = dice.scale(1..=40) as u32;
+        }
         let mut world = World::new(charter).expect("every drawn charter is sound");
         let uses_ed25519 = dice.roll(0..ED25519_ONE_IN) == 0;
         if !uses_ed25519 {
@@ -117,7 +139,10 @@ impl Stage {
             testing::use_stand_in_signatures(&mut world, keys);
         }
         Self {
+            charter: world.detached(),
             world: Arc::new(world),
+            hosts,
+            is_impatient,
             server_keys,
             agency_keys,
             genesis,

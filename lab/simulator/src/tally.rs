@@ -51,6 +51,10 @@ pub(crate) enum Seen {
     SchedulesSentLate,
     SchedulesUnsigned,
     Interruptions,
+    Amendments,
+    GroupsChangedAgain,
+    BlocksForgedByRetiredKeys,
+    ForksForgedByRetiredKeys,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

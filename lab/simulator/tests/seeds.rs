@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, thread};
 
-use baton_simulator::{FIRST_CLOCK_SEED, FIRST_TOWN_SEED, Plot, Summary, plot_of, simulate, sweep};
+use baton_simulator::{
+    FIRST_CLOCK_SEED, FIRST_COUNCIL_SEED, FIRST_TOWN_SEED, Plot, Summary, plot_of, simulate, sweep,
+};
 
 /// `journal/bugs.md` says what each found. Any change to the system or to the draws can steer a
 /// seed away from its bug, so these are a cheap second look, and no substitute for a long sweep.
@@ -144,6 +146,7 @@ const FORGERY_SEEDS: usize = 200;
 const SIEGE_SEEDS: usize = 80;
 /// For each of three plots.
 const TOWN_SEEDS: usize = 6;
+const COUNCIL_SEEDS: usize = 60;
 
 fn pass(seeds: impl IntoIterator<Item = u64>) -> Summary {
     let summary = sweep(seeds, thread::available_parallelism().unwrap(), |seed, failure| {
@@ -203,6 +206,17 @@ fn worlds_outlast_pauses_speeds_and_schedules_that_are_partial_late_or_in_confli
         ["RivalSchedules", "SchedulesSentToSome", "SchedulesSentLate", "SchedulesUnsigned"];
     for name in ["Pauses", "ChangesOfSpeed", "Interruptions"].into_iter().chain(schedules) {
         assert!(counts[&format!("seen.{name}")] > 0, "{name} never happened");
+    }
+}
+
+#[test]
+fn seats_change_hands_in_storms_and_retired_keys_forge_in_vain() {
+    let counts =
+        BTreeMap::from_iter(pass((FIRST_COUNCIL_SEED..).take(COUNCIL_SEEDS)).tally.counts());
+    let changes = ["seen.GroupsChangedAgain", "path.AmendmentAdopted", "path.SeatedUnready"];
+    let forgeries = ["seen.BlocksForgedByRetiredKeys", "seen.ForksForgedByRetiredKeys"];
+    for name in changes.into_iter().chain(forgeries) {
+        assert!(counts[name] > 0, "{name} never happened");
     }
 }
 

@@ -46,10 +46,10 @@ pub(super) struct MotionBudget {
 }
 
 /// The most claims that can share an agency's allowance with one of this region's: two for each
-/// region that has the same servers.
+/// region that the charter gives the same servers.
 pub(super) fn claims_max(world: &World, region: RegionId) -> u32 {
-    let crew = world.edition().group(region);
-    let groups = world.edition().groups();
+    let crew = world.first_edition().group(region);
+    let groups = world.first_edition().groups();
     2 * groups.filter(|group| group.iter().all(|server| crew.contains(server))).count() as u32
 }
 

@@ -117,7 +117,8 @@ impl Run {
         let now = self.regions[id.index()].tip().tick;
         let ticks = (1..=ticks).map(|step| self.inputs(id, now.plus(step))).collect();
         let region = &mut self.regions[id.index()];
-        let staged = region.stage(Seat(0), &Inputs { ticks, rejoins: Vec::new() }).unwrap();
+        let staged =
+            region.stage(Seat(0), &Inputs { ticks, rejoins: Vec::new(), amending: None }).unwrap();
         let committed = region.commit();
         let commit = Arc::new(self.fixture.certify((*staged.header).clone()));
         let block = CertifiedBlock { commit: commit.clone(), changes: staged.changes };

@@ -59,7 +59,8 @@ impl Branch {
         let genesis = Timeline::open(parent.clone(), &self.recording.folder)?.branch_at(tick)?;
         let entities = count_once(&genesis)?;
 
-        let mut charter = parent.to_charter();
+        // The timeline has read the recording's amendments up to that tick.
+        let mut charter = parent.charter_with(parent.edition());
         charter.parent = Some(Parent { world: parent.id(), tick });
         charter.start_unix_ms = None;
         charter.name = self.name.unwrap_or(charter.name);

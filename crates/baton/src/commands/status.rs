@@ -120,8 +120,7 @@ impl Status {
         let client = self.connection.open()?;
         let world = client.world();
         let asked = Instant::now();
-        let servers = Vec::from_iter(world.edition().server_ids());
-        let reports = client.status(&servers, self.connection.timeout).wait()?;
+        let reports = client.survey(self.connection.timeout)?;
         // The servers have told the client the time along with their reports.
         let time = client.time().earlier(&client.schedule(), asked.elapsed());
         let mut survey = Survey {

@@ -101,7 +101,7 @@ impl Surveyor {
 
     fn survey(&self) -> Vec<(ServerId, Option<Report>)> {
         let Some(client) = &self.0 else { return Vec::new() };
-        let servers = Vec::from_iter(client.world().edition().server_ids());
+        let servers = Vec::from_iter(client.world().edition().active_servers());
         client.status(&servers, SURVEY_TIME).wait().unwrap_or_default()
     }
 

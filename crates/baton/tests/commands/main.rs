@@ -1,6 +1,7 @@
 //! The `baton` binary, as its users meet it: real processes, files and sockets.
 
 mod agencies;
+mod amendments;
 mod bad_input;
 mod branches;
 mod clocks;

@@ -31,7 +31,11 @@ impl<'a> Servers<'a> {
     }
 
     pub fn serve(&mut self, server: u16) {
-        let line = format!("serve {} --metrics 127.0.0.1:0 --log-json", key(server));
+        self.serve_with(server, &key(server));
+    }
+
+    pub fn serve_with(&mut self, server: u16, key: &str) {
+        let line = format!("serve {key} --metrics 127.0.0.1:0 --log-json");
         let mut process = self.shell.start_logged(&line, &format!("server-{server}.log"));
         assert!(process.line().contains("is listening"));
         let address = process.line().split('/').nth(2).unwrap().to_owned();

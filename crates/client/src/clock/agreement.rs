@@ -88,7 +88,7 @@ impl Agreement {
         if let Some(signed) = &state.schedule
             && !self.claims.values().any(is_checked)
         {
-            signed.check(&self.world)?;
+            signed.check_held(&self.world)?;
         }
         self.note(server, state);
         Ok(())

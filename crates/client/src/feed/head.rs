@@ -189,7 +189,8 @@ impl HeadSubscription {
         servers: &mut Servers,
         allowed: impl Fn(ServerId) -> bool,
     ) -> Moment {
-        self.drop_where(servers, |server, servers| servers.is_lost(now, server));
+        let region = self.region;
+        self.drop_where(servers, |server, servers| !servers.may_serve(now, region, server));
         let is_late = now.steady >= self.late_at(now, servers.schedule());
         let distrusts = |request: &HedgedRequest| {
             servers.suspected_at(request.source.server).is_some_and(|at| at > self.chosen_at)

@@ -119,7 +119,7 @@ impl Feed {
             return None;
         }
         if let Err(error) = servers.verifier().commit(commit) {
-            servers.shun(now, server, &error);
+            servers.refuse(now, server, error);
         } else if let Some(rival) = rival {
             self.has_forked = true;
             return Some(Evidence::Fork([rival.clone(), commit.clone()]));
@@ -212,9 +212,11 @@ impl Feed {
         why: Unavailable,
         servers: &mut Servers,
     ) -> Vec<(Owner, Tick)> {
-        if servers.world().edition().seat_of(self.region, server).is_none() {
+        let is_seated = |it| servers.world().edition().seat_of(self.region, it).is_some();
+        if !is_seated(server) {
             return Vec::new();
         }
+        self.excuses.retain(|excused, _| is_seated(*excused));
         let oldest = if let Unavailable::Trimmed { oldest } = why { oldest } else { Tick(0) };
         let excuse = self.excuses.entry(server).or_default();
         let rest = (2 * excuse.rest).clamp(REST_MIN, REST_MAX);
@@ -293,7 +295,7 @@ impl Feed {
         let is_spent = |back: &mut Back| {
             first.is_none_or(|(owner, _)| owner != back.owner)
                 || now.steady >= back.deadline
-                || servers.is_lost(now, back.source.server)
+                || !servers.may_serve(now, self.region, back.source.server)
         };
         if let Some(back) = self.back.take_if(is_spent) {
             back.source.close(servers);
@@ -340,12 +342,12 @@ fn verify(now: Now, server: ServerId, block: Delivery, servers: &mut Servers) ->
         Delivery::Block(block) => block,
         Delivery::Summary(summary) => {
             let verified = servers.verifier().summary(summary);
-            let summary = verified.inspect_err(|error| servers.shun(now, server, error)).ok()?;
+            let summary = verified.inspect_err(|error| servers.refuse(now, server, *error)).ok()?;
             return Some(Receipt::Summary(Arc::new(summary)));
         }
     };
     let verified = servers.verifier().block(block);
-    let certified = verified.inspect_err(|error| servers.shun(now, server, error)).ok()?;
+    let certified = verified.inspect_err(|error| servers.refuse(now, server, *error)).ok()?;
     let ticks = certified.ticks().inspect_err(|error| servers.shun(now, server, error)).ok()?;
     Some(Receipt::Block(Arc::new(VerifiedBlock { certified, ticks })))
 }

@@ -71,7 +71,7 @@ mod tests {
                 full_links: Default::default(),
             };
             let said = |server: ServerId| (server.index() < answering).then(|| report.clone());
-            let reports = world.edition().server_ids().map(|server| (server, said(server)));
+            let reports = world.edition().active_servers().map(|server| (server, said(server)));
             alarms.update(&world, &Vec::from_iter(reports)).concat()
         };
         assert_eq!(survey(3, None), "");

@@ -35,7 +35,7 @@ pub fn world(world: &World, agency: AgencyId, role: Role) -> api::World {
         f: world.f() as u32,
         bounds: Some(area(world, world.bounds())),
         agencies: world.edition().agencies().iter().map(|agency| agency.name.clone()).collect(),
-        servers: world.edition().server_ids().map(|id| server(world, id)).collect(),
+        servers: world.edition().active_servers().map(|id| server(world, id)).collect(),
         regions: world.region_ids().map(region).collect(),
     }
 }

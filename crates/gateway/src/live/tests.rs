@@ -76,7 +76,7 @@ fn play_in(fixture: Fixture, dice: &mut Dice) -> History {
                     inputs.batches.push((*from, batch));
                 }
             }
-            let inputs = Inputs { ticks: vec![inputs], rejoins: Vec::new() };
+            let inputs = Inputs { ticks: vec![inputs], rejoins: Vec::new(), amending: None };
             let staged = region.stage(Seat(0), &inputs).unwrap();
             for (to, _, batches) in region.commit().sent {
                 borders.entry((here, to)).or_default().extend(batches);

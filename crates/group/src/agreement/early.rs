@@ -99,9 +99,9 @@ fn bytes_of(queue: &VecDeque<Waiting>) -> usize {
 fn check(turn: &mut Turn, message: &Message) -> Result<(), ProofError> {
     match message {
         Message::Vote(signed) => turn.verifier.vote(signed),
-        Message::Polka { height, value, certificate: Certificate { round, seals } } => {
+        Message::Polka { edition, height, value, certificate: Certificate { round, seals } } => {
             let (region, kind) = (turn.me.region, VoteKind::Prevote);
-            let edition = turn.me.world.edition().id();
+            let edition = *edition;
             let vote =
                 Vote { edition, region, height: *height, round: *round, kind, value: Some(*value) };
             turn.verifier.seals(&vote, seals, turn.me.world.quorum())

@@ -13,7 +13,7 @@ use crate::{
 };
 
 pub(crate) struct VoteSet {
-    edition: EditionId,
+    pub edition: EditionId,
     region: RegionId,
     /// `f` members may be faulty, and `quorum` is 2f+1.
     f: usize,
@@ -64,6 +64,10 @@ impl VoteSet {
         turn: &mut Turn,
         signed: SignedVote,
     ) -> Result<Option<Evidence>, ProofError> {
+        // Its seat may be another server's in our edition.
+        if signed.vote.edition != self.edition {
+            return Ok(None);
+        }
         if self.in_slot_of(&signed).is_some() {
             return self.conflict(turn, signed);
         }
@@ -150,13 +154,16 @@ impl VoteSet {
     /// Keeps an outline if a proposal names it.
     pub fn add_outline(
         &mut self,
-        turn: &Turn,
+        turn: &mut Turn,
         proposed: Arc<BlockOutline>,
         arrived: Moment,
     ) -> Result<(), ProofError> {
         let value = proposed.header.hash();
         if self.proposer_of(value).is_some() && self.outline(value).is_none() {
             proposed.check(&turn.me.world)?;
+            if let Some(AmendingStep::Enact(bill)) = &proposed.outline.amending {
+                turn.verifier.bill(bill)?;
+            }
             self.outlines.push((proposed, arrived));
         }
         Ok(())

@@ -77,7 +77,7 @@ impl Voter {
             match vote.kind {
                 VoteKind::Prevote => self.give_up_on_proposal(turn, vote_set),
                 VoteKind::Precommit => self.expire(turn, vote_set, TimeoutKind::Prevote),
-                VoteKind::Proposal { .. } | VoteKind::Accusation => {}
+                VoteKind::Proposal { .. } | VoteKind::Accusation | VoteKind::Ready => {}
             }
         }
         self.asked.clear();
@@ -140,7 +140,7 @@ impl Voter {
             let kind = match held.vote.kind {
                 VoteKind::Prevote => VoteType::Prevote,
                 VoteKind::Precommit => VoteType::Precommit,
-                VoteKind::Proposal { .. } | VoteKind::Accusation => continue,
+                VoteKind::Proposal { .. } | VoteKind::Accusation | VoteKind::Ready => continue,
             };
             let value = held.vote.value.map_or(NilOrVal::Nil, NilOrVal::Val);
             let for_driver = DriverVote {

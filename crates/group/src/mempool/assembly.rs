@@ -73,6 +73,10 @@ impl Assembly {
         if !outline.forks().all(|forked| mempool.forks.contains_key(&forked)) {
             return None;
         }
+        if matches!(outline.amending, Some(AmendingStep::Adopt(hash)) if !mempool.amendments.may_adopt(hash))
+        {
+            return None;
+        }
         let inputs =
             outline.filled_with(mem::take(&mut self.batches), mem::take(&mut self.commands));
         self.taken.clear();

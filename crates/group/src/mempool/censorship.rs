@@ -27,6 +27,7 @@ impl Mempool {
             .chain(commands)
             .chain(forks)
             .chain(self.rejoins.wait())
+            .chain(self.amendments.wait())
             .for_each(|wait| *wait = Wait::Since(now));
     }
 
@@ -52,6 +53,7 @@ impl Mempool {
         let mut review = Review { probes, leader, cutoff, censored: false };
         let overdue = self.rejoins.review(turn, &mut review, &block.inputs);
         let mut forwards = Vec::from_iter(overdue.map(Message::Rejoin));
+        forwards.extend(self.amendments.review(turn, &mut review, &block.inputs));
         forwards.extend(self.overdue_forks(turn, &mut review, block));
         forwards.extend(self.overdue_batches(turn, &mut review, block, &room));
         forwards.extend(self.overdue_commands(turn, &mut review, block, &room));

@@ -49,6 +49,7 @@ impl Inbox {
         // the certificate. Most slices are of this kind.
         let slice =
             if from == turn.me.server { slice } else { turn.verifier.slice(slice)?.into_inner() };
+        turn.verifier.require_open(&slice.commit.header)?;
         let StreamSlice { commit, heads, start, batches, rest, .. } = slice;
         let (old, new) = batches.split_at(known as usize);
         // Ignore a certified slice that does not continue the stream that we hold. It comes from

@@ -8,18 +8,18 @@ use std::collections::BTreeMap;
 use baton_protocol::*;
 
 use super::wait::{Review, Wait};
-use crate::turn::Turn;
+use crate::{member::Role, turn::Turn};
 
 #[derive(Default)]
 pub(crate) struct Rejoins {
-    /// Each request under the seat that sent it, with the time when it first came.
-    waiting: BTreeMap<Seat, (Rejoin, Moment)>,
+    /// Each request under its sender, with the time when it first came.
+    waiting: BTreeMap<Role, (Rejoin, Moment)>,
     /// The one request that we will blame the leader for leaving out, until a block holds it.
     backed: Option<(Rejoin, Wait)>,
 }
 
 impl Rejoins {
-    pub fn add(&mut self, now: Moment, from: Seat, rejoin: Rejoin) {
+    pub fn add(&mut self, now: Moment, from: Role, rejoin: Rejoin) {
         if self.waiting.get(&from).is_none_or(|(held, _)| *held != rejoin) {
             self.waiting.insert(from, (rejoin, now));
         }
@@ -27,7 +27,7 @@ impl Rejoins {
 
     /// Whether the seat has itself asked to rejoin, which means that it may not vote yet.
     pub fn is_asking(&self, seat: Seat) -> bool {
-        self.waiting.get(&seat).is_some_and(|(rejoin, _)| rejoin.seat == seat)
+        self.waiting.get(&Role::Mate(seat)).is_some_and(|(rejoin, _)| rejoin.seat == seat)
     }
 
     pub fn waiting(&self) -> Vec<Rejoin> {
@@ -52,7 +52,7 @@ impl Rejoins {
     ) -> Option<Rejoin> {
         if self.backed.is_none() {
             let first_hand =
-                self.waiting.iter().filter(|(from, (rejoin, _))| rejoin.seat == **from);
+                self.waiting.iter().filter(|(from, (rejoin, _))| Some(rejoin.seat) == from.seat());
             let oldest = first_hand.map(|(_, held)| *held).min_by_key(|(_, since)| *since);
             self.backed = oldest.map(|(rejoin, since)| (rejoin, Wait::Since(since)));
         }

@@ -141,9 +141,9 @@ fn pack_message(to: &mut Packer, Envelope { region, message }: &Envelope) {
             let commands = commands.whole().expect(CHECKED).clone();
             SignedCommands { commands, seal: seal.clone() }.pack(to);
         }
-        Message::Polka { height, value, certificate } => {
+        Message::Polka { edition, height, value, certificate } => {
             to.small(POLKA);
-            let (edition, height, value) = (EditionId::FIRST, *height, Some(*value));
+            let (edition, height, value) = (*edition, *height, Some(*value));
             let (round, kind) = (certificate.round, VoteKind::Prevote);
             let prevote = Vote { edition, region: *region, height, round, kind, value };
             prevote.pack(to);
@@ -186,7 +186,12 @@ fn unpack_message(from: &mut Unpacker, tag: u64) -> Unpacked<Message> {
         POLKA => {
             let prevote = Vote::unpack(from)?;
             let (height, value) = (prevote.height, prevote.value.ok_or(UnpackError::Malformed)?);
-            Message::Polka { height, value, certificate: from.certificate(|_| prevote)? }
+            Message::Polka {
+                edition: prevote.edition,
+                height,
+                value,
+                certificate: from.certificate(|_| prevote)?,
+            }
         }
         BLOCK => Message::whole(&Block::unpack(from)?),
         FETCHED => {

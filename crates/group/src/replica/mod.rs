@@ -101,6 +101,7 @@ impl Replica {
         from: ServerId,
         message: Message,
     ) -> Result<(), ProofError> {
+        self.regroup(&context);
         let turn = &mut Turn::new(&self.me, self.timing, context);
         self.state.on_message(turn, from, message)
     }
@@ -123,12 +124,41 @@ impl Replica {
         }
     }
 
+    /// Offers a client's bill to the clerk's mempool.
+    pub fn on_bill(&mut self, context: Context, bill: Arc<Bill>) -> Result<(), ProofError> {
+        self.state.on_bill(&mut Turn::new(&self.me, self.timing, context), bill)
+    }
+
+    /// Brings our place in the group up to date with our chain, and with what the server knows.
+    fn regroup(&mut self, context: &Context) {
+        if self.me.world.edition().id() == EditionId::FIRST {
+            return;
+        }
+        let (adopted, mates) = (self.edition(), self.me.mates.clone());
+        if self.me.follow(adopted, context.verifier) {
+            self.state.catch_up.regroup(&self.me);
+        }
+        if let Some(running) = self.state.running.as_mut().filter(|_| mates != self.me.mates) {
+            running.regroup(context.now);
+        }
+        // So we never vote at or below a closing, where a forged past could have led us.
+        let closing = context.verifier.closing(self.me.region);
+        closing.into_iter().for_each(|closing| self.state.catch_up.on_proven(closing));
+    }
+
+    fn edition(&self) -> EditionId {
+        self.tip().map_or(EditionId::FIRST, |tip| tip.edition)
+    }
+
     /// Answers an [`Effect::Sign`](crate::Effect::Sign) or an
     /// [`Effect::SignAtOnce`](crate::Effect::SignAtOnce).
     pub fn on_sealed(&mut self, context: Context, vote: Vote, seal: Seal) {
         let turn = &mut Turn::new(&self.me, self.timing, context);
         self.state.logged_votes.on_sealed(&vote);
         let signed = SignedVote { vote, seat: self.me.seat, seal };
+        if vote.kind == VoteKind::Ready {
+            return turn.outbox.tell_group(Message::Vote(signed));
+        }
         let evidence = self
             .state
             .running
@@ -145,6 +175,7 @@ impl Replica {
 
     /// Does all that can be done now, and returns when to call again if nothing arrives.
     pub fn advance(&mut self, context: Context) -> Moment {
+        self.regroup(&context);
         let turn = &mut Turn::new(&self.me, self.timing, context);
         self.state.advance(turn);
         let tick = self.tip().map_or(Tick(0), |tip| tip.tick);
@@ -218,6 +249,7 @@ impl Replica {
         ReplicaStatus {
             region: self.me.region,
             standing: self.standing(),
+            edition: self.edition(),
             height: tip.map_or(Height(0), |tip| tip.height),
             tick: tip.map_or(Tick(0), |tip| tip.tick),
             leader: tip.map_or(Seat(0), |tip| tip.leader),

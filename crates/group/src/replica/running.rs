@@ -8,7 +8,7 @@ use crate::{
     agreement::LoggedVotes,
     chain::Chain,
     consensus::{Consensus, Parts},
-    effect::Effect,
+    effect::{Effect, Path},
     forks::Forks,
     mempool::Mempool,
     message::{Decided, Message, RetransmitRequest},
@@ -42,6 +42,7 @@ impl Running {
     pub fn advance(&mut self, turn: &mut Turn, logged_votes: Option<&mut LoggedVotes>) {
         let Self { chain, consensus, mempool, watch, .. } = self;
         assert_eq!(consensus.height(), chain.height().next(), "we vote on the next block");
+        mempool.amendments.advance(turn, chain.region().tip());
         consensus.advance(turn, &mut Parts { chain, mempool, watch }, logged_votes);
         watch.probes.advance(turn);
     }
@@ -55,11 +56,31 @@ impl Running {
     pub fn commit(&mut self, turn: &mut Turn, decided: &Decided) -> Option<Bytes> {
         let Self { chain, consensus, mempool, watch, relayer } = self;
         let Decided { commit, inputs } = decided;
+        if !Chain::can_judge(turn.me, &commit.header) {
+            return None;
+        }
         let (changes, committed) = chain.commit(decided)?;
         mempool.on_commit(chain.region(), inputs);
         let ended = consensus.end_height(turn, commit);
         if watch.on_commit(turn, commit, ended.leader) {
             mempool.begin_term(turn.now);
+        }
+        match &inputs.amending {
+            Some(AmendingStep::Enact(bill)) => {
+                let enacted = Enacted { bill: bill.clone(), commit: commit.clone() };
+                turn.outbox.emit(Effect::Enact(enacted.into()));
+            }
+            Some(AmendingStep::Adopt(_)) => turn.outbox.took(Path::AmendmentAdopted),
+            None => {}
+        }
+        // The first commit of a new roster tells those who have left that they may go.
+        if turn.verifier.would_close(&commit.header) {
+            let leavers = turn.verifier.open_servers(turn.me.region);
+            let leavers =
+                leavers.filter(|it| turn.me.world.edition().seat_of(turn.me.region, *it).is_none());
+            let head = Message::Head { commit: Some(commit.clone()), ask: false };
+            turn.outbox.send(leavers.collect(), turn.me.region, head);
+            turn.verifier.note_commit(commit).ok();
         }
         if let Some(capture) = committed.checkpoint {
             turn.outbox.emit(Effect::Capture(capture));
@@ -81,6 +102,16 @@ impl Running {
             turn.outbox.tell_group(Message::Head { commit: Some(commit.clone()), ask: true });
         }
         Some(changes)
+    }
+
+    /// Forgets what we held of those who have left the group. It would be held against the newcomers
+    /// in their seats.
+    pub fn regroup(&mut self, now: Moment) {
+        let leader_changes = self.watch.leader_changes;
+        self.watch = LeaderWatch::new(now, self.chain.height());
+        self.watch.leader_changes = leader_changes;
+        self.mempool.rejoins = Default::default();
+        self.mempool.begin_term(now);
     }
 
     pub fn on_slice(

@@ -36,7 +36,7 @@ impl<'a> Outbox<'a> {
     }
 
     pub fn tell_group(&mut self, message: Message) {
-        self.send(self.me.mates.clone(), self.me.region, message);
+        self.send(self.me.audience(), self.me.region, message);
     }
 
     pub fn tell_neighbours(&mut self, message: &Message) {

@@ -15,9 +15,16 @@ impl Packer<'_> {
         self.list(items, Self::plain);
     }
 
+    /// What nearly no block has.
+    fn rarities(&mut self, rejoins: &[Rejoin], amending: &Option<AmendingStep>) {
+        if self.flag(!rejoins.is_empty() || amending.is_some()) {
+            self.plain(&(rejoins, amending));
+        }
+    }
+
     /// A header with the outline of its inputs.
     pub fn outlined(&mut self, header: &Hashed<Header>, outline: &Outline) {
-        let Outline { ticks, rejoins } = outline;
+        let Outline { ticks, rejoins, amending } = outline;
         self.position_of(header);
         self.list(ticks, |to, TickOutline { forks, batches, commands }| {
             to.rare_list(forks);
@@ -27,13 +34,13 @@ impl Packer<'_> {
             });
             to.list(commands, Self::plain);
         });
-        self.rare_list(rejoins);
+        self.rarities(rejoins, amending);
         self.rest_of(header, Implied { inputs: Some(outline.hash()), ..Implied::default() });
     }
 
     /// A header with its inputs.
     pub fn filled(&mut self, header: &Hashed<Header>, inputs: &Inputs) {
-        let Inputs { ticks, rejoins } = inputs;
+        let Inputs { ticks, rejoins, amending } = inputs;
         self.position_of(header);
         self.list(ticks, |to, TickInputs { forks, batches, commands }| {
             to.rare_list(forks);
@@ -43,12 +50,19 @@ impl Packer<'_> {
             });
             commands.pack(to);
         });
-        self.rare_list(rejoins);
+        self.rarities(rejoins, amending);
         self.rest_of(header, Implied { inputs: Some(inputs.hash()), ..Implied::default() });
     }
 }
 
 impl Unpacker<'_> {
+    fn rarities(&mut self) -> Unpacked<(Vec<Rejoin>, Option<AmendingStep>)> {
+        if self.flag()? {
+            return self.plain();
+        }
+        self.charge(size_of::<u32>()).map(|()| Default::default())
+    }
+
     pub fn outlined(&mut self) -> Unpacked<(Hashed<Header>, Outline)> {
         let at = self.position()?;
         let ticks = self.list(|from| {
@@ -58,7 +72,8 @@ impl Unpacker<'_> {
             })?;
             Ok(TickOutline { forks, batches, commands: from.list(Self::plain)? })
         })?;
-        let outline = Outline { ticks, rejoins: self.list(Self::plain)? };
+        let (rejoins, amending) = self.rarities()?;
+        let outline = Outline { ticks, rejoins, amending };
         let implied = Implied { inputs: Some(outline.hash()), ..Implied::default() };
         Ok((self.header_at(at, implied)?, outline))
     }
@@ -70,7 +85,8 @@ impl Unpacker<'_> {
             let batches = from.list(|from| Ok((from.region()?, Pack::unpack(from)?)))?;
             Ok(TickInputs { forks, batches, commands: Pack::unpack(from)? })
         })?;
-        let inputs = Inputs { ticks, rejoins: self.list(Self::plain)? };
+        let (rejoins, amending) = self.rarities()?;
+        let inputs = Inputs { ticks, rejoins, amending };
         let implied = Implied { inputs: Some(inputs.hash()), ..Implied::default() };
         Ok((self.header_at(at, implied)?, inputs))
     }

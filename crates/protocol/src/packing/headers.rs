@@ -5,7 +5,7 @@
 use super::{Field, Pack, Packer, Unpacked, Unpacker};
 use crate::*;
 
-/// A header in Borsh, without its edition and its checkpoint.
+/// A header in Borsh, without its edition, its checkpoint and what it amends.
 const HEADER_BYTES: usize = 143;
 
 /// Where a block is in its region's chain.
@@ -85,6 +85,7 @@ impl Packer<'_> {
             changes,
             streams,
             checkpoint,
+            amending,
         } = **header;
         let at = Position { region, height, first_tick, last_tick };
         let guess = expected(self.memory, at, implied);
@@ -93,8 +94,9 @@ impl Packer<'_> {
         self.hash(changes, guess.changes);
         self.hash(streams, guess.streams);
         self.out.near(Field::Small, leader.0, guess.leader.0);
-        if !self.flag((edition, checkpoint) == (guess.edition, guess.checkpoint)) {
-            self.plain(&(edition, checkpoint));
+        let rare = (edition, checkpoint, amending);
+        if !self.flag(rare == (guess.edition, guess.checkpoint, guess.amending)) {
+            self.plain(&rare);
         }
         remember(self.memory, header);
     }
@@ -129,7 +131,7 @@ impl Unpacker<'_> {
         }
         header.leader.0 = self.input.near(Field::Small, header.leader.0)?;
         if !self.flag()? {
-            (header.edition, header.checkpoint) = self.plain()?;
+            (header.edition, header.checkpoint, header.amending) = self.plain()?;
         }
         let again = self.memory.of(at.region).header.clone().filter(|known| **known == header);
         let header = again.unwrap_or_else(|| Hashed::new(header));

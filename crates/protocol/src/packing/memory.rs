@@ -22,6 +22,8 @@ pub struct Memory {
     places: SmallVec<[(RegionId, u16); 32]>,
     regions: Vec<KnownRegion>,
     pub(super) stamps: KnownStamps,
+    /// That of the last vote.
+    pub(super) edition: EditionId,
 }
 
 /// In each pair the newer comes first.

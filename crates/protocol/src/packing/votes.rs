@@ -6,7 +6,7 @@ use crate::*;
 
 /// A vote for no block, in Borsh.
 const VOTE_BYTES: usize = 14;
-/// The kinds that have a tag. A vote of any other kind, or of another edition, stays in Borsh.
+/// The kinds that have a tag. A vote of any other kind, or of another edition than the last, stays in Borsh.
 const KINDS: [VoteKind; 3] =
     [VoteKind::Prevote, VoteKind::Precommit, VoteKind::Proposal { polka: None }];
 
@@ -18,7 +18,8 @@ fn usual_height(known: Option<(Height, Hash)>, last: Height) -> u32 {
 impl Pack for Vote {
     fn pack(&self, to: &mut Packer) {
         let Vote { edition, region, height, round, kind, value } = *self;
-        let tag = KINDS.iter().position(|it| *it == kind && edition == to.world.edition().id());
+        let tag = KINDS.iter().position(|it| *it == kind && edition == to.memory.edition);
+        to.memory.edition = edition;
         let tag = tag.unwrap_or(KINDS.len()) as u64;
         if !to.flag(tag == to.guess.vote_tag) {
             to.out.bits(tag, 2);
@@ -45,7 +46,9 @@ impl Pack for Vote {
         if !from.flag()? {
             from.guess.vote_tag = from.input.bits(2)?;
         }
-        let Some(&kind) = KINDS.get(from.guess.vote_tag as usize) else { return from.plain() };
+        let Some(&kind) = KINDS.get(from.guess.vote_tag as usize) else {
+            return from.plain().inspect(|vote: &Self| from.memory.edition = vote.edition);
+        };
         let region = from.region()?;
         let known = from.memory.of(region);
         let usual = usual_height(known.values[0], from.guess.height);
@@ -62,7 +65,7 @@ impl Pack for Vote {
             None
         };
         from.charge(VOTE_BYTES + value.map_or(0, |_| size_of::<Hash>()))?;
-        Ok(Vote { edition: from.world.edition().id(), region, height, round, kind, value })
+        Ok(Vote { edition: from.memory.edition, region, height, round, kind, value })
     }
 }
 

@@ -1,6 +1,8 @@
 //! Who may change the clock: any f+1 agencies that hold seats. So one of them is honest, and no f
 //! can keep the rest from doing it.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::*;
@@ -22,7 +24,9 @@ impl SignedSchedule {
     pub fn sign(&mut self, world: &World, key: &SecretKey) -> Result<(), ScheduleError> {
         self.schedule.check(world)?;
         let agency = match world.edition().party_with(&key.public()) {
-            Some(Party::Agency(agency)) if holds_seat(world, agency) => agency,
+            Some(Party::Agency(agency)) if world.edition().seated_agencies().contains(&agency) => {
+                agency
+            }
             _ => return Err(ScheduleError::NoSeat),
         };
         self.signatures.retain(|(signer, _)| *signer != agency);
@@ -38,15 +42,38 @@ impl SignedSchedule {
 
     /// Checks the schedule, and that it has f+1 signatures and no false one.
     pub fn check(&self, world: &World) -> Result<(), ScheduleError> {
+        self.check_in(world, world.edition())
+    }
+
+    /// The same for a schedule that others say is in force. Its signers may since have lost their
+    /// seats or changed their keys.
+    pub fn check_held(&self, world: &World) -> Result<(), ScheduleError> {
+        let newest = world.edition();
+        self.check_in(world, newest).or_else(|why| {
+            // Only an edition in which the signers stood differently is worth the signatures.
+            let standing = |edition: &Edition| {
+                let seated = edition.seated_agencies();
+                let key = |it: AgencyId| seated.contains(&it).then(|| edition.agency(it).key);
+                self.signers().map(key).collect::<Option<Vec<_>>>()
+            };
+            let mut tried = BTreeSet::from([None, standing(newest)]);
+            let older = (0..newest.id().0).filter_map(|id| world.edition_named(EditionId(id)));
+            let mut older = older.filter(|edition| tried.insert(standing(edition)));
+            older.any(|edition| self.check_in(world, edition).is_ok()).then_some(()).ok_or(why)
+        })
+    }
+
+    fn check_in(&self, world: &World, edition: &Edition) -> Result<(), ScheduleError> {
         self.schedule.check(world)?;
-        let (signed, mut previous) = (self.signed_bytes(world), None);
+        let (signed, seated, mut previous) =
+            (self.signed_bytes(world), edition.seated_agencies(), None);
         for (agency, signature) in &self.signatures {
-            let key = world.edition().checking_key(Party::Agency(*agency));
+            let key = edition.checking_key(Party::Agency(*agency));
             let is_new = previous.replace(*agency) < Some(*agency);
             if !(is_new && key.is_some_and(|key| key.accepts(&signed.0, signature))) {
                 return Err(ScheduleError::BadSignature(*agency));
             }
-            if !holds_seat(world, *agency) {
+            if !seated.contains(agency) {
                 return Err(ScheduleError::NoSeat);
             }
         }
@@ -57,9 +84,4 @@ impl SignedSchedule {
     fn signed_bytes(&self, world: &World) -> Hash {
         Hash::of(Domain::ScheduleSigned, &(world.id(), self.schedule.id()))
     }
-}
-
-fn holds_seat(world: &World, agency: AgencyId) -> bool {
-    let edition = world.edition();
-    edition.groups().flatten().any(|server| edition.agency_of(*server) == agency)
 }

@@ -63,7 +63,8 @@ fn the_hash_of_a_blocks_inputs_covers_each_of_them_and_its_place() {
         commands: vec![Hashed::new(commands()), Hashed::new(other_commands)],
     };
     let rejoins = vec![Rejoin { seat: Seat(1), nonce: Hash([5; 32]) }];
-    let inputs = Inputs { ticks: vec![tick.clone(), TickInputs::default(), tick], rejoins };
+    let inputs =
+        Inputs { ticks: vec![tick.clone(), TickInputs::default(), tick], rejoins, amending: None };
     let moves: [Change<Inputs>; 5] = [
         |inputs| inputs.ticks.swap(0, 1),
         |inputs| _ = inputs.ticks.remove(1),

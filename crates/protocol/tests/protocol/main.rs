@@ -2,6 +2,7 @@
 //!
 //! A forgery that is wrong in two ways proves little: either check could be missing.
 
+mod amendments;
 mod certificates;
 mod charters;
 mod evidence;

@@ -19,7 +19,7 @@ fn inputs() -> Inputs {
         commands: vec![list(n.into()), list(9)],
     };
     let rejoins = vec![Rejoin { seat: Seat(1), nonce: Hash::ZERO }];
-    Inputs { ticks: vec![tick(1), TickInputs::default(), tick(2)], rejoins }
+    Inputs { ticks: vec![tick(1), TickInputs::default(), tick(2)], rejoins, amending: None }
 }
 
 fn after_a_journey(packed: &PackedInputs) -> Result<Inputs, ProofError> {

@@ -84,7 +84,7 @@ fn block() -> Block {
     let batches = vec![(RegionId(0), Hashed::new(batch(19))), (RegionId(2), accepting())];
     let tick = TickInputs { forks: vec![RegionId(2)], batches, commands: vec![orders()] };
     let rejoins = vec![Rejoin { seat: Seat(1), nonce: Hash([8; 32]) }];
-    let inputs = Inputs { ticks: vec![tick, TickInputs::default()], rejoins };
+    let inputs = Inputs { ticks: vec![tick, TickInputs::default()], rejoins, amending: None };
     Block { header: Hashed::new(Header { inputs: inputs.hash(), ..header() }), inputs }
 }
 

@@ -47,6 +47,7 @@ pub fn header() -> Header {
         changes: Hash([3; 32]),
         streams: Hash([4; 32]),
         checkpoint: CheckpointId::of(Height(3), Tick(9), b"state"),
+        amending: Amending::No,
     }
 }
 

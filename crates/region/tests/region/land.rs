@@ -74,7 +74,7 @@ pub fn restore(fixture: &Fixture, region: RegionId, bytes: &[u8]) -> Region {
 }
 
 pub fn block(ticks: impl IntoIterator<Item = TickInputs>) -> Inputs {
-    Inputs { ticks: ticks.into_iter().collect(), rejoins: Vec::new() }
+    Inputs { ticks: ticks.into_iter().collect(), rejoins: Vec::new(), amending: None }
 }
 
 /// One tick of one region, as it happened.

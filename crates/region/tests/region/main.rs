@@ -1,6 +1,7 @@
 //! Regions driven through their public interface, with no consensus in between.
 
 mod ahead;
+mod amendments;
 mod blocks;
 mod closures;
 mod commands;

@@ -28,6 +28,12 @@ impl Gossip {
         Self { contacts, alarm: Moment(0) }
     }
 
+    pub fn regroup(&mut self, contacts: &BTreeSet<ServerId>) {
+        self.contacts.retain(|server, _| contacts.contains(server));
+        contacts.iter().for_each(|server| _ = self.contacts.entry(*server).or_default());
+        self.alarm = Moment(0);
+    }
+
     pub fn alarm(&self) -> Moment {
         self.alarm
     }

@@ -1,6 +1,6 @@
 //! What a server does with clients' requests.
 
-use baton_group::{History, Replica};
+use baton_group::{Context, History, Replica};
 use baton_protocol::*;
 
 use super::{Node, peers::Offence};
@@ -31,6 +31,19 @@ impl Node {
                 *work = *work + decoding;
                 match request.map_err(|_| Offence::Undecodable)? {
                     Request::Commands(all) => all.into_iter(),
+                    Request::Bill(bill) => {
+                        let offer = |replica: &mut Replica, context: Context| {
+                            replica.on_bill(context, bill)
+                        };
+                        let taken =
+                            self.billed(work, |node| node.with_replica(CLERK, now, out, offer));
+                        taken.transpose()?;
+                        return Ok(None);
+                    }
+                    Request::Editions(news @ (Editions::Have(_) | Editions::Here(_))) => {
+                        self.billed(work, |node| node.on_editions(link, news, out))?;
+                        return Ok(None);
+                    }
                     request => {
                         self.billed(work, |node| {
                             node.on_request(now, (agency, link), request, out)
@@ -112,6 +125,10 @@ impl Node {
                 Some((node.locate(now, query, ids), ids.len() * replicas / 4))
             }
             Request::Clock => Some((node.clock.for_clients(), 0)),
+            Request::Editions(want) => {
+                let answer = node.members.offers.on_message(&mut node.verifier, link, want);
+                Some((Response::Editions(answer.ok()??), 0))
+            }
             Request::Status => Some((Response::Status(Box::new(node.status())), 2 * replicas)),
             Request::Drafts => Some((Response::Drafts(node.drafts.fresh(now)), 0)),
             _ => None,

@@ -49,7 +49,7 @@ impl Node {
             self.watch_for_outage(now);
         }
         if let Some(signed) = news.schedule.filter(|it| it.schedule.rank() > self.clock.rank()) {
-            self.verifier.schedule(&signed).map_err(|_| ProofError::BadSignature)?;
+            self.verifier.held_schedule(&signed).map_err(|_| ProofError::BadSignature)?;
             if self.groups_time(now).is_some_and(|us| self.clock.is_credible(&signed.schedule, us))
             {
                 self.adopt(now, signed);

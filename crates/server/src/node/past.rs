@@ -8,7 +8,8 @@ use crate::backfill::blocks_below;
 
 impl Node {
     pub(super) fn ask_for_past(&mut self, now: Moment) {
-        let votes = |region| self.replicas[&region].replica.standing() == Standing::Voting;
+        let standing = |region| Some(self.replicas.get(&region)?.replica.standing());
+        let votes = |region| standing(region) == Some(Standing::Voting);
         if let Some((mate, envelope)) =
             self.backfill.ask(now, (&self.world, self.me), &self.store, votes)
         {

@@ -110,15 +110,19 @@ impl Node {
         out: &mut dyn Outlet,
     ) -> Result<(), Offence> {
         *work = *work + Work::micros(1);
-        if !self.replicas.contains_key(&envelope.region) {
-            return Err(ProofError::Stranger.into());
+        let (region, edition) = (envelope.region, self.world.edition());
+        let is_for_server = matches!(envelope.message, Message::Editions(_));
+        if !is_for_server && !self.replicas.contains_key(&region) {
+            return Ok(self.excuse(from, ProofError::Stranger)?);
         }
-        let Some(payer) = Requests::payer(&envelope, self.world.edition().agency_of(from)) else {
+        let Some(payer) = Requests::payer(&envelope, edition.agency_of(from)) else {
             return Ok(self.billed(work, |node| node.on_envelope(now.steady, from, envelope, out))?);
         };
-        let is_mate = self.world.edition().seat_of(envelope.region, from).is_some();
-        if !is_mate && !matches!(envelope.message, Message::RetransmitRequest(_)) {
-            return Err(ProofError::Stranger.into());
+        let is_mate =
+            edition.seat_of(region, from).is_some() || edition.former_group(region).contains(&from);
+        if !(is_mate || is_for_server || matches!(envelope.message, Message::RetransmitRequest(_)))
+        {
+            return Ok(self.excuse(from, ProofError::Stranger)?);
         }
         *work = *work + self.sender.search_cost(from);
         if !self.sender.is_on_its_way(from, &envelope, out) {
@@ -174,16 +178,20 @@ impl Node {
         Envelope { region, message }: Envelope,
         out: &mut dyn Outlet,
     ) -> Result<(), ProofError> {
-        if let Message::Clock(news) = message {
-            return self.on_clock_news(now, from, news);
-        }
-        let Some(message) = self.on_past_message(now, (region, from), message)? else {
-            return Ok(());
+        let result = match self.on_past_message(now, (region, from), message) {
+            Ok(Some(Message::Editions(message))) => {
+                self.on_editions(Link::Server(from), message, out)
+            }
+            Ok(Some(Message::Clock(news))) => self.on_clock_news(now, from, news),
+            Ok(Some(message)) => {
+                let called = self.with_replica(region, now, out, |replica, context| {
+                    replica.on_message(context, from, message)
+                });
+                called.unwrap_or(Ok(()))
+            }
+            other => other.map(drop),
         };
-        let called = self.with_replica(region, now, out, |replica, context| {
-            replica.on_message(context, from, message)
-        });
-        called.unwrap_or(Ok(()))
+        result.or_else(|why| self.excuse(from, why))
     }
 
     /// Makes a call, and adds the signatures that it checked and the disk that it read to `work`.
@@ -263,15 +271,16 @@ impl Node {
             .heartbeat(to, self.peers.heartbeat(to, now, self.verifier.highest(Party::Server(to))));
     }
 
-    pub(super) fn heartbeat_all(&mut self, now: Now) {
+    pub(super) fn heartbeat_all(&mut self, now: Now, out: &mut dyn Outlet) {
         self.next_heartbeat = now.steady + HEARTBEAT_EVERY;
         for mate in Vec::from_iter(self.peers.mates()) {
             self.heartbeat(now, mate);
+            self.greet(Link::Server(mate), out);
         }
         self.observe_peers(now);
     }
 
-    fn observe_peers(&mut self, now: Now) {
+    pub(super) fn observe_peers(&mut self, now: Now) {
         for hosted in self.replicas.values_mut() {
             hosted.replica.observe(&self.peers, now);
             hosted.alarm = Moment(0);

@@ -8,7 +8,10 @@ use crate::traffic::{Payer, Task, Waiting};
 impl Node {
     pub(super) fn on_event(&mut self, now: Now, event: LinkEvent, out: &mut dyn Outlet) {
         match event {
-            LinkEvent::Frame(Link::Server(from), _) if !self.contacts.contains(&from) => {}
+            // An amendment may yet make it a contact, and a connection that has missed a frame is useless.
+            LinkEvent::Frame(Link::Server(from), _) if !self.contacts.contains(&from) => {
+                out.close(Link::Server(from));
+            }
             LinkEvent::Frame(link, frame) => {
                 let class = Class::of(link, &frame);
                 self.take_in(now, (link, class), Waiting::Frame(frame), out);
@@ -18,9 +21,14 @@ impl Node {
                 self.heartbeat(now, server);
                 self.remind_of_liars(server);
                 self.clock.on_up(server);
+                self.greet(Link::Server(server), out);
             }
-            LinkEvent::Up(Link::Client { .. }) => {}
+            LinkEvent::Up(client) => {
+                self.members.clients.insert(client);
+                self.greet(client, out);
+            }
             LinkEvent::Down(link) => {
+                self.members.clients.remove(&link);
                 self.reader.forget(link);
                 self.requests.forget(link);
                 match link {
@@ -90,7 +98,8 @@ impl Node {
                 }
                 Task::Answer(_) => continue,
                 Task::Block(link, region) => {
-                    let tip = self.replicas[&region].replica.tip().map_or(Tick(0), |tip| tip.tick);
+                    let tip = self.replicas.get(&region).and_then(|hosted| hosted.replica.tip());
+                    let tip = tip.map_or(Tick(0), |tip| tip.tick);
                     let Self { subscribers, store, shares, .. } = self;
                     subscribers.serve((now.steady, payer), (link, region), tip, store, shares, out);
                     continue;

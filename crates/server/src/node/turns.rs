@@ -56,6 +56,11 @@ impl Node {
             Effect::Capture(capture) => self.store.capture(capture),
             Effect::Install { proof, bytes } => self.store.install(region, proof, bytes),
             Effect::Convict(evidence, servers) => self.convict(evidence, servers),
+            Effect::Enact(enacted) => {
+                if let Err(why) = self.verifier.learn(enacted) {
+                    tracing::error!(%why, "the clerk has enacted an unsound amendment");
+                }
+            }
             Effect::Took(path) => {
                 tracing::debug!(%region, ?path);
                 *self.paths.entry(path).or_default() += 1;

@@ -64,7 +64,7 @@ pub fn init(
     if store.sequence() > 0 {
         return Err(ServerError::Initialised);
     }
-    for region in world.edition().hosted_by(server_with(world, key)?) {
+    for region in world.first_edition().hosted_by(server_with(world, key)?) {
         let bytes = genesis(region)?;
         if !world.region(region).genesis.names(&bytes) {
             return Err(ServerError::WrongGenesis(region));

@@ -45,8 +45,14 @@ pub(super) struct Index {
 impl Index {
     pub fn new(world: &World, me: ServerId) -> Self {
         let stored = |region| (region, StoredRegion::new(world.region(region).genesis));
+        let clauses =
+            world.amendments_after(EditionId::FIRST).flat_map(|it| &it.bill.amendment.clauses);
+        let given = clauses.filter_map(|clause| match clause {
+            Clause::Reseat { region, server, .. } if *server == me => Some(*region),
+            _ => None,
+        });
         Self {
-            regions: world.edition().hosted_by(me).map(stored).collect(),
+            regions: world.first_edition().hosted_by(me).chain(given).map(stored).collect(),
             evidence: BTreeMap::new(),
             schedule: None,
             segments: BTreeMap::new(),
@@ -89,7 +95,7 @@ impl Index {
                 let header = match body {
                     Body::Locked { region, offset, .. } => {
                         let place = Place { offset: offset.into(), ..extent.place };
-                        match &self.regions.get(&region)?.last_lock {
+                        match self.regions.get(&region).and_then(|it| it.last_lock.as_ref()) {
                             Some((header, lock)) if lock.place == place => header.clone(),
                             // The lock was in a damaged flush, and the block is lost with it.
                             _ => return Some(()),
@@ -107,7 +113,8 @@ impl Index {
 
     /// Takes any record but a commit.
     pub fn note_record(&mut self, region: RegionId, record: &LogRecord, extent: Extent) {
-        let stored = self.regions.get_mut(&region).expect("only hosted regions write to the log");
+        // The disk may have lost the amendment that gave us this region.
+        let Some(stored) = self.regions.get_mut(&region) else { return };
         match record {
             LogRecord::Fence(fence) => return stored.fence = *fence,
             LogRecord::Lock { block, .. } => {
@@ -125,7 +132,8 @@ impl Index {
 
     pub fn note_commit(&mut self, commit: &Arc<Commit>, extent: Extent) {
         let Header { region, height, .. } = *commit.header;
-        self.regions.entry(region).and_modify(|stored| stored.add_block(commit, extent));
+        let Some(stored) = self.regions.get_mut(&region) else { return };
+        stored.add_block(commit, extent);
         self.note_height(region, height, extent);
     }
 

@@ -38,6 +38,14 @@ impl Requests {
     pub fn payer(envelope: &Envelope, agency: AgencyId) -> Option<Payer> {
         use MessageKind::*;
         match MessageKind::from(&envelope.message) {
+            Editions
+                if matches!(
+                    envelope.message,
+                    Message::Editions(baton_protocol::Editions::Want(_))
+                ) =>
+            {
+                Some(Payer::Inputs(agency))
+            }
             Head if class_of(envelope) == Class::Bulk => None,
             Head | Want | RetransmitRequest => Some(Payer::Inputs(agency)),
             Fetch | FetchChunk | FetchPast => Some(Payer::History(agency)),

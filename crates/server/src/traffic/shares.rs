@@ -77,13 +77,26 @@ pub(crate) struct Shares {
 }
 
 impl Shares {
-    /// Only `contacts` get a share: other servers have nothing to tell us.
     pub fn new(world: &World, me: ServerId, contacts: &BTreeSet<ServerId>) -> Self {
+        let (buckets, bytes, turns, served, tasks, blocked) = Default::default();
+        let next_retry = Moment::NEVER;
+        let mut shares = Self { buckets, bytes, turns, served, tasks, blocked, next_retry };
+        shares.deal(world, &world.edition().mates_of(me), contacts);
+        shares
+    }
+
+    /// Gives everyone a full bucket. Only `contacts` get a share: other servers have nothing to tell
+    /// us. One that has ceased to be a contact keeps its bucket, since it may have a task in line.
+    pub fn deal(
+        &mut self,
+        world: &World,
+        mates: &BTreeSet<ServerId>,
+        contacts: &BTreeSet<ServerId>,
+    ) {
         let (edition, mut shares) = (world.edition(), Vec::new());
-        let mates = edition.mates_of(me);
         for &server in contacts {
             // A neighbour has no votes for us, only a few small requests.
-            let (among, parts) = if mates.contains(&server) { (&mates, 1) } else { (contacts, 8) };
+            let (among, parts) = if mates.contains(&server) { (mates, 1) } else { (contacts, 8) };
             let is_sibling = |it: &&ServerId| edition.agency_of(**it) == edition.agency_of(server);
             let parts = parts * among.iter().filter(is_sibling).count() as u32;
             let per_thousand = VOTES.per_thousand.div_ceil(parts);
@@ -103,15 +116,8 @@ impl Shares {
             [(Payer::Answers(agency), ANSWER_BYTES), (Payer::History(agency), HISTORY_BYTES)]
         });
         let bucket = |(payer, share)| (payer, TokenBucket::new(share));
-        Self {
-            buckets: shares.into_iter().map(bucket).collect(),
-            bytes: bytes.map(bucket).collect(),
-            turns: BTreeMap::new(),
-            served: None,
-            tasks: BTreeSet::new(),
-            blocked: Vec::new(),
-            next_retry: Moment::NEVER,
-        }
+        self.buckets.extend(shares.into_iter().map(bucket));
+        self.bytes.extend(bytes.map(bucket));
     }
 
     fn turn(&mut self, payer: Payer, now: Moment) -> &mut Turn {

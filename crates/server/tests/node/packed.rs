@@ -118,6 +118,7 @@ fn the_rarer_messages_come_back_the_same_true_or_not() {
             height: Height(3),
             value: Hash::ZERO,
             certificate: head.certificate.clone(),
+            edition: EditionId::FIRST,
         },
         Message::Commands(signed.clone()),
         Message::Wanted(signed.into()),

@@ -167,7 +167,9 @@ fn the_first_proof_against_a_liar_is_passed_to_every_contact_and_later_ones_are_
         let votes = [first, Vote { value: Some(Hash::ZERO), ..first }];
         let pair = votes.map(|vote| cluster.fixture.sign(Seat(2), vote));
         let frame = frame_of(HOME, Message::Evidence(Evidence::Equivocation(pair.into())));
-        let sent = cluster.answer_to(Link::Server(ServerId(1)), frame).messages(NEIGHBOUR);
+        cluster.deliver(LinkEvent::Frame(Link::Server(ServerId(1)), frame.into()));
+        // One that is not the liar's mate is told with the next heartbeat.
+        let sent = cluster.run_ms(600).messages(NEIGHBOUR);
         sent.iter().filter(|message| matches!(message, Message::Evidence(_))).count()
     });
     assert_eq!(passed_on, [1, 0]);

@@ -75,7 +75,12 @@ fn false_vote(scene: &mut Scene, check: Check, model: &Commit) -> Option<(Forger
         Check::PolkaCertificate | Check::EarlyPolkaCertificate => {
             let defect = scene.choose(Defect::OF_A_LIE);
             let certificate = signer.certificate(prevote, &model.certificate, defect);
-            let polka = Message::Polka { height, value: model.header.hash(), certificate };
+            let polka = Message::Polka {
+                height,
+                value: model.header.hash(),
+                certificate,
+                edition: model.header.edition,
+            };
             return Some((check.with(defect), polka));
         }
         Check::SecondVoteSignature => {
@@ -108,7 +113,11 @@ fn for_mate(scene: &mut Scene, check: Check, model: &Arc<Commit>) -> Option<(For
     let (signer, Header { region, height, .. }) = (scene.signer, &*model.header);
     let (region, early) = (*region, height.plus(EARLY));
     let plain = |message| (check.into(), message);
-    let ticks = |count| Outline { ticks: vec![TickOutline::default(); count], rejoins: Vec::new() };
+    let ticks = |count| Outline {
+        ticks: vec![TickOutline::default(); count],
+        rejoins: Vec::new(),
+        amending: None,
+    };
     let (forgery, message) = match check {
         Check::OldDiskStamp => return Some((check.into(), false_stamp(scene, model))),
         // A replica that believed this would stop voting, to catch up with blocks that do not

@@ -65,13 +65,17 @@ fn hashes(count: usize) -> Vec<Hash> {
 /// A sound outline that names as many commands as fit in so many bytes. Nobody has any of them.
 pub(super) fn long_outline(bytes: usize) -> Outline {
     let commands = hashes((bytes / size_of::<Hash>()).min(BLOCK_INPUTS_MAX));
-    Outline { ticks: vec![TickOutline { commands, ..TickOutline::default() }], rejoins: Vec::new() }
+    Outline {
+        ticks: vec![TickOutline { commands, ..TickOutline::default() }],
+        rejoins: Vec::new(),
+        amending: None,
+    }
 }
 
 /// An outline that takes six times its length in memory, and is far too long to be any block's.
 pub(super) fn empty_ticks(bytes: usize) -> Outline {
     let count = bytes / encoded_len(&TickOutline::default());
-    Outline { ticks: vec![TickOutline::default(); count], rejoins: Vec::new() }
+    Outline { ticks: vec![TickOutline::default(); count], rejoins: Vec::new(), amending: None }
 }
 
 pub(super) fn outline_at(region: RegionId, height: Height, outline: &Hashed<Outline>) -> Message {
@@ -124,7 +128,12 @@ pub(super) fn slow_to_decode(model: &Arc<Commit>, bytes: usize) -> Vec<Message> 
     let decided = PackedDecided { commit: model.clone(), inputs: inputs.clone() };
     let commands = hashes((bytes / size_of::<Hash>()).min(BLOCK_INPUTS_MAX));
     vec![
-        Message::Polka { height: Height(0), value: Hash::ZERO, certificate },
+        Message::Polka {
+            height: Height(0),
+            value: Hash::ZERO,
+            certificate,
+            edition: EditionId::FIRST,
+        },
         Message::Block { header: Hashed::new(Header::default()), inputs },
         Message::Want(Want::Inputs(Lacking { commands, ..Lacking::default() })),
         Message::Fetched { blocks: vec![decided], head: None },

@@ -166,6 +166,8 @@ impl Strategy for Mislead {
             Response::Clock(state) => {
                 Some(Response::Clock(ClockState { interrupted_at: Some(Tick(1)), ..state }))
             }
+            // It keeps back the amendments that it has, and offers one that nobody has.
+            Response::Editions(_) => Some(Response::Editions(Editions::Have(EditionId(u16::MAX)))),
             Response::Block(block) => false_block(scene, block),
             Response::Summary(summary) => false_summary(scene, summary),
             Response::Checkpoint { region, proof } => Some(false_checkpoint(scene, region, proof)),

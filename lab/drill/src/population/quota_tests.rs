@@ -24,7 +24,9 @@ fn crossings_in_stampede(sets: &[&str]) -> usize {
     let (mut inboxes, mut crossings) = (<[TickInputs; 2]>::default(), 0);
     for _ in 0..30 * world.tick_hz() {
         for (n, tick) in mem::take(&mut inboxes).into_iter().enumerate() {
-            regions[n].stage(Seat(0), &Inputs { ticks: vec![tick], rejoins: Vec::new() }).unwrap();
+            regions[n]
+                .stage(Seat(0), &Inputs { ticks: vec![tick], rejoins: Vec::new(), amending: None })
+                .unwrap();
             let sent = regions[n].commit().sent.into_iter().filter(|(to, ..)| *to == ids[1 - n]);
             for batch in sent.flat_map(|(.., batches)| batches) {
                 assert!(batch.verdicts.iter().all(|verdict| *verdict == Verdict::Accept));

@@ -92,7 +92,7 @@ impl Prophet {
             first.commands.push(commands.clone());
             self.private.insert(commands.hash(), SignedCommands { commands, seal });
         }
-        let mut inputs = Inputs { ticks: vec![first], rejoins: Vec::new() };
+        let mut inputs = Inputs { ticks: vec![first], rejoins: Vec::new(), amending: None };
         inputs.ticks.resize(ticks as usize, TickInputs::default());
         let header = self.region.stage(Seat(0), &inputs).unwrap().header;
         self.region.commit();

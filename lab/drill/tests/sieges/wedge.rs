@@ -76,7 +76,8 @@ fn a_proposal_that_names_more_than_any_mempool_holds_halts_nothing() {
         }
         let commands = bait.iter().map(|signed| signed.commands.hash()).collect();
         let ticks = vec![TickOutline { commands, ..TickOutline::default() }];
-        let (outline, height) = (Outline { ticks, rejoins: Vec::new() }, Height(TICK.0));
+        let (outline, height) =
+            (Outline { ticks, rejoins: Vec::new(), amending: None }, Height(TICK.0));
         let header = Hashed::new(Header { height, inputs: outline.hash(), ..Header::default() });
         let (kind, value) = (VoteKind::Proposal { polka: None }, Some(header.hash()));
         let vote = Vote {

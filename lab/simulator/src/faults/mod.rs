@@ -101,6 +101,8 @@ pub struct Faults {
     healed: bool,
     /// An old copy of each server's disk.
     backups: Vec<Image>,
+    /// Those besides the newest edition's that may have no more than f faults.
+    pub other_rosters: Vec<Vec<ServerId>>,
     pub tally: Tally,
 }
 
@@ -123,6 +125,7 @@ impl Faults {
             heals: Moment(0) + ms(dice.roll(4_000..9_000)),
             healed: false,
             backups: servers.iter().map(|server| server.disk.image()).collect(),
+            other_rosters: Vec::new(),
             tally: Tally::default(),
             stage,
             plot,
@@ -152,6 +155,7 @@ impl Faults {
         // Bursts land a second fault inside the recovery from the first.
         let gap = if self.dice.percent(30) { ms(40) } else { 2 * self.gap };
         self.next = scene.now + self.dice.up_to(gap);
+        self.backups.resize_with(scene.servers.len(), Image::default);
         let backed_up = self.dice.roll(0..self.backups.len());
         self.backups[backed_up] = scene.servers[backed_up].disk.image();
         let fault = self.kinds[self.dice.roll(0..self.kinds.len())];
@@ -182,6 +186,10 @@ impl Faults {
         let mut group = self.stage.world.edition().group(RegionId(region as u16)).to_vec();
         let absent = group.remove(self.dice.roll(0..group.len())).index();
         let forger = group[region % group.len()].index();
+        if !self.may_fail(forger, scene.servers) {
+            self.next = scene.now + ms(100);
+            return;
+        }
         self.make_liar(forger, [Lie::Forge, Lie::Mislead], Duration::ZERO, scene);
         let away = self.dice.up_to(self.heals - scene.now);
         scene.servers[absent].stop(scene.now, Doom::Kill, away, scene.network);
@@ -212,11 +220,11 @@ impl Faults {
     fn may_fail(&self, server: usize, servers: &[Server]) -> bool {
         let world = &self.stage.world;
         let is_faulty = |id: &&ServerId| {
-            let other = &servers[id.index()];
-            id.index() == server || other.repute.is_faulty() || other.resumes == Moment::NEVER
+            let has_failed = |it: &Server| it.repute.is_faulty() || it.resumes == Moment::NEVER;
+            id.index() == server || servers.get(id.index()).is_none_or(has_failed)
         };
-        let mut groups =
-            world.edition().hosted_by(ServerId(server as u16)).map(|id| world.edition().group(id));
+        let groups = world.edition().groups().chain(self.other_rosters.iter().map(Vec::as_slice));
+        let mut groups = groups.filter(|group| group.contains(&ServerId(server as u16)));
         groups.all(|group| group.iter().filter(is_faulty).count() <= world.f())
     }
 

@@ -27,7 +27,7 @@ impl Faults {
         use Fault::*;
         let (now, until) = (scene.now, scene.now + lasts);
         let may_fail = self.may_fail(victim, scene.servers);
-        let (count, server) = (scene.servers.len(), &mut scene.servers[victim]);
+        let (count, server) = (self.stage.hosts.len(), &mut scene.servers[victim]);
         match fault {
             Wipe | Rollback | Corruption | Twins | Lie if !may_fail => return false,
             Lie if server.repute.has_lied => return false,

@@ -11,6 +11,7 @@ pub struct Chronicle {
     world: Arc<World>,
     /// Each region's newest tick, and its leader.
     tips: Vec<(Tick, ServerId)>,
+    heads: BTreeMap<RegionId, Arc<Commit>>,
     deposed: Vec<(RegionId, ServerId)>,
     /// The tick of each release that is not settled, by source, destination and number.
     open: BTreeMap<(RegionId, RegionId, u64), Tick>,
@@ -23,13 +24,15 @@ impl Chronicle {
     pub fn new(world: Arc<World>) -> Self {
         let first = |region| (Tick(0), world.edition().first_led_by(region));
         let tips = world.region_ids().map(first).collect();
-        let (deposed, open, severed, tally) = Default::default();
-        Self { world, tips, deposed, open, severed, has_release: false, tally }
+        let (heads, deposed, open, severed, tally) = Default::default();
+        Self { world, tips, heads, deposed, open, severed, has_release: false, tally }
     }
 
     pub fn on_block(&mut self, block: &VerifiedBlock) {
-        let Header { region, leader, last_tick, .. } = **block.header();
-        let leader = self.world.edition().group(region)[leader.index()];
+        let Header { edition, region, leader, last_tick, .. } = **block.header();
+        let edition = self.world.edition_named(edition).expect("the council knows every edition");
+        let leader = edition.group(region)[leader.index()];
+        self.heads.insert(region, block.certified.commit.clone());
         let (_, before) = std::mem::replace(&mut self.tips[region.index()], (last_tick, leader));
         self.deposed.extend((before != leader).then_some((region, before)));
         block.events().for_each(|(tick, event)| self.on_event(region, tick, event));
@@ -75,6 +78,10 @@ impl Chronicle {
 
     pub fn tick(&self, region: RegionId) -> Tick {
         self.tips[region.index()].0
+    }
+
+    pub fn head(&self, region: RegionId) -> Option<&Arc<Commit>> {
+        self.heads.get(&region)
     }
 
     pub fn leaders(&self) -> Vec<ServerId> {

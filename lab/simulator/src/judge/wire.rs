@@ -25,6 +25,10 @@ fn slot(signer: ServerId, vote: &Vote) -> Slot {
     (signer, vote.region, vote.height, vote.round, mem::discriminant(&vote.kind))
 }
 
+fn group_for<'a>(world: &'a World, vote: &Vote) -> &'a [ServerId] {
+    world.edition_named(vote.edition).expect("the council knows every edition").group(vote.region)
+}
+
 pub struct Wire {
     world: Arc<World>,
     /// The region that has more than f colluders, and whether they have forked it.
@@ -123,9 +127,10 @@ impl Wire {
         repute: &Repute,
     ) -> Result<(), Failure> {
         let vote = signed.vote;
-        let signer = self.world.edition().group(vote.region)[signed.seat.index()];
+        let signer = group_for(&self.world, &vote)[signed.seat.index()];
         // Accusations are not limited to one in a round, since a liar may propose two false blocks.
-        if signer != from || vote.kind == VoteKind::Accusation {
+        // A newcomer says that it is ready for each edition that seats it.
+        if signer != from || matches!(vote.kind, VoteKind::Accusation | VoteKind::Ready) {
             return Ok(());
         }
         if vote.kind == VoteKind::Precommit && self.is_doomed(vote.region) {
@@ -150,7 +155,7 @@ impl Wire {
             );
             doomed.into_iter().for_each(|(_, forked)| *forked = true);
         }
-        let (vote, group) = (commit.vote(), self.world.edition().group(*region));
+        let (vote, group) = (commit.vote(), group_for(&self.world, &commit.vote()));
         let has_voted = |(signer, seat): &(&ServerId, u8)| {
             let said = self.said.get(&slot(**signer, &vote)) == Some(&vote);
             commit.certificate.seals.iter().any(|(sealed, _)| sealed.0 == *seat)

@@ -80,6 +80,10 @@ struct Syncing {
 
 pub struct Server {
     pub id: ServerId,
+    /// What its running process knows, or its last one did.
+    pub world: Arc<World>,
+    /// What each process starts from.
+    world_file: Arc<World>,
     pub disk: Arc<SimulatedDisk>,
     pub clock: Clock,
     pub role: Role,
@@ -110,10 +114,16 @@ impl Server {
     pub fn new(stage: Arc<Stage>, id: ServerId, mut dice: Dice) -> Self {
         let disk = SimulatedDisk::new(Image::default(), dice.fork());
         let genesis = |region: RegionId| Ok(encode(&stage.genesis[region.index()]));
-        baton_server::init(&stage.world, &stage.server_keys[id.index()], disk.clone(), genesis)
-            .expect("a new disk takes its genesis");
+        let is_founder = id.index() < stage.charter.edition().servers().len();
+        let world_file = if is_founder { stage.charter.clone() } else { stage.world.detached() };
+        if is_founder {
+            baton_server::init(&world_file, &stage.server_keys[id.index()], disk.clone(), genesis)
+                .expect("a new disk takes its genesis");
+        }
         Self {
             id,
+            world: world_file.clone(),
+            world_file,
             disk,
             clock: Clock::new(dice.roll(-3_000..3_000)),
             role: Role::Honest,
@@ -240,6 +250,19 @@ impl Server {
         Ok(())
     }
 
+    /// Does what the real shell does from time to time, in a world that has been amended.
+    pub fn follow_peers(&mut self, now: Moment, network: &mut Network) {
+        if let Some(process) = &mut self.process {
+            network.keep_only(now, self.id.index(), &process.machine().peers());
+        }
+    }
+
+    /// Whether a healed world may be expected to have it running and up to date.
+    pub fn is_in_service(&self) -> bool {
+        let is_retired = self.stage.world.edition().is_retired(self.id);
+        !self.repute.has_lied && self.resumes != Moment::NEVER && !is_retired
+    }
+
     /// Counts its acts, notes its forgeries, and sends what its agency's client has to say.
     fn attend_to_liar(&mut self, network: &mut Network) {
         let (Some(Process::Liar(liar)), Role::Liar(order)) = (&mut self.process, &self.role) else {
@@ -274,9 +297,11 @@ impl Server {
     fn start(&mut self, now: Moment, network: &mut Network) -> Result<(), ServerError> {
         tracing::info!("starting");
         self.interpreter = Interpreter::new(self.stage.world.clone());
+        self.world = self.world_file.detached();
+        let mut worlds = [self.world.clone(), self.world_file.detached()].into_iter();
         let mut node = |disk: &Arc<SimulatedDisk>| {
             let config = Config {
-                world: self.stage.world.clone(),
+                world: worlds.next().expect("a server has at most two nodes"),
                 key: self.stage.server_keys[self.id.index()].clone(),
                 rules: Arc::new(StandardRules),
                 disk: disk.clone(),
@@ -307,7 +332,7 @@ impl Server {
     fn liar(&self, node: Node, order: &LieOrder) -> Process {
         let agency = self.stage.world.edition().agency_of(self.id);
         let kit = Kit {
-            world: self.stage.world.clone(),
+            world: self.world.clone(),
             server_key: self.stage.server_keys[self.id.index()].clone(),
             agency_key: self.stage.agency_keys[agency.index()].clone(),
             flood_per_s: FLOOD_PER_S,

@@ -111,6 +111,7 @@ impl RecordingClient {
             self.warn_of_silence(moment);
         }
         self.session.turn(&mut self.endpoint, moment + GLANCE);
+        self.recorder.append_amendments(self.session.world())?;
         while let Some(update) = self.session.next_update() {
             self.on_news(update.news)?;
         }
@@ -149,8 +150,10 @@ impl RecordingClient {
             }
             News::Schedule(signed) => Ok(self.recorder.append(&Entry::Schedule(signed))?),
             News::Fork(evidence) => {
-                let servers = evidence.verify(&mut Verifier::new(self.session.world().clone()))?;
-                self.on_evidence(evidence, servers)
+                match evidence.verify(&mut Verifier::new(self.session.world().clone())) {
+                    Err(ProofError::Retired) => Ok(()),
+                    servers => self.on_evidence(evidence, servers?),
+                }
             }
             _ => Ok(()),
         }
@@ -210,7 +213,7 @@ impl RecordingClient {
     }
 
     fn survey(&mut self) -> Result<()> {
-        let servers = Vec::from_iter(self.session.world().edition().server_ids());
+        let servers = Vec::from_iter(self.session.world().edition().active_servers());
         self.session.status(now(), &servers, SURVEY_TIME)?;
         self.surveys_open += 1;
         self.next_survey = now().steady + SURVEY_EVERY;

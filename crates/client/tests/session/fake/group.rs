@@ -83,7 +83,7 @@ impl Group {
             let proposed_ms = if is_punctual { proposed_ms } else { ms };
             self.inputs(tip.plus(n), proposed_ms, &mut budgets, &fixture.world)
         });
-        let inputs = Inputs { ticks: ticks.collect(), rejoins: Vec::new() };
+        let inputs = Inputs { ticks: ticks.collect(), rejoins: Vec::new(), amending: None };
         let staged = self.region.stage(Seat(0), &inputs).unwrap();
         let commit = Arc::new(fixture.certify(Header::clone(&staged.header)));
         self.blocks.push(CertifiedBlock { commit, changes: staged.changes });

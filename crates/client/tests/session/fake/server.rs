@@ -83,6 +83,7 @@ impl FakeServer {
         let response = match request {
             Request::Schedule(_) | Request::Draft(_) | Request::Drafts => return,
             Request::Clock => Response::Clock(self.clock.clone()),
+            Request::Editions(_) | Request::Bill(_) => unreachable!("this world is never amended"),
             Request::Await { region, tick } => {
                 self.on_request(Request::Subscribe { region, from: Some(tick) }, ms, groups, all);
                 self.awaited.insert(region);

@@ -43,7 +43,12 @@ pub fn nil(vote: Vote) -> Vote {
 }
 
 pub fn polka(block: &Block, certificate: Certificate) -> Message {
-    Message::Polka { height: block.header.height, value: block.header.hash(), certificate }
+    Message::Polka {
+        height: block.header.height,
+        value: block.header.hash(),
+        certificate,
+        edition: EditionId::FIRST,
+    }
 }
 
 /// A mate's word on where it is, which answers a question.

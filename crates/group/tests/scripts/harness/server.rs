@@ -178,6 +178,7 @@ impl Server {
                 servers.iter().for_each(|server| _ = self.peers.convict(*server));
                 self.convicted.extend(servers);
             }
+            Effect::Enact(enacted) => self.verifier.learn(enacted).expect("the clerk's is sound"),
             Effect::Took(path) => self.paths.push(path),
         }
     }
@@ -187,10 +188,15 @@ impl Server {
         let auditor = &mut self.auditor;
         let checked = match message {
             Message::Vote(signed) => auditor.vote(signed),
-            Message::Polka { height, value, certificate: Certificate { round, seals } } => {
+            Message::Polka {
+                edition,
+                height,
+                value,
+                certificate: Certificate { round, seals },
+            } => {
                 let (kind, value) = (VoteKind::Prevote, Some(*value));
                 let vote = Vote {
-                    edition: EditionId::FIRST,
+                    edition: *edition,
                     region: HOME,
                     height: *height,
                     round: *round,

@@ -8,7 +8,7 @@ const BLOCK_BYTES: usize = 1_000;
 fn decided(rig: &Rig, height: u32, nonce: u8) -> Decided {
     let rejoin = |n| Rejoin { seat: Seat(n), nonce: Hash([nonce; 32]) };
     let rejoins = (0..(BLOCK_BYTES / 33) as u8).map(rejoin).collect();
-    let inputs = Inputs { ticks: vec![TickInputs::default()], rejoins };
+    let inputs = Inputs { ticks: vec![TickInputs::default()], rejoins, amending: None };
     let header = Header { inputs: inputs.hash(), ..Header::clone(&rig.header(WEST, height)) };
     Decided { commit: Arc::new(rig.fixture.certify(header)), inputs }
 }

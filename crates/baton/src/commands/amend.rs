@@ -1,0 +1,192 @@
+//! `baton amend`: draft a change of the members, sign it, and submit it.
+
+mod drafting;
+mod progress;
+mod wording;
+
+use std::{
+    path::{Path, PathBuf},
+    process::ExitCode,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use baton_client::{Client, Report};
+use baton_protocol::*;
+use baton_setup::Draft;
+use drafting::Drafting;
+use progress::Progress;
+use wording::Wording;
+
+use crate::{
+    connection::{Connection, agency_with},
+    output::{Output, exit_code},
+};
+
+const GLANCE: Duration = Duration::from_millis(250);
+
+/// Change the servers and their seats while the world runs
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example, in which fire replaces its server 7 and police agrees:
+  baton amend draft new.toml replace 7 --address c.fire.example:7400 --world fire
+  baton amend sign new.toml --world fire
+  baton amend sign new.toml --world police
+  baton amend submit new.toml --world fire
+
+Only the file goes from agency to agency. docs/operating.md has each procedure.")]
+pub struct Amend {
+    #[command(subcommand)]
+    step: Step,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    /// Write a new amendment to a file
+    Draft {
+        file: PathBuf,
+        #[command(subcommand)]
+        what: Drafting,
+    },
+    /// Say what an amendment does, and who has still to sign it
+    Show { file: PathBuf },
+    /// Show an amendment, and add your agency's signature to its file
+    Sign { file: PathBuf },
+    /// Have an amendment enacted, and wait until every group has made the change
+    Submit {
+        /// The signed file, or several copies of it that different agencies have signed
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+        /// End as soon as it is enacted
+        #[arg(long)]
+        no_wait: bool,
+    },
+    /// Fetch the amendments into the world's folder, and say how far the groups have got with them
+    ///
+    /// Exits with 1 until every group has made every change.
+    Status,
+}
+
+type Reports = [(ServerId, Option<Report>)];
+
+impl Amend {
+    pub fn run(self) -> Result<ExitCode> {
+        match &self.step {
+            Step::Draft { file, what } => {
+                let client = self.connection.open()?;
+                let reports = self.survey(&client)?;
+                let (world, folder) = (client.world(), self.connection.folder()?);
+                let clauses = what.clauses(world, &folder, &reports)?;
+                let draft = Draft::new(Amendment::to(world.edition(), clauses));
+                let wording = Wording::new(world, &draft)?;
+                draft.create(file)?;
+                self.output.show(&wording)?;
+            }
+            Step::Show { file } => {
+                let (world, draft) = self.read(file)?;
+                self.output.show(&Wording::new(&world, &draft)?)?;
+            }
+            Step::Sign { file } => self.sign(file)?,
+            Step::Submit { files, no_wait } => self.submit(files, *no_wait)?,
+            Step::Status => {
+                let client = self.connection.open()?;
+                let progress = Progress::new(client.world(), &self.survey(&client)?);
+                self.output.show(&progress)?;
+                return Ok(exit_code(progress.is_whole));
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+
+    /// Asks every server how it is, and keeps any amendments that they tell of.
+    fn survey(&self, client: &Client) -> Result<Vec<(ServerId, Option<Report>)>> {
+        let reports = client.survey(self.connection.timeout)?;
+        ensure!(reports.iter().any(|(_, report)| report.is_some()), "no server answers");
+        self.connection.folder()?.write_amendments(client.world())?;
+        Ok(reports)
+    }
+
+    /// It needs the servers only if the folder lacks the edition that the draft amends.
+    fn read(&self, file: &Path) -> Result<(Arc<World>, Draft)> {
+        let (mut draft, mut world) = (Draft::read(file)?, self.connection.identity.world()?.0);
+        if draft.amendment.amends > world.edition().id() {
+            let client = self.connection.open()?;
+            self.survey(&client)?;
+            world = client.world().clone();
+        }
+        draft.keep_true_seals(&world);
+        Ok((world, draft))
+    }
+
+    fn sign(&self, file: &Path) -> Result<()> {
+        let (world, mut draft) = self.read(file)?;
+        let (_, key) = self.connection.credentials()?;
+        draft.seals.insert(agency_with(&world, &key)?, draft.amendment.seal(&world, &key));
+        let wording = Wording::new(&world, &draft)?;
+        draft.rewrite(file)?;
+        self.output.show(&wording)?;
+        Ok(())
+    }
+
+    fn submit(&self, files: &[PathBuf], no_wait: bool) -> Result<()> {
+        let (_, mut draft) = self.read(&files[0])?;
+        for file in &files[1..] {
+            let (_, copy) = self.read(file)?;
+            ensure!(copy.amendment == draft.amendment, "{} is another amendment", file.display());
+            draft.seals.extend(copy.seals);
+        }
+        let (client, amendment) = (self.connection.open()?, draft.amendment.clone());
+        let (world, reports) = (client.world(), self.survey(&client)?);
+        let made = || world.edition_named(amendment.number()).map(Edition::hash);
+        if made().is_none() {
+            let bill = self.bill(&client, draft, &reports).context(REFUSED)?;
+            client.submit_bill(Arc::new(bill)).context(REFUSED)?;
+        }
+        let deadline = Instant::now() + self.connection.timeout;
+        while made().is_none() {
+            ensure!(
+                Instant::now() < deadline,
+                "region {CLERK}, which puts amendments in order, has not enacted it yet, as it cannot \
+                 while the clock stands. It still may: see `baton amend status`, and submit it again"
+            );
+            thread::sleep(GLANCE / 10);
+        }
+        ensure!(
+            made() == Some(amendment.hash()),
+            "another amendment was enacted first, so this one must be drafted and signed again"
+        );
+        let mut shown = None;
+        loop {
+            let progress = Progress::new(world, &self.survey(&client)?);
+            if shown.as_ref() != Some(&progress) {
+                self.output.show(&progress)?;
+            }
+            if progress.is_whole || no_wait {
+                return Ok(());
+            }
+            shown = Some(progress);
+            thread::sleep(GLANCE);
+        }
+    }
+
+    /// Checks that the groups can make the change now, and fetches the proofs that the clerk needs.
+    fn bill(&self, client: &Client, draft: Draft, reports: &Reports) -> Result<Bill> {
+        let (world, amendment) = (client.world(), &draft.amendment);
+        amendment.check_signers(world, &draft.seals.keys().copied().collect())?;
+        progress::check_quorums(world, amendment, reports)?;
+        let closing = |region| {
+            let block = client.subscribe(region, None)?.next(self.connection.timeout)?;
+            Ok(block.certified.commit.clone())
+        };
+        let closings = amendment.closings_needed(world.edition()).into_iter().map(closing);
+        Ok(draft.clone().into_bill(closings.collect::<Result<_>>()?))
+    }
+}
+
+const REFUSED: &str = "the amendment is refused";

@@ -1,0 +1,127 @@
+//! The changes that an operator can ask for, and the clauses that make each.
+
+use std::{cmp::Reverse, collections::BTreeSet};
+
+use anyhow::{Result, ensure};
+use baton_protocol::*;
+use baton_setup::{Address, WorldFolder, moving, new_key, read_key, replacing, write_key};
+
+use super::Reports;
+
+#[derive(clap::Subcommand)]
+pub enum Drafting {
+    /// Give all the seats of servers, dead or alive, to new ones with new keys
+    ///
+    /// Their agency runs this, since the new keys are made in its folder. It also rotates a key.
+    Replace {
+        #[arg(required = true, value_name = "SERVER")]
+        servers: Vec<ServerId>,
+        /// Where the new server will be reached; once for each
+        #[arg(long = "address", required = true, value_name = "HOST:PORT")]
+        addresses: Vec<Address>,
+    },
+    /// Add a server of your own, which has no seats until some are moved to it
+    AddServer {
+        agency: String,
+        #[arg(value_name = "HOST:PORT")]
+        address: Address,
+    },
+    /// Say where a server is reached from now on
+    Address {
+        server: ServerId,
+        #[arg(value_name = "HOST:PORT")]
+        address: Address,
+    },
+    /// Move f seats of each of these regions from the busiest servers to the idlest
+    Move {
+        #[arg(required = true, value_name = "REGION")]
+        regions: Vec<RegionId>,
+        /// Move this server's seats
+        #[arg(long, value_name = "SERVER")]
+        from: Option<ServerId>,
+        /// Move them to this server
+        #[arg(long, value_name = "SERVER")]
+        to: Option<ServerId>,
+    },
+}
+
+impl Drafting {
+    pub fn clauses(
+        &self,
+        world: &World,
+        folder: &WorldFolder,
+        reports: &Reports,
+    ) -> Result<Vec<Clause>> {
+        let edition = world.edition();
+        let answering = reports.iter().filter(|(_, report)| report.is_some());
+        let answering = BTreeSet::from_iter(answering.map(|(server, _)| *server));
+        let mut keys = ServerKeys { world, folder, made: Vec::new() };
+        Ok(match self {
+            Self::Replace { servers, addresses } => {
+                ensure!(servers.len() == addresses.len(), "give one --address for each server");
+                let newcomer = |(server, address): (&ServerId, &Address)| {
+                    let key = keys.make(edition.agency_of(active(edition, *server)?))?;
+                    Ok((*server, key, address.to_string()))
+                };
+                let newcomers = servers.iter().zip(addresses).map(newcomer);
+                replacing(edition, newcomers.collect::<Result<Vec<_>>>()?)
+            }
+            Self::AddServer { agency, address } => {
+                let agency = crate::connection::agency_named(world, agency)?;
+                let (key, address) = (keys.make(agency)?, address.to_string());
+                vec![Clause::AddServer { agency, key, address }]
+            }
+            Self::Address { server, address } => {
+                vec![Clause::Address {
+                    server: active(edition, *server)?,
+                    address: address.to_string(),
+                }]
+            }
+            Self::Move { regions, from, to } => {
+                let mut seats = Vec::new();
+                for &region in regions {
+                    ensure!(world.has_region(region), "the world has no region {region}");
+                    let mut leavers = edition.group(region).to_vec();
+                    leavers.retain(|server| from.is_none_or(|from| from == *server));
+                    ensure!(!leavers.is_empty(), "that server has no seat in region {region}");
+                    leavers.sort_by_key(|server| Reverse(edition.hosted_by(*server).count()));
+                    seats.extend(leavers.into_iter().take(world.f()).map(|it| (region, it)));
+                }
+                let to = to.map(|to| active(edition, to)).transpose()?;
+                moving(edition, seats, &to.map_or(answering, |to| [to].into()))?
+            }
+        })
+    }
+}
+
+fn active(edition: &Edition, server: ServerId) -> Result<ServerId> {
+    ensure!(server.index() < edition.servers().len(), AmendmentError::NoSuchServer(server));
+    ensure!(!edition.is_retired(server), "server {server} is retired");
+    Ok(server)
+}
+
+/// Makes the keys of new servers, in the files where `baton serve` and `baton up` will look for them.
+struct ServerKeys<'a> {
+    world: &'a World,
+    folder: &'a WorldFolder,
+    made: Vec<AgencyId>,
+}
+
+impl ServerKeys<'_> {
+    fn make(&mut self, agency: AgencyId) -> Result<PublicKey> {
+        let (edition, folder) = (self.world.edition(), self.folder);
+        let name = &edition.agency(agency).name;
+        ensure!(
+            folder.own_agencies(self.world).contains(&agency),
+            "only {name} can draft that, since the new key is made in its folder"
+        );
+        let owners = edition.servers().iter().map(|server| &server.agency).chain(&self.made);
+        let path = folder.server_key_file(name, owners.filter(|it| **it == agency).count());
+        self.made.push(agency);
+        // An earlier draft, which was never enacted, may have left one.
+        if !path.exists() {
+            write_key(&path, &new_key())?;
+        }
+        Ok(read_key(&path)?.public())
+    }
+}

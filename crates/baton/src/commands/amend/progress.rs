@@ -1,0 +1,107 @@
+//! How far the groups have got with the amendments, by what their servers say.
+
+use std::{collections::BTreeMap, fmt};
+
+use anyhow::{Result, ensure};
+use baton_protocol::*;
+use serde::Serialize;
+
+use super::Reports;
+use crate::{output::listed, view::ServerView};
+
+#[derive(PartialEq, Eq, Serialize)]
+pub struct Progress {
+    edition: EditionId,
+    hash: Hash,
+    /// Whether every region has adopted the edition, and every member of a group whose seats have
+    /// changed has passed the change and votes. Only then may those who have left be stopped.
+    pub is_whole: bool,
+    /// The regions in which no quorum has adopted the edition.
+    behind: Vec<RegionId>,
+    awaited: Vec<Awaited>,
+}
+
+#[derive(PartialEq, Eq, Serialize)]
+struct Awaited {
+    #[serde(flatten)]
+    server: ServerView,
+    answers: bool,
+    regions: Vec<RegionId>,
+}
+
+fn report_of(reports: &Reports, server: ServerId) -> Option<&[ReplicaStatus]> {
+    Some(&reports.iter().find(|(id, _)| *id == server)?.1.as_ref()?.replicas)
+}
+
+/// The region's members that vote, in this edition or a later one.
+fn voters(world: &World, reports: &Reports, region: RegionId, from: EditionId) -> Vec<ServerId> {
+    let votes = |it: &ReplicaStatus| {
+        (it.region, it.standing) == (region, Standing::Voting) && it.edition >= from
+    };
+    let members = world.edition().group(region).iter().copied();
+    members.filter(|it| report_of(reports, *it).is_some_and(|all| all.iter().any(votes))).collect()
+}
+
+/// Refuses an amendment that some group could not carry out now.
+pub fn check_quorums(world: &World, amendment: &Amendment, reports: &Reports) -> Result<()> {
+    let edition = world.edition();
+    for clause in &amendment.clauses {
+        let Clause::Reseat { region, server, .. } = *clause else { continue };
+        ensure!(world.has_region(region), "the world has no region {region}");
+        let voting = voters(world, reports, region, edition.roster_since(region)).len();
+        ensure!(
+            voting >= world.quorum(),
+            "only {voting} of region {region}'s servers vote in its present seats, and it takes {} \
+             to hand one over. See `baton status` and `baton amend status`",
+            world.quorum()
+        );
+        ensure!(
+            server.index() >= edition.servers().len() || report_of(reports, server).is_some(),
+            "server {server} does not answer, so region {region} would lose a vote"
+        );
+    }
+    Ok(())
+}
+
+impl Progress {
+    pub fn new(world: &World, reports: &Reports) -> Self {
+        let (edition, mut awaited) = (world.edition(), BTreeMap::<_, Vec<_>>::new());
+        for region in world.region_ids().filter(|it| !edition.former_group(*it).is_empty()) {
+            let voters = voters(world, reports, region, edition.roster_since(region));
+            let others = edition.group(region).iter().filter(|server| !voters.contains(server));
+            others.for_each(|server| awaited.entry(*server).or_default().push(region));
+        }
+        let is_behind =
+            |it: &RegionId| voters(world, reports, *it, edition.id()).len() < world.quorum();
+        let behind = Vec::from_iter(world.region_ids().filter(is_behind));
+        let awaited = Vec::from_iter(awaited.into_iter().map(|(server, regions)| Awaited {
+            server: ServerView::new(world, server),
+            answers: report_of(reports, server).is_some(),
+            regions,
+        }));
+        let is_whole = behind.is_empty() && awaited.is_empty();
+        Self { edition: edition.id(), hash: edition.hash(), is_whole, behind, awaited }
+    }
+}
+
+impl fmt::Display for Progress {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "The world is at edition {}, whose hash is {}.", self.edition, self.hash)?;
+        if self.is_whole {
+            return writeln!(f, "Every group is whole. A server that is retired may be stopped.");
+        }
+        for Awaited { server, regions, .. } in self.awaited.iter().filter(|it| !it.answers) {
+            writeln!(
+                f,
+                "  {server} does not answer, and is needed in regions {}",
+                listed(regions)
+            )?;
+        }
+        match &self.behind[..] {
+            [] => self.awaited.iter().filter(|it| it.answers).try_for_each(|it| {
+                writeln!(f, "  {} is catching up in regions {}", it.server, listed(&it.regions))
+            }),
+            behind => writeln!(f, "  regions {} have yet to adopt it", listed(behind)),
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! The procedures of `docs/operating.md` that change the members, on real processes under load.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::{
+    exercise::Exercise,
+    servers::Servers,
+    shell::{Shell, eventually, list},
+    world::{all_voting, with_world},
+};
+
+const WORLD: &str = "--grid 2x1 --population 500";
+
+fn address(shell: &Shell, server: u16) -> String {
+    format!("127.0.0.1:{}", shell.port() + server)
+}
+
+/// Drafts an amendment in a new file, and has these agencies sign it.
+fn signed(shell: &Shell, what: &str, signers: &[u16]) -> String {
+    let file = format!("{}.toml", rand::random::<u64>());
+    shell.ok(&format!("amend draft {file} {what}"));
+    for agency in signers {
+        shell.ok(&format!("amend sign {file} --agency agency-{agency}"));
+    }
+    file
+}
+
+fn await_whole(shell: &Shell) {
+    eventually(|| (shell.run("amend status").code == Some(0)).then_some(()));
+}
+
+/// Each agency has one server, so agency n's second is server 4 + n.
+fn replace(shell: &Shell, servers: &mut Servers, server: u16) {
+    let what = format!("replace {server} --address {}", address(shell, 4 + server));
+    let file = signed(shell, &what, &[server, (server + 1) % 4]);
+    let progress = shell.json(&format!("amend submit {file} --no-wait"));
+    assert_eq!((&progress["edition"], &progress["is_whole"]), (&json!(server + 1), &json!(false)));
+    servers.serve_with(4 + server, &format!("--key keys/agency-{server}.server-1.key"));
+    await_whole(shell);
+}
+
+#[test]
+fn replacing_every_server_in_turn_whether_it_is_dead_or_alive() {
+    let shell = with_world(WORLD);
+    let mut servers = Servers::start(&shell, 4);
+    let exercise = Exercise::start(&shell);
+    fs::create_dir(shell.path("first")).unwrap();
+    fs::copy(shell.path("world.toml"), shell.path("first/world.toml")).unwrap();
+    let from_first = "--world first --key keys/agency-0.key";
+
+    // The second can be lost only because the first has been made good.
+    for server in 0..2 {
+        servers.lose_disks(&[server]);
+        exercise.await_progress();
+        replace(&shell, &mut servers, server);
+    }
+    for server in 2..4 {
+        replace(&shell, &mut servers, server);
+        exercise.await_progress();
+        assert_eq!(shell.json(&format!("status {from_first}"))["ok"], true);
+        servers.stop(server);
+    }
+    // One that is started again with its old key and disk changes nothing.
+    servers.serve(2);
+    servers.stop(5);
+    exercise.await_progress();
+    servers.serve_with(5, "--key keys/agency-1.server-1.key");
+    exercise.finish();
+
+    let status = all_voting(&shell);
+    let members = list(&status["regions"][0]["replicas"]).iter().map(|it| it["server"].clone());
+    assert_eq!((members.collect(), &status["evidence"]), (json!([4, 5, 6, 7]), &json!([])));
+    assert_eq!(shell.json("audit kept --world first")["start_tick"], 0);
+    shell.ok("branch kept again");
+    assert!(fs::read_to_string(shell.path("again/world.toml")).unwrap().contains("[4, 5, 6, 7]"));
+}
+
+#[test]
+fn moving_a_seat_to_an_idle_server_and_back_and_a_server_to_another_address() {
+    let shell = with_world(WORLD);
+    let mut servers = Servers::start(&shell, 4);
+    let exercise = Exercise::start(&shell);
+    let enact = |what: &str| shell.ok(&format!("amend submit {}", signed(&shell, what, &[3, 1])));
+    let seats_of = |server: u16| {
+        let status = all_voting(&shell);
+        let replicas = list(&status["regions"]).iter().flat_map(|it| list(&it["replicas"]));
+        replicas.filter(|replica| replica["server"] == server).count()
+    };
+    enact(&format!("add-server agency-3 {}", address(&shell, 4)));
+    servers.serve_with(4, "--key keys/agency-3.server-1.key");
+    enact("move 1 --from 3");
+    assert_eq!([3, 4].map(seats_of), [1, 1]);
+    eventually(|| (!shell.path("data/server-3/checkpoint-1-0").exists()).then_some(()));
+    enact("move 1 --from 4 --to 3");
+    assert_eq!([3, 4].map(seats_of), [2, 0]);
+
+    servers.stop(3);
+    let file = signed(&shell, &format!("address 3 {}", address(&shell, 5)), &[3, 0]);
+    shell.ok(&format!("amend submit {file} --no-wait"));
+    servers.serve(3);
+    await_whole(&shell);
+    servers.stop(0);
+    exercise.finish();
+}
+
+#[test]
+fn an_unsound_amendment_is_refused_with_the_reason() {
+    let shell = with_world(WORLD);
+    let mut servers = Servers::start(&shell, 4);
+    let replace = |what: &str| format!("replace {what} --address {}", address(&shell, 4));
+    let submit = |file: &str| format!("amend submit {file} --no-wait");
+    shell.fails(&format!("amend draft x.toml {}", replace("9")), "no server 9");
+    shell.fails(
+        &format!("amend draft x.toml {}", replace("0 1 --address a:1")),
+        "more than f seats",
+    );
+    shell.fails("amend draft x.toml move 0 --from 0", "no server can take");
+
+    let alone = signed(&shell, &replace("0"), &[0]);
+    shell.fails(&submit(&alone), "the signatures of agency-0 and of 1 more");
+    shell.fails(&submit(&signed(&shell, &replace("0"), &[1, 2])), "3 of the 4 agencies");
+    let shown = shell.ok(&format!("amend show {alone}"));
+    assert!(
+        shown
+            .contains("gives server 4 (agency-0) the seats of server 0 (agency-0) in regions 0, 1")
+    );
+
+    // Copies that were signed apart are submitted together, and a rival then comes too late.
+    let (copy, rival) =
+        (signed(&shell, &replace("0"), &[2]), signed(&shell, &replace("1"), &[1, 2]));
+    servers.stop(2);
+    servers.stop(3);
+    shell.fails(&submit(&format!("{alone} {copy}")), "only 2 of region 0's servers vote");
+    servers.serve(2);
+    servers.serve(3);
+    all_voting(&shell);
+    shell.ok(&submit(&format!("{alone} {copy}")));
+    shell.fails(&submit(&rival), "another amendment was enacted first");
+    shell.fails(&submit(&signed(&shell, &replace("1"), &[1, 2])), "in its present seats");
+}

@@ -1,0 +1,105 @@
+//! Follows the world's amendments, passes them to servers that lack them, and submits bills.
+
+use std::sync::Arc;
+
+use baton_protocol::*;
+
+use super::{Known, Servers, State};
+use crate::tuning::BILL_REPEAT;
+
+#[derive(Default)]
+pub(super) struct Members {
+    offers: Offers,
+    /// The newest edition that has been acted on.
+    followed: EditionId,
+    /// The bill that is being submitted, and when to send it again.
+    bill: Option<(Arc<Bill>, Moment)>,
+}
+
+impl Servers {
+    pub fn submit(&mut self, bill: Arc<Bill>) {
+        self.members.bill = Some((bill, Moment(0)));
+    }
+
+    pub fn on_editions(&mut self, now: Now, server: ServerId, message: Editions) {
+        match self.members.offers.on_message(&mut self.verifier, Link::Server(server), message) {
+            Ok(answer) => _ = answer.and_then(|it| self.send(server, &Request::Editions(it))),
+            Err(why) => self.shun(now, server, &why),
+        }
+        self.follow_edition();
+    }
+
+    /// Shuns a server for a bad proof, unless it only knows of more amendments than we do.
+    pub fn refuse(&mut self, now: Now, server: ServerId, why: ProofError) {
+        match why {
+            ProofError::UnknownEdition(id) => self.members.offers.add(Link::Server(server), id),
+            _ => self.shun(now, server, &why),
+        }
+    }
+
+    /// Whether the server has told of an amendment that we have yet to get.
+    pub fn is_ahead(&self, server: ServerId) -> bool {
+        self.members.offers.is_ahead(self.world(), Party::Server(server))
+    }
+
+    pub(super) fn greet(&mut self, server: ServerId) {
+        Editions::greeting(self.world()).and_then(|it| self.send(server, &Request::Editions(it)));
+    }
+
+    fn follow_edition(&mut self) {
+        let world = self.world().clone();
+        let edition = world.edition();
+        if std::mem::replace(&mut self.members.followed, edition.id()) == edition.id() {
+            return;
+        }
+        self.known.resize_with(edition.servers().len(), Known::default);
+        self.clock.regroup();
+        self.changes += 1;
+        for server in edition.server_ids() {
+            self.greet(server);
+            // Its address may have changed.
+            if !matches!(self.known[server.index()].state, State::Unwanted) {
+                self.wanted.push_back(server);
+            }
+        }
+    }
+
+    /// Does what is due, and says when to call again.
+    pub fn follow_members(&mut self, now: Now) -> Moment {
+        self.follow_edition();
+        let world = self.world().clone();
+        while let Some((Link::Server(server), want)) = self.members.offers.next(&world, now.steady)
+        {
+            self.send(server, &Request::Editions(want));
+        }
+        self.seek_any_server(now);
+        self.members.bill.take_if(|(bill, _)| bill.amendment.amends < world.edition().id());
+        let Some((bill, mut next)) = self.members.bill.take() else {
+            return self.members.offers.alarm();
+        };
+        self.want_group(now, CLERK);
+        if now.steady >= next && self.reaches_group(now, CLERK) {
+            next = now.steady + BILL_REPEAT;
+            for server in world.edition().group(CLERK) {
+                self.send(*server, &Request::Bill(bill.clone()));
+            }
+        }
+        self.members.bill = Some((bill, next));
+        self.members.offers.alarm().min(if next > now.steady {
+            next
+        } else {
+            now.steady + BILL_REPEAT
+        })
+    }
+
+    /// If every server that we want is down, they may all have been replaced. Any other can tell us.
+    fn seek_any_server(&mut self, now: Now) {
+        let states = || self.known.iter().map(|known| known.state);
+        if states().all(|it| matches!(it, State::Down | State::Unwanted))
+            && states().any(|it| matches!(it, State::Down))
+            && let Some(other) = states().position(|it| matches!(it, State::Unwanted))
+        {
+            self.want(now, ServerId(other as u16));
+        }
+    }
+}

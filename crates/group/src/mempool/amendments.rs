@@ -1,0 +1,137 @@
+//! The step that waits for a block: a bill for the clerk to enact, or the next edition to adopt.
+//!
+//! To adopt is always safe. But a newcomer that cannot vote yet is one more fault, and with a liar
+//! beside it the group could never commit the newcomer's nonce. So a region waits until each newcomer
+//! has signed that it is ready. It does not wait for ever, or one agency could block every later
+//! amendment by never starting its server.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use baton_protocol::*;
+use baton_region::Tip;
+
+use super::wait::{Review, Wait};
+use crate::{effect::Path, message::Message, turn::Turn};
+
+/// What a newcomer signs, for the edition that gives it its seat.
+pub(crate) fn ready(region: RegionId, edition: EditionId) -> Vote {
+    let (height, round) = (Height(0), Round(0));
+    Vote { edition, region, height, round, kind: VoteKind::Ready, value: None }
+}
+
+#[derive(Default)]
+pub(crate) struct Amendments {
+    waiting: Option<Waiting>,
+    /// Those of the newest roster's newcomers.
+    ready: BTreeMap<Seat, SignedVote>,
+}
+
+struct Waiting {
+    step: AmendingStep,
+    not_before: Moment,
+    wait: Wait,
+}
+
+impl Amendments {
+    /// Keeps the first true bill for the clerk's edition. Only f+1 agencies together can make one.
+    pub fn add_bill(
+        &mut self,
+        turn: &mut Turn,
+        tip: Tip,
+        bill: Arc<Bill>,
+    ) -> Result<(), ProofError> {
+        let is_in_turn = (turn.me.region, tip.edition) == (CLERK, bill.amendment.amends)
+            && tip.edition == turn.me.world.edition().id()
+            && !tip.amending.is_enacted();
+        if is_in_turn && self.waiting.is_none() {
+            turn.verifier.bill(&bill)?;
+            let (step, wait) = (AmendingStep::Enact(bill), Wait::Since(turn.now));
+            self.waiting = Some(Waiting { step, not_before: turn.now, wait });
+        }
+        Ok(())
+    }
+
+    pub fn add_ready(&mut self, turn: &mut Turn, signed: SignedVote) -> Result<(), ProofError> {
+        let region = turn.me.region;
+        let is_news = self.ready.get(&signed.seat).is_none_or(|held| held.vote != signed.vote);
+        if is_news && signed.vote == ready(region, turn.me.world.edition().roster_since(region)) {
+            turn.verifier.vote(&signed)?;
+            self.ready.insert(signed.seat, signed);
+        }
+        Ok(())
+    }
+
+    /// Begins to wait for the next edition's adoption, once its time has come.
+    pub fn advance(&mut self, turn: &mut Turn, tip: Tip) {
+        let (world, region) = (&turn.me.world, turn.me.region);
+        let Some(enacted) = world.amendments_after(tip.edition).next() else { return };
+        let amendment = &enacted.bill.amendment;
+        if self.may_adopt(amendment.hash()) {
+            return;
+        }
+        self.waiting = None;
+        let is_ready = |clause: &Clause| match clause {
+            Clause::Reseat { region: of, seat, .. } if *of == region => {
+                self.ready.get(seat).is_some_and(|it| it.vote.edition == amendment.number())
+            }
+            _ => true,
+        };
+        if !amendment.clauses.iter().all(is_ready) {
+            let waited = tip.tick.since(enacted.commit.header.last_tick);
+            if waited < world.limits().newcomer_ticks {
+                return;
+            }
+            turn.outbox.took(Path::SeatedUnready);
+        }
+        // Mates, neighbours and clients need a moment to hear of the amendment too. The leader may
+        // be the last to hear, and is given that much longer.
+        let spreading = turn.timeouts.retry();
+        self.waiting = Some(Waiting {
+            step: AmendingStep::Adopt(amendment.hash()),
+            not_before: turn.now + spreading,
+            wait: Wait::Since(turn.now + 3 * spreading),
+        });
+    }
+
+    pub fn may_adopt(&self, amendment: Hash) -> bool {
+        self.waiting.as_ref().is_some_and(|it| it.step == AmendingStep::Adopt(amendment))
+    }
+
+    pub fn to_propose(&self, now: Moment) -> Option<AmendingStep> {
+        self.waiting.as_ref().filter(|it| now >= it.not_before).map(|it| it.step.clone())
+    }
+
+    pub fn on_commit(&mut self, inputs: &Inputs) {
+        self.waiting.take_if(|_| inputs.amending.is_some());
+    }
+
+    /// What a mate needs, besides the amendment itself, to agree that it is time to adopt it.
+    pub fn proofs(&self) -> impl Iterator<Item = Message> {
+        self.ready.values().filter(|_| self.waiting.is_some()).cloned().map(Message::Vote)
+    }
+
+    pub(super) fn wait(&mut self) -> Option<&mut Wait> {
+        self.waiting.as_mut().map(|waiting| &mut waiting.wait)
+    }
+
+    /// Returns what to pass to the group, if the leader's block leaves out a step that is overdue.
+    pub(super) fn review(
+        &mut self,
+        turn: &mut Turn,
+        review: &mut Review,
+        inputs: &Inputs,
+    ) -> Vec<Message> {
+        let left_out = self.waiting.as_mut().filter(|_| inputs.amending.is_none());
+        let Some(Waiting { step, wait, .. }) = left_out else { return Vec::new() };
+        if !review.left_out(turn, (wait, encoded_len(step)), |_| true) {
+            return Vec::new();
+        }
+        match step {
+            AmendingStep::Enact(bill) => vec![Message::Bill(bill.clone())],
+            AmendingStep::Adopt(_) => {
+                let greeting = Editions::greeting(&turn.me.world).map(Message::Editions);
+                greeting.into_iter().chain(self.proofs()).collect()
+            }
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Changing a world's members while it runs. `docs/members.md` has the whole design.
+//!
+//! An [`Amendment`] becomes a [`Bill`] when enough agencies have signed it. It is [`Enacted`] when
+//! one region, the [`CLERK`], has committed it, so that no two amendments share a number. Every
+//! region then adopts it in a block of its own.
+
+mod exchange;
+mod rules;
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+pub use exchange::{Editions, Offers};
+pub use rules::AmendmentError;
+
+use crate::*;
+
+/// The region that puts amendments in order. If it halts, only amendments wait for it.
+pub const CLERK: RegionId = RegionId(0);
+/// The longest bill, encoded. It travels whole in a block's outline.
+pub const BILL_BYTES_MAX: usize = 192 << 10;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Clause {
+    /// Lists a server, with the next id. Ids and keys are never used twice, so a new key is a new
+    /// server, with an empty disk.
+    AddServer {
+        agency: AgencyId,
+        key: PublicKey,
+        address: String,
+    },
+    Reseat {
+        region: RegionId,
+        seat: Seat,
+        server: ServerId,
+    },
+    Address {
+        server: ServerId,
+        address: String,
+    },
+}
+
+/// What agencies sign.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Amendment {
+    /// The edition that it amends, and the hash of that edition.
+    pub amends: EditionId,
+    pub follows: Hash,
+    pub clauses: Vec<Clause>,
+}
+
+impl Hashable for Amendment {
+    const DOMAIN: Domain = Domain::Amendment;
+}
+
+impl Amendment {
+    pub fn to(edition: &Edition, clauses: Vec<Clause>) -> Self {
+        Self { amends: edition.id(), follows: edition.hash(), clauses }
+    }
+
+    /// The edition that it makes.
+    pub fn number(&self) -> EditionId {
+        self.amends.next()
+    }
+
+    pub fn seal(&self, world: &World, key: &SecretKey) -> Seal {
+        Seal::all(key, world.id(), 0, &[self.hash()]).remove(0)
+    }
+}
+
+/// An amendment with all that the clerk needs to enact it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Bill {
+    pub amendment: Hashed<Amendment>,
+    /// In rising order of agency.
+    pub seals: Vec<(AgencyId, Seal)>,
+    /// For each region whose seats it changes, if they have been changed before: a commit by its
+    /// present roster, which proves that the last change is over. In rising order of region.
+    pub closings: Vec<Arc<Commit>>,
+}
+
+/// A bill, and the clerk's block that enacts it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Enacted {
+    pub bill: Arc<Bill>,
+    pub commit: Arc<Commit>,
+}
+
+/// The input by which a block moves an amendment on.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum AmendingStep {
+    Enact(Arc<Bill>),
+    /// Names the amendment that makes the next edition.
+    Adopt(Hash),
+}
+
+/// What a header says of the next edition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Amending {
+    #[default]
+    No,
+    /// The clerk enacts the amendment with this hash.
+    Enacts(Hash),
+    /// The clerk has enacted one and has yet to adopt it, so it may enact no other.
+    Pending,
+    /// The old roster certifies this block, and the next block belongs to the next edition.
+    Adopts(Hash),
+}
+
+impl Amending {
+    /// What the header after this one says, if its block takes this step.
+    pub fn then(self, step: Option<&AmendingStep>) -> Self {
+        match step {
+            Some(AmendingStep::Enact(bill)) => Self::Enacts(bill.amendment.hash()),
+            Some(AmendingStep::Adopt(hash)) => Self::Adopts(*hash),
+            None if self.is_enacted() => Self::Pending,
+            None => Self::No,
+        }
+    }
+
+    pub fn is_enacted(self) -> bool {
+        matches!(self, Self::Enacts(_) | Self::Pending)
+    }
+}

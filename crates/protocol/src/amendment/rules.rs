@@ -1,0 +1,170 @@
+//! What an amendment may change, and whose signatures it needs.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use crate::*;
+
+/// Why an amendment cannot be enacted.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AmendmentError {
+    #[error("it amends edition {amends}, and the world has gone on to edition {newest}")]
+    Outdated { amends: EditionId, newest: EditionId },
+    #[error("it was drafted for another world, or on top of an amendment that was not enacted")]
+    OtherPredecessor,
+    #[error("it changes nothing")]
+    Empty,
+    #[error("it takes more than {BILL_BYTES_MAX} bytes with its proofs, so split it in two")]
+    TooLarge,
+    #[error("the world has no room for another server or edition")]
+    Full,
+    #[error("the world has no agency {0}")]
+    NoSuchAgency(AgencyId),
+    #[error("the world has no server {0}")]
+    NoSuchServer(ServerId),
+    #[error("region {0} has no seat {1}")]
+    NoSuchSeat(RegionId, Seat),
+    #[error("{0} is not an Ed25519 public key, or is or was another member's")]
+    BadKey(PublicKey),
+    #[error("server {1} has a seat in region {0} already")]
+    AlreadySeated(RegionId, ServerId),
+    #[error("it would give agency {1} two seats in region {0}")]
+    TwoSeats(RegionId, AgencyId),
+    #[error(
+        "it changes more than f seats of region {0} at once, so those who stay would not be a quorum"
+    )]
+    TooManySeats(RegionId),
+    #[error("nothing proves that the last change of region {0}'s seats is over")]
+    Unfinished(RegionId),
+    #[error("it needs {0}")]
+    TooFewSigners(String),
+    #[error("the clerk's block does not enact it")]
+    NotEnacted,
+    #[error(transparent)]
+    Unproven(#[from] ProofError),
+}
+
+impl From<AmendmentError> for ProofError {
+    fn from(why: AmendmentError) -> Self {
+        if let AmendmentError::Unproven(why) = why { why } else { Self::WrongContent }
+    }
+}
+
+impl Amendment {
+    /// The edition that it amends.
+    pub fn predecessor<'a>(&self, world: &'a World) -> Result<&'a Edition, AmendmentError> {
+        let edition = world.edition_named(self.amends);
+        let edition = edition.ok_or(ProofError::UnknownEdition(self.amends))?;
+        (edition.hash() == self.follows).then_some(edition).ok_or(AmendmentError::OtherPredecessor)
+    }
+
+    /// The edition that it would make, whoever has signed it.
+    pub fn outcome(&self, world: &World) -> Result<Edition, AmendmentError> {
+        self.predecessor(world)?.amended(self, world.f())
+    }
+
+    /// The agency whose own affair it is, if it only moves that agency's seats among its servers.
+    pub fn affair_of(&self, edition: &Edition) -> Option<AgencyId> {
+        // An id that is not the edition's is of a server that this amendment adds.
+        let owner = |server: &ServerId| Some(edition.servers().get(server.index())?.agency);
+        let concerned = self.clauses.iter().flat_map(|clause| match clause {
+            Clause::AddServer { agency, .. } => [Some(*agency), None],
+            Clause::Address { server, .. } => [owner(server), None],
+            Clause::Reseat { region, seat, server } => {
+                [edition.server_at(*region, *seat).as_ref().and_then(owner), owner(server)]
+            }
+        });
+        let concerned = BTreeSet::from_iter(concerned.flatten());
+        concerned.first().copied().filter(|_| concerned.len() == 1)
+    }
+
+    /// P7: no one agency can make an amendment, and none can block one. An agency's own affair takes
+    /// f others. Over two thirds of the agencies that hold seats can make any amendment.
+    pub fn check_signers(
+        &self,
+        world: &World,
+        signers: &BTreeSet<AgencyId>,
+    ) -> Result<(), AmendmentError> {
+        let (edition, f) = (self.predecessor(world)?, world.f());
+        let seated = edition.seated_agencies();
+        let (most, affair) = (2 * seated.len() / 3 + 1, self.affair_of(edition));
+        let count_but = |own| seated.intersection(signers).filter(|it| Some(**it) != own).count();
+        if count_but(None) >= most
+            || affair.is_some_and(|own| signers.contains(&own) && count_but(affair) >= f)
+        {
+            return Ok(());
+        }
+        let anything = format!("{most} of the {} agencies that hold seats", seated.len());
+        let own = affair.and_then(|own| edition.agencies().get(own.index()));
+        Err(AmendmentError::TooFewSigners(match own {
+            Some(own) => format!(
+                "the signatures of {} and of {f} more with seats, or else those of {anything}",
+                own.name
+            ),
+            None => format!("the signatures of {anything}"),
+        }))
+    }
+
+    /// The regions for which its bill must hold a closing.
+    pub fn closings_needed(&self, edition: &Edition) -> BTreeSet<RegionId> {
+        self.reseated().filter(|it| !edition.former_group(*it).is_empty()).collect()
+    }
+
+    /// The regions whose seats it changes. One may come more than once.
+    pub fn reseated(&self) -> impl Iterator<Item = RegionId> {
+        self.clauses.iter().filter_map(|clause| match clause {
+            Clause::Reseat { region, .. } => Some(*region),
+            _ => None,
+        })
+    }
+}
+
+impl Verifier {
+    /// Checks one agency's signature on an amendment, by the key that it had until then.
+    pub fn signature(
+        &mut self,
+        amendment: &Hashed<Amendment>,
+        agency: AgencyId,
+        seal: &Seal,
+    ) -> Result<(), ProofError> {
+        self.seal(amendment.amends, Party::Agency(agency), amendment.hash(), seal)
+    }
+
+    /// Checks all of a bill, and returns the edition that it makes. The signatures come first, so
+    /// that one agency alone cannot make us do the rest.
+    pub fn bill(&mut self, bill: &Bill) -> Result<Edition, AmendmentError> {
+        let (Bill { amendment, seals, closings }, world) = (bill, self.world().clone());
+        let edition = amendment.predecessor(&world)?;
+        if encoded_len(bill) > BILL_BYTES_MAX {
+            return Err(AmendmentError::TooLarge);
+        } else if !seals.is_sorted_by(|a, b| a.0 < b.0) {
+            return Err(ProofError::RepeatedSigner.into());
+        }
+        for (agency, seal) in seals {
+            self.signature(amendment, *agency, seal)?;
+        }
+        amendment.check_signers(&world, &seals.iter().map(|(agency, _)| *agency).collect())?;
+        let next = amendment.outcome(&world)?;
+        let mut closings = closings.iter();
+        for region in amendment.closings_needed(edition) {
+            let present = edition.roster_since(region)..=edition.id();
+            let closing = closings
+                .next()
+                .filter(|it| it.header.region == region && present.contains(&it.header.edition));
+            self.certificate(closing.ok_or(AmendmentError::Unfinished(region))?)?;
+        }
+        closings.next().map_or(Ok(next), |_| Err(ProofError::WrongContent.into()))
+    }
+
+    /// Checks an amendment to the world's newest edition, and adds the next edition to the world.
+    pub fn learn(&mut self, enacted: Arc<Enacted>) -> Result<(), AmendmentError> {
+        let Enacted { bill, commit } = &*enacted;
+        let next = self.bill(bill)?;
+        let Header { region, edition, amending, .. } = *commit.header;
+        let (amends, hash) = (bill.amendment.amends, bill.amendment.hash());
+        if (region, edition, amending) != (CLERK, amends, Amending::Enacts(hash)) {
+            return Err(AmendmentError::NotEnacted);
+        }
+        self.certificate(commit)?;
+        self.world().add_edition(next.enacted_by(enacted))
+    }
+}

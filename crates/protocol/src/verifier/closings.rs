@@ -1,0 +1,80 @@
+//! Which of a region's rosters are still believed.
+//!
+//! A commit by one roster *closes* all that came before it. Their keys may since have leaked, so
+//! they are believed only about the blocks below that commit. An amendment holds a closing for each
+//! roster but the last two, and the verifier remembers any later one that it sees.
+
+use std::sync::Arc;
+
+use crate::*;
+
+impl Verifier {
+    /// A commit by the newest of the region's rosters that is known to have made one, unless that
+    /// roster is the charter's.
+    pub fn closing(&self, region: RegionId) -> Option<&Arc<Commit>> {
+        let known = self.closings.get(&region).into_iter();
+        let known = known.chain(self.world.edition().closing(region));
+        known.max_by_key(|commit| self.roster_since(region, commit.header.edition))
+    }
+
+    /// Rises whenever a commit closes a roster.
+    pub fn closings_seen(&self) -> u64 {
+        self.closings_seen
+    }
+
+    /// The first edition of the region's oldest roster that is still open. The only other that may be
+    /// open is that of the world's newest edition.
+    pub fn oldest_open(&self, region: RegionId) -> &Edition {
+        let since =
+            self.closing(region).and_then(|it| self.roster_since(region, it.header.edition));
+        since.and_then(|id| self.world.edition_named(id)).unwrap_or(self.world.first_edition())
+    }
+
+    /// The servers of the region's open rosters. Those that are in both come twice.
+    pub fn open_servers(&self, region: RegionId) -> impl Iterator<Item = ServerId> {
+        self.oldest_open(region)
+            .group(region)
+            .iter()
+            .chain(self.world.edition().group(region))
+            .copied()
+    }
+
+    /// Checks that one of the world's regions has had the same servers ever since this edition.
+    pub fn require_newest(&self, region: RegionId, edition: EditionId) -> Result<(), ProofError> {
+        let is_newest = edition >= self.world.edition().roster_since(region);
+        is_newest.then_some(()).ok_or(ProofError::Retired)
+    }
+
+    /// For a header that is taken as word of the present.
+    pub fn require_open(&self, header: &Header) -> Result<(), ProofError> {
+        let is_open = header.edition >= self.oldest_open(header.region).id();
+        is_open.then_some(()).ok_or(ProofError::Retired)
+    }
+
+    /// Whether a true certificate for this header would close a roster.
+    pub fn would_close(&self, header: &Header) -> bool {
+        let since = self.roster_since(header.region, header.edition);
+        since > Some(self.oldest_open(header.region).id())
+    }
+
+    /// Takes a commit whose certificate is true, and refuses it if its roster was closed by then.
+    pub fn note_commit(&mut self, commit: &Commit) -> Result<(), ProofError> {
+        let header = &*commit.header;
+        if self.world.edition().former_group(header.region).is_empty() {
+            return Ok(());
+        }
+        if self.would_close(header) {
+            self.closings.insert(header.region, Arc::new(commit.clone()));
+            self.closings_seen += 1;
+        }
+        let is_past = self.closing(header.region).is_some_and(|closing| {
+            header.height < closing.header.height && header.last_tick < closing.header.first_tick
+        });
+        if is_past { Ok(()) } else { self.require_open(header) }
+    }
+
+    fn roster_since(&self, region: RegionId, edition: EditionId) -> Option<EditionId> {
+        let edition = self.world.edition_named(edition).filter(|_| self.world.has_region(region));
+        edition.map(|edition| edition.roster_since(region))
+    }
+}

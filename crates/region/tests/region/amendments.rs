@@ -1,0 +1,52 @@
+//! The blocks that enact and adopt an amendment.
+
+use std::sync::Arc;
+
+use baton_protocol::{testing::Fixture, *};
+use baton_region::*;
+
+use crate::land::*;
+
+/// A world that knows of one amendment, with the steps that enact and adopt it.
+fn amended() -> (Fixture, [Inputs; 2]) {
+    let mut fixture = fixture(&[], |_| {});
+    let amendment = fixture.replacement(ServerId(3), 50);
+    let (hash, bill) = (amendment.hash(), fixture.bill(amendment, &[0, 3]));
+    Verifier::new(fixture.world.clone()).learn(fixture.enact(bill.clone())).unwrap();
+    let steps = [AmendingStep::Enact(Arc::new(bill)), AmendingStep::Adopt(hash)];
+    (fixture, steps.map(|step| Inputs { amending: Some(step), ..quiet() }))
+}
+
+fn quiet() -> Inputs {
+    block([TickInputs::default()])
+}
+
+fn is_out_of_turn(region: &mut Region, inputs: &Inputs) -> bool {
+    region.stage(Seat(0), inputs).err() == Some(InvalidBlock::AmendmentOutOfTurn)
+}
+
+#[test]
+fn only_the_clerk_enacts_and_each_step_is_taken_once() {
+    let (fixture, steps) = amended();
+    assert!(is_out_of_turn(&mut restore(&fixture, B, &fixture.genesis[B.index()]), &steps[0]));
+    let mut clerk = restore(&fixture, CLERK, &fixture.genesis[CLERK.index()]);
+    for step in &steps {
+        assert_eq!(clerk.stage(Seat(0), step).unwrap().header.edition, EditionId::FIRST);
+        clerk.commit();
+        assert!(is_out_of_turn(&mut clerk, step));
+    }
+    assert_eq!(clerk.stage(Seat(0), &quiet()).unwrap().header.edition, EditionId(1));
+}
+
+/// A vote that is cast ahead skips the checks of a bill, and names its parent's edition.
+#[test]
+fn no_step_goes_ahead_and_nothing_goes_ahead_of_an_adoption() {
+    let (fixture, steps) = amended();
+    let mut clerk = restore(&fixture, CLERK, &fixture.genesis[CLERK.index()]);
+    clerk.stage(Seat(0), &quiet()).unwrap();
+    assert!(clerk.pin());
+    assert!(steps.iter().all(|step| is_out_of_turn(&mut clerk, step)));
+    clerk.commit();
+    clerk.stage(Seat(0), &steps[1]).unwrap();
+    assert!(!clerk.pin());
+}

@@ -1,0 +1,144 @@
+//! Follows the world's amendments: learns of them, passes them on, and takes up or gives up the
+//! replicas and the links that they call for.
+
+use std::{collections::BTreeSet, mem};
+
+use baton_group::{Envelope, Message};
+use baton_protocol::*;
+
+use super::Node;
+use crate::{ServerError, backfill::Backfill};
+
+#[derive(Default)]
+pub(super) struct Members {
+    pub offers: Offers,
+    /// The clients that are connected, to be told of the next amendment.
+    pub clients: BTreeSet<Link>,
+    /// The newest edition, and the count of closings, that our replicas and links were chosen for.
+    followed: (EditionId, u64),
+}
+
+impl Node {
+    /// Acts on any amendment or closing that is new since the last step, and returns whether any was.
+    pub(super) fn follow_members(
+        &mut self,
+        now: Now,
+        out: &mut dyn Outlet,
+    ) -> Result<bool, ServerError> {
+        let known = (self.world.edition().id(), self.verifier.closings_seen());
+        let followed = mem::replace(&mut self.members.followed, known);
+        if followed != known {
+            self.store.save_amendments()?;
+            self.regroup(now, out);
+        }
+        if followed.0 != known.0 {
+            tracing::info!(edition = %known.0, "the world has been amended");
+            let contacts = self.contacts.iter().copied().map(Link::Server);
+            for link in Vec::from_iter(contacts.chain(self.members.clients.iter().copied())) {
+                self.greet(link, out);
+            }
+        }
+        while let Some((link, want)) = self.members.offers.next(&self.world, now.steady) {
+            self.tell(link, want, out);
+        }
+        Ok(followed != known)
+    }
+
+    /// The regions in which we have a seat in an open roster.
+    pub(super) fn seats(&self) -> Vec<RegionId> {
+        let is_ours =
+            |region: &RegionId| self.verifier.open_servers(*region).any(|it| it == self.me);
+        self.world.region_ids().filter(is_ours).collect()
+    }
+
+    fn regroup(&mut self, now: Now, out: &mut dyn Outlet) {
+        let seats = self.seats();
+        let lost = self.replicas.extract_if(.., |region, _| !seats.contains(region));
+        for (region, _) in Vec::from_iter(lost) {
+            tracing::info!(%region, "this server's seat has passed to another");
+            self.store.release(region);
+            self.subscribers.dismiss(region, out);
+        }
+        for region in seats {
+            if !self.replicas.contains_key(&region) {
+                tracing::info!(%region, "this server has been given a seat");
+                self.store.take_up(region);
+                self.host(now, region, Default::default());
+            }
+        }
+        let before = self.contacts.clone();
+        self.choose_contacts();
+        for server in before.difference(&self.contacts) {
+            self.reader.forget(Link::Server(*server));
+            self.requests.forget(Link::Server(*server));
+            out.close(Link::Server(*server));
+        }
+        for server in Vec::from_iter(self.contacts.difference(&before).copied()) {
+            self.remind_of_liars(server);
+        }
+        self.backfill = Backfill::default();
+        self.observe_peers(now);
+    }
+
+    /// Works out our mates and contacts, and gives them their shares.
+    pub(super) fn choose_contacts(&mut self) {
+        let (world, verifier, seats) = (&self.world, &self.verifier, self.seats());
+        let servers_of = |region: &RegionId| verifier.open_servers(*region);
+        let mut mates = BTreeSet::from_iter(seats.iter().flat_map(servers_of));
+        let neighbours = seats.iter().flat_map(|region| world.neighbours(*region));
+        // A server that has left one of our groups may have missed the end of the change, and ask us.
+        // One that has no seat left is not heard, since its key is retired.
+        let leavers = seats.iter().flat_map(|region| world.edition().former_group(*region));
+        let leavers = leavers.copied().filter(|server| !world.edition().is_retired(*server));
+        let mut contacts = BTreeSet::from_iter(neighbours.flat_map(servers_of).chain(leavers));
+        contacts.extend(&mates);
+        contacts.remove(&self.me);
+        mates.remove(&self.me);
+        self.peers.regroup(&mates);
+        self.clock.regroup(&contacts);
+        self.shares.deal(world, &mates, &contacts);
+        self.contacts = contacts;
+    }
+
+    pub(super) fn greet(&mut self, link: Link, out: &mut dyn Outlet) {
+        if let Some(greeting) = Editions::greeting(&self.world) {
+            self.tell(link, greeting, out);
+        }
+    }
+
+    fn tell(&mut self, to: Link, message: Editions, out: &mut dyn Outlet) {
+        match to {
+            Link::Server(server) => {
+                let message = Message::Editions(message);
+                self.sender.add([server], Envelope { region: CLERK, message });
+            }
+            client => out.send(client, &encode(&Response::Editions(message))),
+        }
+    }
+
+    pub(super) fn on_editions(
+        &mut self,
+        from: Link,
+        message: Editions,
+        out: &mut dyn Outlet,
+    ) -> Result<(), ProofError> {
+        let answer = self.members.offers.on_message(&mut self.verifier, from, message)?;
+        answer.into_iter().for_each(|answer| self.tell(from, answer, out));
+        Ok(())
+    }
+
+    /// Lets a refusal pass without a penalty if an honest server could have earned it by knowing of
+    /// more amendments than we do, or of fewer. The sender still pays for the work.
+    pub(super) fn excuse(&mut self, from: ServerId, why: ProofError) -> Result<(), ProofError> {
+        let offers = &mut self.members.offers;
+        let is_changing = self.world.edition().id() > EditionId::FIRST
+            || offers.is_ahead(&self.world, Party::Server(from));
+        match why {
+            ProofError::UnknownEdition(edition) => offers.add(Link::Server(from), edition),
+            ProofError::Retired => {}
+            ProofError::Stranger if is_changing => {}
+            _ => return Err(why),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,65 @@
+//! The amendments that the server knows, each in a file of its own, and the regions that they give
+//! it and take away.
+
+use std::{io, sync::Arc};
+
+use baton_group::{Fence, LogRecord};
+use baton_protocol::*;
+
+use super::{
+    Store, checkpoint_file::checkpoint_name, files::remove_if_there, jobs::Task,
+    stored_region::StoredRegion,
+};
+use crate::Disk;
+
+fn file_name(edition: EditionId) -> String {
+    format!("amendment-{edition}")
+}
+
+/// Adds the disk's amendments to the world, and returns the newest that the disk has whole. They carry
+/// their own proof, so one that is torn or damaged is only missing, and peers send it again.
+pub(super) fn load(disk: &dyn Disk, world: &Arc<World>) -> EditionId {
+    let (mut verifier, mut saved) = (Verifier::new(world.clone()), EditionId::FIRST);
+    while let Ok(bytes) = disk.read_at(&file_name(saved.next()), 0, usize::MAX)
+        && let Ok(enacted) = decode::<Arc<Enacted>>(&bytes)
+        && enacted.bill.amendment.amends == saved
+        && verifier.learn(enacted).is_ok()
+    {
+        saved = saved.next();
+    }
+    saved
+}
+
+impl Store {
+    /// Makes the world's amendments durable.
+    pub fn save_amendments(&mut self) -> io::Result<()> {
+        for enacted in self.world.amendments_after(self.saved_edition) {
+            let number = enacted.bill.amendment.number();
+            remove_if_there(&*self.disk, &file_name(number))?;
+            self.disk.write_at(&file_name(number), 0, &encode(enacted))?;
+            self.disk.sync(&file_name(number))?;
+            self.saved_edition = number;
+        }
+        Ok(())
+    }
+
+    /// Every region in which the server has had a seat.
+    pub fn regions(&self) -> impl Iterator<Item = RegionId> {
+        self.index.regions.keys().copied()
+    }
+
+    /// Begins to keep a region. The disk cannot show that the server has never voted there, since it
+    /// may have been wiped or rolled back since. So the replica joins as after a lost disk.
+    pub fn take_up(&mut self, region: RegionId) {
+        self.index.regions.insert(region, StoredRegion::new(self.world.region(region).genesis));
+        self.append(region, &LogRecord::Fence(Fence::Forgotten));
+    }
+
+    /// Lets go of all that is kept of a region whose seat has passed to another server.
+    pub fn release(&mut self, region: RegionId) {
+        let written = self.index.regions.get(&region).into_iter().flat_map(|it| &it.written);
+        self.tasks.extend(written.map(|height| Task::Remove(checkpoint_name(region, *height))));
+        self.take_up(region);
+        self.index.segments.values_mut().for_each(|segment| _ = segment.heights.remove(&region));
+    }
+}

@@ -1,0 +1,230 @@
+//! The agencies' operators, who change the seats in the midst of a storm.
+//!
+//! They do as `docs/operating.md` says. They change a group only once its last change is over, and
+//! give no roster more than f faults. A server that has left counts as one of its old roster until
+//! then. After that the storm may do as it likes with it, and its key is used to forge.
+
+mod forgeries;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use baton_audit::Entry;
+use baton_protocol::*;
+
+use crate::{
+    dice::{Dice, ms},
+    disk::Doom,
+    judge::{Failure, Judge, require},
+    network::Network,
+    server::{Memory, Server},
+    stage::Stage,
+    tally::Seen,
+};
+
+/// The seeds from this one on have a council, and storms that last this much longer.
+pub const FIRST_COUNCIL_SEED: u64 = 2_000_000_000_000;
+pub const LONGER_STORM: Duration = ms(8_000);
+/// The servers that a council can add.
+pub const SPARES: usize = 5;
+/// How long every sound member must have been past a change, so that a power loss cannot undo that.
+const WHOLE_FOR: Duration = ms(500);
+
+pub struct Council {
+    stage: Arc<Stage>,
+    dice: Dice,
+    verifier: Verifier,
+    /// The edition that the submitted bill will make, until it has.
+    drafted: Option<Edition>,
+    /// The regions whose last change is not over, each with the time since which it has seemed to be.
+    changing: BTreeMap<RegionId, Moment>,
+    next_draft: Moment,
+}
+
+impl Council {
+    pub fn new(stage: Arc<Stage>, dice: Dice) -> Self {
+        let (verifier, next_draft) = (Verifier::new(stage.world.clone()), stage.due(Tick(5)));
+        Self { stage, dice, verifier, drafted: None, changing: BTreeMap::new(), next_draft }
+    }
+
+    /// Takes any amendment that a server has learnt of, before the judge sees its frames, and starts
+    /// the servers that it adds.
+    pub fn watch(
+        &mut self,
+        (now, host): (Moment, usize),
+        servers: &mut Vec<Server>,
+        judge: &mut Judge,
+    ) -> Result<(), Failure> {
+        let (theirs, world) = (servers[host].world.clone(), &self.stage.world);
+        for enacted in theirs.amendments_after(world.edition().id()) {
+            let drafted = self.drafted.take().map(|edition| edition.hash());
+            require!(
+                drafted == Some(enacted.bill.amendment.hash())
+                    && self.verifier.learn(enacted.clone()).is_ok(),
+                "server {host} has taken an amendment that the council never made"
+            );
+            judge.auditor.feed(Entry::Amendment(enacted.clone()));
+            judge.tally.saw(Seen::Amendments, true);
+            judge.tally.saw(Seen::GroupsChangedAgain, enacted.bill.closings.len() as u64);
+            self.changing.extend(enacted.bill.amendment.reseated().map(|it| (it, Moment::NEVER)));
+            for id in world.edition().server_ids().skip(servers.len()) {
+                let mut server = Server::new(self.stage.clone(), id, self.dice.fork());
+                server.resumes = now + self.dice.millis(1..=3_000);
+                server.repute.forget(Memory::Lost);
+                servers.push(server);
+            }
+        }
+        Ok(())
+    }
+
+    /// The rosters, besides the newest edition's, that may have no more than f faults.
+    pub fn other_rosters(&self) -> Vec<Vec<ServerId>> {
+        let former = self.changing.keys().map(|it| self.stage.world.edition().former_group(*it));
+        let drafted = self.drafted.iter().flat_map(Edition::groups);
+        former.chain(drafted).map(<[_]>::to_vec).collect()
+    }
+
+    /// Returns a bill to submit, now and then, until the storm `heals`.
+    pub fn turn(
+        &mut self,
+        (now, heals): (Moment, Moment),
+        servers: &mut [Server],
+        network: &mut Network,
+        judge: &mut Judge,
+    ) -> Option<Arc<Bill>> {
+        let world = self.stage.world.clone();
+        self.changing.retain(|region, since| {
+            let is_whole = is_whole(world.edition(), *region, servers, judge);
+            *since = if is_whole { now.min(*since) } else { Moment::NEVER };
+            now - *since < WHOLE_FOR
+        });
+        if now >= heals {
+            return None;
+        }
+        self.forge(now, servers, network, judge);
+        if self.drafted.is_some() || now < self.next_draft {
+            return None;
+        }
+        let (amendment, edition) = self.draft(servers)?;
+        self.next_draft = now + self.dice.millis(100..=3_000);
+        // Half of the faulty servers that are replaced are destroyed first.
+        for server in servers.iter_mut().filter(|it| !world.edition().is_retired(it.id)) {
+            if edition.is_retired(server.id) && server.repute.is_faulty() && self.dice.percent(50) {
+                server.stop(now, Doom::PowerLoss, Duration::ZERO, network);
+                server.resumes = Moment::NEVER;
+            }
+        }
+        self.drafted = Some(edition);
+        Some(self.sign(amendment, judge))
+    }
+
+    /// Draws an amendment, and returns it with its outcome if the operators would go ahead with it.
+    fn draft(&mut self, servers: &[Server]) -> Option<(Amendment, Edition)> {
+        let (stage, dice) = (&self.stage, &mut self.dice);
+        let (world, edition) = (&stage.world, stage.world.edition());
+        let is_faulty = |id: &ServerId| {
+            servers
+                .get(id.index())
+                .is_none_or(|it| it.repute.is_faulty() || it.resumes == Moment::NEVER)
+        };
+        let reseat = |region, leaver, server| {
+            Some(Clause::Reseat { region, seat: edition.seat_of(region, leaver)?, server })
+        };
+        let next = edition.servers().len();
+        // A region that does not wait for its newcomer counts it as a fault until it is ready. So do we
+        // a new server, but not one that is moved.
+        let clauses = match stage.hosts.get(next).filter(|_| stage.is_impatient || dice.percent(60))
+        {
+            Some(&agency) => {
+                let own = edition.seated_servers().into_iter();
+                let own = Vec::from_iter(own.filter(|it| edition.agency_of(*it) == agency));
+                let faulty = dice.pick(own.iter().copied().filter(is_faulty));
+                let leaver = faulty.or(dice.pick(own)).or(dice.pick(edition.seated_servers()))?;
+                let (key, address) = (stage.server_keys[next].public(), String::new());
+                let seats =
+                    world.region_ids().filter_map(|it| reseat(it, leaver, ServerId(next as u16)));
+                [Clause::AddServer { agency, key, address }].into_iter().chain(seats).collect()
+            }
+            None if stage.is_impatient => return None,
+            None => {
+                let region = dice.pick(world.region_ids())?;
+                let leavers = dice.shuffled(edition.group(region).iter().copied());
+                let newcomers = dice.shuffled(
+                    edition.server_ids().filter(|it| edition.seat_of(region, *it).is_none()),
+                );
+                let moves = leavers.into_iter().zip(newcomers).take(dice.roll(1..=world.f()));
+                moves.filter_map(|(leaver, newcomer)| reseat(region, leaver, newcomer)).collect()
+            }
+        };
+        let amendment = Amendment::to(edition, clauses);
+        let outcome = amendment.outcome(world).ok()?;
+        let is_sound =
+            |group: &[ServerId]| group.iter().filter(|it| is_faulty(it)).count() <= world.f();
+        let may_go_ahead = amendment.reseated().all(|it| !self.changing.contains_key(&it))
+            && outcome.groups().all(is_sound);
+        may_go_ahead.then_some((amendment, outcome))
+    }
+
+    /// Collects just enough signatures, from agencies in any order.
+    fn sign(&mut self, amendment: Amendment, judge: &Judge) -> Arc<Bill> {
+        let (world, mut signers) = (&self.stage.world, BTreeSet::new());
+        for agency in self.dice.shuffled(world.edition().agency_ids()) {
+            signers.extend(amendment.check_signers(world, &signers).err().map(|_| agency));
+        }
+        let seal = |it: AgencyId| (it, amendment.seal(world, &self.stage.agency_keys[it.index()]));
+        let closings = amendment.closings_needed(world.edition()).into_iter();
+        Arc::new(Bill {
+            seals: signers.into_iter().map(seal).collect(),
+            closings: closings.filter_map(|region| judge.chronicle.head(region).cloned()).collect(),
+            amendment: Hashed::new(amendment),
+        })
+    }
+
+    /// Fails unless the last bill is enacted, and every region has adopted all that it can. A region
+    /// may be waiting for a newcomer that is dead or lies.
+    pub fn check_adopted(&self, servers: &[Server], judge: &Judge) -> Result<(), Failure> {
+        let world = &self.stage.world;
+        for region in world.region_ids() {
+            let adopted =
+                judge.chronicle.head(region).map_or(EditionId::FIRST, |it| it.header.edition);
+            let is_idle_clerk = region == CLERK && adopted == world.edition().id();
+            require!(!is_idle_clerk || self.drafted.is_none(), "the clerk has not enacted a bill");
+            require!(
+                adopted == world.edition().id() || self.may_wait(region, adopted, servers),
+                "region {region} has adopted only edition {adopted}"
+            );
+        }
+        Ok(())
+    }
+
+    fn may_wait(&self, region: RegionId, adopted: EditionId, servers: &[Server]) -> bool {
+        let next = self.stage.world.amendments_after(adopted).take(1);
+        let mut clauses = next.flat_map(|enacted| &enacted.bill.amendment.clauses);
+        !self.stage.is_impatient
+            && clauses.any(|clause| match *clause {
+                Clause::Reseat { region: of, server, .. } if of == region => {
+                    let server = &servers[server.index()];
+                    server.repute.has_lied || server.resumes == Moment::NEVER
+                }
+                _ => false,
+            })
+    }
+}
+
+/// Whether the newest roster has committed, and each of its members has passed the change or is a
+/// fault anyway.
+fn is_whole(edition: &Edition, region: RegionId, servers: &[Server], judge: &Judge) -> bool {
+    let since = edition.roster_since(region);
+    let has_passed = |id: &ServerId| {
+        let server = &servers[id.index()];
+        let replicas = server.honest_node().into_iter().flat_map(|node| node.status().replicas);
+        let mut ours = replicas.filter(|replica| replica.region == region);
+        server.repute.has_lied
+            || ours.any(|it| it.edition >= since && it.standing == Standing::Voting)
+    };
+    judge.chronicle.head(region).is_some_and(|head| head.header.edition >= since)
+        && edition.group(region).iter().all(has_passed)
+}
