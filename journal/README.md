@@ -23,6 +23,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [lost-disks](lost-disks.md): when a group has lost k disks, and k is over f, operators trust only k − f of them.
 - [editions](editions.md): a world is split into what never changes, an edition and a schedule, with one format number.
 - [clock](clock.md): pauses and speeds are signed schedules that servers gossip; how an outage of everything is told from one's own.
+- [amendments](amendments.md): seats change hands by signed amendments, which one region orders and each adopts once its newcomer is ready.
 
 ## Limits on one agency
 
@@ -75,7 +76,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [planning-liars](planning-liars.md): liars set up a state in order to exploit it, and each forgery is wrong in one way only.
 - [scripted-tests](scripted-tests.md): short scripts guard against regressions, because seeds drift when formats change.
 - [mutants](mutants.md): the tests are themselves tested, with planted bugs and mutation testing.
-- [model-checking](model-checking.md): the rules of the handoff, of rejoining and of proposing ahead are searched exhaustively at a small size.
+- [model-checking](model-checking.md): the rules of the handoff, of rejoining, of proposing ahead and of changing a seat are searched exhaustively at a small size.
 - [fuzzing](fuzzing.md): fuzzers repair hashes and signatures after each mutation, so that inputs reach the code behind them.
 - [outsider](outsider.md): a second checker was written from the documents and public interfaces alone.
 - [bugs](bugs.md): how each bug was found, its cause and its test.

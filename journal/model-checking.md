@@ -123,3 +123,31 @@ Two of the flaws above are gone. Naming another builder no longer harms a wiped 
 | rejoins straight above its nonce | two votes | 18 |
 
 **Left out:** a lying leader that proposes ahead, which the simulator has.
+
+## A seat changes hands
+
+One seat of four passes from a leaver to a newcomer. Two honest servers stay, and so does a liar. Any replica may lag, and one may lose its disk. The leaver's key
+leaks once the group is whole, which is when every honest member has committed the adopting block. A reader, standing for a neighbour or a client, has only certificates.
+
+| rounds at each height | a wipe | states | all four invariants hold |
+| --- | --- | --- | --- |
+| 1, 1 | yes | 1,058,324 | yes |
+| 1, 1, 1 | no | 5,741,404 | yes |
+| 2, 1 | no | 6,658,416 | yes |
+| 1, 2 | no | 5,990,426 | yes |
+| 2 | yes | 493,565 | agreement does; the past can be forged (below) |
+
+| flaw | what breaks | steps |
+| --- | --- | --- |
+| the new roster certifies the block that adopts it | agreement | 18 |
+| a replica goes by the newest edition that it has heard of | agreement | 20 |
+| a reader still believes a closed roster | the reader | 16 |
+| a vote counts whichever roster its signer is in | agreement | 14 |
+| the newcomer votes without a nonce, and loses its disk | agreement | 19 |
+| a limit: the key leaks after the new roster's first commit, while a member lags | agreement | 14 |
+| a limit: the leaked key, the liar and a precommit from a failed round | the past, for a replica that replays it | 13 |
+
+The two limits [changed the design](amendments.md#what-the-model-changed), and are in the promises.
+
+**Left out:** two heights in flight, the clerk, the wait for the newcomer and all other progress, a second amendment, and groups larger than four. The simulator has those. Three heights with a wipe,
+and two rounds with a wipe and a second height, were stopped unfinished after three minutes.
