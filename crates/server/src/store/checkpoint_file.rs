@@ -41,13 +41,15 @@ pub(super) fn write(
     checkpoint: &[u8],
     rest: &mut dyn FnMut(),
 ) -> io::Result<()> {
-    let compress = |chunk| zstd::bulk::compress(chunk, COMPRESSION_LEVEL);
+    let mut compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL)?;
+    let compress = |chunk| compressor.compress(chunk);
     let chunks =
         checkpoint.chunks(CHUNK_BYTES_MAX).map(compress).collect::<io::Result<Vec<_>>>()?;
     let lengths = chunks.iter().map(|chunk| chunk.len() as u32).collect();
     let mut file = Vec::new();
     push_entry(&Head { tree: ChunkTree::of(checkpoint), lengths }, &mut file);
-    file.extend(chunks.into_iter().flatten());
+    file.reserve_exact(chunks.iter().map(Vec::len).sum());
+    chunks.into_iter().for_each(|chunk| file.extend_from_slice(&chunk));
     write_whole(disk, &checkpoint_name(region, height), file.chunks(PIECE_BYTES), rest)
 }
 
