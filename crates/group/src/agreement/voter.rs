@@ -134,8 +134,22 @@ impl Voter {
         );
     }
 
-    /// Shows the driver what is new in the vote set, and runs its timers.
-    pub fn advance(&mut self, turn: &mut Turn, vote_set: &VoteSet) {
+    /// Whether the driver could act on anything that it has yet to see. Within its round it acts only
+    /// on a quorum of one kind of vote. So a calm height's prevotes are shown together, and its
+    /// precommits not at all, since they end it.
+    fn has_news(&self, turn: &Turn, vote_set: &VoteSet) -> bool {
+        let matters = |SignedVote { vote, .. }: &SignedVote| {
+            let is_alike =
+                |it: &&SignedVote| (it.vote.round, it.vote.kind) == (vote.round, vote.kind);
+            vote.round != self.round
+                || vote_set.votes.iter().filter(is_alike).count() >= turn.me.world.quorum()
+        };
+        vote_set.polkas.len() > self.seen.1
+            || vote_set.round > self.round
+            || vote_set.votes[self.seen.0..].iter().any(matters)
+    }
+
+    fn show_news(&mut self, turn: &Turn, vote_set: &VoteSet) {
         for held in &vote_set.votes[self.seen.0..] {
             let kind = match held.vote.kind {
                 VoteKind::Prevote => VoteType::Prevote,
@@ -155,6 +169,13 @@ impl Voter {
             self.feed(turn, vote_set, polka_input(*value, polka));
         }
         self.seen = (vote_set.votes.len(), vote_set.polkas.len());
+    }
+
+    /// Shows the driver what is new in the vote set, and runs its timers.
+    pub fn advance(&mut self, turn: &mut Turn, vote_set: &VoteSet) {
+        if self.has_news(turn, vote_set) {
+            self.show_news(turn, vote_set);
+        }
         if vote_set.round > self.round {
             turn.outbox.took(Path::RoundsSkipped);
             self.skip_to(turn, vote_set, vote_set.round);
