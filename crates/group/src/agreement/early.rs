@@ -28,7 +28,11 @@ struct Waiting {
 }
 
 #[derive(Default)]
-pub(crate) struct Early(BTreeMap<ServerId, VecDeque<Waiting>>);
+pub(crate) struct Early {
+    queues: BTreeMap<ServerId, VecDeque<Waiting>>,
+    /// Of all the queues together. It is usually zero, and then no turn need look at them.
+    count: usize,
+}
 
 impl Early {
     pub fn keep(
@@ -42,22 +46,27 @@ impl Early {
         else {
             return Ok(());
         };
-        let queue = self.0.entry(from).or_default();
+        let queue = self.queues.entry(from).or_default();
         let bytes = 2 * encoded_len(&message) + OVERHEAD_BYTES;
         let room = turn.me.world.limits().early_bytes as usize;
         if queue.len() < EARLY_MESSAGES_MAX && bytes + bytes_of(queue) <= room {
             check(turn, &message)?;
             queue.push_back(Waiting { height, bytes, arrived: turn.now, message });
+            self.count += 1;
         }
         Ok(())
     }
 
     /// The next message that is no longer early.
     pub fn take(&mut self, current: Height) -> Option<(Moment, Message)> {
-        let waiting = self.0.values_mut().find_map(|queue| {
+        if self.is_empty() {
+            return None;
+        }
+        let waiting = self.queues.values_mut().find_map(|queue| {
             let index = queue.iter().position(|held| held.height <= current)?;
             queue.remove(index)
         })?;
+        self.count -= 1;
         Some((waiting.arrived, waiting.message))
     }
 
@@ -68,7 +77,7 @@ impl Early {
         seat: Seat,
         slot: Vote,
     ) -> Option<(&Arc<BlockOutline>, Moment)> {
-        let queue = self.0.get(&me.server_at(seat))?;
+        let queue = self.queues.get(&me.server_at(seat))?;
         let value = queue.iter().find_map(|held| match &held.message {
             Message::Vote(it) if it.seat == seat && Vote { value: None, ..it.vote } == slot => {
                 it.vote.value
@@ -82,11 +91,20 @@ impl Early {
     }
 
     pub fn bytes_at(&self, height: Height) -> usize {
-        self.0.values().flatten().filter(|held| held.height == height).map(|held| held.bytes).sum()
+        self.queues
+            .values()
+            .flatten()
+            .filter(|held| held.height == height)
+            .map(|held| held.bytes)
+            .sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.0.values().map(bytes_of).sum()
+        self.queues.values().map(bytes_of).sum()
     }
 }
 

@@ -150,6 +150,11 @@ impl Replica {
         self.tip().map_or(EditionId::FIRST, |tip| tip.edition)
     }
 
+    /// Whether new commands call for a turn. Otherwise they can wait until a block is proposed.
+    pub fn awaits_commands(&self) -> bool {
+        self.state.running.as_ref().is_some_and(|running| running.consensus.may_lack_inputs())
+    }
+
     /// Answers an [`Effect::Sign`](crate::Effect::Sign) or an
     /// [`Effect::SignAtOnce`](crate::Effect::SignAtOnce).
     pub fn on_sealed(&mut self, context: Context, vote: Vote, seal: Seal) {

@@ -203,9 +203,15 @@ impl Node {
         signed: SignedCommands,
         out: &mut dyn Outlet,
     ) -> Result<(), ProofError> {
-        let result = self.with_replica(signed.commands.region, now, out, |replica, context| {
+        let region = signed.commands.region;
+        let result = self.without_turn(region, now, out, |replica, context| {
             replica.on_commands(context, &signed)
         });
+        if let Some(hosted) =
+            self.replicas.get_mut(&region).filter(|it| it.replica.awaits_commands())
+        {
+            hosted.alarm = Moment(0);
+        }
         if let Some(until) = result.transpose()?.flatten() {
             self.postdated.keep(until, agency, signed);
         }

@@ -18,6 +18,18 @@ impl Node {
         out: &mut dyn Outlet,
         call: impl FnOnce(&mut Replica, Context) -> T,
     ) -> Option<T> {
+        self.replicas.get_mut(&region)?.alarm = Moment(0);
+        self.without_turn(region, now, out, call)
+    }
+
+    /// The same for a call that leaves the replica nothing to do.
+    pub(super) fn without_turn<T>(
+        &mut self,
+        region: RegionId,
+        now: Moment,
+        out: &mut dyn Outlet,
+        call: impl FnOnce(&mut Replica, Context) -> T,
+    ) -> Option<T> {
         let hosted = self.replicas.get_mut(&region)?;
         let mut effects = mem::take(&mut self.effects);
         let context = Context {
@@ -29,7 +41,6 @@ impl Node {
             effects: &mut effects,
         };
         let result = call(&mut hosted.replica, context);
-        hosted.alarm = Moment(0);
         effects.drain(..).for_each(|effect| self.carry_out(region, now, effect, out));
         self.effects = effects;
         Some(result)
@@ -87,7 +98,7 @@ impl Node {
                 // The next replica comes into the cache while this one has its turn.
                 due.get(n + 1).iter().for_each(|next| prefetch(&*self.replicas[next].replica));
                 let alarm =
-                    self.with_replica(region, now, out, Replica::advance).unwrap_or(Moment::NEVER);
+                    self.without_turn(region, now, out, Replica::advance).unwrap_or(Moment::NEVER);
                 self.replicas.entry(region).and_modify(|hosted| hosted.alarm = alarm);
             }
         }
