@@ -26,11 +26,6 @@ pub trait Disk: Send + Sync {
     /// Creates the file if need be. Until `sync`, a power loss may keep any part of the write.
     fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
-    /// Creates a file of this many zeros, as `write_at` would. A real disk only sets their room aside.
-    fn allocate(&self, name: &str, len: u64) -> io::Result<()> {
-        self.write_at(name, 0, &vec![0; len as usize])
-    }
-
     /// Makes the file, and all that was written to it, durable.
     fn sync(&self, name: &str) -> io::Result<()>;
 
@@ -146,16 +141,6 @@ impl Disk for Folder {
     fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let file = self.file(name, true)?;
         timed("write", name, || file.write_all_at(bytes, offset))
-    }
-
-    fn allocate(&self, name: &str, len: u64) -> io::Result<()> {
-        let file = self.file(name, true)?;
-        #[cfg(target_os = "linux")]
-        match rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::empty(), 0, len) {
-            Ok(()) | Err(rustix::io::Errno::OPNOTSUPP) => {}
-            Err(error) => return Err(error.into()),
-        }
-        file.set_len(len)
     }
 
     fn sync(&self, name: &str) -> io::Result<()> {

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use crate::Disk;
+use crate::{Disk, disk::PAGE};
 
 const UNFINISHED: &str = "unfinished";
 
@@ -16,19 +16,16 @@ pub(super) fn write_whole<'a>(
     remove_if_there(disk, UNFINISHED)?;
     let mut offset = 0;
     for piece in pieces {
-        disk.write_at(UNFINISHED, offset, piece)?;
-        offset += piece.len() as u64;
+        // Write one page at a time. The kernel caches a file in units as large as the writes that
+        // made it, and a later write dirties a whole unit. A log flush is only a few pages, so
+        // large units would make it write far more than it needs to.
+        for page in piece.chunks(PAGE) {
+            disk.write_at(UNFINISHED, offset, page)?;
+            offset += page.len() as u64;
+        }
         disk.sync(UNFINISHED)?;
         rest();
     }
-    disk.rename(UNFINISHED, name)
-}
-
-/// The same for a file of zeros.
-pub(super) fn allocate_whole(disk: &dyn Disk, name: &str, len: u64) -> io::Result<()> {
-    remove_if_there(disk, UNFINISHED)?;
-    disk.allocate(UNFINISHED, len)?;
-    disk.sync(UNFINISHED)?;
     disk.rename(UNFINISHED, name)
 }
 

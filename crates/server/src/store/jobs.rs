@@ -10,11 +10,11 @@ use baton_region::Capture;
 
 use super::{
     checkpoint_file,
-    files::{allocate_whole, remove_if_there},
+    files::{remove_if_there, write_whole},
     flushing::LogSync,
     log::segment_name,
 };
-use crate::Disk;
+use crate::{Disk, tuning::PIECE_BYTES};
 
 pub(super) enum Task {
     Capture(Arc<Capture>),
@@ -23,7 +23,7 @@ pub(super) enum Task {
         height: Height,
         bytes: Vec<u8>,
     },
-    /// Makes the next log segment with all its disk blocks allocated, which makes syncing it
+    /// Makes the next log segment with all its disk blocks allocated, which makes syncing it far
     /// cheaper. With `recycle`, it renames that old segment instead.
     Prepare {
         segment: u64,
@@ -89,9 +89,11 @@ impl Task {
                 Ok(Done::Checkpoint(region, height))
             }
             Self::Prepare { segment, bytes, recycle } => {
+                let zeros = vec![0; PIECE_BYTES.min(bytes as usize)];
+                let pieces = std::iter::repeat_n(&zeros[..], bytes as usize / zeros.len());
                 match recycle {
                     Some(old) => disk.rename(&segment_name(old), &segment_name(segment))?,
-                    None => allocate_whole(disk, &segment_name(segment), bytes)?,
+                    None => write_whole(disk, &segment_name(segment), pieces, rest)?,
                 }
                 Ok(Done::Segment(segment))
             }
