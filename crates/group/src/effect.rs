@@ -73,6 +73,8 @@ pub trait History {
     fn decided(&self, region: RegionId, height: Height) -> Option<Decided>;
     fn height_at(&self, region: RegionId, tick: Tick) -> Option<Height>;
     fn chunk(&self, request: ChunkRequest) -> Option<Chunk>;
+    /// Is given the changes of each block that a start executes again, in case a crash lost them.
+    fn on_replayed(&self, _header: &Header, _changes: &[u8]) {}
 }
 
 /// The rarer paths that a replica can take. Each is counted, so that operators can see trouble and

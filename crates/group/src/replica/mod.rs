@@ -53,9 +53,8 @@ impl Replica {
         while let Some(decided) =
             turn.history.decided(turn.me.region, running.chain.height().next())
         {
-            if running.commit(turn, &decided).is_none() {
-                break;
-            }
+            let Some(changes) = running.commit(turn, &decided) else { break };
+            turn.history.on_replayed(&decided.commit.header, &changes);
         }
         running.watch.leader_changes = 0;
         // Verifying the head gives the verifier a recent stamp of each mate that signed it. Our

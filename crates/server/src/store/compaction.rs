@@ -9,7 +9,7 @@ use std::io;
 
 use baton_protocol::*;
 
-use super::{Store, entry::Body, reading::Logged};
+use super::{Store, entry::Body, events::Events, reading::Logged};
 use crate::tuning::{COPY_BYTES, READ_OVERHEAD_BYTES};
 
 impl Store {
@@ -50,7 +50,7 @@ impl Store {
             if *bytes_left == 0 {
                 break;
             }
-            let Some(Logged { commit, inputs, events }) = self.read_logged(extent)? else {
+            let Some((Logged { commit, inputs }, events)) = self.read_with_events(extent)? else {
                 tracing::warn!(%region, %height, "a block in the log has rotted, and is dropped");
                 self.index.regions.entry(region).and_modify(|it| _ = it.blocks.remove(&height));
                 continue;
@@ -60,7 +60,7 @@ impl Store {
                 None => Body::Past(commit.header.clone()),
             };
             let before = self.log.pending_bytes();
-            self.append_commit(&commit, body, events);
+            self.append_commit(&commit, body, Events::Whole(events));
             let copied = self.log.pending_bytes() - before;
             *bytes_left = bytes_left.saturating_sub(copied + READ_OVERHEAD_BYTES);
             self.note_copy(from);

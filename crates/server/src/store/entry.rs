@@ -10,6 +10,7 @@ use bytes::Bytes;
 
 use super::{
     certificates::{Held, pack_alone},
+    events::Events,
     log::{Extent, Place},
 };
 
@@ -28,7 +29,7 @@ pub(super) enum Entry {
     Commit {
         body: Body,
         certificate: Held,
-        events: Bytes,
+        events: Events,
     },
     Schedule(Arc<SignedSchedule>),
 }

@@ -11,6 +11,7 @@ use baton_protocol::*;
 use super::{
     certificates::{Certificates, unpack_alone},
     entry::{Body, Entry},
+    events::Events,
     log::{Extent, Flush, Log, Place},
     stored_region::StoredRegion,
 };
@@ -32,6 +33,8 @@ pub(super) struct Segment {
     pub heights: BTreeMap<RegionId, Height>,
     /// The log's sequence number when compaction last copied something out of the segment.
     pub copied_at: Option<u64>,
+    /// How much of the file of events beside it is named by the commits that a start found in it.
+    pub events_end: u64,
 }
 
 pub(super) struct Index {
@@ -91,7 +94,10 @@ impl Index {
                 let (region, polka) = (block.header.region, certificates.get(polka)?);
                 self.note_record(region, &LogRecord::Lock { block, polka }, extent);
             }
-            Entry::Commit { body, certificate, .. } => {
+            Entry::Commit { body, certificate, events } => {
+                if let Events::Beside(span) = events {
+                    self.segments.entry(extent.place.segment).or_default().events_end = span.end();
+                }
                 let header = match body {
                     Body::Locked { region, offset, .. } => {
                         let place = Place { offset: offset.into(), ..extent.place };

@@ -10,6 +10,7 @@ use baton_region::Capture;
 
 use super::{
     checkpoint_file,
+    events::{Piece, events_name},
     files::{remove_if_there, write_whole},
     flushing::LogSync,
     log::segment_name,
@@ -30,6 +31,7 @@ pub(super) enum Task {
         bytes: u64,
         recycle: Option<u64>,
     },
+    Events(Piece),
     Remove(String),
     SyncLog(Arc<LogSync>),
 }
@@ -37,6 +39,7 @@ pub(super) enum Task {
 pub(super) enum Done {
     Checkpoint(RegionId, Height),
     Segment(u64),
+    Events,
     Removal,
 }
 
@@ -96,6 +99,10 @@ impl Task {
                     None => write_whole(disk, &segment_name(segment), pieces, rest)?,
                 }
                 Ok(Done::Segment(segment))
+            }
+            Self::Events(Piece { segment, offset, bytes }) => {
+                disk.write_at(&events_name(segment), offset, &bytes)?;
+                disk.sync(&events_name(segment)).map(|()| Done::Events)
             }
             Self::Remove(name) => remove_if_there(disk, &name).map(|()| Done::Removal),
             Self::SyncLog(_) => unreachable!("its result is not listed with the others"),

@@ -11,6 +11,7 @@ use super::{
     certificates::{Certificates, unpack_alone},
     checkpoint_file::{self, checkpoint_name},
     entry::{Body, Entry, unpack_events},
+    events::Events,
     jobs::Task,
     log::{Extent, Place},
     stored_region::{Gap, StoredRegion, Vouched},
@@ -28,8 +29,6 @@ pub(super) struct Logged {
     pub commit: Arc<Commit>,
     /// `None` for a block that this server never executed.
     pub inputs: Option<Inputs>,
-    /// They are still packed.
-    pub events: Bytes,
 }
 
 impl Store {
@@ -40,6 +39,7 @@ impl Store {
         loop {
             let id = stored.checkpoints().next()?.id;
             if let Some(bytes) = checkpoint_file::read(&*self.disk, region, id) {
+                stored.is_replayed = true;
                 return Some(bytes);
             }
             tracing::warn!(%region, height = %id.height, "a checkpoint is damaged");
@@ -75,7 +75,8 @@ impl Store {
     }
 
     pub fn block(&self, region: RegionId, height: Height) -> Option<CertifiedBlock> {
-        let Logged { commit, events, .. } = self.logged(region, height)?;
+        let (Logged { commit, .. }, events) =
+            self.read_with_events(self.extent_of(region, height)?).ok()??;
         let changes = unpack_events(&self.world, &commit.header, &events)?;
         self.count_read(UNPACKING_FACTOR * changes.len());
         Some(CertifiedBlock { commit, changes })
@@ -83,7 +84,7 @@ impl Store {
 
     /// What a block's commit takes in the log, which is known without reading it.
     pub fn logged_bytes(&self, region: RegionId, height: Height) -> Option<usize> {
-        Some(self.index.regions.get(&region)?.blocks.get(&height)?.len as usize)
+        Some(self.extent_of(region, height)?.len as usize)
     }
 
     pub fn gap(&self, region: RegionId) -> Option<Gap> {
@@ -106,16 +107,21 @@ impl Store {
         self.reads.get()
     }
 
-    fn count_read(&self, bytes: usize) {
+    pub(super) fn count_read(&self, bytes: usize) {
         self.reads.update(|reads| reads + bytes + READ_OVERHEAD_BYTES);
     }
 
-    fn logged(&self, region: RegionId, height: Height) -> Option<Logged> {
-        self.read_logged(*self.index.regions.get(&region)?.blocks.get(&height)?).ok()?
+    fn extent_of(&self, region: RegionId, height: Height) -> Option<Extent> {
+        self.index.regions.get(&region)?.blocks.get(&height).copied()
     }
 
-    /// Returns `None` if any part of the block has rotted.
-    pub(super) fn read_logged(&self, extent: Extent) -> io::Result<Option<Logged>> {
+    /// The events are still packed. Returns `None` if any part of the block has rotted.
+    pub(super) fn read_with_events(&self, extent: Extent) -> io::Result<Option<(Logged, Bytes)>> {
+        let Some((logged, events)) = self.read_logged(extent)? else { return Ok(None) };
+        Ok(Some(logged).zip(self.read_events(extent.place.segment, events)?))
+    }
+
+    fn read_logged(&self, extent: Extent) -> io::Result<Option<(Logged, Events)>> {
         self.count_read(extent.len as usize);
         let Some(Entry::Commit { body, certificate, events }) =
             self.log.read(extent.place, extent.len)?
@@ -130,10 +136,8 @@ impl Store {
             trailer.and_then(|it| Certificates::unpack(&self.world, &it)?.get(certificate))
         };
         let parts = self.read_body(body, extent.place.segment)?.zip(certificate);
-        Ok(parts.map(|((header, inputs), certificate)| Logged {
-            commit: Arc::new(Commit { header, certificate }),
-            inputs,
-            events,
+        Ok(parts.map(|((header, inputs), certificate)| {
+            (Logged { commit: Arc::new(Commit { header, certificate }), inputs }, events)
         }))
     }
 
@@ -160,8 +164,16 @@ impl Store {
 
 impl History for Store {
     fn decided(&self, region: RegionId, height: Height) -> Option<Decided> {
-        let Logged { commit, inputs, .. } = self.logged(region, height)?;
+        let (Logged { commit, inputs }, _) =
+            self.read_logged(self.extent_of(region, height)?).ok()??;
         Some(Decided { commit, inputs: inputs? })
+    }
+
+    fn on_replayed(&self, header: &Header, changes: &[u8]) {
+        if let Err(error) = self.mend_events(header, changes) {
+            // This stops the server, and keeps any checkpoint from being written meanwhile.
+            self.results.lock().expect("nothing panics while holding the lock").push(Err(error));
+        }
     }
 
     fn height_at(&self, region: RegionId, tick: Tick) -> Option<Height> {

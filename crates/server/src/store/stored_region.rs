@@ -43,6 +43,8 @@ pub(super) struct StoredRegion {
     vouched: BTreeMap<Height, Vouched>,
     /// The oldest checkpoint that is kept. Nothing in the log up to this height is needed.
     pub floor: Height,
+    /// Whether a start would execute the next block again, from a checkpoint on this disk.
+    pub is_replayed: bool,
 }
 
 impl StoredRegion {
@@ -59,6 +61,7 @@ impl StoredRegion {
             coming: BTreeSet::new(),
             vouched: [(Height(0), Vouched { id: genesis, proof: None })].into(),
             floor: Height(0),
+            is_replayed: false,
         }
     }
 

@@ -47,12 +47,14 @@ impl Store {
             {
                 self.trim(previous);
                 self.log.start_segment(next);
+                self.write_events();
                 self.index.restate(&mut self.log);
                 self.next_segment = NextSegment::Unprepared;
             }
             NextSegment::Unprepared => {
                 let (segment, recycle) = (self.log.end.segment + 1, self.recyclable.take());
                 self.tasks.push_back(Task::Prepare { segment, bytes: self.segment_bytes, recycle });
+                recycle.into_iter().for_each(|old| self.remove_events(old));
                 self.next_segment = NextSegment::Preparing;
             }
             _ => {}
@@ -88,7 +90,7 @@ impl Store {
         while let Some(oldest) =
             self.index.segments.first_entry().filter(|oldest| *oldest.key() < self.log.end.segment)
         {
-            let Segment { heights, copied_at } = oldest.get();
+            let Segment { heights, copied_at, .. } = oldest.get();
             let is_needed = heights.iter().any(|(it, top)| *top > self.index.regions[it].floor);
             // Keep the segment until another flush follows the one that holds its copies. Until
             // then, damage to the copies would look like a torn write and go unnoticed.
@@ -99,6 +101,7 @@ impl Store {
             // go first, because a hole in the middle of the log would look like damage.
             let older = self.recyclable.replace(oldest.remove_entry().0);
             self.tasks.extend(older.map(|segment| Task::Remove(segment_name(segment))));
+            older.into_iter().for_each(|segment| self.remove_events(segment));
         }
     }
 }

@@ -10,6 +10,7 @@ use super::{
     Store,
     certificates::pack_alone,
     entry::{Body, Entry, pack_events},
+    events::Events,
     index::offence,
 };
 
@@ -24,7 +25,8 @@ impl Store {
                     .and_then(|lock| Body::locked(region, lock, self.log.end.segment))
                     .unwrap_or_else(|| Body::packed(&self.world, header, &decided.inputs));
                 let events = pack_events(&self.world, header, changes);
-                self.append_commit(&decided.commit, body, events.clone());
+                let held = self.hold_events(header, &events);
+                self.append_commit(&decided.commit, body, held);
                 return Some(events);
             }
             LogRecord::Lock { block, polka } => {
@@ -41,10 +43,10 @@ impl Store {
 
     pub fn append_past(&mut self, CertifiedBlock { commit, changes }: CertifiedBlock) {
         let events = pack_events(&self.world, &commit.header, &changes);
-        self.append_commit(&commit, Body::Past(commit.header.clone()), events);
+        self.append_commit(&commit, Body::Past(commit.header.clone()), Events::Whole(events));
     }
 
-    pub(super) fn append_commit(&mut self, commit: &Arc<Commit>, body: Body, events: Bytes) {
+    pub(super) fn append_commit(&mut self, commit: &Arc<Commit>, body: Body, events: Events) {
         let certificate = self.certificates.hold(commit.vote(), &commit.certificate);
         let extent = self.log.append(&Entry::Commit { body, certificate, events });
         self.index.note_commit(commit, extent);

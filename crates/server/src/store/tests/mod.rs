@@ -3,6 +3,7 @@
 mod checkpoints;
 mod damage;
 mod entries;
+mod events;
 mod halts;
 mod identity;
 mod job_order;
