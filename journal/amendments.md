@@ -44,7 +44,12 @@ From seed 2,000,000,000,000 on, a council replaces and moves servers during the 
 - The rest of those examined were the simulator's own: it gave a group more than f faults. It took a wiped server for recovered before that server had heard of its seats, and chose
   a forger without counting the newcomer that an impatient region had not waited for.
 
-With those three mended, the same 6,000 seeds passed.
+With those three mended, the same 6,000 seeds passed. Then came [two heights in flight](two-heights.md), and 3 of the next 4,000 failed.
+
+- **A group halted for good with one fault.** A replica had prevoted ahead on a block that then lost to the adopting one. That prevote named the old edition, so nobody counted it, but
+  the replica took its slot for used. It now prevotes again.
+- **An amendment was lost with the power**, because its sync had failed, and the next process found the file and took it for durable. The last one is now synced again at each start.
+- The judge blamed a retired server for starting with an empty replica.
 
 ## The cost in a world that is never amended
 

@@ -47,7 +47,9 @@ impl LoggedVotes {
             self.votes.clear();
             self.heard.clear();
             let begun = self.ahead.take_if(|ahead| ahead.height <= height);
-            self.votes.extend(begun.filter(|vote| vote.height == height));
+            let edition = record.logged_edition();
+            self.votes
+                .extend(begun.filter(|it| (it.height, Some(it.edition)) == (height, edition)));
         }
         match record {
             LogRecord::Vote(vote) | LogRecord::PrevoteAhead(vote) => self.add_vote(*vote),
@@ -88,8 +90,10 @@ impl LoggedVotes {
         self.votes.iter().copied().filter(move |vote| vote.height == height)
     }
 
-    pub(crate) fn prevote_ahead_at(&self, height: Height) -> Option<Vote> {
-        self.ahead.filter(|vote| vote.height == height)
+    /// If its parent has lost to a block that adopts an amendment, that prevote names the old edition.
+    /// Nobody counts it then, and its slot is not the height's, so we must prevote again.
+    pub(crate) fn prevote_ahead_at(&self, edition: EditionId, height: Height) -> Option<Vote> {
+        self.ahead.filter(|vote| (vote.edition, vote.height) == (edition, height))
     }
 
     /// Log records that reproduce this state. They give the same result whichever of the original
@@ -154,6 +158,40 @@ impl LogRecord {
             Self::Lock { block, .. } => Some(block.header.height),
             Self::Heard(votes) => votes.first().map(|signed| signed.vote.height),
             Self::Commit { .. } | Self::Fence(_) => None,
+        }
+    }
+
+    fn logged_edition(&self) -> Option<EditionId> {
+        match self {
+            Self::Vote(vote) | Self::PrevoteAhead(vote) => Some(vote.edition),
+            Self::Lock { block, .. } => Some(block.header.edition),
+            Self::Heard(votes) => votes.first().map(|signed| signed.vote.edition),
+            Self::Commit { .. } | Self::Fence(_) => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_prevote_that_was_cast_ahead_stands_only_if_its_height_has_its_edition() {
+        let (height, round, kind) = (Height(5), Round(0), VoteKind::Prevote);
+        let ahead = Vote {
+            edition: EditionId::FIRST,
+            region: RegionId(0),
+            height,
+            round,
+            kind,
+            value: None,
+        };
+        for (edition, stands) in [(EditionId::FIRST, true), (EditionId(1), false)] {
+            let mut logged = LoggedVotes::default();
+            logged.note(&LogRecord::PrevoteAhead(ahead));
+            assert_eq!(logged.prevote_ahead_at(edition, height).is_some(), stands);
+            logged.note(&LogRecord::Vote(Vote { edition, kind: VoteKind::Precommit, ..ahead }));
+            assert_eq!(logged.votes.contains(&ahead), stands);
         }
     }
 }

@@ -97,7 +97,7 @@ impl Consensus {
         let height = self.height().next();
         let Some((parent, _)) = logged_votes.lock.clone() else { return };
         if (parent.header.height, self.round()) != (self.height(), Round(0))
-            || logged_votes.prevote_ahead_at(height).is_some()
+            || logged_votes.prevote_ahead_at(self.vote_set.edition, height).is_some()
             || parts.watch.refuses(height)
             || turn.peers.is_convicted(turn.me.server_at(self.leader()))
         {
@@ -177,7 +177,8 @@ impl Consensus {
         let height = self.height();
         let ahead = self.ahead.take().filter(|ahead| ahead.block.header.height == height);
         let proposal = ahead.as_ref().and_then(|ahead| ahead.proposal);
-        for vote in proposal.into_iter().chain(logged_votes.prevote_ahead_at(height)) {
+        let prevote = logged_votes.prevote_ahead_at(self.vote_set.edition, height);
+        for vote in proposal.into_iter().chain(prevote) {
             logged_votes.log(turn, LogRecord::Vote(vote));
         }
         // Any other logged votes are from before a restart, or were not entered in the vote set.

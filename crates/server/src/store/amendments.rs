@@ -20,14 +20,19 @@ fn file_name(edition: EditionId) -> String {
 /// their own proof, so one that is torn or damaged is only missing, and peers send it again.
 pub(super) fn load(disk: &dyn Disk, world: &Arc<World>) -> EditionId {
     let (mut verifier, mut saved) = (Verifier::new(world.clone()), EditionId::FIRST);
+    let mut last = None;
     while let Ok(bytes) = disk.read_at(&file_name(saved.next()), 0, usize::MAX)
         && let Ok(enacted) = decode::<Arc<Enacted>>(&bytes)
         && enacted.bill.amendment.amends == saved
         && verifier.learn(enacted).is_ok()
     {
+        last = Some((saved, bytes));
         saved = saved.next();
     }
-    saved
+    // The last process may have stopped before it had synced the last one, or failed to.
+    let Some((before, bytes)) = last else { return saved };
+    let name = file_name(saved);
+    disk.write_at(&name, 0, &bytes).and_then(|()| disk.sync(&name)).map_or(before, |()| saved)
 }
 
 impl Store {

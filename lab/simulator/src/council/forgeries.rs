@@ -33,7 +33,7 @@ impl Council {
             parent: head.header.hash(),
             first_tick: tick,
             last_tick: tick,
-            changes: Hash::of_bytes(Domain::Changes, &changes),
+            changes: hash_changes(&changes),
             ..Header::clone(&head.header)
         };
         // The observer has seen the new roster commit. Those who have left offer it the next block.

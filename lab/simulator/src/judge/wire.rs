@@ -19,10 +19,10 @@ use super::{Failure, repeats::Repeats, require};
 use crate::server::Repute;
 
 /// One step of one round, in which an honest server signs at most one vote.
-type Slot = (ServerId, RegionId, Height, Round, mem::Discriminant<VoteKind>);
+type Slot = (ServerId, EditionId, RegionId, Height, Round, mem::Discriminant<VoteKind>);
 
 fn slot(signer: ServerId, vote: &Vote) -> Slot {
-    (signer, vote.region, vote.height, vote.round, mem::discriminant(&vote.kind))
+    (signer, vote.edition, vote.region, vote.height, vote.round, mem::discriminant(&vote.kind))
 }
 
 fn group_for<'a>(world: &'a World, vote: &Vote) -> &'a [ServerId] {
