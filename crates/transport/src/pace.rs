@@ -32,10 +32,10 @@ const LATELY: f64 = 0.15;
 const GAIN: f64 = 0.1;
 /// After this many rounds under its target, the rate grows as fast as it may.
 const CALM_ROUNDS: f64 = 16.0;
-/// That doubles it in one round, or in three and a half while it is congested. News of a queue takes
+/// That doubles it in one round, or in ten while it is congested. News of a queue takes
 /// two rounds or more, and a flow that has just met one is about to meet it again.
 const GROWTH_MAX: f64 = 0.7;
-const GROWTH_WARY: f64 = 0.2;
+const GROWTH_WARY: f64 = 0.07;
 /// What is left of the rate's fall in each round, while the brake has stopped the flow. Falling faster
 /// would only delay its return.
 const FALL_WHILE_STOPPED: f64 = 0.05;
@@ -109,7 +109,7 @@ impl Pace {
         self.rate = self.rate.min(start.max(headroom * self.used)).max(least);
 
         let rests = self.is_congested() && now.unix_us.rem_euclid(REST_EVERY_US) < REST_US;
-        self.brake = if rests { 0.0 } else { (1.0 + error / 2.0).max(0.0) };
+        self.brake = if rests { 0.0 } else { (1.0 + error).max(0.0) };
     }
 
     pub fn bytes_per_s(&self) -> f64 {
