@@ -19,7 +19,7 @@ const SAMPLES: usize = 3;
 const ROUND_LEAST: Duration = Duration::from_millis(50);
 const ROUND_MAX: Duration = Duration::from_millis(500);
 /// The shortest delay is forgotten after one or two of these, since routes change and clocks drift.
-const MEMORY: Duration = Duration::from_secs(10);
+pub const MEMORY: Duration = Duration::from_secs(10);
 /// No honest sender keeps a longer queue than this.
 pub const QUEUE_KEPT_MAX: Duration = Duration::from_millis(40);
 /// So a longer one drains, or else it swings with the ticks' bursts and with lost packets. A delay that

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use baton_protocol::{Moment, Now};
 
-use crate::delay::{QUEUE_KEPT_MAX, Sighting};
+use crate::delay::{MEMORY, QUEUE_KEPT_MAX, Sighting};
 
 /// A kind of flow. Rates are in bytes a second.
 #[derive(Clone, Copy)]
@@ -62,6 +62,8 @@ pub struct Pace {
     /// Whether `rate` has been cut to `used` since the queue was last under its target.
     is_cut: bool,
     tokens: f64,
+    /// For how many seconds from `updated` it is held back.
+    held: f64,
     updated: Moment,
     over_target: Option<Moment>,
 }
@@ -75,6 +77,7 @@ impl Pace {
             brake: 1.0,
             is_cut: false,
             tokens: BURST_BYTES,
+            held: 0.0,
             updated: Moment(0),
             over_target: None,
         }
@@ -105,7 +108,12 @@ impl Pace {
             change if self.is_congested() => change.min(GROWTH_WARY),
             change => change.min(GROWTH_MAX),
         };
-        self.rate *= (change * (elapsed / round).min(4.0)).exp();
+        // A link that was lately full shows that it has more room only by carrying more. Otherwise the
+        // pause before a long frame would raise the rate, and the frame would overflow the queue.
+        let was_full = self.over_target.is_some_and(|at| now.steady - at < MEMORY);
+        let tried = if was_full && change > 0.0 { elapsed.min(self.held) } else { elapsed };
+        self.rate *= (change * (tried / round).min(4.0)).exp();
+        self.held = (self.held - elapsed).max(0.0);
         self.rate = self.rate.min(start.max(headroom * self.used)).max(least);
 
         let rests = self.is_congested() && now.unix_us.rem_euclid(REST_EVERY_US) < REST_US;
@@ -131,13 +139,15 @@ impl Pace {
     }
 
     pub fn spend(&mut self, bytes: usize) {
-        self.tokens -= bytes as f64;
         self.note(bytes);
+        self.tokens -= bytes as f64;
+        self.held =
+            if self.allowance() == 0 { PIECE - self.tokens / self.bytes_per_s() } else { 0.0 };
     }
 
     /// Counts bytes as used, for a flow that is held to its pace by other means than the allowance.
     pub fn note(&mut self, bytes: usize) {
-        self.used += bytes as f64 / LATELY;
+        (self.used, self.held) = (self.used + bytes as f64 / LATELY, f64::MAX);
     }
 
     /// How long to wait before trying again. It is never long, since the pace may rise meanwhile.

@@ -125,6 +125,22 @@ fn the_flows_settle_though_news_of_the_queue_waits_in_it() {
 }
 
 #[test]
+fn after_a_queue_the_rate_grows_only_while_it_holds_something_back() {
+    let rate_after = |offered_per_ms: usize| {
+        let mut pace = Pace::new(crate::bounds::PATH);
+        for ms in 0..3_000 {
+            let now = Now { steady: Moment(1_000 * ms), unix_us: 1_000_000 };
+            let queue = if ms == 1_000 { 60 * MS } else { Duration::ZERO };
+            pace.update(now, Sighting { queue, round: 50 * MS });
+            let offered = if ms <= 1_000 { 2_000 } else { offered_per_ms };
+            pace.spend(offered.min(pace.allowance() + 1));
+        }
+        pace.rate
+    };
+    assert!(rate_after(1_500) < 2.5e6 && rate_after(100_000) > 8e6);
+}
+
+#[test]
 fn f_liars_can_neither_hide_a_queue_nor_invent_one() {
     let of = |queues: &[u32], f| {
         let sightings = queues.iter().map(|ms| Sighting { queue: *ms * MS, round: 50 * MS });
