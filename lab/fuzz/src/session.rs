@@ -35,7 +35,10 @@ fn eager_session(now: Now) -> Session {
     let mut session =
         Session::new(TOWN.world.clone(), &TOWN.agency_keys[3..], Options::new(ClientId(1)))
             .unwrap();
-    for region in TOWN.world.region_ids() {
+    // Summaries are taken only of a region that is not subscribed to.
+    let mut regions = Vec::from_iter(TOWN.world.region_ids());
+    session.track(regions.pop().unwrap(), Some(Tick(1))).unwrap();
+    for region in regions {
         session.subscribe(region, Some(Tick(1))).unwrap();
     }
     for command in &town::commands().commands.list {
@@ -67,6 +70,9 @@ pub fn run(data: &[u8]) {
         session.step(now, out);
         match &mut what {
             What::Certified(Response::Block(block)) => certify(block, &mut parents),
+            What::Certified(Response::Summary(Summary { commit, events, notices })) => {
+                Keys::QUORUM.commit(commit, |it| it.changes = hash_with_notices(*events, notices))
+            }
             What::Certified(Response::Checkpoint { proof: Some(proof), .. }) => {
                 Keys::QUORUM.commit(proof, |_| {})
             }
@@ -120,7 +126,12 @@ pub fn seeds() -> Seeds {
     };
     let raw = |response| Step { wait_ms: 30, from: 15, what: What::Raw(encode(response)) };
     let reconnect = Step { wait_ms: 0, from: 3, what: What::Reconnect };
+    let summaries = Vec::from_iter(blocks[..16].iter().map(|response| match response {
+        Response::Block(block) => Response::Summary(block.into()),
+        other => other.clone(),
+    }));
     vec![
+        scripted(others.iter().chain(&summaries).map(certified)),
         scripted(others.iter().chain(&blocks[..16]).map(certified)),
         scripted(others.iter().chain(&blocks[..4]).map(raw)),
         scripted(trimmed.iter().chain(&blocks[20..]).map(certified).chain([reconnect])),
