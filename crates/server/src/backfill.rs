@@ -10,7 +10,7 @@ use baton_protocol::*;
 
 use crate::{
     store::{Gap, Store},
-    tuning::backfill::{BLOCK_BYTES_MAX, BLOCKS, BYTES, PATIENCE, PAUSE, REST},
+    tuning::backfill::{BLOCKS, BYTES, PATIENCE, PAUSE, REST},
 };
 
 #[derive(Default)]
@@ -132,14 +132,15 @@ impl Backfill {
     }
 }
 
-/// The answer to a mate's `FetchPast`.
+/// The answer to a mate's `FetchPast`. It stops at a block that might not fit in a frame, since a
+/// block's changes can be of any length, and the receiver would penalise us.
 pub(crate) fn blocks_below(store: &Store, region: RegionId, below: Height) -> Message {
     let mut bytes = 0;
     let blocks = (1..=BLOCKS as u32).map_while(|step| {
         let height = below.minus(step);
-        let may_fit = bytes < BYTES && store.logged_bytes(region, height)? <= BLOCK_BYTES_MAX;
+        let may_fit = bytes < BYTES && store.logged_bytes(region, height)? <= BLOCK_INPUT_BYTES_MAX;
         let block = may_fit.then(|| store.block(region, height))??;
-        let block = Some(block).filter(|block| block.changes.len() <= BLOCK_BYTES_MAX)?;
+        let block = Some(block).filter(|block| block.changes.len() <= BLOCK_INPUT_BYTES_MAX)?;
         bytes += block.changes.len();
         Some(block)
     });

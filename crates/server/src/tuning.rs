@@ -100,14 +100,11 @@ pub mod backfill {
     pub const BLOCKS: usize = 32;
     pub const BYTES: usize = 256 << 10;
     pub const PAUSE: Duration = ms(20);
-    /// The backfill does not send a block longer than this. A block's changes can be of any length,
-    /// but the receiver would penalise us for a frame that is too long.
-    pub const BLOCK_BYTES_MAX: usize = BLOCK_INPUT_BYTES_MAX;
     /// The next request goes to another server if no answer has come after this long.
     pub const PATIENCE: Duration = ms(500);
     /// How long to wait before looking for a gap again, when there was none.
     pub const REST: Duration = ms(250);
-    const _: () = assert!(FRAME_BYTES_FULL + BYTES + BLOCK_BYTES_MAX < PEER_FRAME_BYTES_MAX);
+    const _: () = assert!(FRAME_BYTES_FULL + BYTES + BLOCK_INPUT_BYTES_MAX < PEER_FRAME_BYTES_MAX);
 }
 
 /// In a world that has been amended, the link to a server that has left is closed within this time.

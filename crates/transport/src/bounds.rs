@@ -60,12 +60,9 @@ pub const AGENCY_CLIENTS_BYTES_MAX: usize = 32 << 20;
 /// `AGENCY_CLIENTS_BYTES_MAX` is checked at each sweep, and whenever this much more has been queued
 /// for clients.
 pub const CLIENTS_CHECK_BYTES: usize = 4 << 20;
-/// What one agency's servers may hold in frames that are not whole: one of the longest, and some
-/// ordinary ones. A sweep closes the links whose frames are oldest until the rest fit.
-pub const AGENCY_SERVERS_INBOX_BYTES_MAX: usize = PEER_FRAME_BYTES_MAX + (8 << 20);
-/// A link to a server is closed when this much is queued for its agency's servers together,
-/// unless it has less than an equal part of this queued itself.
-pub const AGENCY_SERVERS_QUEUE_BYTES: usize = 24 << 20;
+/// What may be held for one agency's servers, each way: one of the longest frames, and some ordinary
+/// ones. `endpoint/memory.rs` says which links are closed when there is more.
+pub const AGENCY_SERVERS_BYTES_MAX: usize = PEER_FRAME_BYTES_MAX + (8 << 20);
 /// What the kernel may hold for one client's connection, unread. At a round trip of 30 ms
 /// that still lets in some megabytes a second.
 pub const CLIENT_KERNEL_BYTES: usize = 512 << 10;

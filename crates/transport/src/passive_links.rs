@@ -8,11 +8,12 @@ use std::{collections::BTreeSet, io, os::fd::AsRawFd, time::Duration};
 use baton_protocol::{Moment, ServerId};
 use mio::{Events, Interest, Poll, Registry, Token, net::TcpStream, unix::SourceFd};
 
+use crate::bounds::READ_BYTES;
+
 /// The longest that passive links go unread.
 const GLANCE: Duration = Duration::from_millis(20);
-/// After a link has brought this much at once, passive links are read every `BULK_GLANCE` for
+/// After a link has filled a whole read, passive links are read every `BULK_GLANCE` for
 /// `BULK_LASTS`, because the sender may be waiting for room.
-const BULK_BYTES: usize = 32 << 10;
 const BULK_GLANCE: Duration = Duration::from_millis(1);
 const BULK_LASTS: Duration = Duration::from_millis(10);
 
@@ -56,7 +57,7 @@ impl PassiveLinks {
     }
 
     pub fn note_read(&mut self, server: ServerId, bytes: usize, now: impl FnOnce() -> Moment) {
-        if bytes >= BULK_BYTES && self.servers.contains(&server) {
+        if bytes >= READ_BYTES && self.servers.contains(&server) {
             let now = now();
             (self.next_glance, self.bulk_until) = (now + BULK_GLANCE, now + BULK_LASTS);
         }

@@ -22,8 +22,8 @@ impl Endpoint {
         };
         let peers = &self.peers[self.agency_of(server).index()];
         let backlogs = peers.iter().map(|peer| self.queued(Link::Server(*peer)));
-        self.queued(to) * peers.len() < bounds::AGENCY_SERVERS_QUEUE_BYTES
-            || backlogs.sum::<usize>() < bounds::AGENCY_SERVERS_QUEUE_BYTES
+        self.queued(to) * peers.len() < bounds::AGENCY_SERVERS_BYTES_MAX
+            || backlogs.sum::<usize>() < bounds::AGENCY_SERVERS_BYTES_MAX
     }
 
     /// Closes each agency's fullest client connections until the rest fit its limit. The emptiest
@@ -60,7 +60,7 @@ impl Endpoint {
         newest_first.sort_unstable();
         let mut totals = vec![0; self.world.edition().agencies().len()];
         for (_, held, token, agency) in newest_first {
-            if totals[agency] + held > bounds::AGENCY_SERVERS_INBOX_BYTES_MAX {
+            if totals[agency] + held > bounds::AGENCY_SERVERS_BYTES_MAX {
                 self.end(token, Ending::Hoarding);
             } else {
                 totals[agency] += held;
