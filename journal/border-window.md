@@ -43,7 +43,7 @@ At 9030218, where the pacer and the sender had improved too, the same stampede t
 
 On twelve real machines, at 0a19154, field-stampede had a p99 handoff of 337 ms (transfer 387) through its three bad leaders. But overrun took 44 s, with 321 changes of leader: 43 of its 69 MB/s were
 blocks to clients. **The window sees only the way from one group to the other.** A crowd's arrivals are sent to every reader of the region, and that slows the
-border only as far as it delays the verdicts. That run was before [the budget for hedging](requester.md).
+border only as far as it delays the verdicts. That run was before [the budget for hedging](requester.md), and [heavy frames](heavy-frames.md).
 
 ## Wrong guesses
 

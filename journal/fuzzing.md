@@ -28,6 +28,9 @@ was ended by a signal after eight minutes. Six more runs showed which, as one of
 The first ten-minute runs found no bug in Baton, which said little of the five targets that start a group for every input: they made only thousands of runs.
 Once they were faster, **they found two** (`bugs.md`): `disk` a stray file, and `certified_frames` a hang.
 
+Three targets ran again for six minutes each once they covered the pacer's stamps, the pieces of heavy frames, and summaries. They found nothing: `frames` in 5,155,927 runs with 186 edges,
+`packed` in 3,190,822 with 7,520, and `responses` in 996,965 with 8,523.
+
 TLS, HTTP/2, PEM files and the map's backdrop are left to their libraries. Entries inside the log are not mutated under a good check,
 since only the server's own key can make one. The line between a drill's drivers and its judge has no target, though `entries` reads the entries and
 blocks that it carries. The gateway's headers, and so its token, had none until `7edb2dd`.

@@ -69,6 +69,22 @@ This is where the servers' bytes went in field, counted inside the packer, as pa
 
 A prevote or precommit takes 14 bytes before its share of a signature, where it took 260 with it. A proposal takes about 250, nearly all the hashes of its inputs.
 
+## Summaries
+
+Two of every five copies of a block went to commanders, which dropped all but the answers and the crossings. They now read [summaries](../docs/packing.md#summaries) (`48d8cac`).
+On twelve real machines `field` then sent 14.0 MB/s to clients, where it had sent 18.1 and 17.8, and 32.7 MB/s in all, where it had sent 36.7 and 36.4. The busiest agency sent 24 Mbit/s, and not 28 or 29.
+The servers took 5.1 cores before and after. We had hoped for fewer, but hashing and packing the summaries seem to cost what the bytes save. The run after was 45 s long, and those before 15 s.
+
+The load is the same: the drill's commanders follow the same regions and verify all that they use, and its watchers and observers read whole blocks as before.
+
+These choices were reasoned, and their alternatives were not built.
+
+- **The header has no new field.** A second hash would travel with every proposal, slice and block, which comes to about half of the saving. So `changes` is the hash of both, and
+  whoever has the events works the summary out. That costs a reader two more passes over them.
+- **A summary has notices of its own, and is not a choice of the events.** The event of an arrival holds the whole entity, so it would have had to be left out. A command for an entity
+  that is slow to arrive would then wait for its next probe, up to a second later.
+- **One summary serves all agencies.** One for each would be smaller, but the header would need a tree of them, and each replica would hash twelve.
+
 ## Tried, or left out
 
 - **Sorting a flush's leaves,** with precommits first and by region, was meant to shorten certificates' paths. It gave 38.9 MB/s against 37.9, and the Merkle nodes
@@ -76,8 +92,6 @@ A prevote or precommit takes 14 bytes before its share of a signature, where it 
 - **One copy of a slice, and hashes from the others,** would save about 3 MB/s. But f+1 copies are sent so that one honest sender is enough. With one copy,
   a silent sender costs a round trip, and it is the handoffs during faults that are measured. Erasure coding avoids that, but only for the batches, which
   are the smaller part of a calm slice. It was not built.
-- **A block of only answers and departures, for clients that command,** would save about 4 MB/s by the recoding. The header would have to commit to that part, every
-  replica would hash it, and an answer would no longer come with its whole block. It was not built, and is the largest saving left.
 - **Six-byte names for an outline's inputs** would save about 2.6 MB/s by the recoding, and halve the votes' connection. The receiver would have to look them up in its
   mempool, so this cannot be done beneath the messages. It was not built.
 

@@ -67,8 +67,7 @@ The last three, at `9030218`, also had a new way of judging leaders and a budget
 In the second `overrun` the pacer kept the links nearly full with a mean queue of 6 ms. But each of the destination's four servers sent about 8 MB/s for 30 s, mostly to clients, for 55 MB
 of arrivals. No order of sending carries that: fewer must read those blocks, and a late client must not ask every replica for them.
 
-**`overrun` still misses its bound for bystanders,** whose blocks share a client's one connection with the stampede's. Letting a heavy block go only while under 64 KiB is queued (`51b6395`) came with the second run,
-and was not measured alone. A light block still waits for one whole heavy one. Sending heavy blocks in parts, or slowing the border for its readers too, has not been tried.
+**`overrun` then still missed its bound for bystanders,** whose blocks shared a client's one connection with the stampede's. [`heavy-frames.md`](heavy-frames.md) goes on from there.
 
 **Downloads start slowly.** On real machines `field` had 10 to 43 leader changes, all just after the load had ended, when one client asked every server for its checkpoints. The start that suits a tick's burst
 is several times an agency's link once all its servers use it together. So clients' chunks have a pace of their own. These are runs of `field` for 5 or 8 s on imitated links, with packets of 1,500 bytes. It has yet to be tried on real machines, where the third row's code had 11 changes.
@@ -92,6 +91,11 @@ So with small packets Cubic costs about 20 ms at p99. Probably a tick's blocks s
 Gone are the seven lanes, the refunds, the time slices, the queue of chunk requests, the subscribers' spurts, three of the five backlog thresholds and the SYN filter. New are the turns with their one
 line of tasks, the filed requests with the sender, and the pacer. So of the 45, this leaves 41. The constants did not fall: the pacer brought more than the lanes took away. The count of 233 for the whole product was
 made by hand, and counting every named constant in the four crates that it covered gives 247.
+
+The count has not fallen since. `git grep -E '^\s*(pub(\([a-z]+\))? )?const [A-Z][A-Z_0-9]*:'` over those two crates' sources, without the test files, finds 157 at `4349f8a`.
+Heavy frames and longer routes added four, and three were merged with their equals. Nine of the pacer's became five named flows, which hold the same numbers. So traffic control has three names fewer and is no simpler.
+A fourth merge, of how fast a
+stopped flow's rate falls, made the queue swing further in the pacer's model and was undone. Pieces are one more mechanism and replace the separate room for heavy blocks, so there are still 41.
 
 Two things that were to go have stayed. **The limit in bytes on downloads**, for the reason above and because it is the only stated share of a link that is not full. And **postdated commands**: deleting them
 would turn a wait into a drop, and the fault tests demand that a command from a fast clock is answered at its tick.
