@@ -31,3 +31,8 @@ let honest servers sign its heights again. The guard against that is a marker be
 `a_branch_during_a_split_has_every_entity_once_and_plays_on` cuts the links between two groups under 3,000 walkers and 12 buses with riders. Its first run failed in `baton where`, which
 timed out on a bus that crosses the border twice a second while the branch was making up missed ticks. We read that as f+1 replicas never giving the same sighting, and did not prove it.
 Sightings are hints, so the test now follows every bus and rider by snapshots, which are proven.
+
+## Which members
+
+Once members could change, the first attempt took the newest edition that the maker knew. That depends on which amendments lie in the maker's folder, so two agencies would have got two ids.
+The edition now comes from the certified headers at the tick.

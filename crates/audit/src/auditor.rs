@@ -6,7 +6,7 @@ use baton_protocol::*;
 use rayon::prelude::*;
 
 use crate::{
-    Breach, Conviction, Coverage, Entry, Findings, HandoffCounts,
+    Branch, Breach, Conviction, Coverage, Entry, Findings, HandoffCounts,
     commands::{CommandRecord, Ledgers},
     crossings::Span,
     each,
@@ -319,8 +319,8 @@ impl Auditor {
     }
 
     /// All regions must stand at the same tick.
-    pub(crate) fn to_genesis(&self) -> Vec<Checkpoint> {
-        self.regions.iter().map(|region| region.to_genesis(self.world.tick_hz())).collect()
+    pub(crate) fn to_branch(&self) -> Branch {
+        Branch::of(&self.regions, self.world.tick_hz())
     }
 
     fn finish_regions(&mut self) -> HandoffCounts {

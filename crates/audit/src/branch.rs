@@ -6,11 +6,36 @@
 
 use baton_protocol::*;
 
-use crate::{crossings::Frozen, region::Region};
+use crate::{
+    crossings::Frozen,
+    region::{Begun, Region},
+};
+
+/// What a new world takes from a moment of its parent. It depends on the certified history alone,
+/// so all recordings of a world give the same.
+pub struct Branch {
+    /// The newest that any region had adopted by then.
+    pub edition: EditionId,
+    /// By region.
+    pub genesis: Vec<Checkpoint>,
+}
+
+impl Branch {
+    /// All regions must have been replayed to the same tick.
+    pub(crate) fn of(regions: &[Region], tick_hz: u32) -> Self {
+        let edition = |region: &Region| {
+            let Begun { chain, replay, .. } = region.begun.as_ref()?;
+            Some(chain.at_tick(replay.now())?.next_edition)
+        };
+        Self {
+            edition: regions.iter().filter_map(edition).max().unwrap_or(EditionId::FIRST),
+            genesis: regions.iter().map(|region| region.to_genesis(tick_hz)).collect(),
+        }
+    }
+}
 
 impl Region {
-    /// The neighbours must have been replayed to the same tick.
-    pub(crate) fn to_genesis(&self, tick_hz: u32) -> Checkpoint {
+    fn to_genesis(&self, tick_hz: u32) -> Checkpoint {
         let replay = &self.begun.as_ref().expect("every region has reached the tick").replay;
         let taken_back =
             self.crossings.unaccepted().flat_map(|it| take_back(it, replay.now(), tick_hz));

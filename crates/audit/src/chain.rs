@@ -18,7 +18,7 @@ pub struct Link {
     pub first_tick: Tick,
     pub last_tick: Tick,
     /// The edition of the next block.
-    next_edition: EditionId,
+    pub next_edition: EditionId,
     round: Round,
     /// A bit for each seat that certified it.
     signers: u32,

@@ -42,6 +42,7 @@ mod timeline;
 mod watchers;
 
 pub use auditor::{Auditor, Owned};
+pub use branch::Branch;
 pub use breach::Breach;
 pub use custody::*;
 pub use entry::*;

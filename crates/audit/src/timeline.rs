@@ -4,7 +4,7 @@ use std::{path::Path, sync::Arc};
 
 use baton_protocol::*;
 
-use crate::{Auditor, Coverage, Entry, Owned, Recording, RecordingError};
+use crate::{Auditor, Branch, Coverage, Entry, Owned, Recording, RecordingError};
 
 #[derive(Debug, thiserror::Error)]
 pub enum TimelineError {
@@ -48,11 +48,10 @@ impl Timeline {
         Ok(self.auditor.owned())
     }
 
-    /// Each region's genesis for a world that goes on from `tick`. It depends on the certified
-    /// history alone, so all recordings of a world give the same.
-    pub fn branch_at(mut self, tick: Tick) -> Result<Vec<Checkpoint>, TimelineError> {
+    /// What a world that goes on from `tick` begins with.
+    pub fn branch_at(mut self, tick: Tick) -> Result<Branch, TimelineError> {
         self.go_to(tick)?;
-        Ok(self.auditor.to_genesis())
+        Ok(self.auditor.to_branch())
     }
 
     fn go_to(&mut self, tick: Tick) -> Result<(), TimelineError> {

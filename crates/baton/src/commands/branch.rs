@@ -56,11 +56,14 @@ impl Branch {
             Some(when) => when.tick_in(&parent)?,
             None => self.last_tick(&parent)?,
         };
-        let genesis = Timeline::open(parent.clone(), &self.recording.folder)?.branch_at(tick)?;
+        let baton_audit::Branch { edition, genesis } =
+            Timeline::open(parent.clone(), &self.recording.folder)?.branch_at(tick)?;
         let entities = count_once(&genesis)?;
 
-        // The timeline has read the recording's amendments up to that tick.
-        let mut charter = parent.charter_with(parent.edition());
+        // Not the newest that we know, which depends on what our folder and our recording hold.
+        let members = parent.edition_named(edition);
+        let lacking = || format!("amendment {edition} is neither recorded nor beside --world");
+        let mut charter = parent.charter_with(members.with_context(lacking)?);
         charter.parent = Some(Parent { world: parent.id(), tick });
         charter.start_unix_ms = None;
         charter.name = self.name.unwrap_or(charter.name);

@@ -75,6 +75,13 @@ fn replacing_every_server_in_turn_whether_it_is_dead_or_alive() {
     assert_eq!(shell.json("audit kept --world first")["start_tick"], 0);
     shell.ok("branch kept again");
     assert!(fs::read_to_string(shell.path("again/world.toml")).unwrap().contains("[4, 5, 6, 7]"));
+    // A branch has the members of its tick, whichever amendments its maker knows of.
+    let early = ["first", "."].map(|world| {
+        _ = fs::remove_dir_all(shell.path("early"));
+        shell.json(&format!("branch kept early --at 1 --world {world}"))["id"].take()
+    });
+    assert_eq!(early[0], early[1]);
+    assert!(fs::read_to_string(shell.path("early/world.toml")).unwrap().contains("[0, 1, 2, 3]"));
 }
 
 #[test]
