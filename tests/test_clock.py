@@ -13,7 +13,7 @@ import pytest
 from baton import Coast, Metres, Spawn
 from playwright.sync_api import expect
 
-from conftest import BATON, MAP, eventually
+from conftest import BATON, MAP, eventually, free_ports
 
 TRUCK = Spawn("vehicle", Metres(100, 500), speed_mps=2, plan=Coast(90))
 
@@ -129,6 +129,21 @@ def test_with_f_of_two_it_takes_two_gateways_that_countersign(make_world):
     with pytest.raises(baton.ImpossibleError, match="signatures of 3 agencies"):
         director.clock.pause()
     world.gateway("--countersign", "agency-0", agency="agency-5")
+    assert director.clock.pause().phase == "paused"
+
+
+def test_a_gateway_goes_on_countersigning_when_its_server_is_replaced(make_world):
+    world = make_world("--grid", "1x1")
+    _, director = directed(world)
+    assert director.clock.set_speed(2).speed == 2
+    world.run("amend", "draft", "new.toml", "replace", 1, "--address", f"127.0.0.1:{free_ports(1)}")
+    for agency in ["agency-1", "agency-2"]:
+        world.run("amend", "sign", "new.toml", "--agency", agency)
+    world.run("amend", "submit", "new.toml", "--no-wait")
+    world.servers[1].kill()
+    world.serve(world.folder / "keys" / "agency-1.server-1.key").line()
+    status = [BATON, "amend", "status", "--world", world.folder]
+    eventually(lambda: subprocess.run(status, check=False).returncode == 0, "the new server")
     assert director.clock.pause().phase == "paused"
 
 

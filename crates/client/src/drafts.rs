@@ -18,8 +18,9 @@ struct Posted {
 #[derive(Default)]
 pub(crate) struct Drafts {
     posted: Option<Posted>,
-    /// The servers to look in, which take turns.
-    own: Vec<ServerId>,
+    /// The agency whose servers we look in.
+    watcher: Option<AgencyId>,
+    asked_last: Option<ServerId>,
     next_poll: Moment,
     found: BTreeMap<AgencyId, Arc<SignedSchedule>>,
 }
@@ -30,14 +31,12 @@ impl Drafts {
         self.posted = Some(Posted { draft, until, sent: BTreeMap::new() });
     }
 
-    pub fn watch(&mut self, edition: &Edition, agency: AgencyId) {
-        if self.own.is_empty() {
-            self.own = edition.server_ids().filter(|id| edition.agency_of(*id) == agency).collect();
-        }
+    pub fn watch(&mut self, agency: AgencyId) {
+        self.watcher = Some(agency);
     }
 
-    pub fn on_answer(&mut self, server: ServerId, drafts: Vec<(AgencyId, Arc<SignedSchedule>)>) {
-        if self.own.contains(&server) {
+    pub fn on_answer(&mut self, from: AgencyId, drafts: Vec<(AgencyId, Arc<SignedSchedule>)>) {
+        if self.watcher == Some(from) {
             self.found = drafts.into_iter().collect();
         }
     }
@@ -47,26 +46,27 @@ impl Drafts {
     }
 
     pub fn step(&mut self, now: Now, servers: &mut Servers) -> Moment {
+        let world = servers.world().clone();
+        let edition = world.edition();
         self.posted.take_if(|posted| posted.until <= now.steady);
         if let Some(Posted { draft, sent, .. }) = &mut self.posted {
-            for server in servers.world().edition().server_ids() {
+            for server in edition.active_servers() {
                 servers.want(now, server);
                 let request = || Request::Draft(draft.clone());
                 servers.ask_once(server, sent.entry(server).or_default(), request);
             }
         }
-        if self.own.is_empty() {
-            return Moment::NEVER;
-        }
+        let Some(agency) = self.watcher else { return Moment::NEVER };
         if now.steady >= self.next_poll {
             self.next_poll = now.steady + DRAFTS_POLL;
-            for _ in 0..self.own.len() {
-                self.own.rotate_left(1);
-                servers.want(now, self.own[0]);
-                if servers.send(self.own[0], &Request::Drafts).is_some() {
-                    break;
-                }
-            }
+            let own = edition.active_servers().filter(|id| edition.agency_of(*id) == agency);
+            // They take turns, so that one which has frozen hides nothing.
+            let mut own = Vec::from_iter(own);
+            own.sort_by_key(|server| (Some(*server) <= self.asked_last, *server));
+            self.asked_last = own.into_iter().find(|server| {
+                servers.want(now, *server);
+                servers.send(*server, &Request::Drafts).is_some()
+            });
         }
         self.next_poll
     }

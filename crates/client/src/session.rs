@@ -262,7 +262,7 @@ impl Session {
     /// The drafts that this agency's own servers have shown since the last call, by who left them.
     /// Their signatures are still to be checked. After the first call, the session keeps asking.
     pub fn take_drafts(&mut self, agency: AgencyId) -> BTreeMap<AgencyId, Arc<SignedSchedule>> {
-        self.drafts.watch(self.world.edition(), agency);
+        self.drafts.watch(agency);
         self.drafts.take()
     }
 

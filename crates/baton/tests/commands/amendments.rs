@@ -72,6 +72,8 @@ fn replacing_every_server_in_turn_whether_it_is_dead_or_alive() {
     let status = all_voting(&shell);
     let members = list(&status["regions"][0]["replicas"]).iter().map(|it| it["server"].clone());
     assert_eq!((members.collect(), &status["evidence"]), (json!([4, 5, 6, 7]), &json!([])));
+    let reached = status["regions"][0]["tick"].as_u64().unwrap();
+    shell.ok(&format!("record kept --until {}", reached + 20));
     assert_eq!(shell.json("audit kept --world first")["start_tick"], 0);
     shell.ok("branch kept again");
     assert!(fs::read_to_string(shell.path("again/world.toml")).unwrap().contains("[4, 5, 6, 7]"));

@@ -43,8 +43,7 @@ enum Refusal {
 
 impl Countersigner {
     pub fn new(client: Arc<Client>, director: AgencyId) -> Result<Self, Error> {
-        let edition = client.world().edition();
-        if !edition.groups().flatten().any(|server| edition.agency_of(*server) == client.agency()) {
+        if !client.world().edition().seated_agencies().contains(&client.agency()) {
             return Err(ScheduleError::NoSeat.into());
         }
         Ok(Self { client, director, signed: None, refused: None })
