@@ -572,6 +572,13 @@
   Each of those servers held about two of them, in a world whose rooms were a few kilobytes.
 - **Fix.** The judge looks at the lists that a server holds, and counts one long one for each of a liar's rooms as an ordinary one. Without a long list the bound is what it was.
 
+## A leader that kept its proposals from f mates slowed every height to 300 ms
+
+- **Found** by seed 2069317 at `47c725e`, with two pairs of twins at f = 2. The region went on, but often more than 600 ms behind, and its leader was never deposed.
+- **Cause.** The two mates that got no proposal were too few to depose the leader. They learnt of each block only when the others repeated their votes, and until then the quorum needed the liars, who were late.
+- **Fix.** A replica that sees f+1 prevotes for a block, and no proposal, asks its mates for the outline, and the answer brings the proposal too. Such a leader still costs a round trip in each height.
+- **Test.** `a_replica_that_was_not_sent_the_proposal_gets_it_from_those_that_prevote_it`.
+
 ## Open
 
 ### 102 of 201,000 new seeds fail at `cd7c24d`

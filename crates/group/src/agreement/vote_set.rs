@@ -211,6 +211,18 @@ impl VoteSet {
         self.votes.iter().find(|held| is_proposal(&held.vote) && held.vote.round == round)
     }
 
+    /// The block that was proposed in this round, if we have only honest members' prevotes to show it.
+    pub fn unseen_proposal(&self, round: Round) -> Option<Hash> {
+        if self.proposal(round).is_some() {
+            return None;
+        }
+        let mut votes = self.votes.iter().map(|held| held.vote);
+        let is_for_a_block = |vote: &Vote| {
+            (vote.kind, vote.round, vote.value.is_some()) == (VoteKind::Prevote, round, true)
+        };
+        votes.find(|vote| is_for_a_block(vote) && self.count(vote) > self.f)?.value
+    }
+
     pub fn vote(&self, round: Round, kind: VoteKind, value: Option<Hash>) -> Vote {
         Vote { edition: self.edition, region: self.region, height: self.height, round, kind, value }
     }

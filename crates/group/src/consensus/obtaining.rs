@@ -106,6 +106,13 @@ impl Consensus {
             Want::Outline(value) => self.sound_block(chain, *value).map(Message::outline_of),
             Want::Block(value) => self.sound_block(chain, *value).map(Message::whole),
         };
+        // An outline is kept only with its proposal, which a leader may have kept from this mate.
+        if let (Want::Outline(value), Some(_)) = (want, &answer)
+            && let Some(proposal) = self.vote_set.proposal(self.round())
+            && proposal.vote.value == Some(*value)
+        {
+            turn.outbox.tell(to, Message::Vote(proposal.clone()));
+        }
         answer.into_iter().for_each(|answer| turn.outbox.tell(to, answer));
         Ok(())
     }

@@ -183,3 +183,25 @@ fn a_mate_that_passes_an_outline_on_first_cannot_cut_the_time_for_its_inputs() {
         assert_eq!(story[D].has_signed(nil(prevote(0, &block))), has_given_up);
     }
 }
+
+/// Otherwise a leader that keeps its proposals from one mate, and then does not vote, makes every
+/// height wait for the others to repeat their votes.
+#[test]
+fn a_replica_that_was_not_sent_the_proposal_gets_it_from_those_that_prevote_it() {
+    let mut story = Story::of(&F1, &[B, C, D]);
+    let block = story.first_block(A);
+    for to in [B, C] {
+        story.send(A, to, Message::Vote(story.sign(A, proposal(0, &block)))).unwrap();
+        story.send(A, to, wire::proposed_block(&block)).unwrap();
+    }
+    story.run_ms(10);
+    assert!([B, C, D].iter().all(|mate| story[*mate].stands_on(&block)));
+}
+
+#[test]
+fn a_liars_prevote_alone_makes_nobody_ask_for_a_block() {
+    let mut story = Story::solo(D);
+    story.cast(&[B], prevote(0, &story.first_block(A)));
+    story.run_ms(10);
+    assert!(!story[D].sent.iter().any(|letter| wire::is_want(&letter.message)));
+}
