@@ -579,6 +579,12 @@
 - **Fix.** A replica that sees f+1 prevotes for a block, and no proposal, asks its mates for the outline, and the answer brings the proposal too. Such a leader still costs a round trip in each height.
 - **Test.** `a_replica_that_was_not_sent_the_proposal_gets_it_from_those_that_prevote_it`.
 
+## The simulator misjudged which mempools hold only one list
+
+- **Found** by seed 7309917: 76 commands were unanswered after 15 s, and were being answered at two in every three ticks.
+- **Cause.** The test. It gives a backlog more time if the mempool holds one list, and took that to mean 4,096 bytes or less. This one had 4,173, which is also less than any list takes.
+- **Fix.** It compares the mempool with what each list of the backlog takes.
+
 ## Open
 
 ### 102 of 201,000 new seeds fail at `cd7c24d`

@@ -10,9 +10,7 @@ use baton_protocol::*;
 /// From the healing until the world must be healthy.
 pub const RECOVERY_MAX: Duration = Duration::from_secs(15);
 
-/// A mempool no larger than this is full with any one list in it.
-const ONE_LIST_BYTES: u32 = 4 << 10;
-/// With such a mempool, a list is sent when the one before is answered, and may miss the next tick.
+/// If one list fills the mempool, the next is sent when it is answered, and may miss the next tick.
 const TICKS_FOR_ONE_LIST: u32 = 2;
 
 /// [`RECOVERY_MAX`], and twice the time that the agency's budget needs for its `backlog`. If the
@@ -23,7 +21,12 @@ pub fn time_allowed(world: &World, agency: AgencyId, backlog: &[Command]) -> Dur
         let (region, client, tick) = (RegionId(0), ClientId(0), Tick(0));
         Hashed::new(Commands { region, agency, client, tick, list: list.to_vec() })
     });
-    let in_turn = if world.limits().mempool_bytes <= ONE_LIST_BYTES { lists.len() } else { 0 };
+    let fills_mempool = |commands: &Hashed<Commands>| {
+        let seal = Seal { sequence: 0, signature: Signature([0; 64]), path: Vec::new() };
+        let signed = SignedCommands { commands: commands.clone(), seal };
+        signed.footprint() >= world.limits().mempool_bytes as usize
+    };
+    let in_turn = lists.clone().filter(fills_mempool).count();
     let for_mempool = TICKS_FOR_ONE_LIST * Duration::from_secs(in_turn as u64) / world.tick_hz();
     let cost: i64 = lists.map(|list| commands_cost(&list)).sum();
     let rate = quotas.command_bytes_per_s + quotas.patch_bytes_per_s / claims_max(world);
@@ -70,8 +73,8 @@ mod tests {
 
     #[test]
     fn only_a_mempool_of_one_list_earns_time_and_not_on_top_of_the_budgets() {
-        let [rationed, other] = extra_seconds(ONE_LIST_BYTES + 1);
+        let [rationed, other] = extra_seconds(4_400);
         assert!(other < 0.001);
-        assert_eq!(extra_seconds(ONE_LIST_BYTES), [rationed, 5.0]);
+        assert_eq!(extra_seconds(4_200), [rationed, 5.0]);
     }
 }
