@@ -117,3 +117,42 @@ a few quick pulses made a replica forget the strain. The test is as it was.
   on the thread that votes: its flushes went from 7% of the profile to 12%, and prefilling was no cheaper. That is one profile, on the busy cores.
 - Believing a parcel that f+1 couriers bring, unchecked, could save 8%. But a replica must be able to pass its proof on. Not built.
 - A block's inputs are logged twice, with the lock and with the commit. We estimate that at a seventh of the log's bytes, and 1% of the cores. Not built.
+
+## Cold caches
+
+**The problem.** The bound is now 4 cores, and the evacuation took 6.3 to 6.9. That is some 400 µs for one tick of one replica.
+
+**How it was measured.** Whole runs differ by more than any one change gains, and the machine has no counters of instructions. So each comparison is made *within* a run:
+`--baton` names a script that starts half of each patch's servers with one program and half with the other, and a second run swaps them. The figure is the ratio of their CPU time over
+6 s. Two runs of one pair agreed to about 1%. All were on a loaded 32-core Xeon, in builds without LTO, where the evacuation takes 9 to 12 cores. **A quiet machine has warmer caches, and may gain less.**
+
+**What one server does in a tick,** for its 21 regions, by `strace` and a counting allocator: it sleeps 8 to 11 times, makes 24 sends, 21 reads and 2 syncs, and allocates 4,100 times.
+Hardly any of that is repeated work. A vote beyond the quorum is not checked, a root is checked once, and events are packed once. The time goes on the *first* touch of
+each place in memory after a sleep: 91% of the allocator's fast path is one load from the block that it is about to hand out.
+
+| change | CPU | |
+| --- | --- | --- |
+| small maps that lie within their owners, one buffer for all regions' events, prefetching of a block's borders and entities (0517c97); packers that reuse their buffers (4db9025); prefetching of the next replica (57644f5) | **-7.6%** | committing a region went from 3.6% of the profile to 1.3, and executing from 15.5 to 12.4 |
+| no turn for new commands, and no votes for Malachite until they make a quorum (68c1f5a, fb93d72) | **-2.7%** | |
+| huge pages | -5.7% | 250 MB more, and the bound on memory has not that much slack |
+| jemalloc | -1.1% | 340 MB more |
+| jemalloc with huge pages | -8.8% | 670 MB more |
+| prefetching the allocator's next free block | -3.6% | see below |
+| tags on the cache of Merkle nodes, so that a cold slot is not read | -0.4% | within the noise |
+| comparing hashes as two numbers | slower | `array::map` was not inlined, and took 3% of the profile |
+
+**The allocator's next block.** mimalloc leaves the address of its next free block in the one that it hands out, so a wrapper of ten lines can prefetch it. But that
+needs `unsafe`, of which the product has none, and leans on what mimalloc does not promise. It would meet no bound that is now missed, so it was not kept.
+
+**Memory.** Only 36 MB of a server's 47 were live. mimalloc keeps a freed block for four seconds or more, and each checkpoint left its buffers behind. It now gives back those of 1 MiB or
+more at once (`.cargo/config.toml`). With a threshold of 512 KiB, that took a server from 46.7 MB to 43.5 after 35 s, and its peak from 64 to 56.
+
+**Not built,** with our estimates:
+
+- *Checking a tick's twelve agencies' signatures as a batch:* 3%. Commands would wait unchecked until just before the proposal, which would then leave about 0.3 ms later.
+- *Believing commands because their agency's own connection brought them:* 1%. A leader must still check them, and every server leads some region for nearly every agency.
+- *Reading clients only when awake anyway:* 3%. A hedged request for a block would wait too, and that is part of a handoff's time during a fault.
+- *Packing one frame of votes for all three mates:* 1%.
+
+**So 4 cores is still missed.** What is left is flat: signatures 12%, execution 15%, the kernel 13%, packing and unpacking 12%, the log 8%, TLS and the sockets 8%. We see no way
+to take off another quarter, short of one consensus instance for a whole patch.
