@@ -58,6 +58,9 @@ pub enum LogRecord {
     Fence(Fence),
     /// A prevote that we are about to sign for the height after the one that is being decided.
     PrevoteAhead(Vote),
+    /// We lead a paused region, and have proposed nothing above this height. Our next proposal will
+    /// be logged before it is signed.
+    Rest(Height),
 }
 
 /// Whether the disk holds every vote that could still matter.

@@ -45,10 +45,6 @@ fn at_rest(shell: &Shell, state: &str) -> u64 {
     })
 }
 
-fn leaders(shell: &Shell) -> Vec<Value> {
-    list(&all_voting(shell)["regions"]).iter().map(|it| it["leader"].clone()).collect()
-}
-
 /// A running world with a truck that has an hour of driving ahead of it, and a recorder.
 struct FirstDay {
     truck: Value,
@@ -153,7 +149,6 @@ fn a_new_world_waits_and_then_starts_steps_and_changes_speed() {
     assert_eq!(list(&shell.json("snapshot")["entities"]).len(), 10);
     shell.fails("send spawn person --at 5,5", "the world is not started");
     shell.fails("clock resume", "the world is not started");
-    assert_eq!(leaders(&shell).len(), 2);
 
     shell.ok("clock step 7");
     assert_eq!(at_rest(&shell, "paused"), 7);

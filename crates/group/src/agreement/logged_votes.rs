@@ -29,6 +29,8 @@ pub struct LoggedVotes {
     on_disk: Option<Height>,
     /// The highest height at which we may have proposed in round 0, and left no trace in the log.
     in_doubt: Option<Height>,
+    /// Our votes up to this height reserve nothing.
+    rested: Option<Height>,
 }
 
 impl LoggedVotes {
@@ -55,6 +57,7 @@ impl LoggedVotes {
             LogRecord::Vote(vote) | LogRecord::PrevoteAhead(vote) => self.add_vote(*vote),
             LogRecord::Lock { block, polka } => self.lock = Some((block.clone(), polka.clone())),
             LogRecord::Heard(votes) => self.heard.clone_from(votes),
+            LogRecord::Rest(_) => (self.rested, self.on_disk) = (Some(height), None),
             LogRecord::Commit { .. } | LogRecord::Fence(_) => {}
         }
     }
@@ -102,20 +105,36 @@ impl LoggedVotes {
         let lock = self.lock.clone().map(|(block, polka)| LogRecord::Lock { block, polka });
         let heard = (!self.heard.is_empty()).then(|| LogRecord::Heard(self.heard.clone()));
         let votes = self.votes.iter().copied().map(LogRecord::Vote);
-        lock.into_iter().chain(heard).chain(votes).chain(self.ahead.map(LogRecord::PrevoteAhead))
+        let rest = self.rested.filter(|rested| *rested == self.height).map(LogRecord::Rest);
+        lock.into_iter()
+            .chain(heard)
+            .chain(votes)
+            .chain(rest)
+            .chain(self.ahead.map(LogRecord::PrevoteAhead))
     }
 
     /// Marks the reserved heights as ones where we may have proposed before the restart. Call it at
     /// start-up, once the whole log has been noted.
     pub(crate) fn recovered(self) -> Self {
-        Self {
-            in_doubt: (self.height > Height(0)).then(|| self.highest().plus(HEIGHTS_RESERVED)),
-            ..self
+        let reserved = if self.rested == Some(self.highest()) { 0 } else { HEIGHTS_RESERVED };
+        Self { in_doubt: (self.height > Height(0)).then(|| self.highest().plus(reserved)), ..self }
+    }
+
+    /// Gives up the reserved slots after `tip`, if they are unused. A leader that is switched off in
+    /// a pause can then propose when the world resumes, and so keeps the lead.
+    pub(crate) fn rest(&mut self, turn: &mut Turn, tip: Height) {
+        if (self.height, self.highest()) == (tip, tip)
+            && tip > self.rested.unwrap_or_default()
+            && !self.may_have_proposed(tip.next(), Round(0))
+        {
+            self.log(turn, LogRecord::Rest(tip));
         }
     }
 
     pub(crate) fn on_sealed(&mut self, vote: &Vote) {
-        if matches!(vote.kind, VoteKind::Prevote | VoteKind::Precommit) {
+        if matches!(vote.kind, VoteKind::Prevote | VoteKind::Precommit)
+            && Some(vote.height) > self.rested
+        {
             self.on_disk = self.on_disk.max(Some(vote.height));
         }
     }
@@ -156,6 +175,7 @@ impl LogRecord {
         match self {
             Self::Vote(vote) | Self::PrevoteAhead(vote) => Some(vote.height),
             Self::Lock { block, .. } => Some(block.header.height),
+            Self::Rest(height) => Some(*height),
             Self::Heard(votes) => votes.first().map(|signed| signed.vote.height),
             Self::Commit { .. } | Self::Fence(_) => None,
         }

@@ -177,6 +177,44 @@ fn a_leader_that_may_have_proposed_before_its_crash_leaves_the_round_to_the_next
     assert_eq!((story[A].took(Path::ProposalForgone), story[A].leader()), (1, B));
 }
 
+/// The leader has heard of a pause after tick 2, and nobody has a later tick yet.
+fn paused() -> Story {
+    let mut story = Story::group();
+    story.pause_at(A, Tick(2));
+    story.run_until(|story| story[A].height() == 2);
+    story.run_ms(5);
+    story.sync(A);
+    story
+}
+
+#[test]
+fn a_leader_that_restarts_in_a_pause_keeps_the_lead() {
+    let mut story = paused();
+    story.restart(A);
+    story.run_until(|story| story[A].height() >= 4);
+    assert_eq!((story[A].took(Path::ProposalForgone), story[A].leader()), (0, A));
+}
+
+#[test]
+fn the_first_proposal_after_a_pause_waits_for_the_disk() {
+    let mut story = paused();
+    story.pause_at(A, Tick::NEVER);
+    story.run_until(|story| story[A].height() == 4);
+    assert!(story[A].signed_without_sync.iter().map(|vote| vote.height.0).eq([2, 4]));
+}
+
+#[test]
+fn a_leader_that_was_in_doubt_before_a_pause_still_is_after_it() {
+    let mut story = Story::group();
+    story.run_until(|story| story[A].height() == 2);
+    story.run_ms(5);
+    story.sync(A);
+    story.restart(A);
+    story.pause_at(A, Tick(2));
+    story.run_ms(5);
+    assert!(!story[A].disk.log.contains(&LogRecord::Rest(Height(2))));
+}
+
 #[test]
 fn a_proposer_that_restarts_repeats_its_logged_proposal_and_builds_no_other() {
     let mut story = Story::solo(B);

@@ -129,6 +129,17 @@ impl Story {
         servers.iter().for_each(|server| self.admit(*server));
     }
 
+    /// The server goes by a schedule that ends at this tick, until it restarts.
+    pub fn pause_at(&mut self, server: ServerId, tick: Tick) {
+        let schedule = Arc::new(self.fixture.world.first_schedule().stopped_at(tick));
+        let server = self.servers.get_mut(&server).unwrap();
+        server.call(self.now, |replica, _| replica.follow(schedule));
+    }
+
+    pub fn sync(&mut self, server: ServerId) {
+        self.servers.get_mut(&server).unwrap().disk.sync();
+    }
+
     /// Restarts a server as if it had crashed just after it signed this vote.
     pub fn restart_after(&mut self, server: ServerId, last: Vote) {
         let Server { disk, signed, .. } = self.servers.get_mut(&server).unwrap();
