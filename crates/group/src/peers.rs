@@ -115,6 +115,7 @@ pub struct Peers {
     convicted: BTreeSet<ServerId>,
     lag: Peak,
     resumed: Moment,
+    rescheduled: Option<Moment>,
 }
 
 impl Peers {
@@ -199,7 +200,12 @@ impl Peers {
 
     /// Ticks are due at other times from now on. Our mates may hear of that a moment after us.
     pub fn note_new_schedule(&mut self, now: Moment) {
-        self.resumed = now;
+        (self.resumed, self.rescheduled) = (now, Some(now));
+    }
+
+    /// Whether our schedule is so new that a mate may still be going by a rival of it.
+    pub(crate) fn has_new_schedule(&self, now: Moment, spreading: Duration) -> bool {
+        self.rescheduled.is_some_and(|at| now < at + spreading)
     }
 
     /// When this server's last pause ended, or it last learnt of a schedule. Nobody is blamed for

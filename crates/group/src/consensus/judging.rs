@@ -150,6 +150,9 @@ impl Consensus {
             let was_due = turn.timetable.prevote_time(last_tick.next());
             late = late.max(arrived - was_due.max(self.judged_from(turn)));
         }
+        if turn.peers.has_new_schedule(turn.now, turn.timeouts.step()) {
+            late = Duration::ZERO;
+        }
         let is_too_late = parts.watch.book(turn, late) || parts.watch.refuses(self.height());
         let is_censored = parts.mempool.is_censored(turn, parts.watch, (block, arrived));
         if voting.voter.awaits_proposal() && (is_censored || is_too_late) {
