@@ -25,7 +25,7 @@ A replica reads it through a plain reference, and a world whose clock nobody has
 The proof is a quorum's votes, so a liar can neither start the clock nor stop it. To the replicas it is just a schedule that ends.
 
 The first version counted only commits. A commit is flushed up to 400 ms after clients hear of it, since the locks already make it durable. The test of a paused night
-then failed once on a fast machine: the servers never became healthy in the morning. Its logs were not kept, but a test that restarts a server just after the last commit shows what most likely
+then failed on quiet machines, four times, and never on a busy one: the servers never became healthy in the morning. Its logs were not kept, but a test that restarts a server just after the last commit shows what most likely
 happened: the world came back one tick short of its pause, and called that an outage. Counting a server's own lock mended that, and the simulator
 soon had seeds in which servers disagreed for good on where they had stopped. Locks are now passed on with their polkas.
 
@@ -51,11 +51,21 @@ Seeds from 10,000,000,000 on have a careless director. Of the first 600, three f
   copy could apply a second time. The client now gives them up as unknown. The judge then saw an old copy rejected as `Replayed`, and was told that a command which is given up may be.
 - **The judge looked only every 100 ms** (10000000280), which is two ticks. With a resume at an arbitrary moment it met a proposal that was made ahead every time, and called it a leak.
   Directed seeds look every 10 ms.
-- **An honest leader deposed at ten times the speed** (10000000240): see [bugs](bugs.md#open).
+- **Honest leaders deposed at speed.** Six of the first 2,000 seeds ended so. In the one that was read (10000000240) the group was always late, and a replica gave up on its leader at
+  every height. It has passed since [two heights are in flight](two-heights.md).
+- **A leader deposed for following a rival** (10000000708). Of two resumes with one number the leader had the faster for 15 ms, and its first block looked as if it had been announced early.
+  Lateness is now not booked for a step's time after a new schedule.
 
 Reading the simulator's faults showed one more before it ran: a server told each client of a change only once. An answer about the time now names the server's clock, and a client that differs asks again.
+
+## The morning after
+
+`two-days.toml` switches every server off in a pause. All 24 regions then changed their leader at the resume, which took 91 ms where a plain one takes 53. A leader may
+propose without waiting for its disk, so after a restart it assumes that it has. In a pause it now logs that it has not, and gives that right up until its next vote.
+The same resume then took 53 ms and changed no leader. Both figures are from a loaded machine.
 
 ## Speed
 
 At 5x, `two-days.toml` met every bound, and its median command took 226 ms. A client signed once a tick, so 100 times a second for each of twelve agencies,
-and a server's share for checking clients' signatures keeps to wall time. A client now sends no more often than in real time.
+and a server's share for checking clients' signatures keeps to wall time. A client now sends no more often than in real time, and the median became 49 ms
+(one run each, on a loaded machine).

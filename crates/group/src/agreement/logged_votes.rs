@@ -186,7 +186,7 @@ impl LogRecord {
             Self::Vote(vote) | Self::PrevoteAhead(vote) => Some(vote.edition),
             Self::Lock { block, .. } => Some(block.header.edition),
             Self::Heard(votes) => votes.first().map(|signed| signed.vote.edition),
-            Self::Commit { .. } | Self::Fence(_) => None,
+            Self::Commit { .. } | Self::Fence(_) | Self::Rest(_) => None,
         }
     }
 }
