@@ -18,7 +18,11 @@ impl Commander {
         // the tick at which the entity was last seen, even if the clock says earlier.
         let seen_at = self.places.of(target, &self.world).tick;
         let first = self.cadence.present(now, seen_at).next();
-        (first, first.plus(self.validity_ticks - 1))
+        // An entity refuses our earlier commands for as long as this one is valid. That must outlast
+        // any that were given up, or one of them could still undo this one.
+        let guard =
+            Some(self.given_up_until).filter(|it| it.since(first) < COMMAND_LIFETIME_TICKS_MAX);
+        (first, first.plus(self.validity_ticks - 1).max(guard.unwrap_or_default()))
     }
 
     /// Dates again the commands that were issued before the time was confirmed, if the clock or

@@ -34,6 +34,7 @@ impl Commander {
         lost.into_iter().for_each(|id| updates.push(now, News::Unknown(id, Error::ClockSetBack)));
         self.queues.clear();
         self.undated.clear();
+        self.given_up_until = self.given_up_until.max(self.watches.last_tick());
         self.watches.clear(feeds);
         self.cadence.furthest = Tick(0);
     }

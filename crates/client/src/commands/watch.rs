@@ -98,6 +98,11 @@ impl RegionWatches {
         }
     }
 
+    /// The last tick at which a list that has been sent could still be in a block.
+    pub fn last_tick(&self) -> Tick {
+        self.0.values().filter_map(|watch| watch.until).max().unwrap_or_default()
+    }
+
     pub fn clear(&mut self, feeds: &mut Feeds) {
         let watched = std::mem::take(&mut self.0).into_iter().filter(|(_, it)| it.until.is_some());
         watched.for_each(|(region, _)| feeds.remove(region, Owner::Commands));

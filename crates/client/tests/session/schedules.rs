@@ -9,7 +9,7 @@ use crate::fake::*;
 
 /// Its time is confirmed.
 fn bench() -> Bench {
-    let mut bench = Bench::new(row(1, Vec::new(), |_| {}));
+    let mut bench = Bench::with(row(1, Vec::new(), |_| {}), |options| options.validity_ticks = 20);
     bench.subscribe(WEST, 1);
     bench.run_ticks(4);
     bench
@@ -104,6 +104,15 @@ fn a_command_that_was_dated_in_time_that_is_given_up_does_not_wait_for_it() {
         |it: &Update| matches!(&it.news, News::Unknown(of, Error::ClockSetBack) if *of == id);
     assert!(bench.updates.iter().any(is_given_up));
     assert_eq!(bench.ask(|session, _| session.unresolved()), 0);
+
+    // The copies that were sent cannot take effect after the next command.
+    let (world, sent) = (bench.fixture.world.clone(), bench.tick());
+    let interrupted = ClockState { schedule: None, interrupted_at: Some(stopped) };
+    let resume = interrupted.draft(&world, ClockChange::Resume(None), bench.now().unix_us).unwrap();
+    let resumed = ClockState { schedule: Some(bench.fixture.agree(resume)), interrupted_at: None };
+    say(&mut bench, 0..4, &resumed);
+    let next = close(&mut bench).unwrap().command;
+    assert!(next.valid_until >= sent.plus(COMMANDS_LIFETIME_TICKS - 2), "{next:?}");
 }
 
 #[test]
