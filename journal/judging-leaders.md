@@ -98,13 +98,20 @@ All 83 had links of 2 to 32 MB/s, and a liar that sent long lists. We classed th
 | --- | --- |
 | About 60: `frame` gave a leader a short list in one region and a long one in another. The short one waited behind the long one's three copies, and mates allowed only for its own size. | Missing commands get the time of the longest input. |
 | A forwarded input waited more than 128 ms on the leader's link, behind other long lists, and the leader was taken for a censor. | A leader that does not echo gets that same time. |
-| A replica on a small link caught up just as the group needed its vote. It had dropped the proposal, or counted its own lateness as the leader's. | A replica that comes late to a height waits for its mates to repeat their votes. |
-| A replica that had restarted took a leader whose link was yet to come up for dead. | The same. |
+| A replica asked again for a long list while the last of it was on the way, and got it twice. That kept the leader's link full for seconds. | It waits that same time before it repeats such a request. |
+| A replica on a small link caught up just as the group needed its vote, and had dropped the proposal. | A mate that is probed shows it the proposal. |
+| The same replica found the block stale, since the group had waited for it. | A block that it gets that way was fresh, if f+1 have prevoted it. |
+| A replica that had restarted took a leader whose link was yet to come up for dead. One that had been far behind had its own link full. | It blames nobody for half a second. |
 
 The first change alone would let any liar that names a missing list stall its region for 0.8 s. It could do that before only by claiming a large size, which the lab's liars do not.
 So an input that a block has held already is refused at once, and so is a leader that has just been caught in a forgery. With those, `replay` and `forge` never get the longer wait.
 
-The third change at first had no limit, and seed 2069317 failed: a twin leader kept each block from some mates, who then waited at every height. A replica now makes its group wait like that once in 10 s.
+Three designs lost.
+
+- **Taking every block that f+1 have prevoted for fresh,** wherever it came from. A liar among overloaded mates could then be 410 ms late and not 340.
+- **Waiting for the mates to repeat their votes,** after any height that we had no part in (4cd164b). Seed 2069317 failed at once: a twin leader kept each block from some mates, who then waited at
+  every height. With a limit of once in 10 s it passed, but when two heights were put in flight, 11 of the 83 failed, since the next proposal had been missed too. Showing the proposal to whoever probes left 3.
+- **Naming no more of an agency's commands while a long list of its is on the way.** We took the full link for too much naming. It changed nothing, and a trace of the link showed the second copies.
 
 We first looked for a design in which a leader names only what its mates are known to hold. That costs every command a hop, and a forwarded long list would still fill the link.
 

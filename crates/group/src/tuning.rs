@@ -111,8 +111,8 @@ pub const SHORT_TERM: Duration = ms(2_000);
 pub const DOUBLINGS_MAX: u32 = 5;
 /// For this long after a seat has failed to lead, it is no reason to pass over a proven liar.
 pub const FAILURE_COUNTS_FOR: Duration = ms(10_000);
-/// A replica that comes late to a height makes its group wait for it at most this often.
-pub const LATECOMING_EXCUSED_EVERY: Duration = ms(10_000);
+/// A replica that has restarted, or has been twice this far behind, blames nobody for this long.
+pub const RECOVERING: Duration = ms(500);
 /// A slow probe excuses the leader for this long after its echoes have come. If the delay lasts,
 /// heartbeats have measured it by then.
 pub const PROBE_COUNTS_FOR: Duration = ms(500);

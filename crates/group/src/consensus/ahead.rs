@@ -121,7 +121,7 @@ impl Consensus {
     fn execute_ahead(
         &self,
         turn: &mut Turn,
-        Parts { chain, mempool, .. }: &mut Parts,
+        Parts { chain, mempool, watch }: &mut Parts,
         parent: &Block,
         next: &mut NextBlock,
     ) -> Option<Ahead> {
@@ -142,7 +142,8 @@ impl Consensus {
         let NextBlock::Gathering(assembly, arrived) = next else { return None };
         let ahead = Ahead::new(assembly.complete(mempool)?, *arrived);
         *next = NextBlock::Executed;
-        chain.execute_ahead(parent, &ahead.block).then_some(ahead)
+        let is_fair = !mempool.may_be_censored(turn, watch, [parent, &ahead.block], ahead.arrived);
+        (is_fair && chain.execute_ahead(parent, &ahead.block)).then_some(ahead)
     }
 
     /// Sends this vote if it is one of ours for the next height, and returns whether it was.

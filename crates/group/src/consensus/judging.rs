@@ -93,7 +93,11 @@ impl Consensus {
 
     /// Nobody is blamed for the time before this.
     fn judged_from(&self, turn: &Turn) -> Moment {
-        turn.peers.resumed().max(self.latecomer.ready(turn))
+        // A leader that has restarted too lets its round pass, and says so.
+        let nil = self.vote_set.vote(Round(0), VoteKind::Prevote, None);
+        let has_declined = |held: &SignedVote| (held.seat, held.vote) == (self.leader(), nil);
+        let is_moot = turn.now < self.recovered && self.vote_set.votes.iter().any(has_declined);
+        turn.peers.resumed().max(if is_moot { Moment(0) } else { self.recovered })
     }
 
     /// When the leader was free to propose at this height, which `began` here then. It can usually
@@ -144,7 +148,11 @@ impl Consensus {
             arrived.max(turn.timetable.proposal_time(*last_tick, weight)).max(self.last_began);
         let completed = voting.patience.excuse(turn, block).map_or(arrived, |it| turn.now - it);
         let mut late = arrived.max(completed) - self.expected(turn, parts, voting);
-        if last_tick.since(*first_tick) + 1 < weight.ticks_max() {
+        // We cannot tell how fresh a block was if we missed it. An honest mate has, if f+1 prevote it.
+        let value = Some(block.header.hash());
+        let prevotes = self.vote_set.count(&self.vote_set.vote(Round(0), VoteKind::Prevote, value));
+        let was_fresh = self.passed_on == value && prevotes > turn.me.world.f();
+        if !was_fresh && last_tick.since(*first_tick) + 1 < weight.ticks_max() {
             // A block that leaves out ticks which were due counts as late. Otherwise a leader could
             // answer promptly and still let the region fall behind.
             let was_due = turn.timetable.prevote_time(last_tick.next());

@@ -14,14 +14,17 @@ use crate::{
     effect::Path,
     mempool::{Assembly, Mempool},
     message::{Message, Want},
-    tuning::WANT_AFTER,
-    turn::Turn,
+    tuning::{AWAITED_BYTES_MAX, UNASKED_BYTES_MAX, WANT_AFTER},
+    turn::{Turn, carrying},
 };
 
 /// Our requests for one block.
 pub(super) struct Asking {
     value: Hash,
     next: Moment,
+    /// A long answer may be on its way until then. To ask again would bring a second copy, and so
+    /// keep a full link full.
+    answered_by: Moment,
     asked_proposer: Option<Moment>,
     asked_all: bool,
 }
@@ -57,6 +60,7 @@ impl Consensus {
         let asking = self.asking.get_or_insert(Asking {
             value,
             next: first,
+            answered_by: first,
             asked_proposer: None,
             asked_all: false,
         });
@@ -65,8 +69,15 @@ impl Consensus {
         if let Some(asked) = unanswered.filter(|_| !asking.asked_all) {
             asking.next = asking.next.min(asked + turn.timeouts.step());
         }
-        if !turn.timer.wait_to_retry(&mut asking.next) {
+        let is_repeat = !vouched || asking.asked_all;
+        if (is_repeat && !turn.timer.wait_until(asking.answered_by))
+            || !turn.timer.wait_to_retry(&mut asking.next)
+        {
             return;
+        }
+        let bytes = self.vote_set.outline(value).map_or(0, |(it, _)| it.bytes as usize);
+        if bytes > UNASKED_BYTES_MAX {
+            asking.answered_by = turn.now + carrying(turn.me.mates.len() * AWAITED_BYTES_MAX);
         }
         turn.outbox.took(Path::InputWanted);
         let want = match self.assembly.as_mut().filter(|assembly| assembly.value() == value) {

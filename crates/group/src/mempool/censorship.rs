@@ -48,9 +48,7 @@ impl Mempool {
         if self.command_pool.has_repeats(&block.inputs) {
             return true;
         }
-        let (probes, leader) = (&watch.probes, block.header.leader);
-        let cutoff = arrived - watch.allowance(turn);
-        let mut review = Review { probes, leader, cutoff, censored: false };
+        let mut review = Review::new(turn, watch, block, arrived);
         let overdue = self.rejoins.review(turn, &mut review, &block.inputs);
         let mut forwards = Vec::from_iter(overdue.map(Message::Rejoin));
         forwards.extend(self.amendments.review(turn, &mut review, &block.inputs));
@@ -64,6 +62,28 @@ impl Mempool {
             watch.probes.send(turn);
         }
         censored
+    }
+
+    /// Whether a block that came at `arrived`, on top of one that is yet to be committed, may turn
+    /// out to be unfair. It is then not prevoted before it has been reviewed.
+    pub fn may_be_censored(
+        &self,
+        turn: &Turn,
+        watch: &LeaderWatch,
+        [parent, block]: [&Block; 2],
+        arrived: Moment,
+    ) -> bool {
+        let review = Review::new(turn, watch, block, arrived);
+        let ticks = || parent.inputs.ticks.iter().chain(&block.inputs.ticks);
+        let is_taken =
+            |entry: &Entry| ticks().any(|it| it.commands.contains(&entry.signed.commands));
+        let mut entries = self.command_pool.entries.iter();
+        entries.any(|entry| review.is_owed(turn, entry.wait) && !is_taken(entry))
+            || self.inboxes.iter().any(|inbox| {
+                let batches = ticks().flat_map(|tick| &tick.batches);
+                let taken = batches.filter(|(from, _)| *from == inbox.neighbour).count();
+                inbox.batches.get(taken).is_some_and(|(_, wait)| review.is_owed(turn, *wait))
+            })
     }
 
     fn overdue_forks(

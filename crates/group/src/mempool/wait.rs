@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use baton_protocol::{Moment, Seat};
+use baton_protocol::{Block, Moment, Seat};
 
 use crate::{
     probes::{ProbeNumber, Probes},
     turn::{Turn, carrying},
+    watch::LeaderWatch,
 };
 
 /// How far an input has got in its wait for the present leader.
@@ -22,14 +23,29 @@ pub(crate) enum Wait {
 
 /// The check of one block for the inputs that it leaves out.
 pub(super) struct Review<'a> {
-    pub probes: &'a Probes,
-    pub leader: Seat,
+    probes: &'a Probes,
+    leader: Seat,
     /// The block's arrival, less the leader's allowance for being late.
-    pub cutoff: Moment,
+    cutoff: Moment,
     pub censored: bool,
 }
 
-impl Review<'_> {
+impl<'a> Review<'a> {
+    pub fn new(turn: &Turn, watch: &'a LeaderWatch, block: &Block, arrived: Moment) -> Self {
+        let cutoff = arrived - watch.allowance(turn);
+        Self { probes: &watch.probes, leader: block.header.leader, cutoff, censored: false }
+    }
+
+    /// Whether the leader had this input in time for its block.
+    pub fn is_owed(&self, turn: &Turn, wait: Wait) -> bool {
+        let receipt = match wait {
+            Wait::Since(_) => None,
+            Wait::Forwarded(probe) => self.probes.receipt(turn, self.leader, probe),
+            Wait::Delivered(receipt) => Some(receipt),
+        };
+        receipt.is_some_and(|receipt| receipt < self.cutoff)
+    }
+
     /// Notes that an input of so many bytes was left out, and returns whether to forward it now.
     /// That needs `may_forward`, which is not called otherwise.
     ///

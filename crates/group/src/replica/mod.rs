@@ -57,6 +57,9 @@ impl Replica {
             turn.history.on_replayed(&decided.commit.header, &changes);
         }
         running.watch.leader_changes = 0;
+        if running.chain.height() > Height(0) {
+            running.consensus.begin_recovery(turn.now);
+        }
         // Verifying the head gives the verifier a recent stamp of each mate that signed it. Our
         // heartbeats can then expose an old disk, even if all servers restarted at once.
         if let Some(head) = running.chain.head() {

@@ -1,5 +1,7 @@
 //! The delays that are not held against a leader, and the inputs that nobody waits for.
 
+use std::sync::Arc;
+
 use crate::harness::*;
 
 fn naming(signed: &SignedCommands) -> Inputs {
@@ -72,55 +74,93 @@ fn a_block_that_names_a_batch_out_of_its_turn_is_refused_without_waiting_for_it(
     }
 }
 
-/// `D` gets the first block after ten ticks, and has not heard of the second.
-fn latecomer() -> (Story, Branch) {
+/// `D` gets the first block after so many ticks, and has not heard of the second.
+fn behind_by(ticks: u64) -> (Story, Arc<Block>) {
     let mut story = Story::solo(D);
-    let mut chain = story.branch(HOME);
-    let first = chain.push(A, idle());
-    story.run_ticks(10);
-    story.cast(&[A, B, C], precommit(0, &first));
-    story.say(A, wire::wanted_block(&first)).unwrap();
-    assert!(story[D].stands_on(&first));
-    (story, chain)
+    let chain = story.branch(HOME).grown(A, 2);
+    story.run_ticks(ticks);
+    story.cast(&[A, B, C], precommit(0, chain.block(1)));
+    story.say(A, wire::wanted_block(chain.block(1))).unwrap();
+    assert!(story[D].stands_on(chain.block(1)));
+    (story, chain.block(2).clone())
 }
 
-/// Simulator seeds 7119013 and 7120874. The group had waited for this replica's vote.
+/// Simulator seeds 7066317 and 7170107, in which the group had waited for this replica's vote. In
+/// seed 2069317 a leader kept each block from some mates, who then waited at every height.
 #[test]
-fn a_replica_that_has_just_caught_up_does_not_blame_the_leader_for_its_own_lateness() {
-    let (mut story, mut chain) = latecomer();
-    let block = chain.push(A, idle());
-    story.run_ms(150);
-    story.propose(A, proposal(0, &block), &block);
-    assert!(story[D].has_signed(prevote(0, &block)));
-
-    let (mut story, _) = latecomer();
-    story.run_ms(250);
-    assert!(story[D].has_signed(nil(prevote(0, &block))));
+fn a_replica_that_was_far_behind_blames_nobody_for_a_while_and_one_that_missed_a_block_does() {
+    for (ticks, after_ms, blames) in [(30, 450, false), (30, 550, true), (10, 45, true)] {
+        let (mut story, block) = behind_by(ticks);
+        story.run_ms(after_ms);
+        assert_eq!(story[D].has_signed(nil(prevote(0, &block))), blames, "{ticks}, {after_ms}");
+    }
 }
 
-/// Simulator seed 7170132. It had restarted, and its link to the leader was yet to come up.
+/// Simulator seed 7170132.
 #[test]
-fn a_replica_that_has_just_caught_up_does_not_take_a_missing_link_for_a_missing_leader() {
-    let (mut story, mut chain) = latecomer();
-    let lost = nil(prevote(0, &chain.push(A, idle())));
+fn a_replica_that_has_restarted_does_not_take_a_missing_link_for_a_missing_leader() {
+    let mut story = Story::solo(D);
+    let chain = story.branch(HOME).grown(A, 2);
+    story.decide(&[A, B, C], chain.block(1));
+    story[D].disk.sync();
+    story.restart(D);
     story.kill(A);
-    story.run_ms(150);
-    assert!(!story[D].has_signed(lost));
-    story.run_until(|story| story[D].has_signed(lost));
+    story.run_ms(450);
+    assert!(!story[D].has_signed(nil(prevote(0, chain.block(2)))));
+    story.run_until(|story| story[D].has_signed(nil(prevote(0, chain.block(2)))));
 }
 
-/// Simulator seed 2069317, in which a leader kept each block from some mates, who then waited.
+/// Simulator seeds 7119013 and 7120874, in which a mate had dropped the proposal while it was behind.
 #[test]
-fn a_leader_cannot_make_a_replica_wait_as_a_latecomer_again_and_again() {
-    let (mut story, mut chain) = latecomer();
-    story.run_ms(150);
-    story.decide(&[A, B, C], &chain.push(A, idle()));
-    let kept = chain.push(A, idle());
-    story.cast(&[A, B, C], precommit(0, &kept));
-    story.say(A, wire::wanted_block(&kept)).unwrap();
-    assert!(story[D].stands_on(&kept));
+fn a_mate_that_has_missed_the_proposal_gets_it_from_another_when_it_probes() {
+    let mut story = Story::of(&F1, &[C, D]);
+    let block = story.first_block(A);
+    story.send(A, C, Message::Vote(story.sign(A, proposal(0, &block)))).unwrap();
+    story.send(A, C, wire::proposed_block(&block)).unwrap();
     story.run_ms(45);
-    assert!(story[D].has_signed(nil(prevote(0, &chain.push(A, idle())))));
+    assert!(story[D].has_signed(prevote(0, &block)));
+}
+
+#[test]
+fn a_mate_is_shown_the_proposal_once_and_only_if_it_has_not_voted() {
+    let mut story = Story::solo(D);
+    let block = story.first_block(A);
+    story.lead(&block, 0);
+    story.cast(&[B], prevote(0, &block));
+    for mate in [B, C, C] {
+        story.say(mate, Message::Probe(1)).unwrap();
+    }
+    let outlines = |mate| story[D].told(mate).filter_map(wire::block_in).count();
+    assert_eq!([B, C].map(outlines), [0, 1]);
+}
+
+/// Simulator seed 7133581. The group had waited for this replica, so the block had grown old.
+#[test]
+fn a_block_that_a_mate_passes_on_with_f_plus_1_prevotes_may_leave_out_ticks_that_are_due() {
+    for (from, prevoters, is_refused) in
+        [(B, &[A, B][..], false), (B, &[A], true), (A, &[A, B], true)]
+    {
+        let (mut story, block) = behind_by(10);
+        story.cast(prevoters, prevote(0, &block));
+        story.cast(&[A], proposal(0, &block));
+        story.say(from, wire::proposed_block(&block)).unwrap();
+        assert_eq!(story[D].has_signed(nil(prevote(0, &block))), is_refused);
+    }
+}
+
+/// Simulator seed 7145632, in which each long list was sent twice over a small link.
+#[test]
+fn long_inputs_are_not_asked_for_again_while_they_may_be_on_their_way() {
+    for (bytes, requests) in [(100, 8), (100_000, 1)] {
+        let mut story = Story::solo(D);
+        let block = story.branch(HOME).draft(A, naming(&list_of(&story, 1)));
+        let (header, outline) = (block.header.clone(), block.inputs.outline());
+        story.cast(&[A], proposal(0, &block));
+        story.say(A, Message::Outline(BlockOutline { header, outline, bytes }.into())).unwrap();
+        story.run_ms(700);
+        assert_eq!(story[D].took(Path::InputWanted), requests);
+        story.run_until(|story| story[D].took(Path::InputWanted) > requests);
+    }
 }
 
 #[test]

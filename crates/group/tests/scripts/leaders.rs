@@ -297,7 +297,7 @@ fn a_leader_that_catches_up_as_fast_as_blocks_allow_is_not_blamed_for_the_ticks_
     story.restart_all(&[A, B, C, D]);
     story.run_until(|story| story[B].replica.status().tick > Tick(100));
     let blocks = story[B].disk.commits().map(|decided| wire::inputs_of(decided).ticks.len());
-    assert_eq!(Vec::from_iter(blocks), [1, 40, 40, 24]);
+    assert_eq!(Vec::from_iter(blocks), [1, 40, 40, 20]);
     assert_eq!(story[B].replica.status().leader_changes, 1, "only for the restart");
 }
 

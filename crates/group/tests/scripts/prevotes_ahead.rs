@@ -178,3 +178,21 @@ fn a_prevote_may_have_been_cast_ahead_and_so_is_no_sign_that_its_parent_was_comm
 fn rival_inputs() -> Inputs {
     Inputs { rejoins: vec![Rejoin { seat: seat(B), nonce: Hash::ZERO }], ..idle() }
 }
+
+#[test]
+fn it_does_not_for_a_block_that_leaves_out_what_the_leader_has_been_sent() {
+    for is_left_out in [true, false] {
+        let mut story = Story::solo(D);
+        let (mut chain, signed) = (story.branch(HOME), story.seal(AgencyId(0), commands(1, 1)));
+        story.command(D, &signed).unwrap();
+        story.decide(&[A, B, C], &chain.push(A, idle()));
+        let parent = chain.push(A, idle());
+        story.lead(&parent, 0);
+        story.cast(&[B, C], prevote(0, &parent));
+        assert_eq!(story[D].took(Path::InputForwarded), 1);
+        let commands = Vec::from_iter((!is_left_out).then_some(signed.commands));
+        let block = chain.push(A, one_tick(TickInputs { commands, ..TickInputs::default() }));
+        story.lead(&block, 0);
+        assert_eq!((story[D].height(), story[D].has_signed(prevote(0, &block))), (1, !is_left_out));
+    }
+}
