@@ -111,7 +111,8 @@ Three designs lost.
 - **Taking every block that f+1 have prevoted for fresh,** wherever it came from. A liar among overloaded mates could then be 410 ms late and not 340.
 - **Waiting for the mates to repeat their votes,** after any height that we had no part in (4cd164b). Seed 2069317 failed at once: a twin leader kept each block from some mates, who then waited at
   every height. With a limit of once in 10 s it passed, but when two heights were put in flight, 11 of the 83 failed, since the next proposal had been missed too. Showing the proposal to whoever probes left 3.
-- **Naming no more of an agency's commands while a long list of its is on the way.** We took the full link for too much naming. It changed nothing, and a trace of the link showed the second copies.
+- **Only naming no more of an agency's commands while a long list of its is on the way.** We tried that before we had traced a link, and it changed nothing, because of the second copies. Without those it mends
+  seed 7051602. But then 1000000007164 failed: with its leader no longer deposed, a town was held up by one long list after another, and a command waited 2.2 s. So a list that holds its block up now makes the next one rest.
 
 We first looked for a design in which a leader names only what its mates are known to hold. That costs every command a hop, and a forwarded long list would still fill the link.
 

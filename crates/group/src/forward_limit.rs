@@ -4,9 +4,12 @@
 //! each list goes to every mate. Its quotas bound that in each region, but allow a burst in all of
 //! them at once, which would fill our link and our share at each mate.
 
+mod long_lists;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use baton_protocol::*;
+use long_lists::LongLists;
 
 use crate::tuning::{
     COMMANDS_PROPOSED, FORWARDS_SENT, SIGNATURES_REMEMBERED, forwards_sent_for_one_agency,
@@ -17,6 +20,7 @@ pub struct ForwardLimit {
     all: TokenBucket,
     agencies: BTreeMap<AgencyId, (TokenBucket, VecDeque<Signature>)>,
     proposed: BTreeMap<Party, TokenBucket>,
+    pub(crate) long_lists: LongLists,
 }
 
 impl Default for ForwardLimit {
@@ -25,6 +29,7 @@ impl Default for ForwardLimit {
             all: TokenBucket::new(FORWARDS_SENT),
             agencies: BTreeMap::new(),
             proposed: BTreeMap::new(),
+            long_lists: LongLists::default(),
         }
     }
 }

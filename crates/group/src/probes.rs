@@ -11,8 +11,8 @@ use baton_protocol::*;
 
 use crate::{
     message::Message,
-    tuning::{AWAITED_BYTES_MAX, PROBE_COUNTS_FOR},
-    turn::{Turn, carrying},
+    tuning::PROBE_COUNTS_FOR,
+    turn::{Turn, longest_wait},
 };
 
 /// Probes are numbered from 1.
@@ -98,7 +98,7 @@ impl Probes {
     pub fn receipt(&self, turn: &Turn, leader: Seat, probe: ProbeNumber) -> Option<Moment> {
         let own = self.echoes.get(leader.index()).filter(|echo| echo.number >= probe);
         // Every mate may be forwarding to it at once, from any region.
-        let grace = carrying(turn.me.mates.len() * AWAITED_BYTES_MAX);
+        let grace = longest_wait(turn.me);
         let assumed = self.quorum_echoed(turn, probe).map(|came| came + grace);
         own.map(|echo| echo.came).into_iter().chain(assumed).min()
     }

@@ -14,8 +14,8 @@ use crate::{
     effect::Path,
     mempool::{Assembly, Mempool},
     message::{Message, Want},
-    tuning::{AWAITED_BYTES_MAX, UNASKED_BYTES_MAX, WANT_AFTER},
-    turn::{Turn, carrying},
+    tuning::{UNASKED_BYTES_MAX, WANT_AFTER},
+    turn::{Turn, longest_wait},
 };
 
 /// Our requests for one block.
@@ -77,7 +77,7 @@ impl Consensus {
         }
         let bytes = self.vote_set.outline(value).map_or(0, |(it, _)| it.bytes as usize);
         if bytes > UNASKED_BYTES_MAX {
-            asking.answered_by = turn.now + carrying(turn.me.mates.len() * AWAITED_BYTES_MAX);
+            asking.answered_by = turn.now + longest_wait(turn.me);
         }
         turn.outbox.took(Path::InputWanted);
         let want = match self.assembly.as_mut().filter(|assembly| assembly.value() == value) {

@@ -47,3 +47,35 @@ fn each_payer_has_a_limit_of_its_own() {
     // Each has 256 KB and one list at once, and 5 MB a second.
     assert_eq!([paid(0, agency), paid(0, mate), paid(0, agency), paid(20, agency)], [3, 3, 0, 1]);
 }
+
+/// A mate has asked at 0 for a list of agency 0 in region 0, which is late at 100 ms and lost at 800.
+fn asked_for(bytes: usize) -> LongLists {
+    let (mut lists, times) =
+        (LongLists::default(), [100, 800].map(std::time::Duration::from_millis));
+    lists.on_asked(Moment(0), &list(0, 0, bytes).commands, times);
+    lists
+}
+
+/// Whether a short and a long list of that agency's may be named, and a long one of another's.
+fn allowed(lists: &LongLists, ms: u64) -> [bool; 3] {
+    [(0, 0), (0, 100_000), (1, 100_000)]
+        .map(|(agency, bytes)| lists.allows(Moment(ms * 1_000), &list(agency, 0, bytes).commands))
+}
+
+#[test]
+fn an_agency_waits_while_a_long_list_of_its_is_on_the_way_and_not_for_ever() {
+    let mut lists = asked_for(100_000);
+    lists.on_commit(Moment(1), RegionId(1));
+    assert_eq!([799, 800].map(|ms| allowed(&lists, ms)), [[false, false, true], [true; 3]]);
+    assert_eq!(allowed(&asked_for(100), 1), [true; 3]);
+}
+
+#[test]
+fn its_long_lists_then_rest_for_four_times_as_long_as_the_block_was_held_up() {
+    for (committed_ms, rests_until) in [(90, 90), (300, 1_100), (60_000, 62_800)] {
+        let mut lists = asked_for(100_000);
+        lists.on_commit(Moment(committed_ms * 1_000), RegionId(0));
+        assert_eq!(allowed(&lists, rests_until - 1), [true, false, true]);
+        assert_eq!(allowed(&lists, rests_until), [true; 3]);
+    }
+}

@@ -6,16 +6,23 @@ use std::time::Duration;
 use baton_protocol::{Moment, ServerId};
 
 use crate::{
+    member::Member,
     peers::{Peers, TimingEstimate},
     tuning::{
-        DELAYS_PER_STEP, HEARTBEAT_EVERY, HEARTBEATS_MISSED, RETRY_LEAST, SOUND_BYTES_PER_MS,
-        STEP_TIMEOUT_LEAST,
+        AWAITED_BYTES_MAX, DELAYS_PER_STEP, HEARTBEAT_EVERY, HEARTBEATS_MISSED, RETRY_LEAST,
+        SOUND_BYTES_PER_MS, STEP_TIMEOUT_LEAST,
     },
 };
 
 /// How long inputs of this size may take to pass over a sound link, besides the distance.
 pub(crate) fn carrying(bytes: usize) -> Duration {
     Duration::from_millis((bytes / SOUND_BYTES_PER_MS) as u64)
+}
+
+/// The longest that an input waits on a sound link, behind a copy of an agency's long lists for each
+/// mate.
+pub(crate) fn longest_wait(me: &Member) -> Duration {
+    carrying(me.mates.len() * AWAITED_BYTES_MAX)
 }
 
 #[derive(Clone, Copy)]
