@@ -593,7 +593,8 @@
 Those that are not listed here have been mended. A later commit may draw other faults from the same seed.
 
 - **An honest leader is deposed in a calm region** (83). [`judging-leaders.md`](judging-leaders.md#83-seeds-that-deposed-an-honest-leader) has the causes that were mended.
-  It still happens when an attack keeps a leader's link of 2 to 5 MB/s full for more than 0.8 s: 7007673, 7051602, 7067703, 7145632, 7170107.
+  Four still fail, all under `hoard`, whose lists are committed faster than a link of 2 to 2.7 MB/s can fetch them. In 7007673, 7079300 and 7170132 the leader is blamed for leaving out a forwarded
+  input, which by reading has not reached it 0.8 s later. In 7063628 a mate on such a link finds the block late. The judge was not changed. Which seeds fail so shifts with every change.
 
 ### Three towns under attack still fail, on links of 20 to 26 Mbit/s
 

@@ -123,5 +123,6 @@ We first looked for a design in which a leader names only what its mates are kno
 - **A leader can delay its prevote** by up to a step, if it also keeps its block from one mate. This is reasoned, and nothing judges it.
 - **A burst that fills one agency's uplink still deposes its leaders.** On real machines, `field.toml` had 11 to 24 changes. In the runs that were traced, all came after the load, when a client downloaded every checkpoint.
 - [`succession.md`](succession.md) has the later work on fail-over, and on leaders that gather.
-- **Why an equivocating agency stalled regions for 1 s at full size is not known.** One guess is that proofs against its servers were dropped by the rate limit on evidence, so that
-  replicas disagreed about whom to pass over. Such disagreement gave stalls of that length above.
+- **`postdated.rs` stays too.** It holds the commands of a client whose clock is fast, which would otherwise be dropped and sent again. We did not try removing it.
+- **There are more rules than before, and not fewer.** Each of those above answers a seed that failed.
+- **Why an equivocating agency stalled regions for 1 s at full size** was probably the flood of proofs ([`succession.md`](succession.md)). That is not proven.

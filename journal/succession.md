@@ -32,6 +32,21 @@ The latest tick after a leader goes bad, in ms, in made-up time at a round trip 
 | equivocating | 41 | 26 |
 | censoring, or announcing early | 35 | 18 |
 
+On twelve real machines, one run each. Other changes lie between most of these commits too.
+
+| `field-rogue.toml` | p99 handoff, ms | p99.9 | slow handoffs | leader changes | bounds missed |
+| --- | --- | --- | --- | --- | --- |
+| at first | 199 | 464 | 34,455 | 460 | the p99, and that of `replay` |
+| liars know of their convictions, and replays and forgeries are not waited for | 191 | 321 | 33,753 | 506 | the p99, and that of `equivocate` |
+| the next seat proposes as it gives up, and proofs are paced | 191 | 275 | 35,717 | 495 | the p99 |
+| and successors differ | 163 | 213 | 17,118 | 431 | the p99 |
+| and forwarded lists are sent on | 194 | 280 | 46,978 | 378 | the p99, and that of `slow` |
+| and [two heights are in flight](two-heights.md) | 124 | 232 | | 365 | none |
+| and a block that may be censored is not prevoted ahead | 139 | 241 | 5,774 | 343 | none |
+
+Until two heights were in flight, whether a group with a missing mate fell behind varied from run to run, and that hid all else in the p99. Of the last run's slow handoffs, 2,528 came in the
+last second, long after the last lie, and 315 in the flood.
+
 ## What we did not build
 
 **The lead does not return to the first seat.** To help here it would have to return within seconds. A liar that behaves as a follower would then stall its regions
