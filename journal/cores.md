@@ -124,7 +124,7 @@ a few quick pulses made a replica forget the strain. The test is as it was.
 
 **How it was measured.** Whole runs differ by more than any one change gains, and the machine has no counters of instructions. So each comparison is made *within* a run:
 `--baton` names a script that starts half of each patch's servers with one program and half with the other, and a second run swaps them. The figure is the ratio of their CPU time over
-6 s. Two runs of one pair agreed to about 1%. All were on a loaded 32-core Xeon, in builds without LTO, where the evacuation takes 9 to 12 cores. **A quiet machine has warmer caches, and may gain less.**
+6 s. Each comparison was made once, and variants that hardly differ came within 0.5%. All were on a loaded 32-core Xeon, in builds without LTO, where the evacuation takes 9 to 12 cores. **A quiet machine has warmer caches, and may gain less.**
 
 **What one server does in a tick,** for its 21 regions, by `strace` and a counting allocator: it sleeps 8 to 11 times, makes 24 sends, 21 reads and 2 syncs, and allocates 4,100 times.
 Hardly any of that is repeated work. A vote beyond the quorum is not checked, a root is checked once, and events are packed once. The time goes on the *first* touch of
@@ -137,7 +137,7 @@ each place in memory after a sleep: 91% of the allocator's fast path is one load
 | huge pages | -5.7% | 250 MB more, and the bound on memory has not that much slack |
 | jemalloc | -1.1% | 340 MB more |
 | jemalloc with huge pages | -8.8% | 670 MB more |
-| prefetching the allocator's next free block | -3.6% | see below |
+| prefetching the allocator's next free block (5ffafd7, removed by a78ac75) | -3.6% | see below |
 | tags on the cache of Merkle nodes, so that a cold slot is not read | -0.4% | within the noise |
 | comparing hashes as two numbers | slower | `array::map` was not inlined, and took 3% of the profile |
 
@@ -147,6 +147,15 @@ needs `unsafe`, of which the product has none, and leans on what mimalloc does n
 **Memory.** Only 36 MB of a server's 47 were live. mimalloc keeps a freed block for four seconds or more, and each checkpoint left its buffers behind. It now gives back those of 1 MiB or
 more at once (`.cargo/config.toml`). With a threshold of 512 KiB, that took a server from 46.7 MB to 43.5 after 35 s, and its peak from 64 to 56.
 
+**On twelve real machines the second half of this could not be seen.** These are runs of `field.toml` for 25 s, alternately, at a time when the machines were slow: earlier runs of nearly the same
+code as the first row took 5.3 cores. The second row has the fewer turns, the allocator's setting and [the events beside the log](events-beside.md). Over 25 s the first row meets a segment's prefilling
+and the second does not, so their disks differ by more than they do over a minute.
+
+| | cores | memory, GB | disk, MB/s | handoff, p50 and p99 in ms |
+| --- | --- | --- | --- | --- |
+| 458184a | 6.16, 6.14 | 2.44, 2.43 | 57.3, 57.2 | 91.9, 106.0; 93.7, 113.0 |
+| 1cd751b | 6.29, 5.84 | 2.37, 2.37 | 30.4, 29.6 | 91.6, 106.6; 90.6, 102.6 |
+
 **Not built,** with our estimates:
 
 - *Checking a tick's twelve agencies' signatures as a batch:* 3%. Commands would wait unchecked until just before the proposal, which would then leave about 0.3 ms later.
@@ -154,5 +163,5 @@ more at once (`.cargo/config.toml`). With a threshold of 512 KiB, that took a se
 - *Reading clients only when awake anyway:* 3%. A hedged request for a block would wait too, and that is part of a handoff's time during a fault.
 - *Packing one frame of votes for all three mates:* 1%.
 
-**So 4 cores is still missed.** What is left is flat: signatures 12%, execution 15%, the kernel 13%, packing and unpacking 12%, the log 8%, TLS and the sockets 8%. We see no way
+**So 4 cores is still missed.** What is left is flat, in a profile whose disks were in memory: signatures 12%, execution 15%, the kernel 13%, packing and unpacking 12%, the log 8%, TLS and the sockets 8%. We see no way
 to take off another quarter, short of one consensus instance for a whole patch.

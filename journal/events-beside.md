@@ -30,7 +30,8 @@ with a journal should do worse. `FALLOC_FL_WRITE_ZEROES` would be the right call
 **Prefilling before the run,** with larger segments or in `init-disks`, would only move the writes out of the minute that is measured.
 
 **Events in a file of their own** (`server/src/store/events.rs`). No vote waits for them, so they need neither prefilling nor a sync in each tick. This was chosen.
-Over the scenario's whole 60 s the disk took **42.0 MB/s**, in one run on a loaded machine.
+Over the scenario's whole 60 s the disk took **42.0 MB/s**, in one run on a loaded machine, and 41.5 in `field` on twelve real ones.
+The CPU was the same with the events in the log and beside it ([measured within a run](cores.md#cold-caches)). 15,000 new seeds passed.
 
 ## What it costs
 
