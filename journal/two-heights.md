@@ -40,6 +40,8 @@ At 50 ms a batch from another server misses the second block after its own, whic
 - *A late leader hid in the slack.* One that is 40 ms late no longer makes its group fall behind, and at a round trip of 50 ms it kept its seat: each height began late, which excused the next block.
   Its block is now expected from when it could have proposed ahead. A test of starved groups had failed too, with two leaders deposed. It passes since this and `4cd164b`, and which of them mended it is not known.
 - *Two blocks to ask for.* Commands that only the leader had cost a round trip in both blocks that were in flight: the worst lag at 70 ms rose from 147 to 249. The first answer now brings the second block's too, which gives 162. The test that pins the figure of `docs/limits.md` was changed to that.
+- *Taking turns to refuse.* A second reader found that one honest replica could refuse block h while another refused h+1, for ever. So one that finds fault does not prevote the next ahead.
+  The same reader found that an outline sent before its proposal made a block look punctual. They did not accept 162 ms as being as strict as 147, and the 15 ms have not been won back.
 - *Why the lock.* Prevoting ahead on one's own prevote would be sooner still. But then a block whose parent loses can get a polka, and several rules take a polka as proof that a block is valid.
 - *Seed 7003348* failed the simulator's check for leaks, which wanted each server to be seen holding nothing for others. A server of many distant groups now always holds some proposal
   for the next height. The check leaves out just those messages.

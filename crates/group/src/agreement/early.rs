@@ -70,7 +70,8 @@ impl Early {
         Some((waiting.arrived, waiting.message))
     }
 
-    /// The first block that a seat has itself sent as its proposal for this slot, and when it came.
+    /// The first block that a seat has itself sent as its proposal for this slot, and when both the
+    /// proposal and its outline had come.
     pub fn proposal(
         &self,
         me: &Member,
@@ -78,14 +79,16 @@ impl Early {
         slot: Vote,
     ) -> Option<(&Arc<BlockOutline>, Moment)> {
         let queue = self.queues.get(&me.server_at(seat))?;
-        let value = queue.iter().find_map(|held| match &held.message {
+        let (value, signed) = queue.iter().find_map(|held| match &held.message {
             Message::Vote(it) if it.seat == seat && Vote { value: None, ..it.vote } == slot => {
-                it.vote.value
+                Some((it.vote.value?, held.arrived))
             }
             _ => None,
         })?;
         queue.iter().find_map(|held| match &held.message {
-            Message::Outline(it) if it.header.hash() == value => Some((it, held.arrived)),
+            Message::Outline(it) if it.header.hash() == value => {
+                Some((it, held.arrived.max(signed)))
+            }
             _ => None,
         })
     }

@@ -29,6 +29,8 @@ pub struct LoggedVotes {
     on_disk: Option<Height>,
     /// The highest height at which we may have proposed in round 0, and left no trace in the log.
     in_doubt: Option<Height>,
+    /// The height of the last proposal that we have made ahead since the restart.
+    unlogged: Option<Height>,
     /// Our votes up to this height reserve nothing.
     rested: Option<Height>,
 }
@@ -117,7 +119,10 @@ impl LoggedVotes {
     /// start-up, once the whole log has been noted.
     pub(crate) fn recovered(self) -> Self {
         let reserved = if self.rested == Some(self.highest()) { 0 } else { HEIGHTS_RESERVED };
-        Self { in_doubt: (self.height > Height(0)).then(|| self.highest().plus(reserved)), ..self }
+        Self {
+            in_doubt: (self.highest() > Height(0)).then(|| self.highest().plus(reserved)),
+            ..self
+        }
     }
 
     /// Gives up the reserved slots after `tip`, if they are unused. A leader that is switched off in
@@ -154,13 +159,13 @@ impl LoggedVotes {
     /// Notes a proposal that is signed before it can be logged, so that no other takes its slot.
     pub(crate) fn note_unlogged(&mut self, proposal: &Vote) {
         assert!(self.has_reserved(proposal), "a crash would let us propose again");
-        self.in_doubt = Some(proposal.height);
+        self.unlogged = Some(proposal.height);
     }
 
     /// This covers the lower heights too. A proposal that was made ahead is never logged if its
     /// round is skipped, and a crash can leave a later round's first record without its vote.
     pub(crate) fn may_have_proposed(&self, height: Height, round: Round) -> bool {
-        round == Round(0) && Some(height) <= self.in_doubt
+        round == Round(0) && Some(height) <= self.in_doubt.max(self.unlogged)
     }
 
     /// Whether we have signed anything in this vote's slot, that is, at its height, round and step.

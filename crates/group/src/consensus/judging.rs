@@ -163,10 +163,11 @@ impl Consensus {
         }
         let is_too_late = parts.watch.book(turn, late) || parts.watch.refuses(self.height());
         let is_censored = parts.mempool.is_censored(turn, parts.watch, (block, arrived));
-        if voting.voter.awaits_proposal() && (is_censored || is_too_late) {
+        voting.found_fault = is_censored || is_too_late;
+        if voting.found_fault && voting.voter.awaits_proposal() {
             let why = if is_censored { Path::LeaderCensored } else { Path::LeaderLate };
             self.give_up(turn, parts, voting, why);
-        } else if voting.prevoted_ahead && (is_censored || is_too_late) {
+        } else if voting.found_fault && voting.prevoted_ahead {
             // It is too late to refuse this block, so we refuse the next.
             parts.watch.refuse_through(self.height().next());
         }

@@ -166,6 +166,42 @@ fn an_unfair_block_that_was_prevoted_ahead_costs_the_leader_its_next() {
     }
 }
 
+/// Otherwise two honest replicas could take turns to refuse, and never both at one height.
+#[test]
+fn a_replica_that_has_refused_a_block_does_not_prevote_the_next_ahead() {
+    for copies in [1, 2] {
+        let mut story = Story::solo(D);
+        let list = story.seal(AgencyId(0), commands(1, 1));
+        story.command(D, &list).unwrap();
+        let mut chain = story.branch(HOME);
+        let commands = vec![list.commands; copies];
+        let first = chain.push(A, one_tick(TickInputs { commands, ..TickInputs::default() }));
+        story.propose(A, proposal(0, &first), &first);
+        story.cast(&[A, B, C], prevote(0, &first));
+        assert!(story[D].has_signed(precommit(0, &first)));
+        let next = chain.push(A, idle());
+        assert_eq!(prevotes_ahead(&mut story, A, proposal(0, &next), &next), copies == 1);
+    }
+}
+
+#[test]
+fn an_outline_that_is_sent_before_its_proposal_does_not_make_the_block_punctual() {
+    for (late_ms, is_probed) in [(0, false), (40, true)] {
+        let (mut story, mut chain) = following(&[B, C]);
+        story.measure(D, |_| (50, 0));
+        let block = chain.push(A, idle());
+        story.say(A, wire::proposed_block(&block)).unwrap();
+        story.run_ms(75 + late_ms - story.now.0 / 1_000);
+        story.say(A, Message::Vote(story.sign(A, proposal(0, &block)))).unwrap();
+        assert!(story[D].has_signed(prevote(0, &block)));
+        let probes =
+            |story: &Story| story[D].told(A).filter(|it| matches!(it, Message::Probe(_))).count();
+        let before = probes(&story);
+        story.cast(&[A, B], precommit(0, chain.block(1)));
+        assert_eq!(probes(&story) > before, is_probed);
+    }
+}
+
 #[test]
 fn a_prevote_may_have_been_cast_ahead_and_so_is_no_sign_that_its_parent_was_committed() {
     let (mut story, chain) = prevoted_ahead();
