@@ -51,6 +51,7 @@ Seeds from 10,000,000,000 on have a careless director. Of the first 600, three f
   copy could apply a second time. The client now gives them up as unknown. The judge then saw an old copy rejected as `Replayed`, and was told that a command which is given up may be.
 - **A command that was given up undid a later one** (10000164990, and four more in 14,000 seeds). An entity refuses a client's earlier commands only while the later one is valid, and
   the later one was now valid for less time. After a set-back, commands stay valid until the old copies have expired.
+- **Mempools kept the commands of that time** (10000167747) until the clock came round to them again. A replica now drops them.
 - **The judge looked only every 100 ms** (10000000280), which is two ticks. With a resume at an arbitrary moment it met a proposal that was made ahead every time, and called it a leak.
   Directed seeds look every 10 ms.
 - **Honest leaders deposed at speed.** Six of the first 2,000 seeds ended so. In the one that was read (10000000240) the group was always late, and a replica gave up on its leader at

@@ -160,10 +160,20 @@ impl CommandPool {
         for commands in inputs.ticks.iter().flat_map(|tick| &tick.commands) {
             self.known.insert(commands.hash(), Known::Included { last_tick: commands.last_tick() });
         }
+        self.sweep(|commands| commands.last_tick() <= tip);
+        if tip >= self.next_sweep {
+            self.next_sweep = tip.plus(SWEEP_TICKS);
+            self.known
+                .retain(|_, it| !matches!(it, Known::Included { last_tick } if *last_tick <= tip));
+        }
+    }
+
+    /// Drops the entries that a block has included, and those that are of no more use.
+    pub fn sweep(&mut self, is_useless: impl Fn(&Commands) -> bool) {
         self.entries.retain(|Entry { signed, via, .. }| {
             let commands = &signed.commands;
             let waiting = matches!(self.known.get(&commands.hash()), Some(Known::Waiting { .. }));
-            let expired = waiting && commands.last_tick() <= tip;
+            let expired = waiting && is_useless(commands);
             if expired {
                 self.known.remove(&commands.hash());
             }
@@ -174,11 +184,6 @@ impl CommandPool {
             !done
         });
         assert!(!self.entries.is_empty() || self.held_bytes() == 0, "an empty pool holds no bytes");
-        if tip >= self.next_sweep {
-            self.next_sweep = tip.plus(SWEEP_TICKS);
-            self.known
-                .retain(|_, it| !matches!(it, Known::Included { last_tick } if *last_tick <= tip));
-        }
     }
 }
 

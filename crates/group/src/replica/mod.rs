@@ -73,8 +73,14 @@ impl Replica {
     }
 
     /// Goes by this schedule from now on. Call [`Replica::advance`] afterwards.
-    pub fn follow(&mut self, schedule: Arc<Schedule>) {
+    pub fn follow(&mut self, schedule: Arc<Schedule>, now: Moment) {
         self.me.schedule = schedule;
+        // If the present has been set back, drop the commands of the time that was given up.
+        let present = self.timing.tick_at(&self.me.schedule, now);
+        if let Some(running) = &mut self.state.running {
+            let horizon = present.max(running.chain.next_tick()).plus(BLOCK_TICKS_MAX);
+            running.mempool.command_pool.sweep(|commands| commands.tick > horizon);
+        }
     }
 
     /// Its newest block, committed or locked, if that goes beyond this tick.

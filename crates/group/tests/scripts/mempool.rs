@@ -138,3 +138,17 @@ fn a_replica_has_no_more_passed_on_at_one_time_than_the_leader_keeps_room_for() 
     next(holding(&all[..10]));
     assert_eq!(next(idle()), all[10..fit + 11]);
 }
+
+#[test]
+fn commands_of_time_that_is_given_up_are_dropped_and_earlier_ones_are_kept() {
+    let mut story = Story::solo(D);
+    story.run_ticks(100);
+    let held = [1, 100].map(|tick| {
+        let signed =
+            story.seal(AgencyId(0), Commands { tick: Tick(tick), ..commands(tick.into(), 1) });
+        story.command(D, &signed).unwrap();
+        story[D].replica.held_bytes()
+    });
+    story.pause_at(D, Tick(0));
+    assert!(held[0] < held[1] && story[D].replica.held_bytes() == held[0], "{held:?}");
+}

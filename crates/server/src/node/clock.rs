@@ -84,7 +84,7 @@ impl Node {
         self.peers.note_new_schedule(now);
         self.postdated.release();
         for hosted in self.replicas.values_mut() {
-            hosted.replica.follow(self.clock.in_force().clone());
+            hosted.replica.follow(self.clock.in_force().clone(), now);
             hosted.alarm = Moment(0);
         }
     }

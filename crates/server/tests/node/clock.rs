@@ -58,6 +58,9 @@ fn a_pause_that_one_server_is_told_of_stops_all_at_one_tick_and_a_resume_deposes
     // The leaders are off for a while, as far as their mates can tell.
     for leader in [0, 1, 6].map(ServerId) {
         cluster.cut_off = Some(leader);
+        for server in cluster.fixture.world.edition().server_ids().filter(|it| *it != leader) {
+            cluster.testnet.deliver(server, LinkEvent::Down(Link::Server(leader)));
+        }
         cluster.run_ms(3_000);
     }
     cluster.cut_off = None;

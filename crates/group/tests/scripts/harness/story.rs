@@ -133,7 +133,7 @@ impl Story {
     pub fn pause_at(&mut self, server: ServerId, tick: Tick) {
         let schedule = Arc::new(self.fixture.world.first_schedule().stopped_at(tick));
         let server = self.servers.get_mut(&server).unwrap();
-        server.call(self.now, |replica, _| replica.follow(schedule));
+        server.call(self.now, |replica, context| replica.follow(schedule, context.now));
     }
 
     pub fn sync(&mut self, server: ServerId) {
