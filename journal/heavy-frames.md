@@ -52,9 +52,11 @@ That 150 Mbit/s did worse than 100 probably shows only the load on that machine.
 
 Calm runs of `field` lost up to 35 leaders. In the one that we logged, all 8 fell while a client took the closing snapshot. The queue levelled off within a second of its start, on a server whose pace had risen to 130 MB/s.
 A snapshot reads checkpoints and then up to a minute of old blocks, and only the checkpoints had a slow start. Old blocks now count as a download too, and downloads double in about 350 ms and not 200.
-In the next run of `field` and the three of `overrun` after the harder brake, no replica gave up on a leader during the snapshot, though some did in the `overrun` before it.
-That run of `field` still had 16 changes. They all came at one moment
-in which no link had a queue and one server was held up, and we do not know why it was.
+**That was not enough.** One run of `field` for 45 s gave up on no leader during its snapshot, but five full runs had 13 to 32 changes. In the two that were logged, 13 to 16 fell
+1.5 s into the download, which is when it outgrows the link. Those runs were before the harder brake. After it, no replica gave up on a leader during the snapshot of three runs of `overrun`.
+Downloads now double in about 500 ms.
+
+The run of 45 s had 16 changes for another reason. They came at one moment in which no link had a queue and one server was held up, and we do not know why it was.
 
 ## What lost, and wrong guesses
 

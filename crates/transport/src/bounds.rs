@@ -26,9 +26,9 @@ pub const HEAVY: Flow = Flow { least: 32e3, ..PATH };
 /// All bulk together. It stands for several flows, so it gives way later than they do. Otherwise a
 /// sibling server's heavy frames would hold our ordinary ones back.
 pub const UPLINK: Flow = Flow { own_bytes: 24e3, ..HEAVY };
-/// Downloads fill any link, and many may begin at once. So they double only in about 350 ms, and do
+/// Downloads fill any link, and many may begin at once. So they double only in about 500 ms, and do
 /// not outgrow the link by much before the news of a queue comes.
-pub const DOWNLOADS: Flow = Flow { start: 1e6, headroom: 1.2, ..HEAVY };
+pub const DOWNLOADS: Flow = Flow { start: 1e6, headroom: 1.1, ..HEAVY };
 /// What is read from one payer. That is slowed only for a queue that is `READING_PATIENCE` longer than
 /// a sender should allow.
 pub const READING: Flow = Flow { least: 200e3, ..PATH };
