@@ -49,7 +49,7 @@ With those three mended, the same 6,000 seeds passed. Then came [two heights in 
 - **A group halted for good with one fault.** A replica had prevoted ahead on a block that then lost to the adopting one. That prevote named the old edition, so nobody counted it, but
   the replica took its slot for used. It now prevotes again.
 - **An amendment was lost with the power**, because its sync had failed, and the next process found the file and took it for durable. The last one is now synced again at each start.
-- The judge blamed a retired server for starting with an empty replica.
+- The judge blamed a retired server for starting with an empty replica, and in another sweep for keeping one that it had not heard that it had lost.
 
 ## The cost in a world that is never amended
 
