@@ -587,6 +587,14 @@
 
 ## Open
 
+### Four seeds with a clock still fail
+
+[The clock's entry](clock.md#what-the-simulator-found) has those that were mended. None of these gives a wrong answer, and none has a proven cause.
+
+- 10000172356 and 10000022537: an honest leader is deposed during a siege (`hoard`, `wedge`). In the first, mempools were full as the world resumed at speed.
+- 10000014955: under `hoard`, the replicas of a server whose link carries 2.8 MB/s are still behind 15 s after the healing. They keep fetching blocks, and the groups go on.
+- 10000007830: no command took effect in the whole run.
+
 ### 102 of 201,000 new seeds fail at `cd7c24d`
 
 `baton-lab simulate` on 7000000..7200000, where 95 fail, and on the towns of 1000000007000..1000000008000, where 7 do. The audit found no breach in any seed that ran to its end.

@@ -57,7 +57,11 @@ Seeds from 10,000,000,000 on have a careless director. Of the first 600, three f
 - **Honest leaders deposed at speed.** Six of the first 2,000 seeds ended so. In the one that was read (10000000240) the group was always late, and a replica gave up on its leader at
   every height. It has passed since [two heights are in flight](two-heights.md).
 - **A leader deposed for following a rival** (10000000708). Of two resumes with one number the leader had the faster for 15 ms, and its first block looked as if it had been announced early.
-  Lateness is now not booked for a step's time after a new schedule.
+  Lateness is now not booked for a block that came within a step's time of a new schedule. The first fix went by when the block was reviewed, and so missed
+  one that was proposed ahead (10000010370).
+
+A sweep of 30,000 seeds, before the last three of these fixes, failed 35: 16 deposed an honest leader, 10 kept commands, 7 applied one out of order, one was idle and one left a replica behind.
+[Bugs](bugs.md#open) has what remains.
 
 Reading the simulator's faults showed one more before it ran: a server told each client of a change only once. An answer about the time now names the server's clock, and a client that differs asks again.
 

@@ -203,9 +203,9 @@ impl Peers {
         (self.resumed, self.rescheduled) = (now, Some(now));
     }
 
-    /// Whether our schedule is so new that a mate may still be going by a rival of it.
-    pub(crate) fn has_new_schedule(&self, now: Moment, spreading: Duration) -> bool {
-        self.rescheduled.is_some_and(|at| now < at + spreading)
+    /// Whether our schedule was so new at this moment that a mate may still have gone by another.
+    pub(crate) fn has_new_schedule(&self, moment: Moment, spreading: Duration) -> bool {
+        self.rescheduled.is_some_and(|at| moment < at + spreading)
     }
 
     /// When this server's last pause ended, or it last learnt of a schedule. Nobody is blamed for

@@ -142,6 +142,7 @@ impl Consensus {
         (block, arrived): (&Block, Moment),
     ) {
         let (Header { first_tick, last_tick, .. }, weight) = (&*block.header, parts.chain.weight());
+        let may_follow_rival = turn.peers.has_new_schedule(arrived, turn.timeouts.step());
         // An honest leader builds a block no sooner than this. One that is announced earlier counts
         // as having come then, so it gains no excuse for what it leaves out, or for ticks that wait.
         let arrived =
@@ -158,7 +159,7 @@ impl Consensus {
             let was_due = turn.timetable.prevote_time(last_tick.next());
             late = late.max(arrived - was_due.max(self.judged_from(turn)));
         }
-        if turn.peers.has_new_schedule(turn.now, turn.timeouts.step()) {
+        if may_follow_rival {
             late = Duration::ZERO;
         }
         let is_too_late = parts.watch.book(turn, late) || parts.watch.refuses(self.height());
