@@ -124,5 +124,7 @@ We first looked for a design in which a leader names only what its mates are kno
 - **A burst that fills one agency's uplink still deposes its leaders.** On real machines, `field.toml` had 11 to 24 changes. In the runs that were traced, all came after the load, when a client downloaded every checkpoint.
 - [`succession.md`](succession.md) has the later work on fail-over, and on leaders that gather.
 - **`postdated.rs` stays too.** It holds the commands of a client whose clock is fast, which would otherwise be dropped and sent again. We did not try removing it.
+- **A censor that withholds its echoes now lasts 16 blocks, and not 3.** We could allow the longer time only while a long list is about. But a censor's own agency can supply one, so the
+  worst case would be the same, and a replica cannot see the lists in its leader's other regions.
 - **There are more rules than before, and not fewer.** Each of those above answers a seed that failed.
 - **Why an equivocating agency stalled regions for 1 s at full size** was probably the flood of proofs ([`succession.md`](succession.md)). That is not proven.

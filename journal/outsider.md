@@ -234,6 +234,7 @@ Each run had `--duration 45`, in a debug build, at a load average of 10 to 100 o
 | `f1893fe` | 2003, 2010 | all held |
 | `d01ba49` | 2005, 2017 | **failed**: P7, a proven liar led, in 362 and 292 blocks. The other 63 held |
 | `d01ba49` | 2007 | **failed**: D3, an attacker's server panicked. The other 63 held |
+| `9605342` | 2005, 2017 | all held, with 7 and 8 cases of a liar's turn ([`proven-liars.md`](proven-liars.md)) |
 
 - **A proven liar led.** Both clean seats of region 1 were paused for 0.8 s, one after the other. Proven liars then led for up to 9 s on end, though both were running again and the judge saw no lap fail.
   That fits the rule in `liveness.md` that a seat which has just failed does not count for 10 s. The rule and this check disagree, and the check was not changed.
