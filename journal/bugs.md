@@ -570,7 +570,7 @@
 - **Found** by seeds 7170314, 7182108 and 7187329 at `cd7c24d`, in which a server held up to 15% more than the bound.
 - **Cause.** The test. A room in the mempool that is not full takes one more list, however long, and the bound took that list to be at most 32 KiB in memory. The lie `frame`, which came later, sends lists that take 771 KiB.
   Each of those servers held about two of them, in a world whose rooms were a few kilobytes.
-- **Fix.** The judge looks at the lists that a server holds, and counts one long one for each of a liar's rooms as an ordinary one. Without a long list the bound is what it was.
+- **Fix.** The judge looks at the lists that a server holds, and counts the longest in each of a liar's own rooms as an ordinary one. Without a long list the bound is what it was.
 
 ## A leader that kept its proposals from f mates slowed every height to 300 ms
 

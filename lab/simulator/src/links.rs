@@ -27,8 +27,8 @@ const FINITE_PERCENT: u32 = 40;
 const USUAL_BYTES_PER_S: RangeInclusive<u64> = 2_000_000..=32_000_000;
 /// From too little for the votes of one region.
 const SHRUNK_BYTES_PER_S: RangeInclusive<u64> = 2_000..=512_000;
-/// A link is too small if it is this full for a whole recovery, with nothing counted twice. What is
-/// left of it could not make up for a few seconds' delay.
+/// A link is too small if it is this full for a whole recovery, with nothing counted twice. What liars
+/// send is taken off the load and, up to a half, off the link. What is left of it could not make up for a few seconds' delay.
 const TOO_SMALL_PERCENT: u64 = 75;
 /// How many times larger such a link is then made.
 const WIDENING: u64 = 4;
@@ -51,8 +51,6 @@ struct Credit {
     bytes: i64,
     /// Votes may run up this much debt, so that they need not wait for the credit that bulk took.
     burst: i64,
-    /// What it has carried since [`Links::start_counting`].
-    carried: u64,
 }
 
 #[derive(Default)]
@@ -75,6 +73,8 @@ pub struct Links {
     queues: BTreeMap<(Class, Host, Host), Queue>,
     /// The connections that have something to send, in the order of their turns.
     turns: BTreeMap<Class, VecDeque<(Host, Host)>>,
+    /// The bytes of each connection since [`Links::start_counting`].
+    carried: BTreeMap<(Host, Host), u64>,
     /// Frames that could not leave at once.
     pub delayed: u64,
 }
@@ -131,7 +131,7 @@ impl Links {
 
     /// Returns whether there are any links to count the bytes of.
     pub fn start_counting(&mut self) -> bool {
-        self.links.iter_mut().flat_map(|(_, ways)| ways).for_each(|way| way.carried = 0);
+        self.carried.clear();
         !self.links.is_empty()
     }
 
@@ -145,14 +145,23 @@ impl Links {
         is_honest: impl Fn(ServerId) -> bool,
     ) -> Vec<ServerId> {
         let mut widened = Vec::new();
-        for (agency, (rate, ways)) in self.links.iter_mut().enumerate() {
+        for (agency, (rate, _)) in self.links.iter_mut().enumerate() {
             let is_ours = |server: ServerId| self.agencies[server.index()].index() == agency;
             let percent = [0, 1].map(|way| {
                 let crossing = repeats.iter().filter(|((from, to), _)| {
                     is_ours(*from) != is_ours(*to) && is_ours([*from, *to][way])
                 });
-                let needed = ways[way].carried.saturating_sub(crossing.map(|it| it.1).sum());
-                100_000 * needed / (*rate * time.as_millis() as u64)
+                let (mut honest, mut lies) = (0, 0);
+                for (&(from, to), bytes) in &self.carried {
+                    if self.agencies.get([from, to][way]).is_some_and(|it| it.index() == agency) {
+                        let is_liar =
+                            from < self.agencies.len() && !is_honest(ServerId(from as u16));
+                        *(if is_liar { &mut lies } else { &mut honest }) += bytes;
+                    }
+                }
+                let needed = u64::saturating_sub(honest, crossing.map(|it| it.1).sum());
+                let room = *rate * time.as_millis() as u64 / 1_000;
+                100 * needed / (room - lies.min(room / 2))
             });
             tracing::info!(agency, rate, ?percent, "of the link was needed, up and down");
             let servers = (0..self.agencies.len() as u16).map(ServerId).filter(|it| is_ours(*it));
@@ -224,7 +233,7 @@ impl Links {
         let ends =
             [(from, 0), (to, 1)].map(|(host, way)| Some((self.agencies.get(host)?.index(), way)));
         let has_credit = |(agency, way): &(usize, usize)| {
-            let Credit { bytes, burst, .. } = self.links[*agency].1[*way];
+            let Credit { bytes, burst } = self.links[*agency].1[*way];
             bytes > if class == Class::Votes { -burst } else { 0 }
         };
         if !ends.iter().flatten().all(has_credit) {
@@ -235,10 +244,9 @@ impl Links {
         let bytes = (length - queue.progress).min(PACKET_BYTES as usize);
         (queue.progress, queue.bytes) = (queue.progress + bytes, queue.bytes - bytes);
         for (agency, way) in ends.into_iter().flatten() {
-            let credit = &mut self.links[agency].1[way];
-            credit.bytes -= bytes as i64;
-            credit.carried += bytes as u64;
+            self.links[agency].1[way].bytes -= bytes as i64;
         }
+        *self.carried.entry((from, to)).or_default() += bytes as u64;
         if let Some((at, frame)) = queue.frames.pop_front_if(|_| queue.progress == length) {
             self.delayed += u64::from(at < now);
             sent.push((at.max(now), from, to, frame));
@@ -283,13 +291,18 @@ mod tests {
     fn a_link_is_widened_only_if_it_was_full_of_what_was_not_sent_twice() {
         let (from, to) = (ServerId(2), ServerId(3));
         for (bytes, repeated, widened) in
-            [(700_000, 0, vec![]), (900_000, 200_000, vec![]), (900_000, 100_000, vec![to])]
+            [(700_000, 0, vec![]), (900_000, 200_000, vec![]), (900_000, 100_000, vec![from, to])]
         {
             let mut links = links();
             links.queue(Moment(0), Class::Bulk, (2, 3), vec![0; bytes].into());
             departures(&mut links);
             let repeats = [((from, to), repeated)].into();
-            assert_eq!(links.widen_too_small(ms(1_000), &repeats, |it| it == to), widened);
+            assert_eq!(links.widen_too_small(ms(1_000), &repeats, |_| true), widened);
+            assert_eq!(
+                links.widen_too_small(ms(1), &repeats, |it| it == to),
+                [],
+                "all was a liar's"
+            );
         }
     }
 

@@ -30,6 +30,7 @@ pub struct Summary {
     /// handoff. That happens by chance in about one seed in 1,000,000.
     pub idle: Vec<u64>,
     /// The seeds that recovered only when a link was widened, because an attacker had filled it.
+    /// They do not count as passed.
     pub overloaded: Vec<u64>,
     pub failures: BTreeMap<u64, Failure>,
     /// Of all the seeds that passed, in any order.
@@ -97,7 +98,7 @@ pub fn sweep(
 
 impl Summary {
     fn add(&mut self, seed: u64, passed: &Passed) {
-        self.passed += 1;
+        self.passed += u64::from(!passed.was_overloaded);
         self.idle.extend(passed.was_idle.then_some(seed));
         self.overloaded.extend(passed.was_overloaded.then_some(seed));
         self.digest.0.iter_mut().zip(passed.digest.0).for_each(|(byte, other)| *byte ^= other);

@@ -170,6 +170,7 @@ fn pass(seeds: impl IntoIterator<Item = u64>) -> Summary {
         eprintln!("{failure}\n  replay it: baton-lab simulate --seed {seed}");
     });
     assert!(summary.failures.is_empty(), "these seeds failed: {:?}", summary.failures.keys());
+    assert!(summary.overloaded.is_empty(), "links were too small in {:?}", summary.overloaded);
     summary
 }
 
@@ -178,7 +179,6 @@ fn the_first_seeds_pass_and_meet_every_fault() {
     let summary = pass(0..350);
     assert_eq!(summary.passed, 350);
     assert!(summary.idle.is_empty(), "no fault met a handoff in seeds {:?}", summary.idle);
-    assert!(summary.overloaded.is_empty(), "links were too small in {:?}", summary.overloaded);
     for (name, count) in summary.tally.counts() {
         let is_drawn =
             name.starts_with("fault.") || name.starts_with("plot.") || name.contains("Links");

@@ -153,10 +153,14 @@ impl Assembly {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.held_lists().sum()
+        3 * self.asked.values().flatten().map(Hashed::size).sum::<usize>()
     }
 
-    pub fn held_lists(&self) -> impl Iterator<Item = usize> {
-        self.asked.values().flatten().map(|commands| 3 * commands.size())
+    pub fn held_lists(&self, agency: AgencyId) -> impl Iterator<Item = usize> {
+        self.asked
+            .values()
+            .flatten()
+            .filter(move |it| it.agency == agency)
+            .map(|commands| 3 * commands.size())
     }
 }

@@ -71,6 +71,16 @@ impl CommandPool {
         self.bytes.values().sum()
     }
 
+    /// What the longest list takes, in each of an agency's rooms.
+    pub fn longest_lists(&self, agency: AgencyId) -> impl Iterator<Item = usize> {
+        let mut longest = BTreeMap::new();
+        for entry in self.entries.iter().filter(|it| it.signed.commands.agency == agency) {
+            let bytes = longest.entry(entry.via).or_insert(0);
+            *bytes = entry.signed.footprint().max(*bytes);
+        }
+        longest.into_values()
+    }
+
     /// Finds waiting commands by their hash. This must not scan the pool, because a liar can both
     /// fill the pool and cause look-ups.
     pub fn get(&self, hash: &Hash) -> Option<&SignedCommands> {

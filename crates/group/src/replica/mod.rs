@@ -205,11 +205,14 @@ impl Replica {
         self.state.running.as_ref().map_or(0, |running| running.held_bytes())
     }
 
-    /// How much of that each list of commands takes.
-    pub fn held_lists(&self) -> impl Iterator<Item = usize> {
-        self.state.running.iter().flat_map(|running| {
-            let pooled = running.mempool.command_pool.entries.iter();
-            pooled.map(|entry| entry.signed.footprint()).chain(running.consensus.held_lists())
+    /// How much of that the longest list takes, in each of an agency's rooms. A proposal that is being
+    /// put together may have one from each of its proposer's rooms.
+    pub fn longest_lists(&self, agency: AgencyId) -> impl Iterator<Item = usize> {
+        self.state.running.iter().flat_map(move |running| {
+            let mut proposed = Vec::from_iter(running.consensus.held_lists(agency));
+            proposed.sort();
+            let proposed = proposed.into_iter().rev().take(self.me.world.group_size());
+            running.mempool.command_pool.longest_lists(agency).chain(proposed)
         })
     }
 

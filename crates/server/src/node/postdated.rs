@@ -52,8 +52,9 @@ impl Postdated {
         self.bytes.values().sum()
     }
 
-    pub fn held_lists(&self) -> impl Iterator<Item = usize> {
-        self.waiting.values().map(|(_, signed)| bytes_of(signed))
+    pub fn longest_list(&self, agency: AgencyId) -> Option<usize> {
+        let own = self.waiting.values().filter(|(sender, _)| *sender == agency);
+        own.map(|(_, signed)| bytes_of(signed)).max()
     }
 
     pub fn next_due(&self) -> Moment {

@@ -13,6 +13,7 @@ pub struct Chronicle {
     tips: Vec<(Tick, ServerId)>,
     heads: BTreeMap<RegionId, Arc<Commit>>,
     deposed: Vec<(RegionId, ServerId)>,
+    deposed_before_healing: usize,
     /// The tick of each release that is not settled, by source, destination and number.
     open: BTreeMap<(RegionId, RegionId, u64), Tick>,
     severed: Vec<(RegionId, RegionId)>,
@@ -25,7 +26,17 @@ impl Chronicle {
         let first = |region| (Tick(0), world.edition().first_led_by(region));
         let tips = world.region_ids().map(first).collect();
         let (heads, deposed, open, severed, tally) = Default::default();
-        Self { world, tips, heads, deposed, open, severed, has_release: false, tally }
+        Self {
+            world,
+            tips,
+            heads,
+            deposed,
+            open,
+            severed,
+            deposed_before_healing: 0,
+            has_release: false,
+            tally,
+        }
     }
 
     pub fn on_block(&mut self, block: &VerifiedBlock) {
@@ -92,9 +103,14 @@ impl Chronicle {
         self.deposed.iter().copied()
     }
 
-    /// It was right to depose these servers, if they have been.
+    pub fn note_healing(&mut self) {
+        self.deposed_before_healing = self.deposed.len();
+    }
+
+    /// It was right to depose these servers, if they have been since the healing.
     pub fn excuse_deposing(&mut self, servers: &[ServerId]) {
-        self.deposed.retain(|(_, server)| !servers.contains(server));
+        let since = self.deposed.split_off(self.deposed_before_healing);
+        self.deposed.extend(since.into_iter().filter(|(_, server)| !servers.contains(server)));
     }
 
     /// Each open release's source, destination and tick.
