@@ -598,19 +598,20 @@
 ### 102 of 201,000 new seeds fail at `cd7c24d`
 
 `baton-lab simulate` on 7000000..7200000, where 95 fail, and on the towns of 1000000007000..1000000008000, where 7 do. The audit found no breach in any seed that ran to its end.
-Those that are not listed here have been mended. A later commit may draw other faults from the same seed.
+Those that are not listed here have been mended, or recover only when a link is widened. A later commit may draw other faults from the same seed.
 
 - **An honest leader is deposed in a calm region** (83). [`judging-leaders.md`](judging-leaders.md#83-seeds-that-deposed-an-honest-leader) has the causes that were mended.
   Four still fail, all under `hoard`, whose lists are committed faster than a link of 2 to 2.7 MB/s can fetch them. In 7007673, 7079300 and 7170132 the leader is blamed for leaving out a forwarded
   input, which by reading has not reached it 0.8 s later. In 7063628 a mate on such a link finds the block late. The judge was not changed. Which seeds fail so shifts with every change.
 
-### Four worlds under attack still fail, on links of 18 to 26 Mbit/s
+### Six worlds under attack still fail, on links of 18 to 26 Mbit/s
 
 All are on less than half of what [`sizing.md`](../docs/sizing.md#the-link) demands. None halts.
 
+- **7125247 and 7183925.** A replica stays behind on a full link, of which 65 and 71% of what the liars leave is first copies. The judge demands 75%.
 - **20002197** (f = 2), one of 86,582 at `47c725e`. A replica stays behind. Every mate forwards it the attacker's lists, and those copies take 37% of its link. Mates could leave out a replica that is behind.
 - **1000000007293** (f = 3). A replica is still behind after 15 s. Its link is full, and 28% of that is second copies, which is more than the judge excuses.
-- **1000000007338.** The attacker leaves a group while another replica is behind, so the region stalls, and a command waits 4.2 s.
+- **1000000007338,** at some commits. The attacker leaves a group while another replica is behind, so the region stalls, and a command waits 4.2 s.
 - **1000000007974.** A region needs a replica whose link is too small, and its leader, whose own link is sound, is deposed.
 
 ### Commands are slow to catch an entity that crosses every tick or three

@@ -45,6 +45,7 @@ Later the fourfold wait was made to count late answers to any request, and not o
 
 Which seeds recover changes with every change to the servers, since all are near what their links can carry. The simulator's test of a link that is too small first had its line at two thirds, and counted liars' own links.
 The old code then passed 8 of the 16, so the line was moved to three quarters, of an honest server's link.
+An independent reader then had it narrowed again: it needs a liar, what liars send is not counted as load, and such a seed is not reported as passed.
 
 The fourfold wait is not used at borders, where silence usually means that the source has nothing.
 
