@@ -587,13 +587,14 @@
 
 ## Open
 
-### Four seeds with a clock still fail
+### Five seeds with a clock still fail
 
 [The clock's entry](clock.md#what-the-simulator-found) has those that were mended. None of these gives a wrong answer, and none has a proven cause.
 
 - 10000172356 and 10000022537: an honest leader is deposed during a siege (`hoard`, `wedge`). In the first, mempools were full as the world resumed at speed.
 - 10000014955: under `hoard`, the replicas of a server whose link carries 2.8 MB/s are still behind 15 s after the healing. They keep fetching blocks, and the groups go on.
 - 10000007830: no command took effect in the whole run.
+- 10000400219: an honest leader is deposed in a calm region. It is the only failure in 10000400000..10000401500 at `365ca6e`, and nobody has looked into it.
 
 ### 102 of 201,000 new seeds fail at `cd7c24d`
 
