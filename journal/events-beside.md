@@ -41,9 +41,16 @@ again, in their old places, and the CRC in each commit says which are lost. What
 - a checkpoint at or above the block is on the disk. So all events so far are written before any checkpoint, and a block that one already covers keeps its events in the log;
 - the replica came by a mate's checkpoint that is not yet written. So its events stay in the log until it takes a checkpoint of its own.
 
-Events that rot after a checkpoint has covered them are not fetched again. In the log a restart would have seen the damage, and backfilled them.
-
 Once segments are recycled this saves no bytes. Each sync for a prevote is then still some 12 KB shorter.
 
 `server/tests/lost_events.rs` starts a server on what a power loss could leave after each operation on its disk, and asks it for every block. The store's older tests
 make up their blocks, which nothing can execute, so most of them run with the events in the log.
+
+## Events that cannot be made again
+
+At first we took the replay to be enough, and listed rot as a limit. A review showed that it was worse. The replay stops at a damaged flush, and another version may pack the same events
+differently. Mending then did nothing and said nothing. The index still listed the blocks, so the backfill saw no gap, and compaction dropped them with their sound inputs and certificates.
+
+Now a start checks every CRC, which reads no more than it did when the events were in the log, and any later read may find more (`store/lost_events.rs`). A block without events stays in the log,
+through compaction too, and is a gap to the backfill. What a mate sends is logged with the inputs that we have. Events that the replay packs differently are logged as well. We did not leave those to the
+backfill, since a group whose servers all stopped and changed version would have no mate to ask.

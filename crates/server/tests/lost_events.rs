@@ -136,3 +136,26 @@ fn a_replaced_disk_keeps_events_beside_its_log_once_it_has_a_checkpoint_of_its_o
     assert!(!event_files(&blank).is_empty());
     group.assert_serves(&blank.after_power_loss());
 }
+
+#[test]
+fn events_that_no_replay_can_make_again_come_from_mates() {
+    for has_damaged_log in [false, true] {
+        let mut group = Group::new();
+        group.testnet.run_for(8 * SECOND, |_, _, _| {});
+        let disk = group.disks[WATCHED.index()].after_power_loss();
+        let names = disk.list().unwrap();
+        for name in names.iter().filter(|name| name.starts_with("events-")) {
+            disk.remove(name).unwrap();
+        }
+        // A flush near the end of each segment, so that the replay stops short.
+        for name in names.iter().filter(|name| has_damaged_log && name.starts_with("log-")) {
+            let bytes = disk.read_at(name, 0, usize::MAX).unwrap();
+            let end = bytes.iter().rposition(|byte| *byte != 0).unwrap_or(0);
+            disk.write_at(name, (end / 4096).saturating_sub(3) as u64 * 4096, &[0xff; 16]).unwrap();
+        }
+        group.testnet.machines[WATCHED.index()] =
+            testing::start(&group.fixture, WATCHED, disk.clone(), group.testnet.now).unwrap();
+        group.testnet.run_for(2 * SECOND, |_, _, _| {});
+        group.assert_serves(&disk.after_power_loss());
+    }
+}

@@ -50,22 +50,35 @@ impl Store {
             if *bytes_left == 0 {
                 break;
             }
-            let Some((Logged { commit, inputs }, events)) = self.read_with_events(extent)? else {
+            let Some((logged, events)) = self.read_logged(extent)? else {
                 tracing::warn!(%region, %height, "a block in the log has rotted, and is dropped");
                 self.index.regions.entry(region).and_modify(|it| _ = it.blocks.remove(&height));
                 continue;
             };
-            let body = match inputs {
-                Some(inputs) => Body::packed(&self.world, &commit.header, &inputs),
-                None => Body::Past(commit.header.clone()),
-            };
+            let events = self.read_events(from, events)?;
+            if events.is_none() {
+                self.warn_of_lost_events(&logged.commit.header);
+            }
             let before = self.log.pending_bytes();
-            self.append_commit(&commit, body, Events::Whole(events));
+            self.copy_block(from, logged, events.map_or(Events::Lost, Events::Whole));
             let copied = self.log.pending_bytes() - before;
             *bytes_left = bytes_left.saturating_sub(copied + READ_OVERHEAD_BYTES);
-            self.note_copy(from);
         }
         Ok(*bytes_left > 0)
+    }
+
+    pub(super) fn copy_block(
+        &mut self,
+        from: u64,
+        Logged { commit, inputs }: Logged,
+        events: Events,
+    ) {
+        let body = match inputs {
+            Some(inputs) => Body::packed(&self.world, &commit.header, &inputs),
+            None => Body::Past(commit.header.clone()),
+        };
+        self.append_commit(&commit, body, events);
+        self.note_copy(from);
     }
 
     /// Copies a region's logged votes and lock, if segment `from` holds any that are still needed.

@@ -7,7 +7,7 @@
 //! So a crash loses the last of them. But they follow from the blocks' inputs, which are in the log,
 //! and a start executes those again from each region's newest checkpoint. Two rules make that enough:
 //! all events so far are written before any checkpoint is, and a region that a start could not replay
-//! keeps its events in the log.
+//! keeps its events in the log. `lost_events` makes them again, and deals with those that it cannot.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -18,11 +18,7 @@ use baton_protocol::*;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use super::{
-    Store,
-    entry::{Entry, pack_events},
-    jobs::Task,
-};
+use super::{Store, jobs::Task};
 use crate::{
     disk::PAGE,
     tuning::{PIECE_BYTES, UNFLUSHED_BYTES_MAX},
@@ -33,13 +29,15 @@ use crate::{
 pub(super) enum Events {
     Whole(Bytes),
     Beside(Span),
+    /// They were lost already when compaction copied the commit.
+    Lost,
 }
 
 /// Where events are in the file beside their commit's segment. The CRC is kept with the commit, so
 /// that nothing else which a crash has left there can pass for them.
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Span {
-    offset: u32,
+    pub offset: u32,
     len: u32,
     crc: u32,
 }
@@ -48,6 +46,14 @@ impl Span {
     fn of(offset: u64, events: &[u8]) -> Option<Self> {
         let (offset, len) = (offset.try_into().ok()?, events.len().try_into().ok()?);
         Some(Self { offset, len, crc: crc32fast::hash(events) })
+    }
+
+    pub fn fits(self, events: &[u8]) -> bool {
+        Self::of(self.offset.into(), events) == Some(self)
+    }
+
+    pub fn is_in(self, file: &[u8]) -> bool {
+        self.fits(file.get(self.offset as usize..self.end() as usize).unwrap_or_default())
     }
 
     pub fn end(self) -> u64 {
@@ -163,6 +169,7 @@ impl Store {
         let span = match events {
             Events::Whole(events) => return Ok(Some(events)),
             Events::Beside(span) => span,
+            Events::Lost => return Ok(None),
         };
         self.count_read(span.len as usize);
         let EventFiles { gathering, unwritten, .. } = &self.events;
@@ -170,30 +177,15 @@ impl Store {
         if let Some(events) = gathering.get(segment, span).or_else(in_piece) {
             return Ok(Some(Bytes::copy_from_slice(events)));
         }
-        let offset = span.offset.into();
-        match self.disk.read_at(&events_name(segment), offset, span.len as usize) {
-            Ok(events) => Ok((Span::of(offset, &events) == Some(span)).then(|| events.into())),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            Err(error) => Err(error),
-        }
+        let events = self.read_beside(segment, span.offset.into(), span.len as usize)?;
+        Ok(span.fits(&events).then(|| events.into()))
     }
 
-    /// Writes the events of a block that a start has executed again, if the disk lacks them.
-    pub(super) fn mend_events(&self, header: &Header, changes: &[u8]) -> io::Result<()> {
-        let extent = self.index.regions[&header.region].blocks[&header.height];
-        let Some(Entry::Commit { events: Events::Beside(span), .. }) =
-            self.log.read(extent.place, extent.len)?
-        else {
-            return Ok(());
-        };
-        let (segment, offset) = (extent.place.segment, span.offset.into());
-        if self.read_events(segment, Events::Beside(span))?.is_none() {
-            let events = pack_events(&self.world, header, changes);
-            // Another version may pack them differently, and must not write over their neighbours.
-            if Span::of(offset, &events) == Some(span) {
-                self.disk.write_at(&events_name(segment), offset, &events)?;
-            }
+    /// A file that is missing reads as an empty one.
+    pub(super) fn read_beside(&self, segment: u64, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        match self.disk.read_at(&events_name(segment), offset, len) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            read => read,
         }
-        Ok(())
     }
 }

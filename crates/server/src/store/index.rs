@@ -13,6 +13,7 @@ use super::{
     entry::{Body, Entry},
     events::Events,
     log::{Extent, Flush, Log, Place},
+    lost_events::Claim,
     stored_region::StoredRegion,
 };
 use crate::ServerError;
@@ -42,6 +43,8 @@ pub(super) struct Index {
     pub evidence: BTreeMap<Offence, Evidence>,
     pub schedule: Option<Arc<SignedSchedule>>,
     pub segments: BTreeMap<u64, Segment>,
+    /// In the log's order. A start gathers them, and then checks them.
+    pub claims: Vec<Claim>,
     damage_seen: BTreeSet<Place>,
 }
 
@@ -59,6 +62,7 @@ impl Index {
             evidence: BTreeMap::new(),
             schedule: None,
             segments: BTreeMap::new(),
+            claims: Vec::new(),
             damage_seen: BTreeSet::new(),
         }
     }
@@ -111,7 +115,19 @@ impl Index {
                     Body::Past(header) => header,
                 };
                 let certificate = certificates.get(certificate)?;
-                self.note_commit(&Arc::new(Commit { header, certificate }), extent);
+                let commit = Arc::new(Commit { header, certificate });
+                self.note_commit(&commit, extent, matches!(events, Events::Lost));
+                if let Events::Beside(span) = events {
+                    let (Header { region, height, .. }, hash) =
+                        (&*commit.header, commit.header.hash());
+                    self.claims.push(Claim {
+                        region: *region,
+                        height: *height,
+                        hash,
+                        commit_at: extent.place,
+                        span,
+                    });
+                }
             }
         }
         Some(())
@@ -136,10 +152,13 @@ impl Index {
         self.note_height(region, record.logged_height().unwrap_or_default(), extent);
     }
 
-    pub fn note_commit(&mut self, commit: &Arc<Commit>, extent: Extent) {
+    pub fn note_commit(&mut self, commit: &Arc<Commit>, extent: Extent, is_eventless: bool) {
         let Header { region, height, .. } = *commit.header;
         let Some(stored) = self.regions.get_mut(&region) else { return };
         stored.add_block(commit, extent);
+        if is_eventless {
+            stored.note_eventless(height, commit.header.hash());
+        }
         self.note_height(region, height, extent);
     }
 

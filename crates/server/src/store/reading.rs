@@ -4,7 +4,6 @@ use std::{io, ops::Bound, sync::Arc};
 
 use baton_group::{Decided, History};
 use baton_protocol::*;
-use bytes::Bytes;
 
 use super::{
     Store,
@@ -64,7 +63,8 @@ impl Store {
     pub fn block_at(&self, region: RegionId, tick: Tick) -> Result<CertifiedBlock, Unavailable> {
         let stored = self.index.regions.get(&region).ok_or(Unavailable::NotHosted)?;
         let height = stored.height_at(tick).map_err(|oldest| self.excuse(stored, tick, oldest))?;
-        self.block(region, height).ok_or(Unavailable::CatchingUp)
+        self.block(region, height)
+            .ok_or_else(|| self.excuse(stored, tick, stored.after_block_at(tick)))
     }
 
     /// The reason to give for a tick that we lack. A client gives up when a quorum says that a tick
@@ -75,9 +75,14 @@ impl Store {
     }
 
     pub fn block(&self, region: RegionId, height: Height) -> Option<CertifiedBlock> {
-        let (Logged { commit, .. }, events) =
-            self.read_with_events(self.extent_of(region, height)?).ok()??;
-        let changes = unpack_events(&self.world, &commit.header, &events)?;
+        let extent = self.extent_of(region, height)?;
+        let (Logged { commit, .. }, events) = self.read_logged(extent).ok()??;
+        let events = self.read_events(extent.place.segment, events).ok().flatten();
+        let Some(changes) = events.and_then(|it| unpack_events(&self.world, &commit.header, &it))
+        else {
+            self.warn_of_lost_events(&commit.header);
+            return None;
+        };
         self.count_read(UNPACKING_FACTOR * changes.len());
         Some(CertifiedBlock { commit, changes })
     }
@@ -111,17 +116,12 @@ impl Store {
         self.reads.update(|reads| reads + bytes + READ_OVERHEAD_BYTES);
     }
 
-    fn extent_of(&self, region: RegionId, height: Height) -> Option<Extent> {
+    pub(super) fn extent_of(&self, region: RegionId, height: Height) -> Option<Extent> {
         self.index.regions.get(&region)?.blocks.get(&height).copied()
     }
 
-    /// The events are still packed. Returns `None` if any part of the block has rotted.
-    pub(super) fn read_with_events(&self, extent: Extent) -> io::Result<Option<(Logged, Bytes)>> {
-        let Some((logged, events)) = self.read_logged(extent)? else { return Ok(None) };
-        Ok(Some(logged).zip(self.read_events(extent.place.segment, events)?))
-    }
-
-    fn read_logged(&self, extent: Extent) -> io::Result<Option<(Logged, Events)>> {
+    /// Returns `None` if any part of the block that is in the log has rotted.
+    pub(super) fn read_logged(&self, extent: Extent) -> io::Result<Option<(Logged, Events)>> {
         self.count_read(extent.len as usize);
         let Some(Entry::Commit { body, certificate, events }) =
             self.log.read(extent.place, extent.len)?

@@ -1,6 +1,7 @@
 //! What the disk holds of one region: its checkpoints, and where in the log its blocks are.
 
 use std::{
+    cell::RefCell,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
@@ -37,6 +38,8 @@ pub(super) struct StoredRegion {
     ticks: BTreeMap<Tick, (Tick, Height)>,
     /// The first height of each unbroken run of blocks, with the hash of the parent that it lacks.
     runs: BTreeMap<Height, Hash>,
+    /// The blocks whose events are lost, with their hashes. Any read may find another.
+    eventless: RefCell<BTreeMap<Height, Hash>>,
     pub written: BTreeSet<Height>,
     /// Checkpoints that a job is about to write.
     pub coming: BTreeSet<Height>,
@@ -57,6 +60,7 @@ impl StoredRegion {
             blocks: BTreeMap::new(),
             ticks: BTreeMap::new(),
             runs: BTreeMap::new(),
+            eventless: RefCell::default(),
             written: BTreeSet::new(),
             coming: BTreeSet::new(),
             vouched: [(Height(0), Vouched { id: genesis, proof: None })].into(),
@@ -73,7 +77,25 @@ impl StoredRegion {
         }
         self.blocks.insert(header.height, extent);
         self.ticks.insert(header.last_tick, (header.first_tick, header.height));
+        self.note_mended(header.height);
         self.vouch(commit);
+    }
+
+    /// Returns whether that is news.
+    pub fn note_eventless(&self, height: Height, hash: Hash) -> bool {
+        self.eventless.borrow_mut().insert(height, hash).is_none()
+    }
+
+    pub fn note_mended(&self, height: Height) {
+        self.eventless.borrow_mut().remove(&height);
+    }
+
+    pub fn is_eventless(&self, height: Height) -> bool {
+        self.eventless.borrow().contains_key(&height)
+    }
+
+    pub fn eventless_count(&self) -> usize {
+        self.eventless.borrow().len()
     }
 
     pub fn vouch(&mut self, commit: &Arc<Commit>) {
@@ -90,6 +112,11 @@ impl StoredRegion {
             Some((_, &(first, height))) if first <= tick => Ok(height),
             later => Err(later.map(|(_, (first, _))| *first)),
         }
+    }
+
+    /// The tick after the last of the block that holds this one.
+    pub fn after_block_at(&self, tick: Tick) -> Option<Tick> {
+        self.ticks.range(tick..).next().map(|(last, _)| last.next())
     }
 
     fn newest(&self) -> Tick {
@@ -109,10 +136,14 @@ impl StoredRegion {
         })
     }
 
-    /// The first height of the newest unbroken run of blocks, and the hash of its parent, if that
-    /// parent is needed to cover the last `keep_ticks`.
+    /// The first height of the newest unbroken run of blocks with events, and the hash of its parent,
+    /// if that parent is needed to cover the last `keep_ticks`.
     pub fn missing_parent(&self, keep_ticks: u32) -> Option<(Height, Hash)> {
-        let (&first, &parent) = self.runs.last_key_value()?;
+        let absent = self.runs.last_key_value().map(|(first, parent)| (*first, *parent));
+        let eventless =
+            self.eventless.borrow().last_key_value().map(|(at, hash)| (at.next(), *hash));
+        let (first, parent) =
+            absent.into_iter().chain(eventless).max_by_key(|(first, _)| *first)?;
         (first > self.owed(keep_ticks).last()?.id.height.next()).then_some((first, parent))
     }
 
@@ -156,6 +187,7 @@ impl StoredRegion {
         self.floor = floor.height;
         self.blocks = self.blocks.split_off(&floor.height.next());
         self.runs = self.runs.split_off(&floor.height.next());
+        self.eventless.get_mut().retain(|height, _| *height > floor.height);
         self.ticks = self.ticks.split_off(&floor.tick.next());
         self.vouched = self.vouched.split_off(&floor.height);
         let kept = self.written.split_off(&floor.height);

@@ -41,15 +41,20 @@ impl Store {
         None
     }
 
+    /// Takes a block from a mate. If we lacked only its events, it keeps the inputs that we have.
     pub fn append_past(&mut self, CertifiedBlock { commit, changes }: CertifiedBlock) {
+        let Header { region, height, .. } = *commit.header;
         let events = pack_events(&self.world, &commit.header, &changes);
-        self.append_commit(&commit, Body::Past(commit.header.clone()), Events::Whole(events));
+        if !self.log_again(region, height, events.clone()).unwrap_or(false) {
+            self.append_commit(&commit, Body::Past(commit.header.clone()), Events::Whole(events));
+        }
     }
 
     pub(super) fn append_commit(&mut self, commit: &Arc<Commit>, body: Body, events: Events) {
         let certificate = self.certificates.hold(commit.vote(), &commit.certificate);
+        let is_eventless = matches!(events, Events::Lost);
         let extent = self.log.append(&Entry::Commit { body, certificate, events });
-        self.index.note_commit(commit, extent);
+        self.index.note_commit(commit, extent, is_eventless);
     }
 
     /// Returns the sequence number that the log must pass before the schedule is durable.

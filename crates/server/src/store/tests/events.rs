@@ -1,4 +1,5 @@
-//! Which events are kept beside the log. `tests/lost_events.rs` has those that a crash loses.
+//! Which events are kept beside the log, and what becomes of those that are lost.
+//! `tests/lost_events.rs` has the same with real blocks.
 
 use super::{super::events::events_name, *};
 
@@ -17,6 +18,30 @@ impl Rig {
         let before = self.store.unflushed_bytes();
         self.commit(WEST);
         self.store.unflushed_bytes() - before > EVENT_BYTES
+    }
+
+    /// The block that the backfill would fetch next.
+    fn wanted(&self) -> Option<u32> {
+        let Gap::Below(above) = self.store.gap(WEST)? else { return None };
+        Some(above.0 - 1)
+    }
+
+    /// A mate gives that block, which is asked for by its own hash and keeps its inputs.
+    #[track_caller]
+    fn backfill(&mut self, height: u32) {
+        let commit = self.commit_of(WEST, height);
+        assert_eq!(self.wanted(), Some(height));
+        assert_eq!(self.store.missing_parent(WEST), Some(commit.header.hash()));
+        self.store.append_past(CertifiedBlock { commit, changes: noise(EVENT_BYTES).into() });
+        self.flush();
+        assert!(self.after_power_loss().store.decided(WEST, Height(height)).is_some());
+    }
+
+    #[track_caller]
+    fn assert_whole(&self, heights: &[u32]) {
+        for rig in [self, &self.after_power_loss()] {
+            assert_eq!((rig.wanted(), &rig.blocks(WEST)[..]), (None, heights));
+        }
     }
 }
 
@@ -79,4 +104,88 @@ fn events_are_logged_while_the_jobs_lag_far_behind() {
     assert!(kept.is_some_and(|kept| (40..46).contains(&kept)), "{kept:?}");
     rig.flush();
     assert!(!are_logged(&mut rig));
+}
+
+/// Three blocks in segment 0, whose events are written.
+fn three_blocks() -> Rig {
+    let mut rig = rig();
+    (0..3).for_each(|_| rig.commit(WEST));
+    rig.flush();
+    rig.flush();
+    rig.assert_whole(&[1, 2, 3]);
+    rig
+}
+
+#[test]
+fn events_that_rot_are_backfilled_once_a_read_or_a_start_finds_it() {
+    for is_restarted in [false, true] {
+        let mut rig = three_blocks();
+        rig.rot(&events_name(0), EVENT_BYTES * 3 / 2);
+        if is_restarted {
+            rig = rig.after_power_loss();
+        } else {
+            let answer = rig.store.block_at(WEST, Tick(2 * STEP_TICKS));
+            assert_eq!(answer.err(), Some(Unavailable::CatchingUp));
+        }
+        rig.backfill(2);
+        rig.assert_whole(&[1, 2, 3]);
+    }
+}
+
+#[test]
+fn events_that_the_replay_does_not_reach_are_backfilled() {
+    let rig = three_blocks();
+    rig.disk.remove(&events_name(0)).unwrap();
+    let mut rig = rig.after_power_loss();
+    rig.store.on_replayed(&rig.header(WEST, 1), &noise(EVENT_BYTES));
+    rig.store.end_replays().unwrap();
+    rig.backfill(3);
+    rig.backfill(2);
+    rig.assert_whole(&[1, 2, 3]);
+}
+
+#[test]
+fn events_that_are_packed_differently_when_made_again_are_logged_and_harm_no_others() {
+    let rig = three_blocks();
+    rig.rot(&events_name(0), EVENT_BYTES / 2);
+    let (mut rig, longer) = (rig.after_power_loss(), noise(EVENT_BYTES + 100));
+    rig.store.on_replayed(&rig.header(WEST, 1), &longer);
+    rig.store.end_replays().unwrap();
+    rig.flush();
+    rig.assert_whole(&[1, 2, 3]);
+    let store = rig.after_power_loss().store;
+    assert_eq!(store.block(WEST, Height(1)).unwrap().changes, longer);
+    assert!(store.decided(WEST, Height(1)).is_some());
+}
+
+#[test]
+fn compaction_keeps_a_block_whose_events_are_lost_and_a_mate_or_a_replay_mends_it() {
+    let mut rig = three_blocks();
+    rig.rot(&events_name(0), EVENT_BYTES * 3 / 2);
+    rig.run(3 * OVERDUE_STEPS, &[EAST]);
+    assert!(!rig.files("log-").contains(&segment_name(0)));
+    assert_eq!(rig.wanted(), Some(2));
+
+    let mut fetched = rig.after_power_loss();
+    assert!(fetched.store.decided(WEST, Height(2)).is_some());
+    fetched.backfill(2);
+    fetched.assert_whole(&[1, 2, 3]);
+
+    let mut replayed = rig.after_power_loss();
+    replayed.store.on_replayed(&rig.header(WEST, 2), &noise(EVENT_BYTES));
+    replayed.store.end_replays().unwrap();
+    replayed.flush();
+    replayed.assert_whole(&[1, 2, 3]);
+}
+
+#[test]
+fn lost_events_that_are_no_longer_owed_are_not_fetched_and_are_said_to_be_trimmed() {
+    let mut rig = three_blocks();
+    rig.rot(&events_name(0), EVENT_BYTES / 2);
+    for _ in 0..KEEP_STEPS + CHECKPOINT_STEPS {
+        rig.commit(WEST);
+    }
+    let oldest = Tick(STEP_TICKS + 1);
+    assert_eq!(rig.store.block_at(WEST, Tick(1)).err(), Some(Unavailable::Trimmed { oldest }));
+    assert_eq!(rig.wanted(), None);
 }

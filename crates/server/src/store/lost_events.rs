@@ -1,0 +1,100 @@
+//! Blocks that are in the log, and whose events are not on the disk.
+//!
+//! A start finds them all, and its replay makes again what a crash has lost. The others have rotted,
+//! or lie where the replay does not reach. The backfill fetches those, and any that a later read
+//! finds. Meanwhile the block is kept, since a start or a mate may need its inputs.
+
+use std::{io, mem};
+
+use baton_protocol::*;
+use bytes::Bytes;
+
+use super::{
+    Store,
+    entry::{Entry, pack_events},
+    events::{Events, Span, events_name},
+    log::Place,
+};
+
+/// Events that a commit in the log says are beside it.
+pub(super) struct Claim {
+    pub region: RegionId,
+    pub height: Height,
+    pub hash: Hash,
+    pub commit_at: Place,
+    pub span: Span,
+}
+
+impl Store {
+    /// Checks every claim that the start has found in the log.
+    pub(super) fn find_lost_events(&mut self) -> io::Result<()> {
+        let claims = mem::take(&mut self.index.claims);
+        for claims in claims.chunk_by(|a, b| a.commit_at.segment == b.commit_at.segment) {
+            let file = self.read_beside(claims[0].commit_at.segment, 0, usize::MAX)?;
+            for claim in claims.iter().filter(|claim| !claim.span.is_in(&file)) {
+                let Some(stored) = self.index.regions.get(&claim.region) else { continue };
+                // The block may have been logged again since.
+                if stored.blocks[&claim.height].place == claim.commit_at {
+                    stored.note_eventless(claim.height, claim.hash);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the events of a block that a start has executed again, if the disk lacks them.
+    pub(super) fn mend_events(&self, header: &Header, changes: &[u8]) -> io::Result<()> {
+        let stored = &self.index.regions[&header.region];
+        if !stored.is_eventless(header.height) {
+            return Ok(());
+        }
+        let extent = stored.blocks[&header.height];
+        let events = pack_events(&self.world, header, changes);
+        match self.log.read(extent.place, extent.len)? {
+            Some(Entry::Commit { events: Events::Beside(span), .. }) if span.fits(&events) => {
+                let name = events_name(extent.place.segment);
+                self.disk.write_at(&name, span.offset.into(), &events)?;
+                stored.note_mended(header.height);
+            }
+            // Another version may pack them differently, and must not write over their neighbours.
+            _ => self.remade.borrow_mut().push((header.region, header.height, events)),
+        }
+        Ok(())
+    }
+
+    /// Logs the events that were made again and have no place beside the log, and warns of those
+    /// that are still lost.
+    pub fn end_replays(&mut self) -> io::Result<()> {
+        for (region, height, events) in self.remade.take() {
+            self.log_again(region, height, events)?;
+        }
+        for (region, stored) in &self.index.regions {
+            let blocks = stored.eventless_count();
+            if blocks > 0 {
+                tracing::warn!(%region, blocks, "blocks have lost their events, so mates will be asked");
+            }
+        }
+        Ok(())
+    }
+
+    /// Has the backfill fetch events that a read has found to be lost.
+    pub(super) fn warn_of_lost_events(&self, header: &Hashed<Header>) {
+        let Header { region, height, .. } = **header;
+        if self.index.regions[&region].note_eventless(height, header.hash()) {
+            tracing::warn!(%region, %height, "a block's events have rotted, so mates will be asked");
+        }
+    }
+
+    /// Logs a block again with these events, and returns whether it was there to be read.
+    pub(super) fn log_again(
+        &mut self,
+        region: RegionId,
+        height: Height,
+        events: Bytes,
+    ) -> io::Result<bool> {
+        let Some(extent) = self.extent_of(region, height) else { return Ok(false) };
+        let Some((logged, _)) = self.read_logged(extent)? else { return Ok(false) };
+        self.copy_block(extent.place.segment, logged, Events::Whole(events));
+        Ok(true)
+    }
+}
