@@ -48,7 +48,10 @@ With those three mended, the same 6,000 seeds passed. Then came [two heights in 
 
 - **A group halted for good with one fault.** A replica had prevoted ahead on a block that then lost to the adopting one. That prevote named the old edition, so nobody counted it, but
   the replica took its slot for used. It now prevotes again.
-- **An amendment was lost with the power**, because its sync had failed, and the next process found the file and took it for durable. The last one is now synced again at each start.
+- **An amendment was lost with the power**, because its sync had failed, and the next process found the file and took it for durable. Such a file is now deleted, and the last one is synced at each start.
+  Writing it again there was tried first, and a power cut then tore a good file (seed 2000000021247).
+- **A group with one silent member committed once in five seconds**, when the newcomer had told only some that it was ready. The others' requests for that proof named no
+  input, and a filter for repeated requests took them for answered (2000000021224, 2000000021383).
 - The judge blamed a retired server for starting with an empty replica, and in another sweep for keeping one that it had not heard that it had lost.
 
 ## The cost in a world that is never amended

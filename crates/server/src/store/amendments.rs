@@ -20,19 +20,17 @@ fn file_name(edition: EditionId) -> String {
 /// their own proof, so one that is torn or damaged is only missing, and peers send it again.
 pub(super) fn load(disk: &dyn Disk, world: &Arc<World>) -> EditionId {
     let (mut verifier, mut saved) = (Verifier::new(world.clone()), EditionId::FIRST);
-    let mut last = None;
+
     while let Ok(bytes) = disk.read_at(&file_name(saved.next()), 0, usize::MAX)
         && let Ok(enacted) = decode::<Arc<Enacted>>(&bytes)
         && enacted.bill.amendment.amends == saved
         && verifier.learn(enacted).is_ok()
     {
-        last = Some((saved, bytes));
         saved = saved.next();
     }
-    // The last process may have stopped before it had synced the last one, or failed to.
-    let Some((before, bytes)) = last else { return saved };
-    let name = file_name(saved);
-    disk.write_at(&name, 0, &bytes).and_then(|()| disk.sync(&name)).map_or(before, |()| saved)
+    // The last process may have stopped before it had synced the last one.
+    let Some(before) = saved.0.checked_sub(1).map(EditionId) else { return saved };
+    disk.sync(&file_name(saved)).map_or(before, |()| saved)
 }
 
 impl Store {
@@ -42,7 +40,10 @@ impl Store {
             let number = enacted.bill.amendment.number();
             remove_if_there(&*self.disk, &file_name(number))?;
             self.disk.write_at(&file_name(number), 0, &encode(enacted))?;
-            self.disk.sync(&file_name(number))?;
+            // A sync that has failed may succeed when it is tried again, and yet write nothing.
+            self.disk
+                .sync(&file_name(number))
+                .inspect_err(|_| _ = self.disk.remove(&file_name(number)))?;
             self.saved_edition = number;
         }
         Ok(())

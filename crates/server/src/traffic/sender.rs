@@ -233,8 +233,9 @@ impl Sender {
             Message::RetransmitRequest(theirs) => {
                 streams().contains(&(request.region, theirs.from))
             }
+            // One that names nothing lacks the proof that a newcomer is ready.
             Message::Want(Want::Inputs(Lacking { forks, borders, commands }))
-                if forks.is_empty() && commands.is_empty() =>
+                if forks.is_empty() && commands.is_empty() && !borders.is_empty() =>
             {
                 let streams = streams();
                 borders.iter().all(|(from, _)| streams.contains(&(*from, request.region)))
