@@ -161,9 +161,11 @@ impl Amend {
             made() == Some(amendment.hash()),
             "another amendment was enacted first, so this one must be drafted and signed again"
         );
+        self.connection.folder()?.write_amendments(world)?;
         let mut shown = None;
         loop {
-            let progress = Progress::new(world, &self.survey(&client)?);
+            // It is enacted, so we wait on even if no server answers for now.
+            let progress = Progress::new(world, &client.survey(self.connection.timeout)?);
             if shown.as_ref() != Some(&progress) {
                 self.output.show(&progress)?;
             }

@@ -192,7 +192,7 @@ impl RegionRow {
     fn new(world: &World, tick_due: Tick, group: &GroupReport) -> Self {
         let replica = |server: &ServerId| ReplicaRow {
             server: ServerView::new(world, *server),
-            standing: group.replicas.get(server).map(|said| said.standing),
+            standing: group.standing(*server),
             tick: group.replicas.get(server).map(|said| said.tick),
             stall: group.replicas.get(server).and_then(|said| said.stall.clone()),
         };

@@ -114,6 +114,21 @@ fn moving_a_seat_to_an_idle_server_and_back_and_a_server_to_another_address() {
     exercise.finish();
 }
 
+/// The regions wait for the second newcomer, so the first is ready long before it has a seat.
+#[test]
+fn a_newcomer_does_not_count_as_voting_until_it_has_its_seat() {
+    let shell = with_world(&format!("{WORLD} -f 2"));
+    let mut servers = Servers::start(&shell, 7);
+    let addresses = [7, 8].map(|server| format!("--address {}", address(&shell, server)));
+    let file = signed(&shell, &format!("replace 0 1 {}", addresses.join(" ")), &[0, 1, 2, 3, 4]);
+    shell.ok(&format!("amend submit {file} --no-wait"));
+    servers.serve_with(7, "--key keys/agency-0.server-1.key");
+    eventually(|| (servers.get(7, "/healthz").0 == 200).then_some(()));
+    let status = shell.run("status --json --timeout 2").json();
+    let replicas = list(&status["regions"][0]["replicas"]);
+    assert_eq!(replicas.iter().filter(|it| it["standing"] == "voting").count(), 5, "{status}");
+}
+
 #[test]
 fn an_unsound_amendment_is_refused_with_the_reason() {
     let shell = with_world(WORLD);

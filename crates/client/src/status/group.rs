@@ -15,6 +15,7 @@ pub struct GroupReport<'a> {
     pub region: RegionId,
     /// By server, so that one which repeats itself still counts once.
     pub replicas: BTreeMap<ServerId, &'a ReplicaStatus>,
+    learners: Vec<ServerId>,
 }
 
 /// A region's progress. Each figure is the (f+1)th highest reported, so at least one honest replica
@@ -44,18 +45,30 @@ pub struct GroupStall {
 impl<'a> GroupReport<'a> {
     /// Sorts servers' reports into one for each region of the world, in order.
     pub fn all(world: &World, reports: &'a [(ServerId, Option<Report>)]) -> Vec<Self> {
-        let silent = |region| Self { region, replicas: BTreeMap::new() };
+        let silent = |region| Self { region, replicas: BTreeMap::new(), learners: Vec::new() };
         let mut groups = Vec::from_iter(world.region_ids().map(silent));
         for (server, report) in reports {
             for replica in report.iter().flat_map(|report| &report.replicas) {
-                groups[replica.region.index()].replicas.insert(*server, replica);
+                let (group, edition) = (&mut groups[replica.region.index()], world.edition());
+                group.replicas.insert(*server, replica);
+                if replica.edition < edition.roster_since(replica.region)
+                    && !edition.former_group(replica.region).contains(server)
+                {
+                    group.learners.push(*server);
+                }
             }
         }
         groups
     }
 
+    /// A newcomer is still catching up until the region has handed it its seat, however ready it is.
+    pub fn standing(&self, server: ServerId) -> Option<Standing> {
+        let said = self.replicas.get(&server)?.standing;
+        Some(if self.learners.contains(&server) { Standing::CatchingUp } else { said })
+    }
+
     pub fn voting(&self) -> usize {
-        self.replicas.values().filter(|replica| replica.standing == Standing::Voting).count()
+        self.replicas.keys().filter(|it| self.standing(**it) == Some(Standing::Voting)).count()
     }
 
     /// `None` if so few answered that all of them may be liars.
