@@ -49,6 +49,7 @@ pub struct Auditor {
     schedules: Schedules,
     convictions: BTreeSet<Conviction>,
     false_evidence: u64,
+    lapsed_evidence: u64,
     /// Entries that have not been worked through, and their weight.
     backlog: usize,
     backlog_weight: usize,
@@ -74,6 +75,7 @@ impl Auditor {
             schedules: Schedules::new(&world),
             convictions: BTreeSet::new(),
             false_evidence: 0,
+            lapsed_evidence: 0,
             backlog: 0,
             backlog_weight: 0,
             checked: None,
@@ -186,6 +188,7 @@ impl Auditor {
             deliveries,
             evidence: self.convictions.into_iter().collect(),
             false_evidence: self.false_evidence,
+            lapsed_evidence: self.lapsed_evidence,
         }
     }
 
@@ -219,7 +222,7 @@ impl Auditor {
     fn weigh(&mut self, evidence: &Evidence) {
         let servers = match evidence.verify(self.proofs.verifier()) {
             Ok(servers) => servers,
-            Err(ProofError::Retired) => return,
+            Err(ProofError::Retired) => return self.lapsed_evidence += 1,
             Err(_) => return self.false_evidence += 1,
         };
         let conviction = Conviction::new(&self.world, evidence.name(), evidence.region(), servers);

@@ -38,6 +38,9 @@ pub struct Findings {
     pub evidence: Vec<Conviction>,
     /// Evidence that proved nothing. A liar may serve it, so it breaks no promise.
     pub false_evidence: u64,
+    /// Evidence of a fork or a false block by a roster that has since been changed. Its retired keys
+    /// could have forged it, so it is not weighed.
+    pub lapsed_evidence: u64,
 }
 
 impl Findings {

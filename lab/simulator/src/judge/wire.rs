@@ -19,10 +19,12 @@ use super::{Failure, repeats::Repeats, require};
 use crate::server::Repute;
 
 /// One step of one round, in which an honest server signs at most one vote.
-type Slot = (ServerId, EditionId, RegionId, Height, Round, mem::Discriminant<VoteKind>);
+type Slot = (ServerId, Option<EditionId>, RegionId, Height, Round, mem::Discriminant<VoteKind>);
 
 fn slot(signer: ServerId, vote: &Vote) -> Slot {
-    (signer, vote.edition, vote.region, vote.height, vote.round, mem::discriminant(&vote.kind))
+    // What goes ahead on a parent that then loses to an adoption names the old edition.
+    let edition = Some(vote.edition).filter(|_| vote.kind != VoteKind::Precommit);
+    (signer, edition, vote.region, vote.height, vote.round, mem::discriminant(&vote.kind))
 }
 
 fn group_for<'a>(world: &'a World, vote: &Vote) -> &'a [ServerId] {
