@@ -36,6 +36,14 @@ With `7b3d021`, one run each on the same machines met every bound of `field-sieg
 2 Mbit/s stalled its regions for 169 ms, and after everyone's at 8 Mbit/s the world healed in 7.0 s, with 17 leader changes. After the last step `field-stampede` met every bound again: the stampede's
 p99 handoff was 221 ms, and its bystanders' lag 118.
 
+At `87175c9`, again one run each, `field-siege` had a p99 handoff of 157 ms. `brownout` still met its bounds, but took 9.8 s of its 10 to heal, perhaps because rates now grow more warily.
+`field-stampede` was also run on smaller links than its own 300 Mbit/s. **At 100 it does not keep up:** a censoring leader lasted 2.3 s, and stalled a region for 1.4.
+
+| Mbit/s | stampede's p50 / p99 handoff | bystanders' p99 lag | leader changes |
+| --- | --- | --- | --- |
+| 150 | 198 / 445 | 203 | 71 |
+| 100 | 1,268 / 2,869 | 456 | 51 |
+
 These are from imitated links on a loaded machine, in a development build. The report said of each that the machine was too busy for its latencies to be trusted.
 
 | | stampede's p50 / p99 handoff | bystanders' p99 lag | leader changes | packets dropped |
@@ -54,7 +62,7 @@ Calm runs of `field` lost up to 35 leaders. In the one that we logged, all 8 fel
 A snapshot reads checkpoints and then up to a minute of old blocks, and only the checkpoints had a slow start. Old blocks now count as a download too, and downloads double in about 350 ms and not 200.
 **That was not enough.** One run of `field` for 45 s gave up on no leader during its snapshot, but five full runs had 13 to 32 changes. In the two that were logged, 13 to 16 fell
 1.5 s into the download, which is when it outgrows the link. Those runs were before the harder brake. After it, no replica gave up on a leader during the snapshot of three runs of `overrun`.
-Downloads now double in about 500 ms.
+Downloads now double in about 500 ms. No run of `field` has yet shown whether that is enough.
 
 The run of 45 s had 16 changes for another reason. They came at one moment in which no link had a queue and one server was held up, and we do not know why it was.
 
