@@ -43,8 +43,12 @@ On twelve real machines, one run each. Other changes lie between most of these c
 | and forwarded lists are sent on | 194 | 280 | 46,978 | 378 | the p99, and that of `slow` |
 | and [two heights are in flight](two-heights.md) | 124 | 232 | | 365 | none |
 | and a block that may be censored is not prevoted ahead | 139 | 241 | 5,774 | 343 | none |
+| `9605342`, on a busier host (7.0 cores, against 6.2) | 165 | 219 | | 343 | the p99 |
 
-Until two heights were in flight, whether a group with a missing mate fell behind varied from run to run, and that hid all else in the p99. Of the last run's slow handoffs, 2,528 came in the
+In that last run the seconds of `replay` all had a p99 of about 220. Three of the crew's seats are proven liars by then, so one of them leads, and no block of a liar's was prevoted ahead.
+It now is, unless its leader would be passed over. That cause is reasoned, and the change has not been measured.
+
+Until two heights were in flight, whether a group with a missing mate fell behind varied from run to run, and that hid all else in the p99. Of the 5,774 slow handoffs, 2,528 came in the
 last second, long after the last lie, and 315 in the flood.
 
 ## What we did not build

@@ -99,7 +99,9 @@ impl Consensus {
         if (parent.header.height, self.round()) != (self.height(), Round(0))
             || logged_votes.prevote_ahead_at(self.vote_set.edition, height).is_some()
             || parts.watch.refuses(height)
-            || turn.peers.is_convicted(turn.me.server_at(self.leader()))
+            || parts.watch.passes_over(turn, self.leader(), Round(0), |seat| {
+                parts.mempool.rejoins.is_asking(seat)
+            })
         {
             return;
         }

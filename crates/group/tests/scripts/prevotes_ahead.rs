@@ -232,3 +232,13 @@ fn it_does_not_for_a_block_that_leaves_out_what_the_leader_has_been_sent() {
         assert_eq!((story[D].height(), story[D].has_signed(prevote(0, &block))), (1, !is_left_out));
     }
 }
+
+#[test]
+fn it_does_for_a_proven_liar_only_if_no_clean_seat_could_lead() {
+    for (liars, is_prevoted) in [(&[A][..], false), (&[A, B, C, D], true)] {
+        let (mut story, mut chain) = following(&[B, C]);
+        liars.iter().for_each(|liar| _ = story[D].peers.convict(*liar));
+        let block = chain.push(A, idle());
+        assert_eq!(prevotes_ahead(&mut story, A, proposal(0, &block), &block), is_prevoted);
+    }
+}
