@@ -29,8 +29,13 @@ let honest servers sign its heights again. The guard against that is a marker be
 ## What the test met
 
 `a_branch_during_a_split_has_every_entity_once_and_plays_on` cuts the links between two groups under 3,000 walkers and 12 buses with riders. Its first run failed in `baton where`, which
-timed out on a bus that crosses the border twice a second while the branch was making up missed ticks. We read that as f+1 replicas never giving the same sighting, and did not prove it.
-Sightings are hints, so the test now follows every bus and rider by snapshots, which are proven.
+timed out on a bus that crosses the border twice a second while the branch was making up missed ticks. We guessed that f+1 replicas never gave the same sighting, and had the test
+follow the buses by snapshots alone. A reader refused that, rightly: it hid a bug, and the guess was wrong.
+
+Pausing the servers, or letting them lag by 2,400 ticks, did not bring it back in over 700 calls. The first version of the test did, in 6 runs of 6. The servers' answers showed that they had only just started, and a replica that is
+still catching up sights nothing and vouches for no absence. A round of asking ends when all have answered, and `find` made only two, so it said "timed out" with nearly all of its timeout left.
+It now asks again, with a growing pause, until its deadline (`client/src/client/search.rs`). That version then passed 6 runs of 6, and none of its 144 calls took more than four rounds.
+The test asks `where` again, as its servers start, beside the snapshots. The cost is that looking for an entity in a region that is down now takes the whole timeout.
 
 ## Which members
 

@@ -2,6 +2,7 @@
 
 mod directing;
 mod reply;
+mod search;
 mod trace;
 mod worker;
 

@@ -166,6 +166,9 @@ pub const CHUNK_TIME: Duration = Duration::from_millis(500);
 pub const SEARCH_TIME: Duration = Duration::from_secs(2);
 /// How long it waits for them once something is found, in case they know of a later owner.
 pub const LINGER: Duration = Duration::from_millis(250);
+/// The pause before a search that settled nothing is made again. It doubles, since all servers are asked.
+pub const SEARCH_PAUSE_MIN: Duration = Duration::from_millis(25);
+pub const SEARCH_PAUSE_MAX: Duration = Duration::from_millis(500);
 /// The most sightings of one entity that are kept from one server. An honest server has fewer, and
 /// a liar cannot fill the client's memory.
 pub const SIGHTINGS_PER_ID_MAX: usize = 8;

@@ -1,6 +1,6 @@
 //! New worlds from a recording.
 
-use std::{collections::BTreeMap, fs, sync::Arc};
+use std::{collections::BTreeMap, fs, sync::Arc, thread, time::Duration};
 
 use baton_audit::{Entry, Recording};
 use baton_protocol::*;
@@ -153,8 +153,24 @@ fn a_branch_during_a_split_has_every_entity_once_and_plays_on() {
         BTreeMap::from_iter(genesis_of(&shell, &branch).into_iter().map(|(_, it)| (it.id.0, it)));
     shell.ok(&format!("init-disks {branch}"));
     let recorder = shell.start(&format!("record later -w {branch}"));
-    let _up = shell.up(&branch);
+    let (up, _) = shell.up(&branch);
     shell.ok(&format!("clock start -w {branch}"));
+    // `where` must find them all from the moment that the servers start to make up missed ticks.
+    assert!(up.end("TERM").success());
+    thread::sleep(Duration::from_secs(5));
+    let _up = shell.up(&branch);
+    let has_crossed = |id: &u64| {
+        let found = shell.json(&format!("where -w {branch} {id}"));
+        assert_eq!(found["entity"]["id"], *id);
+        found["entity"]["hops"].as_u64() > Some(before[id].hops.into())
+    };
+    thread::scope(|scope| {
+        for (rider, bus) in &riders {
+            scope.spawn(move || {
+                eventually(|| (has_crossed(bus) && has_crossed(rider)).then_some(()))
+            });
+        }
+    });
     eventually(|| {
         let now = snapshot(&shell, &format!("-w {branch}"));
         assert!(now.keys().eq(before.keys()));

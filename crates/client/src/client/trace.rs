@@ -1,10 +1,11 @@
 //! Where an entity is and how it got there, with proof.
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_protocol::*;
 use baton_transport::now;
 
+use super::search::search;
 use crate::*;
 
 /// An entity under its owner at one tick, from a snapshot.
@@ -37,18 +38,10 @@ impl Client {
     /// [`Error::Retired`] come from the servers' answers, and have no proof.
     pub fn find(&self, id: EntityId, timeout: Duration) -> Result<Found, Error> {
         let deadline = now().steady + timeout;
-        let (mut has_slipped, mut was_missed) = (false, false);
+        let mut has_slipped = false;
         loop {
-            let sighting = match self.locate(id).wait_for(deadline - now().steady) {
-                // Try once more, since the entity may have crossed between one region's answer and
-                // the next's.
-                Err(Error::NotFound(_) | Error::TimedOut(_))
-                    if !mem::replace(&mut was_missed, true) =>
-                {
-                    continue;
-                }
-                sighting => sighting?,
-            };
+            let locate = |patience| self.locate(id).wait_for(patience);
+            let sighting = search(deadline, locate)?;
             let mut regions = vec![sighting.region];
             match sighting.presence {
                 Presence::Retired => return Err(Error::Retired { id, region: sighting.region }),

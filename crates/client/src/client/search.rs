@@ -1,0 +1,87 @@
+//! Asking where an entity is until the servers agree.
+//!
+//! One round of answers may settle nothing. A replica that has just started says nothing until it has
+//! caught up, and those that make up missed ticks may each see an entity at another stage. That
+//! passes, and so is no reason to give up while the caller has time.
+
+use std::{mem, thread, time::Duration};
+
+use baton_protocol::*;
+use baton_transport::now;
+
+use crate::{
+    Error,
+    tuning::{SEARCH_PAUSE_MAX, SEARCH_PAUSE_MIN},
+};
+
+/// `locate` asks all servers once, and waits at most as long as it is told.
+pub(super) fn search(
+    deadline: Moment,
+    mut locate: impl FnMut(Duration) -> Result<Sighting, Error>,
+) -> Result<Sighting, Error> {
+    let (mut pause, mut was_missed, mut doubts) = (SEARCH_PAUSE_MIN, false, Vec::new());
+    loop {
+        match locate(deadline - now().steady) {
+            // The entity may have crossed between one region's answer and the next's.
+            Err(Error::NotFound(_)) if !mem::replace(&mut was_missed, true) => {}
+            Err(Error::TimedOut(regions)) => {
+                // A round that the deadline cuts short names no region.
+                if !regions.is_empty() {
+                    doubts = regions;
+                }
+                if now().steady + pause >= deadline {
+                    return Err(Error::TimedOut(doubts));
+                }
+                thread::sleep(pause);
+                (pause, was_missed) = (SEARCH_PAUSE_MAX.min(2 * pause), false);
+            }
+            settled => return settled,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BUS: EntityId = EntityId(7);
+    const EAST: RegionId = RegionId(1);
+    const SEEN: Sighting =
+        Sighting { region: EAST, tick: Tick(90), presence: Presence::Live { hops: 9 } };
+    const ABSENT: Result<Sighting, Error> = Err(Error::NotFound(BUS));
+
+    fn in_doubt() -> Result<Sighting, Error> {
+        Err(Error::TimedOut(vec![EAST]))
+    }
+
+    /// The outcome of a search that has all the time it wants, and must use the whole script.
+    fn after(script: &[Result<Sighting, Error>]) -> Result<Sighting, Error> {
+        let mut rounds = script.iter().cloned();
+        let outcome = search(now().steady + Duration::from_secs(3_600), |_| rounds.next().unwrap());
+        assert_eq!(rounds.next(), None);
+        outcome
+    }
+
+    #[test]
+    fn a_search_goes_on_while_replicas_are_catching_up() {
+        assert_eq!(after(&[in_doubt(), in_doubt(), in_doubt(), in_doubt(), Ok(SEEN)]), Ok(SEEN));
+    }
+
+    #[test]
+    fn an_entity_is_not_found_only_if_two_rounds_in_a_row_say_so() {
+        assert_eq!(after(&[ABSENT, ABSENT]), ABSENT);
+        assert_eq!(after(&[in_doubt(), ABSENT, in_doubt(), ABSENT, Ok(SEEN)]), Ok(SEEN));
+    }
+
+    #[test]
+    fn a_search_ends_at_its_deadline_and_names_the_regions_last_in_doubt() {
+        let mut first = Some(in_doubt());
+        let locate = |patience| {
+            first.take().unwrap_or_else(|| {
+                thread::sleep(patience);
+                Err(Error::TimedOut(Vec::new()))
+            })
+        };
+        assert_eq!(search(now().steady + 10 * SEARCH_PAUSE_MIN, locate), in_doubt());
+    }
+}
