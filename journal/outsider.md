@@ -250,3 +250,44 @@ losses of all, a wipe, a split and four lies. Seed 2101 at `73536b0` and seed 21
 - **57 commands unanswered: starvation.** From 14 to 28 s all six regions stopped together, and the check's own threads waited for a core 62 to 96% of the time.
   The 57 had been sent just before. The siege ended at 33 s, and the storm then left three regions without a quorum until 75 s. Every command was answered in the end.
 - **A `slow` liar kept the lead: not explained.** That record was not at hand. In seeds 2003 and 2017 the same lie lost the lead in 244 and 507 ms.
+
+## The clock and amendments
+
+By someone who had written none of Baton, nor of this check. The check itself was not changed. All runs were of debug builds, at a load average of 17 to 92 on 32 cores.
+
+| servers at | seed | result, with `--duration 45` |
+| --- | --- | --- |
+| `214affa` | 2005, 2017 | all 64 held |
+| `214affa` | 2007 | **failed**: G6. For the whole minute after the faults, a find with two handoffs timed out. The other 63 held |
+| `8736b24`, with a trial mend of that | 2007 | all held |
+
+**Why the find timed out.** `Client::handoffs` read all the kept blocks of each region on the path, oldest first, even for a handoff that was a second old. Since `c8c29ae` old blocks go
+at the pace of downloads, so that took longer than this check's gateway waits, which is 1 s. The trial mend looks at the last 40 ticks first, and then four times as far each time. On one calm world
+of 20,000 people, `baton where --handoffs 2` took 1.49 to 1.67 s without it and 0.19 to 0.49 s with it, three times each, by turns.
+
+**The check's worlds are never paused or amended**, so the new promises were tried with a script, which is not kept. Six `baton serve` held six regions and 3,000 people. Nine clients of three gateways spawned and
+commanded vehicles that circled a corner, while a watcher of each region, a recorder and an event list ran. A preloaded library kept the old bytes of every write until its sync, and a power cut put them back. It did not undo
+renames or new files. Nobody lied, and f was 1. A run had 80,000 to 117,000 acknowledged commands, and these episodes in a drawn order:
+
+| promise | how it was tried |
+| --- | --- |
+| a pause stops all at one tick, and loses nothing | with one server down, with all losing power just after it, and with all losing power before a planned one. Every region was at the named tick, and its snapshot had every acknowledged command |
+| the last ticks are readable after all lose power | each region's last 80 were read again, and had to be the same bytes: at 1x and 3x, in a pause, and after a long outage |
+| a long outage waits for the agencies | then `resume`; and from seed 3 on, `catch-up` |
+| one agency cannot move the clock or amend | from seed 2 on, sent straight to the servers: its signature alone, twice, and under another's name. Two agencies' did work by the same path |
+| a server is replaced, dead or alive | all lose power while the newcomer catches up. Once `baton status` exits with 0, one of the newcomer's mates is stopped, and the world must go on |
+| a row of an event list plays once | from seed 2 on, 300 rows, with the player killed every 0.3 to 3 s |
+| a step lets a lost disk rejoin | from seed 3 on. By hand, one tick was too few and two were enough, and the documents now say `step 20` |
+
+| servers at | seed | result |
+| --- | --- | --- |
+| `214affa` | 1 | **failed**: both defects below, twice each |
+| `214affa` | 2 | **failed** by the script's mistake: it found 300 more commands applied than were sent, and had not counted the event list's 300. It now takes those off |
+| `214affa` | 3, 4 | **failed**: the second defect, once each |
+| `8736b24` | 5 | all held |
+
+- **`baton status` said that a restart was safe when it was not.** It counted a newcomer as voting before the region had adopted it, while the old roster, with its dead server, still decided.
+  One more server was stopped on that word, and two regions stalled until it came back. Nothing was lost. Mended in `967db25`.
+- **`baton amend submit` gave up** with "no server answers" in a power cut of half a second, though the amendment was enacted. Mended in the same commit.
+
+**As a new user.** The director's guide ran as written. Replacing a server did not: step 3 copied a folder that only the submitting agency has. It now says how to fetch it.
