@@ -204,6 +204,18 @@ fn the_first_proposal_after_a_pause_waits_for_the_disk() {
 }
 
 #[test]
+fn a_leader_that_was_in_doubt_before_a_pause_still_is_after_it() {
+    let mut story = Story::group();
+    story.run_until(|story| story[A].height() == 2);
+    story.run_ms(5);
+    story.sync(A);
+    story.restart(A);
+    story.pause_at(A, Tick(2));
+    story.run_ms(5);
+    assert!(!story[A].disk.log.contains(&LogRecord::Rest(Height(2))));
+}
+
+#[test]
 fn a_proposer_that_restarts_repeats_its_logged_proposal_and_builds_no_other() {
     let mut story = Story::solo(B);
     let block = story.first_block(B);
