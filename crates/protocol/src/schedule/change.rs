@@ -108,6 +108,11 @@ impl Schedule {
         if self.rank() <= held.rank() {
             return Err(ScheduleError::Stale { held: held.number });
         }
+        // The base counts as played. If that could be a later tick, the world would leap to it, and
+        // no later schedule could take it back.
+        if self.base > held.base.max(played) {
+            return Err(ScheduleError::RewritesPast { tick: held.base.next() });
+        }
         match self.first_difference(held) {
             Some(tick) if tick <= played || self.due_us(tick) < now_us => {
                 Err(ScheduleError::RewritesPast { tick })

@@ -186,6 +186,17 @@ fn no_number_of_changes_uses_the_clock_up() {
     assert_eq!((held.check(&world), held.base()), (Ok(()), Tick(5)));
 }
 
+#[test]
+fn a_full_schedule_may_forget_only_spans_that_have_been_played() {
+    let world = waiting().world;
+    let held = after(&world, &[START, (Pause, 100)]);
+    let steps = (0..SPANS_MAX as i64).map(|n| (Step(1), 200 + n));
+    let next = after(&world, &Vec::from_iter([START, (Pause, 100)].into_iter().chain(steps)));
+    assert_eq!(next.base(), Tick(2_000));
+    let at = |s: i64| next.check_follows(&held, DAWN + s * S, held.tick_at(DAWN + s * S));
+    assert_eq!([at(99), at(100)], [Err(RewritesPast { tick: Tick(1) }), Ok(())]);
+}
+
 proptest! {
     #[test]
     fn any_run_of_changes_keeps_the_past_and_maps_ticks_both_ways(
