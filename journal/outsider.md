@@ -291,3 +291,16 @@ renames or new files. Nobody lied, and f was 1. A run had 80,000 to 117,000 ackn
 - **`baton amend submit` gave up** with "no server answers" in a power cut of half a second, though the amendment was enacted. Mended in the same commit.
 
 **As a new user.** The director's guide ran as written. Replacing a server did not: step 3 copied a folder that only the submitting agency has. It now says how to fetch it.
+
+**Once more, at `caebdde`**, which lacks the trial mend of the find. Two ran at a time, and the script's seed 6 beside them held.
+
+| seed | result |
+| --- | --- |
+| 3002, 3004 | all 64 held |
+| 3001 | **failed**: G9, in 1 of 7,750 cases |
+| 3003 | **failed**: G6, as seed 2007 had. 43 finds in a row timed out |
+| 3003, at `8736b24` with the trial mend | all held, on a quieter machine |
+
+**Seed 3001: a command was `unknown` while every region kept up.** It then applied once, so the answer was true. Its entity had left region 3 for region 0, and the client had to search. Region 3 said `NotHere` at ticks 639, 643, 647, 651 and 671,
+and region 0 applied it at 673. A sighting takes two of region 0's four servers. Server 2 had no power from tick 636 to 655, and the gateway's status had servers 1 and 3 as unreachable, though they ran.
+Both had just lied, so most likely the client was shunning them, which lasts 5 s. After four misses it searches only every 20 ticks, and so not when server 2 came back. Nothing was changed, in the client or in the check.
