@@ -69,27 +69,35 @@ impl Client {
         limit: usize,
         timeout: Duration,
     ) -> Result<Vec<Handoff>, Error> {
-        let entity = &found.listed.entity;
-        let mut history = History {
-            client: self,
-            since: found
-                .tick
-                .minus(self.world.limits().keep_ticks)
-                .max(entity.born)
-                .max(self.world.first_tick().next()),
-            deadline: now().steady + timeout,
-            read: BTreeMap::new(),
-        };
-        let mut handoffs = Vec::new();
-        let (mut region, mut until) = (found.region, found.tick);
-        while handoffs.len() < limit.min(entity.hops as usize) {
-            let Some(handoff) = history.last_handoff(entity.id, region, until)? else { break };
-            (region, until) = (handoff.release.region(), handoff.released_at);
-            handoffs.push(handoff);
+        let (entity, deadline) = (&found.listed.entity, now().steady + timeout);
+        let oldest = found
+            .tick
+            .minus(self.world.limits().keep_ticks)
+            .max(entity.born)
+            .max(self.world.first_tick().next());
+        let wanted = limit.min(entity.hops as usize);
+        // Old blocks come slowly, and only oldest first. So look at the last few before the rest.
+        let mut span = FIRST_LOOK_TICKS;
+        loop {
+            let since = found.tick.minus(span).max(oldest);
+            let mut history = History { client: self, since, deadline, read: BTreeMap::new() };
+            let mut handoffs = Vec::new();
+            let (mut region, mut until) = (found.region, found.tick);
+            while handoffs.len() < wanted {
+                let Some(handoff) = history.last_handoff(entity.id, region, until)? else { break };
+                (region, until) = (handoff.release.region(), handoff.released_at);
+                handoffs.push(handoff);
+            }
+            if handoffs.len() == wanted || since == oldest {
+                return Ok(handoffs);
+            }
+            span = span.saturating_mul(4);
         }
-        Ok(handoffs)
     }
 }
+
+/// How far back the search for handoffs goes at first.
+const FIRST_LOOK_TICKS: u32 = 40;
 
 /// Reads old blocks to find an entity's handoffs, newest first. Each region is read only once,
 /// because the first reading goes up to the newest tick that is wanted there.
