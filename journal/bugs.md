@@ -587,6 +587,41 @@
 
 ## Open
 
+### 60 of 359,000 new seeds fail at `caebdde`
+
+`baton-lab simulate`. The audit found no breach. None of these has been diagnosed. Seven more recover only when a link is widened, and count as neither passed nor failed:
+40015332, 40136331, 40152941, 10001052167, 1000000030581, 1000000031243 and 1000000032701.
+
+| seeds | what fails | which |
+| --- | --- | --- |
+| 203,000 from 40000000 | an honest leader is deposed (11) | 40012829, 40021530, 40033068, 40074967, 40097433, 40105748, 40122371, 40125774, 40136473, 40165286, 40197248 |
+| | **a client is told that a running world is not started** (3). The two that were replayed fail in the first 2.2 s, with clocks far off | 40077953, 40141580, 40141909 |
+| | a replica stays behind | 40022809 |
+| 105,000 with a clock, from 10001000000 | an honest leader is deposed (16) | 10001008841, 10001011770, 10001016758, 10001026271, 10001028283, 10001030103, and ten more |
+| | not recovered 15 s after the healing (6) | 10001095609, 10001037784, 10001061812, 10001102352, 10001048991, 10001090101 |
+| | a slow liar still leads (2) | 10001026799, 10001053157 |
+| | an error that the judge does not allow (2), or an idle run | 10001033102, 10001088872, 10001053448 |
+| 48,000 with amendments, from 2000000100000 | not recovered, and **a halt is not ruled out** in the first three (9) | 2000000106586, 2000000115416, 2000000108664, 2000000108176, 2000000128466, 2000000128934, 2000000107136, 2000000135841, 2000000139421 |
+| 3,000 towns, from 1000000030000 | a command waits 2 to 4 s (5) | 1000000030288, 1000000030524, 1000000030673, 1000000031835, 1000000032879 |
+| | an honest leader is deposed (2), or it has not recovered (2) | 1000000030945, 1000000032365, 1000000032912, 1000000032408 |
+
+A scratch build that forced sieges and small links also failed 3 of 5,000 seeds with a region behind.
+
+### The outside check's seed 3001 fails
+
+A command ended as unknown on a world that kept up, and then applied once. [`outsider.md`](outsider.md) has the likely cause.
+
+### Tests and judges that are less strict than they were, or than they should be
+
+Independent readers did not accept these.
+
+- A censor that withholds its echoes now lasts 16 blocks and not 3 (`fairness.rs`), and no liar in the lab does that.
+- The worst lag under commands given only to a distant leader is pinned at 162 ms and not 147 (`measured.rs`).
+- The simulator widens a link that an attack has filled, and then excuses a town's stalls for the rest of the run. Such seeds are listed apart, but exit with 0.
+- In seeds with a clock, a dispute never ends, any client's clock error is excused, and no command need apply afterwards. The drill always lengthens `outage_s`.
+- No test repeats the excuse for a replica that comes late (`88459e4`). Lapsed evidence is counted, but has no test and fails no audit.
+- The planted bug "a leader rests though it may have proposed" was removed, since no test caught it.
+
 ### Five seeds with a clock still fail
 
 [The clock's entry](clock.md#what-the-simulator-found) has those that were mended. None of these gives a wrong answer, and none has a proven cause.

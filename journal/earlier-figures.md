@@ -211,3 +211,69 @@ From all the runs above.
 These are means over the servers, and one that holds a hot region needs more. Slow disks, and processors without AVX-512, were not measured.
 Each of twelve agencies runs 3 or 4 servers for the evacuation, which one 4-core machine held. For the whole exercise it runs 67:
 they were measured on 14 such machines, and add up to about 6 cores, 5 GB, 280 MB/s of network and 320 MB/s of disk writes.
+
+## At `f1893fe` and `cd7c24d`, against the baseline `6e62f66`
+
+### On real links
+
+Twelve 4-core virtual machines, one for each agency, and the clients on a thirteenth. The round trip is 30 ms with 4 of jitter, each agency's link is capped both ways,
+and each sync takes 2 ms. Packets are of up to 60,000 bytes, and the machines' processors vary. The commands are [`baton-lab share --real-links` and `run`](../docs/scenarios.md#on-several-machines).
+
+`field.toml`, at 100 Mbit/s, the baseline and `f1893fe` in turn:
+
+| | baseline | `f1893fe` | `cd7c24d` | bound |
+| --- | --- | --- | --- | --- |
+| p99 handoff | 12,463, 11,337, 8,995 | 95.8, 95.3, **102.8** | **148** | 100 |
+| p99 transfer | the same | 145.7, 145.2, **152.7** | **198** | 150 |
+| p99 tick lag | 8,845, 5,771, 4,109 | 45.8, 45.2, **52.7** | **89** | 50 |
+| p99 command | 8,398, 6,306, 4,403 | 170, 168, **180** | **205** | 175 |
+| leader changes | 455, 367, 279 | 0, **16**, 0 | **24** | 10 |
+| network, MB/s | 127 to 129, all that fits | 37.0 | 38.7 | 40 |
+| the busiest agency, Mbit/s | 89 to 92 | 27 | **35.5** | 35 |
+| cores | 3.8 to 4.0 | 4.7 to 4.9 | **6.1** | 5 |
+
+The runs of `cd7c24d` at 100 Mbit/s are worse throughout, and took a sixth to a quarter more cores. Twenty more machines of the same provider were fully busy with seeds
+for part of that time, which may be the reason. That is not proven.
+
+Through faults. Each baseline figure is one run. Misses are in bold.
+
+| scenario | figure | baseline | `f1893fe` | `cd7c24d` | bound |
+| --- | --- | --- | --- | --- | --- |
+| field-rogue: eleven kinds of lie | p99 handoff / transfer | 11,904 | **193** / 243 | **245** / 295 | 150 |
+| | the worst p99 handoff in a fault, the flood aside | | **278** | **396** | 250 |
+| | longest stall | | 247 | **424** | 300 |
+| field-stampede: 300 Mbit/s, three bad leaders | the stampede's p99 handoff | 5,845 | 504, 455, 304 | 313 | 600 |
+| | p99 transfer, of all | 5,810 | 504, 455, 350 | 352 | |
+| | bystanders' p99 lag | 1,201 | **219, 200.2, 207** | 144 | 200 |
+| field-siege | p99 handoff / transfer | 1,405 | 199 / 249 | **212** / 262 | 200 |
+| | longest stall | 2,721 | 427 | 302 | 500 |
+| overrun: more than the links carry | the stampede drains in | it does not | 18 s | 22 s | 25 s |
+| | bystanders' p99 lag | 32,015 | **696** | **1,488** | 300 |
+| | leader changes | 862 | **78** | 20 | 20 |
+
+In overrun the links are filled by the destination's blocks on their way to clients, which the border's window does not see. A shorter `queue_ticks` did not cure that:
+at `862af1a` bystanders lagged by 976 ms with 1, and by 1,703 with 2.
+
+### On one machine
+
+An idle 32-core AMD EPYC ran the servers, the clients and the audit: `baton-lab run scenarios/NAME.toml`, three times each, the two commits in turn.
+
+| evacuation, with no delay or cap | baseline | `f1893fe` | bound |
+| --- | --- | --- | --- |
+| p99 handoff | 58.3 to 58.8 | 8.7 to 9.7 | 25 |
+| p99 transfer | 58.3 to 58.8 | 58.7 to 59.7 | 65 |
+| p99 command | 76 to 79 | 78.5, 79.5, **80.7** | 80 |
+| network, MB/s | 142 | 37 | 40 |
+| disk, MB/s | 187 | **53** | 50 |
+| memory, GB | 2.7 | 2.4 | 2.5 |
+| cores | 5.7 to 6.0 | **6.3 to 6.9** | 4 |
+
+**The cores went up.** No part of the profile is large: regions and signatures take about a sixth each, and the kernel, the log and allocation about a tenth.
+Packing costs more than the bytes that it saves. Nearly half of the disk's bytes are for prefilling the log, which ends after about three minutes ([the journal](packed-log.md)).
+
+- **wan**, at `f1893fe`, met every bound three times: p99 handoff 75 to 76, transfer 125 to 126, tick lag 25 to 26, command 133 to 135.
+- **field with imitated links,** whose packets are of 1,500 bytes, misses its bounds: p99 handoff 102 to 106, tick lag 52 to 56, and 8 cores.
+  Those are three runs of 12 s at `27cd024`, built without link-time optimisation. Reno in place of Cubic made no difference.
+  **A host that keeps the cores waiting costs much more:** on one such, `f1893fe` gave 174, 268 and 168, and `1b661e2` in turn with it 269, 318 and 169.
+- **shelter, backlog and siege** met every bound three times at `f1893fe`, on 8 cores and under the default quotas. In shelter the last evacuee had crossed 1.4 s after the road
+  opened. In backlog the slowest command was answered 30.7 s after a power cut of 30 s began.

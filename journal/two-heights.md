@@ -32,6 +32,8 @@ Both halves are needed: if the leader waits for the polka, its own cycle is stil
 
 At 50 ms a batch from another server misses the second block after its own, which costs a tick however promptly the groups commit.
 
+**What it costs.** On machines that are short of CPU it is worse: [the whole exercise](whole-exercise.md#at-caebdde-worse) took 9% more cores with it, and its stampede five times as long.
+
 **Traps.**
 
 - *A lost disk.* A replica used to vote again straight above the block that held its nonce. But it may have prevoted there ahead, on a parent that then lost to that very block.
@@ -56,3 +58,6 @@ though the other three could have committed them.
 A longer credit would have cost every real fail-over the same time. Instead a vote on disk now reserves four heights, and a restart doubts four. Doubt alone would make
 each new leader after a blackout forgo its next block in turn, so it ends when the replica is elected with a block that is newer than its log. The model has the reservation, with two heights.
 It is too small to reach an election, which has a scripted test.
+
+It did not end the leader changes: the next two runs had 29 and 17. The logs then showed two more causes. Whole machines are held up, which no reservation helps. And I had not been wrong about
+the closing snapshot, whose download still deposed a server's leaders. Since downloads grow more slowly (`231d9f2`), five runs have had 13, 0, 7, 12 and 0.
