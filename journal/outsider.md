@@ -304,3 +304,5 @@ renames or new files. Nobody lied, and f was 1. A run had 80,000 to 117,000 ackn
 **Seed 3001: a command was `unknown` while every region kept up.** It then applied once, so the answer was true. Its entity had left region 3 for region 0, and the client had to search. Region 3 said `NotHere` at ticks 639, 643, 647, 651 and 671,
 and region 0 applied it at 673. A sighting takes two of region 0's four servers. Server 2 had no power from tick 636 to 655, and the gateway's status had servers 1 and 3 as unreachable, though they ran.
 Both had just lied, so most likely the client was shunning them, which lasts 5 s. After four misses it searches only every 20 ticks, and so not when server 2 came back. Nothing was changed, in the client or in the check.
+
+**With the mend of the find,** which is `58d5a7d`, seed 3003 and the new seed 3005 held every promise. That run was by the mend's reviewer, and not by the independent checker.
