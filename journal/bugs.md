@@ -607,6 +607,11 @@
 
 A scratch build that forced sieges and small links also failed 3 of 5,000 seeds with a region behind.
 
+### Colluders failed to fork once more, at `4bb2860`
+
+`more_than_f_colluders_fork_a_region_and_its_borders_are_severed` exited with 0, so the audit saw no fork where the drill wants one. It had passed in the twelve whole runs of the tests before.
+Its report was not kept, so it is not known whether the attack missed, as it [has before](#colluders-that-failed-to-fork), or a fork went unseen. Nothing was changed, and it was not run again.
+
 ### The outside check's seed 3001 fails
 
 A command ended as unknown on a world that kept up, and then applied once. [`outsider.md`](outsider.md) has the likely cause.
