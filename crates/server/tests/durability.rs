@@ -1,23 +1,20 @@
 //! Whole servers with several regions, on disks that know what has been synced.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+mod cached;
+
+use std::{collections::BTreeSet, time::Duration};
 
 use baton_group::{Envelope, LogRecord, Message, Path};
 use baton_protocol::{testing::Fixture, *};
 use baton_server::{
-    Node, PeerFrame,
-    testing::{self, CachedDisk, TestNet},
+    PeerFrame,
+    testing::{self, CachedDisk},
 };
+use cached::Servers;
 
 const SECOND: Duration = Duration::from_secs(1);
 const HALTED: RegionId = RegionId(1);
 const CLIENT: Link = Link::Client { agency: AgencyId(0), connection: 0 };
-
-struct Servers {
-    fixture: Fixture,
-    disks: [Arc<CachedDisk>; 4],
-    testnet: TestNet<Node>,
-}
 
 impl Servers {
     /// A segment is overdue after two seconds.
@@ -27,13 +24,7 @@ impl Servers {
             limits.keep_ticks = 20;
         };
         let fixture = Fixture::with(regions, 1, 1, |_, _| Vec::new(), short);
-        let disks = [(); 4].map(|()| Arc::new(CachedDisk::default()));
-        let testnet = TestNet::new(fixture.world.clone(), |server| {
-            let disk = disks[server.index()].clone();
-            testing::init_disk(&fixture, server, disk.clone());
-            testing::start(&fixture, server, disk, Moment(0)).unwrap()
-        });
-        Self { fixture, disks, testnet }
+        Self::start(fixture)
     }
 
     fn lose_power(&mut self) {

@@ -1,6 +1,8 @@
 //! Events are written a while after their blocks. Whenever the power fails, a server that starts
 //! alone must have the events of every block that it has.
 
+mod cached;
+
 use std::{sync::Arc, time::Duration};
 
 use baton_protocol::{testing::Fixture, *};
@@ -9,6 +11,7 @@ use baton_server::{
     Disk, Machine, Node,
     testing::{self, CachedDisk, Sent, TestNet},
 };
+use cached::{Servers, new_disk};
 
 const SECOND: Duration = Duration::from_secs(1);
 const REGION: RegionId = RegionId(0);
@@ -16,13 +19,7 @@ const WATCHED: ServerId = ServerId(3);
 const KEEP_TICKS: u32 = 60;
 const CLIENT: Link = Link::Client { agency: AgencyId(0), connection: 0 };
 
-struct Group {
-    fixture: Fixture,
-    disks: [Arc<CachedDisk>; 4],
-    testnet: TestNet<Node>,
-}
-
-impl Group {
+impl Servers {
     /// Its walkers turn so often that every block has events of its own.
     fn new() -> Self {
         let walkers = |_, bounds: Rect| {
@@ -34,11 +31,7 @@ impl Group {
             (limits.checkpoint_ticks, limits.checkpoint_delay_ticks) = (15, 2);
             limits.keep_ticks = KEEP_TICKS;
         });
-        let disks = [0, 1, 2, 3].map(|server| new_disk(&fixture, ServerId(server)));
-        let testnet = TestNet::new(fixture.world.clone(), |server| {
-            testing::start(&fixture, server, disks[server.index()].clone(), Moment(0)).unwrap()
-        });
-        Self { fixture, disks, testnet }
+        Self::start(fixture)
     }
 
     /// Starts the server on this disk, and asks it for every tick that it owes.
@@ -73,12 +66,6 @@ impl Group {
     }
 }
 
-fn new_disk(fixture: &Fixture, server: ServerId) -> Arc<CachedDisk> {
-    let disk = Arc::new(CachedDisk::default());
-    testing::init_disk(fixture, server, disk.clone());
-    disk
-}
-
 fn newest_tick(node: &Node) -> Tick {
     node.status().replicas[0].tick
 }
@@ -90,7 +77,7 @@ fn event_files(disk: &CachedDisk) -> Vec<Vec<u8>> {
 
 #[test]
 fn no_power_loss_loses_events_and_nor_does_another_during_the_start() {
-    let mut group = Group::new();
+    let mut group = Servers::new();
     group.testnet.run_for(8 * SECOND, |_, _, _| {});
     let disk = group.disks[WATCHED.index()].clone();
     disk.take_crashes();
@@ -108,7 +95,7 @@ fn no_power_loss_loses_events_and_nor_does_another_during_the_start() {
 
 #[test]
 fn a_file_of_events_goes_with_its_segment() {
-    let mut group = Group::new();
+    let mut group = Servers::new();
     let disk = group.disks[WATCHED.index()].clone();
     disk.write_at("events-00009999", 0, b"of a segment that is gone").unwrap();
     group.testnet.machines[WATCHED.index()] =
@@ -122,12 +109,12 @@ fn a_file_of_events_goes_with_its_segment() {
 
 #[test]
 fn a_replaced_disk_keeps_events_beside_its_log_once_it_has_a_checkpoint_of_its_own() {
-    let mut group = Group::new();
+    let mut group = Servers::new();
     group.testnet.run_for(8 * SECOND, |_, _, _| {});
     let blank = Arc::new(CachedDisk::default());
     group.testnet.machines[WATCHED.index()] =
         testing::start(&group.fixture, WATCHED, blank.clone(), group.testnet.now).unwrap();
-    let newest = |group: &Group| newest_tick(&group.testnet.machines[WATCHED.index()]);
+    let newest = |group: &Servers| newest_tick(&group.testnet.machines[WATCHED.index()]);
     while newest(&group) == Tick(0) {
         group.testnet.run_for(SECOND / 1_000, |_, _, _| {});
     }
@@ -140,7 +127,7 @@ fn a_replaced_disk_keeps_events_beside_its_log_once_it_has_a_checkpoint_of_its_o
 #[test]
 fn events_that_no_replay_can_make_again_come_from_mates() {
     for has_damaged_log in [false, true] {
-        let mut group = Group::new();
+        let mut group = Servers::new();
         group.testnet.run_for(8 * SECOND, |_, _, _| {});
         let disk = group.disks[WATCHED.index()].after_power_loss();
         let names = disk.list().unwrap();
