@@ -42,7 +42,8 @@ A world on this machine:
 A world among agencies that do not trust each other:
   baton enrol, assemble, load, check, init-disks and serve, in that order
 
-Exit codes: 0 for yes, 1 for no (rejected, unwell, a promise broken), 2 if it could not be done.";
+Exit codes: 0 for yes, 1 for no (rejected, unwell, a promise broken), 2 if it could not be done,
+and 4 if its outcome is unknown: it may have been done, or may yet be.";
 
 fn main() -> ExitCode {
     let Cli { command, logs } = Cli::parse();

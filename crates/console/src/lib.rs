@@ -5,12 +5,24 @@ mod logs;
 pub mod output;
 pub mod stop;
 
-use std::process::ExitCode;
+use std::{fmt, process::ExitCode};
 
 pub use logs::Logs;
 use tracing::level_filters::LevelFilter;
 
-/// Runs a command, logging at `level` unless `logs` says otherwise. An error exits with 2.
+/// An error, or an error's context, which says that what was asked may have been done or may yet be.
+/// It has an exit code of its own, so that a script does not take it for a failure and ask again.
+#[derive(Debug)]
+pub struct OutcomeUnknown(pub String);
+
+impl fmt::Display for OutcomeUnknown {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+/// Runs a command, logging at `level` unless `logs` says otherwise. An error exits with 2, or with 4
+/// if it is an [`OutcomeUnknown`].
 pub fn run(
     logs: &Logs,
     level: LevelFilter,
@@ -24,6 +36,6 @@ pub fn run(
     }
     command().unwrap_or_else(|error| {
         logs.last_words(&error);
-        ExitCode::from(2)
+        ExitCode::from(if error.is::<OutcomeUnknown>() { 4 } else { 2 })
     })
 }

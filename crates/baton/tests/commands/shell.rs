@@ -98,7 +98,18 @@ impl Shell {
     /// It cannot be done, and the message has these words.
     #[track_caller]
     pub fn fails(&self, line: &str, words: &str) {
-        let errors = self.ends_with(2, line).errors;
+        self.complains(2, line, words);
+    }
+
+    /// It says, in these words, that it may have been done.
+    #[track_caller]
+    pub fn is_unknown(&self, line: &str, words: &str) {
+        self.complains(4, line, words);
+    }
+
+    #[track_caller]
+    fn complains(&self, code: i32, line: &str, words: &str) {
+        let errors = self.ends_with(code, line).errors;
         assert!(errors.contains(words), "baton {line}\nexpected {words:?} in: {errors}");
     }
 
