@@ -1,0 +1,50 @@
+//! Which rows must wait for an earlier one.
+//!
+//! A row that is under way may expire and be sent anew, and rows for different entities may be
+//! answered in any order. So a row leaves only when the earlier rows that bear on it have ended.
+
+use std::collections::BTreeSet;
+
+use baton_protocol::*;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    Entity(EntityId),
+    Closure(RegionId),
+}
+
+/// The rows that are due and have not ended.
+#[derive(Default)]
+pub struct EarlierRows {
+    commanded: BTreeSet<Subject>,
+    /// Vehicles that are being boarded. Their riders need not wait for each other.
+    boarded: BTreeSet<Subject>,
+}
+
+impl EarlierRows {
+    pub fn add(&mut self, order: &Order) {
+        self.commanded.extend(commanded_by(order));
+        self.boarded.extend(boarded_by(order));
+    }
+
+    pub fn hold_back(&self, order: &Order) -> bool {
+        commanded_by(order)
+            .is_some_and(|it| self.commanded.contains(&it) || self.boarded.contains(&it))
+            || boarded_by(order).is_some_and(|it| self.commanded.contains(&it))
+    }
+}
+
+fn commanded_by(order: &Order) -> Option<Subject> {
+    match *order {
+        Order::Entity(id, _) => Some(Subject::Entity(id)),
+        Order::Close { region, .. } => Some(Subject::Closure(region)),
+        Order::Spawn(_) => None,
+    }
+}
+
+fn boarded_by(order: &Order) -> Option<Subject> {
+    match *order {
+        Order::Entity(_, Action::Board { vehicle }) => Some(Subject::Entity(vehicle)),
+        _ => None,
+    }
+}
