@@ -2,3 +2,15 @@
 
 Each file says how a bug showed, what caused it, how it was fixed, what the fix cost and which tests show it.
 A bug's name is a letter for its area and a number. Earlier bugs are together in [bugs.md](../bugs.md).
+- [T3](T3-earlier-load.md): One agency could put back another's earlier load
+- [T4](T4-forged-branch.md): The clerk could forge genesis by calling the world a branch
+- [T6](T6-export-origin.md): An export that was loaded into a new world put every entity in the wrong place
+- [T9](T9-server-in-our-name.md): `baton check` vouched for a server that the clerk had added in our name
+- [T10](T10-load-replaces-world.md): `baton load` replaced a running world's file
+- [T11](T11-half-written-files.md): A command that was cut short left a file half written
+- [T12](T12-failed-init.md): A failed `baton init` deleted files that it had not made
+- [G2](G2-expired-row.md): `baton inject` played an expired row after a later one
+- [G3](G3-row-overtakes.md): A late `baton inject` let a row overtake one that names `@1`
+- [G11](G11-row-in-outage.md): `baton inject` lost a row that fell due as an outage began
+- [O7](O7-rows-in-outage.md): Rows that fell due in an outage were never played
+- [O8](O8-send-unknown.md): `baton send` reported failure for a command that then applied

@@ -2,7 +2,11 @@
 
 mod parquet;
 
-use std::{collections::BTreeMap, fs, path::PathBuf, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_protocol::*;
@@ -52,9 +56,27 @@ impl Loads {
         Ok(loads)
     }
 
-    /// It replaces any that its agency had.
+    /// It replaces an earlier one of its agency's, and never a later one.
     pub fn put(&mut self, load: SignedLoad) {
-        self.0.insert(load.agency(), load);
+        if self.of(load.agency()).is_none_or(|held| held.number() < load.number()) {
+            self.0.insert(load.agency(), load);
+        }
+    }
+
+    pub fn of(&self, agency: AgencyId) -> Option<&SignedLoad> {
+        self.0.get(&agency)
+    }
+
+    /// Fails if our own load is missing, or a file from someone else has put back an earlier one.
+    pub fn check_own(&self, world: &World, folder: &WorldFolder) -> Result<()> {
+        for agency in folder.own_agencies(world) {
+            ensure!(
+                self.of(agency).map(SignedLoad::number) >= folder.last_load(world, agency)?,
+                "{} is not the load that we last signed. Load our own entities again",
+                folder.load_file(&world.edition().agency(agency).name).display()
+            );
+        }
+        Ok(())
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &SignedLoad> {
@@ -95,31 +117,28 @@ impl Loads {
         Ok(Loaded { world, genesis, ids })
     }
 
-    /// Puts the loads, the genesis that they give and its world file in place of the folder's own.
-    pub fn install(&self, world: &World, folder: &WorldFolder) -> Result<Arc<World>> {
-        let Loaded { world, genesis, ids } = self.make_genesis(world)?;
+    /// Puts the loads, and the world that they have made, in place of the folder's own.
+    pub fn install(&self, loaded: Loaded, folder: &WorldFolder) -> Result<Arc<World>> {
+        let Loaded { world, genesis, ids } = loaded;
         let name = |agency| &world.edition().agency(agency).name;
         self.iter().try_for_each(|load| load.write(&folder.load_file(name(load.agency()))))?;
-        for state in &genesis {
-            _ = fs::remove_file(folder.genesis_file(state.region));
-            folder.write_genesis(state, Tick(0))?;
+        for load in folder.own_agencies(&world).into_iter().filter_map(|agency| self.of(agency)) {
+            folder.mark_load(&world, load)?;
+            let ids = ids.get(&load.agency()).map_or(&[][..], Vec::as_slice);
+            write_ids(&folder.ids_file(name(load.agency())), load, ids)?;
         }
-        for agency in folder.own_agencies(&world) {
-            let Some((load, ids)) = self.0.get(&agency).zip(ids.get(&agency)) else { continue };
-            let mut list = csv::Writer::from_path(folder.ids_file(name(agency)))?;
-            list.write_record(["row", "entity", "name"])?;
-            for ((Entrant { spawn, .. }, id), row) in load.entrants().iter().zip(ids).zip(1_u64..) {
-                list.serialize((row, id, str::from_utf8(&spawn.attributes).unwrap_or_default()))?;
-            }
-            list.flush()?;
-        }
-        // The world file is never missing, so an attempt that was cut short can be made again.
-        let next = folder.world_file().with_extension("next");
-        _ = fs::remove_file(&next);
-        write_world(&next, &world)?;
-        fs::rename(next, folder.world_file())?;
+        folder.replace_world(&world, &genesis)?;
         Ok(world)
     }
+}
+
+fn write_ids(path: &Path, load: &SignedLoad, ids: &[EntityId]) -> Result<()> {
+    let mut list = csv::Writer::from_writer(Vec::new());
+    list.write_record(["row", "entity", "name"])?;
+    for ((Entrant { spawn, .. }, id), row) in load.entrants().iter().zip(ids).zip(1_u64..) {
+        list.serialize((row, id, str::from_utf8(&spawn.attributes).unwrap_or_default()))?;
+    }
+    Ok(NewFile::holding(path, Readers::Anyone, &list.into_inner()?)?.replace()?)
 }
 
 /// The charter's world with this genesis, if servers could start from it.

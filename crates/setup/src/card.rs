@@ -115,7 +115,9 @@ impl Card {
         let servers = addresses.into_iter().enumerate().map(|(place, address)| {
             Ok(CardServer { key: make_key(&folder.server_key_file(&name, place))?, address })
         });
-        Ok(Self { key, link_mbit_s: None, servers: servers.collect::<Result<_, _>>()?, name })
+        let card =
+            Self { key, link_mbit_s: None, servers: servers.collect::<Result<_, _>>()?, name };
+        folder.mark_enrolled(&card).map(|()| card)
     }
 
     pub fn read(path: &Path) -> Result<Self, FileError> {
@@ -123,9 +125,12 @@ impl Card {
     }
 
     pub fn write(&self, path: &Path) -> Result<(), FileError> {
+        file::create(path, Readers::Anyone, &self.text())
+    }
+
+    pub(crate) fn text(&self) -> String {
         let body = toml::to_string(self).expect("a card is only text");
-        let text = format!("# An agency's card for a Baton world. It is public.\n\n{body}");
-        file::create_synced(path, Readers::Anyone, &text)
+        format!("# An agency's card for a Baton world. It is public.\n\n{body}")
     }
 
     /// Gives the agency of this name the card's keys and addresses. Its servers keep their seats.
@@ -144,22 +149,36 @@ impl Card {
         Ok(())
     }
 
-    /// Whether the world began with this agency exactly as the card says: no server more, and none less.
+    /// Whether the world began with this agency exactly as the card says.
     pub fn check_against(&self, world: &World) -> Result<(), &'static str> {
+        let addresses = self.servers_in(world)?.map(|server| &*server.address);
+        if !addresses.eq(self.servers.iter().map(|server| &*server.address)) {
+            return Err("the world gives this agency's servers other addresses");
+        }
+        Ok(())
+    }
+
+    /// Whether the world began with this agency's keys: no server more, and none less. A server may
+    /// have moved since.
+    pub fn check_keys_against(&self, world: &World) -> Result<(), &'static str> {
+        self.servers_in(world).map(drop)
+    }
+
+    fn servers_in<'a>(
+        &self,
+        world: &'a World,
+    ) -> Result<impl Iterator<Item = &'a Server>, &'static str> {
         let edition = world.first_edition();
         let agency =
             edition.agency_named(&self.name).ok_or("the world has no agency of this name")?;
         if edition.agency(agency).key != self.key {
             return Err("the world gives this agency another key");
         }
-        let theirs = edition.servers().iter().filter(|server| server.agency == agency);
+        let theirs = edition.servers().iter().filter(move |server| server.agency == agency);
         if !theirs.clone().map(|s| s.key).eq(self.servers.iter().map(|s| s.key)) {
             return Err("the world gives this agency other servers");
         }
-        if !theirs.map(|s| &*s.address).eq(self.servers.iter().map(|s| &*s.address)) {
-            return Err("the world gives this agency's servers other addresses");
-        }
-        Ok(())
+        Ok(theirs)
     }
 }
 

@@ -62,7 +62,7 @@ impl Draft {
 
     /// It never overwrites a file.
     pub fn create(&self, path: &Path) -> Result<(), FileError> {
-        file::create_synced(path, Readers::Anyone, &self.text())
+        file::create(path, Readers::Anyone, &self.text())
     }
 
     pub fn rewrite(&self, path: &Path) -> Result<(), FileError> {

@@ -2,11 +2,16 @@
 
 use std::{
     fmt,
-    fs::{self, File},
+    fs::{self, File, Permissions},
     io::{self, ErrorKind, Write},
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
+
+use tempfile::NamedTempFile;
+
+/// How the name of a file or folder begins until it is whole. One that a crash leaves can be deleted.
+pub const UNFINISHED: &str = ".unfinished-";
 
 /// Shown as `world.toml:12: region.3.servers: gives one agency two seats`.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -33,7 +38,7 @@ impl fmt::Display for FileError {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) enum Readers {
+pub enum Readers {
     Anyone = 0o644,
     Owner = 0o600,
 }
@@ -42,31 +47,78 @@ pub(crate) fn read_text(path: &Path) -> Result<String, FileError> {
     fs::read_to_string(path).map_err(|error| FileError::new(path, error))
 }
 
-/// Makes a file, and its folder if need be. It never overwrites one: a key or a world that is
-/// replaced by accident cannot be had back.
-pub(crate) fn create(path: &Path, readers: Readers, bytes: &[u8]) -> Result<File, FileError> {
-    let write = || -> io::Result<File> {
-        path.parent().map(fs::create_dir_all).transpose()?;
-        let mut file =
-            File::options().write(true).create_new(true).mode(readers as u32).open(path)?;
-        file.write_all(bytes)?;
-        Ok(file)
-    };
-    write().map_err(|error| match error.kind() {
-        ErrorKind::AlreadyExists => FileError::new(path, "already exists, and is left as it is"),
-        _ => FileError::new(path, error),
-    })
+/// `None` only if there is no such file. One that cannot be read is an error.
+pub(crate) fn read_if_there(path: &Path) -> Result<Option<Vec<u8>>, FileError> {
+    match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        read => read.map(Some).map_err(|error| FileError::new(path, error)),
+    }
 }
 
-/// Like `create`, for a file that must survive a power cut.
-pub(crate) fn create_synced(path: &Path, readers: Readers, text: &str) -> Result<(), FileError> {
-    create(path, readers, text.as_bytes())?.sync_all().map_err(|error| FileError::new(path, error))
+/// A file that gets its name only once all of it is on the disk. So a full disk, a kill or a power
+/// cut leaves the whole file or none of it.
+pub struct NewFile {
+    path: PathBuf,
+    unfinished: NamedTempFile,
 }
 
-/// Writes a public file so that a reader finds all of it or none, in place of any that is there.
+impl NewFile {
+    /// It makes the file's folder if need be.
+    pub fn begin(path: &Path, readers: Readers) -> Result<Self, FileError> {
+        let begin = || {
+            fs::create_dir_all(folder_of(path))?;
+            let permissions = Permissions::from_mode(readers as u32);
+            let mut builder = tempfile::Builder::new();
+            builder.prefix(UNFINISHED).permissions(permissions).tempfile_in(folder_of(path))
+        };
+        Ok(Self { path: path.into(), unfinished: begin().map_err(|it| FileError::new(path, it))? })
+    }
+
+    pub fn holding(path: &Path, readers: Readers, bytes: &[u8]) -> Result<Self, FileError> {
+        let new = Self::begin(path, readers)?;
+        new.file().write_all(bytes).map_err(|error| FileError::new(path, error))?;
+        Ok(new)
+    }
+
+    pub fn file(&self) -> &File {
+        self.unfinished.as_file()
+    }
+
+    /// It never overwrites a file: a key or a world that is replaced by accident cannot be had back.
+    pub fn create(self) -> Result<(), FileError> {
+        self.finish(|unfinished, path| Ok(unfinished.persist_noclobber(path)?))
+    }
+
+    /// It takes the place of any file of its name.
+    pub fn replace(self) -> Result<(), FileError> {
+        self.finish(|unfinished, path| Ok(unfinished.persist(path)?))
+    }
+
+    fn finish(self, name: fn(NamedTempFile, &Path) -> io::Result<File>) -> Result<(), FileError> {
+        let Self { path, unfinished } = self;
+        let finish = || {
+            unfinished.as_file().sync_all()?;
+            name(unfinished, &path)?;
+            File::open(folder_of(&path))?.sync_all()
+        };
+        finish().map_err(|error| match error.kind() {
+            ErrorKind::AlreadyExists => {
+                FileError::new(&path, "already exists, and is left as it is")
+            }
+            _ => FileError::new(&path, error),
+        })
+    }
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+pub(crate) fn create(path: &Path, readers: Readers, text: &str) -> Result<(), FileError> {
+    NewFile::holding(path, readers, text.as_bytes())?.create()
+}
+
+/// Writes a public file, in place of any that is there.
 pub(crate) fn replace(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
-    let unfinished = path.with_extension(format!("unfinished-{}", std::process::id()));
-    let file = create(&unfinished, Readers::Anyone, bytes)?;
-    let renamed = file.sync_all().and_then(|()| fs::rename(&unfinished, path));
-    renamed.map_err(|error| FileError::new(path, error))
+    NewFile::holding(path, Readers::Anyone, bytes)?.replace()
 }

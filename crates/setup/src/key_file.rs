@@ -17,7 +17,7 @@ pub fn new_key() -> SecretKey {
 }
 
 pub fn write_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
-    file::create_synced(path, Readers::Owner, &format!("{LABEL}{}\n", hex::encode(key.seed())))
+    file::create(path, Readers::Owner, &format!("{LABEL}{}\n", hex::encode(key.seed())))
 }
 
 /// Reads a private key. Errors never quote the file, so they cannot leak the key.

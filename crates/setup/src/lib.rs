@@ -21,7 +21,7 @@ mod world_file;
 
 pub use card::*;
 pub use draft::*;
-pub use file::FileError;
+pub use file::{FileError, NewFile, Readers, UNFINISHED};
 pub use folder::*;
 pub use key_file::*;
 pub use link_load::*;

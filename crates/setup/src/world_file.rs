@@ -83,7 +83,11 @@ pub fn parse_world(file: &TomlFile) -> Result<World, FileError> {
 }
 
 pub fn write_world(path: &Path, world: &World) -> Result<(), FileError> {
-    file::create_synced(path, Readers::Anyone, &WorldText(world).to_string())
+    file::create(path, Readers::Anyone, &WorldText(world).to_string())
+}
+
+pub(crate) fn replace_world(path: &Path, world: &World) -> Result<(), FileError> {
+    file::replace(path, WorldText(world).to_string().as_bytes())
 }
 
 impl Written {

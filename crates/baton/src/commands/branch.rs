@@ -1,6 +1,8 @@
 //! `baton branch`.
 
-use std::{collections::BTreeMap, fmt, os::unix::fs::symlink, path::PathBuf, process::ExitCode};
+use std::{
+    collections::BTreeMap, fmt, fs, os::unix::fs::symlink, path::PathBuf, process::ExitCode,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_audit::{Recording, Timeline};
@@ -73,10 +75,13 @@ impl Branch {
         }
         let world = with_genesis(charter, &genesis)?;
 
+        fs::create_dir_all(&self.out).with_context(|| self.out.display().to_string())?;
         genesis.iter().try_for_each(|state| folder.write_genesis(state, tick).map(drop))?;
-        folder.write_world(&world)?;
         share_keys(&parent_folder, &folder)?;
+        folder.mark_branch(&world)?;
         injects::inherit((&parent, &parent_folder), (&world, &folder))?;
+        // It goes last, so that a branch that was cut short cannot be taken for a whole one.
+        folder.write_world(&world)?;
         self.output.show(&Branched { world: WorldView::new(&world), entities })?;
         Ok(ExitCode::SUCCESS)
     }

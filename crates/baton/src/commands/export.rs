@@ -4,16 +4,12 @@ mod geojson;
 mod parquet;
 mod row;
 
-use std::{
-    fmt,
-    fs::{self, File},
-    path::PathBuf,
-    process::ExitCode,
-};
+use std::{fmt, fs::File, path::PathBuf, process::ExitCode};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use baton_audit::{Timeline, TimelineError, recorded_schedule};
 use baton_protocol::{Kind, Tick, World};
+use baton_setup::{NewFile, Readers};
 use clap::value_parser;
 use row::{Rows, Sink};
 use serde::Serialize;
@@ -74,10 +70,11 @@ impl Export {
                 Some("geojson") => geojson::open,
                 _ => bail!("{name} must end in .parquet or .geojson"),
             };
-        let file = File::create_new(&self.file).with_context(|| name.to_string())?;
-        let exported = open(&world, file).and_then(|sink| self.write(&world, timeline, sink));
-        // On failure, remove the partial file, which would be in the way of the next try.
-        self.output.show(&exported.inspect_err(|_| _ = fs::remove_file(&self.file))?)?;
+        ensure!(!self.file.exists(), "{name} exists already, and is left as it is");
+        let new = NewFile::begin(&self.file, Readers::Anyone)?;
+        let exported = self.write(&world, timeline, open(&world, new.file().try_clone()?)?)?;
+        new.create()?;
+        self.output.show(&exported)?;
         Ok(ExitCode::SUCCESS)
     }
 

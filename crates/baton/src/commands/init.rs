@@ -2,16 +2,17 @@
 
 use std::{
     collections::BTreeMap,
-    fs,
-    path::{Path, PathBuf},
+    fs::{self, File},
+    path::PathBuf,
     process::ExitCode,
     sync::Arc,
 };
 
 use anyhow::{Context, Result, ensure};
 use baton_protocol::{AgencyId, Party, World};
-use baton_setup::{Card, WorldFolder};
+use baton_setup::{Card, UNFINISHED, WorldFolder};
 use clap::value_parser;
+use tempfile::TempDir;
 
 use super::init_disks::init_disk;
 use crate::{
@@ -64,21 +65,28 @@ impl Init {
         let room = self.port.checked_add(servers.saturating_sub(1)).is_some();
         ensure!(room, "there are not {servers} ports from {} on", self.port);
         let folder = new_folder(&self.folder)?;
-
         let owners = Vec::from_iter((0..servers).map(|server| AgencyId(server % agencies)));
         let draft = self.blueprint.draft(&owners, self.population)?;
+
+        // The files are made in a folder of their own, so that a failure deletes nothing else.
+        fs::create_dir_all(&self.folder).with_context(|| self.folder.display().to_string())?;
+        let unfinished = TempDir::with_prefix_in(UNFINISHED, &self.folder)?;
+        let staged = WorldFolder::new(unfinished.path());
         let enrol = |agency: u16| {
             let name = format!("agency-{agency}").parse().expect("a plain name");
             let own = (agency..servers).step_by(agencies.into());
             let addresses = own.map(|server| format!("127.0.0.1:{}", self.port + server));
-            Card::enrol(&folder, name, addresses.map(|text| text.parse().expect("host:port")))
+            Card::enrol(&staged, name, addresses.map(|text| text.parse().expect("host:port")))
         };
         let cards = (0..agencies).map(enrol).collect::<Result<Vec<_>, _>>()?;
-        let mut world = Arc::new(draft.write(&folder, &cards)?);
+        let mut world = Arc::new(draft.write(&staged, &cards)?);
         if !self.load.is_empty() {
-            // The folder was empty. Leave it so, for the next try.
-            world = self.load_into(&world, &folder).inspect_err(|_| empty(&self.folder))?;
+            world = self.load_into(&world, &staged)?;
         }
+        for entry in fs::read_dir(&unfinished)?.collect::<Result<Vec<_>, _>>()? {
+            fs::rename(entry.path(), self.folder.join(entry.file_name()))?;
+        }
+        File::open(&self.folder)?.sync_all()?;
         for server in world.edition().server_ids() {
             init_disk(&OwnServer::in_folder(&world, &folder, server)?, &folder)?;
         }
@@ -98,12 +106,6 @@ impl Init {
             let key = folder.read_key(world, Party::Agency(agency))?;
             loads.put(import(world, agency, &key, &files)?);
         }
-        loads.install(world, folder)
-    }
-}
-
-fn empty(folder: &Path) {
-    for path in folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path()) {
-        _ = fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path));
+        loads.install(loads.make_genesis(world)?, folder)
     }
 }

@@ -32,10 +32,6 @@ struct AgencyView {
 }
 
 impl WorldView {
-    pub fn is_branch(&self) -> bool {
-        self.parent.is_some()
-    }
-
     pub fn new(world: &World) -> Self {
         let mut agencies =
             Vec::from_iter(world.edition().agencies().iter().map(|agency| AgencyView {

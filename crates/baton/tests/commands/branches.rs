@@ -215,6 +215,7 @@ fn a_branch_is_the_way_out_when_a_group_has_lost_its_disks_and_keys() {
     let options = "--world . --card agency-3.card.toml";
     let branch = shell.json(&format!("branch kept new {options}"));
     assert!(branch["parent"]["tick"].as_u64() > Some(closed) && branch["entities"] == 50);
+    shell.ok("check new");
     shell.ok("init-disks new");
     let _up = shell.up("new");
     shell.ok("clock start -w new");

@@ -1,26 +1,22 @@
 //! A schedule on its way from one agency to the next: a line of hex, which survives any mail.
 
-use std::{
-    fs::{self, File},
-    io::Write,
-    path::Path,
-};
+use std::{fs, path::Path};
 
 use anyhow::{Context, Result};
 use baton_protocol::{SignedSchedule, decode, encode};
+use baton_setup::{NewFile, Readers};
 
-fn text(signed: &SignedSchedule) -> String {
-    format!("{}\n", hex::encode(encode(signed)))
+fn written(path: &Path, signed: &SignedSchedule) -> Result<NewFile> {
+    let text = format!("{}\n", hex::encode(encode(signed)));
+    Ok(NewFile::holding(path, Readers::Anyone, text.as_bytes())?)
 }
 
 pub fn create(path: &Path, signed: &SignedSchedule) -> Result<()> {
-    let written =
-        File::create_new(path).and_then(|mut file| file.write_all(text(signed).as_bytes()));
-    written.with_context(|| path.display().to_string())
+    Ok(written(path, signed)?.create()?)
 }
 
 pub fn replace(path: &Path, signed: &SignedSchedule) -> Result<()> {
-    fs::write(path, text(signed)).with_context(|| path.display().to_string())
+    Ok(written(path, signed)?.replace()?)
 }
 
 pub fn read(path: &Path) -> Result<SignedSchedule> {

@@ -1,0 +1,78 @@
+//! Marks of what an agency has itself done: enrolled, signed a load, made a branch or a disk.
+//!
+//! They are kept with its keys. Every other file of its folder may be replaced by one that another
+//! agency has sent, and a disk may be lost.
+
+use std::path::PathBuf;
+
+use baton_protocol::*;
+
+use super::{WorldFolder, files_ending};
+use crate::{
+    Card, FileError, SignedLoad,
+    file::{self, read_if_there},
+    without_entities,
+};
+
+const ENROLLED_SUFFIX: &str = ".enrolled";
+
+impl WorldFolder {
+    pub(crate) fn mark_enrolled(&self, card: &Card) -> Result<(), FileError> {
+        let path = self.keys_folder().join(format!("{}{ENROLLED_SUFFIX}", card.name));
+        file::replace(&path, card.text().as_bytes())
+    }
+
+    /// The cards of the agencies that have enrolled here, as they were made.
+    pub fn enrolled(&self) -> Result<Vec<Card>, FileError> {
+        let keys = self.keys_folder();
+        if !keys.try_exists().map_err(|error| FileError::new(&keys, error))? {
+            return Ok(Vec::new());
+        }
+        files_ending(&keys, ENROLLED_SUFFIX)?.iter().map(|path| Card::read(path)).collect()
+    }
+
+    pub fn mark_load(&self, world: &World, load: &SignedLoad) -> Result<(), FileError> {
+        file::replace(&self.load_mark(world, load.agency()), load.number().to_string().as_bytes())
+    }
+
+    /// The number of the last load that one of our agencies has signed for this world.
+    pub fn last_load(&self, world: &World, agency: AgencyId) -> Result<Option<u64>, FileError> {
+        let path = self.load_mark(world, agency);
+        let number = |bytes: Vec<u8>| str::from_utf8(&bytes).ok()?.parse().ok();
+        let read = |bytes| number(bytes).ok_or_else(|| FileError::new(&path, "is damaged"));
+        read_if_there(&path)?.map(read).transpose()
+    }
+
+    fn load_mark(&self, world: &World, agency: AgencyId) -> PathBuf {
+        let key = self.key_file(world, Party::Agency(agency));
+        key.with_extension(format!("load-signed-for-{:.16}", without_entities(world).id()))
+    }
+
+    pub fn mark_branch(&self, branch: &World) -> Result<(), FileError> {
+        file::replace(&self.branch_mark(branch), &[])
+    }
+
+    pub fn has_made_branch(&self, branch: &World) -> Result<bool, FileError> {
+        Ok(read_if_there(&self.branch_mark(branch))?.is_some())
+    }
+
+    /// It has the whole id, since whoever forges a branch can try many.
+    fn branch_mark(&self, branch: &World) -> PathBuf {
+        self.keys_folder().join(format!("branch-made-{}", branch.id()))
+    }
+
+    pub fn mark_disk(&self, world: &World, server: ServerId) -> Result<(), FileError> {
+        file::replace(&self.disk_mark(world, server), &[])
+    }
+
+    /// The mark's file, if the server has had a disk in this world.
+    pub fn disk_made(&self, world: &World, server: ServerId) -> Result<Option<PathBuf>, FileError> {
+        let path = self.disk_mark(world, server);
+        Ok(read_if_there(&path)?.map(|_| path))
+    }
+
+    fn disk_mark(&self, world: &World, server: ServerId) -> PathBuf {
+        let key = self.key_file(world, Party::Server(server));
+        key.with_extension(format!("disk-made-for-{:.16}", world.id()))
+    }
+}
