@@ -1,4 +1,4 @@
-.PHONY: build web test test-web test-clients test-docs test-planted test-product planted mutants demo bench fuzz outsider
+.PHONY: build web test test-web test-clients test-docs test-planted test-product planted mutants demo bench fuzz outsider witness test-witness
 
 # Two builds, because in one cargo would give `baton` the feature `testing` that the lab asks for.
 build:
@@ -20,7 +20,7 @@ test:
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	cargo clippy --package baton --locked -- -D warnings
 	cargo test --workspace --locked
-	$(MAKE) test-docs test-product test-planted test-web test-clients
+	$(MAKE) test-docs test-product test-planted test-web test-clients test-witness
 
 # The API's documentation has no warnings, and the documents name only files that exist.
 test-docs:
@@ -49,11 +49,23 @@ test-clients:
 	cargo build --locked --package baton
 	cargo build --locked --package baton-lab
 	@if $(MAKE) --no-print-directory .venv/installed; then \
-		.venv/bin/ruff check tests python && .venv/bin/ruff format --check tests python && \
+		.venv/bin/ruff check tests python lab/witness && \
+		.venv/bin/ruff format --check tests python lab/witness && \
 		(cd python && ../.venv/bin/mypy) && \
 		.venv/bin/pytest -q -rs tests; \
 	else \
 		echo "SKIPPED tests/: it needs Python 3.11 or later with venv, and PyPI"; test -z "$$CI"; \
+	fi
+
+# The witness must catch each doctoring of a real record. The record is kept only if it does not.
+test-witness:
+	cargo build --locked --package baton
+	@if python3 -c 'from itertools import pairwise' 2>/dev/null; then \
+		rm -rf target/witness/selftest && \
+		python3 -m lab.witness.selftest --baton target/debug/baton target/witness/selftest && \
+		rm -rf target/witness/selftest; \
+	else \
+		echo "SKIPPED lab/witness/: it needs Python 3.10 or later"; test -z "$$CI"; \
 	fi
 
 .venv/installed: tests/requirements.txt python/pyproject.toml $(wildcard proto/baton/v1/*)
@@ -113,3 +125,11 @@ outsider:
 	cargo build --locked --package baton-lab --package baton-outsider
 	target/debug/outsider run --baton target/debug/baton --seed $(SEED) --duration $(DURATION) \
 		target/outsider/seed-$(SEED)-$$(date +%Y%m%d-%H%M%S)
+
+# The other one, which also plays the clock, amendments and outages. Its splits need root and nft.
+witness: DURATION = 180
+witness:
+	cargo build --locked --package baton
+	cargo build --locked --package baton-lab
+	python3 -m lab.witness --baton target/debug/baton --seed $(SEED) --seconds $(DURATION) \
+		target/witness/seed-$(SEED)-$$(date +%Y%m%d-%H%M%S)

@@ -1,0 +1,53 @@
+"""Checks what operators are told, and how servers bear hindered starts and liars."""
+
+from .check_commands import STANDSTILL_S
+
+
+def check_starts(record, complain):
+    """A server may refuse to start. It may not crash, or delete what it could not read."""
+    for it in record["hindered_start"]:
+        what = f"{it['name']}, started with {it['how']},"
+        if it["code"] not in (None, 1, 2):
+            complain(32, f"{what} ended with {it['code']}", it)
+        if it["lost"]:
+            complain(37, f"{what} deleted {it['lost'][:4]}", it)
+
+
+def check_status(record, complain):
+    for it in record["status"]:
+        if it["code"] == 0 and (away := it["away"]):
+            fault = "{seconds:.1f} s after `{how}` of {name}".format(**away)
+            complain(39, f"`baton status` exits with 0, {fault}", it)
+
+
+def check_custody(record, history, complain):
+    for it in record["custody"]:
+        entity = it["entity"]
+        if it["code"] != 0:
+            complain(57, f"the custody of entity {entity} ended with {it['code']}: {it['error']}")
+            continue
+        until = min(it["until"], history.last)
+        shown = [tuple(owner) for owner in it["owners"] if owner[0] <= until]
+        truth = [owner[:2] for owner in history.owners.get(entity, []) if owner[0] <= until]
+        if shown != truth:
+            wrong = sorted(set(shown) ^ set(truth))[:4]
+            complain(57, f"the custody of entity {entity} differs in (since, region) {wrong}")
+        ends = (it["retired"], history.retired.get(entity))
+        said, true = (tick if tick and tick <= until else None for tick in ends)
+        if said != true:
+            complain(57, f"the custody of entity {entity} ends at tick {said}, and not {true}")
+
+
+def check_lies(record, history, complain):
+    for lie in record["lie"]:
+        for region in history.blocks:
+            if (gap := history.standstill(region, lie["since"], lie["at"])) > STANDSTILL_S:
+                liar = f"{lie['name']} lied ({lie['how']})"
+                complain(61, f"region {region} stood still for {gap:.1f} s while {liar}", lie)
+
+
+def check(record, history, complain):
+    check_starts(record, complain)
+    check_status(record, complain)
+    check_custody(record, history, complain)
+    check_lies(record, history, complain)

@@ -1,0 +1,165 @@
+"""Operations that bring their own fault: hindered starts, operators who are cut off, and liars.
+
+Each waits for the round's disturbance to end, so that it alone decides which servers run.
+"""
+
+import json
+import os
+import subprocess
+import time
+
+from . import disturbances, network
+from .clients import FILTER, GatewayUser
+from .world import SIDE_M
+
+FIRST_SEED = 10_000  # lower seeds keep the plans that they drew before these rounds existed
+LIES = [
+    "silent", "slow", "censor", "equivocate", "duplicate",
+    "erase", "seize", "replay", "forge", "mislead",
+]  # fmt: skip
+# Root reads any file, unless it gives up these two capabilities.
+AS_A_PLAIN_USER = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+
+
+def _a_healthy_group(stage, rng):
+    stage.calm.wait()
+    stage.settle()
+    return stage.groups[rng.choice(stage.world.regions)]
+
+
+def _start_hindered(stage, servers, how, wrapper, unreadable=()):
+    """Starts stopped servers under `wrapper` for a second, and records how each fared."""
+    children = {}
+    for server in servers:
+        with open(server.log, "a") as log:
+            argv = [*wrapper, stage.baton.path]
+            words = server.line.split()
+            children[server] = stage.baton.popen(words, server.party, argv, stdout=log, stderr=log)
+    time.sleep(1)
+    for server, child in children.items():
+        code = child.poll()
+        child.kill()
+        child.wait()
+        lost = [it.name for it in unreadable if it.parent == server.data and not it.exists()]
+        stage.record.add("hindered_start", name=server.name, how=how, code=code, lost=lost)
+
+
+def _kill(stage, servers):
+    for server in servers:
+        stage.record.add("fault", what="kill", name=server.name)
+        server.kill()
+
+
+def _start_again(stage, servers):
+    for server in servers:
+        server.start()
+    stage.eventually(31, "healthy world after a hindered start", stage.is_well)
+
+
+def start_with_few_files(stage, rng):
+    """A whole group starts under limits on open files, so no mate can make up for a loss."""
+    group = _a_healthy_group(stage, rng)
+    _kill(stage, group)
+    for limit in sorted(rng.sample(range(8, 28), 4)):
+        _start_hindered(stage, group, f"{limit} open files", ["prlimit", f"--nofile={limit}"])
+    _start_again(stage, group)
+
+
+def start_with_unreadable_files(stage, rng):
+    """A whole group may not read its checkpoints, and then some other files."""
+    group = _a_healthy_group(stage, rng)
+    _kill(stage, group)
+    for is_chosen in (lambda it: "checkpoint" in it.name, lambda _: rng.random() < 0.3):
+        files = [it for server in group for it in sorted(server.data.iterdir()) if is_chosen(it)]
+        modes = {it: it.stat().st_mode for it in files}
+        for file in files:
+            file.chmod(0)
+        wrapper = AS_A_PLAIN_USER if os.geteuid() == 0 else []
+        _start_hindered(stage, group, f"{len(files)} unreadable files", wrapper, files)
+        for file in (it for it in files if it.exists()):
+            file.chmod(modes[file])
+    _start_again(stage, group)
+
+
+def pause_across_a_split(stage, rng):
+    """A quorum serves both gateways, while the operators pause the world beyond a split.
+
+    Once the split has healed, a read of "now" must see what that quorum acknowledged.
+    """
+    world = stage.world
+    group = _a_healthy_group(stage, rng)
+    quorum = rng.sample(group, 2 * world.shape.f + 1)
+    row, column = divmod(list(stage.groups.values()).index(group), world.shape.columns)
+    centre = {"x_m": (column + 0.5) * SIDE_M, "y_m": (row + 0.5) * SIDE_M}
+    # The load's users soon all wait for regions beyond the split, so the round brings its own.
+    user = GatewayUser(stage, rng, f"cut-off-user#{stage.record.now()}", world.gateways[0])
+    disturbances.cut_off(stage, quorum, [it.party for it in world.gateways])
+    stage.change_clock("pause --timeout 3", world.command_line_party)
+    time.sleep(1)
+    user.send(("spawn", None, {"kind": "person", "at": centre}))
+    disturbances.heal(stage)
+    for _ in range(4):
+        time.sleep(2)
+        user.read(f"snapshot?{FILTER}")
+
+
+def status_without_a_server(stage, rng):
+    """One server is killed, frozen or cut off from its mates, so it is not safe to stop another."""
+    for how in ("kill", "freeze", "cut off"):
+        server = rng.choice(_a_healthy_group(stage, rng))
+        stage.record.add("fault", what=how, name=server.name)
+        if how == "cut off":
+            disturbances.cut_off(stage, [server])
+        else:
+            getattr(server, how)()
+        since = stage.record.now()
+        for wait in (1, 3):
+            time.sleep(wait)
+            away_s = stage.record.now() - since
+            stage.status({"name": server.name, "how": how, "seconds": away_s})
+        network.cut([])
+        server.revive()
+
+
+def lie(stage, rng):
+    """For some seconds, the lab's tampered server takes an honest one's key, disk and address."""
+    server, how = rng.choice(_a_healthy_group(stage, rng)), rng.choice(LIES)
+    stage.operate("amend status")  # fetches the amendments into the folder that the liar reads
+    disk = stage.world.folder / f"operator/data/server-{server.number}"
+    disk.parent.mkdir(exist_ok=True)
+    disk.symlink_to(server.data)
+    _kill(stage, [server])
+    stage.excused.add(server.number)
+    words = ["drill-server", "operator", "--server", server.number, "--runner", os.getpid()]
+    words += ["--listen", f"127.0.0.1:{server.port}"]
+    program, since = [stage.baton.path.with_name("baton-lab")], stage.record.now()
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with open(server.log, "a") as log:
+        liar = stage.baton.popen(words, server.party, program, stderr=log, **pipes)
+    print(json.dumps(_orders(server, how)), file=liar.stdin, flush=True)
+    time.sleep(10)
+    code = liar.poll()
+    liar.kill()
+    acts = sum(json.loads(it)["count"] for it in liar.communicate()[0].splitlines())
+    disk.unlink()
+    if code is not None:
+        raise RuntimeError(f"the liar ended with {code}: see {server.log}")
+    stage.record.add("lie", name=server.name, how=how, since=since, acts=acts)
+    server.start()
+
+
+def _orders(server, how):
+    """In the form of `Orders`, in lab/drill/src/faults/orders.rs."""
+    instant, late = {"secs": 0, "nanos": 0}, {"secs": 0, "nanos": 120_000_000}
+    order = {"fault": 0, "how": how, "delay": late, "accomplices": [server.number]}
+    return {
+        "delay": instant, "jitter": instant, "deaf_to": [], "skew_us": 0,
+        "may_lose_power": False, "may_tamper": True, "lies": [order],
+    }  # fmt: skip
+
+
+WEIGHTS = {
+    start_with_few_files: 3, start_with_unreadable_files: 3, pause_across_a_split: 3,
+    status_without_a_server: 2, lie: 5,
+}  # fmt: skip
+NEED_ISOLATION = {pause_across_a_split, status_without_a_server}

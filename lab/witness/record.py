@@ -1,0 +1,42 @@
+"""The record of a run: one JSON object on each line, each with its `kind` and the time `at`."""
+
+import json
+import threading
+import time
+from collections import Counter, defaultdict
+
+
+class Recorder:
+    def __init__(self, path):
+        self._file = path.open("w", buffering=1)
+        self.counts = Counter()  # of the entries, by kind
+        self._lock = threading.Lock()
+        self._began = time.monotonic()
+
+    def now(self):
+        """Seconds since the run began. All times in the record are from this one clock."""
+        return round(time.monotonic() - self._began, 4)
+
+    def add(self, kind, **fields):
+        line = json.dumps({"kind": kind, "at": self.now(), **fields})
+        with self._lock:
+            self.counts[kind] += 1
+            self._file.write(line + "\n")
+
+    def note(self, text):
+        """Something that was done to the world, for whoever reads the record."""
+        self.add("note", text=text, utc=time.strftime("%H:%M:%S", time.gmtime()))
+
+    def complain(self, promise, text):
+        """A promise that was seen to break during the run."""
+        self.add("complaint", promise=promise, text=text)
+
+
+def read(path):
+    """The entries of a record, by kind, each in the order in which they were added."""
+    record = defaultdict(list)
+    with open(path) as lines:
+        for line in lines:
+            entry = json.loads(line)
+            record[entry["kind"]].append(entry)
+    return record

@@ -1,0 +1,156 @@
+"""What the faults and the load share: the world, the record, and what the subscribers have seen."""
+
+import threading
+import time
+
+from . import clients
+from .processes import Process
+from .world import OUTAGE_S
+
+SLOW_S = 20  # "within seconds", with room for a busy machine
+STUCK_S = 60
+
+
+class Stuck(Exception):
+    """The world did not recover, so the run cannot go on."""
+
+
+class Stage:
+    def __init__(self, world, record):
+        self.world, self.baton, self.record = world, world.baton, record
+        self.load_ends, self.calm = threading.Event(), threading.Event()
+        self.calm.set()
+        self.ticks = dict.fromkeys(world.regions, 0)
+        self.moved_at, self.longest_standstill = record.now(), 0.0
+        self.schedule_told = 0
+        self.groups = {}  # each region's servers, when the world was last healthy
+        self.loaded, self.loaded_by = [], {}
+        self.excused = set()  # servers that were trusted after losing their votes
+        self.keeps_a_quorum = True  # in this round
+        watching = world.client_of(world.agencies[0])
+        self.recorders = [
+            Process(self.baton, it, f"record {it} {watching}")
+            for it in ("recording", "second-recording")
+        ]
+        self.player = Process(
+            self.baton, "player", f"inject events.csv {self.director('first')}", may_end=True
+        )
+
+    def director(self, folder):
+        return f"--world {folder} --key operator/keys/{self.world.agencies[3]}.key"
+
+    def on_tick(self, region, tick):
+        if tick > max(self.ticks.values()):
+            now = self.record.now()
+            self.longest_standstill, self.moved_at = (
+                max(self.longest_standstill, now - self.moved_at),
+                now,
+            )
+        self.ticks[region] = tick
+
+    def common_tick(self):
+        return min(self.ticks.values())
+
+    def operate(self, line, party=None):
+        """A command by the operators, who hold every agency's key. Only a `party` is cut off."""
+        return self.baton.run(f"{line} --world operator --json", party)
+
+    def status(self, away=None):
+        """`away` tells of a server that cannot vote for as long as this takes."""
+        ran = self.operate("status --timeout 2")
+        self.record.add("status", code=ran.code, away=away)
+        return ran
+
+    def change_clock(self, line, party=None):
+        """Gives the new clock if the operators were told that the change is in force."""
+        if line.startswith(("pause", "step")):
+            self.record.add("clock", runs=False)
+        ran = self.operate(f"clock {line}", party)
+        self.record.note(f"clock {line}: {ran.value if ran.ok else ran.error}")
+        if not ran.ok:
+            return None
+        self.schedule_told = max(self.schedule_told, ran.value["schedule"])
+        if ran.value["state"] == "running":
+            self.record.add("clock", runs=True)
+        return ran.value
+
+    def eventually(self, promise, what, attempt, in_a_pause=False):
+        """Gives the first true result of `attempt`. Only the time after the disturbance has ended
+        counts.
+        """
+        since = time.monotonic()
+        while not (result := attempt()):
+            if not self.calm.is_set() or self.set_the_clock_going(despite_a_pause=not in_a_pause):
+                since = time.monotonic()
+            elif time.monotonic() - since > STUCK_S:
+                pages = {it.name: it.page("healthz").strip() for it in self.world.servers}
+                self.record.add("stuck", status=self.status().value, health=pages)
+                self.record.complain(promise, f"no {what} {STUCK_S} s after the faults ended")
+                raise Stuck
+            time.sleep(0.3)
+        if time.monotonic() - since > SLOW_S:
+            self.record.complain(
+                30, f"{what} took {time.monotonic() - since:.0f} s after the faults ended"
+            )
+        return result
+
+    def set_the_clock_going(self, despite_a_pause):
+        """If an outage or a pause has stopped the world, the operators let it go on."""
+        state = self.record.now() - self.moved_at > 1 and self.operate(
+            "clock --timeout 2"
+        ).value.get("state")
+        if state == "paused" and despite_a_pause:
+            return self.change_clock("resume")
+        if state == "interrupted":
+            standstill = max(self.longest_standstill, self.record.now() - self.moved_at)
+            if standstill < OUTAGE_S - 2:
+                self.record.complain(
+                    45, f"the world is interrupted, but stood still for only {standstill:.1f} s"
+                )
+            return self.change_clock("resume" if self.common_tick() % 3 else "catch-up")
+
+    def is_well(self):
+        for process in self.world.servers + self.world.gateways + self.recorders:
+            process.start()  # one that ended by itself is in the record by now
+        ran = self.status()
+        clock = ran.value.get("clock") or {}
+        if not ran.ok or clock["state"] != "running" or clock["last_tick"] is not None:
+            return False
+        behind = ran.value["tick_due"] - self.common_tick()
+        return (
+            behind < 20 * clock["speed"]
+            and all(it.is_healthy() for it in self.world.servers)
+            and ran.value
+        )
+
+    def settle(self):
+        """Waits until every server votes and every region is on time."""
+        status = self.eventually(30, "healthy world", self.is_well)
+        self.longest_standstill, by_number = 0.0, {it.number: it for it in self.world.servers}
+        self.groups = {
+            it["region"]: [by_number[seat["server"]] for seat in it["replicas"]]
+            for it in status["regions"]
+        }
+        if status["clock"]["schedule"] < self.schedule_told:
+            self.record.complain(
+                42, f"schedule {self.schedule_told} was in force, and now {status['clock']} is"
+            )
+        for evidence in status["evidence"]:
+            culprits = {it["server"] for it in evidence["culprits"]}
+            if not culprits or not culprits <= self.excused:
+                self.record.complain(38, f"evidence against honest servers: {evidence}")
+                self.excused |= culprits
+
+    def read_again(self, region, ticks_ago):
+        """A new subscriber asks for ticks that are well within `keep_ticks`."""
+        last = self.common_tick()
+        first = max(1, last - ticks_ago)
+        reader = f"reader#{self.record.now()}"
+        code, error = clients.subscribe(
+            self, region, reader, first, f"--ticks {min(100, last - first + 1)} --timeout 10"
+        )[1]()
+        if code:
+            self.record.complain(
+                27,
+                f"at tick {last}, region {region} cannot be read from tick {first}: {error[-200:]}",
+            )

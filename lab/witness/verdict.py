@@ -1,0 +1,106 @@
+"""Checks a whole record, and says which promises broke. The numbers are those of
+docs/promise-list.md.
+"""
+
+from collections import Counter, defaultdict
+
+from . import check_commands, check_operating, check_reads
+from .history import History
+
+
+def judge(record):
+    """The complaints, as {promise: [(seconds into the run or None, text)]}."""
+    complaints = defaultdict(list)
+
+    def complain(promise, text, entry=None):
+        complaints[promise].append(((entry or {}).get("at"), text))
+
+    for it in record["complaint"]:
+        complain(it["promise"], it["text"], it)
+    _check_exits(record, complain)
+    if record["genesis"]:
+        history = History(record, complain)
+        _check_end(record, history, complain)
+        check_commands.check(record, history, complain)
+        check_reads.check(record, history, complain)
+        check_operating.check(record, history, complain)
+    return complaints
+
+
+def _check_exits(record, complain):
+    for it in record["exit"]:
+        if it["code"] == 2 and any(
+            may["name"] == it["name"] and 0 < it["at"] - may["at"] < 5
+            for may in record["may_refuse"]
+        ):
+            continue
+        promise = 31 if it["name"].startswith("server") else 55 if "recording" in it["name"] else 32
+        complain(promise, f"{it['name']} ended by itself with {it['code']}: {it['last']}", it)
+
+
+def _check_end(record, history, complain):
+    for audit in record["audit"]:
+        if audit["code"] != 0:
+            complain(
+                56,
+                f"the audit of `{audit['name']}` ended with {audit['code']}: "
+                f"{audit['report'].get('violations') or audit['error']}",
+            )
+        elif record["calm"] and audit["report"]["ticks_checked"] < record["calm"][0]["tick"]:
+            complain(
+                55,
+                f"`{audit['name']}` has only {audit['report']['ticks_checked']} of "
+                f"{history.last} ticks",
+            )
+    for calm in record["calm"]:
+        for release in history.releases.values():
+            if release["released"] < calm["tick"] < history.last and not release["settled"]:
+                complain(8, f"a release is still open at the end: {release}")
+        for entity in (it["id"] for it in record["genesis"][0]["entities"]):
+            if history.last > calm["tick"] + 40 and history.owners[entity][-1][0] < calm["tick"]:
+                complain(
+                    8,
+                    f"entity {entity} patrols over a border, and has not crossed since tick "
+                    f"{history.owners[entity][-1][0]}",
+                )
+
+
+def summary(record):
+    outcomes = Counter(it["outcome"] for it in record["command"])
+    handoffs = sum(
+        event["event"] == "arrived"
+        for it in record["tick"]
+        if it["reader"] == "subscriber"
+        for event in it["events"]
+    )
+    return (
+        f"{len(record['round'])} rounds, {len(record['fault'])} faults, "
+        f"{len(record['amendment'])} amendments, "
+        f"{sum(it['acts'] for it in record['lie'])} lies; "
+        f"{outcomes['applied']} commands applied, {outcomes['failed']} failed and "
+        f"{outcomes['unknown']} unknown; "
+        f"{sum('code' not in it for it in record['read'])} reads, {len(record['update'])} "
+        f"updates of watches, {handoffs} handoffs"
+    )
+
+
+def report(record):
+    """Prints the verdict, and gives the exit status."""
+    complaints = judge(record)
+    print(summary(record))
+    for promise, found in sorted(complaints.items()):
+        print(f"BROKEN: promise {promise}, {len(found)} times")
+        shown = Counter()
+        for at, text in found:
+            rounds = [it for it in record["round"] if at is not None and it["at"] <= at]
+            when = (
+                "round {number} ({operation}, with {disturbance})".format(**rounds[-1])
+                if rounds
+                else ""
+            )
+            shown[when] += 1
+            if shown[when] <= 2:
+                print(f"  {at:.1f} s, {when}: {text}" if when else f"  {text}")
+    if not complaints:
+        print("every promise that was checked held")
+    return 1 if complaints else 0
