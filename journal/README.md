@@ -81,6 +81,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [model-checking](model-checking.md): the rules of the handoff, of rejoining, of proposing ahead and of changing a seat are searched exhaustively at a small size.
 - [fuzzing](fuzzing.md): fuzzers repair hashes and signatures after each mutation, so that inputs reach the code behind them.
 - [outsider](outsider.md): a second checker was written from the documents and public interfaces alone.
+- [outside-runs](outside-runs.md): every run of the witness and the outsider, with its commit, seed and result.
 - [bugs](bugs.md): how each bug was found, its cause and its test.
 
 ## Measurements

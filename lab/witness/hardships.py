@@ -21,9 +21,13 @@ LIES = [
 AS_A_PLAIN_USER = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
 
 
-def _a_healthy_group(stage, rng):
+def _await_health(stage):
     stage.calm.wait()
     stage.settle()
+
+
+def _a_healthy_group(stage, rng):
+    _await_health(stage)
     return stage.groups[rng.choice(stage.world.regions)]
 
 
@@ -123,8 +127,10 @@ def status_without_a_server(stage, rng):
 
 def lie(stage, rng):
     """For some seconds, the lab's tampered server takes an honest one's key, disk and address."""
-    server, how = rng.choice(_a_healthy_group(stage, rng)), rng.choice(LIES)
-    stage.operate("amend status")  # fetches the amendments into the folder that the liar reads
+    _await_health(stage)
+    # The tampered server can only be one that the first world file lists.
+    founders = [it for it in stage.world.servers if it.number < stage.world.shape.servers]
+    server, how = rng.choice(founders), rng.choice(LIES)
     disk = stage.world.folder / f"operator/data/server-{server.number}"
     disk.parent.mkdir(exist_ok=True)
     disk.symlink_to(server.data)

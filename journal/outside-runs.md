@@ -1,0 +1,21 @@
+# Runs of the outside checkers
+
+Every run of the [witness](../lab/witness/README.md) and the [outsider](../lab/outsider/README.md) is logged here, the failed ones too.
+The commit is that of the `baton` under test. Promises are numbered as in [the list](../docs/promise-list.md). Add new runs at the end.
+
+| commit | checker | seed | options | result |
+| --- | --- | --- | --- | --- |
+| 43e4b50 | witness | 8101 | `--seconds 180` | held, 13 rounds |
+| 43e4b50 | witness | 8102 | `--seconds 180` | held, 15 rounds |
+| 43e4b50 | witness | 8103 | `--seconds 180` | held, 19 rounds |
+| 43e4b50 | witness | 8104 | `--seconds 180` | held, 11 rounds |
+| 43e4b50 | outsider | 8105 | `--duration 60` | held |
+| 43e4b50 | witness | 10000 | `--seconds 50 --only pause_across_a_split --only status_without_a_server --only nothing` | **broke 39** (O9), twice: `baton status` exits with 0 a second after a server was cut off from its mates. The round with the pause did not yet send a command of its own, so it missed O5 |
+| 43e4b50 | witness | 10001 | `--seconds 50 --only start_with_few_files --only start_with_unreadable_files --only nothing` | held, 6 rounds |
+| 43e4b50 | witness | 10002 | `--seconds 50 --only lie --only nothing` | held, 4 rounds |
+| 43e4b50 | witness | 10003 | `--seconds 150` | held, 11 rounds |
+| 43e4b50 | witness | 10005 | `--seconds 30 --only pause_across_a_split --only nothing` | **broke 22** (O5), 47 times: "now" is tick 120, after an acknowledgement of tick 141. Other reads timed out until the resume (G22), which no check names yet |
+| 43e4b50 | witness | 10008 | `--seconds 150` | held, 9 rounds |
+| 43e4b50 | witness | 10004 | `--seconds 150` | **no verdict**: in round 12 the witness made a newcomer the liar, which the tampered server cannot play. Liars are now servers of the first world file |
+| 43e4b50 | witness | 10004 | `--seconds 150`, with that mended | held, 13 rounds |
+| 43e4b50 | witness | 10007 | `--seconds 100 --only lie --only replace_a_server --only change_an_address --only move_a_seat --only nothing` | held, 8 rounds |
