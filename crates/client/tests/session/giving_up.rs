@@ -1,0 +1,52 @@
+//! A command that is given up is said to have failed only when it can never take effect.
+
+use baton_client::*;
+use baton_protocol::*;
+
+use crate::fake::*;
+
+const TRUCK: EntityId = EntityId(0);
+
+fn rename(bench: &mut Bench) -> CommandId {
+    let order = Order::Entity(TRUCK, Action::Set(b"new"[..].into()));
+    bench.ask(|session, now| session.send(now, US, order)).unwrap().id
+}
+
+fn failures(bench: &Bench) -> Vec<(CommandId, Error)> {
+    let failure = |update: &Update| match &update.news {
+        News::Unsent(id, error) => Some((*id, error.clone())),
+        _ => None,
+    };
+    bench.updates.iter().filter_map(failure).collect()
+}
+
+#[test]
+fn commands_for_an_entity_whose_retirement_is_forgotten_fail_once_they_are_given_up() {
+    let mut bench = Bench::new(row(2, vec![vehicle(50, 0, Plan::Stop)], |_| {}));
+    bench.ask(|session, now| session.send(now, US, Order::Entity(TRUCK, Action::Retire))).unwrap();
+    bench.run_ticks(u64::from(COMMAND_LIFETIME_TICKS_MAX) + 100);
+    let ids = [rename(&mut bench), rename(&mut bench)];
+    bench.run_ticks(20);
+    assert_eq!(bench.ask(|session, _| session.sought(ids[1])), Some(TRUCK));
+
+    bench.ask(|session, now| session.give_up_on(now, TRUCK));
+    bench.run_ticks(u64::from(COMMANDS_LIFETIME_TICKS) + 20);
+    let mut failures = failures(&bench);
+    failures.sort_by_key(|(id, _)| *id);
+    assert_eq!(failures, ids.map(|id| (id, Error::NotFound(TRUCK))));
+    assert_eq!(bench.ask(|session, _| session.unresolved()), 0);
+}
+
+#[test]
+fn a_command_that_is_given_up_after_a_copy_was_applied_unseen_is_told_as_applied() {
+    let mut bench = Bench::new(row(2, vec![vehicle(50, 0, Plan::Stop)], |_| {}));
+    bench.group(WEST).is_hidden = true;
+    let id = rename(&mut bench);
+    bench.run_ticks(20);
+    bench.ask(|session, now| session.give_up_on(now, TRUCK));
+    bench.run_ticks(2 * u64::from(COMMANDS_LIFETIME_TICKS));
+    bench.group(WEST).is_hidden = false;
+    bench.run_ticks(100);
+    let told = Vec::from_iter(bench.answers().map(|answer| (answer.id, answer.result)));
+    assert_eq!((told, failures(&bench)), (vec![(id, Ok(Some(TRUCK)))], vec![]));
+}
