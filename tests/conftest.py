@@ -164,6 +164,17 @@ class World:
         command = [BATON, *map(str, arguments)]
         return subprocess.check_output(command, cwd=self.folder, text=True)
 
+    def go_on_as_a_branch(self, *options: object) -> None:
+        """Stops the servers, and starts those of a branch from the end of the recording `kept`."""
+        for server in self.servers.values():
+            server.kill()
+        self.run("branch", "kept", "again", "--world", ".", *options)
+        self.folder /= "again"
+        self.cleanup.callback(shutil.rmtree, self.folder / "data", ignore_errors=True)
+        self.run("init-disks")
+        self.start_servers()
+        self.run("clock", "start")
+
     def serve(self, key: Path) -> Process:
         log = self.folder.parent / f"{key.stem}.log"
         server = Process(log, "serve", "--world", self.folder, "--key", key)

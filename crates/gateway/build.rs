@@ -14,6 +14,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let descriptors = compiler.file_descriptor_set();
     let mut builder = tonic_prost_build::configure()
         .build_client(false)
+        .extern_path(".baton.v1.Commands", "crate::api::Commands")
         .type_attribute(".", "#[derive(serde::Serialize, serde::Deserialize)]")
         .message_attribute(".", "#[serde(default, deny_unknown_fields)]")
         .enum_attribute(".", "#[serde(rename_all = \"snake_case\")]")

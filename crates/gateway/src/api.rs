@@ -7,6 +7,13 @@ mod words;
 
 tonic::include_proto!("baton.v1");
 
+/// `Commands` of `proto/`, with each command still encoded. `batch.rs` says why.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Commands {
+    #[prost(bytes = "bytes", repeated, tag = "1")]
+    pub commands: Vec<prost::bytes::Bytes>,
+}
+
 /// For reflection.
 pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
 

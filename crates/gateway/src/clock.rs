@@ -71,7 +71,10 @@ impl Gateway {
             error => error.into(),
         })?;
         tracing::info!(?change, "the clock was changed");
-        self.time(api::GetTimeRequest::default()).await
+        // Any other code would tell the caller that it is safe to ask again.
+        self.time(api::GetTimeRequest::default()).await.map_err(|error| {
+            Code::Unknown.because(format!("the clock was changed, but cannot be read: {error}"))
+        })
     }
 }
 

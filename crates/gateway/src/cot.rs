@@ -12,11 +12,11 @@ use futures_util::{Stream, StreamExt, stream};
 use quick_xml::escape::escape;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt},
-    net::TcpListener,
+    sync::Semaphore,
 };
 use tokio_rustls::TlsAcceptor;
 
-use crate::{Gateway, api, error::Result, filter::Filter, params::Params};
+use crate::{Gateway, api, door::Door, error::Result, filter::Filter, params::Params};
 
 const ROUND: Duration = Duration::from_secs(2);
 const STALE_US: i64 = 10_000_000;
@@ -25,6 +25,8 @@ const LIMIT_DEFAULT: u32 = 2_000;
 const LIMIT_MAX: u32 = 20_000;
 /// A client that takes this long over a handshake or a round is dropped.
 const CLIENT_TIME: Duration = Duration::from_secs(30);
+/// The most clients at once where they need no certificate, and so may be anyone.
+const UNCERTIFIED_MAX: usize = 64;
 
 pub const PROLOGUE: &str = r#"<?xml version="1.0" encoding="UTF-8" standalone="yes"?>"#;
 
@@ -103,20 +105,25 @@ fn event(world: &World, schedule: &Schedule, entity: &api::Entity, now: Time) ->
     )
 }
 
-pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, feed: Feed) {
-    while let Some(accepted) = feed.gateway.stopping.run_until_cancelled(listener.accept()).await {
-        let Ok((socket, peer)) = accepted else {
-            // Out of file descriptors, most likely.
-            tokio::time::sleep(ROUND).await;
-            continue;
-        };
-        let (tls, feed) = (tls.clone(), feed.clone());
-        let serve = async move {
-            match tls {
-                Some(tls) => stream_to(in_time(tls.accept(socket)).await?, feed).await,
-                None => stream_to(socket, feed).await,
+pub async fn serve(mut door: Door, tls: Option<TlsAcceptor>, feed: Feed) {
+    let uncertified = Arc::new(Semaphore::new(UNCERTIFIED_MAX));
+    while let Some(visit) = feed.gateway.stopping.run_until_cancelled(door.next()).await {
+        let (peer, tls, feed) = (visit.peer, tls.clone(), feed.clone());
+        let uncertified = uncertified.clone();
+        let serve = visit.serve(async move |socket, badge| match tls {
+            Some(tls) => {
+                let certified = in_time(tls.accept(socket)).await?;
+                badge.show();
+                stream_to(certified, feed).await
             }
-        };
+            None => {
+                let crowded =
+                    |_| io::Error::other(format!("{UNCERTIFIED_MAX} are reading already"));
+                let _place = uncertified.try_acquire().map_err(crowded)?;
+                badge.show();
+                stream_to(socket, feed).await
+            }
+        });
         tokio::spawn(async move {
             let ended = serve.await;
             tracing::info!(%peer, ?ended, "a Cursor-on-Target client has gone");

@@ -88,6 +88,11 @@ impl Error {
         self.code.because(format!("{field}.{self}"))
     }
 
+    /// The status that ends a stream, of which earlier parts may have had their effect.
+    pub fn in_mid_stream(self) -> tonic::Status {
+        tonic::Status::new(self.code.forms().2, self.message)
+    }
+
     pub fn json(&self) -> serde_json::Value {
         json!({"error": {"code": self.code.word(), "message": self.message}})
     }
@@ -133,9 +138,14 @@ impl From<Rejection> for Error {
     }
 }
 
+/// The status of a whole call. gRPC itself gives the same statuses when a connection breaks, so the
+/// code goes with it. That tells the caller that this is the gateway's own word on what happened.
 impl From<Error> for tonic::Status {
     fn from(error: Error) -> Self {
-        Self::new(error.code.forms().2, error.message)
+        let code = tonic::metadata::MetadataValue::from_static(error.code.word());
+        let mut status = error.in_mid_stream();
+        status.metadata_mut().insert("baton-code", code);
+        status
     }
 }
 

@@ -15,30 +15,55 @@ use tokio::{
     time::timeout,
 };
 
-use crate::error::{Code, Result};
+use crate::error::{Code, Error, Result};
 
-/// The most large reads at once, since each may hold a copy of much of the world. Others wait for a
-/// permit.
-const READS_MAX: usize = 8;
 /// A reader that takes nothing for this long is cut off, so that it cannot keep its permit.
 const READER_TIME: Duration = Duration::from_secs(30);
 
-pub struct ReadPermits(Arc<Semaphore>);
+/// So much of something, to be shared among the requests in hand.
+pub struct Permits {
+    free: Arc<Semaphore>,
+    all: usize,
+    /// What they are counted in, for the error.
+    unit: &'static str,
+}
 
 /// The right to read the world, for a snapshot, a search or an export.
 pub struct ReadPermit {
     _permit: OwnedSemaphorePermit,
 }
 
+impl Permits {
+    pub fn new(all: usize, unit: &'static str) -> Self {
+        Self { free: Arc::new(Semaphore::new(all)), all, unit }
+    }
+
+    pub fn take_now(&self) -> Result<OwnedSemaphorePermit> {
+        self.free.clone().try_acquire_owned().map_err(|_| self.exhausted())
+    }
+
+    pub async fn take(&self, count: usize, wait: Duration) -> Result<OwnedSemaphorePermit> {
+        let permit = timeout(wait, self.free.clone().acquire_many_owned(count as u32));
+        permit.await.ok().and_then(Result::ok).ok_or_else(|| self.exhausted())
+    }
+
+    fn exhausted(&self) -> Error {
+        Code::Exhausted.because(format!("{} {} are in hand: try again later", self.all, self.unit))
+    }
+}
+
+pub struct ReadPermits(Permits);
+
 impl ReadPermits {
+    /// Each large read may hold a copy of much of the world. Others wait for a permit.
+    const AT_ONCE: usize = 8;
+
     pub fn new() -> Self {
-        Self(Arc::new(Semaphore::new(READS_MAX)))
+        Self(Permits::new(Self::AT_ONCE, "snapshots or searches"))
     }
 
     pub async fn take(&self, wait: Duration) -> Result<ReadPermit> {
-        let permit = timeout(wait, self.0.clone().acquire_owned()).await.ok().and_then(Result::ok);
-        let busy = || format!("{READS_MAX} snapshots or searches are in hand: try again later");
-        permit.map(|_permit| ReadPermit { _permit }).ok_or_else(|| Code::Exhausted.because(busy()))
+        Ok(ReadPermit { _permit: self.0.take(1, wait).await? })
     }
 }
 

@@ -4,11 +4,12 @@ from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from typing import Literal
 
-from .errors import InvalidError, plainly
-from .tokens import Metadata
+import grpc
+
+from .errors import InvalidError, OutcomeUnknownError, from_call, is_gateways_word, plainly
+from .line import Line
 from .v1 import clock_pb2 as wire
-from .v1.gateway_pb2 import GetTimeRequest
-from .v1.gateway_pb2_grpc import GatewayStub
+from .v1.gateway_pb2 import GetTimeRequest, GetWorldRequest
 
 Phase = Literal["not_started", "running", "paused", "interrupted"]
 PHASES: dict[int, Phase] = {
@@ -42,13 +43,14 @@ class Clock:
     Each takes effect in two seconds, and returns then. With `at`, it returns once it is agreed.
     """
 
-    def __init__(self, stub: GatewayStub, auth: Metadata, address: str) -> None:
-        self._stub, self._auth, self._address = stub, auth, address
+    def __init__(self, line: Line) -> None:
+        self._line = line
 
     def time(self, tick: int | None = None) -> Time:
         """Now, or when that tick was due."""
-        with plainly(self._address):
-            return _decode(self._stub.GetTime(GetTimeRequest(tick=tick), metadata=self._auth))
+        line, request = self._line, GetTimeRequest(tick=tick)
+        with plainly(line.address):
+            return _decode(line.call(lambda auth: line.stub.GetTime(request, metadata=auth)))
 
     def start(self, *, speed: float | None = None, at: datetime | None = None) -> Time:
         return self._change(wire.ClockChange(change=wire.CHANGE_START, speed=speed), at)
@@ -79,8 +81,19 @@ class Clock:
             if at.tzinfo is None or at < EPOCH:
                 raise InvalidError("at: give a time to come, with its time zone")
             change.at_unix_ms = (at - EPOCH) // MILLISECOND
-        with plainly(self._address):
-            return _decode(self._stub.ChangeClock(change, metadata=self._auth))
+        line = self._line
+        # Asked first, so that a gateway which was never reached is not taken for one that died.
+        with plainly(line.address):
+            line.call(lambda auth: line.stub.GetWorld(GetWorldRequest(), metadata=auth))
+        try:
+            return _decode(line.call(lambda auth: line.stub.ChangeClock(change, metadata=auth)))
+        except grpc.RpcError as error:
+            if is_gateways_word(error):
+                raise from_call(error, line.address) from None
+            raise OutcomeUnknownError(
+                f"the gateway at {line.address} gave no answer, so the clock may have changed, "
+                f"or may yet: {error.details()}"
+            ) from None
 
 
 def _decode(time: wire.Time) -> Time:

@@ -2,8 +2,11 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from typing import cast
 
 import grpc
+
+Metadata = tuple[tuple[str, str], ...]
 
 
 class BatonError(Exception):
@@ -35,7 +38,7 @@ class UnavailableError(BatonError, ConnectionError):
 
 
 class OutcomeUnknownError(BatonError):
-    """A command has no answer. It may have taken effect, or may yet: do not just send it again."""
+    """A command or a change of the clock may have taken effect, or may yet: do not repeat it."""
 
 
 _Status = grpc.StatusCode
@@ -56,6 +59,16 @@ _KINDS: dict[type[BatonError], tuple[str | grpc.StatusCode, ...]] = {
 
 def error_for(code: str | grpc.StatusCode, message: str) -> BatonError:
     return next((kind for kind, codes in _KINDS.items() if code in codes), BatonError)(message)
+
+
+def said_with(error: grpc.RpcError, key: str) -> str | None:
+    """What the gateway has put in an error's metadata."""
+    return dict(cast(Metadata, error.trailing_metadata() or ())).get(key)
+
+
+def is_gateways_word(error: grpc.RpcError) -> bool:
+    """Whether the gateway failed the whole call. If not, it may have done what it was asked."""
+    return said_with(error, "baton-code") is not None
 
 
 def from_call(error: grpc.RpcError, address: str) -> BatonError:

@@ -2,6 +2,7 @@
 
 import ipaddress
 import os
+import sys
 from pathlib import Path
 from typing import Literal, get_args
 
@@ -10,7 +11,8 @@ from .errors import ForbiddenError, InvalidError
 Role = Literal["view", "command", "control"]
 """What a token allows. Each includes those before it."""
 
-Metadata = tuple[tuple[str, str], ...]
+# A socket's state, as Linux lists it.
+LISTENING = "0A"
 
 
 def loopback_address(target: str) -> str | None:
@@ -25,6 +27,29 @@ def loopback_address(target: str) -> str | None:
     except ValueError:
         return None
     return f"{host}:{port}" if is_loopback else None
+
+
+def is_another_users_port(local: str) -> bool:
+    """Whether a user other than this one or root listens there. Only Linux tells."""
+    host, _, port = local.rpartition(":")
+    ours = ipaddress.ip_address(host.strip("[]"))
+    tables = [it for it in map(Path, ["/proc/net/tcp", "/proc/net/tcp6"]) if it.exists()]
+    owners = set()
+    for line in (line for table in tables for line in table.read_text().splitlines()[1:]):
+        _, address, _, state, _, _, _, user, *_ = line.split()
+        words, _, its_port = address.partition(":")
+        if state == LISTENING and int(its_port, 16) == int(port):
+            parts = (int(words[n : n + 8], 16) for n in range(0, len(words), 8))
+            its = ipaddress.ip_address(b"".join(it.to_bytes(4, sys.byteorder) for it in parts))
+            if its.is_unspecified or ours in (its, getattr(its, "ipv4_mapped", None)):
+                owners.add(int(user))
+    # It has just answered, so if nobody listens now, somebody is hiding.
+    return bool(tables) and not (owners and owners <= trusted_users())
+
+
+def trusted_users() -> set[int]:
+    """Those who could read our tokens anyway."""
+    return {0, os.getuid()}
 
 
 def local_token(address: str, role: Role) -> str | None:

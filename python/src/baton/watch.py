@@ -11,9 +11,8 @@ import grpc
 
 from .entities import Entity, decode_entity
 from .errors import UnavailableError, from_call
-from .tokens import Metadata
+from .line import Line
 from .v1 import gateway_pb2 as wire
-from .v1.gateway_pb2_grpc import GatewayStub
 
 RETRY_S = 0.25
 
@@ -31,7 +30,7 @@ class Update:
     stale: dict[int, int | None]
     """Regions that are behind, with the last tick known of each. Their entities are as then."""
     reset: bool
-    """It is a whole snapshot: the first update, or one for a reader that fell minutes behind."""
+    """It is a whole snapshot: the first, or after falling minutes behind or a change of world."""
 
 
 class Watch:
@@ -40,19 +39,15 @@ class Watch:
     If the gateway goes away it is tried again for `patience_s`, and the watch goes on where it was.
     """
 
-    def __init__(
-        self,
-        stub: GatewayStub,
-        auth: Metadata,
-        address: str,
-        request: wire.WatchRequest,
-        patience_s: float,
-    ) -> None:
-        self._stub, self._auth, self._address = stub, auth, address
-        self._request, self._patience_s = request, patience_s
+    def __init__(self, line: Line, request: wire.WatchRequest, patience_s: float) -> None:
+        self._line, self._request, self._patience_s = line, request, patience_s
         self._table: dict[int, Entity] = {}
         self._closed = threading.Event()
-        self._call = stub.Watch(request, metadata=auth)
+        self._open()
+
+    def _open(self) -> None:
+        self._shown = self._line.auth
+        self._call = self._line.stub.Watch(self._request, metadata=self._shown)
 
     def __enter__(self) -> Self:
         return self
@@ -69,20 +64,25 @@ class Watch:
         return self
 
     def __next__(self) -> Update:
-        give_up = None
+        give_up, was_renewed = None, False
         while not self._closed.is_set():
             try:
                 return self._apply(self._read_tick())
             except grpc.RpcError as error:
-                failure = from_call(error, self._address)
+                failure = from_call(error, self._line.address)
+                is_renewed = self._line.renew(self._shown, error)
             except StopIteration:
-                failure = UnavailableError(f"the gateway at {self._address} ended the watch")
+                failure = UnavailableError(f"the gateway at {self._line.address} ended the watch")
+                is_renewed = False
             give_up = give_up or time.monotonic() + self._patience_s
-            is_final = not isinstance(failure, UnavailableError) or time.monotonic() >= give_up
-            if is_final and not self._closed.is_set():
+            is_passing = is_renewed or isinstance(failure, UnavailableError)
+            # A new pass gets its one try, however little patience is left.
+            is_late = time.monotonic() >= give_up and (was_renewed or not is_renewed)
+            if (is_late or not is_passing) and not self._closed.is_set():
                 raise failure
             if not self._closed.wait(RETRY_S):
-                self._call = self._stub.Watch(self._request, metadata=self._auth)
+                self._open()
+            was_renewed = is_renewed
         self._call.cancel()
         raise StopIteration
 
@@ -102,6 +102,6 @@ class Watch:
         self._table.update((entity.id, entity) for entity in changed)
         for entity in gone:
             self._table.pop(entity, None)
-        self._request.resume = last.cursor
+        self._request.resume, self._request.world = last.cursor, last.world
         stale = {each.region: each.tick if each.HasField("tick") else None for each in last.stale}
         return Update(last.tick, MappingProxyType(self._table), changed, sorted(gone), stale, reset)

@@ -16,6 +16,11 @@ fn client() -> Client {
     Client::connect(fixture.world.clone(), &fixture.agency_keys[0]).unwrap()
 }
 
+fn full_batch(gateway: &Gateway) -> Batch {
+    let orders = vec![Ok(Order::Entity(EntityId(0), Action::Retire)); COMMANDS_MAX];
+    Batch { orders, memory: gateway.batch_bytes.take_now().unwrap() }
+}
+
 /// Trimmed history ends a reply with an error too, and takes the same way through the gateway.
 #[tokio::test]
 async fn a_command_whose_answer_is_lost_is_unknown_and_not_rejected() {
@@ -30,12 +35,9 @@ async fn a_command_whose_answer_is_lost_is_unknown_and_not_rejected() {
 async fn a_batch_waits_for_room_until_those_before_it_have_ended_though_nobody_reads_them() {
     let timeout = Duration::from_secs(2);
     let gateway = Gateway::new(client(), timeout);
-    let retire = api::command::Order::Retire(api::Retire { id: Some(0) });
-    let commands = vec![api::Command { order: Some(retire) }; COMMANDS_MAX];
     let (began, mut sent) = (Instant::now(), Vec::new());
     for _ in 0..=UNANSWERED_MAX / COMMANDS_MAX {
-        let batch = api::Commands { commands: commands.clone() };
-        sent.push(gateway.clone().send_many(Role::Command, batch).await.unwrap());
+        sent.push(gateway.clone().send_many(full_batch(&gateway)).await.unwrap());
     }
     assert!(began.elapsed() >= timeout);
     let answers = sent.pop().unwrap().answers().await.answers;
@@ -45,9 +47,7 @@ async fn a_batch_waits_for_room_until_those_before_it_have_ended_though_nobody_r
 #[tokio::test]
 async fn a_batch_keeps_its_room_until_it_has_ended_though_its_caller_hangs_up_at_once() {
     let gateway = Gateway::new(client(), Duration::from_secs(1));
-    let retire = api::command::Order::Retire(api::Retire { id: Some(0) });
-    let commands = vec![api::Command { order: Some(retire) }; COMMANDS_MAX];
-    _ = gateway.clone().send_many(Role::Command, api::Commands { commands }).now_or_never();
+    _ = gateway.clone().send_many(full_batch(&gateway)).now_or_never();
     let room = &gateway.room_for_commands;
     assert_eq!(room.available_permits(), UNANSWERED_MAX - COMMANDS_MAX);
     let all = timeout(Duration::from_secs(60), room.acquire_many(UNANSWERED_MAX as u32)).await;

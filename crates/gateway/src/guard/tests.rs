@@ -77,8 +77,12 @@ fn routes() -> Routes {
     built_in_routes(&Gateway::new(client, Duration::from_millis(1)), None, None)
 }
 
+fn new_run() -> Run {
+    Run::begin(([127, 0, 0, 1], 8400).into())
+}
+
 fn app(routes: Routes) -> Router {
-    guarded(routes, Tokens::new(Role::ALL.map(token)).unwrap())
+    guarded(routes, Tokens::new(Role::ALL.map(token)).unwrap(), new_run())
 }
 
 /// Every request names a loopback host, as one through a proxy does.
@@ -143,6 +147,20 @@ async fn every_route_and_method_admits_exactly_the_tokens_that_it_should() {
     }
 }
 
+#[tokio::test]
+async fn a_pass_allows_what_its_token_does_and_only_in_its_own_run() {
+    let (tokens, run) = (Tokens::new(Role::ALL.map(token)).unwrap(), new_run());
+    let passes = run.passes(&tokens);
+    let (this_run, next_run) = (guarded(routes(), tokens, run), app(routes()));
+    for (role, expected) in [(View, Some(Code::Forbidden)), (Command, None), (Control, None)] {
+        let pass = format!("Bearer {}", passes.get(role));
+        for (app, expected) in [(&this_run, expected), (&next_run, Some(Code::Unauthenticated))] {
+            let response = ask(app, "POST /v1/command", &[("authorization", &pass)], vec![]).await;
+            assert_eq!(refusal(&response), expected);
+        }
+    }
+}
+
 #[test]
 fn every_call_in_the_proto_files_has_a_role() {
     let files = prost_types::FileDescriptorSet::decode(api::DESCRIPTORS).unwrap().file;
@@ -169,11 +187,11 @@ async fn a_route_that_was_given_no_role_is_refused_to_everyone() {
 async fn closing_a_region_needs_the_control_token_by_every_way_in() {
     let app = app(routes());
     let command: api::Command = serde_json::from_str(r#"{"close": {"region": 0}}"#).unwrap();
-    let commands = api::Commands { commands: vec![command.clone()] };
+    let commands = api::Commands { commands: vec![command.encode_to_vec().into()] };
     let framed = |it: Vec<u8>| [&[0][..], &(it.len() as u32).to_be_bytes(), &it].concat();
     for (line, format, body) in [
         ("POST /v1/command", JSON, serde_json::to_vec(&command).unwrap()),
-        ("POST /v1/commands", JSON, serde_json::to_vec(&commands).unwrap()),
+        ("POST /v1/commands", JSON, serde_json::json!({"commands": [command]}).to_string().into()),
         ("POST /baton.v1.Gateway/Send", GRPC, framed(command.encode_to_vec())),
         ("POST /baton.v1.Gateway/SendMany", GRPC, framed(commands.encode_to_vec())),
     ] {

@@ -69,7 +69,11 @@ pub async fn view(State(gateway): Shared, mut params: Params) -> Result<Response
     params.finish()?;
     filter.spans_at_most(VIEW_REGIONS_MAX)?;
     gateway.atlas.want(&filter.regions)?;
-    let bytes = blocking(move || packed(&gateway.client, &gateway.atlas.picture(), &filter, limit));
+    let turn = gateway.drawings.take(1, gateway.timeout).await?;
+    let bytes = blocking(move || {
+        let _turn = turn;
+        packed(&gateway.client, &gateway.atlas.picture(), &filter, limit)
+    });
     Ok(([(CONTENT_TYPE, "application/octet-stream")], bytes.await).into_response())
 }
 
@@ -120,7 +124,9 @@ pub async fn density(State(gateway): Shared, mut params: Params) -> Result<Json<
     let columns = params.count("columns", CELLS_MAX)?.unwrap_or(CELLS_DEFAULT);
     let rows = params.count("rows", CELLS_MAX)?.unwrap_or(CELLS_DEFAULT);
     params.finish()?;
+    let turn = gateway.drawings.take(1, gateway.timeout).await?;
     let density = blocking(move || {
+        let _turn = turn;
         let mut density = Density::new(gateway.world(), &filter, columns, rows);
         let others = density.add_live(&gateway.atlas.picture(), &filter.regions);
         gateway.census.want(&gateway.client, &others);

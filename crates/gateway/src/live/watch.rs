@@ -119,8 +119,9 @@ impl WatchStream {
             let (entities, ids) = (entities.collect(), api::take_part(&mut gone, |_| 0));
             let more = put.len() + gone.len() > 0;
             let cursor = if more || !stale.is_empty() { 0 } else { tick };
-            let stale = stale.clone();
-            let update = api::Update { tick, reset, more, entities, gone: ids, stale, cursor };
+            let (stale, world) = (stale.clone(), self.client.world().id().to_string());
+            let update =
+                api::Update { tick, reset, more, entities, gone: ids, stale, cursor, world };
             self.reader.blocking_send(update).map_err(|_| ReaderLeft)?;
             reset = false;
             if !more {

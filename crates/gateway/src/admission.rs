@@ -1,0 +1,38 @@
+//! Whether to begin a request that has passed the guard. One that is refused here has no effect.
+
+use axum::{
+    extract::{Request, State},
+    middleware::Next,
+    response::Response,
+};
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::{
+    Gateway, Role,
+    error::{Code, Error, Result},
+    guard::refusal,
+    http::Shared,
+};
+
+/// A caller may name the world that it means. A branch's gateway has the same tokens as its parent's.
+const WORLD_HEADER: &str = "baton-world";
+
+pub async fn admit(State(gateway): Shared, request: Request, next: Next) -> Response {
+    let Some(role) = request.extensions().get().copied() else { return next.run(request).await };
+    match check(&gateway, role, &request) {
+        Ok(_in_hand) => next.run(request).await,
+        Err(error) => refusal(&request, error),
+    }
+}
+
+fn check(gateway: &Gateway, role: Role, request: &Request) -> Result<OwnedSemaphorePermit> {
+    // Our port is free by now, so whoever has taken it may have been sent a pass for this run.
+    if gateway.stopping.is_cancelled() {
+        return Err(Error::stopping());
+    }
+    let world = gateway.world().id();
+    if request.headers().get(WORLD_HEADER).is_some_and(|meant| *meant != world.to_string()) {
+        return Err(Code::Impossible.because(format!("the gateway now serves world {world}")));
+    }
+    gateway.requests[role as usize].take_now()
+}

@@ -1,0 +1,101 @@
+//! Reading a batch of commands in a bounded amount of memory.
+//!
+//! An empty command or place takes two bytes to send and up to a hundred times that to keep. So a
+//! batch's commands are counted before any is decoded, and each is then turned into the protocol's
+//! compact order before the next is decoded.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_protocol::Order;
+use prost::Message;
+use serde::{Deserialize, de::IgnoredAny};
+use serde_json::value::RawValue;
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::{
+    Gateway, Role,
+    api::{self, incoming},
+    error::{Code, Error, Result},
+    http::from_json,
+    work::blocking,
+};
+
+pub const COMMANDS_MAX: usize = 10_000;
+/// The most that one command may take. The longest route takes far less, however it is written.
+pub const COMMAND_BYTES_MAX: usize = 256 << 10;
+/// About what a command and then its answer take in memory, apart from its attributes and its route.
+const ANSWER_BYTES: usize = 512;
+/// How long a batch waits for its turn. Those ahead of it may take minutes under the least budget.
+pub const TURN_TIME: Duration = Duration::from_secs(600);
+
+/// Each command as an order, or else the reason why it is rejected.
+pub struct Batch {
+    pub orders: Vec<Result<Order>>,
+    /// Its share of the memory for batches, which it holds until its answers have been taken.
+    pub memory: OwnedSemaphorePermit,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct JsonBatch<T> {
+    #[serde(default = "Vec::new")]
+    commands: Vec<T>,
+}
+
+impl Gateway {
+    /// Waits until there is memory for a batch of this size.
+    pub(crate) async fn memory_for_batch(
+        &self,
+        bytes: usize,
+        count: Option<usize>,
+    ) -> Result<OwnedSemaphorePermit> {
+        let count = count.unwrap_or(COMMANDS_MAX.min(bytes / 2));
+        let memory = self.batch_bytes.take(bytes + count * ANSWER_BYTES, TURN_TIME);
+        self.stopping.run_until_cancelled(memory).await.ok_or_else(Error::stopping)?
+    }
+
+    pub(crate) async fn read_grpc_batch(
+        self: Arc<Self>,
+        role: Role,
+        api::Commands { commands }: api::Commands,
+    ) -> Result<Batch> {
+        check_count(commands.len())?;
+        let bytes = commands.iter().map(|command| command.len()).sum();
+        let memory = self.memory_for_batch(bytes, Some(commands.len())).await?;
+        let decode = |bytes: &[u8]| api::Command::decode(bytes).map_err(Error::invalid);
+        let order = move |bytes: &[u8]| {
+            check_size(bytes.len())?;
+            self.order(role, decode(bytes)?)
+        };
+        let orders = move || commands.iter().map(|command| order(command)).collect();
+        Ok(Batch { orders: blocking(orders).await, memory })
+    }
+
+    /// JSON that is not a list of commands fails the whole batch.
+    pub(crate) fn read_json_batch(&self, role: Role, json: &[u8]) -> Result<Vec<Result<Order>>> {
+        check_count(from_json::<JsonBatch<IgnoredAny>>(json)?.commands.len())?;
+        let commands = from_json::<JsonBatch<&RawValue>>(json)?.commands.into_iter().enumerate();
+        let order = |(n, command): (usize, &RawValue)| {
+            if let Err(error) = check_size(command.get().len()) {
+                return Ok(Err(error));
+            }
+            let command = from_json(command.get().as_bytes());
+            Ok(self.order(role, command.map_err(|error| error.under(&format!("commands[{n}]")))?))
+        };
+        commands.map(order).collect()
+    }
+
+    pub(crate) fn order(&self, role: Role, command: api::Command) -> Result<Order> {
+        role.require(Role::needed_for(&command))?;
+        incoming::order(self.world(), command)
+    }
+}
+
+fn check_count(count: usize) -> Result<()> {
+    incoming::within("commands", count as f64, 0.0, COMMANDS_MAX as f64, "at a time").map(drop)
+}
+
+fn check_size(bytes: usize) -> Result<()> {
+    let problem = || format!("a command may take {COMMAND_BYTES_MAX} bytes, and not {bytes}");
+    (bytes <= COMMAND_BYTES_MAX).then_some(()).ok_or_else(|| Code::Invalid.because(problem()))
+}
