@@ -1,28 +1,60 @@
 /** Requests to the gateway that served the page. */
 
-import { authorization } from "./token";
+import { authorization, renewPass, usesPasses } from "./token";
 
 /** Longer than the gateway waits before it names a region as unreachable. */
 const TIMEOUT_MS = 15_000;
 
 type Init = RequestInit & { headers?: Record<string, string> };
 
-export async function request(path: string, init: Init = {}): Promise<Response> {
-  // A page that was opened as `user:token@host` may not name the credentials again.
-  const url = new URL(path, location.origin + location.pathname);
-  const headers = { ...init.headers, ...authorization() };
-  const response = await fetch(url, { ...init, headers, signal: AbortSignal.timeout(TIMEOUT_MS) });
-  if (response.ok) return response;
-  const body = await response.json().catch(() => null);
-  throw new Error(body?.error?.message ?? `${path}: ${response.status} ${response.statusText}`);
+/** The gateway's own word that it has not done what was asked, unless the code is `unknown`. */
+export class Refusal extends Error {
+  constructor(
+    readonly code: string,
+    message: string,
+  ) {
+    super(message);
+  }
 }
 
-export async function getJson<T>(path: string): Promise<T> {
-  return (await request(path)).json();
+export function needsToken(error: Error): boolean {
+  return error instanceof Refusal && error.code === "unauthenticated";
+}
+
+/** The gateway refuses a request that names another world than its own. */
+let meant: Record<string, string> = {};
+
+/** From now on no answer is taken from, and no button acts on, any other world than this. */
+export function meanWorld(id: string) {
+  meant = { "baton-world": id };
+}
+
+/** For finding out which world the gateway serves. */
+export const ANY_WORLD: Init = { headers: {} };
+
+export async function request(path: string, init: Init = { headers: meant }): Promise<Response> {
+  // A page that was opened as `user:token@host` may not name the credentials again.
+  const url = new URL(path, location.origin + location.pathname);
+  // Or the browser would ask for the token as a password, and send it to whoever answers.
+  const credentials = usesPasses() ? "omit" : "same-origin";
+  for (let isFirstTry = true; ; isFirstTry = false) {
+    const headers = { ...init.headers, ...authorization() };
+    const signal = AbortSignal.timeout(TIMEOUT_MS);
+    const response = await fetch(url, { ...init, headers, credentials, signal });
+    if (response.ok) return response;
+    const body = await response.json().catch(() => null);
+    if (isFirstTry && typeof body?.run === "string" && (await renewPass(body.run))) continue;
+    if (body?.error) throw new Refusal(body.error.code, body.error.message);
+    throw new Error(`${path}: ${response.status} ${response.statusText}`);
+  }
+}
+
+export async function getJson<T>(path: string, init?: Init): Promise<T> {
+  return (await request(path, init)).json();
 }
 
 export function post(path: string, body: object = {}): Promise<Response> {
-  const headers = { "content-type": "application/json" };
+  const headers = { ...meant, "content-type": "application/json" };
   return request(path, { method: "POST", headers, body: JSON.stringify(body) });
 }
 
@@ -30,7 +62,7 @@ export interface Poll<T> {
   everyMs: number;
   ask: () => Promise<T>;
   take: (answer: T) => void;
-  fail?: (problem: string) => void;
+  fail?: (error: Error) => void;
 }
 
 /**
@@ -45,7 +77,7 @@ export function poll<T>({ everyMs, ask, take, fail }: Poll<T>): () => void {
     try {
       await ask().then(
         (answer) => stopped || take(answer),
-        (error: Error) => stopped || fail?.(error.message),
+        (error: Error) => stopped || fail?.(error),
       );
     } finally {
       setTimeout(round, everyMs - (performance.now() - began));

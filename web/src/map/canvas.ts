@@ -4,7 +4,14 @@ import type { Layer } from "@deck.gl/core";
 import { MapLibreOverlay } from "@deck.gl/maplibre";
 import { computed } from "@preact/signals";
 import type { FeatureCollection } from "geojson";
-import { Hash, MapLibreMap, NavigationControl, ScaleControl, setWorkerUrl } from "maplibre-gl";
+import {
+  Hash,
+  MapLibreMap,
+  NavigationControl,
+  prewarm,
+  ScaleControl,
+  setWorkerUrl,
+} from "maplibre-gl";
 import workerUrl from "maplibre-gl/dist/maplibre-gl-worker.mjs?worker&url";
 import { degreesOf, type Pair } from "../model/geometry";
 import type { Picture } from "../model/picture";
@@ -18,6 +25,9 @@ const REACH_PX = 28;
 
 export function openMap(container: HTMLElement, picture: Picture, backdrop: FeatureCollection) {
   setWorkerUrl(workerUrl);
+  // This keeps the workers when a map is removed. The next one would fetch their code again, from
+  // whoever has the gateway's port by then.
+  prewarm();
   // The camera is kept in the address, so that a wall can be set to one place.
   const hasCamera = location.hash !== "";
   const map = new MapLibreMap({
@@ -32,7 +42,10 @@ export function openMap(container: HTMLElement, picture: Picture, backdrop: Feat
     maxZoom: 20,
   });
   // Only now, or the address would at first hold 0°, 0°, and a quick reload would go there.
-  if (!hasCamera) new Hash().addTo(map);
+  if (!hasCamera) {
+    const hash = new Hash().addTo(map);
+    map.on("remove", () => hash.remove());
+  }
   // North stays up: the box that is fetched, and the labels, rely on it.
   map.touchZoomRotate.disableRotation();
   map.keyboard.disableRotation();
@@ -57,6 +70,13 @@ export function openMap(container: HTMLElement, picture: Picture, backdrop: Feat
   return map;
 }
 
+/** Removing a map takes its camera out of the address, where the next one is to find it. */
+export function closeMap(map: MapLibreMap) {
+  const address = location.href;
+  map.remove();
+  history.replaceState(null, "", address);
+}
+
 function animate(map: MapLibreMap, picture: Picture) {
   const overlay = new MapLibreOverlay({ deviceProps: { webgl: { antialias: false } } });
   map.addControl(overlay);
@@ -65,12 +85,14 @@ function animate(map: MapLibreMap, picture: Picture) {
   const outlines = outlineLayer(picture.world);
   const held = computed(() => holdLayers(picture.world, picture.holds.value));
   let shown: Layer[] = [];
+  let next = 0;
   const frame = () => {
     const layers = [density.value ?? [], outlines, moving(performance.now()), held.value].flat();
     // Setting them draws them, and density stands still for a second at a time.
     if (layers.some((layer, n) => layer !== shown[n])) overlay.setProps({ layers });
     shown = layers;
-    requestAnimationFrame(frame);
+    next = requestAnimationFrame(frame);
   };
   frame();
+  map.on("remove", () => cancelAnimationFrame(next));
 }

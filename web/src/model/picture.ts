@@ -75,19 +75,31 @@ export class Picture {
     return !box || (!this.wantsDensity.value && fitsAsEntities(this.world, this.status.value, box));
   });
 
+  private readonly stops: (() => void)[];
+
+  /** `earlier` is a picture of the same world with other servers, whose log goes on. */
   constructor(
     readonly world: World,
     status: Status,
+    earlier?: Picture,
   ) {
     this.projection = new Projection(world);
     this.status = signal(status);
-    this.log.value = incidents(null, status);
-    this.followStatus();
-    effect(() => (this.showsEntities.value ? this.followEntities() : this.followDensity()));
-    this.selected.subscribe(() => {
-      this.found.value = this.foundProblem.value = null;
-    });
-    effect(() => this.follow(this.sighting.value));
+    const news = incidents(earlier?.status.peek() ?? null, status);
+    this.log.value = [...news, ...(earlier?.log.peek() ?? [])].slice(0, LOG_LINES);
+    this.stops = [
+      this.followStatus(),
+      effect(() => (this.showsEntities.value ? this.followEntities() : this.followDensity())),
+      this.selected.subscribe(() => {
+        this.found.value = this.foundProblem.value = null;
+      }),
+      effect(() => this.follow(this.sighting.value)),
+    ];
+  }
+
+  /** It asks for nothing more, and so soon shows everything as stale. */
+  close() {
+    for (const stop of this.stops) stop();
   }
 
   private followStatus() {
@@ -97,7 +109,7 @@ export class Picture {
       this.status.value = status;
       this.statusAge.renew();
     };
-    poll({ everyMs: STATUS_EVERY_MS, ask: () => getJson<Status>("v1/status"), take });
+    return poll({ everyMs: STATUS_EVERY_MS, ask: () => getJson<Status>("v1/status"), take });
   }
 
   private followEntities() {
@@ -142,8 +154,8 @@ export class Picture {
         this.viewProblem.value = null;
         this.viewAge.renew();
       },
-      fail: (problem) => {
-        this.viewProblem.value = problem;
+      fail: (error) => {
+        this.viewProblem.value = error.message;
       },
     });
   }
@@ -158,8 +170,8 @@ export class Picture {
         this.found.value = found;
         this.foundProblem.value = null;
       },
-      fail: (problem) => {
-        this.foundProblem.value = problem;
+      fail: (error) => {
+        this.foundProblem.value = error.message;
       },
     });
   }

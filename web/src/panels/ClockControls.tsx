@@ -1,7 +1,7 @@
 /** What the clock is doing and, for a page with the control token, the director's buttons. */
 
 import { useState } from "preact/hooks";
-import { post } from "../gateway/http";
+import { post, Refusal } from "../gateway/http";
 import type { Clock, ClockChange } from "../gateway/types";
 import type { Picture } from "../model/picture";
 import { capitalised, clockState } from "../model/words";
@@ -43,7 +43,10 @@ export function ClockControls({ picture, canDirect }: { picture: Picture; canDir
     setProblem(
       await post("v1/clock", change).then(
         () => null,
-        (error: Error) => error.message,
+        (error: Error) =>
+          error instanceof Refusal
+            ? error.message
+            : "No answer: the clock may have changed, or may yet.",
       ),
     );
     setBusy(false);
