@@ -14,3 +14,15 @@ A bug's name is a letter for its area and a number. Earlier bugs are together in
 - [G11](G11-row-in-outage.md): `baton inject` lost a row that fell due as an outage began
 - [O7](O7-rows-in-outage.md): Rows that fell due in an outage were never played
 - [O8](O8-send-unknown.md): `baton send` reported failure for a command that then applied
+
+- [G8](G8-dead-gateways-port.md): whoever takes a dead gateway's port gets a working token
+- [G9](G9-idle-connections.md): idle connections shut everyone out of a gateway
+- [G10](G10-memory-of-a-request.md): one request takes gigabytes of a gateway's memory
+- [G15](G15-batches-after-an-error.md): `SendMany` applies batches after the one that failed the call
+- [G16](G16-watch-after-a-power-cut.md): a Python watch hangs when its gateway's machine loses power
+- [G17](G17-callers-that-hang-up.md): callers that hang up make sound regions seem unreachable
+- [G19](G19-forgotten-retirement.md): a command for an entity that was retired long ago gets no true answer
+- [G23](G23-cursor-of-another-world.md): a watch that resumes on a branch keeps its parent's entities
+- [G24](G24-clock-change-unknown.md): a change of the clock is said to have failed when it may have been made
+- [T1](T1-map-names-the-wrong-liar.md): the map names an innocent agency as the liar
+- [T8](T8-map-of-a-stale-world.md): an open map shows a dead server as up, and a branch as its parent

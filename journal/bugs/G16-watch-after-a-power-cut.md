@@ -1,0 +1,13 @@
+# G16. A Python watch hangs when its gateway's machine loses power
+
+**State:** fixed
+
+**How it showed.** A watch whose connection fell silent without being closed was still blocked after 100 s, with no error.
+
+**Cause.** A watch sends nothing, so nothing could show that the other end had gone.
+
+**Fix.** The channel pings every 10 s while a call is open, and gives the connection up 10 s later. A watch then resumes, a read fails, and a command is unknown.
+
+**Cost.** A gateway that is frozen for over 10 s loses its Python callers' calls. A proxy must allow the pings.
+
+**Tests.** `test_a_watch_outlasts_a_power_cut_of_the_gateways_machine`.

@@ -1,0 +1,14 @@
+# G17. Callers that hang up make sound regions seem unreachable
+
+**State:** fixed
+
+**How it showed.** After 200 snapshots or watches of 100,000 entities whose callers had hung up, the next snapshot timed out waiting for a sound region.
+
+**Cause.** The gateway gave a dropped request's permit to the next, but its client went on with the download, and a region's downloads take turns.
+
+**Fix.** The client cancels a checkpoint or a snapshot whose `Reply` has been dropped.
+
+**Cost.** None.
+
+**Tests.** `snapshots_whose_callers_hang_up_do_not_make_sound_regions_seem_unreachable`,
+`watches_whose_callers_hang_up_do_not_make_sound_regions_seem_unreachable`.
