@@ -62,6 +62,11 @@ impl Admission {
         turn.outbox.took(Path::VotesForgotten);
     }
 
+    /// Forgets the mates' replies, because the height that they showed was forged.
+    pub fn ask_again(&mut self) {
+        self.replied.clear();
+    }
+
     /// A mate has said where it is. `proven` is the highest height that any mate has proven.
     /// A seat counts once, even while it changes hands.
     pub fn on_reply(&mut self, turn: &Turn, from: ServerId, seat: Seat, proven: Height) {

@@ -79,6 +79,10 @@ pub struct Bill {
     pub closings: Vec<Arc<Commit>>,
 }
 
+impl Hashable for Bill {
+    const DOMAIN: Domain = Domain::Bill;
+}
+
 /// A bill, and the clerk's block that enacts it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Enacted {
@@ -99,7 +103,8 @@ pub enum AmendingStep {
 pub enum Amending {
     #[default]
     No,
-    /// The clerk enacts the amendment with this hash.
+    /// The clerk enacts the bill with this hash. No agency signs a bill's closings, so only this keeps
+    /// whoever passes it on from swapping them.
     Enacts(Hash),
     /// The clerk has enacted one and has yet to adopt it, so it may enact no other.
     Pending,
@@ -111,7 +116,7 @@ impl Amending {
     /// What the header after this one says, if its block takes this step.
     pub fn then(self, step: Option<&AmendingStep>) -> Self {
         match step {
-            Some(AmendingStep::Enact(bill)) => Self::Enacts(bill.amendment.hash()),
+            Some(AmendingStep::Enact(bill)) => Self::Enacts(bill.hash()),
             Some(AmendingStep::Adopt(hash)) => Self::Adopts(*hash),
             None if self.is_enacted() => Self::Pending,
             None => Self::No,

@@ -32,19 +32,21 @@ pub struct Charter {
 
 /// The world and the moment that a branch was made from. The branch's genesis is the state at that
 /// tick, and its ticks count on from there.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, serde::Serialize, serde::Deserialize,
-)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, serde::Serialize, serde::Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Parent {
     pub world: Hash,
     pub tick: Tick,
+    /// The servers that had lost their last seat by then. They are still listed, so that the others
+    /// keep their ids, but their keys count for nothing.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub retired: Vec<ServerId>,
 }
 
 impl Charter {
     /// See [`World::first_tick`].
     pub fn first_tick(&self) -> Tick {
-        self.parent.map_or(Tick(0), |parent| parent.tick)
+        self.parent.as_ref().map_or(Tick(0), |parent| parent.tick)
     }
 }
 

@@ -58,7 +58,7 @@ impl World {
             f: charter.f,
             origin: charter.origin,
             limits: charter.limits,
-            parent: charter.parent,
+            parent: charter.parent.clone(),
             bounds,
             regions: charter.regions.iter().map(on_map).collect(),
             neighbours,
@@ -88,7 +88,7 @@ impl World {
             f: self.f,
             origin: self.origin,
             limits: self.limits,
-            parent: self.parent,
+            parent: self.parent(),
             agencies: edition.agencies().to_vec(),
             servers: edition.servers().to_vec(),
             regions: self.region_ids().map(plan).collect(),
@@ -120,6 +120,7 @@ impl World {
             editions: self.editions.clone(),
             amending: Mutex::default(),
             first_schedule: self.first_schedule.clone(),
+            parent: self.parent(),
             ..*self
         })
     }
@@ -177,7 +178,7 @@ impl World {
     }
 
     pub fn parent(&self) -> Option<Parent> {
-        self.parent
+        self.parent.clone()
     }
 
     /// The tick of genesis, which has no block: 0, unless the world is a branch.

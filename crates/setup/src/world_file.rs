@@ -107,7 +107,7 @@ impl Written {
             let agency = id_of(&server.agency, format!("server.{n}.agency"))?;
             Ok(Server { agency, key: server.key, address: server.address.into() })
         };
-        let first_tick = self.parent.map_or(Tick(0), |parent| parent.tick);
+        let first_tick = self.parent.as_ref().map_or(Tick(0), |parent| parent.tick);
         let region = |(n, region): (usize, WrittenRegion)| {
             let steward = id_of(&region.steward, format!("region.{n}.steward"))?;
             region.into_plan(n, steward, first_tick)
@@ -183,8 +183,12 @@ impl fmt::Display for WorldText<'_> {
             "origin = {:?}  # longitude, latitude of the south-west corner",
             charter.origin
         )?;
-        if let Some(Parent { world, tick }) = charter.parent {
-            writeln!(f, "parent = {{ world = \"{world}\", tick = {tick} }}  # it is a branch")?;
+        if let Some(Parent { world, tick, retired }) = &charter.parent {
+            write!(f, "parent = {{ world = \"{world}\", tick = {tick}")?;
+            if !retired.is_empty() {
+                write!(f, ", retired = {:?}", Vec::from_iter(retired.iter().map(|it| it.0)))?;
+            }
+            writeln!(f, " }}  # it is a branch")?;
         }
         write!(f, "\n[limits]\n{}", toml::to_string(&charter.limits).map_err(|_| fmt::Error)?)?;
         for agency in &charter.agencies {

@@ -65,8 +65,10 @@ impl Branch {
         // Not the newest that we know, which depends on what our folder and our recording hold.
         let members = parent.edition_named(edition);
         let lacking = || format!("amendment {edition} is neither recorded nor beside --world");
-        let mut charter = parent.charter_with(members.with_context(lacking)?);
-        charter.parent = Some(Parent { world: parent.id(), tick });
+        let members = members.with_context(lacking)?;
+        let retired = members.server_ids().filter(|it| members.is_retired(*it)).collect();
+        let mut charter = parent.charter_with(members);
+        charter.parent = Some(Parent { world: parent.id(), tick, retired });
         charter.start_unix_ms = None;
         charter.name = self.name.unwrap_or(charter.name);
         for path in &self.cards {

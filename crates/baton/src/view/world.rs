@@ -71,7 +71,7 @@ impl fmt::Display for WorldView {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { id, name, start, tick_hz, f, regions, size_m: [width, height], .. } = self;
         writeln!(out, "world\t{name:?}\nid\t{id}")?;
-        if let Some(Parent { world, tick }) = self.parent {
+        if let Some(Parent { world, tick, .. }) = &self.parent {
             writeln!(out, "branch\tof {world} at tick {tick}")?;
         }
         writeln!(out, "map\t{regions} regions on {width} m by {height} m, with f = {f}")?;

@@ -160,7 +160,7 @@ impl Verifier {
         let Enacted { bill, commit } = &*enacted;
         let next = self.bill(bill)?;
         let Header { region, edition, amending, .. } = *commit.header;
-        let (amends, hash) = (bill.amendment.amends, bill.amendment.hash());
+        let (amends, hash) = (bill.amendment.amends, bill.hash());
         if (region, edition, amending) != (CLERK, amends, Amending::Enacts(hash)) {
             return Err(AmendmentError::NotEnacted);
         }

@@ -123,6 +123,11 @@ pub(super) fn groups(charter: &Charter) -> Result<(), CharterError> {
         let known = region.steward.index() < charter.agencies.len();
         require(known, format_args!("region.{n}.steward"), "names no agency")?;
     }
+    for server in charter.parent.iter().flat_map(|parent| &parent.retired) {
+        require(server.index() < charter.servers.len(), "parent.retired", "names no server")?;
+        let is_seated = charter.regions.iter().any(|region| region.servers.contains(server));
+        require(!is_seated, "parent.retired", format_args!("server {server} has a seat"))?;
+    }
     Ok(())
 }
 

@@ -21,6 +21,7 @@ impl Node {
                 self.heartbeat(now, server);
                 self.remind_of_liars(server);
                 self.clock.on_up(server);
+                self.members.on_up(server);
                 self.greet(Link::Server(server), out);
             }
             LinkEvent::Up(client) => {

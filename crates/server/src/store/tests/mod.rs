@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod damage;
+mod disowning;
 mod entries;
 mod events;
 mod halts;

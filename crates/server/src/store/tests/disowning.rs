@@ -1,0 +1,40 @@
+//! A replica that was fed a forged past is set right by a checkpoint. It must not serve that past.
+
+use super::*;
+
+/// The west commits nine blocks, and then goes on from a mate's checkpoint, which is at height 12.
+fn after_a_jump(is_amended: bool) -> Rig {
+    let mut rig = Rig::new();
+    if is_amended {
+        let fixture = Arc::get_mut(&mut rig.fixture).unwrap();
+        let amendment = fixture.replacement(ServerId(1), 50);
+        let enacted = fixture.enact(fixture.bill(amendment, &[0, 1]));
+        Verifier::new(fixture.world.clone()).learn(enacted).unwrap();
+    }
+    rig.run(9, &[WEST, EAST]);
+    rig.heights[WEST.index()] = 2 * CHECKPOINT_STEPS;
+    rig.run(2, &[WEST, EAST]);
+    rig
+}
+
+/// The blocks, and the height of the checkpoint that is offered for the time of the ninth.
+fn served(rig: &Rig) -> (Vec<u32>, Height) {
+    let offered = rig.store.find_checkpoint(WEST, Tick(9 * STEP_TICKS));
+    (rig.blocks(WEST), offered.map_or(Height(0), |it| it.id.height))
+}
+
+#[test]
+fn a_changed_rosters_blocks_that_no_later_block_vouches_for_are_never_served() {
+    let rig = after_a_jump(true);
+    for rig in [&rig, &rig.after_power_loss()] {
+        assert_eq!(served(rig), (vec![13, 14], Height(0)));
+        assert!(matches!(rig.store.gap(WEST), Some(Gap::Below(Height(13)))));
+        assert_eq!(rig.blocks(EAST), Vec::from_iter(1..=11));
+    }
+}
+
+#[test]
+fn the_blocks_of_a_roster_that_has_not_changed_are_kept_across_a_gap() {
+    let blocks = Vec::from_iter((1..=9).chain([13, 14]));
+    assert_eq!(served(&after_a_jump(false)), (blocks, Height(CHECKPOINT_STEPS)));
+}
