@@ -7,6 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::Serialize;
 
+use crate::Spans;
+
 /// Whether the entries hold every command that was sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -70,6 +72,9 @@ pub enum Entry {
     Schedule(Arc<SignedSchedule>),
     /// Amendments come in order, each before any block of the edition that it makes.
     Amendment(Arc<Enacted>),
+    /// How far each region has got, so that a recorder can go on without reading all that came
+    /// before. No check rests on it.
+    Bookmark(Spans),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

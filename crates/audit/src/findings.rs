@@ -19,6 +19,8 @@ pub struct Findings {
     pub coverage: Coverage,
     /// The entries came from a recording that has no end, and were checked up to the cut.
     pub cut_short: bool,
+    /// See [`Recording::unread_bytes`](crate::Recording::unread_bytes).
+    pub unread_bytes: u64,
     /// The first tick that every region has: 0, unless some began from a checkpoint.
     pub start_tick: Tick,
     /// The world ticks after `start_tick` for which every entity's owner was established.

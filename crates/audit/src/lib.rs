@@ -39,6 +39,7 @@ mod replay;
 mod schedules;
 mod served;
 mod timeline;
+mod vouched;
 mod watchers;
 
 pub use auditor::{Auditor, Owned};
@@ -50,6 +51,7 @@ pub use findings::*;
 pub use recording::*;
 pub use schedules::recorded_schedule;
 pub use timeline::*;
+pub use vouched::{Unvouched, Vouched};
 
 fn each<T: Send>(items: &mut [T], parallel: bool, work: impl Fn(&mut T) + Send + Sync) {
     use rayon::prelude::*;

@@ -34,6 +34,11 @@ impl Timeline {
         self.recording.is_cut_short()
     }
 
+    /// See [`Recording::unread_bytes`].
+    pub fn unread_bytes(&self) -> u64 {
+        self.recording.unread_bytes()
+    }
+
     /// The first tick that every region has. Call this before `at`.
     pub fn first_tick(&mut self) -> Result<Tick, TimelineError> {
         match self.at(Tick(0)) {

@@ -7,8 +7,21 @@ use baton_setup::{FileError, WorldFolder};
 
 use crate::world_path::open_world;
 
-pub const CUT_SHORT: &str = "The recording is cut short: its recorder crashed, or is still running. \
-                             It was read up to the cut.";
+/// Says that a recording has no end, and how much of it could not be read.
+pub fn cut_short_note(unread_bytes: u64) -> String {
+    match unread_bytes {
+        0 => {
+            "The recording is cut short: its recorder crashed, or is still running. It was read up \
+              to the cut."
+                .into()
+        }
+        _ => format!(
+            "The recording is cut short, and the {unread_bytes} bytes after the cut could not be \
+             read. A power cut can leave about a second's worth. More than that is damage, and \
+             nothing is known of the ticks in it."
+        ),
+    }
+}
 
 #[derive(clap::Args)]
 pub struct RecordingPath {

@@ -9,7 +9,7 @@ use serde::Serialize;
 
 use crate::{
     output::{Output, exit_code, listed},
-    recording_path::{CUT_SHORT, RecordingPath},
+    recording_path::{RecordingPath, cut_short_note},
 };
 
 /// Check a recording against every promise, trusting only the world file
@@ -73,7 +73,7 @@ impl fmt::Display for Audited {
         }
         findings.violations.iter().try_for_each(|violation| writeln!(f, "BROKEN\t{violation}"))?;
         if findings.cut_short {
-            write!(f, "\n{CUT_SHORT}")?;
+            write!(f, "\n{}", cut_short_note(findings.unread_bytes))?;
         }
         if findings.ok {
             return writeln!(f, "\nEvery promise held.");

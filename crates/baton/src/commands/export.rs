@@ -7,7 +7,7 @@ mod row;
 use std::{fmt, fs::File, path::PathBuf, process::ExitCode};
 
 use anyhow::{Result, bail, ensure};
-use baton_audit::{Timeline, TimelineError, recorded_schedule};
+use baton_audit::{Timeline, TimelineError, Vouched, recorded_schedule};
 use baton_protocol::{Kind, Tick, World};
 use baton_setup::{NewFile, Readers};
 use clap::value_parser;
@@ -17,7 +17,7 @@ use serde::Serialize;
 use crate::{
     output::Output,
     parse,
-    recording_path::{CUT_SHORT, RecordingPath},
+    recording_path::{RecordingPath, cut_short_note},
 };
 
 /// From a recording, write where every entity was and who owned it, as Parquet or GeoJSON
@@ -57,6 +57,7 @@ struct Exported {
     rows: u64,
     /// The export came to a cut in the recording.
     cut_short: bool,
+    unread_bytes: u64,
 }
 
 impl Export {
@@ -84,6 +85,8 @@ impl Export {
         mut timeline: Timeline,
         mut sink: Box<dyn Sink>,
     ) -> Result<Exported> {
+        // This comes first, because the timeline teaches the world the recording's amendments.
+        let vouched = Vouched::of(world, &self.recording.folder)?.until_all()?;
         let first_tick = match self.from {
             Some(from) => from,
             None => timeline.first_tick()?,
@@ -93,7 +96,9 @@ impl Export {
         let schedule = recorded_schedule(world, &self.recording.folder)?;
         let (maker, mut last_tick, mut rows) = (Rows::new(world, schedule), first_tick, 0);
         for tick in (first_tick.0..=to.0).step_by(self.every as usize).map(Tick) {
-            let owned = match timeline.at(tick) {
+            let owned =
+                if tick <= vouched { timeline.at(tick) } else { Err(TimelineError::TooLate(tick)) };
+            let owned = match owned {
                 Err(TimelineError::TooLate(_)) if self.to.is_none() && tick > first_tick => break,
                 owned => owned?,
             };
@@ -106,14 +111,15 @@ impl Export {
             last_tick = tick;
         }
         sink.finish()?;
-        Ok(Exported { first_tick, last_tick, rows, cut_short: timeline.is_cut_short() })
+        let (cut_short, unread_bytes) = (timeline.is_cut_short(), timeline.unread_bytes());
+        Ok(Exported { first_tick, last_tick, rows, cut_short, unread_bytes })
     }
 }
 
 impl fmt::Display for Exported {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { first_tick, last_tick, rows, cut_short } = self;
+        let Self { first_tick, last_tick, rows, cut_short, unread_bytes } = self;
         writeln!(f, "{rows} rows, for ticks {first_tick} to {last_tick}")?;
-        if *cut_short { writeln!(f, "{CUT_SHORT}") } else { Ok(()) }
+        if *cut_short { writeln!(f, "{}", cut_short_note(*unread_bytes)) } else { Ok(()) }
     }
 }

@@ -1,0 +1,92 @@
+//! How much of a recording holds even if retired keys have leaked.
+//!
+//! Whoever hands over a recording may have those keys, and end it before any later roster has a say.
+//! So the blocks of a changed roster count only as far as an unbroken chain leads on from them to a
+//! block that an honest replica must have precommitted. See [`RosterAge`].
+
+use std::{collections::BTreeMap, path::Path, sync::Arc};
+
+use baton_protocol::*;
+
+use crate::{Entry, Recording, RecordingError};
+
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error(
+    "region {0}'s seats have changed, and retired keys could have forged all that the recording has \
+     of it. If you made the recording yourself, read it with its own world file"
+)]
+pub struct Unvouched(pub RegionId);
+
+/// For each region whose seats have changed, the last tick that is vouched for, if any is.
+pub struct Vouched(BTreeMap<RegionId, Option<Tick>>);
+
+/// A region's blocks, as far as each follows the one before.
+#[derive(Default)]
+struct Lineage {
+    /// The checkpoint that it begins with, until a header has named it which can be believed.
+    unnamed: Option<CheckpointId>,
+    last: Option<Arc<Commit>>,
+    is_broken: bool,
+}
+
+impl Vouched {
+    /// Goes by the amendments that the reader knows already, since a forger would leave them out. It
+    /// reads the whole recording if there are any.
+    pub fn of(world: &World, dir: &Path) -> Result<Self, RecordingError> {
+        let known = world.edition();
+        let is_changed = |region: &RegionId| !known.former_group(*region).is_empty();
+        if !world.region_ids().any(|region| is_changed(&region)) {
+            return Ok(Self(BTreeMap::new()));
+        }
+        let age = |header: &Header| known.roster_age(header.region, header.edition);
+        let (mut verifier, mut lineages) = (Verifier::new(world.detached()), BTreeMap::new());
+        for entry in Recording::open(world, dir)? {
+            match entry? {
+                Entry::Genesis { region, .. } => _ = lineages.entry(region).or_default(),
+                Entry::Checkpoint { proof, .. } => {
+                    let header = &proof.header;
+                    let unnamed = (age(header) == RosterAge::Outlived).then_some(header.checkpoint);
+                    lineages
+                        .entry(header.region)
+                        .or_insert(Lineage { unnamed, ..Lineage::default() });
+                }
+                Entry::Block(block) => {
+                    lineages.entry(block.header().region).and_modify(|it| it.extend(block.commit));
+                }
+                Entry::Amendment(enacted) => _ = verifier.learn(enacted),
+                _ => {}
+            }
+        }
+        let mut vouched = |Lineage { unnamed, last, .. }| {
+            let last = last.filter(|it| unnamed.is_none() && verifier.certificate(it).is_ok())?;
+            match age(&last.header) {
+                RosterAge::Present => Some(last.header.last_tick),
+                RosterAge::Changed => Some(last.header.first_tick.minus(1)),
+                RosterAge::Outlived => None,
+            }
+        };
+        lineages.retain(|region, _| is_changed(region));
+        Ok(Self(lineages.into_iter().map(|(region, it)| (region, vouched(it))).collect()))
+    }
+
+    /// The last tick of a region that may be believed, if the recording has it.
+    pub fn until(&self, region: RegionId) -> Result<Tick, Unvouched> {
+        self.0.get(&region).map_or(Ok(Tick::NEVER), |until| until.ok_or(Unvouched(region)))
+    }
+
+    /// The same for all regions together.
+    pub fn until_all(&self) -> Result<Tick, Unvouched> {
+        self.0.keys().try_fold(Tick::NEVER, |least, region| Ok(least.min(self.until(*region)?)))
+    }
+}
+
+impl Lineage {
+    fn extend(&mut self, commit: Arc<Commit>) {
+        self.is_broken |=
+            self.last.as_ref().is_some_and(|it| it.header.hash() != commit.header.parent);
+        if !self.is_broken {
+            self.unnamed.take_if(|id| *id == commit.header.checkpoint);
+            self.last = Some(commit);
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Whoever hands over a recording has the keys of servers that have been replaced.
+
+use std::sync::Arc;
+
+use baton_audit::*;
+use baton_protocol::{testing::Fixture, *};
+
+use crate::story::*;
+
+/// A fire stands in the west, and the first roster says that it is retired at this tick. The reader
+/// knows that so many servers have been replaced since.
+fn retiring(tick: u32, replaced: u16) -> Story {
+    let mut story =
+        Story { coverage: Coverage::Passive, ..Story::new([standing(Kind::Fire, 9, 9)]) };
+    let fixture = Arc::get_mut(&mut story.fixture).unwrap();
+    for leaver in 0..replaced {
+        let amendment = fixture.replacement(ServerId(leaver), 50 + leaver as u8);
+        let mut bill = fixture.bill(amendment, &[0, 1, 2, 3]);
+        for closing in &mut bill.closings {
+            let Header { edition, region, .. } = *closing.header;
+            *closing = fixture.certify(Fixture::header(edition, region, 1_000)).into();
+        }
+        Verifier::new(fixture.world.clone()).learn(fixture.enact(bill)).unwrap();
+    }
+    let (id, retire) = (command_id(1), Order::Entity(FIRST, Action::Retire));
+    Story { extra: Vec::new(), ..story.obeying(id, retire, (WEST, tick), [Event::Retired(FIRST)]) }
+}
+
+/// When it was retired, and up to which tick that is known.
+fn told(story: &Story, entries: &[Entry]) -> Result<(Option<Tick>, Tick), CustodyError> {
+    let found = custody(story.fixture.world.detached(), story.record(entries).path(), FIRST)?;
+    Ok((found.retired.map(|proof| proof.tick), found.until))
+}
+
+fn audited(story: &Story, entries: &[Entry]) -> Findings {
+    audit_recording(story.fixture.world.detached(), story.record(entries).path()).unwrap()
+}
+
+/// Every region adopts both amendments after the story, and the newest roster then commits a block.
+/// These blocks name a checkpoint.
+fn followed_on(story: &Story, mut entries: Vec<Entry>, checkpoint: CheckpointId) -> Vec<Entry> {
+    let world = &story.fixture.world;
+    for region in world.region_ids() {
+        let mut last = story.block(region, END).header().clone();
+        for edition in (0..3).map(EditionId) {
+            let next = world.edition_named(edition.next());
+            let amending = next.map_or(Amending::No, |next| Amending::Adopts(next.hash()));
+            let (height, parent, tick) = (last.height.next(), last.hash(), last.last_tick.next());
+            let (first_tick, last_tick) = (tick, tick);
+            let header = Header {
+                edition,
+                height,
+                parent,
+                first_tick,
+                last_tick,
+                amending,
+                checkpoint,
+                ..*last
+            };
+            let block = story.certify(header, vec![Vec::new()]);
+            last = block.header().clone();
+            entries.push(Entry::Block(block));
+        }
+    }
+    entries
+}
+
+/// It may be the block of a round that failed.
+#[test]
+fn a_custody_rests_on_no_block_of_a_changed_roster_that_has_no_child() {
+    let ask = |story: Story| told(&story, &story.entries()).unwrap();
+    assert_eq!(ask(retiring(END, 0)), (Some(Tick(END)), Tick(END)));
+    assert_eq!(ask(retiring(END, 1)), (None, Tick(END - BLOCK_TICKS)));
+    assert_eq!(ask(retiring(20, 1)), (Some(Tick(20)), Tick(END - BLOCK_TICKS)));
+}
+
+#[test]
+fn an_outlived_roster_is_believed_only_if_its_chain_leads_on_to_a_later_one() {
+    let story = retiring(20, 2);
+    assert!(matches!(told(&story, &story.entries()), Err(CustodyError::Unvouched(_))));
+    assert!(audited(&story, &story.entries()).has(Breach::Uncheckable));
+
+    let entries = followed_on(&story, story.entries(), CheckpointId::default());
+    assert_eq!(told(&story, &entries).unwrap(), (Some(Tick(20)), Tick(END + 3)));
+    assert_eq!(audited(&story, &entries).violations, []);
+}
+
+#[test]
+fn a_checkpoint_that_an_outlived_roster_vouches_for_must_be_named_by_the_true_chain() {
+    let story = retiring(20, 2);
+    let starting_from = |state: &Checkpoint| {
+        let Entry::Checkpoint { proof, .. } = story.served(&story.state(WEST, 10)) else {
+            panic!()
+        };
+        let entries = story.entries_from(WEST, 10, story.served(state));
+        told(&story, &followed_on(&story, entries, proof.header.checkpoint))
+    };
+    let state = story.state(WEST, 10);
+    assert!(starting_from(&state).is_ok());
+    let forged = changed(&state, |it| it.residents[0].entity.agency = AgencyId(2));
+    assert!(matches!(starting_from(&forged), Err(CustodyError::Unvouched(_))));
+}
+
+#[test]
+#[should_panic(expected = "known issue M36")]
+fn retired_keys_cannot_mislead_a_reader_that_has_heard_of_no_amendment() {
+    let story = retiring(20, 2);
+    let first = retiring(20, 0).fixture.world.clone();
+    let found = custody(first, story.record(&story.entries()).path(), FIRST);
+    let is_believed = found.is_ok_and(|it| it.retired.is_some());
+    assert!(!is_believed, "known issue M36: it takes the first roster for the present one");
+}
