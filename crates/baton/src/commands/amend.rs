@@ -16,7 +16,7 @@ use anyhow::{Context, Result, ensure};
 use baton_client::{Client, Report};
 use baton_protocol::*;
 use baton_setup::Draft;
-use drafting::Drafting;
+use drafting::{Drafting, check_own_keys};
 use progress::Progress;
 use wording::Wording;
 
@@ -57,7 +57,12 @@ enum Step {
     /// Say what an amendment does, and who has still to sign it
     Show { file: PathBuf },
     /// Show an amendment, and add your agency's signature to its file
-    Sign { file: PathBuf },
+    Sign {
+        file: PathBuf,
+        /// Sign though it adds a server in your name whose key is not in your folder
+        #[arg(long)]
+        key_elsewhere: bool,
+    },
     /// Have an amendment enacted, and wait until every group has made the change
     Submit {
         /// The signed file, or several copies of it that different agencies have signed
@@ -92,7 +97,7 @@ impl Amend {
                 let (world, draft) = self.read(file)?;
                 self.output.show(&Wording::new(&world, &draft)?)?;
             }
-            Step::Sign { file } => self.sign(file)?,
+            Step::Sign { file, key_elsewhere } => self.sign(file, *key_elsewhere)?,
             Step::Submit { files, no_wait } => self.submit(files, *no_wait)?,
             Step::Status => {
                 let client = self.connection.open()?;
@@ -124,11 +129,15 @@ impl Amend {
         Ok((world, draft))
     }
 
-    fn sign(&self, file: &Path) -> Result<()> {
+    fn sign(&self, file: &Path, is_key_elsewhere: bool) -> Result<()> {
         let (world, mut draft) = self.read(file)?;
         let (_, key) = self.connection.credentials()?;
-        draft.seals.insert(agency_with(&world, &key)?, draft.amendment.seal(&world, &key));
+        let agency = agency_with(&world, &key)?;
+        draft.seals.insert(agency, draft.amendment.seal(&world, &key));
         let wording = Wording::new(&world, &draft)?;
+        if !is_key_elsewhere {
+            check_own_keys(&world, &self.connection.folder()?, &draft.amendment, agency)?;
+        }
         draft.rewrite(file)?;
         self.output.show(&wording)?;
         Ok(())
@@ -181,9 +190,19 @@ impl Amend {
     fn bill(&self, client: &Client, draft: Draft, reports: &Reports) -> Result<Bill> {
         let (world, amendment) = (client.world(), &draft.amendment);
         amendment.check_signers(world, &draft.seals.keys().copied().collect())?;
-        progress::check_quorums(world, amendment, reports)?;
+        let timeout = self.connection.timeout;
+        // The first block of a stream may be the last before a halt.
+        let commits = |region| {
+            let blocks = client.subscribe(region, None).ok()?;
+            blocks
+                .next(timeout)
+                .and_then(|_| blocks.next(timeout))
+                .ok()
+                .map(|it| it.header().edition)
+        };
+        progress::check_quorums(world, amendment, reports, commits)?;
         let closing = |region| {
-            let block = client.subscribe(region, None)?.next(self.connection.timeout)?;
+            let block = client.subscribe(region, None)?.next(timeout)?;
             Ok(block.certified.commit.clone())
         };
         let closings = amendment.closings_needed(world.edition()).into_iter().map(closing);

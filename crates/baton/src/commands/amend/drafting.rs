@@ -100,6 +100,29 @@ fn active(edition: &Edition, server: ServerId) -> Result<ServerId> {
     Ok(server)
 }
 
+/// Refuses an amendment that adds a server in this agency's name with a key that its folder lacks.
+/// Whoever has that key would get a seat of the agency's, perhaps beside one of its own.
+pub fn check_own_keys(
+    world: &World,
+    folder: &WorldFolder,
+    amendment: &Amendment,
+    agency: AgencyId,
+) -> Result<()> {
+    let (known, after) = (amendment.predecessor(world)?.servers().len(), amendment.outcome(world)?);
+    let name = &after.agency(agency).name;
+    let own = after.server_ids().filter(|server| after.agency_of(*server) == agency);
+    for (place, server) in own.enumerate().filter(|(_, server)| server.index() >= known) {
+        let path = folder.server_key_file(name, place);
+        ensure!(
+            path.exists() && read_key(&path)?.public() == after.server(server).key,
+            "it adds server {server} in the name of {name}, with a key that is not in {}. Whoever \
+             has that key will vote as you. If it is yours, sign with --key-elsewhere",
+            path.display()
+        );
+    }
+    Ok(())
+}
+
 /// Makes the keys of new servers, in the files where `baton serve` and `baton up` will look for them.
 struct ServerKeys<'a> {
     world: &'a World,
