@@ -26,3 +26,22 @@ A bug's name is a letter for its area and a number. Earlier bugs are together in
 - [G24](G24-clock-change-unknown.md): a change of the clock is said to have failed when it may have been made
 - [T1](T1-map-names-the-wrong-liar.md): the map names an innocent agency as the liar
 - [T8](T8-map-of-a-stale-world.md): an open map shows a dead server as up, and a branch as its parent
+- [S9](S9-recording-after-a-power-cut.md): a power cut made a whole recording unreadable
+- [G18](G18-recording-not-resumed.md): a power cut left a recording that could not be resumed
+- [M3](M3-closed-roster-reopened.md): a restart reopened a closed roster, and an entity was duplicated
+- [M2](M2-forged-snapshot.md): retired keys and a liar forged a snapshot of the present
+- [M7](M7-forged-past.md): a changed roster's past could be forged for a reader
+- [G5](G5-doctored-custody.md): the chain of custody believed a doctored recording
+- [G6](G6-fork-left-out.md): the audit passed a forked world once the proof was left out
+- [G14](G14-sound-custody-called-broken.md): the chain of custody called a sound recording broken
+- [M17](M17-export-wall-times.md): an export gave wrong wall times after a newly seated agency had signed a schedule
+- [R1](R1-batches-of-a-closed-roster.md): a group halted for good on batches that only a closed roster had proven
+- [M11](M11-newcomer-seated-early.md): a newcomer was seated before it could start, and the group stopped
+- [M30](M30-swapped-closings.md): whoever passed an amendment on could swap its closings
+- [M31](M31-branch-revives-retired-keys.md): a branch made retired servers members again
+- [M32](M32-submit-trusts-reports.md): a liar could keep a dead server from being replaced
+- [M33](M33-signing-for-a-strangers-key.md): an agency signed for a server in its name whose key another had
+- [M34](M34-slow-resume.md): a long recording could not be resumed in time
+- [M35](M35-forged-head-remembered.md): a replica that was shown a forged head never voted again
+- [M36](M36-reader-without-amendments.md): retired keys mislead a reader that knows of no amendment
+- [M37](M37-leaver-not-told.md): a leaver that led was not told that its newcomer was ready

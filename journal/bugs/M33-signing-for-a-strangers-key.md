@@ -1,0 +1,13 @@
+# M33. An agency signed for a server in its name whose key another had
+
+**State:** fixed
+
+**How it showed.** `baton amend sign` showed the new server's key, and signed. An agency that slipped its own key into another's draft got a second seat in a group.
+
+**Cause.** Nothing compared the key with the signer's folder.
+
+**Fix.** It refuses, unless the key is where `baton amend draft` puts it or the signer adds `--key-elsewhere`.
+
+**Cost.** An agency that signs on another machine than it drafts on needs that option.
+
+**Tests.** `an_agency_does_not_sign_for_a_server_in_its_name_whose_key_it_lacks`.

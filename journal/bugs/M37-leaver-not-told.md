@@ -1,0 +1,13 @@
+# M37. A leaver that led was not told that its newcomer was ready
+
+**State:** fixed
+
+**How it showed.** In seeds 2000000108176 and 2000000108664 a change of seats took 16 s.
+
+**Cause.** A newcomer told its mates, and the server whose seat it takes is none of them. They pass it on only once they think it late, which after an overload takes long.
+
+**Fix.** The newcomer tells the leaver too.
+
+**Cost.** One more copy of a small message.
+
+**Tests.** `a_leaver_that_leads_hears_from_its_newcomer_that_it_is_ready`.
