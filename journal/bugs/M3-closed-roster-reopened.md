@@ -9,8 +9,8 @@
 **Fix.** A server keeps its closings in a file, which it replaces atomically and checks at each start. An error in reading it stops the start.
 That file may be missing, after a power cut or with a new disk. So a server also shows its closings to each neighbour whose link comes up, once that one has the edition.
 A liar may be quicker still. So when a roster closes, a replica drops the batches that wait with its proof, and asks for them again.
-What is left: a neighbour's server that has never reached any sound member of the new roster still takes the old one for open, as it must while a change is under way.
+A neighbour that is cut off still takes the old roster for open, as it must while a change is under way. So `baton amend status` says "whole" only once a quorum of each region has its neighbours' closings.
 
-**Cost.** A sync for each closing, and a head for each changed region whenever a link comes up. A batch that is in flight at the closing takes a round trip more.
+**Cost.** A sync for each closing, and a head for each changed region whenever a link comes up. A batch that is in flight at the closing takes a round trip more. A replica's status has a new field.
 
-**Tests.** `a_roster_that_was_closed_stays_closed_after_a_night`, `a_neighbour_that_lacks_a_closing_is_shown_it_when_its_link_comes_up`, `a_forged_batch_that_came_before_the_closing_is_dropped_with_it`.
+**Tests.** `a_roster_that_was_closed_stays_closed_after_a_night`, `a_neighbour_that_lacks_a_closing_is_shown_it_when_its_link_comes_up`, `a_forged_batch_that_came_before_the_closing_is_dropped_with_it`, `nothing_is_whole_while_a_region_still_believes_a_neighbours_old_roster`.
