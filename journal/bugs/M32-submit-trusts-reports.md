@@ -12,6 +12,6 @@ It was also suspected that a liar can keep the command from saying "whole". That
 A member that says that it lags cannot be told from one that does, and while one does, the leaver's key is not yet harmless. The amendment is in force regardless, the command names that server,
 and the other three can replace it. A liar that says "voting" too early hides only itself, and is counted as a fault already.
 
-**Cost.** For a group that really has no quorum, the refusal comes after `--timeout`.
+**Cost.** For a group that really has no quorum, the refusal comes three seconds later.
 
 **Tests.** `a_group_that_commits_can_hand_over_a_seat_whatever_its_servers_report`.

@@ -26,6 +26,8 @@ use crate::{
 };
 
 const GLANCE: Duration = Duration::from_millis(250);
+/// A group that has a quorum commits a block well within this time.
+const BLOCK_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Change the servers and their seats while the world runs
 #[derive(clap::Args)]
@@ -190,19 +192,15 @@ impl Amend {
     fn bill(&self, client: &Client, draft: Draft, reports: &Reports) -> Result<Bill> {
         let (world, amendment) = (client.world(), &draft.amendment);
         amendment.check_signers(world, &draft.seals.keys().copied().collect())?;
-        let timeout = self.connection.timeout;
-        // The first block of a stream may be the last before a halt.
         let commits = |region| {
             let blocks = client.subscribe(region, None).ok()?;
-            blocks
-                .next(timeout)
-                .and_then(|_| blocks.next(timeout))
-                .ok()
-                .map(|it| it.header().edition)
+            // The first block of a stream may be the last before a halt.
+            blocks.next(BLOCK_PATIENCE).ok()?;
+            Some(blocks.next(BLOCK_PATIENCE).ok()?.header().edition)
         };
         progress::check_quorums(world, amendment, reports, commits)?;
         let closing = |region| {
-            let block = client.subscribe(region, None)?.next(timeout)?;
+            let block = client.subscribe(region, None)?.next(self.connection.timeout)?;
             Ok(block.certified.commit.clone())
         };
         let closings = amendment.closings_needed(world.edition()).into_iter().map(closing);
