@@ -45,3 +45,14 @@ A bug's name is a letter for its area and a number. Earlier bugs are together in
 - [M35](M35-forged-head-remembered.md): a replica that was shown a forged head never voted again
 - [M36](M36-reader-without-amendments.md): retired keys mislead a reader that knows of no amendment
 - [M37](M37-leaver-not-told.md): a leaver that led was not told that its newcomer was ready
+- [C1](C1-one-liar-and-a-distant-replica.md): one liar stops a group of four if one replica is far away
+- [C2](C2-an-old-disk-goes-unnoticed.md): an old disk goes unnoticed, and with one liar the chain forks
+- [C3](C3-two-liars-draw-a-replica-on.md): two liars halt a group of seven for good
+- [C4](C4-two-replicas-locked-in-turn.md): two liars keep a group of seven from committing by locking two replicas in turn
+- [C5](C5-a-block-beyond-a-pause.md): a lying leader holds its region still through a step, or short of a pause
+- [C6](C6-a-halt-takes-ever-more.md): a halted region takes ever more time and memory
+- [C7](C7-slow-to-resume.md): after a long halt, a healed group takes ten seconds and more to resume
+- [C8](C8-three-liars-of-ten.md): three liars of ten hand the lead round among themselves
+- [L1](L1-two-liars-of-ten.md): two liars of ten pass the lead to and fro
+- [R7](R7-an-old-request-to-rejoin.md): an old request to rejoin costs its seat every round of a height
+- [T5](T5-not-brought-up-to-an-interruption.md): after an overload, a region is not brought up to the tick of the interruption

@@ -1,8 +1,9 @@
 //! Decides when a replica that has just started may answer clients, and when it may vote.
 //!
-//! The replica first hears from 2f mates and catches up with them. If it has forgotten its votes,
-//! it also waits for the group to commit a fresh nonce of its own, and then one more block,
-//! for which it may have prevoted ahead. It votes only above that. `lab/spec/` checks these rules.
+//! The replica first hears from 2f mates and catches up with them. It waits a moment for the other
+//! mates too, since one of them may know that its disk is old. If it has forgotten its votes,
+//! it waits for the group to commit a fresh nonce of its own, and then one more block,
+//! for which it may have prevoted ahead. It votes only above that. `lab/spec/` checks the last rule.
 
 use std::collections::BTreeSet;
 
@@ -12,6 +13,7 @@ use crate::{
     effect::{Effect, Fence, LogRecord, Path},
     mempool::ready,
     message::Message,
+    tuning::LAST_MATES_AWAITED,
     turn::Turn,
 };
 
@@ -22,6 +24,8 @@ pub(crate) struct Admission {
     replied: BTreeSet<Seat>,
     /// The height to catch up to: the highest that had been proven when the first 2f replies came.
     target: Height,
+    /// When the last of those replies came.
+    replied_at: Moment,
     caught_up: bool,
     next_try: Moment,
 }
@@ -35,6 +39,7 @@ impl Admission {
             is_nonce_committed: false,
             replied: BTreeSet::new(),
             target: Height(0),
+            replied_at: Moment(0),
             caught_up: false,
             next_try: Moment(0),
         }
@@ -47,7 +52,7 @@ impl Admission {
     pub fn standing(&self) -> Standing {
         match self.fence {
             _ if !self.caught_up => Standing::CatchingUp,
-            Fence::Forgotten => Standing::Rejoining,
+            Fence::Forgotten | Fence::Copied(_) => Standing::Rejoining,
             Fence::Above(_) => Standing::Voting,
         }
     }
@@ -73,13 +78,13 @@ impl Admission {
         let is_wanted = self.replied.len() < 2 * turn.me.world.f() && seat != turn.me.seat;
         if is_wanted && turn.peers.has_greeted(from) {
             self.replied.insert(seat);
-            self.target = proven;
+            (self.target, self.replied_at) = (proven, turn.now);
         }
     }
 
     pub fn on_commit(&mut self, turn: &mut Turn, height: Height, inputs: &Inputs) {
         let ours = Rejoin { seat: turn.me.seat, nonce: self.nonce };
-        if self.fence == Fence::Forgotten && self.is_nonce_committed {
+        if self.must_rejoin() && self.is_nonce_committed {
             self.fence = Fence::Above(height);
             turn.outbox.emit(Effect::Log(LogRecord::Fence(self.fence)));
             turn.outbox.took(Path::Rejoined);
@@ -87,10 +92,23 @@ impl Admission {
         self.is_nonce_committed |= inputs.rejoins.contains(&ours);
     }
 
+    fn must_rejoin(&self) -> bool {
+        !matches!(self.fence, Fence::Above(_))
+    }
+
+    /// Whether every mate that can be reached has had its chance to show that our disk is old. The
+    /// first 2f to answer may be f liars, and f that have missed our last votes.
+    fn has_heard_all(&self, turn: &mut Turn) -> bool {
+        turn.me.mates.iter().all(|mate| turn.peers.has_greeted(*mate))
+            || turn.timer.wait_until(self.replied_at + LAST_MATES_AWAITED)
+    }
+
     /// `height` is the replica's own, if it has a state at all.
     pub fn advance(&mut self, turn: &mut Turn, height: Option<Height>) {
         let heard_enough = self.replied.len() >= 2 * turn.me.world.f();
-        self.caught_up |= heard_enough && height.is_some_and(|height| height >= self.target);
+        if !self.caught_up && heard_enough && height.is_some_and(|height| height >= self.target) {
+            self.caught_up = self.must_rejoin() || self.has_heard_all(turn);
+        }
         if !heard_enough && turn.timer.wait_to_retry(&mut self.next_try) {
             turn.outbox.tell_group(Message::Head { commit: None, ask: true });
         }

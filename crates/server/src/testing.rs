@@ -5,7 +5,10 @@ mod cached_disk;
 use std::{
     collections::{BTreeMap, VecDeque},
     io, mem,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicU64, Ordering},
+    },
     time::Duration,
 };
 
@@ -17,11 +20,21 @@ pub use cached_disk::CachedDisk;
 use crate::{Config, Disk, Machine, Node, ServerError, init};
 
 #[derive(Default)]
-pub struct MemoryDisk(Mutex<BTreeMap<String, Vec<u8>>>);
+pub struct MemoryDisk {
+    files: Mutex<BTreeMap<String, Vec<u8>>>,
+    /// That of every file. By default the disk records none.
+    birth: Option<u128>,
+}
 
 impl MemoryDisk {
+    /// A disk whose files were born later than those of any before it.
+    pub fn copy_of(files: BTreeMap<String, Vec<u8>>) -> Self {
+        static COPIES: AtomicU64 = AtomicU64::new(0);
+        Self { files: files.into(), birth: Some(COPIES.fetch_add(1, Ordering::Relaxed).into()) }
+    }
+
     pub fn files(&self) -> MutexGuard<'_, BTreeMap<String, Vec<u8>>> {
-        self.0.lock().expect("nothing panics while holding the lock")
+        self.files.lock().expect("nothing panics while holding the lock")
     }
 }
 
@@ -64,6 +77,10 @@ impl Disk for MemoryDisk {
 
     fn remove(&self, name: &str) -> io::Result<()> {
         Ok(self.files().remove(name).map(drop).ok_or(io::ErrorKind::NotFound)?)
+    }
+
+    fn birth(&self, name: &str) -> io::Result<Option<u128>> {
+        Ok(self.files().get(name).map(|_| self.birth).ok_or(io::ErrorKind::NotFound)?)
     }
 }
 

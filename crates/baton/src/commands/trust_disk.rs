@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use baton_protocol::RegionId;
-use baton_server::trust_disk;
+use baton_server::{trust_disk, trust_moved_disk};
 use baton_transport::now;
 
 use crate::{output::say, own_server::ServerPaths};
@@ -26,17 +26,25 @@ Agree with the group's other operators on which servers to trust, following docs
 #[command(after_help = WARNING)]
 pub struct TrustDisk {
     /// The halted regions in which this server is to be trusted
-    #[arg(required = true, value_name = "REGION")]
+    #[arg(required_unless_present = "moved", value_name = "REGION")]
     regions: Vec<RegionId>,
     #[command(flatten)]
     server: ServerPaths,
     /// Confirm that the groups' other operators have agreed
     #[arg(long)]
     agreed: bool,
+    /// Say instead that the data folder was moved: it was copied whole after the server's last stop,
+    /// and the original will never be started again. That is safe on any number of servers. Never say
+    /// it of a backup
+    #[arg(long, conflicts_with_all = ["regions", "agreed"])]
+    moved: bool,
 }
 
 impl TrustDisk {
     pub fn run(self) -> Result<ExitCode> {
+        if self.moved {
+            return self.trust_move();
+        }
         ensure!(self.agreed, "nothing was changed.\n\n{WARNING}\nThen add --agreed.");
         let (server, regions) = (self.server.open()?, self.regions);
         let data = server.data.display();
@@ -45,6 +53,18 @@ impl TrustDisk {
             .with_disk(|disk| trust_disk(&server.world, &server.key, disk, &regions, now()))?;
         for (region, height) in regions.iter().zip(heights) {
             say(format!("{} will vote in region {region}, above height {height}", server.name()))?;
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+
+    fn trust_move(self) -> Result<ExitCode> {
+        let server = self.server.open()?;
+        ensure!(server.data.is_dir(), "there is no folder {}", server.data.display());
+        let forgotten =
+            server.with_disk(|disk| trust_moved_disk(&server.world, &server.key, disk))?;
+        say(format!("{} takes its data folder for the original", server.name()))?;
+        for region in forgotten {
+            say(format!("it has forgotten its votes in region {region}, and must still rejoin"))?;
         }
         Ok(ExitCode::SUCCESS)
     }

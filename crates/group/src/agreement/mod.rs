@@ -3,6 +3,7 @@
 mod early;
 mod logged_votes;
 mod malachite;
+mod returns;
 mod vote_set;
 mod voter;
 

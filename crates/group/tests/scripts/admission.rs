@@ -34,6 +34,7 @@ fn a_replica_votes_only_once_2f_different_mates_have_answered() {
         story.boot(me);
         let block = story.first_block(A);
         story.propose(A, proposal(0, &block), &block);
+        (2 * f..3 * f).for_each(|mate| story.greet(me, ServerId(mate)));
         for mate in (0..2 * f).map(ServerId) {
             assert_eq!(story[me].replica.standing(), Standing::CatchingUp);
             assert_eq!(story[me].signed, []);
@@ -41,6 +42,30 @@ fn a_replica_votes_only_once_2f_different_mates_have_answered() {
             (0..5).for_each(|_| story.say(mate, head(None)).unwrap());
         }
         assert_eq!(story[me].signed, [prevote(0, &block)]);
+    }
+}
+
+/// The last mate's heartbeat may be the only one to show that our disk is old.
+#[test]
+fn a_replica_waits_a_moment_for_the_mates_that_have_not_answered() {
+    for (is_greeted, waits_ms) in [(true, 0), (false, 80)] {
+        let mut story = Story::new(&F1);
+        story.boot(D);
+        // The wait begins only when the network is up.
+        story.run_ms(5_000);
+        for mate in [A, B] {
+            story.greet(D, mate);
+            story.say(mate, head(None)).unwrap();
+        }
+        story.run_ms(700);
+        assert_eq!(story[D].replica.standing(), Standing::CatchingUp);
+        assert_eq!(story[D].signed, []);
+        if is_greeted {
+            story.greet(D, C);
+            story.say(C, head(None)).unwrap();
+        }
+        story.run_ms(waits_ms);
+        assert_eq!(story[D].replica.standing(), Standing::Voting);
     }
 }
 
@@ -52,7 +77,7 @@ fn an_answer_counts_only_after_its_senders_heartbeat_and_a_question_is_no_answer
     story.greet(D, A);
     story.say(A, head(None)).unwrap();
     story.say(B, head(None)).unwrap();
-    story.greet(D, C);
+    [B, C].into_iter().for_each(|mate| story.greet(D, mate));
     story.say(C, Message::Head { commit: None, ask: true }).unwrap();
     assert_eq!(story[D].replica.standing(), Standing::CatchingUp);
     story.say(C, head(None)).unwrap();

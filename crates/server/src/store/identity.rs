@@ -1,5 +1,5 @@
-//! The identity file, which says whose disk this is, and the operator's two manual operations on a
-//! disk: `init` and `trust_disk`.
+//! The identity file, which says whose disk this is, and the operator's manual operations on a
+//! disk: `init`, `trust_disk` and `trust_moved_disk`.
 
 use std::{io, sync::Arc};
 
@@ -10,7 +10,7 @@ use borsh::BorshDeserialize;
 use super::{Store, checkpoint_file, files::write_whole, stored_region::StoredRegion};
 use crate::{Disk, ServerError, tuning::SEGMENT_BYTES};
 
-const IDENTITY: &str = "identity";
+pub(super) const IDENTITY: &str = "identity";
 
 pub(crate) fn server_with(world: &World, key: &SecretKey) -> Result<ServerId, ServerError> {
     match world.edition().party_with(&key.public()) {
@@ -86,6 +86,8 @@ pub fn trust_disk(
     now: Now,
 ) -> Result<Vec<Height>, ServerError> {
     let (mut store, _) = Store::open(world.clone(), key, disk, SEGMENT_BYTES)?;
+    store.doubt_if_copied()?;
+    store.replace_fences(|it| if matches!(it, Fence::Copied(_)) { Fence::Forgotten } else { it });
     let has_forgotten = |stored: &&StoredRegion| stored.fence == Fence::Forgotten;
     let newest = |region: &RegionId| {
         let stored = store.index.regions.get(region).filter(has_forgotten);
@@ -96,11 +98,33 @@ pub fn trust_disk(
     // If the disk is blank, record a sequence number from the clock, so that it accounts for every
     // earlier incarnation as a blank start does. Otherwise the first mate to show one of our old
     // stamps would make us forget our votes again.
-    let blank = store.index.regions.values().all(|stored| has_forgotten(&stored));
-    let earlier_incarnations = if blank { now.unix_us.try_into().unwrap_or(0) } else { 0 };
+    let earlier_incarnations =
+        if store.is_blank() { now.unix_us.try_into().unwrap_or(0) } else { 0 };
     for (region, height) in regions.iter().zip(&heights) {
         store.append(*region, &LogRecord::Fence(Fence::Above(*height)));
     }
     store.flush(store.sequence().max(earlier_incarnations) + 1)?;
+    store.drop_anchor()?;
     Ok(heights)
+}
+
+/// Takes the operator's word that a copied folder holds all that its server ever wrote, so that the
+/// server votes without rejoining. A mate that shows otherwise is still believed. Returns the regions
+/// in which it must rejoin all the same.
+pub fn trust_moved_disk(
+    world: &Arc<World>,
+    key: &SecretKey,
+    disk: Arc<dyn Disk>,
+) -> Result<Vec<RegionId>, ServerError> {
+    let (mut store, _) = Store::open(world.clone(), key, disk, SEGMENT_BYTES)?;
+    if store.replace_fences(|fence| match fence {
+        Fence::Copied(height) => Fence::Above(height),
+        other => other,
+    }) {
+        store.flush(store.sequence() + 1)?;
+    }
+    store.drop_anchor()?;
+    let seats = Vec::from_iter(world.edition().hosted_by(server_with(world, key)?));
+    let must_rejoin = |it: &RegionId| seats.contains(it) && store.fence(*it) == Fence::Forgotten;
+    Ok(store.regions().filter(must_rejoin).collect())
 }

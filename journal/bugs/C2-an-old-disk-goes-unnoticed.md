@@ -1,0 +1,39 @@
+# C2. An old disk goes unnoticed, and with one liar the chain forks
+
+**State:** fixed in part
+
+## How it showed
+
+A server that was restored from a copy voted without rejoining, and signed twice. With one liar and one mate cut off, a client got two certified blocks for one tick.
+
+## Cause
+
+Mates did not remember a vote beyond the quorum, nor after a restart those in their own lock. A flush and a second restart hid the rollback.
+And a server voted once any 2f mates had answered, which may be f liars and f that had missed its last votes.
+
+## Fix
+
+- Each mate is shown the newest stamp that it has sent, checked or not. A start recalls the stamps in the lock and in the logged votes.
+- The gaps in the log's sequence numbers count as forgotten, until every replica has forgotten its votes.
+- After 2f answers, a replica waits up to 0.8 s for the other mates' heartbeats.
+- A folder that was copied is known by a file's time of birth (`store/copies.rs`), and its server rejoins. `baton trust-disk --moved` is the way out when many were moved at once.
+
+## What is left, and why no rule can close it
+
+Take servers A, B, C and D, and a rollback that leaves no trace on D's machine, such as a snapshot of its volume. In one run, A, C and D commit a block while B is cut off. They must be able to, since B may be dead.
+Then C is cut off, D is rolled back, and A lies by acting as if that block had never been. In another run nobody lies: C is dead, and A, B and D were all stopped or cut off meanwhile, and come back whole.
+B and D have the same disks, clocks and messages in both runs. In the second they must commit with A, so they do in the first, and that is a fork. For larger f, read A, B and C as f seats each.
+
+Four ways round this fail. Having more servers record a vote before it counts does not help, since B may be dead. Clients and neighbours that hold the first block may be cut off with C.
+The time that has passed is the same in both runs. Rejoining after every start would halt the second run, and every group after a power cut.
+It takes 3f+2 seats with quorums of 2f+2, or a counter in hardware that cannot be set back. So such a disk is one of the f faults.
+
+## Cost
+
+A server that starts while a mate is down votes 0.8 s later. A copied folder rejoins, and more than f of them halt their group until the operators act.
+The data folder has one more small file, written at each start, and the log has one more kind of fence.
+
+## Tests
+
+All of `crates/server/tests/rollbacks.rs`, `a_replica_waits_a_moment_for_the_mates_that_have_not_answered` and `moving_every_server_to_a_new_volume_at_once`.
+`a_liar_and_an_old_disk_that_no_mate_knows_of_do_not_fork_the_chain` is expected to fail.
