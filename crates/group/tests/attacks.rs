@@ -61,9 +61,11 @@ impl Victim {
             fixture,
         };
         victim.call(|replica, context| replica.restore(context, &genesis)).unwrap();
-        for mate in [LIAR, MATE] {
+        for mate in Vec::from_iter(victim.peers.mates()) {
             let heartbeat = victim.peers.heartbeat(mate, now, None);
             victim.peers.on_heartbeat(mate, now.steady, &heartbeat);
+        }
+        for mate in [LIAR, MATE] {
             victim.hear(mate, Message::Head { commit: None, ask: false }).unwrap();
         }
         assert_eq!(victim.replica.standing(), Standing::Voting);
