@@ -106,7 +106,7 @@ def test_only_the_agency_that_is_countersigned_can_change_the_clock(make_world):
     world = make_world("--speed-max", 5)
     _, director = directed(world)
     player = baton.connect(world.gateway(agency="agency-2").address, role="control")
-    with pytest.raises(baton.ImpossibleError, match="--countersign agency-2"):
+    with pytest.raises(baton.OutcomeUnknownError, match="--countersign agency-2"):
         player.clock.pause()
     with pytest.raises(baton.InvalidError, match="speed"):
         director.clock.set_speed(10)
@@ -126,7 +126,7 @@ def test_only_the_agency_that_is_countersigned_can_change_the_clock(make_world):
 def test_with_f_of_two_it_takes_two_gateways_that_countersign(make_world):
     world = make_world("-f", 2, "--grid", "1x1")
     _, director = directed(world)
-    with pytest.raises(baton.ImpossibleError, match="signatures of 3 agencies"):
+    with pytest.raises(baton.OutcomeUnknownError, match="signatures of 3 agencies"):
         director.clock.pause()
     world.gateway("--countersign", "agency-0", agency="agency-5")
     assert director.clock.pause().phase == "paused"

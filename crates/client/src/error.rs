@@ -41,14 +41,23 @@ pub enum Error {
     ClockSetBack,
     #[error("the clock is unchanged: {0}")]
     Schedule(#[from] ScheduleError),
-    #[error("only {holding} agencies' servers confirmed the schedule, which may yet spread")]
-    ScheduleUnconfirmed { holding: usize },
+    /// A signed schedule cannot be taken back, so it may come into force whatever has been said
+    /// against it.
+    #[error("the outcome is unknown: {}, but it may yet take effect", hindrance(*.holding, *.why))]
+    ScheduleUnconfirmed { holding: usize, why: Option<ScheduleError> },
     #[error("only {heard} of {servers} servers answer, so the rest may not have been interrupted")]
     OutageUncertain { heard: usize, servers: usize },
     #[error("the network failed: {0}")]
     Network(String),
     #[error("the client has stopped")]
     Stopped,
+}
+
+fn hindrance(holding: usize, why: Option<ScheduleError>) -> String {
+    match why {
+        Some(why) => format!("the change is not in force ({why})"),
+        None => format!("only {holding} agencies' servers have confirmed the change"),
+    }
 }
 
 fn waiting_for(regions: &[RegionId]) -> String {

@@ -1,5 +1,8 @@
 //! Putting a signed schedule in force. It goes to every server, so that it reaches both sides of a
 //! split, and so that no server can keep it from the rest.
+//!
+//! It has failed only if it is outranked. No other refusal is final: servers that had it sooner may
+//! have signed receipts, and liars can add theirs at any time.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -17,6 +20,8 @@ struct Submission {
     deadline: Moment,
     sent: BTreeMap<ServerId, Option<Connection>>,
     refusals: BTreeMap<ServerId, ScheduleError>,
+    /// Some server has said that it holds it, so it may have been in force for a while.
+    was_held: bool,
 }
 
 impl Submission {
@@ -31,17 +36,23 @@ impl Submission {
                 && !self.refusals.contains_key(&server)
                 && !servers.is_lost(now, server);
         }
-        let holding = servers.clock.agreement.agencies(|held, _| held == self.rank);
+        let agreement = &servers.clock.agreement;
+        let holding = agreement.agencies(|held, _| held == self.rank);
+        self.was_held |= holding > 0;
+        let is_outranked = |held| {
+            held > self.signed.schedule.number()
+                || agreement.agencies(|rank, _| rank > self.rank) > world.f()
+        };
         let result = match self.refusal(&world) {
             _ if holding > world.f() => Ok(()),
-            Some(why) => Err(Error::Schedule(why)),
-            None => {
-                return (now.steady >= self.deadline)
-                    .then_some(Err(Error::ScheduleUnconfirmed { holding }));
+            Some(why @ ScheduleError::Stale { held }) if is_outranked(held) && !self.was_held => {
+                Err(Error::Schedule(why))
             }
+            None if now.steady < self.deadline => return None,
+            why => Err(Error::ScheduleUnconfirmed { holding, why }),
         };
-        // A server that took it passes it on even to those that refused, so a refusal is final only
-        // when none has.
+        // A server that took it passes it on even to those that refused, so it is worth waiting if
+        // one has.
         let is_disputed = result.is_err() && holding > 0;
         self.deadline = self.deadline.min(now.steady + SUBMIT_LINGER);
         (now.steady >= self.deadline || !(is_waiting || is_disputed)).then_some(result)
@@ -63,7 +74,7 @@ pub(crate) struct Submissions(Vec<Submission>);
 impl Submissions {
     pub fn add(&mut self, ticket: Ticket, signed: Arc<SignedSchedule>, deadline: Moment) {
         let (rank, sent, refusals) = (signed.schedule.rank(), BTreeMap::new(), BTreeMap::new());
-        self.0.push(Submission { ticket, signed, rank, deadline, sent, refusals });
+        self.0.push(Submission { ticket, signed, rank, deadline, sent, refusals, was_held: false });
     }
 
     pub fn on_refusal(&mut self, server: ServerId, id: Hash, why: ScheduleError) {

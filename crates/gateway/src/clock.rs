@@ -63,10 +63,13 @@ impl Gateway {
             client.enact(signed, timeout)
         };
         blocking(enact).await.map_err(|error| match error {
-            baton_client::Error::Schedule(ScheduleError::Unsigned { .. }) => {
+            baton_client::Error::ScheduleUnconfirmed {
+                why: Some(ScheduleError::Unsigned { .. }),
+                ..
+            } => {
                 let ours = &self.world().edition().agency(self.client.agency()).name;
                 let advice = format!("the others' gateways need --countersign {ours}");
-                Code::Impossible.because(format!("{error}: {advice}"))
+                Code::Unknown.because(format!("{error}: {advice}"))
             }
             error => error.into(),
         })?;

@@ -30,4 +30,10 @@ pub enum ScheduleError {
     Paused,
     #[error("the world is running")]
     Running,
+    #[error("it is for going on after an outage, and the world is not interrupted")]
+    NotInterrupted,
+    #[error("it claims to have been drafted at a time that has not yet come")]
+    Postdated,
+    #[error("at that speed the planned pause would not begin until after its planned end")]
+    OverrunsPause,
 }

@@ -6,6 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::*;
 
+/// How far apart a drafter's and a signer's notions of the servers' time may be.
+const DRAFTED_AHEAD_US_MAX: i64 = 1_000_000;
+
 /// What a server says of the world's clock, or a client has made of what several say.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ClockState {
@@ -43,11 +46,19 @@ impl ClockState {
         now_us: i64,
     ) -> Result<(), ScheduleError> {
         new.check(world)?;
-        new.check_follows(self.agreed(world), now_us, self.in_force(world).tick_at(now_us))
+        // A server that has been off or cut off takes the world to be interrupted too. It must not
+        // take that as leave to accept an ordinary schedule whose time has passed.
+        let agreed = self.agreed(world);
+        let stop = match new.follows_outage() {
+            true => self.interrupted_at.ok_or(ScheduleError::NotInterrupted)?,
+            false => Tick::NEVER,
+        };
+        new.check_follows(agreed, now_us, agreed.tick_at(now_us).min(stop))
     }
 
-    /// The same for a signer, who must also see that it takes the next number. Otherwise one agency
-    /// could have the highest number signed, and nobody could ever change the clock again.
+    /// The same for whoever signs it or a receipt for it, who must also see that it takes the next
+    /// number. Otherwise one agency could have the highest number signed, and nobody could ever
+    /// change the clock again.
     pub fn check_next(
         &self,
         world: &World,
@@ -62,6 +73,20 @@ impl ClockState {
         }
     }
 
+    /// The same for an agency, which must also see that the draft's date has come. Otherwise one
+    /// that is abandoned would outrank those that are drafted after it.
+    pub fn check_draft(
+        &self,
+        world: &World,
+        new: &Schedule,
+        now_us: i64,
+    ) -> Result<(), ScheduleError> {
+        if new.drafted_us() > now_us.saturating_add(DRAFTED_AHEAD_US_MAX) {
+            return Err(ScheduleError::Postdated);
+        }
+        self.check_next(world, new, now_us)
+    }
+
     /// The next schedule. After an outage, any change but catching up gives up the missed time.
     pub fn draft(
         &self,
@@ -70,13 +95,17 @@ impl ClockState {
         at_us: i64,
     ) -> Result<Schedule, ScheduleError> {
         let agreed = self.agreed(world);
-        match (self.interrupted_at, change) {
-            (None, _) | (_, ClockChange::CatchUp) => agreed.changed(change, at_us),
-            (Some(tick), ClockChange::Pause) => Ok(agreed.stopped_at(tick).renumbered()),
-            (Some(tick), ClockChange::Resume(speed)) if tick == agreed.base() => agreed
-                .stopped_at(tick)
-                .changed(ClockChange::Start(speed.unwrap_or(Speed::REAL)), at_us),
-            (Some(tick), _) => agreed.stopped_at(tick).changed(change, at_us),
-        }
+        let Some(tick) = self.interrupted_at.filter(|_| change != ClockChange::CatchUp) else {
+            return agreed.changed(change, at_us);
+        };
+        let stopped = agreed.stopped_at(tick);
+        let next = match change {
+            ClockChange::Pause => stopped.renumbered(),
+            ClockChange::Resume(speed) if tick == agreed.base() => {
+                stopped.changed(ClockChange::Start(speed.unwrap_or(Speed::REAL)), at_us)?
+            }
+            _ => stopped.changed(change, at_us)?,
+        };
+        Ok(Schedule { follows_outage: true, ..next })
     }
 }
