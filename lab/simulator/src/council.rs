@@ -25,7 +25,7 @@ use crate::{
     tally::Seen,
 };
 
-/// The seeds from this one on have a council, and storms that last this much longer.
+/// The seeds from this one up to the long storms' have a council, and storms that last this much longer.
 pub const FIRST_COUNCIL_SEED: u64 = 2_000_000_000_000;
 pub const LONGER_STORM: Duration = ms(8_000);
 /// The servers that a council can add.

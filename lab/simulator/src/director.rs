@@ -24,6 +24,8 @@ use crate::{
 pub const FIRST_CLOCK_SEED: u64 = 10_000_000_000;
 /// Time for a schedule to go from one server to all, while nothing is wrong.
 const NOTICE: Duration = ms(600);
+/// A long storm holds no more ticks than this, so that the commander's commands outlast it.
+const LONG_STORM_TICKS_MAX: f64 = 3_000.0;
 
 pub struct Director {
     stage: Arc<Stage>,
@@ -31,6 +33,11 @@ pub struct Director {
     dice: Dice,
     next: Moment,
     heals: Moment,
+    /// In a long storm its signers look at every group before they give up the time of an outage, as
+    /// real ones do. The clock could otherwise be set back by minutes.
+    is_long: bool,
+    /// When the clock was last seen hurrying to a region that has overrun a pause in a long storm.
+    pub hurried: Moment,
     /// Schedules that were signed, and are being held back.
     withheld: Vec<Arc<SignedSchedule>>,
     pub tally: Tally,
@@ -51,10 +58,28 @@ pub fn newest<'a>(world: &World, servers: &'a [Server]) -> Option<&'a ClockState
     clocks(servers).map(|(_, clock)| clock).max_by_key(|clock| clock.agreed(world).rank())
 }
 
+/// Whether a quorum of every group holds this schedule, and has stopped its clock no later.
+fn is_shared(world: &World, clock: &ClockState, servers: &[Server]) -> bool {
+    let shares = |theirs: &ClockState| {
+        theirs.schedule == clock.schedule
+            && theirs.interrupted_at.is_some_and(|tick| Some(tick) <= clock.interrupted_at)
+    };
+    let sharing = Vec::from_iter(clocks(servers).filter(|it| shares(it.1)).map(|it| it.0));
+    let count = |group: &[ServerId]| group.iter().filter(|id| sharing.contains(id)).count();
+    world.edition().groups().all(|group| count(group) >= world.quorum())
+}
+
 impl Director {
-    pub fn new(stage: Arc<Stage>, plot: Plot, mut dice: Dice, heals: Moment) -> Self {
+    pub fn new(
+        stage: Arc<Stage>,
+        plot: Plot,
+        mut dice: Dice,
+        heals: Moment,
+        is_long: bool,
+    ) -> Self {
         let next = Moment(0) + ms(400) + dice.up_to(ms(1_000));
-        Self { stage, plot, dice, next, heals, withheld: Vec::new(), tally: Tally::default() }
+        let (hurried, withheld, tally) = Default::default();
+        Self { stage, plot, dice, next, heals, is_long, hurried, withheld, tally }
     }
 
     pub fn meddle(&mut self, now: Moment, servers: &[Server], network: &mut Network) {
@@ -74,6 +99,9 @@ impl Director {
         let mut signed = Vec::new();
         for rival in 0..self.dice.among([1, 1, 1, 2]) {
             let Some(schedule) = self.draft(now, clock) else { continue };
+            if self.is_long && schedule.follows_outage() && !is_shared(&world, clock, servers) {
+                continue;
+            }
             self.tally.saw(Seen::RivalSchedules, rival > 0 && !signed.is_empty());
             let signers = if self.dice.percent(10) { world.f() } else { world.f() + 1 };
             self.tally.saw(Seen::SchedulesUnsigned, signers == world.f());
@@ -89,7 +117,9 @@ impl Director {
     fn draft(&mut self, now: Moment, clock: &ClockState) -> Option<Schedule> {
         use ClockChange::{CatchUp, Pause, Resume, Start, Step};
         let (world, dice) = (&self.stage.world, &mut self.dice);
-        let speed = Speed::times(dice.among([0.1, 0.5, 1.0, 1.0, 2.0, 5.0, 10.0]))?;
+        let storm_ticks = (self.heals - Moment(0)).as_secs_f64() * f64::from(world.tick_hz());
+        let fastest = if self.is_long { LONG_STORM_TICKS_MAX / storm_ticks } else { f64::MAX };
+        let speed = Speed::times(fastest.min(dice.among([0.1, 0.5, 1.0, 1.0, 2.0, 5.0, 10.0])))?;
         let step = Step(dice.scale(1..=30) as u32);
         let (least, phase) = (2 * self.stage.latency + ms(10), clock.phase_at(world, unix_us(now)));
         // A resume with little notice reaches some servers only after its first tick is due.
@@ -103,7 +133,7 @@ impl Director {
         };
         self.tally.saw(Seen::Pauses, change == Pause);
         self.tally.saw(Seen::ChangesOfSpeed, matches!(change, ClockChange::Speed(_)));
-        clock.draft(world, change, at_us).ok()
+        Some(clock.draft(world, change, at_us).ok()?.drafted_at(unix_us(now)))
     }
 
     fn sign(&mut self, schedule: Schedule, signers: usize) -> Arc<SignedSchedule> {
@@ -174,8 +204,13 @@ impl Director {
             ];
             let mut changes = catches_up.then_some(ClockChange::CatchUp).into_iter().chain(changes);
             let draft = changes.find_map(|change| clock.draft(&world, change, at_us).ok());
-            client.submit(now, self.sign(draft.expect("one suits every phase"), world.f() + 1));
+            let draft = draft.expect("one suits every phase").drafted_at(unix_us(now));
+            client.submit(now, self.sign(draft, world.f() + 1));
             self.next = now + NOTICE;
+        }
+        // That takes as long as the overrun was, and cannot last, since the region waits meanwhile.
+        if self.is_long && is_set && speed != Speed::REAL && phase.is_running() {
+            self.hurried = now;
         }
         let is_real = is_set && phase == Phase::Running { speed: Speed::REAL };
         require!(is_real, "the world is {phase}, with a region {lead} ticks ahead of the clock");

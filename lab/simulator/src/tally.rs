@@ -51,6 +51,7 @@ pub(crate) enum Seen {
     SchedulesSentLate,
     SchedulesUnsigned,
     Interruptions,
+    LastingFaults,
     Amendments,
     GroupsChangedAgain,
     BlocksForgedByRetiredKeys,

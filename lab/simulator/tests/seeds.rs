@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, thread};
 
 use baton_simulator::{
-    FIRST_CLOCK_SEED, FIRST_COUNCIL_SEED, FIRST_TOWN_SEED, Plot, Summary, plot_of, simulate, sweep,
+    FIRST_CLOCK_SEED, FIRST_COUNCIL_SEED, FIRST_LONG_SEED, FIRST_TOWN_SEED, Plot, Summary, plot_of,
+    simulate, sweep,
 };
 
 /// `journal/bugs.md` says what each found. Any change to the system or to the draws can steer a
@@ -157,6 +158,8 @@ const ONCE_FAILED: &[u64] = &[
     10_000_164_990,
     10_000_167_747,
     10_000_166_293,
+    10_001_088_872,
+    10_001_095_609,
 ];
 
 const FORGERY_SEEDS: usize = 200;
@@ -164,6 +167,7 @@ const SIEGE_SEEDS: usize = 80;
 /// For each of three plots.
 const TOWN_SEEDS: usize = 6;
 const COUNCIL_SEEDS: usize = 60;
+const LONG_SEEDS: usize = 30;
 
 fn pass(seeds: impl IntoIterator<Item = u64>) -> Summary {
     let summary = sweep(seeds, thread::available_parallelism().unwrap(), |seed, failure| {
@@ -234,6 +238,14 @@ fn seats_change_hands_in_storms_and_retired_keys_forge_in_vain() {
     let forgeries = ["seen.BlocksForgedByRetiredKeys", "seen.ForksForgedByRetiredKeys"];
     for name in changes.into_iter().chain(forgeries) {
         assert!(counts[name] > 0, "{name} never happened");
+    }
+}
+
+#[test]
+fn servers_agree_on_the_clock_and_vote_after_long_storms_in_which_seats_change_too() {
+    let counts = BTreeMap::from_iter(pass((FIRST_LONG_SEED..).take(LONG_SEEDS)).tally.counts());
+    for name in ["LastingFaults", "Interruptions", "Pauses", "RivalSchedules", "Amendments"] {
+        assert!(counts[&format!("seen.{name}")] > 0, "{name} never happened");
     }
 }
 

@@ -31,7 +31,7 @@ impl ReadOfNow {
         require!(
             given >= due
                 || since - clock.due(given) <= STALE_MAX + time_doubt + clock.pause_after(given)
-                || clock.is_disputed,
+                || clock.is_disputed(since),
             "tick {given} was given as the present at tick {due}"
         );
         require!(

@@ -34,6 +34,13 @@ pub fn time_allowed(world: &World, agency: AgencyId, backlog: &[Command]) -> Dur
     RECOVERY_MAX + for_mempool.max(2 * for_budget)
 }
 
+/// A region takes only `commands_max` of an agency's commands in a tick. A backlog from a long storm
+/// needs this time besides.
+pub fn time_for_quota(world: &World, agency: AgencyId, backlog: usize) -> Duration {
+    let ticks = backlog as u64 / u64::from(world.edition().agency(agency).quotas.commands_max);
+    Duration::from_secs(ticks) / world.tick_hz()
+}
+
 /// A budget that is used up is lent at least an equal part of the allowance. It shares that with two
 /// budgets for each region that has the same servers.
 fn claims_max(world: &World) -> u32 {

@@ -44,6 +44,8 @@ pub struct Wire {
     interpreters: BTreeMap<ServerId, Interpreter>,
     /// They are counted from the healing on.
     pub repeats: Option<Repeats>,
+    /// The replicas that have voted for a block since the healing.
+    pub voters: BTreeSet<(ServerId, RegionId)>,
 }
 
 impl Wire {
@@ -58,6 +60,7 @@ impl Wire {
             unwatched,
             interpreters,
             repeats: None,
+            voters: BTreeSet::new(),
         }
     }
 
@@ -138,6 +141,7 @@ impl Wire {
         if vote.kind == VoteKind::Precommit && self.is_doomed(vote.region) {
             self.backed.extend(vote.value.map(|value| (vote.height, value)));
         }
+        self.voters.extend(vote.value.map(|_| (from, vote.region)));
         let earlier = self.said.insert(slot(signer, &vote), vote).unwrap_or(vote);
         require!(
             earlier == vote || repute.may_equivocate(),
