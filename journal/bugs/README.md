@@ -56,3 +56,21 @@ A bug's name is a letter for its area and a number. Earlier bugs are together in
 - [L1](L1-two-liars-of-ten.md): two liars of ten pass the lead to and fro
 - [R7](R7-an-old-request-to-rejoin.md): an old request to rejoin costs its seat every round of a height
 - [T5](T5-not-brought-up-to-an-interruption.md): after an overload, a region is not brought up to the tick of the interruption
+- [M1](M1-resume-after-replacements.md): Once servers had been replaced, an interrupted world could never be resumed
+- [M4](M4-withheld-schedules.md): One agency could keep a signed schedule, and later stop the world or a server with it
+- [M5](M5-leaver-and-clock.md): A leaver that still voted was never told of the clock
+- [M8](M8-resume-lost.md): A resume that was confirmed was lost in a power cut
+- [M9](M9-highest-number.md): An agency without seats could help one other to freeze the clock for good
+- [M10](M10-rolling-restart.md): Restarts one at a time interrupted a world that was behind the clock
+- [M13](M13-preview.md): `baton clock sign --show` hid what a schedule does
+- [M15](M15-unsigned-schedules.md): Unsigned schedules took far more than their sender's share of a server
+- [M16](M16-planned-night.md): A change of speed called off a planned night
+- [M20](M20-change-interrupts.md): A change of the clock interrupted a world that was behind
+- [M21](M21-liar-behind-schedules.md): A lying leader kept the lead for as long as the clock kept changing
+- [M22](M22-far-tick.md): A tick that colluders have certified early hides an outage
+- [M23](M23-refusal-not-final.md): A change of the clock that was said to have failed could still take effect
+- [R3](R3-leaver-missed-resume.md): A server that was being replaced never heard of a schedule
+- [R4](R4-servers-disagree.md): Servers that missed changes of the clock for over a minute disagreed for good
+- [R5](R5-restart-is-no-commit.md): A restart counted as a commit, so a long outage was played through
+- [O3](O3-resume-behind-writes.md): `baton clock resume` set the clock back behind acknowledged writes
+- [G12](G12-unchanged-but-changed.md): A director was told "the clock is unchanged" when it had changed

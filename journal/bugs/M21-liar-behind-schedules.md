@@ -1,0 +1,13 @@
+# M21. A lying leader kept the lead for as long as the clock kept changing
+
+**State:** fixed
+
+**How it showed.** In seed 10001088872 three changes in a row each began the wait for a liar's block again, until the world was interrupted.
+
+**Cause.** A server blamed no leader for the time before its newest schedule, whatever that had changed.
+
+**Fix.** The wait begins again only if the schedule gives another time to the next tick of one of the server's replicas.
+
+**Cost.** None.
+
+**Tests.** `a_leader_that_proposes_nothing_is_deposed_however_often_the_clock_is_changed`, and the seed.

@@ -1,0 +1,13 @@
+# M23. A change of the clock that was said to have failed could still take effect
+
+**State:** fixed
+
+**How it showed.** By reading, and then in a test: a client said "the clock is unchanged" once f+1 agencies' servers had refused a schedule for any reason.
+
+**Cause.** f of those may lie. Servers that had it sooner may have signed receipts, and one that is behind refuses it now and signs later.
+
+**Fix.** A submission has failed only if f+1 agencies hold a schedule that outranks it, and nobody was seen to hold it. Otherwise its outcome is unknown, with the servers' reason.
+
+**Cost.** A schedule that is signed in time and reaches the servers too late ends as unknown.
+
+**Tests.** `a_schedule_that_may_yet_get_its_receipts_is_not_said_to_have_failed`.
