@@ -40,6 +40,7 @@ mod passive_links;
 mod rate_limit;
 mod records;
 mod socket;
+mod syn_filter;
 mod tls;
 
 pub use clock::now;

@@ -98,6 +98,11 @@ impl RateLimits {
         (now - self.solvent_at(payer)).as_micros() as u64 * payer.share().per_mille
     }
 
+    /// Whether the payer has spent most of what it could save up.
+    pub fn is_low(&self, payer: Payer, now: Moment) -> bool {
+        self.balance(payer, now) < payer.share().burst / 4
+    }
+
     /// What the payer's next turn may cost.
     pub fn turn_limit(&self, payer: Payer, now: Moment) -> u64 {
         self.balance(payer, now).max(bounds::TURN_ON_CREDIT).min(payer.share().turn)

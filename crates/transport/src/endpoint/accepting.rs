@@ -21,10 +21,14 @@ impl Endpoint {
             let Some(listener) = self.listener.as_ref().filter(|_| due) else { break };
             let opened = match listener.accept() {
                 Ok((socket, address)) => {
+                    if self.limits.is_low(Payer::Listener, now) {
+                        self.syn_filter.note_late(listener, address);
+                    }
                     self.open(socket, address, Phase::Stranger { caller: None }, Class::Votes)
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     self.may_accept = false;
+                    self.syn_filter.note_queue_empty(listener);
                     break;
                 }
                 // We have most likely run out of file descriptors. Close a stranger's connection,
