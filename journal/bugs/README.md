@@ -74,3 +74,18 @@ A bug's name is a letter for its area and a number. Earlier bugs are together in
 - [R5](R5-restart-is-no-commit.md): A restart counted as a commit, so a long outage was played through
 - [O3](O3-resume-behind-writes.md): `baton clock resume` set the clock back behind acknowledged writes
 - [G12](G12-unchanged-but-changed.md): A director was told "the clock is unchanged" when it had changed
+- [A1](A1-frames-of-empty-items.md): One server took its peers' threads with frames of empty items
+- [A2](A2-a-block-that-no-client-can-get.md): One agency made a block that no client could be sent
+- [A3](A3-rival-streams.md): Colluders halted a sound neighbour by showing its replicas different streams
+- [A4](A4-slices-that-cannot-be-passed-on.md): Colluders made sound servers ignore each other
+- [A5](A5-a-forged-id-erased-a-release.md): One forged id erased a vehicle or its riders
+- [A6](A6-colluders-filled-a-neighbours-memory.md): Colluders made a sound neighbour's memory grow without limit
+- [A7](A7-a-guest-kept-a-vehicle-out.md): One guest kept another agency's vehicle out for good
+- [A8](A8-cut-off-behind-a-long-block.md): A client that read promptly was cut off behind a long block
+- [A9](A9-retirements-had-no-limit.md): Retirements were not limited by `records_max`
+- [A10](A10-entities-that-could-not-be-retired.md): Colluders planted entities that could never be retired
+- [A11](A11-outlines-of-empty-batches.md): Colluders made a sound leader fill its link with outlines
+- [A12](A12-a-flood-of-connections.md): A stranger's flood of connections kept servers out
+- [A13](A13-dedup-counters-that-arrive.md): Dedup counters that arrive with entities count against no quota
+- [S3](S3-a-block-that-catches-up.md): A block that caught up was too long for any client
+- [S6](S6-a-long-block-could-not-be-fetched.md): A block of over 12 MiB could not be fetched, nor any before it

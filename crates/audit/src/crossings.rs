@@ -216,7 +216,7 @@ fn check_verdict(world: &World, release: &Frozen, judgement: &Judgement, log: &m
 /// The verdict that the rules call for. It is never `Invalid`, because what a sound region releases
 /// is in range and is live nowhere else.
 pub fn verdict_due(world: &World, party: &[Entity], closed: Kinds, live: &[Holding]) -> Verdict {
-    let over_quota = |entity: &Entity| {
+    let over_quota = |entity: &&Entity| {
         let agency = entity.agency.index();
         let coming = party.iter().filter(|other| other.agency == entity.agency).map(Holding::of);
         let terms = world.edition().agencies().get(agency).zip(live.get(agency));
@@ -224,8 +224,9 @@ pub fn verdict_due(world: &World, party: &[Entity], closed: Kinds, live: &[Holdi
     };
     if party.first().is_some_and(|traveller| closed.contains(traveller.kind)) {
         Verdict::Refuse(Refusal::Closed)
-    } else if party.iter().any(over_quota) {
-        Verdict::Refuse(Refusal::Full)
+    } else if let Some(Entity { agency, .. }) = party.iter().find(over_quota) {
+        let is_host = *agency == party[0].agency;
+        Verdict::Refuse(if is_host { Refusal::Full } else { Refusal::GuestsFull(*agency) })
     } else {
         Verdict::Accept
     }

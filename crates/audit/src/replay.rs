@@ -11,6 +11,7 @@ mod budgets;
 mod motion;
 mod pace;
 mod population;
+mod refusals;
 
 use std::{
     fmt::Display,
@@ -61,6 +62,8 @@ pub struct Replay {
     now: Tick,
     live: Population,
     frozen: Digest,
+    /// Refused entities whose ids were live here when they came back.
+    set_aside: Vec<Entity>,
     closed: Kinds,
     next_serial: u32,
     /// In order of neighbour.
@@ -83,6 +86,7 @@ impl Replay {
             now: checkpoint.header.map_or(world.first_tick(), |header| header.last_tick),
             live: Population::new(world.edition().agencies().len(), checkpoint.residents.len()),
             frozen: Digest::default(),
+            set_aside: checkpoint.set_aside.into_iter().map(|copy| copy.entity).collect(),
             closed: checkpoint.closed,
             next_serial: checkpoint.next_serial,
             borders: world.neighbours(region).iter().copied().map(Border::new).collect(),
@@ -157,6 +161,7 @@ impl Replay {
             Event::Settled { to, number, id, verdict } => {
                 self.settled(to, number, id, verdict, rest);
             }
+            Event::Restored(entity) => self.restored(*entity),
             Event::Answered { command, outcome } => self.answered(command, outcome, rest),
             Event::BorderSevered(neighbour) => self.sever_border(neighbour),
             Event::Throttled { agency, budget: Budget::Motion } => self.throttled(agency),

@@ -30,13 +30,15 @@ use crate::servers::Servers;
 pub(crate) struct Feeds {
     whole_receipts: bool,
     feeds: BTreeMap<RegionId, Feed>,
+    /// What has come of the long block that each server is sending.
+    partial: BTreeMap<ServerId, PartialBlock>,
     /// [`Servers::changes`] at the last step.
     peer_changes: u64,
 }
 
 impl Feeds {
     pub fn new(whole_receipts: bool) -> Self {
-        Self { whole_receipts, feeds: BTreeMap::new(), peer_changes: 0 }
+        Self { whole_receipts, feeds: BTreeMap::new(), partial: BTreeMap::new(), peer_changes: 0 }
     }
 
     pub fn add(&mut self, region: RegionId, owner: Owner, from: Option<Tick>) {
@@ -65,9 +67,28 @@ impl Feeds {
         self.feeds.get_mut(&region)
     }
 
+    /// Returns a long block once it is whole.
+    pub fn on_piece(
+        &mut self,
+        now: Now,
+        server: ServerId,
+        piece: &Piece,
+        servers: &mut Servers,
+    ) -> Option<CertifiedBlock> {
+        let region = piece.commit.header.region;
+        if !self.feeds.contains_key(&region) {
+            return None;
+        }
+        let added = self.partial.entry(server).or_default().add(piece, servers.verifier());
+        added.inspect_err(|error| servers.refuse(now, server, *error)).ok()?
+    }
+
     pub fn step(&mut self, now: Now, servers: &mut Servers) -> Moment {
         let peers_changed = self.peer_changes != servers.changes();
         self.peer_changes = servers.changes();
+        if peers_changed {
+            self.partial.retain(|server, _| servers.connection(*server).is_some());
+        }
         let wakes = self.feeds.values_mut().map(|feed| feed.step(now, peers_changed, servers));
         wakes.fold(Moment::NEVER, Moment::min)
     }

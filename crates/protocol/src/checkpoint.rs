@@ -23,6 +23,8 @@ pub struct Checkpoint {
     pub answered: Vec<(CommandId, Tick)>,
     /// Entities retired here lately, in order, each with the tick at which it is forgotten.
     pub retired: Vec<(EntityId, Tick)>,
+    /// Refused entities that wait for their ids, which others have taken. Only colluders cause any.
+    pub set_aside: Vec<Resident>,
     /// The live entities, in order of id.
     pub residents: Vec<Resident>,
 }
@@ -45,6 +47,7 @@ impl Checkpoint {
             borders: Vec::new(),
             answered: Vec::new(),
             retired: Vec::new(),
+            set_aside: Vec::new(),
             residents,
         }
     }
@@ -71,6 +74,12 @@ pub struct BorderState {
 }
 
 impl BorderState {
+    /// Whether the neighbour, which must then have more than f liars, has stopped acknowledging our
+    /// stream. Nothing more is consumed from it, since each release would add a verdict to keep.
+    pub fn is_neglected(&self, limits: &Limits) -> bool {
+        is_neglect(self.outbox.iter(), limits)
+    }
+
     /// The frozen copies: each release that is not settled, with its number and its tick.
     pub fn open(&self) -> impl Iterator<Item = (u64, Tick, &Release)> {
         let releases =

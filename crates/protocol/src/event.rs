@@ -48,7 +48,7 @@ pub enum Event {
         reason: Refusal,
     },
     /// H3: an accepted entity is forgotten here. A refused one is live again with its riders, and a
-    /// `Waiting` event follows.
+    /// `Waiting` event follows. But any of them whose id is live here by now is set aside.
     Settled {
         to: RegionId,
         number: u64,
@@ -77,4 +77,6 @@ pub enum Event {
         budget: Budget,
         bytes: u32,
     },
+    /// An entity that was set aside is live again, as it is given here.
+    Restored(Box<Entity>),
 }

@@ -44,6 +44,7 @@ impl Capture {
             borders: state.borders.iter().map(|border| border.state().clone()).collect(),
             answered: state.answered.sweep(tick),
             retired: state.retired.sweep(tick),
+            set_aside: state.set_aside.iter().cloned().collect(),
             residents: Vec::new(),
         };
         state.population.drop_expired_dedup_counters(tick);

@@ -19,6 +19,7 @@ mod region;
 mod restore;
 mod rules;
 mod scratch;
+mod set_aside;
 mod state;
 mod tick;
 mod tip;

@@ -31,8 +31,10 @@ pub(crate) fn class_of(Envelope { region, message }: &Envelope) -> Class {
     }
     match MessageKind::from(message) {
         Vote | Outline | Polka | Rejoin | Head | Editions => Class::Votes,
-        Want | RetransmitRequest | Fetch | FetchChunk | FetchPast => Class::Votes,
-        Block | Wanted | StreamSlice | Commands | Evidence | Fetched | Chunk | Past => Class::Bulk,
+        Want | RetransmitRequest | Fetch | FetchChunk | FetchPast | FetchPiece => Class::Votes,
+        Block | Wanted | StreamSlice | Commands | Evidence | Fetched | Chunk | Past | Piece => {
+            Class::Bulk
+        }
         Clock | Bill => Class::Bulk,
         // They measure how long inputs wait.
         Probe | Echo => Class::Bulk,
@@ -106,11 +108,12 @@ fn bytes_max(kind: MessageKind) -> usize {
     const SMALL: usize = 64 << 10;
     match kind {
         Vote | Polka | Head | Rejoin | RetransmitRequest | Evidence | Fetch | FetchChunk
-        | FetchPast | Probe | Echo | Clock => SMALL,
+        | FetchPast | FetchPiece | Probe | Echo | Clock => SMALL,
         Want => SMALL + BLOCK_INPUTS_MAX * size_of::<(RegionId, Hash)>(),
         Outline => bytes_max(Want) + BILL_BYTES_MAX,
         Bill | Editions => SMALL + BILL_BYTES_MAX,
         Commands | Wanted => SMALL + COMMANDS_BYTES_MAX,
+        Piece => SMALL + CHUNK_BYTES_MAX,
         // These may be long, because nearly all of each stays undecoded until a certificate has
         // vouched for it.
         Block | StreamSlice | Fetched | Chunk | Past => PEER_FRAME_BYTES_MAX,

@@ -224,3 +224,32 @@ fn a_refused_entity_tries_again_no_sooner_than_it_was_told() {
     retry(32).passes();
     retry(31).breaks(&[(WrongRelease, "it did not reach")]);
 }
+
+#[test]
+fn an_entity_is_restored_only_if_it_was_set_aside() {
+    let restored = Event::Restored(standing(Kind::Person, 500, 500).into());
+    Story::new([]).at(WEST, 20, [restored]).breaks(&[(Seizure, "never set aside")]);
+}
+
+/// The east sends the west a forgery of the truck, which leaves again, and refuses the real one.
+#[test]
+fn a_region_that_sets_an_entity_aside_and_restores_it_is_not_blamed() {
+    let forgery = Entity { hops: 5, ..eastbound(98_550) };
+    let (id, entity, motion) = (FIRST, forgery.clone().into(), forgery.motion);
+    let arrival = Event::Arrived { from: EAST, number: 0, entity, riders: Vec::new() };
+    let settled = Event::Settled { to: EAST, number: 0, id, verdict: CLOSED };
+    let left = Event::Released { to: EAST, number: 1, id, reached: Tick(15), motion };
+    let at_border = Motion::still(Point { x: 99_999, y: 50_000 }, Tick(12));
+    let set_down = Entity { motion: at_border, status: Status::Free, ..rider() };
+    let Event::Waiting { motion, status, .. } = waiting() else { unreachable!() };
+    refused()
+        .at(WEST, 6, [arrival])
+        .at(WEST, 12, [settled, Event::Changed(set_down.into())])
+        .at(WEST, 15, [left])
+        .at(WEST, 20, [Event::Restored(Entity { motion, status, ..truck() }.into())])
+        .until(30)
+        .breaks(&[
+            (Seizure, "region 1 never released it"),
+            (Duplicate, "live in that region already"),
+        ]);
+}

@@ -65,6 +65,9 @@ pub enum EventView {
     Closed {
         kinds: Vec<Kind>,
     },
+    Restored {
+        id: EntityId,
+    },
     BorderSevered {
         neighbour: RegionId,
     },
@@ -93,6 +96,7 @@ impl EventView {
                 let agency = agency_name(world, entity.agency);
                 Self::Spawned { id: entity.id, kind: entity.kind, agency }
             }
+            Event::Restored(ref entity) => Self::Restored { id: entity.id },
             Event::Retired(id) => Self::Retired { id },
             Event::Released { id, to, number, .. } => Self::Released { id, to, number },
             Event::Arrived { from, number, ref entity, ref riders } => {
@@ -135,6 +139,7 @@ impl fmt::Display for EventView {
             Self::Spawned { id, kind, agency } => {
                 write!(f, "{id} is {agency}'s new {}", word(kind))
             }
+            Self::Restored { id } => write!(f, "{id} was set aside for its id, and is live again"),
             Self::Retired { id } => write!(f, "{id} is retired"),
             Self::Released { id, to, number } => {
                 write!(f, "{id} is released to region {to} as #{number}")
@@ -142,6 +147,12 @@ impl fmt::Display for EventView {
             Self::Arrived { id, from, number, riders } => {
                 write!(f, "{id} arrives from region {from} as #{number}")?;
                 if riders.is_empty() { Ok(()) } else { write!(f, ", with {}", listed(riders)) }
+            }
+            Self::Refused { id, from, number, reason: Refusal::GuestsFull(agency) } => {
+                write!(
+                    f,
+                    "{id}, #{number} from region {from}, is refused: no room for its riders of agency {agency}"
+                )
             }
             Self::Refused { id, from, number, reason } => {
                 write!(f, "{id}, #{number} from region {from}, is refused: {}", word(reason))

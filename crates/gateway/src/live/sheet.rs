@@ -103,9 +103,10 @@ impl Sheet {
     fn name_changed(&self, event: &Event, touch: &mut impl FnMut(EntityId)) {
         let id = match event {
             Event::Moved { id, .. } | Event::Waiting { id, .. } | Event::Retired(id) => *id,
-            Event::Changed(entity) | Event::Spawned(entity) | Event::Arrived { entity, .. } => {
-                entity.id
-            }
+            Event::Changed(entity)
+            | Event::Spawned(entity)
+            | Event::Restored(entity)
+            | Event::Arrived { entity, .. } => entity.id,
             Event::Released { to, number, id, .. } => {
                 let riders = self.mirror.release(*to, *number).into_iter().flat_map(|f| &f.riders);
                 riders.for_each(|rider| touch(rider.id));

@@ -43,6 +43,7 @@ impl View {
                     self.live.extract_if(may_leave, leaves).map(|(_, entity)| entity).collect();
                 self.frozen.insert((to, number), party);
             }
+            Event::Restored(ref entity) => self.add(entity),
             Event::Arrived { ref entity, ref riders, .. } => {
                 riders.iter().chain([&**entity]).for_each(|entity| self.add(entity));
             }

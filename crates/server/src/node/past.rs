@@ -36,6 +36,16 @@ impl Node {
                     *self.paths.entry(Path::PastFetched).or_default() += 1;
                 }
             }
+            Message::FetchPiece { height, offset } => {
+                let message = self.backfill.piece_of(now, &self.store, (region, height), offset);
+                self.sender.add([from], Envelope { region, message });
+            }
+            Message::Piece(piece) => {
+                let Self { backfill, store, verifier, .. } = self;
+                if backfill.on_piece(now, sender, &piece, store, verifier)? {
+                    *self.paths.entry(Path::PastFetched).or_default() += 1;
+                }
+            }
             message => {
                 if let Message::Chunk(chunk) = &message {
                     self.backfill.on_chunk(now, from, chunk, &mut self.store);

@@ -75,7 +75,9 @@ impl Chronicle {
                 Seen::BordersSevered
             }
             Event::Refused { reason: Refusal::Closed, .. } => Seen::RefusedClosed,
-            Event::Refused { reason: Refusal::Full, .. } => Seen::RefusedFull,
+            Event::Refused { reason: Refusal::Full | Refusal::GuestsFull(_), .. } => {
+                Seen::RefusedFull
+            }
             Event::Waiting { status: Status::Held { .. }, .. } => Seen::Holds,
             Event::Answered { outcome: Outcome::Applied(_), .. } => Seen::CommandsApplied,
             Event::Answered { outcome: Outcome::Rejected(_), .. } => Seen::CommandsRejected,

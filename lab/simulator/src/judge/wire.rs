@@ -97,6 +97,7 @@ impl Wire {
             let responses = interpreter.responses(to, frame).map_err(undecodable)?;
             return responses.iter().try_for_each(|response| match response {
                 Response::Block(block) => self.on_commit(&block.commit),
+                Response::Piece(piece) => self.on_commit(&piece.commit),
                 Response::Summary(summary) => self.on_commit(&summary.commit),
                 _ => Ok(()),
             });

@@ -141,3 +141,23 @@ fn a_certified_tick_far_ahead_of_the_time_does_not_postdate_commands() {
         assert_eq!(issued.command.valid_from, if is_believed { tick.next() } else { Tick(101) });
     }
 }
+
+#[test]
+fn a_block_that_no_frame_can_hold_is_taken_in_pieces_though_a_liar_sends_a_false_one() {
+    let (mut bench, id, block) = commanded();
+    let ticket = bench.subscribe(WEST, block.header().first_tick.0);
+    let large =
+        Entity { attributes: [7; ATTRIBUTE_BYTES_MAX][..].into(), ..vehicle(50, 0, Plan::Stop) };
+    let mut events =
+        vec![Event::Changed(large.into()); SERVER_FRAME_BYTES_MAX / ATTRIBUTE_BYTES_MAX];
+    events.push(Event::Answered { command: id, outcome: Outcome::Applied(Some(TRUCK)) });
+    let long = LongBlock::from(bench.with_events(&block, vec![events]));
+    let first = long.piece(0).unwrap();
+    bench.say(1, &Response::Piece(Piece { bytes: vec![0; CHUNK_BYTES_MAX].into(), ..first }));
+    assert_eq!(bench.ask(|session, _| session.refusals()), 1);
+    for piece in (0..).step_by(CHUNK_BYTES_MAX).map_while(|offset| long.piece(offset)) {
+        assert_eq!(bench.blocks(ticket).count(), 0);
+        bench.say(0, &Response::Piece(piece));
+    }
+    assert_eq!((bench.blocks(ticket).count(), bench.answers().count()), (1, 1));
+}

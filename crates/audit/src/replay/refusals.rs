@@ -1,0 +1,73 @@
+//! H3: what becomes of a release that was refused.
+
+use baton_protocol::*;
+
+use super::{Events, Replay};
+use crate::{Breach, crossings::Frozen, effect::alighted};
+
+impl Replay {
+    pub(super) fn thaw(&mut self, release: &Frozen, reason: Refusal, rest: &mut Events) {
+        let Some((traveller, riders)) = release.party.split_first() else {
+            return self.report(Breach::WrongSettlement, release.id, "refused, it does not wait");
+        };
+        let stopped = traveller.motion.position(release.stops, self.world.tick_hz());
+        let due = Status::Refused { to: release.to, retry: self.now.plus(self.world.tick_hz()) };
+        let is_back = self.take_back(traveller);
+        match rest.peek() {
+            Some(&Event::Waiting { id, motion, status }) if (id, status) == (traveller.id, due) => {
+                rest.next();
+                self.pause(traveller.clone(), release.stops, motion, status);
+            }
+            _ if !is_back => {}
+            _ => self.report(Breach::WrongSettlement, release.id, "refused, it does not wait"),
+        }
+        let at_border = Motion::still(self.bounds.clamp(stopped), self.now);
+        for rider in riders {
+            let is_the_cause =
+                reason == Refusal::GuestsFull(rider.agency) && rider.agency != traveller.agency;
+            if self.take_back(rider) && (is_the_cause || !is_back) {
+                let due = alighted(rider.clone(), at_border);
+                match rest.next_if(|next| matches!(next, Event::Changed(it) if **it == due)) {
+                    Some(_) => _ = self.put(due),
+                    None => self.report(Breach::WrongSettlement, rider.id, "it was not set down"),
+                }
+            }
+        }
+    }
+
+    /// Makes an entity live again, unless its id is taken. Says whether it has.
+    fn take_back(&mut self, entity: &Entity) -> bool {
+        let is_free = self.live.get(entity.id).is_none();
+        if is_free {
+            self.put(entity.clone());
+        } else {
+            self.report(Breach::Duplicate, entity.id, "it was live in that region already");
+            self.set_aside.push(entity.clone());
+        }
+        is_free
+    }
+
+    pub(super) fn restored(&mut self, entity: Entity) {
+        // It has been stopped at the border, and is otherwise as it was released.
+        let is_same = |kept: &Entity| {
+            let plan = if entity.plan == Plan::Stop { Plan::Stop } else { kept.plan.clone() };
+            entity == Entity { plan, motion: entity.motion, status: entity.status, ..kept.clone() }
+        };
+        match self.set_aside.iter().position(is_same) {
+            Some(place) => _ = self.set_aside.swap_remove(place),
+            None => self.report(Breach::Seizure, entity.id, "it was restored, and never set aside"),
+        }
+        self.admit(entity);
+    }
+
+    /// What each agency's quotas count at the borders.
+    pub(super) fn holdings(&self) -> Vec<Holding> {
+        let mut holdings = self.live.by_agency().to_vec();
+        for entity in &self.set_aside {
+            if let Some(holding) = holdings.get_mut(entity.agency.index()) {
+                *holding = holding.plus(Holding::of(entity));
+            }
+        }
+        holdings
+    }
+}

@@ -1,0 +1,13 @@
+# A10. Colluders planted entities that could never be retired
+
+**State:** fixed
+
+**How it showed.** They sent entities that were born in the future, or had 64 dedup counters that never expire. No command for those could apply, so they filled an agency's quota for good.
+
+**Cause.** A release was not checked for either.
+
+**Fix.** Such a release is `Invalid`. An honest one is from an earlier tick than its verdict, and so is every command that has set one of its counters.
+
+**Cost.** None.
+
+**Tests.** `colluders_cannot_plant_an_entity_that_its_agency_can_never_retire`.
