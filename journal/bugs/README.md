@@ -89,3 +89,4 @@ A bug's name is a letter for its area and a number. Earlier bugs are together in
 - [A13](A13-dedup-counters-that-arrive.md): Dedup counters that arrive with entities count against no quota
 - [S3](S3-a-block-that-catches-up.md): A block that caught up was too long for any client
 - [S6](S6-a-long-block-could-not-be-fetched.md): A block of over 12 MiB could not be fetched, nor any before it
+- [M24](M24-born-ahead.md): A command for a new entity was told that no such entity existed
