@@ -36,7 +36,7 @@ The CPU was the same with the events in the log and beside it ([measured within 
 ## What it costs
 
 A crash now loses up to a second of events, though never a block. A start already executes every block since the newest checkpoint, so it writes their events
-again, in their old places, and the CRC in each commit says which are lost. What is hard is to be sure that a start *will* execute a block. It will not if:
+again, in their old places, and the CRC in each commit says which are lost. (It now writes all that it replays: [S14](bugs/S14-events-after-a-failed-sync.md).) What is hard is to be sure that a start *will* execute a block. It will not if:
 
 - a checkpoint at or above the block is on the disk. So all events so far are written before any checkpoint, and a block that one already covers keeps its events in the log;
 - the replica came by a mate's checkpoint that is not yet written. So its events stay in the log until it takes a checkpoint of its own.

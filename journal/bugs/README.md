@@ -90,3 +90,22 @@ A bug's name is a letter for its area and a number. Earlier bugs are together in
 - [S3](S3-a-block-that-catches-up.md): A block that caught up was too long for any client
 - [S6](S6-a-long-block-could-not-be-fetched.md): A block of over 12 MiB could not be fetched, nor any before it
 - [M24](M24-born-ahead.md): A command for a new entity was told that no such entity existed
+- [S1](S1-unreadable-checkpoints.md): a start deleted the checkpoints that it could not read
+- [S2](S2-flush-only-in-the-cache.md): a start built on a flush that was only in the cache
+- [S4](S4-history-lost-with-disks.md): replacing disks or servers in turn lost the kept blocks
+- [S5](S5-waiting-for-lost-blocks.md): a client waited for blocks that no server had
+- [S7](S7-never-catching-up.md): at a high speed, a server that was cut off never caught up
+- [S8](S8-all-downloads-at-once.md): a new disk downloaded all its checkpoints at once, and finished none
+- [S10](S10-restarts-never-trim.md): a server that restarted often never trimmed its disk
+- [S11](S11-checkpoints-pile-up.md): checkpoints that waited for the disk piled up without limit
+- [S12](S12-an-outage-aged-the-log.md): blocks were trimmed straight after an outage, before a client could read them
+- [S13](S13-read-errors-taken-for-absence.md): other read errors were taken for absence or rot
+- [S14](S14-events-after-a-failed-sync.md): events whose sync had failed were lost in a later power cut
+- [S15](S15-rot-never-mended.md): rot in a checkpoint or a logged block was never mended
+- [S16](S16-giving-up-on-a-gap.md): a server gave up on its history too soon, or never
+- [S17](S17-ok-without-a-seat.md): a newcomer said `ok` before it had its seat
+- [O1](O1-ok-on-an-empty-disk.md): `/healthz` said `ok` on an empty disk
+- [O4](O4-history-lost-from-outside.md): replacing each disk as soon as the last said `ok` lost the recent ticks
+- [O9](O9-status-0-while-cut-off.md): `baton status` exited with 0 while a server was cut off
+- [T7](T7-lost-disks-after-an-interruption.md): the procedure for lost disks could not be followed in an interrupted world
+- [S18](S18-lost-events-of-an-old-seat.md): a start warned of lost events that nobody was owed

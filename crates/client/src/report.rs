@@ -35,7 +35,8 @@ impl Report {
             // Keep only the group's own servers, once each. Otherwise a liar could fill the
             // reader's screen, or blame a server that does not exist.
             let group = verifier.world().edition().group(replica.region);
-            if let Some(Stall { servers, .. }) = &mut replica.stall {
+            let stalled = replica.stall.iter_mut().map(|stall| &mut stall.servers);
+            for servers in stalled.chain([&mut replica.unheard]) {
                 *servers = group.iter().copied().filter(|it| servers.contains(it)).collect();
             }
         }

@@ -31,7 +31,9 @@ pub(crate) fn class_of(Envelope { region, message }: &Envelope) -> Class {
     }
     match MessageKind::from(message) {
         Vote | Outline | Polka | Rejoin | Head | Editions => Class::Votes,
-        Want | RetransmitRequest | Fetch | FetchChunk | FetchPast | FetchPiece => Class::Votes,
+        Want | RetransmitRequest | Fetch | FetchChunk | FetchPast | FetchPiece | NoCheckpoint => {
+            Class::Votes
+        }
         Block | Wanted | StreamSlice | Commands | Evidence | Fetched | Chunk | Past | Piece => {
             Class::Bulk
         }
@@ -108,7 +110,7 @@ fn bytes_max(kind: MessageKind) -> usize {
     const SMALL: usize = 64 << 10;
     match kind {
         Vote | Polka | Head | Rejoin | RetransmitRequest | Evidence | Fetch | FetchChunk
-        | FetchPast | FetchPiece | Probe | Echo | Clock => SMALL,
+        | FetchPast | FetchPiece | NoCheckpoint | Probe | Echo | Clock => SMALL,
         Want => SMALL + BLOCK_INPUTS_MAX * size_of::<(RegionId, Hash)>(),
         Outline => bytes_max(Want) + BILL_BYTES_MAX,
         Bill | Editions => SMALL + BILL_BYTES_MAX,

@@ -25,6 +25,13 @@ impl Dice {
         Self::new(self.0.random())
     }
 
+    /// Dice of its own that take no draw from these, so that every seed keeps its other faults.
+    pub fn aside(&self) -> Self {
+        let mut other = self.0.clone();
+        other.set_stream(self.0.get_stream() + 1);
+        Self(other)
+    }
+
     pub fn bytes(&mut self) -> [u8; 32] {
         self.0.random()
     }

@@ -15,6 +15,9 @@ const SECTOR: usize = 512;
 #[derive(Clone, Default)]
 struct File {
     durable: Arc<Vec<u8>>,
+    /// What the operating system's cache has in place of `durable`, if a sync has failed. It takes
+    /// those pages for clean, so no later sync writes them.
+    cached: Option<Arc<Vec<u8>>>,
     /// Writes that a power loss may keep, lose or tear.
     unsynced: Vec<(usize, Vec<u8>)>,
     /// Until it is first synced, a power loss may take its name too.
@@ -29,6 +32,14 @@ fn overlay(bytes: &mut Vec<u8>, offset: usize, new: &[u8]) {
 }
 
 impl File {
+    fn as_read(&self) -> Arc<Vec<u8>> {
+        let mut bytes = self.cached.as_ref().unwrap_or(&self.durable).clone();
+        for (offset, new) in &self.unsynced {
+            overlay(Arc::make_mut(&mut bytes), *offset, new);
+        }
+        bytes
+    }
+
     /// Each sector of each unsynced write arrives, does not, or is left as noise.
     fn tear(&mut self, dice: &mut Dice) {
         for (offset, bytes) in std::mem::take(&mut self.unsynced) {
@@ -69,6 +80,10 @@ pub enum Damage {
 struct State {
     image: Image,
     dice: Dice,
+    /// For what becomes of reads and of the cache.
+    cache_dice: Dice,
+    /// How many more reads will succeed, if one is to fail.
+    read_fuse: Option<u64>,
     /// A fault that has been set: how many more operations that change the disk will succeed, and
     /// how the next one fails.
     fuse: Option<(u32, Doom)>,
@@ -84,6 +99,8 @@ impl SimulatedDisk {
     pub fn new(image: Image, dice: Dice) -> Arc<Self> {
         Arc::new(Self(Mutex::new(State {
             image,
+            cache_dice: dice.aside(),
+            read_fuse: None,
             dice,
             fuse: None,
             struck: None,
@@ -105,8 +122,13 @@ impl SimulatedDisk {
         self.state().image = image;
     }
 
+    /// Half of all errors are followed or preceded by a read that fails, often in the next start.
     pub fn doom(&self, after_operations: u32, doom: Doom) {
-        self.state().fuse = Some((after_operations, doom));
+        let State { fuse, read_fuse, cache_dice, .. } = &mut *self.state();
+        *fuse = Some((after_operations, doom));
+        if doom == Doom::Error && cache_dice.percent(50) {
+            *read_fuse = Some(cache_dice.scale(1..=200) - 1);
+        }
     }
 
     /// While it is full, no file can grow.
@@ -119,7 +141,8 @@ impl SimulatedDisk {
     }
 
     pub fn defuse(&self) {
-        self.state().fuse = None;
+        let mut state = self.state();
+        (state.fuse, state.read_fuse) = (None, None);
     }
 
     /// What has gone wrong since the process started.
@@ -141,6 +164,7 @@ impl SimulatedDisk {
         let torn = image.0.values().any(|file| !file.unsynced.is_empty());
         image.0.retain(|_, file| {
             file.tear(dice);
+            file.cached = None;
             file.named |= dice.percent(50);
             file.named
         });
@@ -165,6 +189,15 @@ impl SimulatedDisk {
 }
 
 impl State {
+    fn read(&mut self) -> io::Result<()> {
+        if self.read_fuse.take_if(|left| *left == 0).is_none() {
+            self.read_fuse.iter_mut().for_each(|left| *left -= 1);
+            return Ok(());
+        }
+        self.struck.get_or_insert(Doom::Error);
+        Err(io::Error::other("a simulated failure to read"))
+    }
+
     /// Runs a change. A doomed one fails, and may or may not have happened.
     fn change(&mut self, apply: impl FnOnce(&mut Image) -> io::Result<()>) -> io::Result<()> {
         if self.struck.is_some_and(|doom| doom != Doom::Error) {
@@ -193,11 +226,10 @@ impl Disk for SimulatedDisk {
     }
 
     fn read_at(&self, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
-        let mut file = self.state().image.0.get(name).ok_or_else(missing)?.clone();
-        for (at, bytes) in &file.unsynced {
-            overlay(Arc::make_mut(&mut file.durable), *at, bytes);
-        }
-        let rest = file.durable.get(offset as usize..).unwrap_or_default();
+        let mut state = self.state();
+        state.read()?;
+        let bytes = state.image.0.get(name).ok_or_else(missing)?.as_read();
+        let rest = bytes.get(offset as usize..).unwrap_or_default();
         Ok(rest[..rest.len().min(len)].to_vec())
     }
 
@@ -224,15 +256,21 @@ impl Disk for SimulatedDisk {
             let file = image.0.get_mut(name).ok_or_else(missing)?;
             for (offset, bytes) in file.unsynced.drain(..) {
                 overlay(Arc::make_mut(&mut file.durable), offset, &bytes);
+                file.cached.iter_mut().for_each(|it| overlay(Arc::make_mut(it), offset, &bytes));
                 file.tail = offset;
             }
             file.named = true;
             Ok(())
         });
         // The operating system does not retry a write-back that failed. So a failed sync may lose
-        // or tear the unsynced writes, as a power loss does.
-        if result.is_err() && state.struck == Some(Doom::Error) {
-            state.image.0.get_mut(name).into_iter().for_each(|file| file.tear(&mut state.dice));
+        // or tear the unsynced writes, as a power loss does. Its cache usually hides that, until the
+        // power is really lost.
+        if result.is_err()
+            && state.struck == Some(Doom::Error)
+            && let Some(file) = state.image.0.get_mut(name)
+        {
+            file.cached = state.cache_dice.percent(75).then(|| file.as_read());
+            file.tear(&mut state.dice);
         }
         result
     }

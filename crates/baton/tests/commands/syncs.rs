@@ -82,14 +82,17 @@ fn is_handed_over(write: &Call, calls: &[&Call], threads: &[Vec<Call>]) -> bool 
 fn check(calls: &[Call], threads: &[Vec<Call>], counts: &mut BTreeMap<&'static str, usize>) {
     // The other writes are to standard error.
     let matters = |call: &&Call| call.name != "write" || call.target.starts_with("socket:");
-    let calls = Vec::from_iter(calls.iter().filter(matters));
+    let mut calls = Vec::from_iter(calls.iter().filter(matters));
+    // The first sync of a new file syncs its folder too, and for a short file that is the only one.
+    calls.dedup_by(|call, before| before.name == "fdatasync" && call.syncs("/server-0"));
     for &[before, call, after] in calls.array_windows() {
         let (kind, is_in_order) = match &call.name {
             _ if call.writes_log() => {
                 ("flush", after.syncs(&call.target) || is_handed_over(call, &calls, threads))
             }
             name if name.starts_with("rename") => {
-                ("rename", before.syncs("/unfinished") && after.syncs("/server-0"))
+                let file = call.target.trim_start_matches('.');
+                ("rename", before.syncs(file) && after.syncs("/server-0"))
             }
             _ if call.target.starts_with("socket:") => ("send", true),
             _ => continue,

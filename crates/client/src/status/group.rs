@@ -67,6 +67,29 @@ impl<'a> GroupReport<'a> {
         Some(if self.learners.contains(&server) { Standing::CatchingUp } else { said })
     }
 
+    /// Why the group cannot count on a replica that has answered.
+    pub fn trouble(&self, world: &World, server: ServerId) -> Option<ReplicaTrouble<'a>> {
+        let said = self.replicas.get(&server)?.trouble(world.f());
+        said.or(self.learners.contains(&server).then_some(ReplicaTrouble::Unseated))
+    }
+
+    /// The members because of which no server of the group may be stopped. Each has not answered, has
+    /// a [`ReplicaTrouble`], or does not hear a mate that has answered: the two of them might be needed for
+    /// the same quorum.
+    pub fn unfit(&self, world: &World) -> impl Iterator<Item = ServerId> {
+        world.edition().group(self.region).iter().copied().filter(|server| {
+            !self.replicas.contains_key(server)
+                || self.trouble(world, *server).is_some()
+                || self.unheard_by(*server).next().is_some()
+        })
+    }
+
+    /// The mates that have answered us, and that this server says it does not hear.
+    pub fn unheard_by(&self, server: ServerId) -> impl Iterator<Item = ServerId> {
+        let unheard = self.replicas.get(&server).into_iter().flat_map(|said| &said.unheard);
+        unheard.copied().filter(|mate| self.replicas.contains_key(mate))
+    }
+
     pub fn voting(&self) -> usize {
         self.replicas.keys().filter(|it| self.standing(**it) == Some(Standing::Voting)).count()
     }

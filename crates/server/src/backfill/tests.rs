@@ -3,7 +3,11 @@ use std::time::Duration;
 use baton_protocol::testing::{Fixture, chunk_of};
 
 use super::*;
-use crate::{PeerFrame, SEGMENT_BYTES, testing::MemoryDisk};
+use crate::{
+    PeerFrame, SEGMENT_BYTES,
+    testing::MemoryDisk,
+    tuning::backfill::{DOUBTFUL_AFTER, HOPELESS_AFTER},
+};
 
 const WEST: RegionId = RegionId(0);
 const EAST: RegionId = RegionId(1);
@@ -52,6 +56,28 @@ impl Rig {
         let request = ChunkRequest { region: WEST, height: Height(0), offset: 0 };
         let chunk = chunk_of(&self.fixture.genesis[0], request).unwrap();
         self.backfill.on_chunk(self.now, ServerId(from), &chunk, &mut self.store);
+    }
+
+    /// For so long, the `refusers` say that they lack whatever West asks for, and the others nothing.
+    /// Returns whether West then lacks history, and whether a client is told that tick 1 is gone.
+    fn inquire(&mut self, time: Duration, refusers: &[u16], hears_all: bool) -> (bool, bool) {
+        let end = self.now + time;
+        while self.now < end {
+            if let Some((mate, _)) = self.ask(REST, &[WEST]).filter(|it| refusers.contains(&it.0)) {
+                match self.store.gap(WEST).unwrap() {
+                    Gap::Below(_) => _ = self.answer(mate, WEST, 0),
+                    Gap::Checkpoint(it) => {
+                        let sender = (WEST, ServerId(mate));
+                        self.backfill.on_no_checkpoint(self.now, sender, it.id.height);
+                    }
+                }
+            }
+            let us = (&*self.fixture.world, ServerId(0));
+            self.backfill.review(self.now, us, &mut self.store, |_| hears_all);
+        }
+        let is_gone =
+            matches!(self.store.block_at(WEST, Tick(1)), Err(Unavailable::Trimmed { .. }));
+        (self.store.lacks_history(WEST), is_gone)
     }
 
     /// West lacks only its genesis, and has asked mate 1 for it.
@@ -160,4 +186,39 @@ fn an_answer_stops_short_of_a_block_that_no_mate_would_take() {
     let frame = PeerFrame { heartbeat: None, envelopes };
     assert!(PeerFrame::open(&encode(&frame)).is_ok(), "its sender would be ignored for it");
     assert!(matches!(&frame.envelopes[0].message, Message::Past(blocks) if blocks.len() == 1));
+}
+
+#[test]
+fn blocks_and_checkpoints_that_every_mate_lacks_are_soon_given_up_and_still_asked_for() {
+    assert_eq!(Rig::downloading().inquire(DOUBTFUL_AFTER / 2, &[1, 2, 3], true), (false, false));
+    let mut rig = Rig::new(10);
+    assert_eq!(rig.inquire(DOUBTFUL_AFTER / 2, &[1, 2, 3], true), (false, true));
+    let (mate, _) = (0..1_000).find_map(|_| rig.ask(REST, &[WEST])).unwrap();
+    assert!(rig.answer(mate, WEST, 5) == 5 && rig.store.lacks_history(WEST));
+}
+
+/// Mate 1 lies, mate 2 has a new disk too, and mate 3 has the only copy.
+#[test]
+fn a_liar_and_a_mate_that_lacks_the_history_do_not_outvote_one_that_is_slow_or_down() {
+    let mut rig = Rig::new(10);
+    assert_eq!(rig.inquire(DOUBTFUL_AFTER / 2, &[1, 2], true), (true, false));
+    assert_eq!(rig.inquire(10 * HOPELESS_AFTER, &[1, 2], false), (true, true));
+    assert_eq!(rig.inquire(HOPELESS_AFTER / 2, &[1, 2], true), (true, true));
+    assert_eq!(Rig::new(10).inquire(10 * HOPELESS_AFTER, &[1], true), (true, false));
+}
+
+#[test]
+fn a_mate_that_is_heard_and_never_answers_does_not_keep_a_server_unhealthy() {
+    let both_gaps = 3 * HOPELESS_AFTER;
+    assert_eq!(Rig::new(10).inquire(both_gaps, &[1, 2], true), (false, true));
+}
+
+#[test]
+fn a_late_answer_to_an_earlier_question_is_no_refusal() {
+    let mut rig = Rig::new(10);
+    assert_eq!([(); 3].map(|()| rig.ask(PATIENCE, &[WEST]).unwrap().0), [1, 2, 3]);
+    assert_eq!(rig.answer(3, WEST, BLOCKS), BLOCKS);
+    assert_eq!(rig.ask(PAUSE, &[WEST]), Some((3, WEST)));
+    assert_eq!([1, 2, 3].map(|mate| rig.answer(mate, WEST, 0)), [0; 3]);
+    assert_eq!(rig.inquire(2 * DOUBTFUL_AFTER, &[], true), (true, false));
 }

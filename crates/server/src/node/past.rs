@@ -17,6 +17,13 @@ impl Node {
         }
     }
 
+    pub(super) fn review_past(&mut self, now: Moment) {
+        let hears_all = |region| {
+            self.replicas.get(&region).is_some_and(|hosted| hosted.replica.unheard().is_empty())
+        };
+        self.backfill.review(now, (&self.world, self.me), &mut self.store, hears_all);
+    }
+
     /// Handles a message if it is for the backfill, and otherwise returns it for the replica. Both
     /// get a chunk, since either may be downloading.
     pub(super) fn on_past_message(
@@ -46,9 +53,19 @@ impl Node {
                     *self.paths.entry(Path::PastFetched).or_default() += 1;
                 }
             }
+            Message::NoCheckpoint(height) => self.backfill.on_no_checkpoint(now, sender, height),
             message => {
-                if let Message::Chunk(chunk) = &message {
-                    self.backfill.on_chunk(now, from, chunk, &mut self.store);
+                match &message {
+                    Message::Chunk(chunk) => {
+                        self.backfill.on_chunk(now, from, chunk, &mut self.store);
+                    }
+                    Message::FetchChunk(ChunkRequest { height, .. })
+                        if !self.store.has_checkpoint(region, *height) =>
+                    {
+                        let message = Message::NoCheckpoint(*height);
+                        self.sender.add([from], Envelope { region, message });
+                    }
+                    _ => {}
                 }
                 return Ok(Some(message));
             }

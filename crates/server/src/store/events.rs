@@ -18,7 +18,7 @@ use baton_protocol::*;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use super::{Store, jobs::Task};
+use super::{Store, files::read_if_there, jobs::Task};
 use crate::{
     disk::PAGE,
     tuning::{PIECE_BYTES, UNFLUSHED_BYTES_MAX},
@@ -104,8 +104,7 @@ impl Store {
         self.events.segments = named.map(|(number, _)| *number).collect();
         let strays = files.filter(|segment| !self.events.segments.contains(segment));
         self.tasks.extend(strays.map(|segment| Task::Remove(events_name(segment))));
-        // An empty piece syncs its file, with what is about to be mended and what a killed process
-        // wrote last.
+        // An empty piece syncs its file, with all that the replay is about to write there again.
         for segment in self.events.segments.clone() {
             self.write_later(Piece { segment, ..Piece::default() });
         }
@@ -120,7 +119,7 @@ impl Store {
     pub(super) fn hold_events(&mut self, header: &Header, events: &Bytes) -> Events {
         let stored = &self.index.regions[&header.region];
         // A checkpoint's job is made before its own block is logged, and a start begins after that block.
-        let checkpoint = stored.written.last().max(stored.coming.last());
+        let checkpoint = stored.written.last().max(stored.coming.keys().next_back());
         let is_replayed = stored.is_replayed && checkpoint < Some(&header.height);
         let EventFiles { segments, gathering, unwritten } = &mut self.events;
         let waiting: usize = unwritten.iter().map(|piece| piece.bytes.len()).sum();
@@ -183,9 +182,6 @@ impl Store {
 
     /// A file that is missing reads as an empty one.
     pub(super) fn read_beside(&self, segment: u64, offset: u64, len: usize) -> io::Result<Vec<u8>> {
-        match self.disk.read_at(&events_name(segment), offset, len) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-            read => read,
-        }
+        read_if_there(&*self.disk, &events_name(segment), offset, len)
     }
 }

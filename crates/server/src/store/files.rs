@@ -1,10 +1,40 @@
-//! Writing and removing whole files, in ways that are safe to repeat after a crash.
+//! Reading, writing and removing whole files, in ways that are safe to repeat after a crash.
 
 use std::io;
 
 use crate::{Disk, disk::PAGE};
 
 const UNFINISHED: &str = "unfinished";
+/// The server's own thread has another, since a job may be writing meanwhile.
+const UNFINISHED_SMALL: &str = "unfinished-small";
+
+/// Reads part of a file. An error names it.
+pub(super) fn read(disk: &dyn Disk, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+    let named = |error: io::Error| io::Error::new(error.kind(), format!("{name}: {error}"));
+    disk.read_at(name, offset, len).map_err(named)
+}
+
+/// The same, but a file that does not exist reads as an empty one. Any other error says nothing of
+/// what the file holds, so it must never be taken for absence or for damage.
+pub(super) fn read_if_there(
+    disk: &dyn Disk,
+    name: &str,
+    offset: u64,
+    len: usize,
+) -> io::Result<Vec<u8>> {
+    match read(disk, name, offset, len) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        other => other,
+    }
+}
+
+/// Like [`write_whole`], in one write, and safe while jobs run.
+pub(super) fn write_small(disk: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
+    remove_if_there(disk, UNFINISHED_SMALL)?;
+    disk.write_at(UNFINISHED_SMALL, 0, bytes)?;
+    disk.sync(UNFINISHED_SMALL)?;
+    disk.rename(UNFINISHED_SMALL, name)
+}
 
 /// Writes a file so that it has its name only once it is whole and durable.
 pub(super) fn write_whole<'a>(

@@ -7,7 +7,11 @@ use baton_group::{Fence, LogRecord};
 use baton_protocol::*;
 use borsh::BorshDeserialize;
 
-use super::{Store, checkpoint_file, files::write_whole, stored_region::StoredRegion};
+use super::{
+    Store, checkpoint_file,
+    files::{read_if_there, write_whole},
+    stored_region::StoredRegion,
+};
 use crate::{Disk, ServerError, tuning::SEGMENT_BYTES};
 
 pub(super) const IDENTITY: &str = "identity";
@@ -22,10 +26,7 @@ pub(crate) fn server_with(world: &World, key: &SecretKey) -> Result<ServerId, Se
 /// Refuses a disk of another format, world or server. If the identity file is missing or damaged,
 /// it writes ours.
 pub(super) fn claim(disk: &dyn Disk, world: &World, me: ServerId) -> Result<(), ServerError> {
-    let bytes = match disk.read_at(IDENTITY, 0, 1 << 10) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-        other => other?,
-    };
+    let bytes = read_if_there(disk, IDENTITY, 0, 1 << 10)?;
     let ours = world.edition().format();
     let Some((id, server, format)) = read_mark(&bytes) else {
         let mark = encode(&(world.id(), me, ours));

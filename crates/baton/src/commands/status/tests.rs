@@ -160,3 +160,24 @@ fn a_throttle_is_shown_with_its_quota_and_how_to_raise_it_unless_only_a_liar_rep
     assert!(text.contains("THROTTLED: agency-2 has met motion_bytes_per_s in region 0"), "{text}");
     assert!(text.contains("--motion-bytes-per-s or --patch-bytes-per-s"), "{text}");
 }
+
+#[test]
+fn one_replica_that_cannot_be_counted_on_is_named_and_makes_the_exit_code_3() {
+    let honest = [committing(), committing(), committing()];
+    assert_eq!(survey(1, &honest, &committing(), 0).exit_code(), ExitCode::SUCCESS);
+    type Flaw = fn(&mut ReplicaStatus);
+    let flaws: [(Flaw, _); 5] = [
+        (|it| it.is_seated = false, "is not in its seat"),
+        (|it| it.seconds_behind = 2, "is 2 s behind"),
+        (|it| it.lacks_history = true, "is fetching its history"),
+        (|it| it.unheard = vec![ServerId(0), ServerId(1)], "is cut off from servers 0, 1"),
+        (|it| it.unheard = vec![ServerId(1)], "does not hear server 1"),
+    ];
+    for (flaw, words) in flaws {
+        let mut report = committing().unwrap();
+        flaw(&mut report.replicas[0]);
+        let survey = survey(1, &honest, &Some(report), 0);
+        assert_eq!(survey.exit_code(), ExitCode::from(DEGRADED), "{survey}");
+        assert!(survey.to_string().contains(&format!("server 3 (agency-3) {words}")), "{survey}");
+    }
+}

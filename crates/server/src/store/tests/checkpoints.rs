@@ -127,3 +127,20 @@ fn a_checkpoint_has_its_name_only_when_it_is_whole_and_durable() {
     assert!(crashes.iter().all(|disk| !disk.list().unwrap().contains(&name)));
     assert_eq!(rests, 2);
 }
+
+#[test]
+fn an_older_checkpoint_that_has_rotted_is_no_longer_offered_and_is_fetched_again() {
+    let mut rig = written();
+    let offered = |rig: &Rig| rig.store.find_checkpoint(WEST, Tick(1_200)).unwrap().id.height.0;
+    assert_eq!([1, CHUNK_BYTES_MAX].map(|at| rig.store.chunk(request(6, at))), [None, None]);
+    assert!(rig.store.gap(WEST).is_none(), "a wrong offset is no sign of rot");
+
+    rig.rot(&checkpoint_name(WEST, Height(6)), 20);
+    assert_eq!((rig.store.chunk(request(6, 0)), offered(&rig)), (None, 0));
+    assert!(matches!(rig.store.gap(WEST), Some(Gap::Checkpoint(it)) if it.id.height.0 == 6));
+    rig.store.install(WEST, Some(rig.commit_of(WEST, 7)), checkpoint_bytes(6));
+    assert!(rig.store.lacks_history(WEST), "it is not on the disk yet");
+    rig.run_jobs();
+    assert!(rig.store.chunk(request(6, 0)).is_some() && !rig.store.lacks_history(WEST));
+    assert_eq!(offered(&rig), 6);
+}

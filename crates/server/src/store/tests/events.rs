@@ -88,7 +88,8 @@ fn a_mates_checkpoint_is_written_after_the_events_before_it_and_later_ones_are_l
 fn the_events_of_a_block_that_a_checkpoint_covers_are_logged() {
     let mut rig = rig();
     rig.store.index.note_written(WEST, Height(1));
-    rig.store.index.note_coming(WEST, Height(2));
+    let west = rig.store.index.regions.get_mut(&WEST).unwrap();
+    west.coming.insert(Height(2), checkpoint_queue::Origin::Replayable);
     assert_eq!([(); 3].map(|()| rig.are_next_events_logged()), [true, true, false]);
 }
 
@@ -188,4 +189,23 @@ fn lost_events_that_are_no_longer_owed_are_not_fetched_and_are_said_to_be_trimme
     let oldest = Tick(STEP_TICKS + 1);
     assert_eq!(rig.store.block_at(WEST, Tick(1)).err(), Some(Unavailable::Trimmed { oldest }));
     assert_eq!(rig.wanted(), None);
+}
+
+/// The log outlives a seat, so a server that is given the region again finds its old blocks.
+#[test]
+fn lost_events_from_an_earlier_time_in_a_seat_are_not_warned_of() {
+    let mut rig = three_blocks();
+    rig.rot(&events_name(0), EVENT_BYTES / 2);
+    let lost = |rig: &Rig| {
+        let keep_ticks = rig.fixture.world.limits().keep_ticks;
+        rig.after_power_loss().store.index.regions[&WEST].eventless_count(keep_ticks)
+    };
+    assert_eq!(lost(&rig), 1);
+    rig.store.release(WEST);
+    rig.heights[0] = 10 * KEEP_STEPS;
+    for _ in 0..KEEP_STEPS + CHECKPOINT_STEPS {
+        rig.commit(WEST);
+    }
+    rig.flush();
+    assert_eq!(lost(&rig), 0);
 }

@@ -4,6 +4,7 @@ mod checkpoints;
 mod damage;
 mod disowning;
 mod entries;
+mod errors;
 mod events;
 mod halts;
 mod identity;

@@ -196,3 +196,24 @@ fn jobs_that_a_flush_gives_rise_to_wait_for_its_sync() {
     }
     assert!(waited > 0);
 }
+
+#[test]
+fn the_time_for_which_a_server_was_down_ages_no_block() {
+    let mut rig = Rig::new();
+    // Far more than `keep_ticks` in a moment, as after an outage.
+    for _ in 0..3 * KEEP_STEPS {
+        rig.commit(WEST);
+        rig.flush();
+    }
+    for _ in 0..4 {
+        rig = rig.after_power_loss();
+        rig.now = rig.now + 100 * STEP;
+        rig.run(2, &[WEST]);
+    }
+    assert_eq!(rig.blocks(WEST)[0], 1);
+    for _ in 0..2 * KEEP_STEPS {
+        rig = rig.after_power_loss();
+        rig.run(2, &[WEST]);
+    }
+    assert!(rig.blocks(WEST)[0] > 3 * KEEP_STEPS, "the time for which it has run adds up");
+}

@@ -1,0 +1,63 @@
+//! What it takes for a group to count on a replica. This is the one definition behind a server's
+//! `/healthz`, `baton status` and `baton amend status`, which tell operators when to stop the next
+//! server or replace its disk.
+
+use std::fmt;
+
+use crate::{ReplicaStatus, ServerId, Stall, Standing};
+
+/// A replica that is this far behind its group's clock is not level. It is far more than a change of
+/// leader costs.
+const BEHIND_SECONDS: u32 = 2;
+
+/// Why a group cannot count on a replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReplicaTrouble<'a> {
+    CatchingUp,
+    Rejoining,
+    /// The region has yet to hand it the seat, or has handed the seat on.
+    Unseated,
+    Stalled(&'a Stall),
+    /// It hears nothing from these mates, and the others make no quorum with it.
+    CutOff(&'a [ServerId]),
+    Behind {
+        seconds: u32,
+    },
+    LacksHistory,
+}
+
+impl ReplicaStatus {
+    /// The worst of its troubles, in a world that tolerates `f` faults. `None` means that it votes, is
+    /// level with its group, and has on its disk all the recent history that is to be had.
+    pub fn trouble(&self, f: usize) -> Option<ReplicaTrouble<'_>> {
+        Some(match (self.standing, &self.stall) {
+            (Standing::CatchingUp, _) => ReplicaTrouble::CatchingUp,
+            (Standing::Rejoining, _) => ReplicaTrouble::Rejoining,
+            _ if !self.is_seated => ReplicaTrouble::Unseated,
+            (_, Some(stall)) => ReplicaTrouble::Stalled(stall),
+            _ if self.unheard.len() > f => ReplicaTrouble::CutOff(&self.unheard),
+            _ if self.seconds_behind >= BEHIND_SECONDS => {
+                ReplicaTrouble::Behind { seconds: self.seconds_behind }
+            }
+            _ if self.lacks_history => ReplicaTrouble::LacksHistory,
+            _ => return None,
+        })
+    }
+}
+
+impl fmt::Display for ReplicaTrouble<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::CatchingUp => write!(f, "catching_up"),
+            Self::Rejoining => write!(f, "rejoining"),
+            Self::Unseated => write!(f, "not in its seat"),
+            Self::Stalled(stall) => write!(f, "stalled for {} s: {stall}", stall.seconds),
+            Self::CutOff(mates) => {
+                let numbers = Vec::from_iter(mates.iter().map(ServerId::to_string));
+                write!(f, "cut off from servers {}", numbers.join(", "))
+            }
+            Self::Behind { seconds } => write!(f, "{seconds} s behind"),
+            Self::LacksHistory => write!(f, "fetching its history"),
+        }
+    }
+}

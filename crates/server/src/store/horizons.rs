@@ -1,0 +1,93 @@
+//! How old each part of the log is, counted in the time that its server has run.
+//!
+//! Blocks are kept for a time so that clients can read them, and nobody can read from a server that
+//! is down. So an outage ages nothing. But the time must add up over restarts, or a server that
+//! restarts often would never trim its disk. So flushes say how long the disk has been in use.
+//!
+//! A restart also cuts every client off. So a start takes all that one run has written to be as young
+//! as that run's end, which gives clients the whole time again, but only once.
+
+use std::{collections::VecDeque, mem, time::Duration};
+
+use baton_protocol::*;
+
+use super::{Store, entry::Entry, log::Place};
+
+/// Where the log ended a fixed time ago.
+#[derive(Default)]
+pub(super) struct Horizon {
+    pub place: Place,
+    /// The later ends of the log, each with the uptime at which it was the end.
+    since: VecDeque<(Duration, Place)>,
+}
+
+impl Horizon {
+    fn advance(&mut self, uptime: Duration, span: Duration) {
+        while let Some((_, place)) = self.since.pop_front_if(|(at, _)| *at + span <= uptime) {
+            self.place = place;
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Horizons {
+    /// The end of the log `keep_ticks` ago. What came after is kept for clients.
+    pub kept: Horizon,
+    /// Segments before this point are older than any running region needs, and are compacted.
+    pub overdue: Horizon,
+    /// For how long this server has run on this disk, in all.
+    uptime: Duration,
+    logged_uptime: Duration,
+    /// The uptime at which the newest run began.
+    run_began: Duration,
+    /// When `uptime` was last brought up to date, by this incarnation.
+    counted: Option<Moment>,
+}
+
+impl Horizons {
+    /// Takes an [`Entry::Uptime`] that a start has found here.
+    pub fn recall(&mut self, run_began: Duration, uptime: Duration, place: Place) {
+        if mem::replace(&mut self.run_began, run_began) == run_began {
+            self.kept.since.pop_back();
+            self.overdue.since.pop_back();
+        }
+        self.logged_uptime = uptime;
+        self.note_end(uptime, place);
+    }
+
+    fn note_end(&mut self, uptime: Duration, end: Place) {
+        self.uptime = uptime;
+        self.kept.since.push_back((uptime, end));
+        self.overdue.since.push_back((uptime, end));
+    }
+}
+
+impl Store {
+    /// Moves the horizons on. Blocks are kept for `keep_ticks` by the clock as well as by count.
+    /// After an outage a region commits that many ticks in a moment, and its clients must have time
+    /// to read them.
+    pub fn age(&mut self, now: Moment) {
+        let Limits { keep_ticks, checkpoint_ticks, .. } = *self.world.limits();
+        let time = |ticks: u32| Duration::from_secs(ticks.into()) / self.world.tick_hz();
+        let horizons = &mut self.index.horizons;
+        if horizons.counted.is_none() {
+            horizons.run_began = horizons.uptime;
+        }
+        let uptime = horizons.uptime + (now - horizons.counted.replace(now).unwrap_or(now));
+        horizons.note_end(uptime, self.log.end);
+        horizons.kept.advance(uptime, time(keep_ticks));
+        // A running region needs a block until the next checkpoint is `keep_ticks` old. One more
+        // interval leaves room for a region that lags.
+        horizons.overdue.advance(uptime, time(keep_ticks) + 2 * time(checkpoint_ticks));
+    }
+
+    /// Adds the uptime to a flush that is about to be written, if it has grown.
+    pub(super) fn log_uptime(&mut self) {
+        let Horizons { uptime, logged_uptime, run_began, .. } = &mut self.index.horizons;
+        if uptime > logged_uptime {
+            *logged_uptime = *uptime;
+            let [run_began_us, now_us] = [run_began, uptime].map(|it| it.as_micros() as u64);
+            self.log.append(&Entry::Uptime { run_began_us, now_us });
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! A disk that returns errors. Nothing may be deleted, or taken for absent, because of one.
+
+use std::sync::Mutex;
+
+use super::*;
+
+/// A sound disk, some of whose files cannot be used for the moment.
+struct Flaky {
+    inner: Arc<CachedDisk>,
+    /// How the names of the files that cannot be read begin.
+    unreadable: Mutex<Option<&'static str>>,
+    /// Whether the power fails during a write to the log, and leaves noise there.
+    tears: bool,
+}
+
+impl Flaky {
+    fn copy_of(rig: &Rig, tears: bool) -> Arc<Self> {
+        Arc::new(Self { inner: rig.disk.after_power_loss(), unreadable: Mutex::default(), tears })
+    }
+
+    fn refuse(&self, prefix: &'static str) {
+        *self.unreadable.lock().unwrap() = Some(prefix);
+    }
+}
+
+impl Disk for Flaky {
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.inner.list()
+    }
+
+    fn read_at(&self, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        if self.unreadable.lock().unwrap().is_some_and(|prefix| name.starts_with(prefix)) {
+            return Err(io::Error::other("Too many open files"));
+        }
+        self.inner.read_at(name, offset, len)
+    }
+
+    fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if self.tears && name.starts_with("log-") {
+            self.inner.durable.write_at(name, offset, &noise(bytes.len()))?;
+            return Err(io::Error::other("the power has failed"));
+        }
+        self.inner.write_at(name, offset, bytes)
+    }
+
+    fn sync(&self, name: &str) -> io::Result<()> {
+        self.inner.sync(name)
+    }
+
+    fn is_slow(&self) -> bool {
+        false
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.inner.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.inner.remove(name)
+    }
+}
+
+/// It has a checkpoint at 6, and the events of the last blocks are beside the log.
+fn in_use() -> Rig {
+    let mut rig = Rig::new();
+    rig.run(7, &[WEST]);
+    rig.store.load_checkpoint(WEST).unwrap();
+    rig.run(2, &[WEST]);
+    rig.store.write_events();
+    rig.run_jobs();
+    rig
+}
+
+#[test]
+fn a_start_stops_at_any_file_that_it_cannot_read_and_names_it() {
+    let rig = in_use();
+    for prefix in ["identity", "amendment", "closings", "last-flush", "log", "events", "checkpoint"]
+    {
+        let disk = Flaky::copy_of(&rig, false);
+        disk.refuse(prefix);
+        let started = crate::testing::start(&rig.fixture, ServerId(0), disk.clone(), Moment(0));
+        let error = started.err().unwrap_or_else(|| panic!("it started without {prefix}"));
+        assert!(error.to_string().contains(prefix), "{error}");
+        assert!(*disk.inner.cache.files() == *rig.disk.durable.files(), "{prefix}");
+    }
+}
+
+#[test]
+fn a_read_that_fails_later_stops_the_server_and_is_not_taken_for_rot() {
+    let rig = in_use();
+    let request = ChunkRequest { region: WEST, height: Height(6), offset: 0 };
+    type Read<'a> = &'a dyn Fn(&Store) -> bool;
+    let reads: [(_, Read); 4] = [
+        ("log", &|store| store.decided(WEST, Height(9)).is_some()),
+        ("log", &|store| store.block(WEST, Height(9)).is_some()),
+        ("events", &|store| store.block(WEST, Height(9)).is_some()),
+        ("checkpoint", &|store| store.chunk(request).is_some()),
+    ];
+    for (prefix, read) in reads {
+        let disk = Flaky::copy_of(&rig, false);
+        let (mut store, _) = open(&rig.fixture, disk.clone()).unwrap();
+        assert!(read(&store) && store.check().is_ok());
+        disk.refuse(prefix);
+        assert!(!read(&store) && store.check().is_err(), "{prefix}");
+        assert!(store.gap(WEST).is_none(), "{prefix}");
+    }
+}
+
+#[test]
+fn a_power_cut_while_a_start_writes_the_last_flush_again_loses_none_of_it() {
+    let rig = in_use();
+    let disk = Flaky::copy_of(&rig, true);
+    assert!(open(&rig.fixture, disk.clone()).is_err());
+    let again = rig.on(disk.inner.after_power_loss());
+    assert_eq!(
+        (again.store.sequence(), again.blocks(WEST)),
+        (rig.store.sequence(), rig.blocks(WEST))
+    );
+    assert_eq!(again.files("last-flush"), [""; 0]);
+}
+
+#[test]
+fn a_block_that_has_rotted_in_the_log_is_fetched_again() {
+    let mut rig = in_use();
+    let block = rig.store.block(WEST, Height(8)).unwrap();
+    let place = rig.store.extent_of(WEST, Height(8)).unwrap().place;
+    rig.rot(&segment_name(place.segment), place.offset as usize + 9);
+    assert_eq!(rig.store.block(WEST, Height(8)), None);
+    assert_eq!(rig.store.missing_parent(WEST), Some(rig.header(WEST, 9).parent));
+    rig.store.append_past(block.clone());
+    assert_eq!(
+        (rig.store.block(WEST, Height(8)), rig.store.lacks_history(WEST)),
+        (Some(block), false)
+    );
+}
