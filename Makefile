@@ -8,7 +8,7 @@ build:
 # The live map, which the gateway serves.
 web: web/dist/index.html
 
-web/dist/index.html: web/node_modules/.package-lock.json $(shell find web/src web/public) web/index.html web/vite.config.js
+web/dist/index.html: web/node_modules/.package-lock.json $(shell find web/src) web/index.html web/vite.config.js
 	cd web && npm run --silent build
 
 web/node_modules/.package-lock.json: web/package-lock.json

@@ -6,7 +6,13 @@ const forward = { target: gateway, changeOrigin: false };
 
 export default defineConfig({
   base: "./",
-  build: { chunkSizeWarningLimit: 3000 },
+  // Fonts, images and code are all in one bundle, so that an open page fetches no file. Whoever has taken a stopped
+  // gateway's port could redirect it, and leave code of their own in the browser's cache.
+  build: {
+    chunkSizeWarningLimit: 3000,
+    assetsInlineLimit: Number.POSITIVE_INFINITY,
+    rollupOptions: { output: { inlineDynamicImports: true } },
+  },
   worker: { format: "es" },
   server: { proxy: { "/v1": forward, "/demo": forward } },
 });

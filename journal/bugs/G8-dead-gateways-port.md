@@ -11,7 +11,7 @@ and an open map each sent their token there, and it still worked when the gatewa
 under the token. They make a new one when they are refused, so a watch and a map still outlast a restart. An impostor could pass on the name of another
 gateway with the same tokens, so both keep to the address that they first met. On Linux, Python meets no other address than the one it dialled
 through a port of another user. A gateway that is stopping begins no request, since its port is already free.
-The map keeps the token out of the tab's storage and the browser's passwords, and never reloads itself or fetches code again.
+The map keeps the token out of the tab's storage and the browser's passwords, never reloads itself, fetches no file once it is open, and caches no answer.
 The token files are as they were. A tool that sends a token itself, or a browser that opens a link while an impostor has the port, still needs TLS.
 
 **Cost.** One more round trip at each connection and restart. A map that was reloaded asks for its token after the gateway's next restart, and asks in the page.
@@ -21,4 +21,5 @@ Python refuses a plain relay that a third user runs, and a plain proxy cannot sp
 `test_a_running_watch_gives_an_impostor_nothing_that_works`,
 `test_python_makes_no_pass_through_another_users_port`,
 `test_an_open_map_gives_an_impostor_nothing_and_outlasts_a_restart`,
-`a_pass_allows_what_its_token_does_and_only_in_its_own_run`.
+`a_pass_allows_what_its_token_does_and_only_in_its_own_run`,
+`a_gateway_that_is_stopping_begins_no_request`.

@@ -36,3 +36,33 @@ fn check(gateway: &Gateway, role: Role, request: &Request) -> Result<OwnedSemaph
     }
     gateway.requests[role as usize].take_now()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{iter, time::Duration};
+
+    use super::*;
+    use crate::commands::tests::client;
+
+    fn refused(gateway: &Gateway, role: Role) -> Option<Code> {
+        check(gateway, role, &Request::default()).err().map(|error| error.code)
+    }
+
+    #[test]
+    fn requests_in_hand_are_bounded_and_viewers_cannot_shut_out_commanders() {
+        let gateway = Gateway::new(client(), Duration::from_secs(1));
+        let begin = || check(&gateway, Role::View, &Request::default()).ok();
+        let mut in_hand = Vec::from_iter(iter::from_fn(begin).take(100_000));
+        assert_eq!(refused(&gateway, Role::View), Some(Code::Exhausted));
+        assert_eq!(refused(&gateway, Role::Command), None);
+        in_hand.pop();
+        assert_eq!(refused(&gateway, Role::View), None);
+    }
+
+    #[test]
+    fn a_gateway_that_is_stopping_begins_no_request() {
+        let gateway = Gateway::new(client(), Duration::from_secs(1));
+        gateway.stop();
+        assert_eq!(refused(&gateway, Role::Control), Some(Code::Unavailable));
+    }
+}

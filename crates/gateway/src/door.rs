@@ -75,6 +75,8 @@ impl Door {
     pub fn open(address: SocketAddr) -> io::Result<Self> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
+        // Connections inherit this, so one whose machine has died gives up its permits in the end.
+        socket.set_keepalive(true)?;
         socket.bind(address)?;
         Ok(Self { listener: socket.listen(QUEUE)?, strangers: VecDeque::new() })
     }

@@ -5,6 +5,12 @@ import { authorization, renewPass, usesPasses } from "./token";
 /** Longer than the gateway waits before it names a region as unreachable. */
 const TIMEOUT_MS = 15_000;
 
+/**
+ * Whoever answers may not be the gateway. So the browser must not ask for the token as a password and
+ * send that, nor keep an answer, least of all in place of one of the page's own files.
+ */
+const WITHOUT_TLS: RequestInit = { credentials: "omit", cache: "no-store", redirect: "error" };
+
 type Init = RequestInit & { headers?: Record<string, string> };
 
 /** The gateway's own word that it has not done what was asked, unless the code is `unknown`. */
@@ -35,12 +41,11 @@ export const ANY_WORLD: Init = { headers: {} };
 export async function request(path: string, init: Init = { headers: meant }): Promise<Response> {
   // A page that was opened as `user:token@host` may not name the credentials again.
   const url = new URL(path, location.origin + location.pathname);
-  // Or the browser would ask for the token as a password, and send it to whoever answers.
-  const credentials = usesPasses() ? "omit" : "same-origin";
+  const caution = usesPasses() ? WITHOUT_TLS : {};
   for (let isFirstTry = true; ; isFirstTry = false) {
     const headers = { ...init.headers, ...authorization() };
     const signal = AbortSignal.timeout(TIMEOUT_MS);
-    const response = await fetch(url, { ...init, headers, credentials, signal });
+    const response = await fetch(url, { ...init, ...caution, headers, signal });
     if (response.ok) return response;
     const body = await response.json().catch(() => null);
     if (isFirstTry && typeof body?.run === "string" && (await renewPass(body.run))) continue;

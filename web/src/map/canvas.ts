@@ -23,11 +23,12 @@ import { groundStyle } from "./ground";
 /** How near a click must be to an entity. */
 const REACH_PX = 28;
 
+setWorkerUrl(workerUrl);
+// This starts the workers now, and keeps them when a map is removed. Later their code would come from
+// whoever has the gateway's port by then.
+prewarm();
+
 export function openMap(container: HTMLElement, picture: Picture, backdrop: FeatureCollection) {
-  setWorkerUrl(workerUrl);
-  // This keeps the workers when a map is removed. The next one would fetch their code again, from
-  // whoever has the gateway's port by then.
-  prewarm();
   // The camera is kept in the address, so that a wall can be set to one place.
   const hasCamera = location.hash !== "";
   const map = new MapLibreMap({

@@ -1,5 +1,6 @@
 /** The line across the top: how the world is, in words and figures that read from across a room. */
 
+import icon from "../icon.svg";
 import { throttles } from "../model/condition";
 import type { Picture } from "../model/picture";
 import {
@@ -36,7 +37,7 @@ export function Header({ picture }: { picture: Picture }) {
   );
   return (
     <header>
-      <img src="icon.svg" alt="" />
+      <img src={icon} alt="" />
       <div class="title">
         <h1>{world.name}</h1>
         <p>

@@ -7,7 +7,7 @@ use futures_util::FutureExt;
 use super::*;
 
 /// Of a world whose servers are all down.
-fn client() -> Client {
+pub fn client() -> Client {
     let nowhere = |charter: &mut baton_protocol::Charter| {
         let ports = charter.servers.iter_mut().zip(1..);
         ports.for_each(|(server, port)| server.address = format!("127.0.0.1:{port}"));
