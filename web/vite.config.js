@@ -6,12 +6,12 @@ const forward = { target: gateway, changeOrigin: false };
 
 export default defineConfig({
   base: "./",
-  // Fonts, images and code are all in one bundle, so that an open page fetches no file. Whoever has taken a stopped
-  // gateway's port could redirect it, and leave code of their own in the browser's cache.
+  // Fonts, images and code are bundled, so that an open page fetches no file. Whoever has taken a
+  // stopped gateway's port could answer with code of their own, or leave it in the browser's cache.
   build: {
-    chunkSizeWarningLimit: 3000,
+    chunkSizeWarningLimit: 4000,
     assetsInlineLimit: Number.POSITIVE_INFINITY,
-    rollupOptions: { output: { inlineDynamicImports: true } },
+    rolldownOptions: { output: { codeSplitting: false } },
   },
   worker: { format: "es" },
   server: { proxy: { "/v1": forward, "/demo": forward } },
