@@ -7,8 +7,10 @@ use std::collections::BTreeMap;
 
 use baton_protocol::*;
 
-use super::region::is_recent;
-use crate::{servers::Servers, tuning::WITNESSED_MAX};
+use crate::{
+    servers::Servers,
+    tuning::{JUST_DUE, WITNESSED_MAX},
+};
 
 /// Of one region.
 #[derive(Default)]
@@ -43,7 +45,7 @@ impl Doubts {
             // retired yet.
             RosterAge::Changed => {
                 servers.verifier().require_open(header).is_err()
-                    || !is_recent(now, header.last_tick, servers)
+                    || !is_just_due(now, header.last_tick, servers)
             }
             RosterAge::Outlived => true,
         };
@@ -90,4 +92,10 @@ impl Doubts {
         let sent = self.witnessed.values().filter_map(|sent| sent.get(&header.first_tick));
         sent.filter(|hash| **hash == header.hash()).count()
     }
+}
+
+/// It goes by the time and not by ticks, since a tick just before a pause stays recent all night.
+fn is_just_due(now: Now, tick: Tick, servers: &Servers) -> bool {
+    let is_close = |due_us: i64| u128::from(now.unix_us.abs_diff(due_us)) <= JUST_DUE.as_micros();
+    servers.clock.is_confirmed() && servers.schedule().due(tick).is_some_and(is_close)
 }
