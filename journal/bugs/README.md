@@ -109,3 +109,14 @@ A bug's name is a letter for its area and a number. Earlier bugs are together in
 - [O9](O9-status-0-while-cut-off.md): `baton status` exited with 0 while a server was cut off
 - [T7](T7-lost-disks-after-an-interruption.md): the procedure for lost disks could not be followed in an interrupted world
 - [S18](S18-lost-events-of-an-old-seat.md): a start warned of lost events that nobody was owed
+- [O2](O2-now-misses-writes.md): A read of "now" missed acknowledged writes, and a running world was called interrupted
+- [O5](O5-overrun-pause.md): "Now" lacked the writes of a group that had missed a pause
+- [O6](O6-ended-pause.md): A gateway that was cut off served a pause that had ended as "now"
+- [M6](M6-liar-picks-now.md): One liar made a client take an old tick for "now"
+- [G22](G22-answered-past-pause.md): After a split, reads of a paused world timed out
+- [R8](R8-not-started.md): A running world was called "not started"
+- [G1](G1-outage-command.md): A command from a long outage undid a later one
+- [M12](M12-given-up-command.md): A command that was given up in a long outage undid a later one
+- [R6](R6-unsent-command-waits.md): A command that was dated just before an outage was heard of waited out the whole outage
+- [M14](M14-new-signer.md): A client shunned every honest server once a newly seated agency had signed a schedule
+- [O10](O10-old-checkpoint.md): A liar's old checkpoint made a snapshot of "now" fail as out of range

@@ -8,6 +8,7 @@
 
 mod agreement;
 mod bounds;
+mod standstill;
 
 use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 

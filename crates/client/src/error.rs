@@ -28,6 +28,12 @@ pub enum Error {
     /// Lists the regions whose groups were asked the time.
     #[error("timed out{}: too few servers answer to tell what time it is", waiting_for(.0))]
     TimeUnknown(Vec<RegionId>),
+    /// A group that was cut off has run past the pause, and these regions have kept it.
+    #[error(
+        "now is tick {tick}, which {} cannot reach before the resume: ask for tick {paused_at}",
+        named(.regions)
+    )]
+    PauseOverrun { tick: Tick, paused_at: Tick, regions: Vec<RegionId> },
     #[error("no region is known to hold entity {0}")]
     NotFound(EntityId),
     #[error("entity {id} was retired in region {region}")]
@@ -37,6 +43,9 @@ pub enum Error {
     Inconsistent { region: RegionId, tick: Tick },
     #[error("the world is {0}")]
     NotRunning(Phase),
+    /// The command was not sent. The regions that are listed may be running.
+    #[error("the clock seems to stand still, but too few servers of {} confirm it", named(.0))]
+    MayBeRunning(Vec<RegionId>),
     #[error("the world's clock was set back to before the command was sent")]
     ClockSetBack,
     #[error("the clock is unchanged: {0}")]
@@ -61,12 +70,12 @@ fn hindrance(holding: usize, why: Option<ScheduleError>) -> String {
 }
 
 fn waiting_for(regions: &[RegionId]) -> String {
+    if regions.is_empty() { String::new() } else { format!(" waiting for {}", named(regions)) }
+}
+
+fn named(regions: &[RegionId]) -> String {
     let names: Vec<_> = regions.iter().map(RegionId::to_string).collect();
-    match names.as_slice() {
-        [] => String::new(),
-        [name] => format!(" waiting for region {name}"),
-        _ => format!(" waiting for regions {}", names.join(", ")),
-    }
+    format!("region{} {}", if names.len() == 1 { "" } else { "s" }, names.join(", "))
 }
 
 pub(crate) fn check_region(world: &World, region: RegionId) -> Result<(), Error> {

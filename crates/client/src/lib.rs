@@ -62,6 +62,7 @@ pub use fetch::VerifiedCheckpoint;
 pub use listing::{Listed, Snapshot};
 pub use mirror::{Frozen, Mirror};
 pub use options::Options;
+pub use present::Present;
 pub use report::{Conviction, Report};
 pub use session::Session;
 pub use status::{Alarms, GroupReport, GroupStall, Progress};

@@ -49,7 +49,8 @@ impl Feed {
         let (present, _turn) = self.gateway.present(&self.filter, self.limit).await?;
         let client = &self.gateway.client;
         let (schedule, time) = (client.schedule(), Time { tick: present.tick, ..client.time() });
-        Ok(present.entities.iter().map(|it| event(client.world(), &schedule, it, time)).collect())
+        let event = |it| event(client.world(), &schedule, (it, present.is_stale(it)), time);
+        Ok(present.entities.iter().map(event).collect())
     }
 
     /// Yields a round of events every `ROUND`, until the gateway stops. A slow reader gets fewer
@@ -65,7 +66,12 @@ impl Feed {
     }
 }
 
-fn event(world: &World, schedule: &Schedule, entity: &api::Entity, now: Time) -> String {
+fn event(
+    world: &World,
+    schedule: &Schedule,
+    (entity, is_stale): (&api::Entity, bool),
+    now: Time,
+) -> String {
     let api::Entity { id, region, lat, lon, vx_mps, vy_mps, .. } = entity;
     let (kind, cot_type) = match entity.kind() {
         api::Kind::Person => ("person", "a-n-G"),
@@ -76,7 +82,7 @@ fn event(world: &World, schedule: &Schedule, entity: &api::Entity, now: Time) ->
     let tick = Tick(entity.tick);
     // TAK goes by the wall clock. While the world stands still its newest tick is still the truth,
     // so markers must not expire.
-    let stands = !now.phase.is_running() && tick >= now.tick;
+    let stands = !now.phase.is_running() && !is_stale;
     let start_us = if stands { now.unix_us } else { schedule.due_us(tick).min(now.unix_us) };
     let (start, stale) = (wall_time(start_us), wall_time(start_us + STALE_US));
     let callsign = escape(entity.name().map_or_else(|| format!("{kind} {id}"), str::to_owned));
@@ -90,7 +96,7 @@ fn event(world: &World, schedule: &Schedule, entity: &api::Entity, now: Time) ->
         remarks += &format!(" At the border with region {to}: {state}.");
     }
     remarks += &format!(" Exercise time {}, {}.", ExerciseTime::of(world, tick), now.phase);
-    if tick < now.tick {
+    if is_stale {
         remarks += " STALE: its region is not being heard from.";
     }
     // 9999999 is "unknown", and how="m-s" is "simulated".

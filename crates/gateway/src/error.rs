@@ -116,7 +116,7 @@ impl From<baton_client::Error> for Error {
             NotRunning(_) => Code::Paused,
             Schedule(_) => Code::Impossible,
             ScheduleUnconfirmed { .. } | ClockSetBack => Code::Unknown,
-            OutageUncertain { .. } => Code::Unavailable,
+            OutageUncertain { .. } | PauseOverrun { .. } | MayBeRunning(_) => Code::Unavailable,
             TimedOut(_) | TimeUnknown(_) | Network(_) | Stopped => Code::Unavailable,
         };
         code.because(error)

@@ -94,6 +94,7 @@ pub fn requests() -> Vec<Request> {
         Request::Status,
         Request::Time { asked_us: 0 },
         Request::Drafts,
+        Request::Reach { query: 1 },
         Request::Await { region, tick: Tick(2) },
     ]
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_protocol::*;
 use baton_transport::now;
 
-use super::{search::search, worker::lock};
+use super::worker::lock;
 use crate::*;
 
 impl Client {
@@ -21,8 +21,7 @@ impl Client {
     /// up its commands and returns true. See [`Session::give_up_on`].
     pub fn give_up_if_gone(&self, id: CommandId, timeout: Duration) -> bool {
         let is_gone = |entity: &EntityId| {
-            let locate = |patience| self.locate(*entity).wait_for(patience);
-            matches!(search(now().steady + timeout, locate), Err(Error::NotFound(_)))
+            matches!(self.search(*entity, now().steady + timeout), Err(Error::NotFound(_)))
         };
         let Some(entity) = self.sought(id).filter(is_gone) else { return false };
         self.request(|shared| shared.session.give_up_on(now(), entity));

@@ -4,18 +4,69 @@
 //! caught up, and those that make up missed ticks may each see an entity at another stage. That
 //! passes, and so is no reason to give up while the caller has time.
 
-use std::{mem, thread, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem, thread,
+    time::Duration,
+};
 
 use baton_protocol::*;
 use baton_transport::now;
 
 use crate::{
-    Error,
-    tuning::{SEARCH_PAUSE_MAX, SEARCH_PAUSE_MIN},
+    Client, Error, Present,
+    tuning::{SEARCH_PAUSE_MAX, SEARCH_PAUSE_MIN, SEARCH_TIME},
 };
 
+impl Client {
+    /// An entity is not found only if two rounds miss it. The second comes after every spawn that had
+    /// been acknowledged.
+    pub(super) fn search(&self, id: EntityId, deadline: Moment) -> Result<Sighting, Error> {
+        let mut was_missed = false;
+        search(deadline, |_| {
+            if mem::take(&mut was_missed) {
+                self.await_commits(deadline)?;
+            }
+            let sighting = self.locate(id).wait_for(deadline - now().steady);
+            was_missed = matches!(sighting, Err(Error::NotFound(_)));
+            sighting
+        })
+    }
+
+    /// Waits until a quorum of every group has committed the tick that is now. Any quorum that answers
+    /// a later question then has an honest replica which has.
+    fn await_commits(&self, deadline: Moment) -> Result<(), Error> {
+        let (edition, mut patience) = (self.world.edition(), SEARCH_PAUSE_MIN);
+        let mut behind = Vec::from_iter(self.world.region_ids());
+        let Present { tick, unheard } =
+            self.confirm_present(&behind, deadline - now().steady).wait()?;
+        if !unheard.is_empty() {
+            return Err(Error::TimedOut(unheard));
+        }
+        while now().steady < deadline {
+            let again = now().steady + patience;
+            let reports =
+                self.status(&Vec::from_iter(edition.active_servers()), patience).wait()?;
+            let mut there = BTreeMap::<_, BTreeSet<_>>::new();
+            for (server, report) in reports {
+                let replicas = report.into_iter().flat_map(|report| report.replicas);
+                for replica in replicas.filter(|replica| replica.tick >= tick) {
+                    there.entry(replica.region).or_default().insert(server);
+                }
+            }
+            behind.retain(|it| there.get(it).map_or(0, BTreeSet::len) < self.world.quorum());
+            if behind.is_empty() {
+                return Ok(());
+            }
+            thread::sleep(again.min(deadline) - now().steady);
+            patience = SEARCH_TIME.min(2 * patience).min(deadline - now().steady);
+        }
+        Err(Error::TimedOut(behind))
+    }
+}
+
 /// `locate` asks all servers once, and waits at most as long as it is told.
-pub(super) fn search(
+fn search(
     deadline: Moment,
     mut locate: impl FnMut(Duration) -> Result<Sighting, Error>,
 ) -> Result<Sighting, Error> {

@@ -5,7 +5,6 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use baton_protocol::*;
 use baton_transport::now;
 
-use super::search::search;
 use crate::*;
 
 /// An entity under its owner at one tick, from a snapshot.
@@ -38,10 +37,9 @@ impl Client {
     /// [`Error::Retired`] come from the servers' answers, and have no proof.
     pub fn find(&self, id: EntityId, timeout: Duration) -> Result<Found, Error> {
         let deadline = now().steady + timeout;
-        let mut has_slipped = false;
+        let (mut has_slipped, mut bound_for) = (false, Vec::new());
         loop {
-            let locate = |patience| self.locate(id).wait_for(patience);
-            let sighting = search(deadline, locate)?;
+            let sighting = self.search(id, deadline)?;
             let mut regions = vec![sighting.region];
             match sighting.presence {
                 Presence::Retired => return Err(Error::Retired { id, region: sighting.region }),
@@ -49,8 +47,14 @@ impl Client {
                 Presence::Released { to, .. } => regions.push(to),
                 Presence::Live { .. } => {}
             }
+            regions.extend(&bound_for);
             let snapshot = self.snapshot(&regions, None, deadline - now().steady).wait()?;
             if let Some((region, listed)) = snapshot.find(id) {
+                // The neighbour may be further on, and have acknowledged a command for it there.
+                if let Some(to) = listed.crossing_to.filter(|to| !regions.contains(to)) {
+                    bound_for.push(to);
+                    continue;
+                }
                 let vehicle = match listed.entity.status {
                     Status::Aboard(id) => snapshot.find(id).map(|(_, it)| it.entity.clone()),
                     _ => None,

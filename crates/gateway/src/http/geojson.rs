@@ -50,21 +50,21 @@ pub async fn entities(State(gateway): Shared, mut params: Params) -> Result<Resp
     let filter = Filter::new(gateway.world(), params.filter()?)?;
     let limit = params.count("limit", FEATURES_MAX)?.unwrap_or(FEATURES_MAX + 1);
     params.finish()?;
-    let (Present { tick, entities, stale }, permit) =
-        gateway.present(&filter, limit as usize).await?;
-    if entities.len() > FEATURES_MAX as usize {
+    let (present, permit) = gateway.present(&filter, limit as usize).await?;
+    if present.entities.len() > FEATURES_MAX as usize {
         let problem = format!("that is over {FEATURES_MAX} entities: give a filter or a limit");
         return Err(Error::invalid(problem));
     }
-    let stale = to_json(&stale);
+    let (tick, stale) = (present.tick, to_json(&present.stale));
     let head = format!(
         r#"{{"type":"FeatureCollection","name":"entities","tick":{tick},"stale":{stale},"features":["#
     );
     let schedule = gateway.client.schedule();
     let parts = permit.stream(move |send| {
-        let features = entities.chunks(FEATURES_AT_ONCE).enumerate().map(|(n, part)| {
-            let features =
-                joined(part.iter().map(|entity| point(gateway.world(), &schedule, entity, tick)));
+        let features = present.entities.chunks(FEATURES_AT_ONCE).enumerate().map(|(n, part)| {
+            let features = joined(
+                part.iter().map(|entity| point(gateway.world(), &schedule, entity, &present)),
+            );
             if n == 0 { features } else { format!(",{features}") }
         });
         _ = [head].into_iter().chain(features).chain(["]}".into()]).all(send);
@@ -76,7 +76,7 @@ fn point<'a>(
     world: &World,
     schedule: &Schedule,
     entity: &'a api::Entity,
-    now: Tick,
+    present: &Present,
 ) -> Feature<Properties<'a>> {
     let tick = Tick(entity.tick);
     let (name, time) = (entity.name(), schedule.due(tick).map(wall_time));
@@ -84,7 +84,7 @@ fn point<'a>(
     Feature {
         id: entity.id,
         geometry: json!({"type": "Point", "coordinates": [entity.lon, entity.lat]}),
-        properties: Properties { entity, name, time, exercise_s, stale: tick < now },
+        properties: Properties { entity, name, time, exercise_s, stale: present.is_stale(entity) },
     }
 }
 

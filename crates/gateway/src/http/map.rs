@@ -1,6 +1,6 @@
 //! What the live map needs: its files, the entities in view, and density when it is zoomed out.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
 use axum::{
     Json,
@@ -10,8 +10,8 @@ use axum::{
     response::{Html, IntoResponse, Response},
     routing::{MethodRouter, get, get_service},
 };
-use baton_client::Client;
-use baton_protocol::{Phase, Tick, Velocity};
+use baton_client::{Client, Present};
+use baton_protocol::{Phase, RegionId, Tick, Velocity};
 use serde_json::{Value, json};
 use tower_http::services::ServeDir;
 
@@ -34,6 +34,8 @@ const VIEW_LIMIT_DEFAULT: u32 = 50_000;
 const VIEW_LIMIT_MAX: u32 = 500_000;
 const CELLS_DEFAULT: u32 = 128;
 const CELLS_MAX: u32 = 512;
+/// How long a view waits for the servers, and then for the mirrors. It shows what is late as stale.
+const VIEW_PATIENCE: Duration = Duration::from_secs(1);
 /// The bit that is added to an entity's state when its region is stale.
 const STALE: u8 = 128;
 
@@ -69,16 +71,24 @@ pub async fn view(State(gateway): Shared, mut params: Params) -> Result<Response
     params.finish()?;
     filter.spans_at_most(VIEW_REGIONS_MAX)?;
     gateway.atlas.want(&filter.regions)?;
+    let present = gateway.client.confirm_present(&filter.regions, VIEW_PATIENCE).await;
+    let present = present.unwrap_or(Present { tick: Tick(0), unheard: filter.regions.clone() });
+    gateway.atlas.reach(present.tick, VIEW_PATIENCE).await;
     let turn = gateway.drawings.take(1, gateway.timeout).await?;
     let bytes = blocking(move || {
         let _turn = turn;
-        packed(&gateway.client, &gateway.atlas.picture(), &filter, limit)
+        packed(&gateway.client, (&gateway.atlas.picture(), &present), &filter, limit)
     });
     Ok(([(CONTENT_TYPE, "application/octet-stream")], bytes.await).into_response())
 }
 
 /// Encodes the entities in view as binary columns. The widest come first, so that each is aligned.
-fn packed(client: &Client, picture: &Picture, filter: &Filter, limit: usize) -> Vec<u8> {
+fn packed(
+    client: &Client,
+    (picture, present): (&Picture, &Present),
+    filter: &Filter,
+    limit: usize,
+) -> Vec<u8> {
     let (mut rows, total) = picture.entities(filter, limit);
     let tick = picture.tick();
     let (time, schedule) = (client.time(), client.schedule());
@@ -88,10 +98,12 @@ fn packed(client: &Client, picture: &Picture, filter: &Filter, limit: usize) -> 
     };
     let ticks_left = schedule.last_tick().unwrap_or(Tick::NEVER).since(tick);
     let left_s = ticks_left as f32 / client.world().tick_hz() as f32;
-    let is_stale = |row: &Seen| row.tick < tick;
+    let stale = picture.stale_at(&filter.regions, present);
+    let is_named = |region: RegionId| stale.iter().any(|it| it.region == u32::from(region.0));
+    let is_stale = |row: &Seen| row.tick < tick || is_named(row.region);
     rows.iter_mut().filter(|row| is_stale(row)).for_each(|row| row.velocity = Velocity::default());
     let (stale, loading): (Vec<_>, Vec<_>) =
-        picture.stale(&filter.regions).into_iter().partition(|region| region.tick.is_some());
+        stale.iter().cloned().partition(|region| region.tick.is_some());
     let counts = |counts: &[usize]| column(counts, |count| (*count as u32).to_le_bytes());
     let regions = |list: &[api::Stale]| column(list, |it| (it.region as u16).to_le_bytes());
     [

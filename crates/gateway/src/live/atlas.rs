@@ -77,6 +77,11 @@ impl Atlas {
         Ok(())
     }
 
+    /// Waits until the picture has reached `tick`, whichever regions it has.
+    pub async fn reach(&self, tick: Tick, timeout: Duration) {
+        _ = self.ready(&[], tick, timeout).await;
+    }
+
     /// Locks the picture for reading. This waits while a tick is applied, and the next tick waits
     /// for the guard.
     pub fn picture(&self) -> RwLockReadGuard<'_, Picture> {

@@ -9,7 +9,7 @@
 
 use std::{collections::BTreeMap, mem, sync::Arc};
 
-use baton_client::{Error, VerifiedBlock};
+use baton_client::{Error, Present, VerifiedBlock};
 use baton_protocol::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -108,8 +108,15 @@ impl Picture {
 
     /// Those of the regions that are behind, or are not in the picture at all.
     pub fn stale(&self, regions: &[RegionId]) -> Vec<api::Stale> {
+        self.stale_at(regions, &Present { tick: self.tick, unheard: Vec::new() })
+    }
+
+    /// The same, and those that may lack a command that was acknowledged before a read began.
+    pub fn stale_at(&self, regions: &[RegionId], present: &Present) -> Vec<api::Stale> {
         let ticks = regions.iter().map(|region| (region, self.sheet(*region).map(Sheet::tick)));
-        let behind = ticks.filter(|(_, tick)| *tick < Some(self.tick));
+        let behind = ticks.filter(|(region, tick)| {
+            *tick < Some(self.tick.max(present.tick)) || present.unheard.contains(region)
+        });
         let stale = |(region, tick): (&RegionId, Option<Tick>)| api::Stale {
             region: region.0.into(),
             tick: tick.map(|tick| tick.0),

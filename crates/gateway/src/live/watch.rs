@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use baton_client::Client;
+use baton_client::{Client, Error, Present, Reply};
 use baton_protocol::*;
 use tokio::sync::mpsc::Sender;
 
@@ -22,6 +22,9 @@ use crate::{
     api::{self, outgoing},
     filter::Filter,
 };
+
+/// How often a watch asks what "now" is, while the clock stands still or a region has not said.
+const ASK_AGAIN: Duration = Duration::from_millis(500);
 
 pub struct WatchStream {
     pub client: Arc<Client>,
@@ -39,22 +42,70 @@ struct Run {
     pump: Pump,
     picture: Picture,
     table: Table,
+    vigil: Vigil,
+}
+
+/// Which regions have not said how far they have got. While the clock runs, their blocks show whether they
+/// keep up. While it seems to stand, only asking shows that they have not gone on without us.
+struct Vigil {
+    unheard: Vec<RegionId>,
+    asked: Instant,
+    reply: Option<Reply<Present>>,
+}
+
+impl Vigil {
+    fn new(unheard: Vec<RegionId>) -> Self {
+        Self { unheard, asked: Instant::now(), reply: None }
+    }
+
+    /// Never waits. Returns whether there is news.
+    fn keep(&mut self, watch: &WatchStream) -> bool {
+        let WatchStream { client, filter, timeout, .. } = watch;
+        let Some(reply) = &self.reply else {
+            let has_cause = || !self.unheard.is_empty() || !client.time().phase.is_running();
+            if self.asked.elapsed() >= ASK_AGAIN && has_cause() {
+                self.asked = Instant::now();
+                self.reply = Some(client.confirm_present(&filter.regions, *timeout));
+            }
+            return false;
+        };
+        let unheard = match reply.wait_for(Duration::ZERO) {
+            Err(Error::TimedOut(_)) => return false,
+            Ok(present) if present.tick <= client.time().tick => present.unheard,
+            // The watch has yet to get there, so no region can be cleared.
+            Ok(present) => {
+                let is_named =
+                    |it: &&RegionId| present.unheard.contains(it) || self.unheard.contains(it);
+                filter.regions.iter().filter(is_named).copied().collect()
+            }
+            Err(_) => filter.regions.clone(),
+        };
+        self.reply = None;
+        std::mem::replace(&mut self.unheard, unheard) != self.unheard
+    }
 }
 
 impl WatchStream {
     /// Blocks until the reader has gone.
-    pub fn run(&self, mut resume: Option<Tick>) {
-        while self.follow(resume.take()).is_ok() {}
+    pub fn run(&self, mut resume: Option<Tick>, mut present: Present) {
+        while self.follow(resume.take(), present).is_ok() {
+            let regions = &self.filter.regions;
+            present =
+                (self.client.confirm_present(regions, self.timeout).wait()).unwrap_or_else(|_| {
+                    Present { tick: self.client.time().tick, unheard: regions.clone() }
+                });
+        }
     }
 
     /// Returns when it cannot go on without a new snapshot.
-    fn follow(&self, resume: Option<Tick>) -> Result<(), ReaderLeft> {
+    fn follow(&self, resume: Option<Tick>, present: Present) -> Result<(), ReaderLeft> {
         let world = self.client.world();
-        let mut tick = resume.unwrap_or_else(|| self.client.time().tick);
+        let mut tick = resume.unwrap_or(present.tick);
         let mut run = Run {
             pump: Pump::new(self.client.clone()),
             picture: Picture::default(),
             table: Table::new(world, self.filter.clone()),
+            vigil: Vigil::new(present.unheard),
         };
         self.filter.regions.iter().for_each(|region| run.pump.add(*region, tick));
         let began = Instant::now();
@@ -66,19 +117,19 @@ impl WatchStream {
         match resume {
             None => self.tell(&mut run, true)?,
             // The reader already has the table as of that tick, so fill our copy and send nothing.
-            Some(_) if run.picture.stale(&self.filter.regions).is_empty() => {
+            Some(_) if run.stale(&self.filter).is_empty() => {
                 run.table.take(&run.picture);
             }
             Some(_) => return Ok(()),
         }
         loop {
-            let (last, was_stale) = (tick, run.picture.stale(&self.filter.regions));
-            tick = self.await_next(&run.pump, last, !was_stale.is_empty())?;
+            let (last, was_stale) = (tick, run.stale(&self.filter));
+            tick = self.await_next(&mut run, last, !was_stale.is_empty())?;
             self.filter.regions.iter().for_each(|region| run.pump.add(*region, tick));
             if run.pump.has_run_ahead() || !run.advance(tick) {
                 return Ok(());
             }
-            if tick > last || run.picture.stale(&self.filter.regions) != was_stale {
+            if tick > last || run.stale(&self.filter) != was_stale {
                 self.tell(&mut run, false)?;
             }
         }
@@ -86,16 +137,19 @@ impl WatchStream {
 
     /// Waits for the tick of the next update. A pause cuts an update short, so that the reader has
     /// the world as it stands. During one, this gives the same tick again if there is cause to look.
-    fn await_next(&self, pump: &Pump, last: Tick, is_stale: bool) -> Result<Tick, ReaderLeft> {
+    fn await_next(&self, run: &mut Run, last: Tick, is_stale: bool) -> Result<Tick, ReaderLeft> {
+        let Run { pump, vigil, .. } = run;
         let mut next = last;
         self.wait_until(|| {
+            let has_news = vigil.keep(self);
             let end = self.client.schedule().last_tick().unwrap_or(Tick::NEVER);
             next = last.plus(self.every_ticks).min(end.max(last.next()));
             if pump.sleep_towards(next) {
                 return true;
             }
-            next = last;
-            pump.has_run_ahead() || (is_stale && end <= last)
+            // A region may have run past the end, and then "now" is there.
+            next = Some(self.client.time().tick).filter(|now| *now > end).unwrap_or(last).max(last);
+            next > last || has_news || pump.has_run_ahead() || (is_stale && end <= last)
         })?;
         Ok(next)
     }
@@ -112,7 +166,7 @@ impl WatchStream {
     fn tell(&self, run: &mut Run, mut reset: bool) -> Result<(), ReaderLeft> {
         let (put, gone) = run.table.take(&run.picture);
         let (mut put, mut gone) = (put.into_iter(), gone.into_iter().map(|id| id.0));
-        let (tick, stale) = (run.picture.tick().0, run.picture.stale(&self.filter.regions));
+        let (tick, stale) = (run.picture.tick().0, run.stale(&self.filter));
         loop {
             let part = api::take_part(&mut put, |seen| seen.entity.attributes.len());
             let entities = part.iter().map(|seen| outgoing::entity(self.client.world(), seen));
@@ -132,6 +186,11 @@ impl WatchStream {
 }
 
 impl Run {
+    fn stale(&self, filter: &Filter) -> Vec<api::Stale> {
+        let present = Present { tick: self.picture.tick(), unheard: self.vigil.unheard.clone() };
+        self.picture.stale_at(&filter.regions, &present)
+    }
+
     /// Advances the picture to `tick`, and returns false if a region had to be dropped.
     fn advance(&mut self, tick: Tick) -> bool {
         let touch = |region, id| self.table.touch(region, id);

@@ -17,17 +17,24 @@ pub struct ReadOfNow {
     pub since: Moment,
     /// The tick of the newest answer that the client had had.
     pub answered: Tick,
+    /// The newest tick that the regions which are read had shown to any client. Nothing excuses an older.
+    pub certified: Tick,
 }
 
 impl ReadOfNow {
-    /// `time_doubt` is how far more than f slow clocks may have set a group's time back.
+    /// `time_doubt` is how far more than f slow clocks may have set a group's time back, and so made
+    /// its ticks late.
     pub fn check(
         &self,
         given: Tick,
         clock: &ClockWatch,
         time_doubt: Duration,
     ) -> Result<(), Failure> {
-        let Self { due, since, answered } = *self;
+        let Self { due, since, answered, certified } = *self;
+        require!(
+            given >= certified,
+            "tick {given} was given as the present after a client had seen tick {certified}"
+        );
         require!(
             given >= due
                 || since - clock.due(given) <= STALE_MAX + time_doubt + clock.pause_after(given)

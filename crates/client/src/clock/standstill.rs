@@ -1,0 +1,37 @@
+//! Whether the clock truly stands still.
+//!
+//! Servers that are cut off may miss a resume, or take the split for an outage, and slow clocks put a
+//! start in the future. So we take it from a quorum of every group, each server by its own clock.
+//! No group can commit while a quorum of it stands.
+
+use baton_protocol::*;
+
+use super::Clock;
+
+/// For each region, the last moment at which a quorum of its group is known to have stood.
+pub(crate) struct Standstill(Vec<(RegionId, Option<Moment>)>);
+
+impl Standstill {
+    /// The regions that are not known to have stood at this moment or since.
+    pub fn doubts(&self, at: Moment) -> Vec<RegionId> {
+        let is_old = |stood: Option<Moment>| stood.is_none_or(|it| it < at);
+        self.0.iter().filter(|(_, stood)| is_old(*stood)).map(|(region, _)| *region).collect()
+    }
+}
+
+impl Clock {
+    pub fn standstill(&self, now: Now) -> Standstill {
+        let stood = |server: &ServerId| {
+            let source = &self.sources[server.index()];
+            let unix_us = source.sample?.hold(now).unix_us;
+            self.agreement.stands(*server, unix_us).then_some(source.answered)
+        };
+        let by_quorum = |region| {
+            let mut all =
+                Vec::from_iter(self.world.edition().group(region).iter().filter_map(stood));
+            all.sort_unstable();
+            (region, all.into_iter().rev().nth(self.world.quorum() - 1))
+        };
+        Standstill(self.world.region_ids().map(by_quorum).collect())
+    }
+}
