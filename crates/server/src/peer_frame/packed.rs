@@ -89,9 +89,10 @@ impl PeerFrame {
     }
 }
 
-/// What it costs to pack a message of this length. A chunk, and all that is very long, goes plain.
+/// What it costs to pack a message of this length. A chunk, a piece and all that is very long go plain.
 pub(crate) fn packing_cost(message: &Message, bytes: usize) -> Work {
-    let is_plain = matches!(message, Message::Chunk(_)) || bytes > PACKED_BYTES_MAX;
+    let is_plain =
+        matches!(message, Message::Chunk(_) | Message::Piece(_)) || bytes > PACKED_BYTES_MAX;
     Work::unpacking(if is_plain { 0 } else { bytes })
 }
 
