@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, thread};
 
 use baton_simulator::{
-    FIRST_CLOCK_SEED, FIRST_COUNCIL_SEED, FIRST_LONG_SEED, FIRST_TOWN_SEED, Plot, Summary, plot_of,
-    simulate, sweep,
+    FIRST_CLOCK_SEED, FIRST_COUNCIL_SEED, FIRST_LONG_SEED, FIRST_STALLED_SEED, FIRST_TOWN_SEED,
+    Plot, Summary, plot_of, simulate, sweep,
 };
 
 /// `journal/bugs.md` says what each found. Any change to the system or to the draws can steer a
@@ -168,6 +168,7 @@ const FORGERY_SEEDS: usize = 200;
 const SIEGE_SEEDS: usize = 80;
 /// For each of three plots.
 const TOWN_SEEDS: usize = 6;
+const STALLED_SEEDS: usize = 60;
 const COUNCIL_SEEDS: usize = 60;
 const LONG_SEEDS: usize = 30;
 
@@ -248,6 +249,15 @@ fn servers_agree_on_the_clock_and_vote_after_long_storms_in_which_seats_change_t
     let counts = BTreeMap::from_iter(pass((FIRST_LONG_SEED..).take(LONG_SEEDS)).tally.counts());
     for name in ["LastingFaults", "Interruptions", "Pauses", "RivalSchedules", "Amendments"] {
         assert!(counts[&format!("seen.{name}")] > 0, "{name} never happened");
+    }
+}
+
+#[test]
+fn liars_that_time_their_votes_halt_no_group() {
+    let summary = pass((FIRST_STALLED_SEED..).take(STALLED_SEEDS));
+    let counts = BTreeMap::from_iter(summary.tally.counts());
+    for name in ["lie.Stall", "path.ProposedAgain", "seen.GroupsOfSevenOrMore"] {
+        assert!(counts[name] > 0, "{name} never happened");
     }
 }
 

@@ -2,8 +2,8 @@
 //! forges, delays or withholds what it says. There is no IO, clock or ambient randomness here, so
 //! real processes and the simulator run the same liar.
 //!
-//! Each kind of lie is a `Strategy`. Besides its own, every liar plays `ring`, which backs its
-//! accomplices. With no orders it passes everything through untouched. It overhears only plain
+//! Each kind of lie is a `Strategy`. Besides its own, every liar but a staller plays `ring`, which
+//! backs its accomplices. With no orders it passes everything through untouched. It overhears only plain
 //! frames, so whoever runs it passes what arrives through an [`Interpreter`].
 
 mod adversary;
@@ -27,6 +27,7 @@ mod replay;
 mod ring;
 mod signer;
 mod silent;
+mod stall;
 mod strategy;
 #[cfg(test)]
 mod tests;

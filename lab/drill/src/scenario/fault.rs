@@ -74,6 +74,7 @@ pub enum Lie {
     Bloat,
     Announce,
     Frame,
+    Stall,
 }
 
 impl Lie {
