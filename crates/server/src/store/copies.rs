@@ -8,24 +8,29 @@ use std::io;
 use baton_group::{Fence, LogRecord};
 use baton_protocol::*;
 
-use super::{Store, files::remove_if_there, identity::IDENTITY};
+use super::{
+    Store,
+    files::{read, remove_if_there},
+    identity::IDENTITY,
+};
 
 const ANCHOR: &str = "anchor";
 const NEXT_ANCHOR: &str = "anchor-next";
 
 impl Store {
-    /// If the folder is a copy, puts every replica's votes in doubt, and returns whether there were any.
+    /// Returns whether the folder is a copy, and if so puts every replica's votes in doubt.
     pub fn doubt_if_copied(&mut self) -> io::Result<bool> {
-        Ok(self.is_copy()?
-            && self.replace_fences(|fence| match fence {
-                Fence::Above(height) => Fence::Copied(height),
-                other => other,
-            }))
+        let is_copy = self.is_copy()?;
+        self.replace_fences(|fence| match fence {
+            Fence::Above(height) if is_copy => Fence::Copied(height),
+            other => other,
+        });
+        Ok(is_copy)
     }
 
     fn is_copy(&self) -> io::Result<bool> {
         match self.disk.birth(ANCHOR) {
-            Ok(Some(birth)) => Ok(self.disk.read_at(ANCHOR, 0, 1 << 10)? != encode(&birth)),
+            Ok(Some(birth)) => Ok(read(&*self.disk, ANCHOR, 0, 1 << 10)? != encode(&birth)),
             // A folder that no server has started on may be handed out freely.
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
             other => other.map(|_| false),

@@ -72,9 +72,7 @@ pub fn play(stage: &Stage, duration: Duration) -> Result<()> {
                 (outage, _) => {
                     let disk =
                         [Disk::Empty, Disk::Old, Disk::Flipped][hand.dice.random_range(0..3)];
-                    // An old disk that is restarted before it is exposed is outside the promises.
-                    let unexposed = (outage, disk) == (Outage::Relapse, Disk::Old);
-                    hand.episode(outage, if unexposed { Disk::Empty } else { disk })?;
+                    hand.episode(outage, disk)?;
                 }
             }
         }

@@ -9,6 +9,7 @@ mod events;
 mod halts;
 mod identity;
 mod job_order;
+mod old_disks;
 mod trimming;
 
 use std::time::Duration;

@@ -1,0 +1,54 @@
+//! What the store itself can tell of a disk that may be old.
+
+use std::{fs, path::Path, thread};
+
+use baton_group::Fence;
+
+use super::*;
+use crate::Folder;
+
+#[test]
+fn numbers_that_a_start_left_out_stay_suspect_until_every_replica_has_forgotten() {
+    let mut rig = Rig::new();
+    let skipped = rig.store.sequence() + 1..100;
+    for (sequence, region, expected) in [(100, WEST, vec![skipped]), (101, EAST, vec![])] {
+        rig.store.append(region, &LogRecord::Fence(Fence::Forgotten));
+        rig.store.flush(sequence).unwrap();
+        assert_eq!(rig.after_power_loss().store.skipped(), expected);
+    }
+}
+
+fn copy(from: &Path, to: &Path) {
+    // Times of birth are only as fine as the kernel's tick.
+    thread::sleep(Duration::from_millis(20));
+    fs::create_dir_all(to).unwrap();
+    for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), to.join(file.file_name())).unwrap();
+    }
+}
+
+#[test]
+fn a_real_folder_is_a_copy_if_its_files_were_copied_and_not_if_it_was_renamed() {
+    let (fixture, temporary) = (Fixture::grid(2, 1, 1), tempfile::tempdir().unwrap());
+    let [made, first, renamed, backup] = ["a", "b", "c", "d"].map(|it| temporary.path().join(it));
+    let starts_as_copy = |path: &Path| {
+        let (disk, key) = (Arc::new(Folder::open(path).unwrap()), &fixture.server_keys[0]);
+        let (mut store, _) = Store::open(fixture.world.clone(), key, disk, SEGMENT).unwrap();
+        let is_copy = store.doubt_if_copied().unwrap();
+        assert_eq!(store.fence(WEST) == Fence::Copied(Height(0)), is_copy);
+        store.drop_anchor().unwrap();
+        is_copy
+    };
+    let has_births = fs::metadata(temporary.path()).unwrap().created().is_ok();
+    init_disk(&fixture, ServerId(0), Arc::new(Folder::open(&made).unwrap()));
+    copy(&made, &first);
+    assert!(!starts_as_copy(&first), "no server had started on it");
+    fs::rename(&first, &renamed).unwrap();
+    assert!(!starts_as_copy(&renamed));
+
+    copy(&renamed, &backup);
+    assert!(!starts_as_copy(&renamed));
+    copy(&backup, &renamed);
+    assert_eq!(starts_as_copy(&renamed), has_births, "written over the same files");
+    assert_eq!(starts_as_copy(&backup), has_births);
+}
