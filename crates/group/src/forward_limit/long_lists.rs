@@ -32,10 +32,13 @@ impl LongLists {
     }
 
     /// The region has committed a block, so a quorum has what it asked for.
-    pub fn on_commit(&mut self, now: Moment, region: RegionId) {
+    ///
+    /// Up to `f` agencies may take turns at holding blocks up, so each rests that much longer.
+    pub fn on_commit(&mut self, now: Moment, region: RegionId, f: usize) {
+        let rests = LONG_LIST_RESTS * f as u32;
         for ((agency, _), (late, lost)) in self.owed.extract_if(.., |(_, of), _| *of == region) {
             let until = self.resting.entry(agency).or_default();
-            *until = (*until).max(now + LONG_LIST_RESTS * (now.min(lost) - late));
+            *until = (*until).max(now + rests * (now.min(lost) - late));
         }
     }
 

@@ -65,7 +65,7 @@ fn allowed(lists: &LongLists, ms: u64) -> [bool; 3] {
 #[test]
 fn an_agency_waits_while_a_long_list_of_its_is_on_the_way_and_not_for_ever() {
     let mut lists = asked_for(100_000);
-    lists.on_commit(Moment(1), RegionId(1));
+    lists.on_commit(Moment(1), RegionId(1), 1);
     assert_eq!([799, 800].map(|ms| allowed(&lists, ms)), [[false, false, true], [true; 3]]);
     assert_eq!(allowed(&asked_for(100), 1), [true; 3]);
 }
@@ -74,7 +74,7 @@ fn an_agency_waits_while_a_long_list_of_its_is_on_the_way_and_not_for_ever() {
 fn its_long_lists_then_rest_for_four_times_as_long_as_the_block_was_held_up() {
     for (committed_ms, rests_until) in [(90, 90), (300, 1_100), (60_000, 62_800)] {
         let mut lists = asked_for(100_000);
-        lists.on_commit(Moment(committed_ms * 1_000), RegionId(0));
+        lists.on_commit(Moment(committed_ms * 1_000), RegionId(0), 1);
         assert_eq!(allowed(&lists, rests_until - 1), [true, false, true]);
         assert_eq!(allowed(&lists, rests_until), [true; 3]);
     }
