@@ -75,8 +75,8 @@ impl Drill {
         command
     }
 
-    /// Runs it, and insists that every promise held and that nothing was left unfinished.
-    pub fn pass(&self, args: &[&str]) -> Report {
+    /// Runs it, and returns its exit code. Its report is printed, for a test that then fails.
+    pub fn run(&self, args: &[&str]) -> Option<i32> {
         let output = self
             .lab("run")
             .args(["--report", "report.json", "--record", "kept"])
@@ -88,7 +88,12 @@ impl Drill {
             String::from_utf8_lossy(&output.stderr),
             String::from_utf8_lossy(&output.stdout)
         );
-        assert_eq!(output.status.code(), Some(0));
+        output.status.code()
+    }
+
+    /// Runs it, and insists that every promise held and that nothing was left unfinished.
+    pub fn pass(&self, args: &[&str]) -> Report {
+        assert_eq!(self.run(args), Some(0));
         let report = self.report("report.json");
         for key in ["handoffs.open_at_end", "commands.unanswered", "commands.lost"] {
             assert_eq!(report.figure(key), 0.0, "{key}");

@@ -94,8 +94,7 @@ fn more_than_f_colluders_fork_a_region_and_its_borders_are_severed() {
     let colluders = lie(0, 6, "equivocate", "{ servers = [0, 1] }");
     let sets = ["duration_s=6", "world.servers=12", "world.regions=[3, 1]"];
     let drill = Drill::new(&colluders, &sets);
-    let run = drill.lab("run").args(["--report", "report.json", "--record", "kept"]).output();
-    assert_eq!(run.unwrap().status.code(), Some(1), "a fork breaks a promise");
+    assert_eq!(drill.run(&[]), Some(1), "a fork breaks a promise");
 
     let report = drill.report("report.json");
     let liars = report.0["faults"][0]["servers"].to_string();
@@ -112,7 +111,7 @@ fn colluders_who_begin_in_the_middle_of_a_height_are_named_and_nobody_else_is() 
     let colluders = lie(0, 6, "equivocate", "{ servers = [0, 1] }") + "at_once = true\n";
     let sets = ["duration_s=6", "world.servers=12", "world.regions=[3, 1]", "network.rtt_ms=40"];
     let drill = Drill::new(&colluders, &sets);
-    let code = drill.lab("run").args(["--report", "report.json"]).output().unwrap().status.code();
+    let code = drill.run(&[]);
 
     let report = drill.report("report.json");
     let convictions = convictions(&report);

@@ -46,8 +46,8 @@ pub struct LieOrder {
     pub from: Option<Tick>,
 }
 
-/// Colluders get only one try at a fork. If they begin in the middle of a height, they are
-/// convicted before they have forked, and never lead again. So they all begin with the block for
+/// Colluders that begin in the middle of a height are convicted before they have forked, and their
+/// next try is slow in coming. So they all begin with the block for
 /// the tick that is due this long after the fault starts, unless the scenario says `at_once`.
 const COLLUDERS_MUSTER_US: i64 = 500_000;
 

@@ -146,8 +146,8 @@ impl Liar {
         let (letters, mut adversary) = (tap.letters, lock(&self.adversary));
         adversary.memory.note_backlogs(|peer| self.wire.backlog(Link::Server(peer), out));
         adversary.schedule = self.node.schedule().clone();
-        let letters = adversary.rewrite(now, letters);
-        let delay = adversary.delay(letters.len());
+        let mut letters = adversary.rewrite(now, letters);
+        let delay = adversary.delay(&mut letters);
         self.wire.enqueue(now.steady + delay, letters, !adversary.is_flooding(), out);
         self.wire.release(now.steady, out);
         result

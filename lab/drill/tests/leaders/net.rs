@@ -1,7 +1,11 @@
 //! Real nodes in made-up time, with a delay between servers. Any may be replaced by a liar.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
+use baton_drill::{
+    faults::LieOrder,
+    lies::{Kit, Liar},
+};
 use baton_group::Path;
 use baton_protocol::{testing::Fixture, *};
 use baton_server::{
@@ -20,7 +24,9 @@ pub struct Distant {
     pub host: Host,
     /// How long the frames that reach it have taken.
     pub one_way: Duration,
-    in_flight: BTreeMap<Moment, Vec<LinkEvent>>,
+    /// It does not run before then, and then reads its links one after the other.
+    pub paused_until: Moment,
+    in_flight: BTreeMap<Moment, Vec<(ServerId, LinkEvent)>>,
 }
 
 impl Distant {
@@ -39,16 +45,23 @@ impl Machine for Distant {
 
     fn handle(&mut self, now: Now, event: LinkEvent, out: &mut dyn Outlet) {
         match event {
-            LinkEvent::Frame(Link::Server(_), _) => {
-                self.in_flight.entry(now.steady + self.one_way).or_default().push(event)
+            LinkEvent::Frame(Link::Server(from), _) => {
+                let arrival = (now.steady + self.one_way).max(self.paused_until);
+                self.in_flight.entry(arrival).or_default().push((from, event))
             }
             event => self.machine().handle(now, event, out),
         }
     }
 
     fn step(&mut self, now: Now, out: &mut dyn Outlet) -> Result<Moment, ServerError> {
+        if now.steady < self.paused_until {
+            return Ok(self.paused_until);
+        }
+        if let Some(waiting) = self.in_flight.get_mut(&self.paused_until) {
+            waiting.sort_by_key(|(from, _)| Reverse(*from));
+        }
         let arrived = Vec::from_iter(self.in_flight.extract_if(..=now.steady, |_, _| true));
-        for event in arrived.into_iter().flat_map(|(_, events)| events) {
+        for (_, event) in arrived.into_iter().flat_map(|(_, events)| events) {
             self.machine().handle(now, event, out);
         }
         let arrival = self.in_flight.keys().next().copied().unwrap_or(Moment::NEVER);
@@ -80,7 +93,7 @@ impl Net {
             let node = testing::start(&fixture, server, disk, Moment(0)).unwrap();
             let (host, one_way) =
                 (Host::Honest(Box::new(node)), Duration::from_micros(500 * round_trip_ms));
-            Distant { host, one_way, in_flight: BTreeMap::new() }
+            Distant { host, one_way, paused_until: Moment(0), in_flight: BTreeMap::new() }
         });
         Self { fixture, testnet, numbers: 0 }
     }
@@ -96,6 +109,24 @@ impl Net {
             }
         });
         seen
+    }
+
+    /// The server goes on as it was, and carries out this order.
+    pub fn corrupt(&mut self, liar: u16, order: LieOrder) {
+        let (Fixture { world, server_keys, agency_keys, .. }, liar) = (&self.fixture, liar.into());
+        let mut server = self.testnet.machines.remove(liar);
+        let kit = Kit {
+            world: world.clone(),
+            server_key: server_keys[liar].clone(),
+            agency_key: agency_keys[liar].clone(),
+            flood_per_s: 0,
+            junk_bytes: 0,
+        };
+        let Host::Honest(node) = server.host else { panic!("it lies already") };
+        let mut machine = Liar::new(*node, kit);
+        machine.obey(&[order]);
+        server.host = Host::Other(Box::new(machine));
+        self.testnet.machines.insert(liar, server);
     }
 
     pub fn present(&self) -> Tick {
