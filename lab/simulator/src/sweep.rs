@@ -97,6 +97,11 @@ pub fn sweep(
 }
 
 impl Summary {
+    /// Whether every seed passed, on the links that it drew.
+    pub fn has_passed(&self) -> bool {
+        self.failures.is_empty() && self.overloaded.is_empty()
+    }
+
     fn add(&mut self, seed: u64, passed: &Passed) {
         self.passed += u64::from(!passed.was_overloaded);
         self.idle.extend(passed.was_idle.then_some(seed));

@@ -17,7 +17,7 @@ Examples:
   baton-lab simulate --seeds 0..1000
   baton-lab simulate --seed 7 --log debug
 
-Exits with 0 if every seed passed, and 1 if one did not.")]
+Exits with 0 if every seed passed, and 1 if one failed or needed a larger link.")]
 pub struct Simulate {
     /// One seed, with its logs
     #[arg(long, required_unless_present = "seeds", conflicts_with = "seeds")]
@@ -58,6 +58,7 @@ impl Simulate {
             Some(seeds) => with_default(NoSubscriber::new(), || sweep(seeds, jobs, complain)),
             None => sweep(self.seed, jobs, complain),
         };
+        let has_passed = summary.has_passed();
         self.output.show(&Simulated {
             passed: summary.passed,
             failed: summary.failures.iter().map(|(seed, why)| (*seed, why.to_string())).collect(),
@@ -67,7 +68,7 @@ impl Simulate {
             slowest_seed: summary.slowest_recovery.1,
             counts: summary.tally.counts().collect(),
         })?;
-        Ok(exit_code(summary.failures.is_empty()))
+        Ok(exit_code(has_passed))
     }
 }
 
