@@ -82,6 +82,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [fuzzing](fuzzing.md): fuzzers repair hashes and signatures after each mutation, so that inputs reach the code behind them.
 - [outsider](outsider.md): a second checker was written from the documents and public interfaces alone.
 - [outside-runs](outside-runs.md): every run of the witness and the outsider, with its commit, seed and result.
+- [changed-tests-leaders](changed-tests-leaders.md): a second reader found five tests as strict as before the fixes that changed them.
 - [bugs](bugs.md): how each bug was found, its cause and its test.
 
 ## Measurements

@@ -12,7 +12,7 @@ A block of round 0 that had been checked was thought to wait only for its time, 
 
 ## Fix
 
-Such a block is excused only while its time is near (`Consensus::is_block_due_soon`). Near includes the length of its own ticks, since an honest leader may have built it by a rival schedule.
+Such a block is excused only while its time is near (`Consensus::is_block_due_soon`). Near includes the real time of the longest block ([L13](L13-rival-schedule.md)), since an honest leader may have built it by a rival schedule.
 Otherwise the round is given up, and the next proposer builds a block that ends with the schedule.
 
 ## Cost

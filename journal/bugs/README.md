@@ -120,3 +120,17 @@ A bug's name is a letter for its area and a number. Earlier bugs are together in
 - [R6](R6-unsent-command-waits.md): A command that was dated just before an outage was heard of waited out the whole outage
 - [M14](M14-new-signer.md): A client shunned every honest server once a newly seated agency had signed a schedule
 - [O10](O10-old-checkpoint.md): A liar's old checkpoint made a snapshot of "now" fail as out of range
+- [L2](L2-one-mate-waiting.md): A lying leader kept one mate waiting, and with it the region
+- [L3](L3-excuses-add-up.md): Two agencies kept a region four seconds behind for ever
+- [L4](L4-no-echo.md): A leader that echoed no probe held every command back for 0.8 s
+- [L5](L5-patience-kept.md): A leader that stayed slightly in debt could be 200 ms late for ever
+- [L6](L6-one-liar-deposes.md): One liar alone deposed an honest leader
+- [L7](L7-room-one-commit-ahead.md): A leader dropped a forwarded list, and was deposed as a censor
+- [L8](L8-slow-replica-blames.md): A replica that was slow itself found the leader's next block late
+- [L9](L9-full-link-deposes.md): An attack that fills a small link deposes an honest leader
+- [L10](L10-one-failed-lap.md): A proven liar led for ten seconds after one failed lap
+- [L11](L11-fork-drill-missed.md): The drill of a fork failed now and then
+- [L12](L12-slow-liar-on-time.md): The lab's slow liar was not late
+- [L13](L13-rival-schedule.md): Rival schedules of different speeds deposed honest leaders
+- [L14](L14-loan-deposed-honest.md): One agency could use up an honest leader's loan
+- [R9](R9-replica-stays-behind.md): A replica on a small link stays behind while an agency attacks
