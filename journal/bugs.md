@@ -610,7 +610,7 @@ A scratch build that forced sieges and small links also failed 3 of 5,000 seeds 
 ### Colluders failed to fork once more, at `4bb2860`
 
 `more_than_f_colluders_fork_a_region_and_its_borders_are_severed` exited with 0, so the audit saw no fork where the drill wants one. It had passed in the twelve whole runs of the tests before.
-Its report was not kept, so it is not known whether the attack missed, as it [has before](#colluders-that-failed-to-fork), or a fork went unseen. Nothing was changed, and it was not run again.
+Its report was not kept, so it is not known whether the attack missed, as it [has before](#colluders-that-failed-to-fork), or a fork went unseen. [L11](bugs/L11-fork-drill-missed.md) has since shown how the attack could miss, and mended that.
 
 ### The outside check's seed 3001 fails
 
@@ -622,7 +622,7 @@ Independent readers did not accept these.
 
 - A censor that withholds its echoes now lasts 16 blocks and not 3 (`fairness.rs`), and no liar in the lab does that.
 - The worst lag under commands given only to a distant leader is pinned at 162 ms and not 147 (`measured.rs`).
-- The simulator widens a link that an attack has filled, and then excuses a town's stalls for the rest of the run. Such seeds are listed apart, but exit with 0.
+- The simulator widens a link that an attack has filled, and then excuses a town's stalls for the rest of the run. Such seeds are listed apart, and now exit with 1 ([R9](bugs/R9-replica-stays-behind.md)).
 - In seeds with a clock, a dispute never ends, any client's clock error is excused, and no command need apply afterwards. The drill always lengthens `outage_s`.
 - No test repeats the excuse for a replica that comes late (`88459e4`). Lapsed evidence is counted, but has no test and fails no audit.
 - The planted bug "a leader rests though it may have proposed" was removed, since no test caught it.
