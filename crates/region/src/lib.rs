@@ -8,6 +8,7 @@
 mod accounts;
 mod border;
 mod capture;
+mod departures;
 mod dice;
 mod inputs;
 mod ledger;
