@@ -134,3 +134,10 @@ A bug's name is a letter for its area and a number. Earlier bugs are together in
 - [L13](L13-rival-schedule.md): Rival schedules of different speeds deposed honest leaders
 - [L14](L14-loan-deposed-honest.md): One agency could use up an honest leader's loan
 - [R9](R9-replica-stays-behind.md): A replica on a small link stays behind while an agency attacks
+- [G4](G4-search-denies.md): A search denied a living entity
+- [G13](G13-staged-retirement.md): A search reported a retirement that was never committed
+- [G7](G7-flooded-client.md): One agency's servers could all but stop another agency's client
+- [G20](G20-lone-replica.md): A command ended as unknown while every region kept up
+- [G21](G21-slow-chase.md): Commands took half a minute to catch a fast entity
+- [R2](R2-trimmed-head.md): After a long cut, a client stopped reading a region
+- [T2](T2-recorder-in-overload.md): In a long overload, clients stopped reading and every recording ended

@@ -17,6 +17,7 @@ mod hedge_budget;
 mod lag;
 mod position;
 mod region;
+mod slowness;
 mod source;
 
 use std::collections::BTreeMap;

@@ -18,6 +18,12 @@ const _: () = assert!(SILENT_SWEEPS > 4 * IDLE_SWEEPS);
 /// A connection for bulk is given longer, since it is the first to suffer on a full link, and the one
 /// for votes already watches for a partition.
 pub const BULK_SILENT_SWEEPS: u32 = 40;
+/// A server that is short of CPU is silent too, and a client that kept hanging up on it would never
+/// be served. So a client doubles its patience with each link that falls silent, up to this.
+pub const SILENT_SWEEPS_MAX: u32 = 16 * SILENT_SWEEPS;
+/// Its patience begins anew once no keepalive has been late for this many sweeps, or the server's
+/// machine does not answer. So a partition is noticed as soon as ever.
+pub const STEADY_SWEEPS: u32 = 120;
 
 /// The bulk to one server. A tick's ordinary bytes leave in a small part of the tick.
 pub const PATH: Flow = Flow { least: 4e3, start: 6e6, headroom: 8.0, own_bytes: 8e3 };

@@ -41,6 +41,8 @@ pub enum Ending {
     Closed,
     #[error("it fell silent")]
     Silent,
+    #[error("its machine does not answer")]
+    Unreachable,
     #[error("the handshake took too long")]
     SlowHandshake,
     #[error("too many connections are open")]
@@ -136,6 +138,8 @@ pub struct Connection {
     /// Sweeps since we last heard from the other end or, until the link is up, since the connection
     /// began.
     silent_sweeps: u32,
+    /// Sweeps since the link came up, or a keepalive was last late.
+    steady_sweeps: u32,
 }
 
 impl Connection {
@@ -177,6 +181,7 @@ impl Connection {
             heard: false,
             idle_sweeps: 0,
             silent_sweeps: 0,
+            steady_sweeps: 0,
         }
     }
 
@@ -371,8 +376,8 @@ impl Connection {
         Ok(())
     }
 
-    /// `is_second` says that it carries the bulk between two servers.
-    pub fn sweep(&mut self, is_second: bool) -> Result<(), Ending> {
+    /// A link that is up may be silent for `silent_sweeps_max`.
+    pub fn sweep(&mut self, silent_sweeps_max: u32) -> Result<(), Ending> {
         let heard = std::mem::take(&mut self.heard) || self.readable;
         self.inbox.sweep();
         self.silent_sweeps += 1;
@@ -381,24 +386,27 @@ impl Connection {
             // If even TCP has not connected, give up sooner. A fresh attempt is quicker than the
             // kernel's back-off.
             Phase::Dialled { patience_sweeps, .. } if !self.writable => {
-                (patience_sweeps.min(bounds::SILENT_SWEEPS), Ending::SlowHandshake)
+                (patience_sweeps.min(bounds::SILENT_SWEEPS), Ending::Unreachable)
             }
             Phase::Dialled { patience_sweeps, .. } => (patience_sweeps, Ending::SlowHandshake),
             Phase::Up(_) => {
                 self.tend(heard);
-                (
-                    if is_second { bounds::BULK_SILENT_SWEEPS } else { bounds::SILENT_SWEEPS },
-                    Ending::Silent,
-                )
+                (silent_sweeps_max, Ending::Silent)
             }
         };
         if self.silent_sweeps < patience { Ok(()) } else { Err(ending) }
+    }
+
+    pub fn is_steady(&self) -> bool {
+        self.steady_sweeps >= bounds::STEADY_SWEEPS
     }
 
     fn tend(&mut self, heard: bool) {
         if heard {
             self.silent_sweeps = 0;
         }
+        let is_late = self.silent_sweeps > bounds::IDLE_SWEEPS;
+        self.steady_sweeps = if is_late { 0 } else { self.steady_sweeps.saturating_add(1) };
         self.idle_sweeps += 1;
         if self.idle_sweeps >= bounds::IDLE_SWEEPS {
             self.queue_keepalive();

@@ -24,7 +24,10 @@ pub enum Attempt {
 
 pub struct Dial {
     pub attempt: Attempt,
+    /// How long the next handshake may take.
     pub patience_sweeps: u32,
+    /// How long the link may be silent. Only a client's grows: see [`Self::fell_silent`].
+    silent_sweeps: u32,
     /// Whether `Down` has been reported since the link was last up.
     pub reported: bool,
     name: String,
@@ -40,6 +43,7 @@ impl Dial {
         Self {
             attempt: Attempt::At(Moment(0)),
             patience_sweeps: bounds::HANDSHAKE_SWEEPS,
+            silent_sweeps: bounds::SILENT_SWEEPS,
             reported: false,
             name: name.to_owned(),
             addresses: Vec::from_iter(literal),
@@ -89,13 +93,57 @@ impl Dial {
         self.reported = false;
     }
 
+    /// The server may be only slow, so a client gives its next link longer. Servers do not: a mate
+    /// that slow is no use to its groups, and a partition must heal quickly.
+    pub fn fell_silent(&mut self) {
+        self.silent_sweeps = (2 * self.silent_sweeps).min(bounds::SILENT_SWEEPS_MAX);
+        self.patience_sweeps = self.silent_sweeps;
+    }
+
+    /// How long this link to the server may be silent.
+    pub fn silence_allowed(&mut self, is_steady: bool) -> u32 {
+        if is_steady {
+            self.silent_sweeps = bounds::SILENT_SWEEPS;
+        }
+        self.silent_sweeps
+    }
+
     pub fn failed(&mut self, now: Moment, ending: &Ending) {
-        if matches!(ending, Ending::SlowHandshake) {
-            self.patience_sweeps = (2 * self.patience_sweeps).min(bounds::HANDSHAKE_SWEEPS_MAX);
+        if matches!(ending, Ending::Unreachable) {
+            self.silent_sweeps = bounds::SILENT_SWEEPS;
+        }
+        if matches!(ending, Ending::SlowHandshake | Ending::Unreachable) {
+            let longest = bounds::HANDSHAKE_SWEEPS_MAX.max(self.silent_sweeps);
+            self.patience_sweeps = (2 * self.patience_sweeps).min(longest);
         }
         let mistaken = matches!(ending, Ending::Tls(_) | Ending::AnotherFormat(_))
             || self.addresses.is_empty();
         let wait = if mistaken { bounds::REDIAL_MISTAKEN } else { bounds::REDIAL };
         self.attempt = Attempt::At(now + wait);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn patience_with_a_slow_server_is_bounded_and_ends_once_its_link_is_steady() {
+        let mut dial = Dial::new("127.0.0.1:1");
+        (0..20).for_each(|_| dial.fell_silent());
+        (0..20).for_each(|_| dial.failed(Moment(0), &Ending::SlowHandshake));
+        assert_eq!(dial.patience_sweeps, bounds::SILENT_SWEEPS_MAX);
+        assert_eq!(dial.silence_allowed(false), bounds::SILENT_SWEEPS_MAX);
+        assert_eq!(dial.silence_allowed(true), bounds::SILENT_SWEEPS);
+        assert_eq!(dial.silence_allowed(false), bounds::SILENT_SWEEPS);
+    }
+
+    #[test]
+    fn a_partition_earns_no_patience() {
+        let mut dial = Dial::new("127.0.0.1:1");
+        dial.fell_silent();
+        dial.failed(Moment(0), &Ending::Unreachable);
+        assert_eq!(dial.silence_allowed(false), bounds::SILENT_SWEEPS);
+        assert_eq!(dial.patience_sweeps, bounds::HANDSHAKE_SWEEPS_MAX);
     }
 }

@@ -179,6 +179,21 @@ fn keepalives_keep_an_idle_link_and_silence_ends_it() {
 }
 
 #[test]
+fn a_client_does_not_keep_hanging_up_on_a_server_that_seldom_gets_the_processor() {
+    let (stage, mut server) = Stage::listening(1);
+    let (mut client, _) = stage.client_of(&mut server, 0);
+    until(&mut [&mut client], |all| all[0].saw(&Down(S1)));
+    until(&mut [&mut client, &mut server], |all| all[0].saw(&Up(S1)));
+    client.events.clear();
+
+    client.endpoint.send(S1, b"a question");
+    let next_turn = now().steady + Duration::from_secs(3);
+    until(&mut [&mut client], |_| now().steady > next_turn);
+    assert_eq!(client.events, []);
+    until(&mut [&mut client, &mut server], |all| all[1].frames() == [b"a question"]);
+}
+
+#[test]
 fn a_pause_of_our_own_is_not_blamed_on_the_peer() {
     let (_, mut low, mut high) = Stage::linked_servers();
     thread::sleep(Duration::from_secs(3));

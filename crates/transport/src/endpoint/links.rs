@@ -226,6 +226,9 @@ impl Endpoint {
         let dial = self.dials.get_mut(&server).filter(|dial| dial.attempt == Attempt::Made(token));
         if let Some(dial) = dial {
             dial.reported = true;
+            if matches!((self.me, ending), (Party::Agency(_), Ending::Silent)) {
+                dial.fell_silent();
+            }
             self.redial(server, ending);
         }
     }

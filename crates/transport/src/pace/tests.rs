@@ -149,3 +149,21 @@ fn f_liars_can_neither_hide_a_queue_nor_invent_one() {
     assert_eq!([of(&[0, 20, 25], 1), of(&[900, 1, 2], 1)], [Some(20), Some(2)]);
     assert_eq!([of(&[0, 0, 20, 25, 30], 2), of(&[900], 1)], [Some(20), None]);
 }
+
+#[test]
+fn a_flow_that_waits_for_the_processor_and_not_for_the_link_makes_up_for_some_of_the_wait() {
+    let mut pace = Pace::new(crate::bounds::DOWNLOADS);
+    let no_queue = Sighting { queue: Duration::ZERO, round: Duration::from_millis(30) };
+    let mut after_a_second = |second: u64, has_more: bool| {
+        pace.update(Now { steady: Moment(0) + Duration::from_secs(second), unix_us: 0 }, no_queue);
+        let allowance = pace.allowance();
+        pace.spend(allowance);
+        if has_more {
+            pace.note_waiting();
+        }
+        allowance
+    };
+    after_a_second(1, true);
+    assert!((250_000..1_000_000).contains(&after_a_second(2, false)));
+    assert!(after_a_second(3, false) < 50_000, "an idle flow has nothing to make up for");
+}
