@@ -88,7 +88,7 @@ class Process:
         with self.lock:
             if self._child and self._child.poll() is not None:
                 code, self._child = self._child.returncode, None
-                if not (self.may_end and code in (0, 1)):
+                if not (self.may_end and code in (0, 1, 4)):
                     last = self.log.read_text().strip().splitlines()[-1:]
                     self.baton.record.add("exit", name=self.name, code=code, last=last)
             return self._child is not None

@@ -69,7 +69,7 @@ impl Loads {
 
     /// Fails if our own load is missing, or a file from someone else has put back an earlier one.
     pub fn check_own(&self, world: &World, folder: &WorldFolder) -> Result<()> {
-        for agency in folder.own_agencies(world) {
+        for agency in folder.home_agencies(world)? {
             ensure!(
                 self.of(agency).map(SignedLoad::number) >= folder.last_load(world, agency)?,
                 "{} is not the load that we last signed. Load our own entities again",
@@ -122,7 +122,7 @@ impl Loads {
         let Loaded { world, genesis, ids } = loaded;
         let name = |agency| &world.edition().agency(agency).name;
         self.iter().try_for_each(|load| load.write(&folder.load_file(name(load.agency()))))?;
-        for load in folder.own_agencies(&world).into_iter().filter_map(|agency| self.of(agency)) {
+        for load in folder.home_agencies(&world)?.into_iter().filter_map(|agency| self.of(agency)) {
             folder.mark_load(&world, load)?;
             let ids = ids.get(&load.agency()).map_or(&[][..], Vec::as_slice);
             write_ids(&folder.ids_file(name(load.agency())), load, ids)?;

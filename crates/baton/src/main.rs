@@ -1,5 +1,6 @@
 //! The `baton` command line. Each command is one file in `commands/`.
 
+mod as_signed;
 mod blueprint;
 mod commands;
 mod connection;

@@ -133,6 +133,11 @@ impl Card {
         format!("# An agency's card for a Baton world. It is public.\n\n{body}")
     }
 
+    pub fn has_keys_of(&self, other: &Self) -> bool {
+        let servers = |card: &Self| Vec::from_iter(card.servers.iter().map(|server| server.key));
+        self.key == other.key && servers(self) == servers(other)
+    }
+
     /// Gives the agency of this name the card's keys and addresses. Its servers keep their seats.
     pub fn replace_in(&self, charter: &mut Charter) -> Result<(), &'static str> {
         let agency = charter.agencies.iter().position(|agency| *agency.name == *self.name);

@@ -14,6 +14,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use baton_client::{Client, Report};
+use baton_console::OutcomeUnknown;
 use baton_protocol::*;
 use baton_setup::Draft;
 use drafting::{Drafting, check_own_keys};
@@ -66,6 +67,8 @@ enum Step {
         key_elsewhere: bool,
     },
     /// Have an amendment enacted, and wait until every group has made the change
+    ///
+    /// Exits with 2 if it is refused, and with 4 if it may yet be enacted.
     Submit {
         /// The signed file, or several copies of it that different agencies have signed
         #[arg(required = true)]
@@ -156,15 +159,22 @@ impl Amend {
         let (world, reports) = (client.world(), self.survey(&client)?);
         let made = || world.edition_named(amendment.number()).map(Edition::hash);
         if made().is_none() {
-            let bill = self.bill(&client, draft, &reports).context(REFUSED)?;
-            client.submit_bill(Arc::new(bill)).context(REFUSED)?;
+            let bill = self.bill(&client, draft, &reports);
+            let submitted = bill.and_then(|bill| Ok(client.submit_bill(Arc::new(bill))?));
+            // Another agency may have had the same amendment enacted meanwhile.
+            if made() != Some(amendment.hash()) {
+                submitted.context(REFUSED)?;
+            }
         }
         let deadline = Instant::now() + self.connection.timeout;
         while made().is_none() {
             ensure!(
                 Instant::now() < deadline,
-                "region {CLERK}, which puts amendments in order, has not enacted it yet, as it cannot \
-                 while the clock stands. It still may: see `baton amend status`, and submit it again"
+                OutcomeUnknown(format!(
+                    "region {CLERK}, which puts amendments in order, has not enacted it yet, as it \
+                     cannot while the clock stands. It still may: see `baton amend status`, and \
+                     submit it again"
+                ))
             );
             thread::sleep(GLANCE / 10);
         }
@@ -172,6 +182,14 @@ impl Amend {
             made() == Some(amendment.hash()),
             "another amendment was enacted first, so this one must be drafted and signed again"
         );
+        let doubt =
+            || OutcomeUnknown("it is enacted: see `baton amend status` for the rest".into());
+        self.follow(&client, no_wait).with_context(doubt)
+    }
+
+    /// Keeps an enacted amendment, and shows how far the groups have got with it.
+    fn follow(&self, client: &Client, no_wait: bool) -> Result<()> {
+        let world = client.world();
         self.connection.folder()?.write_amendments(world)?;
         let mut shown = None;
         loop {

@@ -11,8 +11,8 @@ use baton_setup::{Card, WorldFolder};
 use serde::Serialize;
 
 use crate::{
-    injects, loads::with_genesis, output::Output, parse::When, recording_path::RecordingPath,
-    view::WorldView, world_path::new_folder,
+    as_signed::check_is_as_we_signed, injects, loads::with_genesis, output::Output, parse::When,
+    recording_path::RecordingPath, view::WorldView, world_path::new_folder,
 };
 
 /// From a recording, make a new world that goes on from one of its ticks
@@ -71,16 +71,21 @@ impl Branch {
         charter.parent = Some(Parent { world: parent.id(), tick, retired });
         charter.start_unix_ms = None;
         charter.name = self.name.unwrap_or(charter.name);
+        let (enrolled, mut has_enrolled_again) = (parent_folder.enrolled()?, false);
         for path in &self.cards {
-            let replaced = Card::read(path)?.replace_in(&mut charter);
-            replaced.map_err(anyhow::Error::msg).with_context(|| path.display().to_string())?;
+            let gives_us_keys = put_card(&Card::read(path)?, &mut charter, &enrolled);
+            has_enrolled_again |= gives_us_keys.with_context(|| path.display().to_string())?;
         }
         let world = with_genesis(charter, &genesis)?;
 
         fs::create_dir_all(&self.out).with_context(|| self.out.display().to_string())?;
         genesis.iter().try_for_each(|state| folder.write_genesis(state, tick).map(drop))?;
         share_keys(&parent_folder, &folder)?;
-        folder.mark_branch(&world)?;
+        // An agency that has lost its keys has lost its marks too, and can only compare the id.
+        match if has_enrolled_again { Ok(()) } else { check_parent(&parent, &parent_folder) } {
+            Ok(()) => folder.mark_branch(&world)?,
+            Err(why) => tracing::warn!("the branch will not pass `baton check`: {why:#}"),
+        }
         injects::inherit((&parent, &parent_folder), (&world, &folder))?;
         // It goes last, so that a branch that was cut short cannot be taken for a whole one.
         folder.write_world(&world)?;
@@ -93,6 +98,31 @@ impl Branch {
         let last = world.region_ids().map(|region| Some(spans.get(&region)?[1])).min();
         last.flatten().context("the recording has no tick of some region")
     }
+}
+
+/// Returns whether the card gives new keys to an agency that has enrolled here. Anyone may have
+/// written the card, so they must be the keys that it has enrolled.
+fn put_card(card: &Card, charter: &mut Charter, enrolled: &[Card]) -> Result<bool> {
+    let keys = |charter: &Charter| {
+        let servers = charter.servers.iter().map(|server| server.key);
+        Vec::from_iter(charter.agencies.iter().map(|agency| agency.key).chain(servers))
+    };
+    let before = keys(charter);
+    card.replace_in(charter).map_err(anyhow::Error::msg)?;
+    let ours = enrolled.iter().find(|ours| ours.name == card.name && keys(charter) != before);
+    ensure!(
+        ours.is_none_or(|ours| ours.has_keys_of(card)),
+        "it gives {} keys that it has not enrolled here",
+        card.name
+    );
+    Ok(ours.is_some())
+}
+
+/// A branch has whatever was forged in its parent.
+fn check_parent(parent: &World, folder: &WorldFolder) -> Result<()> {
+    let is_home = !folder.home_agencies(parent)?.is_empty();
+    ensure!(is_home, "--world does not name the folder of one of its agencies");
+    check_is_as_we_signed(parent, folder).context("its parent does not")
 }
 
 /// The number of entities. A region that more than f servers have forged may have copied one.

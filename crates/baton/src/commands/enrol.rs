@@ -2,7 +2,7 @@
 
 use std::{num::NonZeroU32, path::PathBuf, process::ExitCode};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use baton_setup::{Address, AgencyName, Card, WorldFolder};
 
 use crate::output::say;
@@ -32,6 +32,8 @@ impl Enrol {
     pub fn run(self) -> Result<ExitCode> {
         let folder = WorldFolder::new(self.folder);
         let path = folder.card_file(&self.name);
+        // Keys that are made without their card would be of no use, and in the way of another try.
+        ensure!(!path.exists(), "{} exists already. To enrol again, move it away", path.display());
         let card = Card::enrol(&folder, self.name, self.servers)?;
         let card = Card { link_mbit_s: self.link_mbit_s, ..card };
         card.write(&path)?;

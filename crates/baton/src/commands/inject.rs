@@ -7,8 +7,9 @@ use std::{
     sync::atomic::Ordering,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use baton_audit::Recording;
+use baton_console::OutcomeUnknown;
 use baton_protocol::World;
 use baton_setup::{ExerciseTime, FileError};
 use serde::Serialize;
@@ -37,7 +38,8 @@ The list is a CSV file, and each command is written as for `baton send`:
   3,,yes,The road west is cut,close 0 vehicle
 
 It plays until every row has ended, and can be killed and started again at any moment. Nothing of a
-row leaves this machine before its time. Exits with 1 if a row was rejected or its fate is unknown.")]
+row leaves this machine before its time. Exits with 4 if the fate of a row is unknown, and
+otherwise with 1 if one was rejected.")]
 pub struct Inject {
     /// The event list
     list: PathBuf,
@@ -124,9 +126,11 @@ impl Inject {
                 ))?;
             }
         }
-        let mut fates =
-            rows.iter().filter_map(|row| player.journal().history().fates.get(&row.number));
-        Ok(exit_code(!fates.any(|it| matches!(it, Fate::Rejected { .. } | Fate::Unknown { .. }))))
+        let fate = |row: &injects::Inject| player.journal().history().fates.get(&row.number);
+        if let Some(row) = rows.iter().find(|row| matches!(fate(row), Some(Fate::Unknown { .. }))) {
+            bail!(OutcomeUnknown(format!("row {} may have taken effect", row.number)));
+        }
+        Ok(exit_code(!rows.iter().any(|row| matches!(fate(row), Some(Fate::Rejected { .. })))))
     }
 
     /// The journal knows a row by its number, so that number cannot be given to another command.

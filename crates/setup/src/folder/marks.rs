@@ -3,7 +3,7 @@
 //! They are kept with its keys. Every other file of its folder may be replaced by one that another
 //! agency has sent, and a disk may be lost.
 
-use std::path::PathBuf;
+use std::{collections::BTreeSet, path::PathBuf};
 
 use baton_protocol::*;
 
@@ -29,6 +29,13 @@ impl WorldFolder {
             return Ok(Vec::new());
         }
         files_ending(&keys, ENROLLED_SUFFIX)?.iter().map(|path| Card::read(path)).collect()
+    }
+
+    /// The agencies that have enrolled here or whose keys are here. A key may be kept elsewhere.
+    pub fn home_agencies(&self, world: &World) -> Result<Vec<AgencyId>, FileError> {
+        let enrolled = self.enrolled()?;
+        let enrolled = enrolled.iter().filter_map(|card| world.edition().agency_named(&card.name));
+        Ok(Vec::from_iter(BTreeSet::from_iter(enrolled.chain(self.own_agencies(world)))))
     }
 
     pub fn mark_load(&self, world: &World, load: &SignedLoad) -> Result<(), FileError> {
