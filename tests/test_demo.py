@@ -29,7 +29,7 @@ def test_a_visitor_cannot_break_it(page, tmp_path, request):
     request.addfinalizer(demo.kill)
     url = eventually(lambda: re.search(r"The live map: (\S+)\n", log.read_text()), "the address")[1]
     page.goto(url)
-    url, _, token = url.partition("/#token=")
+    url, _, token = url.partition("/#pass=")
     view = {"Authorization": f"Bearer {baton.local_token(url, 'view')}"}
     command = {"Authorization": f"Bearer {baton.local_token(url, 'command')}"}
     assert page.request.get(f"{url}/demo").status == 401

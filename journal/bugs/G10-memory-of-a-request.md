@@ -16,3 +16,5 @@ There are at most 256 `SendMany` calls, 8 views being drawn, and 4,096 requests 
 `test_a_batch_within_the_limit_of_bytes_takes_little_memory`,
 `test_many_batches_at_once_wait_their_turn_for_memory`,
 `requests_in_hand_are_bounded_and_viewers_cannot_shut_out_commanders`.
+
+**Attacked.** The bound holds in the tests, but one caller can fill it and hold up others' batches ([G36](G36-batches-held-up.md)).

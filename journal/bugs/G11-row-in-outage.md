@@ -11,3 +11,5 @@
 **Cost.** The row applies when its tick comes round, which is as long after the resume as it was sent after the outage began.
 
 **Tests.** `a_row_that_falls_due_in_an_outage_is_played_after_the_resume`.
+
+**Attacked.** Read for a row that could apply twice once the client is replaced. It keeps its id, so it cannot.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `test_no_batch_takes_effect_after_one_that_ended_its_stream`.
+
+**Attacked.** Read for a way to take a batch after an error, or for a stream to wait on its own memory. None was found.

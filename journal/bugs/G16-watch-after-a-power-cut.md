@@ -11,3 +11,5 @@
 **Cost.** A gateway that is frozen for over 10 s loses its Python callers' calls. A proxy must allow the pings.
 
 **Tests.** `test_a_watch_outlasts_a_power_cut_of_the_gateways_machine`.
+
+**Attacked.** Its test still passes now that Python opens a new connection for each run. Nothing more was tried.

@@ -17,3 +17,5 @@ If a copy was applied after all, it says that. So the reason rests on the search
 `a_row_for_an_entity_whose_retirement_is_forgotten_ends`,
 `commands_for_an_entity_whose_retirement_is_forgotten_fail_once_they_are_given_up`,
 `a_command_that_is_given_up_after_a_copy_was_applied_unseen_is_told_as_applied`.
+
+**Attacked.** Read for a copy that outlives the wait, through resent lists, earlier owners, a clock that is set back and trimmed history. None was found. A search is told of releases that were settled lately, so an entity that crosses to and fro is not missed.

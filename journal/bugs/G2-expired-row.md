@@ -13,3 +13,5 @@ Riders of one vehicle do not wait for each other.
 **Cost.** Rows for one entity take a round trip each.
 
 **Tests.** `a_row_that_expired_while_the_player_was_down_does_not_undo_a_later_one`, `a_vehicle_is_not_commanded_until_the_earlier_rows_that_board_it_have_ended`.
+
+**Attacked.** Read for a row that could overtake after an expiry, a restart or a clock that was set back. None was found.

@@ -12,3 +12,5 @@ So does a branch's gateway if the reader names no world.
 **Cost.** `Update` and `WatchRequest` have a field `world`. A reader that leaves it out gets a new snapshot each time it resumes on a branch.
 
 **Tests.** `test_a_watch_that_resumes_on_a_branch_keeps_nothing_of_its_parents`.
+
+**Attacked.** A reader that names no world can still resume a branch's cursor on the parent's gateway, which cannot tell. Python always names it, and `docs/gateway.md` tells others to.

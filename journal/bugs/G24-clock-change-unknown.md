@@ -14,3 +14,5 @@ A change that was made and cannot be read is `unknown`, and the map says when th
 **Cost.** One more round trip for each change from Python.
 
 **Tests.** `test_a_change_of_the_clock_whose_gateway_dies_is_unknown`.
+
+**Attacked.** An answer that an impostor gives in the gateway's place is now unknown too ([G35](G35-impostors-answers.md)).

@@ -11,3 +11,5 @@
 **Cost.** That of G2.
 
 **Tests.** `rows_for_one_entity_keep_their_order_when_the_player_starts_late`.
+
+**Attacked.** Read with [G2](G2-expired-row.md). Nothing was found.

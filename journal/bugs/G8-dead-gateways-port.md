@@ -12,7 +12,7 @@ under the token. They make a new one when they are refused, so a watch and a map
 gateway with the same tokens, so both keep to the address that they first met. On Linux, Python meets no other address than the one it dialled
 through a port of another user. A gateway that is stopping begins no request, since its port is already free.
 The map keeps the token out of the tab's storage and the browser's passwords, never reloads itself, fetches no file once it is open, and caches no answer.
-The token files are as they were. A tool that sends a token itself, or a browser that opens a link while an impostor has the port, still needs TLS.
+The token files are as they were. A tool that sends a token itself, or a browser that opens a link with the token while an impostor has the port, still needs TLS.
 
 **Cost.** One more round trip at each connection and restart. A map that was reloaded asks for its token after the gateway's next restart, and asks in the page.
 Python refuses a plain relay that a third user runs, and a plain proxy cannot spread Python or the map over several gateways.
@@ -23,3 +23,5 @@ Python refuses a plain relay that a third user runs, and a plain proxy cannot sp
 `test_an_open_map_gives_an_impostor_nothing_and_outlasts_a_restart`,
 `a_pass_allows_what_its_token_does_and_only_in_its_own_run`,
 `a_gateway_that_is_stopping_begins_no_request`.
+
+**Attacked.** A second reader got a working pass by keeping a connection ([G33](G33-kept-connection.md)), and the token from the printed link ([G34](G34-token-in-a-link.md)). An impostor's answers were believed too ([G35](G35-impostors-answers.md)).

@@ -19,3 +19,5 @@ that also fills the system's queue makes it try more than once. Connections that
 `test_a_flood_of_strangers_does_not_close_a_connection_before_its_token_has_come`,
 `only_a_stranger_that_has_had_its_grace_makes_room`,
 `one_machines_flood_does_not_hold_up_the_queue`.
+
+**Attacked.** A second reader only checked that its changed test is as strict: it has the same limit, crowd and assertion.

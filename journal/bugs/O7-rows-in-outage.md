@@ -11,3 +11,5 @@
 **Cost.** That of G11.
 
 **Tests.** `rows_that_fall_due_in_an_outage_are_played_after_the_resume`.
+
+**Attacked.** With [G11](G11-row-in-outage.md).

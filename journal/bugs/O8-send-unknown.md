@@ -12,3 +12,5 @@ So has an answer that cannot be printed.
 **Cost.** Scripts must know the new code. Two tests that expected 2 with this warning now expect 4.
 
 **Tests.** `a_command_that_an_outage_overtakes_is_not_reported_as_failed`.
+
+**Attacked.** `baton clock` exits with 4 as it should. `baton amend submit` and `baton inject` did not ([T16](T16-unknown-exit-codes.md)). The two changed tests demand the same words as before.

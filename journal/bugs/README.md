@@ -141,3 +141,11 @@ A bug's name is a letter for its area and a number. Earlier bugs are together in
 - [G21](G21-slow-chase.md): Commands took half a minute to catch a fast entity
 - [R2](R2-trimmed-head.md): After a long cut, a client stopped reading a region
 - [T2](T2-recorder-in-overload.md): In a long overload, clients stopped reading and every recording ended
+- [G33](G33-kept-connection.md): An impostor that kept a connection was sent the pass of the next run
+- [G34](G34-token-in-a-link.md): A link, curl or QGIS gives the lasting token to an impostor
+- [G35](G35-impostors-answers.md): An impostor's answers are believed
+- [G36](G36-batches-held-up.md): One caller can hold up every other's batches
+- [T13](T13-key-elsewhere.md): An agency whose key is kept elsewhere did not notice its earlier load
+- [T14](T14-branch-vouches.md): `baton check` passed any branch that we had made, whatever went into it
+- [T15](T15-enrol-again.md): Enrolling again left new keys with no card
+- [T16](T16-unknown-exit-codes.md): An amendment or a row that may have applied was reported as failed

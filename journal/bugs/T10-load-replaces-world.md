@@ -12,3 +12,5 @@ so loading always keeps the world file, the loads and the lists of ids that it r
 **Cost.** To load again before the start, the operator deletes the marks that the error names.
 
 **Tests.** `loading_does_not_replace_a_world_whose_disks_are_elsewhere`, `the_world_that_a_load_replaces_is_kept_and_can_be_made_whole_again`.
+
+**Attacked.** Read for loading into a branch, an amended world and a folder that a power cut left halfway. Nothing was found.

@@ -12,3 +12,5 @@ World files, keys, lists of ids, exports and a schedule that was being signed co
 **Cost.** Two syncs for each file, genesis included. A kill can leave a file whose name begins with `.unfinished-`.
 
 **Tests.** `a_load_that_is_cut_short_leaves_the_signed_loads_whole`, `a_file_that_cannot_be_written_whole_is_not_left_under_its_name`.
+
+**Attacked.** The places where the command line writes or deletes a file were listed and read. Only `baton enrol` left something in the way of another try ([T15](T15-enrol-again.md)).

@@ -12,3 +12,5 @@
 **Cost.** None.
 
 **Tests.** `a_failed_init_deletes_nothing_that_it_did_not_make`.
+
+**Attacked.** Read again. A killed `baton init` leaves its unfinished folder, which the next refuses and does not delete.

@@ -15,3 +15,5 @@ An agency that never gets the later load still has another id than its signer, w
 
 **Tests.** `an_agency_s_earlier_load_cannot_be_passed_off_as_its_present_one`, `a_later_mail_cannot_put_back_another_agency_s_earlier_load`,
 `an_earlier_load_that_is_copied_into_our_folder_with_its_world_fails_the_check`.
+
+**Attacked.** It did not protect an agency whose key is kept elsewhere ([T13](T13-key-elsewhere.md)). Marks are for one assembled world, so a whole earlier assembly passes with the last load that was signed for it.

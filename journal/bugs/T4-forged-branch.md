@@ -12,3 +12,5 @@ That protects an agency that has no load, too.
 **Cost.** Every agency that checks a branch must make it. Any agency's recording will do, since a recording need not be trusted.
 
 **Tests.** `a_clerk_cannot_forge_genesis_by_calling_the_world_a_branch`, `an_agency_with_no_load_is_not_given_entities_by_a_world_that_is_called_a_branch`.
+
+**Attacked.** A forged card or a forged parent got the mark ([T14](T14-branch-vouches.md)). Four separate agencies then made and checked one branch, and found [T15](T15-enrol-again.md).

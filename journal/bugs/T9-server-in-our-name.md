@@ -12,3 +12,5 @@ A server's key may be moved to its machine, and its address changed, without fai
 **Cost.** The check must run in the folder where the agency enrolled.
 
 **Tests.** `a_clerk_cannot_add_a_server_of_its_own_in_another_agency_s_name`, and for honest use `a_server_s_key_and_its_address_may_move_and_the_check_still_passes`.
+
+**Attacked.** A branch's `--card` was another way in ([T14](T14-branch-vouches.md)). The changed test is stricter: it demands a failure, and its reason.

@@ -25,10 +25,18 @@ impl Run {
     }
 
     pub fn passes(&self, tokens: &Tokens) -> Tokens {
-        let pass = |role| {
-            let key = hmac::Key::new(hmac::HMAC_SHA256, tokens.get(role).as_bytes());
-            hex::encode(hmac::sign(&key, self.0.as_bytes()))
-        };
+        let pass = |role| keyed_hash(tokens.get(role), &self.0);
         Tokens::new(Role::ALL.map(pass)).expect("different tokens give different passes")
     }
+
+    /// Shows a caller that its answer comes from a holder of its token. The text is never the name
+    /// of a run, so a proof is never a pass.
+    pub fn proof(&self, token: &str, challenge: &str) -> String {
+        keyed_hash(token, &format!("proof of {} for {challenge}", self.0))
+    }
+}
+
+fn keyed_hash(token: &str, text: &str) -> String {
+    let key = hmac::Key::new(hmac::HMAC_SHA256, token.as_bytes());
+    hex::encode(hmac::sign(&key, text.as_bytes()))
 }

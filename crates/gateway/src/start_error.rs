@@ -18,6 +18,11 @@ pub enum StartError {
     File { path: PathBuf, problem: String },
     #[error("cannot listen on {0}: {1}")]
     Listen(SocketAddr, io::Error),
+    #[error(
+        "user {user} has listened on {address}, and keeps a connection through which it could be \
+         sent a pass: have that process ended, or choose another port"
+    )]
+    Squatter { address: SocketAddr, user: u32 },
     #[error("cannot start: {0}")]
     Io(#[from] io::Error),
 }

@@ -5,22 +5,30 @@ stays here, and each call bears a pass that is good only for one run of one gate
 """
 
 import hmac
+import threading
 from collections.abc import Callable
 from typing import TypeVar
 
 import grpc
 
 from .errors import ForbiddenError, Metadata, said_with
+from .proofs import Challenger
 from .tokens import is_another_users_port
 from .v1.gateway_pb2_grpc import GatewayStub
 
 T = TypeVar("T")
+Dial = Callable[[], grpc.Channel]
+"""Makes a channel that shares its connections with no other."""
 
 
 class Line:
     def __init__(self, channel: grpc.Channel, address: str, token: str | None) -> None:
-        self.channel, self.stub, self.address = channel, GatewayStub(channel), address
+        self._channels, self.stub, self.address = [channel], GatewayStub(channel), address
         self.auth: Metadata = _bearing(token) if token else ()
+
+    def close(self) -> None:
+        for channel in self._channels:
+            channel.close()
 
     def call(self, request: Callable[[Metadata], T]) -> T:
         """Makes a call, and makes it again if it was refused for want of a new pass."""
@@ -41,10 +49,14 @@ class PlainLine(Line):
     """A line to `local`, a loopback address. With `is_direct`, the gateway itself listens there."""
 
     def __init__(
-        self, channel: grpc.Channel, address: str, token: str | None, local: str, is_direct: bool
+        self, dial: Dial, address: str, token: str | None, local: str, is_direct: bool
     ) -> None:
+        channel = dial()
+        if token:
+            channel = grpc.intercept_channel(channel, Challenger(token, run=""))
         super().__init__(channel, address, None)
-        self._token, self._local = token, local
+        self._dial, self._token, self._local = dial, token, local
+        self._renewing = threading.Lock()
         self._listens_on = local if is_direct else None
 
     def renew(self, shown: Metadata, error: grpc.RpcError) -> bool:
@@ -62,8 +74,17 @@ class PlainLine(Line):
                 f"what answers at {self.address} speaks for a gateway at {listens_on}, "
                 "and may be an impostor: connect to the gateway's own address, or over TLS"
             )
-        self.auth = _bearing(hmac.digest(self._token.encode(), run.encode(), "sha256").hex())
-        return self.auth != shown
+        auth = _bearing(hmac.digest(self._token.encode(), run.encode(), "sha256").hex())
+        with self._renewing:
+            if auth != self.auth:
+                # An impostor may have kept our connection, and given the port back to the gateway.
+                # A new one leads to that run, or else the run is over. The stub changes first, so
+                # that no thread sends the new pass the old way. Calls may still be open there.
+                channel = grpc.intercept_channel(self._dial(), Challenger(self._token, run))
+                self._channels.append(channel)
+                self.stub = GatewayStub(channel)
+                self.auth = auth
+        return auth != shown
 
 
 def _bearing(secret: str) -> Metadata:

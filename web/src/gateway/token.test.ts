@@ -4,6 +4,7 @@ import { splitFragment } from "./token";
 test("a link holds a token, a camera or both", () => {
   expect(splitFragment("#token=a+b/c=")).toEqual({ token: "a+b/c=", camera: "" });
   expect(splitFragment("#token=ab&15/-33.5/150")).toEqual({ token: "ab", camera: "15/-33.5/150" });
+  expect(splitFragment("#pass=ab&15")).toEqual({ pass: "ab", camera: "15" });
   expect(splitFragment("#15/-33.5/150")).toBeNull();
   expect(splitFragment("#token=")).toBeNull();
 });

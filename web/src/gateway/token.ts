@@ -3,7 +3,8 @@
  *
  * On loopback without TLS, any user of the machine may take the gateway's port once it has stopped.
  * That user would get our requests, and after a reload our storage too. So there the token stays in
- * this module, and the rest see only a pass that is good for one run of one gateway.
+ * this module, and the rest see only a pass that is good for one run of one gateway. The link that
+ * such a gateway prints has `#pass=` for the same reason: it may be opened when the gateway has gone.
  */
 
 const KEY = "baton-token";
@@ -17,16 +18,20 @@ export function usesPasses(): boolean {
   return location.protocol === "http:" && isSecureContext;
 }
 
-export function splitFragment(hash: string): { token: string; camera: string } | null {
-  const [, token, camera = ""] = /^#token=([\w.~+/=-]+)(?:&(.*))?$/.exec(hash) ?? [];
-  return token ? { token, camera } : null;
+type Link = ({ token: string } | { pass: string }) & { camera: string };
+
+export function splitFragment(hash: string): Link | null {
+  const [, kind, secret, camera = ""] = /^#(token|pass)=([\w.~+/=-]+)(?:&(.*))?$/.exec(hash) ?? [];
+  if (!secret) return null;
+  return kind === "token" ? { token: secret, camera } : { pass: secret, camera };
 }
 
 /** Takes the token out of the address bar, where onlookers could read it. */
 export function takeTokenFromLink(): boolean {
   const link = splitFragment(location.hash);
   if (!link) return false;
-  takeToken(link.token);
+  if ("token" in link) takeToken(link.token);
+  else takePass(link.pass);
   const address = new URL(location.href);
   address.hash = link.camera;
   history.replaceState(null, "", address);
@@ -40,17 +45,24 @@ export function takeToken(given: string) {
   else sessionStorage.setItem(KEY, given);
 }
 
+function takePass(given: string) {
+  token = null;
+  sessionStorage.setItem(KEY, given);
+}
+
 export function authorization(): Record<string, string> {
-  const secret = sessionStorage.getItem(KEY);
+  // The first request is to be refused, so that we learn the address while the gateway still has it.
+  const secret = usesPasses() && listensOn === null ? null : sessionStorage.getItem(KEY);
   return secret ? { authorization: `Bearer ${secret}` } : {};
 }
 
-/** Makes the pass for a run, whose name is `ADDRESS/NONCE`. Returns whether it could. */
+/** Makes the pass for a run, whose name is `ADDRESS/NONCE`. Returns whether to ask again. */
 export async function renewPass(run: string): Promise<boolean> {
   const address = run.slice(0, run.lastIndexOf("/"));
+  const isFirst = listensOn === null;
   listensOn ??= address;
   // An impostor could pass on the run of a gateway that has our token and another port.
-  if (!usesPasses() || !token || address !== listensOn) return false;
+  if (!usesPasses() || !token || address !== listensOn) return usesPasses() && isFirst;
   sessionStorage.setItem(KEY, await passFor(token, run));
   return true;
 }

@@ -1,0 +1,16 @@
+# T14. `baton check` passed any branch that we had made, whatever went into it
+
+**State:** fixed
+
+**How it showed.** A card in fire's name gave fire's seats to another's key. Fire made the branch with it, as everyone must, and its server's key was on the server's machine, so nothing objected.
+A branch of the world file that came inside a recording passed too.
+
+**Cause.** The mark of [T4](T4-forged-branch.md) said that we had run the command. It was taken to say that we had signed for the result.
+
+**Fix.** `baton branch` refuses a card that gives an agency of this folder keys that it has not enrolled there. It leaves its mark only if the parent passes the check
+in the folder of one of its agencies, and otherwise warns. It still makes the branch, which may be the only way out.
+An agency that has enrolled again has no marks to hold the parent against, and relies on comparing the id.
+
+**Cost.** The parent's genesis is made again from its loads, which must still be in the folder.
+
+**Tests.** `a_card_for_a_branch_cannot_give_our_seats_to_another_s_key`, `a_branch_passes_the_check_only_if_its_parent_does`.
