@@ -18,7 +18,7 @@ use baton_protocol::*;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use super::{Store, files::read_if_there, jobs::Task};
+use super::{Store, files::read_if_there, jobs::Task, log::Place};
 use crate::{
     disk::PAGE,
     tuning::{PIECE_BYTES, UNFLUSHED_BYTES_MAX},
@@ -95,6 +95,10 @@ pub(super) struct EventFiles {
     gathering: Piece<Vec<u8>>,
     /// The pieces that jobs have yet to write, in order.
     unwritten: VecDeque<Piece>,
+    /// The end of the last page in which a start has found events that a checkpoint covers. All before
+    /// it was synced before that checkpoint was written. Nothing is written there again, since a power
+    /// cut could tear the page, and no replay would mend it.
+    pub settled: Place,
 }
 
 impl Store {
@@ -121,7 +125,7 @@ impl Store {
         // A checkpoint's job is made before its own block is logged, and a start begins after that block.
         let checkpoint = stored.written.last().max(stored.coming.keys().next_back());
         let is_replayed = stored.is_replayed && checkpoint < Some(&header.height);
-        let EventFiles { segments, gathering, unwritten } = &mut self.events;
+        let EventFiles { segments, gathering, unwritten, .. } = &mut self.events;
         let waiting: usize = unwritten.iter().map(|piece| piece.bytes.len()).sum();
         let has_room = events.len() < PIECE_BYTES && waiting < UNFLUSHED_BYTES_MAX;
         let span = Span::of(gathering.offset + gathering.bytes.len() as u64, events);

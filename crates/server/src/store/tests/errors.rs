@@ -9,12 +9,12 @@ struct Flaky {
     inner: Arc<CachedDisk>,
     /// How the names of the files that cannot be read begin.
     unreadable: Mutex<Option<&'static str>>,
-    /// Whether the power fails during a write to the log, and leaves noise there.
-    tears: bool,
+    /// The power fails during a write to a file whose name begins so, and leaves noise in its pages.
+    tears: Option<&'static str>,
 }
 
 impl Flaky {
-    fn copy_of(rig: &Rig, tears: bool) -> Arc<Self> {
+    fn copy_of(rig: &Rig, tears: Option<&'static str>) -> Arc<Self> {
         Arc::new(Self { inner: rig.disk.after_power_loss(), unreadable: Mutex::default(), tears })
     }
 
@@ -36,8 +36,10 @@ impl Disk for Flaky {
     }
 
     fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        if self.tears && name.starts_with("log-") {
-            self.inner.durable.write_at(name, offset, &noise(bytes.len()))?;
+        if self.tears.is_some_and(|prefix| name.starts_with(prefix)) {
+            let before = offset as usize % PAGE;
+            let pages = noise((before + bytes.len()).next_multiple_of(PAGE));
+            self.inner.durable.write_at(name, offset - before as u64, &pages)?;
             return Err(io::Error::other("the power has failed"));
         }
         self.inner.write_at(name, offset, bytes)
@@ -76,7 +78,7 @@ fn a_start_stops_at_any_file_that_it_cannot_read_and_names_it() {
     let rig = in_use();
     for prefix in ["identity", "amendment", "closings", "last-flush", "log", "events", "checkpoint"]
     {
-        let disk = Flaky::copy_of(&rig, false);
+        let disk = Flaky::copy_of(&rig, None);
         disk.refuse(prefix);
         let started = crate::testing::start(&rig.fixture, ServerId(0), disk.clone(), Moment(0));
         let error = started.err().unwrap_or_else(|| panic!("it started without {prefix}"));
@@ -97,7 +99,7 @@ fn a_read_that_fails_later_stops_the_server_and_is_not_taken_for_rot() {
         ("checkpoint", &|store| store.chunk(request).is_some()),
     ];
     for (prefix, read) in reads {
-        let disk = Flaky::copy_of(&rig, false);
+        let disk = Flaky::copy_of(&rig, None);
         let (mut store, _) = open(&rig.fixture, disk.clone()).unwrap();
         assert!(read(&store) && store.check().is_ok());
         disk.refuse(prefix);
@@ -109,7 +111,7 @@ fn a_read_that_fails_later_stops_the_server_and_is_not_taken_for_rot() {
 #[test]
 fn a_power_cut_while_a_start_writes_the_last_flush_again_loses_none_of_it() {
     let rig = in_use();
-    let disk = Flaky::copy_of(&rig, true);
+    let disk = Flaky::copy_of(&rig, Some("log-"));
     assert!(open(&rig.fixture, disk.clone()).is_err());
     let again = rig.on(disk.inner.after_power_loss());
     assert_eq!(
@@ -132,4 +134,17 @@ fn a_block_that_has_rotted_in_the_log_is_fetched_again() {
         (rig.store.block(WEST, Height(8)), rig.store.lacks_history(WEST)),
         (Some(block), false)
     );
+}
+
+/// Regions take their checkpoints at different ticks, so their events share pages.
+#[test]
+fn a_power_cut_during_a_replay_takes_no_events_that_a_checkpoint_covers() {
+    let mut rig = Rig::new();
+    assert!([WEST, EAST].iter().all(|region| rig.store.load_checkpoint(*region).is_some()));
+    rig.run(CHECKPOINT_STEPS - 2, &[WEST]);
+    rig.run(3, &[WEST, EAST]);
+    let disk = Flaky::copy_of(&rig, Some("events"));
+    let (store, _) = open(&rig.fixture, disk.clone()).unwrap();
+    store.on_replayed(&rig.header(EAST, 1), &noise(rig.block_bytes));
+    assert_eq!(rig.on(disk.inner.after_power_loss()).blocks(WEST), [1, 2, 3, 4, 5, 6, 7]);
 }

@@ -10,6 +10,7 @@ mod halts;
 mod identity;
 mod job_order;
 mod old_disks;
+mod starts;
 mod trimming;
 
 use std::time::Duration;
