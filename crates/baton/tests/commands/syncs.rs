@@ -16,6 +16,9 @@ use crate::{
 };
 
 const CALLS: &str = "trace=/^(rename|pwrite|write|send|f(data)?sync)";
+/// The two ways in which a flush may be synced.
+const SYNCED_AT_ONCE: &str = "synced at once";
+const HANDED_OVER: &str = "handed over";
 
 /// Only CI insists on strace, since a laptop may lack it or forbid tracing.
 fn can_trace() -> bool {
@@ -87,9 +90,8 @@ fn check(calls: &[Call], threads: &[Vec<Call>], counts: &mut BTreeMap<&'static s
     calls.dedup_by(|call, before| before.name == "fdatasync" && call.syncs("/server-0"));
     for &[before, call, after] in calls.array_windows() {
         let (kind, is_in_order) = match &call.name {
-            _ if call.writes_log() => {
-                ("flush", after.syncs(&call.target) || is_handed_over(call, &calls, threads))
-            }
+            _ if call.writes_log() && after.syncs(&call.target) => (SYNCED_AT_ONCE, true),
+            _ if call.writes_log() => (HANDED_OVER, is_handed_over(call, &calls, threads)),
             name if name.starts_with("rename") => {
                 let file = call.target.trim_start_matches('.');
                 ("rename", before.syncs(file) && after.syncs("/server-0"))
@@ -103,17 +105,19 @@ fn check(calls: &[Call], threads: &[Vec<Call>], counts: &mut BTreeMap<&'static s
     }
 }
 
+/// The syncs do nothing, so that the disk is a quick one on any machine.
 #[test]
 fn a_real_server_sends_nothing_between_a_write_to_its_log_and_the_sync() {
-    trace_a_server(&[]);
+    trace_a_server(&["-e", "inject=fdatasync:retval=0"], SYNCED_AT_ONCE);
 }
 
 #[test]
 fn a_real_server_with_a_slow_disk_has_each_write_synced_before_the_next() {
-    trace_a_server(&["-e", "inject=fdatasync:delay_enter=3000"]);
+    trace_a_server(&["-e", "inject=fdatasync:delay_enter=3000"], HANDED_OVER);
 }
 
-fn trace_a_server(options: &[&str]) {
+/// Only flushes that are synced in this `way` count. A busy machine may bring some of the other.
+fn trace_a_server(options: &[&str], way: &str) {
     if !can_trace() {
         return;
     }
@@ -127,10 +131,11 @@ fn trace_a_server(options: &[&str]) {
     let tick = || shell.run("status --json").json()["regions"][0]["tick"].as_u64();
     let halted_at = eventually(tick);
     eventually(|| {
-        let mut counts = BTreeMap::from([("flush", 0), ("send", 0), ("rename", 0)]);
+        let mut counts =
+            BTreeMap::from([SYNCED_AT_ONCE, HANDED_OVER, "send", "rename"].map(|kind| (kind, 0)));
         let (earlier, later) = (threads(&shell), threads(&shell));
         earlier.iter().for_each(|calls| check(calls, &later, &mut counts));
-        let is_enough = counts["flush"] > 50 && counts["send"] > 50 && counts["rename"] > 0;
+        let is_enough = counts[way] > 50 && counts["send"] > 50 && counts["rename"] > 0;
         (is_enough && tick() > Some(halted_at + 20)).then_some(())
     });
 }
