@@ -15,3 +15,5 @@ all. No alert goes by `healthy`, so a spare raises none.
 
 **Tests.** `a_server_that_has_lost_its_seats_amendment_with_its_disk_is_not_healthy`,
 `replacing_every_server_in_turn_whether_it_is_dead_or_alive`.
+
+**Attacked.** By reading only. Nothing was found.

@@ -12,3 +12,5 @@ replaced, and timed out.
 **Cost.** That of S4.
 
 **Tests.** `replacing_every_disk_as_soon_as_the_last_is_ok_keeps_the_recent_ticks`.
+
+**Attacked.** With [S4](S4-history-lost-with-disks.md). Its test passed on a busy machine.

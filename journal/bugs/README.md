@@ -109,6 +109,10 @@ A bug's name is a letter for its area and a number. Earlier bugs are together in
 - [O9](O9-status-0-while-cut-off.md): `baton status` exited with 0 while a server was cut off
 - [T7](T7-lost-disks-after-an-interruption.md): the procedure for lost disks could not be followed in an interrupted world
 - [S18](S18-lost-events-of-an-old-seat.md): a start warned of lost events that nobody was owed
+- [S19](S19-a-replay-tore-older-events.md): a power cut during a start took events that were durable
+- [S20](S20-no-mate-writes-the-newest-checkpoint.md): a new disk cannot catch up while all its mates' disks are too slow for the checkpoints
+- [S21](S21-status-0-just-after-a-cut.md): `baton status` exited with 0 just after a cut that left the connections open
+- [S22](S22-too-short-a-run-to-trim.md): a server that dies a moment after each start never trims its disk
 - [O2](O2-now-misses-writes.md): A read of "now" missed acknowledged writes, and a running world was called interrupted
 - [O5](O5-overrun-pause.md): "Now" lacked the writes of a group that had missed a pause
 - [O6](O6-ended-pause.md): A gateway that was cut off served a pause that had ended as "now"

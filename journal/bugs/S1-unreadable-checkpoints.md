@@ -16,3 +16,6 @@ older checkpoint.
 
 **Tests.** `a_start_that_cannot_read_its_checkpoints_does_not_destroy_them`,
 `a_start_stops_at_any_file_that_it_cannot_read_and_names_it`.
+
+**Attacked.** A second reader followed each read of the store to its error, and found none that passes for absence or leads to a
+removal.

@@ -14,3 +14,6 @@ the blocks from just before the outage.
 **Cost.** That of S10.
 
 **Tests.** `the_time_for_which_a_server_was_down_ages_no_block`.
+
+**Attacked.** By reading: a frozen process counts as running. A freeze of `keep_ticks` is by default longer than `outage_s`, so
+the world then waits and does not rush ahead.

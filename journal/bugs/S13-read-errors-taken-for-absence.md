@@ -15,3 +15,5 @@ its answers are sent.
 
 **Tests.** `a_start_stops_at_any_file_that_it_cannot_read_and_names_it`,
 `a_read_that_fails_later_stops_the_server_and_is_not_taken_for_rot`.
+
+**Attacked.** With [S1](S1-unreadable-checkpoints.md). Nothing was found.

@@ -18,3 +18,6 @@ until the gap ages out or the mate is replaced.
 **Tests.** `a_liar_and_a_mate_that_lacks_the_history_do_not_outvote_one_that_is_slow_or_down`,
 `a_late_answer_to_an_earlier_question_is_no_refusal`, `a_mate_that_is_heard_and_never_answers_does_not_keep_a_server_unhealthy`,
 `a_checkpoint_that_no_server_has_keeps_none_unhealthy`.
+
+**Attacked.** By reading: to outvote a silent holder takes 2f mates that lie or lack the history, besides the server itself. That
+is more than f faults, and `baton status` would not have allowed it.

@@ -15,3 +15,6 @@ that the group did not have.
 
 **Tests.** `a_newcomer_does_not_count_as_voting_until_it_has_its_seat`,
 `health_takes_a_seat_a_quorum_within_reach_and_the_history`.
+
+**Attacked.** A second reader saw its test fail with every replica calling itself seated. The test waits for an exact answer, and
+so is stricter than it was.

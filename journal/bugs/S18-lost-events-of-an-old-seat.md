@@ -15,3 +15,5 @@ that has the seat keeps them.
 **Cost.** None.
 
 **Tests.** `lost_events_from_an_earlier_time_in_a_seat_are_not_warned_of`.
+
+**Attacked.** By reading only. Nothing was found.

@@ -19,3 +19,8 @@ simulator's disk now has such a cache.
 **Tests.** `servers_that_start_again_after_a_full_disk_lose_nothing_in_a_later_power_cut`,
 `servers_that_die_at_a_failed_sync_lose_nothing_in_a_later_power_cut`,
 `a_power_cut_while_a_start_writes_the_last_flush_again_loses_none_of_it`.
+
+**Attacked.** A second reader failed two starts in a row at each of their disk operations, with and without a power cut, after a
+good sync and after a failed one. No hole appeared
+(`two_starts_that_fail_anywhere_with_or_without_a_power_cut_leave_no_hole_in_the_log`), and one does without the copy. A start on
+a disk that is still full fails and harms nothing.

@@ -17,3 +17,6 @@ could not go on, since no server had its ticks any more.
 `health_takes_a_seat_a_quorum_within_reach_and_the_history`,
 `one_replica_that_cannot_be_counted_on_is_named_and_makes_the_exit_code_3`,
 `a_changed_group_is_whole_only_when_it_can_count_on_every_member`.
+
+**Attacked.** On real processes a second reader sampled `/healthz` before the start, in a pause, at the speeds 0.1 and 10, and
+with new disks. It never flapped.

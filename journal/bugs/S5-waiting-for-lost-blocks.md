@@ -15,3 +15,5 @@ server goes on asking, and serves the blocks if they do come.
 
 **Tests.** `history_that_no_server_has_is_an_explicit_error`,
 `blocks_and_checkpoints_that_every_mate_lacks_are_soon_given_up_and_still_asked_for`.
+
+**Attacked.** By reading only. One server's `Trimmed` while the holder is down misleads no client, which needs a quorum of them.

@@ -16,3 +16,5 @@ also makes `baton status` exit with 3.
 
 **Tests.** `a_server_of_many_regions_gains_on_them_at_the_highest_speed`,
 `one_replica_that_cannot_be_counted_on_is_named_and_makes_the_exit_code_3`.
+
+**Attacked.** By reading only: the order is kept for each asking server, and nothing was found.

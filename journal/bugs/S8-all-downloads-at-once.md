@@ -13,3 +13,5 @@ at most f mates still serve does not count, so liars cannot hold the others up w
 **Cost.** A region that needs a checkpoint may wait for another's.
 
 **Tests.** `a_new_disk_gets_every_region_though_together_they_take_longer_than_a_checkpoint_is_kept`.
+
+**Attacked.** By reading only: a starved download stops counting, and nothing was found.

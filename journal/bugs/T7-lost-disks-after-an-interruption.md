@@ -12,3 +12,5 @@ for `rejoining`, and step 5 for an `ok` that never came.
 **Cost.** None.
 
 **Tests.** `the_procedure_for_lost_disks_can_be_followed_after_the_world_is_interrupted`.
+
+**Attacked.** By reading only. Nothing was found.

@@ -1,0 +1,17 @@
+# S21. `baton status` exited with 0 just after a cut that left the connections open
+
+**State:** fixed
+
+**How it showed.** A server was cut off from its mates by dropping packets. `baton status`, begun after that, still exited with 0,
+which says that another server may be stopped.
+
+**Cause.** After the fix of [O9](O9-status-0-while-cut-off.md), a server misses a mate when four heartbeats have not come. That
+takes up to a second, and over three on a busy machine, where it allows for queues.
+
+**Fix.** A server's answer says within what time it has heard from every mate. If all seems well, `baton status` asks again until
+each server has heard all its mates since the first answers, or one has trouble (`status/roll_call.rs`). If its timeout ends first,
+it exits with 3. `/healthz` answers at once, and so is still up to two seconds old, or more on a busy machine.
+
+**Cost.** A new field in the status. In a healthy world `baton status` asks twice, and takes a quarter of a second longer.
+
+**Tests.** `status_is_not_0_straight_after_a_cut_that_leaves_the_connections_open`.
