@@ -51,7 +51,7 @@ pub use findings::*;
 pub use recording::*;
 pub use schedules::recorded_schedule;
 pub use timeline::*;
-pub use vouched::{Unvouched, Vouched};
+pub use vouched::Unvouched;
 
 fn each<T: Send>(items: &mut [T], parallel: bool, work: impl Fn(&mut T) + Send + Sync) {
     use rayon::prelude::*;

@@ -4,29 +4,53 @@ use std::{path::Path, sync::Arc};
 
 use baton_protocol::*;
 
-use crate::{Auditor, Branch, Coverage, Entry, Owned, Recording, RecordingError};
+use crate::{
+    Auditor, Branch, Coverage, Entry, Owned, Recording, RecordingError, Unvouched, vouched::Vouched,
+};
 
 #[derive(Debug, thiserror::Error)]
 pub enum TimelineError {
     #[error(transparent)]
     Recording(#[from] RecordingError),
+    #[error(transparent)]
+    Unvouched(#[from] Unvouched),
     #[error("tick {wanted} is too early: the earliest that is left in every region is {earliest}")]
     TooEarly { wanted: Tick, earliest: Tick },
-    #[error("the recording does not reach tick {0} in every region")]
+    #[error(
+        "the recording does not reach tick {0} in every region, with blocks that can be believed"
+    )]
     TooLate(Tick),
 }
 
-/// Steps through a recording. It follows only certified blocks, but does not report whether they
-/// keep the promises, which is the audit's job.
+/// Steps through a recording. It follows only certified blocks that retired keys cannot have forged,
+/// but does not report whether they keep the promises, which is the audit's job.
 pub struct Timeline {
     recording: Recording,
     auditor: Auditor,
+    believed_until: Tick,
 }
 
 impl Timeline {
-    pub fn open(world: Arc<World>, dir: &Path) -> Result<Self, RecordingError> {
-        let recording = Recording::open(&world, dir)?;
-        Ok(Self { recording, auditor: Auditor::with_coverage(world, Coverage::Passive) })
+    pub fn open(world: Arc<World>, dir: &Path) -> Result<Self, TimelineError> {
+        let vouched = Vouched::of(&world, dir)?;
+        Self::within(&vouched, world, dir)
+    }
+
+    pub(crate) fn within(
+        vouched: &Vouched,
+        world: Arc<World>,
+        dir: &Path,
+    ) -> Result<Self, TimelineError> {
+        Ok(Self {
+            recording: Recording::open(&world, dir)?,
+            auditor: Auditor::with_coverage(world, Coverage::Passive),
+            believed_until: vouched.until_all()?,
+        })
+    }
+
+    /// No later tick is given, even if the recording has it.
+    pub fn believed_until(&self) -> Tick {
+        self.believed_until
     }
 
     /// See [`Recording::is_cut_short`].
@@ -60,6 +84,9 @@ impl Timeline {
     }
 
     fn go_to(&mut self, tick: Tick) -> Result<(), TimelineError> {
+        if tick > self.believed_until {
+            return Err(TimelineError::TooLate(tick));
+        }
         self.auditor.pause_at(tick);
         while self.auditor.reached() < Some(tick) {
             match self.recording.next().transpose()? {

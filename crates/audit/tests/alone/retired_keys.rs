@@ -101,6 +101,55 @@ fn a_checkpoint_that_an_outlived_roster_vouches_for_must_be_named_by_the_true_ch
     assert!(matches!(starting_from(&forged), Err(CustodyError::Unvouched(_))));
 }
 
+/// How many entities a branch at this tick has.
+fn branched(story: &Story, entries: &[Entry], tick: u32) -> Result<usize, TimelineError> {
+    let timeline = Timeline::open(story.fixture.world.detached(), story.record(entries).path())?;
+    Ok(timeline.branch_at(Tick(tick))?.genesis.iter().map(|it| it.residents.len()).sum())
+}
+
+#[test]
+fn a_branch_rests_on_no_block_that_retired_keys_could_have_made() {
+    let once = retiring(END, 1);
+    assert_eq!(branched(&once, &once.entries(), END - BLOCK_TICKS).unwrap(), 1);
+    assert!(matches!(branched(&once, &once.entries(), END), Err(TimelineError::TooLate(_))));
+
+    let twice = retiring(20, 2);
+    let refusal = branched(&twice, &twice.entries(), 30).unwrap_err().to_string();
+    assert!(refusal.contains("retired keys could have forged"), "{refusal}");
+    let entries = followed_on(&twice, twice.entries(), CheckpointId::default());
+    assert_eq!([10, 30].map(|tick| branched(&twice, &entries, tick).unwrap()), [1, 0]);
+}
+
+/// The truth is that the fire is never retired.
+fn forged_and_true() -> (Story, Story) {
+    let forged = retiring(20, 2);
+    (forged.clone(), changed(&forged, |it| it.events.clear()))
+}
+
+/// The decoy is a true header of the present roster, which the replay skips for its spoilt changes.
+#[test]
+fn a_true_block_vouches_for_no_forged_chain_that_is_recorded_after_it() {
+    let (forged, truth) = forged_and_true();
+    let mut entries = followed_on(&truth, truth.entries(), CheckpointId::default());
+    let is_west = |it: &Entry| matches!(it, Entry::Block(it) if it.header().region == WEST);
+    let west = Vec::from_iter(entries.extract_if(.., |it| is_west(it)));
+    let Some(Entry::Block(newest)) = west.last().cloned() else { panic!() };
+    entries.push(Entry::Block(CertifiedBlock { changes: vec![0].into(), ..newest }));
+    entries.extend(forged.blocks(WEST).into_iter().map(Entry::Block));
+    assert!(matches!(branched(&truth, &entries, 30), Err(TimelineError::TooLate(_))));
+}
+
+/// The decoy is a genesis, which needs nobody to vouch for it, and which the replay skips as false.
+#[test]
+fn a_forged_checkpoint_cannot_hide_behind_a_false_genesis() {
+    let (_, truth) = forged_and_true();
+    let emptied = changed(&truth.state(WEST, 10), |it| it.residents.clear());
+    let mut entries = truth.entries_from(WEST, 10, truth.served(&emptied));
+    entries.insert(0, Entry::Genesis { region: WEST, bytes: vec![0].into() });
+    let entries = followed_on(&truth, entries, CheckpointId::default());
+    assert!(matches!(branched(&truth, &entries, 30), Err(TimelineError::TooLate(_))));
+}
+
 #[test]
 #[should_panic(expected = "known issue M36")]
 fn retired_keys_cannot_mislead_a_reader_that_has_heard_of_no_amendment() {

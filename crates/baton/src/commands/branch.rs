@@ -54,12 +54,12 @@ impl Branch {
     pub fn run(self) -> Result<ExitCode> {
         let folder = new_folder(&self.out)?;
         let (parent, parent_folder) = self.recording.open_world()?;
+        let timeline = Timeline::open(parent.clone(), &self.recording.folder)?;
         let tick = match self.at {
             Some(when) => when.tick_in(&parent)?,
-            None => self.last_tick(&parent)?,
+            None => self.last_tick(&parent)?.min(timeline.believed_until()),
         };
-        let baton_audit::Branch { edition, genesis } =
-            Timeline::open(parent.clone(), &self.recording.folder)?.branch_at(tick)?;
+        let baton_audit::Branch { edition, genesis } = timeline.branch_at(tick)?;
         let entities = count_once(&genesis)?;
 
         // Not the newest that we know, which depends on what our folder and our recording hold.

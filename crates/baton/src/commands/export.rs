@@ -7,7 +7,7 @@ mod row;
 use std::{fmt, fs::File, path::PathBuf, process::ExitCode};
 
 use anyhow::{Result, bail, ensure};
-use baton_audit::{Timeline, TimelineError, Vouched, recorded_schedule};
+use baton_audit::{Timeline, TimelineError, recorded_schedule};
 use baton_protocol::{Kind, Tick, World};
 use baton_setup::{NewFile, Readers};
 use clap::value_parser;
@@ -85,8 +85,6 @@ impl Export {
         mut timeline: Timeline,
         mut sink: Box<dyn Sink>,
     ) -> Result<Exported> {
-        // This comes first, because the timeline teaches the world the recording's amendments.
-        let vouched = Vouched::of(world, &self.recording.folder)?.until_all()?;
         let first_tick = match self.from {
             Some(from) => from,
             None => timeline.first_tick()?,
@@ -96,9 +94,7 @@ impl Export {
         let schedule = recorded_schedule(world, &self.recording.folder)?;
         let (maker, mut last_tick, mut rows) = (Rows::new(world, schedule), first_tick, 0);
         for tick in (first_tick.0..=to.0).step_by(self.every as usize).map(Tick) {
-            let owned =
-                if tick <= vouched { timeline.at(tick) } else { Err(TimelineError::TooLate(tick)) };
-            let owned = match owned {
+            let owned = match timeline.at(tick) {
                 Err(TimelineError::TooLate(_)) if self.to.is_none() && tick > first_tick => break,
                 owned => owned?,
             };
