@@ -5,7 +5,8 @@ use std::{path::Path, sync::Arc};
 use baton_protocol::*;
 
 use crate::{
-    Auditor, Branch, Coverage, Entry, Owned, Recording, RecordingError, Unvouched, vouched::Vouched,
+    Auditor, Branch, Coverage, Entry, Owned, Recording, RecordingError, Unvouched,
+    vouched::{Lineages, Vouched},
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -27,6 +28,7 @@ pub enum TimelineError {
 pub struct Timeline {
     recording: Recording,
     auditor: Auditor,
+    lineages: Lineages,
     believed_until: Tick,
 }
 
@@ -44,6 +46,7 @@ impl Timeline {
         Ok(Self {
             recording: Recording::open(&world, dir)?,
             auditor: Auditor::with_coverage(world, Coverage::Passive),
+            lineages: Lineages::default(),
             believed_until: vouched.until_all()?,
         })
     }
@@ -90,14 +93,8 @@ impl Timeline {
         self.auditor.pause_at(tick);
         while self.auditor.reached() < Some(tick) {
             match self.recording.next().transpose()? {
-                Some(
-                    entry @ (Entry::Genesis { .. }
-                    | Entry::Checkpoint { .. }
-                    | Entry::Block(_)
-                    | Entry::Amendment(_)),
-                ) => {
-                    self.auditor.feed(entry);
-                }
+                Some(entry @ Entry::Amendment(_)) => self.auditor.feed(entry),
+                Some(entry) if self.lineages.take(&entry) => self.auditor.feed(entry),
                 Some(_) => {}
                 None => {
                     self.auditor.pause_at(tick);

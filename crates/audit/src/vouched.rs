@@ -20,11 +20,15 @@ pub struct Unvouched(pub RegionId);
 /// For each region whose seats have changed, the last tick that is vouched for, if any is.
 pub struct Vouched(BTreeMap<RegionId, Option<Tick>>);
 
-/// A region's blocks, as far as each follows the one before.
+/// Each region's first state in a recording, and its blocks as far as each follows the one before.
+/// Only these are vouched for, so a reader must take no others, even if these turn out to be spoilt.
+#[derive(Default)]
+pub struct Lineages(BTreeMap<RegionId, Lineage>);
+
 #[derive(Default)]
 struct Lineage {
-    /// The checkpoint that it begins with, until a header has named it which can be believed.
-    unnamed: Option<CheckpointId>,
+    /// The proof of the checkpoint that it begins with, until one of its own headers has named that.
+    unnamed: Option<Arc<Commit>>,
     last: Option<Arc<Commit>>,
     is_broken: bool,
 }
@@ -39,34 +43,24 @@ impl Vouched {
             return Ok(Self(BTreeMap::new()));
         }
         let age = |header: &Header| known.roster_age(header.region, header.edition);
-        let (mut verifier, mut lineages) = (Verifier::new(world.detached()), BTreeMap::new());
+        let (mut verifier, mut lineages) = (Verifier::new(world.detached()), Lineages::default());
         for entry in Recording::open(world, dir)? {
             match entry? {
-                Entry::Genesis { region, .. } => _ = lineages.entry(region).or_default(),
-                Entry::Checkpoint { proof, .. } => {
-                    let header = &proof.header;
-                    let unnamed = (age(header) == RosterAge::Outlived).then_some(header.checkpoint);
-                    lineages
-                        .entry(header.region)
-                        .or_insert(Lineage { unnamed, ..Lineage::default() });
-                }
-                Entry::Block(block) => {
-                    lineages.entry(block.header().region).and_modify(|it| it.extend(block.commit));
-                }
                 Entry::Amendment(enacted) => _ = verifier.learn(enacted),
-                _ => {}
+                entry => _ = lineages.take(&entry),
             }
         }
         let mut vouched = |Lineage { unnamed, last, .. }| {
-            let last = last.filter(|it| unnamed.is_none() && verifier.certificate(it).is_ok())?;
+            let has_start = unnamed.is_none_or(|proof| age(&proof.header) != RosterAge::Outlived);
+            let last = last.filter(|it| has_start && verifier.certificate(it).is_ok())?;
             match age(&last.header) {
                 RosterAge::Present => Some(last.header.last_tick),
                 RosterAge::Changed => Some(last.header.first_tick.minus(1)),
                 RosterAge::Outlived => None,
             }
         };
-        lineages.retain(|region, _| is_changed(region));
-        Ok(Self(lineages.into_iter().map(|(region, it)| (region, vouched(it))).collect()))
+        let changed = lineages.0.into_iter().filter(|(region, _)| is_changed(region));
+        Ok(Self(changed.map(|(region, it)| (region, vouched(it))).collect()))
     }
 
     /// The last tick of a region that may be believed, if the recording has it.
@@ -80,13 +74,34 @@ impl Vouched {
     }
 }
 
+impl Lineages {
+    /// Returns whether the entry begins or extends one of them.
+    pub fn take(&mut self, entry: &Entry) -> bool {
+        match entry {
+            Entry::Genesis { region, .. } => self.begin(*region, None),
+            Entry::Checkpoint { proof, .. } => self.begin(proof.header.region, Some(proof.clone())),
+            Entry::Block(block) => {
+                self.0.get_mut(&block.header().region).is_some_and(|it| it.extend(&block.commit))
+            }
+            _ => false,
+        }
+    }
+
+    fn begin(&mut self, region: RegionId, unnamed: Option<Arc<Commit>>) -> bool {
+        let is_first = !self.0.contains_key(&region);
+        self.0.entry(region).or_insert(Lineage { unnamed, ..Lineage::default() });
+        is_first
+    }
+}
+
 impl Lineage {
-    fn extend(&mut self, commit: Arc<Commit>) {
+    fn extend(&mut self, commit: &Arc<Commit>) -> bool {
         self.is_broken |=
             self.last.as_ref().is_some_and(|it| it.header.hash() != commit.header.parent);
         if !self.is_broken {
-            self.unnamed.take_if(|id| *id == commit.header.checkpoint);
-            self.last = Some(commit);
+            self.unnamed.take_if(|proof| proof.header.checkpoint == commit.header.checkpoint);
+            self.last = Some(commit.clone());
         }
+        !self.is_broken
     }
 }
