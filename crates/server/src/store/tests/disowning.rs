@@ -2,8 +2,7 @@
 
 use super::*;
 
-/// The west commits nine blocks, and then goes on from a mate's checkpoint, which is at height 12.
-fn after_a_jump(is_amended: bool) -> Rig {
+fn rig(is_amended: bool) -> Rig {
     let mut rig = Rig::new();
     if is_amended {
         let fixture = Arc::get_mut(&mut rig.fixture).unwrap();
@@ -11,6 +10,12 @@ fn after_a_jump(is_amended: bool) -> Rig {
         let enacted = fixture.enact(fixture.bill(amendment, &[0, 1]));
         Verifier::new(fixture.world.clone()).learn(enacted).unwrap();
     }
+    rig
+}
+
+/// The west commits nine blocks, and then goes on from a mate's checkpoint, which is at height 12.
+fn after_a_jump(is_amended: bool) -> Rig {
+    let mut rig = rig(is_amended);
     rig.run(9, &[WEST, EAST]);
     rig.heights[WEST.index()] = 2 * CHECKPOINT_STEPS;
     rig.run(2, &[WEST, EAST]);
@@ -37,4 +42,23 @@ fn a_changed_rosters_blocks_that_no_later_block_vouches_for_are_never_served() {
 fn the_blocks_of_a_roster_that_has_not_changed_are_kept_across_a_gap() {
     let blocks = Vec::from_iter((1..=9).chain([13, 14]));
     assert_eq!(served(&after_a_jump(false)), (blocks, Height(CHECKPOINT_STEPS)));
+}
+
+/// An empty disk takes such a checkpoint from whoever is quickest, before it knows of the change.
+#[test]
+fn a_changed_rosters_checkpoint_that_no_block_has_followed_is_never_offered_after_a_jump() {
+    let offered = |is_amended: bool, steps: u32| {
+        let mut rig = rig(is_amended);
+        rig.run(steps, &[WEST]);
+        let proof = rig.commit_of(WEST, CHECKPOINT_STEPS + 1);
+        rig.store.install(WEST, Some(proof), checkpoint_bytes(CHECKPOINT_STEPS));
+        rig.flush();
+        rig.heights[WEST.index()] = 2 * CHECKPOINT_STEPS;
+        rig.run(2, &[WEST]);
+        let newest = rig.store.find_checkpoint(WEST, Tick::NEVER).unwrap().id.height;
+        assert_eq!(newest, Height(2 * CHECKPOINT_STEPS));
+        served(&rig).1
+    };
+    assert_eq!([0, 3].map(|steps| offered(false, steps)), [Height(CHECKPOINT_STEPS); 2]);
+    assert_eq!([0, 3].map(|steps| offered(true, steps)), [Height(0); 2]);
 }
