@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `a_sound_recording_whose_regions_end_at_different_ticks_has_no_broken_custody`.
+
+**Attacked.** By reading only: the chain is cut short only past the tick that the output names.

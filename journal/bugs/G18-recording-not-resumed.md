@@ -12,3 +12,5 @@ and the servers keep only two minutes.
 **Cost.** None beyond S9's.
 
 **Tests.** `what_has_been_synced_can_be_read_and_resumed_after_a_power_cut`.
+
+**Attacked.** See [S9](S9-recording-after-a-power-cut.md).

@@ -13,3 +13,5 @@ The output says up to which tick every region is recorded.
 **Cost.** Custody pays for every certificate in the recording.
 
 **Tests.** `whoever_hands_over_a_recording_cannot_hide_a_handoff_or_a_retirement_from_a_custody`, `a_recording_that_begins_late_in_the_next_owner_does_not_leave_the_entity_with_the_last`.
+
+**Attacked.** By reading, the decoys of [M41](M41-decoy-in-a-recording.md) fail here, since every state and block is verified and must follow the one before.

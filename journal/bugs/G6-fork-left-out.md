@@ -15,3 +15,5 @@ so a story that passed must still have no other breach. They now run with comple
 **Cost.** An honest watcher that missed the evidence gets this verdict too, which is true.
 
 **Tests.** `whoever_hands_over_a_recording_cannot_make_it_pass_by_leaving_out_the_proof_of_a_fork`.
+
+**Attacked.** By reading only: no entry that can be left out or added excuses a severed border, short of a verified fork.

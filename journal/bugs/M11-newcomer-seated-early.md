@@ -11,3 +11,5 @@
 **Cost.** A restart begins that replica's wait again, so a newcomer that never comes may be seated later.
 
 **Tests.** `a_newcomer_has_its_whole_time_though_the_clerk_was_behind`, `a_restart_during_the_wait_for_a_newcomer_that_never_comes_stops_no_group`.
+
+**Attacked.** By reading, and by the sweep of [R1](R1-batches-of-a-closed-roster.md). Nothing was found.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `an_export_dates_ticks_by_a_schedule_that_a_newly_seated_agency_has_signed`.
+
+**Attacked.** By reading only. Whoever hands over a recording can still leave out the newest schedule, and the documents say that the times are by the newest that is in it.

@@ -12,3 +12,5 @@ And a verifier compared a header only with the newest closing, so seeing the pre
 **Cost.** Such a checkpoint cannot be read from fewer than f+1 replicas.
 
 **Tests.** `retired_keys_cannot_forge_a_snapshot_of_the_present`, `a_commit_by_the_newest_roster_does_not_reopen_what_an_amendment_has_closed`.
+
+**Attacked.** By reading only. Offers that came before the client knew of the amendment still count, which is [M36](M36-reader-without-amendments.md).

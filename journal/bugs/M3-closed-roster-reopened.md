@@ -14,3 +14,6 @@ A neighbour that is cut off still takes the old roster for open, as it must whil
 **Cost.** A sync for each closing, and a head for each changed region whenever a link comes up. A batch that is in flight at the closing takes a round trip more. A replica's status has a new field.
 
 **Tests.** `a_roster_that_was_closed_stays_closed_after_a_night`, `a_neighbour_that_lacks_a_closing_is_shown_it_when_its_link_comes_up`, `a_forged_batch_that_came_before_the_closing_is_dropped_with_it`, `nothing_is_whole_while_a_region_still_believes_a_neighbours_old_roster`.
+
+**Attacked.** A second reader paused the world at every 25 ms of a change, with one server down in each group. No neighbour was left without the closing (`a_pause_at_any_moment_of_a_change_leaves_no_neighbour_without_the_closing`).
+A pause before the new roster's first commit holds up "whole" until the resume, as it must. One liar cannot, since a quorum of the neighbour is enough.

@@ -11,3 +11,5 @@
 **Cost.** The clerk's headers change.
 
 **Tests.** `whoever_passes_an_amendment_on_cannot_swap_its_closings`.
+
+**Attacked.** By reading only: the hash covers the seals and the closings, and a bill with a closing too many is refused.

@@ -12,3 +12,5 @@ So a new card for `--card` must still count them.
 **Cost.** A branch's world file and id change.
 
 **Tests.** `replacing_every_server_in_turn_whether_it_is_dead_or_alive`.
+
+**Attacked.** A branch of a tick before a replacement has that tick's members, the replaced server among them, whether or not its key has leaked since. That is as documented.

@@ -15,3 +15,5 @@ and the other three can replace it. A liar that says "voting" too early hides on
 **Cost.** For a group that really has no quorum, the refusal comes three seconds later.
 
 **Tests.** `a_group_that_commits_can_hand_over_a_seat_whatever_its_servers_report`.
+
+**Attacked.** By reading only: the block that counts must be the present roster's, which no liar can make alone.

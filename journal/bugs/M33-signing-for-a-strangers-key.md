@@ -11,3 +11,5 @@
 **Cost.** An agency that signs on another machine than it drafts on needs that option.
 
 **Tests.** `an_agency_does_not_sign_for_a_server_in_its_name_whose_key_it_lacks`.
+
+**Attacked.** By reading only: every server that the amendment adds in the signer's name is checked, before anything is written.

@@ -12,3 +12,5 @@ The test shows that the file's beginning was read. The time itself was not measu
 **Cost.** Ten bytes for each region in every 16 MiB. Damage before the bookmark is found by the audit, and no longer by the recorder.
 
 **Tests.** `a_recorder_goes_on_with_a_long_recording_without_reading_its_beginning`.
+
+**Attacked.** By reading only: a false bookmark can move the default tick of a branch, but that tick is then replayed and checked like any other.

@@ -12,3 +12,5 @@ One that has installed a forged checkpoint by then needs a new disk: see [M36](M
 **Cost.** None.
 
 **Tests.** `a_replica_that_was_shown_a_forged_head_votes_again_once_its_roster_is_closed`.
+
+**Attacked.** By reading only: a checkpoint is never installed at the height that blocks have reached, so a forged past always leaves the gap for which it is forgotten.

@@ -11,3 +11,5 @@
 **Cost.** One more copy of a small message.
 
 **Tests.** `a_leaver_that_leads_hears_from_its_newcomer_that_it_is_ready`.
+
+**Attacked.** The sweep of [R1](R1-batches-of-a-closed-roster.md) found no slow change of seats.

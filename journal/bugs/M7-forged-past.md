@@ -20,3 +20,6 @@ A reader that knows of no amendment is [M36](M36-reader-without-amendments.md).
 can be read only with its own world file. The log has a new kind of entry.
 
 **Tests.** `a_block_that_lost_its_round_is_never_delivered_whatever_keys_have_since_leaked`, `a_pause_just_after_a_change_of_seats_lets_no_block_through_that_lost_its_round`, `two_retired_keys_and_a_liar_cannot_forge_the_past`, `two_liars_in_a_group_of_seven_are_not_enough_witnesses_for_a_forged_past`, `a_changed_rosters_blocks_that_no_later_block_vouches_for_are_never_served`, `a_custody_rests_on_no_block_that_the_recordings_own_chain_disowns`, `a_custody_rests_on_no_block_of_a_changed_roster_that_has_no_child`, `an_outlived_roster_is_believed_only_if_its_chain_leads_on_to_a_later_one`, `a_checkpoint_that_an_outlived_roster_vouches_for_must_be_named_by_the_true_chain`.
+
+**Attacked.** The recordings' part was broken twice, by [M40](M40-branch-from-forged-recording.md) and [M41](M41-decoy-in-a-recording.md). The store's part missed [M42](M42-forged-checkpoint-kept.md). The client's rules held, by reading.
+A laggard that forgets its past loses nothing that its mates have. History could be lost only if every honest holder jumped to a checkpoint in turn during one change, each before the last had backfilled, and that was not tried.

@@ -12,3 +12,5 @@ and asked only the proposer again.
 **Cost.** A round trip, for a batch that is in flight at the closing.
 
 **Tests.** `a_group_goes_on_though_its_replicas_hold_batches_that_only_closed_rosters_have_proven`.
+
+**Attacked.** A second reader swept 1,400 new seeds with a council, from 2000088000000, and no group halted. One failed: in 2000088000314 a backlog of commands drained steadily through a mempool of 1,064 bytes, but later than the judge allows.

@@ -45,6 +45,9 @@ A bug's name is a letter for its area and a number. Earlier bugs are together in
 - [M35](M35-forged-head-remembered.md): a replica that was shown a forged head never voted again
 - [M36](M36-reader-without-amendments.md): retired keys mislead a reader that knows of no amendment
 - [M37](M37-leaver-not-told.md): a leaver that led was not told that its newcomer was ready
+- [M40](M40-branch-from-forged-recording.md): a branch believed a recording that retired keys had forged
+- [M41](M41-decoy-in-a-recording.md): a decoy in a recording vouched for a forged past
+- [M42](M42-forged-checkpoint-kept.md): a replica that had been set right went on offering a forged checkpoint
 - [C1](C1-one-liar-and-a-distant-replica.md): one liar stops a group of four if one replica is far away
 - [C2](C2-an-old-disk-goes-unnoticed.md): an old disk goes unnoticed, and with one liar the chain forks
 - [C3](C3-two-liars-draw-a-replica-on.md): two liars halt a group of seven for good
