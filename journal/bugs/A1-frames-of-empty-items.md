@@ -14,3 +14,5 @@ The honest frames with the most items, a full stream slice and a full block, sta
 **Cost.** None for honest traffic.
 
 **Tests.** `a_frame_of_empty_items_is_paid_for_by_their_number`, `the_honest_frames_with_the_most_items_are_read`.
+
+**Attacked.** A second reader compared the changed assertion with the old one. Its bound on the charge is three times looser, which the fix needs, and is exactly what the code allows. Its bound on what is unpacked is unchanged.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `colluders_cannot_plant_an_entity_that_its_agency_can_never_retire`.
+
+**Attacked.** By reading only: no honest release is born in the tick of its verdict, or has a counter that outlasts a command. Nothing was found.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `a_stream_of_empty_batches_does_not_fill_a_sound_leaders_link_with_outlines`.
+
+**Attacked.** By reading only. Nothing was found.

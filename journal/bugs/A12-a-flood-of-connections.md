@@ -11,3 +11,5 @@
 **Cost.** It works on Linux, for up to 128 addresses, and not for one that several agencies share. Beyond that a firewall is still needed.
 
 **Tests.** `a_strangers_flood_of_connections_from_one_address_does_not_keep_honest_servers_out`, `only_the_address_that_filled_the_queue_is_ignored_and_only_until_it_is_empty`.
+
+**Attacked.** The flood test was run repeatedly on a busy machine, and passed. Both tests fail on a Linux whose kernel refuses the filter, where the bug is then back and no log says so.

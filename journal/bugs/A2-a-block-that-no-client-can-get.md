@@ -14,3 +14,5 @@ The log still counts in 32 bits, so one tick must stay under 4 GiB, which is som
 
 **Tests.** `two_clients_read_on_past_one_tick_that_is_sent_in_pieces`, `a_block_that_no_frame_can_hold_is_taken_in_pieces_though_a_liar_sends_a_false_one`,
 `a_client_reads_on_past_a_long_block_of_a_large_crowd`, `no_valid_block_has_more_events_than_a_frame_to_a_client_can_hold`.
+
+**Attacked.** A second reader found no way to end a block early, or to lengthen it, with a false `size`. Slow readers and crowds of clients did harm: [A16](A16-slow-readers-held-up-heavy-blocks.md), [A17](A17-many-clients-of-one-heavy-block.md).

@@ -13,3 +13,5 @@ An inbox that does not match what was committed is emptied.
 
 **Tests.** `a_sound_region_ticks_on_though_colluders_next_door_show_its_replicas_different_streams`, `a_sound_region_ticks_on_though_colluders_next_door_fork_their_stream_at_every_batch`,
 `a_sound_region_ticks_on_whatever_branches_colluders_next_door_show_it`.
+
+**Attacked.** By reading only: a rival slice is verified, and must continue what is consumed, before anything is dropped for it. Nothing was found.

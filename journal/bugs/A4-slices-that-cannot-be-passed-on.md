@@ -12,3 +12,5 @@ An inbox ignores a slice whose head is further ahead than one slice can name. An
 **Cost.** None.
 
 **Tests.** `slices_that_together_name_too_many_batches_do_not_set_sound_servers_against_each_other`, and the two beside it for length and fields.
+
+**Attacked.** By reading only: what an inbox holds and what proves it stay within one slice. Nothing was found.

@@ -14,3 +14,5 @@ The border is not severed, since that must always mean a fork. It stands as if t
 **Tests.** `colluders_next_door_cannot_fill_an_inbox_without_limit`, `a_neighbour_that_never_acknowledges_cannot_make_the_outbox_grow_without_limit`,
 `a_neighbour_that_never_acknowledges_is_no_longer_read_and_is_not_said_to_have_forked`, `an_honest_neighbour_is_read_again_however_long_either_way_was_cut`,
 `a_sound_region_stops_reading_colluders_that_never_acknowledge_and_ticks_on_under_its_leader`.
+
+**Attacked.** A second reader went through `is_neglect` for releases, verdicts, claims and their answers, and found no honest neighbour that reaches it. A neglected border stays so, and so replicas cannot differ on it.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `a_client_that_reads_is_not_cut_off_for_an_ordinary_frame_behind_a_long_block`, `pieces_wait_for_the_link_and_only_their_regions_next_block_waits_for_them`.
+
+**Attacked.** One client is no longer cut off, but many of one agency still were: [A17](A17-many-clients-of-one-heavy-block.md).

@@ -11,3 +11,5 @@
 **Cost.** An agency that is over that quota waits to retire.
 
 **Tests.** `an_agency_with_no_records_left_leaves_no_more_tombstones`.
+
+**Attacked.** By reading only: the answer comes before the dedup counter rises, so the command can be sent again. Nothing was found.

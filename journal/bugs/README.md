@@ -90,6 +90,11 @@ A bug's name is a letter for its area and a number. Earlier bugs are together in
 - [A11](A11-outlines-of-empty-batches.md): Colluders made a sound leader fill its link with outlines
 - [A12](A12-a-flood-of-connections.md): A stranger's flood of connections kept servers out
 - [A13](A13-dedup-counters-that-arrive.md): Dedup counters that arrive with entities count against no quota
+- [A14](A14-a-branch-dropped-what-was-set-aside.md): a branch dropped the entities that were set aside
+- [A15](A15-one-command-retired-two-entities.md): the command that retired a forgery retired the real entity too
+- [A16](A16-slow-readers-held-up-heavy-blocks.md): two slow readers held up all heavy blocks for their agency's other clients
+- [A17](A17-many-clients-of-one-heavy-block.md): clients that read promptly were cut off when many were owed one heavy block
+- [A18](A18-a-liar-slowed-a-mates-backfill.md): a liar made a mate pay for a whole long block with each piece
 - [S3](S3-a-block-that-catches-up.md): A block that caught up was too long for any client
 - [S6](S6-a-long-block-could-not-be-fetched.md): A block of over 12 MiB could not be fetched, nor any before it
 - [M24](M24-born-ahead.md): A command for a new entity was told that no such entity existed

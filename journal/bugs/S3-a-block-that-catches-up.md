@@ -11,3 +11,5 @@
 **Cost.** See A2.
 
 **Tests.** `a_block_that_catches_up_fits_in_a_frame_for_a_client`.
+
+**Attacked.** See [A2](A2-a-block-that-no-client-can-get.md).

@@ -8,6 +8,8 @@
 
 **Fix.** It now answers with the block's first piece, and the backfill asks for the others one at a time, of any mate. Each piece proves itself ([A2](A2-a-block-that-no-client-can-get.md)).
 
-**Cost.** Two new messages. A server keeps one long block of each region in memory while a mate is fetching it.
+**Cost.** Two new messages. A server keeps a long block in memory while a mate is fetching it.
 
 **Tests.** `one_tick_of_any_length_is_logged_served_and_fetched_by_a_new_disk`, `a_new_disk_gets_a_long_block_and_the_history_before_it`.
+
+**Attacked.** A mate that catches up fetches inputs, and needs no piece. A liar could slow another mate's fetching: [A18](A18-a-liar-slowed-a-mates-backfill.md).

@@ -41,13 +41,18 @@ impl Region {
             self.crossings.unaccepted().flat_map(|it| take_back(it, replay.now(), tick_hz));
         let entities = replay.live().cloned().chain(taken_back);
         // No command of the parent's is valid in the branch, so none needs to be remembered.
-        let mut residents =
-            Vec::from_iter(entities.map(|entity| Resident { entity, dedup_counters: Vec::new() }));
+        let resident = |entity| Resident { entity, dedup_counters: Vec::new() };
+        let mut residents = Vec::from_iter(entities.map(resident));
         residents.sort_unstable_by_key(|resident| resident.entity.id);
+        // Their order in a replay depends on where its recording began.
+        let mut set_aside = Vec::from_iter(replay.set_aside().iter().cloned().map(resident));
+        set_aside.sort_by_cached_key(encode);
+        set_aside.dedup();
         let summary = replay.summary();
         Checkpoint {
             next_serial: summary.next_serial,
             closed: summary.closed,
+            set_aside,
             residents,
             ..Checkpoint::genesis(self.id, [])
         }

@@ -111,6 +111,10 @@ impl Replay {
         self.live.slots().map(|slot| &slot.entity)
     }
 
+    pub fn set_aside(&self) -> &[Entity] {
+        &self.set_aside
+    }
+
     pub fn summary(&self) -> Summary {
         let mut hasher = FxHasher::default();
         self.borders.iter().for_each(|border| border.standing().hash(&mut hasher));

@@ -12,7 +12,9 @@ impl Replay {
         };
         let stopped = traveller.motion.position(release.stops, self.world.tick_hz());
         let due = Status::Refused { to: release.to, retry: self.now.plus(self.world.tick_hz()) };
-        let is_back = self.take_back(traveller);
+        let paused = Motion { from: stopped, since: release.stops, ..traveller.motion };
+        let waiting = Entity { motion: paused, status: due, ..traveller.clone() };
+        let is_back = self.take_back(traveller, waiting);
         match rest.peek() {
             Some(&Event::Waiting { id, motion, status }) if (id, status) == (traveller.id, due) => {
                 rest.next();
@@ -25,8 +27,8 @@ impl Replay {
         for rider in riders {
             let is_the_cause =
                 reason == Refusal::GuestsFull(rider.agency) && rider.agency != traveller.agency;
-            if self.take_back(rider) && (is_the_cause || !is_back) {
-                let due = alighted(rider.clone(), at_border);
+            let due = alighted(rider.clone(), at_border);
+            if self.take_back(rider, due.clone()) && (is_the_cause || !is_back) {
                 match rest.next_if(|next| matches!(next, Event::Changed(it) if **it == due)) {
                     Some(_) => _ = self.put(due),
                     None => self.report(Breach::WrongSettlement, rider.id, "it was not set down"),
@@ -35,25 +37,21 @@ impl Replay {
         }
     }
 
-    /// Makes an entity live again, unless its id is taken. Says whether it has.
-    fn take_back(&mut self, entity: &Entity) -> bool {
+    /// Makes an entity live again, and says whether it has. If its id is taken, it is set aside as it
+    /// would stand at the border.
+    fn take_back(&mut self, entity: &Entity, at_border: Entity) -> bool {
         let is_free = self.live.get(entity.id).is_none();
         if is_free {
             self.put(entity.clone());
         } else {
             self.report(Breach::Duplicate, entity.id, "it was live in that region already");
-            self.set_aside.push(entity.clone());
+            self.set_aside.push(at_border);
         }
         is_free
     }
 
     pub(super) fn restored(&mut self, entity: Entity) {
-        // It has been stopped at the border, and is otherwise as it was released.
-        let is_same = |kept: &Entity| {
-            let plan = if entity.plan == Plan::Stop { Plan::Stop } else { kept.plan.clone() };
-            entity == Entity { plan, motion: entity.motion, status: entity.status, ..kept.clone() }
-        };
-        match self.set_aside.iter().position(is_same) {
+        match self.set_aside.iter().position(|kept| *kept == entity) {
             Some(place) => _ = self.set_aside.swap_remove(place),
             None => self.report(Breach::Seizure, entity.id, "it was restored, and never set aside"),
         }

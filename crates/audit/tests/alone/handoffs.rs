@@ -231,25 +231,57 @@ fn an_entity_is_restored_only_if_it_was_set_aside() {
     Story::new([]).at(WEST, 20, [restored]).breaks(&[(Seizure, "never set aside")]);
 }
 
-/// The east sends the west a forgery of the truck, which leaves again, and refuses the real one.
-#[test]
-fn a_region_that_sets_an_entity_aside_and_restores_it_is_not_blamed() {
-    let forgery = Entity { hops: 5, ..eastbound(98_550) };
-    let (id, entity, motion) = (FIRST, forgery.clone().into(), forgery.motion);
+/// The east sends the west a forgery of the truck, and refuses the real one. Gives the story, and the
+/// truck as it is set aside.
+fn forged_and_refused() -> (Story, Entity) {
+    let entity = Entity { hops: 5, ..eastbound(98_550) }.into();
     let arrival = Event::Arrived { from: EAST, number: 0, entity, riders: Vec::new() };
-    let settled = Event::Settled { to: EAST, number: 0, id, verdict: CLOSED };
-    let left = Event::Released { to: EAST, number: 1, id, reached: Tick(15), motion };
     let at_border = Motion::still(Point { x: 99_999, y: 50_000 }, Tick(12));
     let set_down = Entity { motion: at_border, status: Status::Free, ..rider() };
     let Event::Waiting { motion, status, .. } = waiting() else { unreachable!() };
-    refused()
-        .at(WEST, 6, [arrival])
-        .at(WEST, 12, [settled, Event::Changed(set_down.into())])
-        .at(WEST, 15, [left])
-        .at(WEST, 20, [Event::Restored(Entity { motion, status, ..truck() }.into())])
-        .until(30)
-        .breaks(&[
-            (Seizure, "region 1 never released it"),
-            (Duplicate, "live in that region already"),
-        ]);
+    let story = refused().at(WEST, 6, [arrival]).at(
+        WEST,
+        12,
+        [settlement(FIRST, 0, CLOSED), Event::Changed(set_down.into())],
+    );
+    (story, Entity { motion, status, ..truck() })
+}
+
+#[test]
+fn a_region_that_sets_an_entity_aside_and_restores_it_is_not_blamed() {
+    let ((story, real), motion) = (forged_and_refused(), eastbound(98_550).motion);
+    let left = Event::Released { to: EAST, number: 1, id: FIRST, reached: Tick(15), motion };
+    let restoring = |entity: Entity| {
+        story.at(WEST, 15, [left.clone()]).at(WEST, 20, [Event::Restored(entity.into())]).until(30)
+    };
+    let forgery = (Seizure, "region 1 never released it");
+    let duplicate = (Duplicate, "live in that region already");
+    restoring(real.clone()).breaks(&[forgery, duplicate]);
+    let moved = changed(&real, |it| it.motion.from.y += 1);
+    restoring(moved).breaks(&[forgery, duplicate, (Seizure, "never set aside")]);
+}
+
+#[test]
+fn a_branch_keeps_an_entity_that_is_set_aside() {
+    let (story, entity) = forged_and_refused();
+    let dir = story.record(&story.entries());
+    let timeline = Timeline::open(story.fixture.world.clone(), dir.path()).unwrap();
+    let west = timeline.branch_at(Tick(13)).unwrap().genesis.remove(WEST.index());
+    assert_eq!(west.set_aside, [Resident { entity, dedup_counters: Vec::new() }]);
+}
+
+/// The recording begins when the forgery is there already, so it shows no arrival that is amiss.
+#[test]
+fn a_custody_does_not_call_an_entity_retired_that_was_restored() {
+    let (_, real) = forged_and_refused();
+    let story = Story::new([standing(Kind::Vehicle, 9, 9)])
+        .obeying(
+            command_id(1),
+            Order::Entity(FIRST, Action::Retire),
+            (WEST, 9),
+            [Event::Retired(FIRST)],
+        )
+        .at(WEST, 20, [Event::Restored(real.into())]);
+    let found = custody(story.fixture.world.clone(), story.record(&story.entries()).path(), FIRST);
+    assert!(matches!(found, Err(CustodyError::Broken(WEST, Tick(20)))), "{found:?}");
 }

@@ -222,3 +222,17 @@ fn a_late_answer_to_an_earlier_question_is_no_refusal() {
     assert_eq!([1, 2, 3].map(|mate| rig.answer(mate, WEST, 0)), [0; 3]);
     assert_eq!(rig.inquire(2 * DOUBTFUL_AFTER, &[], true), (true, false));
 }
+
+/// A mate pays for what is read for it, so its history would come many times more slowly.
+#[test]
+fn a_liar_cannot_make_a_mate_pay_for_a_whole_block_with_each_piece() {
+    let Rig { store, mut backfill, now, .. } = Rig::new(2 * CHUNK_BYTES_MAX);
+    let mut reads = |from: u16, height: u32, offset: usize| {
+        let (before, piece) = (store.reads(), (Height(height), offset as u64));
+        let answer = backfill.piece_of(now, &store, (WEST, ServerId(from)), piece);
+        matches!(answer, Message::Piece(_)).then(|| store.reads() - before)
+    };
+    assert!(reads(1, TIP, 0) > Some(0));
+    assert_eq!(reads(2, TIP + 1, 0), None);
+    assert_eq!(reads(1, TIP, CHUNK_BYTES_MAX), Some(0));
+}

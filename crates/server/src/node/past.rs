@@ -44,7 +44,7 @@ impl Node {
                 }
             }
             Message::FetchPiece { height, offset } => {
-                let message = self.backfill.piece_of(now, &self.store, (region, height), offset);
+                let message = self.backfill.piece_of(now, &self.store, sender, (height, offset));
                 self.sender.add([from], Envelope { region, message });
             }
             Message::Piece(piece) => {

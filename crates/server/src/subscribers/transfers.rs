@@ -13,6 +13,7 @@ use crate::{
     traffic::{HeavyLane, Mark},
     tuning::{
         LONG_BLOCKS_OF_ONE_AGENCY, PIECE_PATIENCE, PIECES_CHECKED_EVERY, PIECES_QUEUED_BYTES,
+        TRANSFERS_OF_ONE_AGENCY,
     },
 };
 
@@ -30,14 +31,17 @@ struct Transfer {
 pub(super) struct Transfers(BTreeMap<Link, Transfer>);
 
 impl Transfers {
-    /// Whether a block must wait. A heavy one may turn out to be long, so it needs a free place.
+    /// Whether a block must wait for the transfer on its own link.
     pub fn hold_up(&self, (to, region): (Link, RegionId), is_heavy: bool) -> bool {
-        if let Some(own) = self.0.get(&to) {
-            return is_heavy || own.block.header().region == region;
-        }
+        self.0.get(&to).is_some_and(|own| is_heavy || own.block.header().region == region)
+    }
+
+    /// Whether another may begin for this client's agency.
+    pub fn has_place(&self, to: Link) -> bool {
         let of_agency = self.0.iter().filter(|(link, _)| link.party() == to.party());
-        let held = of_agency.map(|(_, transfer)| transfer.block.header().hash());
-        is_heavy && BTreeSet::from_iter(held).len() >= LONG_BLOCKS_OF_ONE_AGENCY
+        let held = Vec::from_iter(of_agency.map(|(_, transfer)| transfer.block.header().hash()));
+        held.len() < TRANSFERS_OF_ONE_AGENCY
+            && BTreeSet::from_iter(held).len() < LONG_BLOCKS_OF_ONE_AGENCY
     }
 
     pub fn begin(&mut self, now: Moment, to: Link, block: &CertifiedBlock) {
