@@ -54,7 +54,10 @@ pub enum Error {
     /// against it.
     #[error("the outcome is unknown: {}, but it may yet take effect", hindrance(*.holding, *.why))]
     ScheduleUnconfirmed { holding: usize, why: Option<ScheduleError> },
-    #[error("only {heard} of {servers} servers answer, so the rest may not have been interrupted")]
+    #[error(
+        "{heard} of {servers} servers answer, but some group has no quorum that has stopped, so its \
+         region may have gone further. Start its servers, or use `baton clock catch-up`"
+    )]
     OutageUncertain { heard: usize, servers: usize },
     #[error("the network failed: {0}")]
     Network(String),
