@@ -24,6 +24,8 @@ use crate::{
 pub const FIRST_CLOCK_SEED: u64 = 10_000_000_000;
 /// Time for a schedule to go from one server to all, while nothing is wrong.
 const NOTICE: Duration = ms(600);
+/// How many times faster than real time the clock goes to a region that is ahead of it.
+const HURRY: u32 = 5;
 /// A long storm holds no more ticks than this, so that the commander's commands outlast it.
 const LONG_STORM_TICKS_MAX: f64 = 3_000.0;
 
@@ -36,8 +38,8 @@ pub struct Director {
     /// In a long storm its signers look at every group before they give up the time of an outage, as
     /// real ones do. The clock could otherwise be set back by minutes.
     is_long: bool,
-    /// When the clock was last seen hurrying to a region that has overrun a pause in a long storm.
-    pub hurried: Moment,
+    /// When the hurrying clock must have reached a region that has overrun a pause in a long storm.
+    pub hurry_ends: Option<Moment>,
     /// Schedules that were signed, and are being held back.
     withheld: Vec<Arc<SignedSchedule>>,
     pub tally: Tally,
@@ -78,8 +80,8 @@ impl Director {
         is_long: bool,
     ) -> Self {
         let next = Moment(0) + ms(400) + dice.up_to(ms(1_000));
-        let (hurried, withheld, tally) = Default::default();
-        Self { stage, plot, dice, next, heals, is_long, hurried, withheld, tally }
+        let (hurry_ends, withheld, tally) = Default::default();
+        Self { stage, plot, dice, next, heals, is_long, hurry_ends, withheld, tally }
     }
 
     pub fn meddle(&mut self, now: Moment, servers: &[Server], network: &mut Network) {
@@ -189,7 +191,7 @@ impl Director {
             Vec::from_iter(honest.flat_map(|node| node.status().replicas).map(|it| it.tick));
         // A group that has overrun a pause waits for the clock, which must then hurry to it.
         let lead = ticks.iter().max().map_or(0, |furthest| furthest.since(due));
-        let speed = if lead > 3 * world.tick_hz() { Speed::times(5.0) } else { None }
+        let speed = if lead > 3 * world.tick_hz() { Speed::times(HURRY.into()) } else { None }
             .unwrap_or(Speed::REAL);
         let is_set =
             schedule.spans().last().is_some_and(|it| (it.speed, it.last) == (speed, Tick::NEVER));
@@ -208,9 +210,9 @@ impl Director {
             client.submit(now, self.sign(draft, world.f() + 1));
             self.next = now + NOTICE;
         }
-        // That takes as long as the overrun was, and cannot last, since the region waits meanwhile.
+        // The time for that is fixed once, so a region that keeps ahead of the clock earns no more.
         if self.is_long && is_set && speed != Speed::REAL && phase.is_running() {
-            self.hurried = now;
+            self.hurry_ends.get_or_insert(now + ms(1_000) * lead / (HURRY * world.tick_hz()));
         }
         let is_real = is_set && phase == Phase::Running { speed: Speed::REAL };
         require!(is_real, "the world is {phase}, with a region {lead} ticks ahead of the clock");
