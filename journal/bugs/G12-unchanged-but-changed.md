@@ -11,3 +11,5 @@
 **Cost.** A change that nobody countersigns ends as `unknown`, or exit code 4, where it was `impossible`, or 2.
 
 **Tests.** `a_director_that_was_paused_is_not_told_that_a_changed_clock_is_unchanged`, `one_agency_cannot_start_the_clock_and_a_second_can_sign_its_file`.
+
+**Attacked.** `unknown` is the true answer, since any other agency can complete the draft in its time. The map shows the gateway's words, with the advice about `--countersign`. The three changed assertions still demand the same reason.

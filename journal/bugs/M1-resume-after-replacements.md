@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `a_world_whose_servers_have_been_replaced_can_be_resumed_after_an_outage`.
+
+**Attacked.** On real processes, a world with a replaced server was resumed with the leaver gone and one more server down.

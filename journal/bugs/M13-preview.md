@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `a_signer_is_shown_all_that_a_schedule_does`.
+
+**Attacked.** By reading: every field of a schedule that changes what is due is shown. Its date is not, and a signer refuses one that is ahead.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `schedules_without_signatures_cost_no_more_than_their_senders_share`.
+
+**Attacked.** The test measured the time on the wall. It now holds the thread's own time on a core to the same 200 ms, of which it takes about 7.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `a_change_of_speed_keeps_a_planned_pause_whose_end_is_planned_too`, `a_planned_night_is_called_off_by_a_resume_and_never_overrun_by_a_slow_day`.
+
+**Attacked.** By reading only. Nothing was found.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `slowing_down_a_world_that_is_behind_does_not_interrupt_it`.
+
+**Attacked.** By reading only. Nothing was found.

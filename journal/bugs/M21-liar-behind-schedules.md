@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `a_leader_that_proposes_nothing_is_deposed_however_often_the_clock_is_changed`, and the seed.
+
+**Attacked.** By reading: only a schedule that f+1 agencies sign, or an interruption, retimes a tick, so a liar cannot renew its own wait.

@@ -13,3 +13,5 @@ A cure would have to leave out regions that are proven corrupt, and an early tic
 **Cost.** None.
 
 **Tests.** `a_tick_that_colluders_have_certified_early_hides_no_outage`, which is expected to fail.
+
+**Attacked.** A second reader weighed ignoring proofs that are not yet due, and built nothing. It would interrupt a group that comes back beside one that has honestly overrun a pause, and so hide a moving world from it. And a resume would still need the colluders' own quorum.

@@ -11,3 +11,5 @@
 **Cost.** A schedule that is signed in time and reaches the servers too late ends as unknown.
 
 **Tests.** `a_schedule_that_may_yet_get_its_receipts_is_not_said_to_have_failed`.
+
+**Attacked.** By reading: a schedule that is said to have failed is outranked at an honest server, and ranks only rise.

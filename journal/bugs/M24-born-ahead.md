@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `an_entity_that_was_born_far_ahead_of_the_clock_is_not_said_never_to_have_existed`, and the seed.
+
+**Attacked.** By reading only. Nothing was found.

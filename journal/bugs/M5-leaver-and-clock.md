@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `a_leaver_that_still_votes_is_told_that_the_world_has_gone_on`, `a_leaver_that_still_votes_is_told_of_a_resume_that_it_missed`.
+
+**Attacked.** By reading only. Nothing was found.

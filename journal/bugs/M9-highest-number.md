@@ -11,3 +11,5 @@
 **Cost.** That of M4.
 
 **Tests.** `an_agency_that_has_lost_its_seats_cannot_help_one_other_to_freeze_the_clock`.
+
+**Attacked.** By reading: a client's schedule and a contact's both need seated signers and the next number for a receipt. Nothing was found.

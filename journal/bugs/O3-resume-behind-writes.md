@@ -11,3 +11,5 @@
 **Cost.** An interrupted world with a group that has no quorum cannot be resumed. It can catch up, or be branched.
 
 **Tests.** `a_resume_does_not_set_the_clock_back_behind_an_acknowledged_write`.
+
+**Attacked.** It failed while seats changed hands, which is M25. On real processes a changed group that had lost two disks was trusted and then resumed, as the guide says, and so was one with a server down.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `a_leaver_that_missed_a_resume_hears_of_it_while_its_seat_is_still_its_own`.
+
+**Attacked.** By reading only. Nothing was found.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `a_restart_during_an_outage_does_not_count_as_a_commit`, `hearing_of_an_old_commit_during_an_outage_is_no_sign_that_the_world_moves`.
+
+**Attacked.** The test of M28 also switches a world that is behind off for 61 s, and it is interrupted.

@@ -161,3 +161,7 @@ A bug's name is a letter for its area and a number. Earlier bugs are together in
 - [T14](T14-branch-vouches.md): `baton check` passed any branch that we had made, whatever went into it
 - [T15](T15-enrol-again.md): Enrolling again left new keys with no card
 - [T16](T16-unknown-exit-codes.md): An amendment or a row that may have applied was reported as failed
+- [M25](M25-resume-during-amendment.md): While seats changed hands, a resume could still go behind an acknowledged write
+- [M26](M26-receipts-kept.md): Receipts that were signed in a split can be completed long afterwards
+- [M27](M27-lone-holder.md): A schedule stays with its one holder if a receipt's signer is retired
+- [M28](M28-short-cut-while-behind.md): A power cut of seconds interrupted a world that was behind the clock
