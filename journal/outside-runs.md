@@ -19,3 +19,6 @@ The commit is that of the `baton` under test. Promises are numbered as in [the l
 | 43e4b50 | witness | 10004 | `--seconds 150` | **no verdict**: in round 12 the witness made a newcomer the liar, which the tampered server cannot play. Liars are now servers of the first world file |
 | 43e4b50 | witness | 10004 | `--seconds 150`, with that mended | held, 13 rounds |
 | 43e4b50 | witness | 10007 | `--seconds 100 --only lie --only replace_a_server --only change_an_address --only move_a_seat --only nothing` | held, 8 rounds |
+| 11ed405 | witness | 7705 | `--seconds 150` | held, 11 rounds |
+| 11ed405 | witness | 16 | | held, 9 rounds |
+| 11ed405 | witness | 10005 | `--seconds 30 --only pause_across_a_split --only nothing` | held, 2 rounds |

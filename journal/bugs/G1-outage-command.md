@@ -14,3 +14,5 @@ That does not depend on `outage_s`, the speed, or whether any server has noticed
 **Tests.** `a_command_from_a_long_outage_cannot_undo_a_later_one`,
 `nothing_is_signed_for_a_tick_that_is_minutes_beyond_what_the_world_has_reached`,
 `a_new_client_of_an_old_world_commands_at_once`.
+
+**Attacked.** Read against a resume that misses a lone lock: that is one block, which the horizon's margin covers. A command that waits in the client during a catch-up could not have been answered before the world reached its tick anyway.

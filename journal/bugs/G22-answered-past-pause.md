@@ -12,3 +12,5 @@ The first test, `a_client_that_was_answered_past_a_pause_can_still_read_the_regi
 **Cost.** That client must name the tick to take a snapshot of those regions, until the resume.
 
 **Tests.** `a_client_that_was_answered_past_a_pause_is_told_at_once_which_regions_kept_it`.
+
+**Attacked.** The first test could pass only by breaking promise 21, so it was rightly replaced. The new one fails without the fix, and has a planted bug.

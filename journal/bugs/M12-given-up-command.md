@@ -11,3 +11,5 @@
 **Cost.** See G1.
 
 **Tests.** `a_command_that_was_given_up_in_a_long_outage_cannot_undo_a_later_one`.
+
+**Attacked.** See [G1](G1-outage-command.md).

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `a_schedule_that_a_newly_seated_agency_has_signed_keeps_nobody_from_learning_of_its_seat`.
+
+**Attacked.** A liar that says it is ahead gains only that it is not shunned. But the schedule that was not believed left the server's old word standing: [O11](O11-outdated-pause.md).

@@ -16,3 +16,5 @@ The test of a watch had a group that played on to tick 200 under servers that sa
 `a_liar_and_a_server_that_missed_a_resume_cannot_pass_off_the_pause_as_now`,
 `a_liar_cannot_choose_the_tick_from_which_a_watch_of_an_interrupted_world_begins`,
 `a_liar_that_names_a_far_tick_holds_up_no_read`.
+
+**Attacked.** A liar cannot lower a ceiling. It could raise one to a tick that a single honest replica had precommitted before a late pause, and so hold reads up: [O13](O13-half-finished-block.md).

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `a_liars_old_checkpoint_does_not_put_now_out_of_range`.
+
+**Attacked.** The same trick still worked on a neighbour's checkpoint: [O12](O12-old-checkpoint-for-a-verdict.md).

@@ -18,3 +18,5 @@ A client asks every server before it refuses a command, so `Session::send` retur
 `a_liar_and_a_replica_that_is_behind_cannot_hide_what_one_honest_signer_knows`,
 `a_replica_owns_to_a_tick_from_the_moment_that_its_precommit_leaves`,
 `a_client_beside_servers_that_are_cut_off_does_not_call_the_world_interrupted`.
+
+**Attacked.** A second reader found no way to hide an acknowledged write, by reading the ceiling against restarts, rejoins and changing rosters, and the witness held on seeds 16, 7705 and 10005. But a late pause left reads waiting for a block that never came: [O13](O13-half-finished-block.md).

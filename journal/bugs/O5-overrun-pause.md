@@ -12,3 +12,5 @@
 
 **Tests.** `now_has_a_write_that_was_acknowledged_by_a_group_that_missed_a_pause`,
 `a_new_client_reads_each_region_as_far_as_it_has_run_past_a_pause`.
+
+**Attacked.** The witness's seed 10005 now holds. A gateway still called the ticks past the pause the future: [O14](O14-played-tick-yet-to-come.md).

@@ -14,3 +14,5 @@ A refusal likewise rests on questions that were asked after the command.
 **Tests.** `now_is_not_a_pause_that_has_ended_for_a_gateway_that_reaches_one_server`,
 `what_a_group_said_before_a_read_began_does_not_count_for_it`,
 `a_client_that_hears_nothing_any_more_does_not_call_the_world_paused`.
+
+**Attacked.** Watches and the map's view do name the regions that are not heard, and clear them again: `a_watch_and_the_map_name_the_regions_that_are_not_heard_in_a_pause`. A refusal could still rest on a server's earlier word: [O11](O11-outdated-pause.md).

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `a_command_that_was_dated_in_time_that_is_given_up_and_not_yet_sent_holds_up_no_other`.
+
+**Attacked.** Read with commands that are dated at once and those that are dated later. Nothing was found.

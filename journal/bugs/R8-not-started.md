@@ -13,3 +13,5 @@ The simulator's judge now holds every refusal against what the regions have cert
 
 **Tests.** `a_world_that_has_answered_a_command_is_never_said_not_to_have_started`,
 `two_slow_clocks_do_not_make_a_new_client_call_the_world_not_started`.
+
+**Attacked.** A second reader checked the judge: it excuses `MayBeRunning` where it had excused every refusal, and under more than f slow clocks, where the answer is true. The new rule had one gap, [O11](O11-outdated-pause.md).

@@ -132,6 +132,11 @@ A bug's name is a letter for its area and a number. Earlier bugs are together in
 - [R6](R6-unsent-command-waits.md): A command that was dated just before an outage was heard of waited out the whole outage
 - [M14](M14-new-signer.md): A client shunned every honest server once a newly seated agency had signed a schedule
 - [O10](O10-old-checkpoint.md): A liar's old checkpoint made a snapshot of "now" fail as out of range
+- [O11](O11-outdated-pause.md): A client refused a command as paused on answers that told of a resume
+- [O12](O12-old-checkpoint-for-a-verdict.md): A liar's old checkpoint of a neighbour made a snapshot fail as out of range
+- [O13](O13-half-finished-block.md): After a late pause, reads of "now" timed out until the resume
+- [O14](O14-played-tick-yet-to-come.md): A gateway said that a tick which had been acknowledged was yet to come
+- [O15](O15-outage-between-inspections.md): The simulator's judge took a true interruption for a false one
 - [L2](L2-one-mate-waiting.md): A lying leader kept one mate waiting, and with it the region
 - [L3](L3-excuses-add-up.md): Two agencies kept a region four seconds behind for ever
 - [L4](L4-no-echo.md): A leader that echoed no probe held every command back for 0.8 s
