@@ -11,4 +11,4 @@ The judge excused that only once an inspection had seen it, and the client heard
 
 **Cost.** None.
 
-**Tests.** That seed.
+**Tests.** That seed showed it at 11ed405. Later changes have altered its course, and no seed that shows it now is known.
