@@ -26,7 +26,7 @@ B and D have the same disks, clocks and messages in both runs. In the second the
 
 Four ways round this fail. Having more servers record a vote before it counts does not help, since B may be dead. Clients and neighbours that hold the first block may be cut off with C.
 The time that has passed is the same in both runs. Rejoining after every start would halt the second run, and every group after a power cut.
-It takes 3f+2 seats with quorums of 2f+2, or a counter in hardware that cannot be set back. So such a disk is one of the f faults.
+For one such disk it takes 3f+2 seats with quorums of 2f+2, and each further disk takes one more of both. Or it takes a counter in hardware that cannot be set back. So such a disk is one of the f faults.
 
 ## Cost
 
@@ -37,3 +37,7 @@ The data folder has one more small file, written at each start, and the log has 
 
 All of `crates/server/tests/rollbacks.rs`, `a_replica_waits_a_moment_for_the_mates_that_have_not_answered` and `moving_every_server_to_a_new_volume_at_once`.
 `a_liar_and_an_old_disk_that_no_mate_knows_of_do_not_fork_the_chain` is expected to fail.
+
+**Attacked.** The argument stands: witnesses outside the group are more seats by another name, and a world of four servers has none, while waiting for every mate or for an operator halts the second run.
+The fences and the anchor were read against a power cut at each step, and no honest start looks like a copy, though a rotten anchor does, which costs one rejoining.
+`trust-disk --moved` took a backup without a word, and now warns while the server is still stopped.

@@ -21,6 +21,11 @@ contradict itself, exactly as a liar would. It cannot be undone.
 
 Agree with the group's other operators on which servers to trust, following docs/operating.md.";
 
+/// Nothing in a folder tells a backup from a move, so only the operator can catch that mistake.
+const IF_A_BACKUP: &str = "\
+warning: if the server has run since this copy was made, do NOT start it: empty the folder first.
+On a backup it may contradict its own votes, exactly as a liar would.";
+
 /// A last resort: let a stopped server vote again in groups that lost more than f disks
 #[derive(clap::Args)]
 #[command(after_help = WARNING)]
@@ -63,6 +68,7 @@ impl TrustDisk {
         let forgotten =
             server.with_disk(|disk| trust_moved_disk(&server.world, &server.key, disk))?;
         say(format!("{} takes its data folder for the original", server.name()))?;
+        say(IF_A_BACKUP)?;
         for region in forgotten {
             say(format!("it has forgotten its votes in region {region}, and must still rejoin"))?;
         }
