@@ -56,6 +56,7 @@ A bug's name is a letter for its area and a number. Earlier bugs are together in
 - [C6](C6-a-halt-takes-ever-more.md): a halted region takes ever more time and memory
 - [C7](C7-slow-to-resume.md): after a long halt, a healed group takes ten seconds and more to resume
 - [C8](C8-three-liars-of-ten.md): three liars of ten hand the lead round among themselves
+- [C9](C9-slow-when-a-liar-relents.md): a halted group is slow to go on when its liar relents
 - [L1](L1-two-liars-of-ten.md): two liars of ten pass the lead to and fro
 - [R7](R7-an-old-request-to-rejoin.md): an old request to rejoin costs its seat every round of a height
 - [T5](T5-not-brought-up-to-an-interruption.md): after an overload, a region is not brought up to the tick of the interruption
