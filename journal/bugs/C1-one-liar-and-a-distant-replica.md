@@ -23,3 +23,5 @@ Between near servers, rounds after the third are longer. Rounds 0 to 2 are uncha
 ## Tests
 
 `one_liar_cannot_keep_a_group_from_committing_because_one_replica_is_far_away`, `every_timeout_grows_with_the_round`
+
+**Attacked.** Random long heights with liars, losses and restarts (see [C6](C6-a-halt-takes-ever-more.md)) always committed once the links had healed. They had no distant replica, so the argument for unequal distances was only read.

@@ -24,3 +24,5 @@ None that was measured. A replica that is behind may vote in one more round.
 ## Tests
 
 `two_liars_cannot_halt_a_group_of_seven_by_drawing_one_replica_into_round_1`, and the same `_into_round_2`
+
+**Attacked.** In random long heights at f = 1 to 3 (see [C6](C6-a-halt-takes-ever-more.md)), liars sent single replicas votes for rounds far ahead. Every group committed once they fell silent.

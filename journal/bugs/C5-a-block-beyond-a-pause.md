@@ -22,3 +22,5 @@ An honest leader whose block is overtaken by a pause loses the lead.
 ## Tests
 
 `a_block_of_40_ticks_that_is_proposed_in_a_pause_does_not_hold_up_a_step_of_20`, `a_block_that_is_proposed_as_a_pause_is_announced_does_not_stop_the_region_short_of_it`
+
+**Attacked.** Only read. A checked block's wait is now bounded by the real time of the longest block, after which its round has a deadline like any other.

@@ -25,3 +25,6 @@ Two votes that contradict each other no longer convict their signer if they arri
 
 `a_turn_takes_little_time_however_many_rounds_the_height_has_had`, `what_a_liar_proposed_many_rounds_ago_is_not_kept`, `a_lock_and_its_block_outlast_the_votes_of_their_round`,
 `a_group_that_is_halted_for_an_hour_holds_no_more_votes_and_goes_on_within_three_seconds`
+
+**Attacked.** Some 4,500 random stories of long heights at f = 1, 280 at f = 2 and 60 at f = 3, with restarts, lost and late messages, and liars that tell each replica something else, broke no lock, made nobody sign twice, and all ended.
+A few stay as `no_lock_is_broken_and_no_group_halts_in_long_heights_with_liars_and_restarts`, which fails if a renewed driver loses its lock. The first two tests above were seen to fail without the fix.

@@ -22,3 +22,5 @@ The protocol changes: in most regions, rounds 2 and later have other proposers.
 ## Tests
 
 `no_f_liars_can_hand_the_lead_round_among_themselves`, for f up to 5, and `every_seat_proposes_once_in_a_lap`
+
+**Attacked.** Checked by hand for any f and region: the stride of one seat backwards always qualifies, so the search ends, and a circle of more than f seats has an honest one. The outside check's own order is the same.

@@ -21,3 +21,5 @@ From the second lap, a seat that really is rejoining costs a timeout.
 ## Tests
 
 `a_request_to_rejoin_that_may_be_over_does_not_lose_its_seat_every_round`
+
+**Attacked.** Only read. A false request can cost only its own seat's round, and only in the first lap.

@@ -21,3 +21,5 @@ None beyond that of C5.
 ## Tests
 
 `a_region_that_was_behind_is_brought_up_to_the_tick_at_which_the_world_is_interrupted`
+
+**Attacked.** Its test was seen to fail without the fix, with one region four ticks short.

@@ -1,0 +1,266 @@
+//! Heights of many rounds, played at random. Messages are lost or late, honest replicas restart, and f
+//! liars sign anything, so that locks come and go while the votes of old rounds are dropped.
+
+use std::{cell::RefCell, collections::BTreeSet, mem, rc::Rc};
+
+use baton_protocol::testing::Fixture;
+
+use crate::harness::*;
+
+/// The same seed always gives the same story.
+struct Dice(u64);
+
+impl Dice {
+    fn below(&mut self, n: usize) -> usize {
+        self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        let mixed = (self.0 ^ (self.0 >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        ((mixed ^ (mixed >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb) >> 33) as usize % n
+    }
+
+    fn percent(&mut self, chance: usize) -> bool {
+        self.below(100) < chance
+    }
+
+    fn pick<T: Copy>(&mut self, from: &[T]) -> T {
+        from[self.below(from.len())]
+    }
+}
+
+struct Storm {
+    story: Story,
+    dice: Dice,
+    honest: Vec<ServerId>,
+    liars: Vec<ServerId>,
+    /// What honest replicas have just sent each other, and what they sent that is late.
+    posted: Rc<RefCell<Vec<Letter>>>,
+    late: Vec<Letter>,
+    /// What they have signed, in all their incarnations.
+    signed: BTreeSet<(ServerId, Vote)>,
+    /// The steps of each replica to which the liars have answered.
+    answered: BTreeSet<(ServerId, Height, Round, VoteKind)>,
+    /// How many letters of a hundred are late.
+    late_percent: usize,
+    /// How often a liar goes along with a prevote for a block.
+    help_percent: usize,
+    /// The first height that is kept from deciding. Those before it put two heights in flight.
+    long_height: Height,
+    /// A seed, and in how many rounds of a hundred a replica is kept from seeing a polka.
+    blindness: (u64, usize),
+    /// The replica that is cut off.
+    away: Option<ServerId>,
+}
+
+impl Storm {
+    fn new(fixture: &'static Fixture, seed: u64) -> Self {
+        let mut dice = Dice(seed);
+        let mut honest = fixture.world.edition().group(HOME).to_vec();
+        let liars = (0..fixture.world.f()).map(|_| honest.remove(dice.below(honest.len())));
+        let liars = Vec::from_iter(liars);
+        let (late_percent, help_percent) = (dice.pick(&[5, 30, 60]), dice.pick(&[20, 60, 100]));
+        let (posted, late, signed, answered, away) = Default::default();
+        let story = Story::of(fixture, &honest);
+        let long_height = Height(story[honest[0]].height() + dice.pick(&[2, 2, 4]));
+        let blindness = (dice.below(1 << 30) as u64, dice.pick(&[0, 60, 80, 90]));
+        Self {
+            story,
+            dice,
+            honest,
+            liars,
+            posted,
+            late,
+            signed,
+            answered,
+            late_percent,
+            help_percent,
+            long_height,
+            blindness,
+            away,
+        }
+    }
+
+    /// Plays until a replica is in this round or beyond the long height, or for five minutes.
+    fn rage_until(&mut self, round: u32) {
+        for _ in 0..15_000 {
+            let posted = self.posted.clone();
+            self.story.drop_held();
+            self.story.hold(move |letter| {
+                posted.borrow_mut().push(letter.clone());
+                true
+            });
+            self.story.run_ms(20);
+            self.carry_letters();
+            self.note_votes().into_iter().for_each(|(voter, vote)| self.answer(voter, vote));
+            if self.dice.below(150) == 0 {
+                self.note_votes();
+                self.story.restart(self.dice.pick(&self.honest));
+            }
+            if self.dice.below(200) == 0 {
+                self.away = self.dice.percent(50).then(|| self.dice.pick(&self.honest));
+            }
+            let is_over = |(_, vote): &(ServerId, Vote)| {
+                vote.round.0 >= round || vote.height > self.long_height.next()
+            };
+            if self.signed.iter().any(is_over) {
+                return;
+            }
+        }
+    }
+
+    fn carry_letters(&mut self) {
+        let mut letters = self.posted.take();
+        if !self.late.is_empty() && self.dice.percent(30) {
+            letters.push(self.late.swap_remove(self.dice.below(self.late.len())));
+        }
+        for letter in letters.into_iter().filter(|it| self.honest.contains(&it.to)) {
+            let is_away = self.away.is_some_and(|it| [letter.from, letter.to].contains(&it));
+            if is_away || self.would_decide(&letter) || self.would_unblind(&letter) {
+                continue;
+            }
+            if self.dice.percent(self.late_percent) {
+                self.late.push(letter);
+            } else {
+                self.story.send(letter.from, letter.to, letter.message).unwrap();
+            }
+        }
+    }
+
+    /// From the long height on, each replica misses one mate's precommits for blocks. Only the liars
+    /// can then let it decide.
+    fn would_decide(&self, letter: &Letter) -> bool {
+        let Message::Vote(SignedVote { vote, seat: by, .. }) = &letter.message else {
+            return false;
+        };
+        (vote.kind, vote.value.is_some()) == (VoteKind::Precommit, true)
+            && vote.height >= self.long_height
+            && self.is_left_out(letter.to, *by)
+    }
+
+    /// Locks differ only if replicas miss each other's polkas.
+    fn is_blind(&self, server: ServerId, height: Height, round: Round) -> bool {
+        let (seed, percent) = self.blindness;
+        let mut dice = Dice(seed + u64::from(round.0) * 100 + u64::from(server.0));
+        height >= self.long_height && dice.percent(percent)
+    }
+
+    fn would_unblind(&self, letter: &Letter) -> bool {
+        match &letter.message {
+            Message::Polka { height, certificate, .. } => {
+                self.is_blind(letter.to, *height, certificate.round)
+            }
+            Message::Vote(SignedVote { vote, seat: by, .. }) => {
+                (vote.kind, vote.value.is_some()) == (VoteKind::Prevote, true)
+                    && self.is_blind(letter.to, vote.height, vote.round)
+                    && self.is_left_out(letter.to, *by)
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether this is a liar's seat, or that of the one mate without which the server has no quorum.
+    fn is_left_out(&self, server: ServerId, by: Seat) -> bool {
+        let place = self.honest.iter().position(|it| *it == server).unwrap();
+        let mate = self.honest[(place + 1) % self.honest.len()];
+        self.liars.iter().chain([&mate]).any(|it| seat(*it) == by)
+    }
+
+    /// Returns the votes that honest replicas have signed since the last call.
+    fn note_votes(&mut self) -> Vec<(ServerId, Vote)> {
+        let mut votes = Vec::new();
+        for server in &self.honest {
+            self.story[*server].sent.clear();
+            let signed = mem::take(&mut self.story[*server].signed);
+            votes.extend(signed.into_iter().map(|vote| (*server, vote)));
+        }
+        self.signed.extend(&votes);
+        votes
+    }
+
+    /// Each liar tells this voter something of its own about the step that it has reached.
+    fn answer(&mut self, voter: ServerId, vote: Vote) {
+        let helps = match vote.kind {
+            VoteKind::Prevote => {
+                !self.is_blind(voter, vote.height, vote.round)
+                    && self.dice.percent(self.help_percent)
+            }
+            // Late in the height they may let one replica decide, and leave the others to find out.
+            VoteKind::Precommit => vote.round.0 > 14 && self.dice.percent(2),
+            _ => return,
+        };
+        if !self.answered.insert((voter, vote.height, vote.round, vote.kind)) {
+            return;
+        }
+        for liar in self.liars.clone() {
+            let mut lies = vec![if helps { vote } else { nil(vote) }];
+            if self.dice.percent(3) {
+                lies.push(nil(Vote { round: vote.round.plus(self.dice.below(50) as u32), ..vote }));
+            }
+            // It proposes a block of its own for the next round, in case that is its turn.
+            let block = self.story.first_block(liar);
+            let proposes = vote.kind == VoteKind::Precommit && self.dice.percent(70);
+            lies.extend(proposes.then(|| proposal(vote.round.0 + 1, &block)));
+            let lies = lies.into_iter().map(|lie| Message::Vote(self.story.sign(liar, lie)));
+            let outline = proposes.then(|| wire::proposed_block(&block));
+            for message in Vec::from_iter(lies.chain(outline)) {
+                self.story.send(liar, voter, message).unwrap();
+            }
+        }
+    }
+
+    /// The liars fall silent and the links heal. Every honest replica must commit again.
+    fn calm(&mut self) {
+        self.story.drop_held();
+        let highest = self.honest.iter().map(|it| self.story[*it].height()).max().unwrap();
+        let began = self.story.now;
+        while self.honest.iter().any(|it| self.story[*it].height() <= highest) {
+            assert!((self.story.now - began).as_secs() < 120, "the group has halted");
+            self.story.run_ms(20);
+        }
+        self.note_votes();
+    }
+
+    /// Whether enough honest replicas have signed this for the liars to make a quorum of it.
+    fn could_have_quorum(&self, vote: Vote) -> bool {
+        let signers = self.honest.iter().filter(|it| self.signed.contains(&(**it, vote)));
+        signers.count() > self.liars.len()
+    }
+
+    /// The harness has seen to it that nobody signed twice in one slot.
+    fn check_locks(&self) {
+        let for_blocks = |kind| {
+            self.signed.iter().filter(move |(_, vote)| vote.kind == kind && vote.value.is_some())
+        };
+        for (server, lock) in for_blocks(VoteKind::Precommit) {
+            assert!(self.could_have_quorum(Vote { kind: VoteKind::Prevote, ..*lock }), "{lock:?}");
+            let is_rival = |(_, vote): &&(ServerId, Vote)| {
+                vote.height == lock.height && vote.round > lock.round && vote.value != lock.value
+            };
+            for (_, later) in
+                for_blocks(VoteKind::Prevote).filter(is_rival).filter(|it| it.0 == *server)
+            {
+                let mut between = (lock.round.0..later.round.0).map(Round);
+                let is_freed =
+                    between.any(|round| self.could_have_quorum(Vote { round, ..*later }));
+                assert!(is_freed, "{server} signed {later:?} though locked by {lock:?}");
+            }
+            let rival = for_blocks(VoteKind::Precommit).find(is_rival);
+            assert!(rival.is_none() || !self.could_have_quorum(*lock), "{lock:?} and {rival:?}");
+        }
+    }
+}
+
+/// A replica first drops votes after four laps of the seats, and again after each two more.
+fn play(fixture: &'static Fixture, seed: u64) {
+    println!("f = {}, seed {seed}", fixture.world.f());
+    let mut storm = Storm::new(fixture, seed);
+    let seats = fixture.world.group_size();
+    let round = 4 * seats + storm.dice.below(5 * seats);
+    storm.rage_until(round as u32);
+    storm.calm();
+    storm.check_locks();
+}
+
+#[test]
+fn no_lock_is_broken_and_no_group_halts_in_long_heights_with_liars_and_restarts() {
+    (0..12).for_each(|seed| play(&F1, seed));
+    (0..2).for_each(|seed| play(&F2, seed));
+}
