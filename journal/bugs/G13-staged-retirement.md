@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `a_search_is_not_told_of_a_retirement_that_is_not_committed`.
+
+**Attacked.** Its test fails without the fix. Reading found nothing more.

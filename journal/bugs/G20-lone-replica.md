@@ -12,3 +12,5 @@ A copy that goes astray is harmless, since a command applies only once and only 
 **Cost.** A liar can cost such a command a copy.
 
 **Tests.** `a_command_finds_an_entity_that_has_moved_while_only_one_replica_is_listened_to`.
+
+**Attacked.** Its test fails without the fix. Reading found nothing more.

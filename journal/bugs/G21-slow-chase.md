@@ -11,3 +11,5 @@
 **Cost.** Such a command spends up to four times its budget.
 
 **Tests.** `commands_catch_an_entity_that_crosses_every_tick_or_three_as_soon_as_any_other`.
+
+**Attacked.** Its test fails without the fix. Reading found nothing more.

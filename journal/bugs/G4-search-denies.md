@@ -12,3 +12,5 @@ and a search takes answers for two seconds. So an entity that crossed between tw
 **Cost.** An entry in memory for each handoff, for 30 to 60 s at the usual speed: by arithmetic up to about 100 MB in the replica that a stampede of 60,000 a second leaves. No format changes.
 
 **Tests.** `a_search_never_denies_an_entity_that_crosses_between_a_near_answer_and_a_far_one`.
+
+**Attacked.** Its test fails without the fix. An old departure hid a far group's answer, which is [R10](R10-old-departure.md). The memory was not measured.

@@ -11,3 +11,5 @@
 **Cost.** Such a flood still takes a core of the client, and one huge frame is still one turn.
 
 **Tests.** `one_agencys_servers_cannot_keep_another_agencys_client_from_a_sound_region`.
+
+**Attacked.** Without the turns, the test's three commands took 23 s. Reading found nothing more.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `a_command_is_answered_after_a_cut_that_has_outlasted_the_history_of_a_stream`, `a_stream_from_a_tick_that_is_kept_goes_on_when_an_older_stream_is_trimmed`.
+
+**Attacked.** Both tests fail without the fix. Reading found nothing more.

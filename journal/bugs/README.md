@@ -171,3 +171,8 @@ A bug's name is a letter for its area and a number. Earlier bugs are together in
 - [M26](M26-receipts-kept.md): Receipts that were signed in a split can be completed long afterwards
 - [M27](M27-lone-holder.md): A schedule stays with its one holder if a receipt's signer is retired
 - [M28](M28-short-cut-while-behind.md): A power cut of seconds interrupted a world that was behind the clock
+- [R10](R10-old-departure.md): An old departure kept commands and searches astray
+- [R11](R11-quick-only-in-races.md): A replica that was quick only in races kept a stream behind for ever
+- [R12](R12-copies-in-overload.md): In an overload, copies filled a client's link
+- [L15](L15-under-the-loan.md): A leader that holds up every block a little is never charged
+- [L16](L16-slow-liar-on-a-busy-machine.md): The outside check blamed a slow liar's mates on a busy machine

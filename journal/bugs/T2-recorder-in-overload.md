@@ -26,3 +26,5 @@ A liar can use the patience that an overload has left, for about a minute in all
 
 **Tests.** `a_stream_keeps_up_with_servers_that_seldom_get_the_processor`, `a_client_does_not_keep_hanging_up_on_a_server_that_seldom_gets_the_processor`,
 `a_flow_that_waits_for_the_processor_and_not_for_the_link_makes_up_for_some_of_the_wait`, and those of `slowness.rs`.
+
+**Attacked.** Each test fails without its part of the fix, and `a_group_that_takes_seconds_for_each_block_is_not_asked_for_copies_of_them_all` now shows the fourth in a session. A liar that wins every race broke the stream ([R11](R11-quick-only-in-races.md)), and so did a link that queues ([R12](R12-copies-in-overload.md)). The pacer and partitions were only read.

@@ -11,6 +11,7 @@
 //!
 //! A region's summaries are read in place of its blocks, for as long as no reader needs more.
 
+mod dawdlers;
 mod doubts;
 mod head;
 mod hedge_budget;

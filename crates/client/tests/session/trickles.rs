@@ -48,3 +48,51 @@ fn the_only_reader_leaves_a_replica_that_trickles() {
         assert_outruns(&mut with_history(), ServerId(0), gap_ms);
     }
 }
+
+/// Whether the client has a request for blocks open at some other server.
+fn has_rival(bench: &Bench, liar: ServerId) -> bool {
+    let is_open = |server: ServerId| {
+        let mut newest_first = bench.requests.iter().rev().filter(|(to, _)| *to == server);
+        newest_first.find_map(|(_, request)| match request {
+            Request::Subscribe { .. } | Request::Await { .. } => Some(true),
+            Request::Unsubscribe { .. } => Some(false),
+            _ => None,
+        })
+    };
+    bench.servers.iter().any(|it| it.id != liar && is_open(it.id) == Some(true))
+}
+
+/// The liar is the nearest replica. It sends a block at once while others are asked too, and otherwise
+/// after `gap_ms`. Returns the most ticks that the reader was behind in two minutes.
+fn worst_lag_behind_a_sprinter(gap_ms: u64) -> u32 {
+    let liar = ServerId(0);
+    let mut bench = Bench::with(row(1, Vec::new(), |_| {}), |o| o.prefer = vec![liar]);
+    for server in &mut bench.servers[1..] {
+        (server.distance_ms, server.conduct) = (5, Conduct::Slow(5));
+    }
+    let reader = bench.subscribe(WEST, 1);
+    bench.run_ticks(20);
+    bench.set(liar, Conduct::Puppet);
+    let (mut held, mut worst, mut quiet_ms) = (0, 0, 0);
+    for _ in 0..120_000 {
+        held += bench.blocks(reader).count();
+        bench.updates.clear();
+        worst = worst.max(bench.tick().since(Tick(held as u32)));
+        quiet_ms += 1;
+        if let Some(block) = bench.group(WEST).blocks.get(held).cloned()
+            && bench.sources(WEST).contains(&liar)
+            && (quiet_ms >= gap_ms || has_rival(&bench, liar))
+        {
+            bench.inject(liar, &Response::Block(block));
+            quiet_ms = 0;
+        }
+        bench.run_ms(1);
+    }
+    worst
+}
+
+#[test]
+fn a_replica_that_is_quick_only_in_races_cannot_keep_a_reader_behind() {
+    let lags = [60, 100, 390, u64::MAX].map(worst_lag_behind_a_sprinter);
+    assert!(lags.iter().all(|lag| *lag <= 60), "{lags:?} ticks behind");
+}
