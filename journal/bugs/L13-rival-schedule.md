@@ -15,3 +15,5 @@ What is left: a block that takes longer still is given up, since a replica canno
 **Tests.** `a_few_ticks_that_were_proposed_by_a_rival_schedule_are_waited_for_however_slow_the_clock`, `a_block_of_40_ticks_that_is_proposed_at_a_resume_does_not_hold_up_a_slow_clock`.
 
 Expected to fail: `a_leader_that_has_followed_a_much_faster_rival_schedule_keeps_the_lead`.
+
+**Attacked.** The expected failure came at its own assertion in three runs of three, as did those of L2, L3, L9 and R9.

@@ -13,3 +13,5 @@ Mates also counted more of each wait than the leader did when it made the lists 
 **Cost.** At f = 2, an agency whose long list has held a block up waits eight times as long with the next, not four. A liar's first 0.18 s at each height, at a round trip of 30 ms, are not charged to the loan.
 
 **Tests.** `long_lists_that_only_an_honest_leader_was_given_do_not_use_up_its_loan`.
+
+**Attacked.** A leader that stays under the new threshold at every height keeps the lead at f = 2 ([L15](L15-under-the-loan.md)). A mate that never got a block, with the others' votes up to 100 ms slow, deposed nobody in a minute. At 200 ms leaders fell, with or without the charge for votes.
