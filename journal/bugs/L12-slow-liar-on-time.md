@@ -12,3 +12,5 @@ The judge is unchanged, and both seeds pass.
 **Cost.** None. Only the lab has changed.
 
 **Tests.** `a_slow_liar_is_late_though_it_began_before_the_world_did`.
+
+**Attacked.** The outside check once kept such a liar as leader. That was an overloaded machine ([L16](L16-slow-liar-on-a-busy-machine.md)), and not this change.

@@ -10,7 +10,9 @@ use anyhow::Result;
 use baton_protocol::{AgencyId, ServerId};
 use rand::{RngExt, seq::IndexedRandom};
 
-use super::drill::{ANYONES_LIES, LEADERS_LIES, SKEW_MS, Script, Span, f_agencies, some_servers};
+use super::drill::{
+    ANYONES_LIES, LEADERS_LIES, SKEW_MS, SLOW_MS, Script, Span, f_agencies, some_servers,
+};
 use crate::{
     record::Fact,
     stage::{Dice, Stage},
@@ -37,7 +39,8 @@ pub fn play(stage: &Stage, duration: Duration) -> Result<()> {
     }
     script.skew(&(SIEGE_S / 6.0..SIEGE_S), &servers, SKEW_MS);
     let [begun_us, until_us] = [SIEGE_S / 3.0, SIEGE_S].map(|s| script.unix_us(s));
-    script.note(Fact::Siege { rogues: rogues.clone(), begun_us, until_us });
+    let delay_ms = (how == "slow").then_some(SLOW_MS);
+    script.note(Fact::Siege { rogues: rogues.clone(), begun_us, until_us, delay_ms });
 
     let honest: Vec<ServerId> =
         stage.world.edition().server_ids().filter(|s| !servers.contains(s)).collect();

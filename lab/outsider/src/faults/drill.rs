@@ -22,6 +22,8 @@ use crate::{
 pub const LEADERS_LIES: [&str; 7] =
     ["silent", "slow", "censor", "equivocate", "duplicate", "erase", "seize"];
 pub const ANYONES_LIES: [&str; 4] = ["replay", "forge", "mislead", "flood"];
+/// How late a slow liar is.
+pub const SLOW_MS: u32 = 120;
 pub const SKEW_MS: i64 = 2_000;
 /// Between one set of liars and the next, so that they never add up to more than f.
 pub const GAP_S: f64 = 0.6;
@@ -142,7 +144,7 @@ impl<'a> Script<'a> {
         servers: Vec<ServerId>,
         leader_of: Option<RegionId>,
     ) {
-        let delay = if how == "slow" { "\ndelay_ms = 120" } else { "" };
+        let delay = if how == "slow" { format!("\ndelay_ms = {SLOW_MS}") } else { String::new() };
         let keys = format!("do = \"lie\"\nhow = \"{how}\"\nwho = {{ {who} }}{delay}");
         self.add(&format!("lie: {how}"), span, &keys);
         let (since_us, until_us) = (self.unix_us(span.start), self.unix_us(span.end));

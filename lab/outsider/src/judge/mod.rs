@@ -4,6 +4,7 @@ mod answers;
 mod chains;
 mod export;
 mod gateway;
+mod lateness;
 mod leaders;
 mod progress;
 mod proof;

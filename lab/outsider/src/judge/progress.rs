@@ -6,7 +6,7 @@ use baton_protocol::{AgencyId, Event, Header, RegionId, Tick};
 use rustc_hash::FxHashSet;
 use serde_json::Value;
 
-use super::chains::Chains;
+use super::{chains::Chains, lateness::Lateness};
 use crate::{
     promise::{Promise, Verdict},
     record::{Condition, Fact, RunRecord, Sender},
@@ -65,12 +65,12 @@ pub fn judge(record: &RunRecord, chains: &Chains, verdict: &mut Verdict) {
                     format!("region {region}, {condition:?} from tick {since} to {until}, reached {reached}")
                 });
             }
-            Fact::Siege { rogues, begun_us, until_us } => {
+            Fact::Siege { rogues, begun_us, until_us, delay_ms } => {
                 let begun = world.first_schedule().tick_at(*begun_us);
                 let promise = Promise::InSpiteOfLiars;
                 let siege = Siege { record, chains, promise, rogues, begun, until_us: *until_us };
                 siege.judge_work(verdict);
-                world.region_ids().for_each(|region| siege.judge_lead(region, verdict));
+                siege.judge_lead(*delay_ms, verdict);
             }
             Fact::Attack { how, rogues, since_us, begun_us, until_us } => {
                 let (promise, begun) =
@@ -186,22 +186,28 @@ impl Siege<'_> {
         });
     }
 
-    fn judge_lead(&self, region: RegionId, verdict: &mut Verdict) {
-        let (world, reached) = (&self.record.world, reached(self.record, region, self.until_us));
-        let rogue_leads = |tick| {
-            let leader = self
-                .chains
-                .at_tick(region, tick)
-                .and_then(|h| world.edition().server_at(region, h.leader));
-            leader
-                .is_some_and(|server| self.rogues.contains(&world.edition().server(server).agency))
+    fn rogue_leads(&self, region: RegionId, tick: Tick) -> bool {
+        let edition = self.record.world.edition();
+        let header = self.chains.at_tick(region, tick);
+        let leader = header.and_then(|header| edition.server_at(region, header.leader));
+        leader.is_some_and(|server| self.rogues.contains(&edition.server(server).agency))
+    }
+
+    /// The lead may come round to a rogue again, but it may not keep it.
+    fn judge_lead(&self, delay_ms: Option<u32>, verdict: &mut Verdict) {
+        let (world, lateness) = (&self.record.world, Lateness::of(self.record));
+        let is_hidden = |region, tick| {
+            let honest = world.region_ids().filter(|other| !self.rogue_leads(*other, tick));
+            delay_ms.is_some_and(|delay_ms| lateness.hides(delay_ms, tick, region, honest))
         };
-        // The lead may come round to a rogue again, but it may not keep it.
-        let later = self.begun.0..=reached.0;
-        let kept =
-            2 * later.clone().filter(|tick| rogue_leads(Tick(*tick))).count() > later.count();
-        verdict.require(Promise::InSpiteOfLiars, !kept, || {
-            format!("a liar led region {region} for most of ticks {} to {reached}", self.begun)
-        });
+        for region in world.region_ids() {
+            let reached = reached(self.record, region, self.until_us);
+            let later = (self.begun.0..=reached.0).map(Tick);
+            let led = later.clone().filter(|tick| self.rogue_leads(region, *tick));
+            let kept = 2 * led.filter(|tick| !is_hidden(region, *tick)).count() > later.count();
+            verdict.require(Promise::InSpiteOfLiars, !kept, || {
+                format!("a liar led region {region} for most of ticks {} to {reached}", self.begun)
+            });
+        }
     }
 }
