@@ -2,7 +2,7 @@
 
 **State:** fixed in part
 
-**How it showed.** The servers ran every 1.5 s, and the blocks took 40% of the client's link, on which they queued. After two minutes the stream was up to 40 s behind, and most of what had been sent was copies.
+**How it showed.** The servers ran every 1.5 s, and the blocks took 40% of the client's link, on which they queued. After two minutes the stream was 13 s behind, and most of what had been sent was copies.
 
 **Cause.** The replica that ended a stall was always subscribed to anew, though it might be sending the backlog already. It then sent that again.
 
