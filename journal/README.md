@@ -83,11 +83,13 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [outsider](outsider.md): a second checker was written from the documents and public interfaces alone.
 - [outside-runs](outside-runs.md): every run of the witness and the outsider, with its commit, seed and result.
 - [changed-tests-leaders](changed-tests-leaders.md): a second reader found five tests as strict as before the fixes that changed them.
-- [bugs](bugs.md): how each bug was found, its cause and its test.
+- [bugs/](bugs/README.md): one file for each bug that was found in `b7cb232` or later, with its state.
+- [bugs](bugs.md): the earlier bugs, with how each was found, its cause and its test.
 
 ## Measurements
 
 - [baseline](baseline.md): d4a333e, and for the work on links 6e62f66, are the commits that later figures are compared with.
+- [cost-of-the-fixes](cost-of-the-fixes.md): three scenarios before and after the fixes of a hundred bugs.
 - [earlier-figures](earlier-figures.md): all that was measured before links had a size, the whole exercise included.
 - [cores](cores.md): where the servers' CPU goes, and which savings were kept.
 - [scale](scale.md): the whole exercise, with 40 million entities on 800 servers.

@@ -1,0 +1,22 @@
+# What the fixes cost
+
+Each [bug's file](bugs/README.md) says what its fix costs in availability, formats and round trips. This entry measures them together, as `b7cb232` against `7d3de7b`.
+
+Three scenarios ran three times on each commit, in turn, on one 32-core machine. The builds had no link-time optimisation.
+The machine's host was busy during some runs, so only the first pair, when it was quiet, compares well.
+
+| the quiet pair | cores | memory, MB | network, MB/s | disk, MB/s | p99 handoff, ms |
+| --- | --- | --- | --- | --- | --- |
+| `small`, before | 0.88 | 352 | 3.7 | 4.2 | 3.7 |
+| after | 0.97 | 368 | 3.8 | 4.3 | 4.5 |
+| `stampede`, before | 7.2 | 3,048 | 50 | 45 | 662 |
+| after | 8.1 | 3,130 | 47 | 45 | 121 |
+| `wan`, before | 6.9 | 2,316 | 32 | 30 | 75 |
+| after | 7.4 | 2,370 | 32 | 30 | 75 |
+
+So the fixes may cost a tenth more CPU and a few percent more memory. Over all three pairs the median CPU time rose by 2%, which is within the spread of the old commit's runs.
+
+In all 18 runs the audit held, and nothing was lost, unanswered or left open. Every run of `stampede` missed a bound on speed, on both commits.
+In the pair with the busiest host, its p99 handoff was 975 ms before and 5,694 ms after. In the third pair it was 265 ms before and 124 ms after.
+
+The figures in [`performance.md`](../docs/performance.md) are from before the fixes, and were not measured again.
