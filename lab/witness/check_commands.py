@@ -106,19 +106,12 @@ def check_effects(record, history, commands, complain):
 
 
 def check_acknowledgements(history, commands, seen, complain):
-    """Every acknowledged command is in the history, and the history has no more than were sent."""
-    told, possible, last_set = defaultdict(Counter), Counter(), {}
+    """Every acknowledged command is in the history."""
+    told, last_set = defaultdict(Counter), {}
     for command in commands:
         entity, tick = command["entity"], command.get("tick")
-        if command["outcome"] == "unknown" or (
-            command["outcome"] == "failed" and command["mark"] in seen
-        ):
-            possible[
-                seen.get(command["mark"], [None])[0] if command["verb"] == "spawn" else entity
-            ] += 1
         if command["outcome"] != "applied":
             continue
-        possible[entity] += 1
         if command.get("header") and history.header(command["region"], tick) not in (
             command["header"],
             None,
@@ -166,6 +159,19 @@ def check_acknowledgements(history, commands, seen, complain):
                     f"{row[2]}",
                     command,
                 )
+
+
+def check_nothing_unasked(history, commands, seen, complain):
+    """The history has no more commands than were sent."""
+    possible = Counter()
+    for command in commands:
+        entity = command["entity"]
+        if command["outcome"] == "applied":
+            possible[entity] += 1
+        elif command["outcome"] == "unknown" or command["mark"] in seen:
+            possible[
+                seen.get(command["mark"], [None])[0] if command["verb"] == "spawn" else entity
+            ] += 1
     for entity, applied in history.applied.items():
         if applied.total() > possible[entity]:
             complain(
@@ -270,7 +276,10 @@ def check_progress(record, history, complain):
 
 def check(record, history, complain):
     commands = record["command"] + list(rows_as_commands(record))
-    seen = check_effects(record, history, commands, complain)
+    seen = {}
+    if history.exported:  # a run that broke off has no export, so nothing shows the marks
+        seen = check_effects(record, history, commands, complain)
+        check_nothing_unasked(history, commands, seen, complain)
     check_acknowledgements(history, commands, seen, complain)
     check_refusals(record, history, commands, complain)
     check_rows(record, history, complain)

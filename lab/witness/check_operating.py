@@ -1,4 +1,4 @@
-"""Checks what operators are told, and how servers bear hindered starts and liars."""
+"""Checks what operators are told, and how servers bear hindered starts, full disks and liars."""
 
 from .check_commands import STANDSTILL_S
 
@@ -11,6 +11,16 @@ def check_starts(record, complain):
             complain(32, f"{what} ended with {it['code']}", it)
         if it["lost"]:
             complain(37, f"{what} deleted {it['lost'][:4]}", it)
+
+
+def check_full_disks(record, complain):
+    """A server stops with an error. The last ones may run on, for they have nothing to write."""
+    for it in record["full_disks"]:
+        for name, code in it["codes"].items():
+            if code not in (None, 1, 2):
+                complain(32, f"{name}, whose disk was full, ended with {code}", it)
+        if set(it["codes"].values()) == {None}:
+            complain(37, f"none of {list(it['codes'])} stopped, though none could write", it)
 
 
 def check_status(record, complain):
@@ -48,6 +58,7 @@ def check_lies(record, history, complain):
 
 def check(record, history, complain):
     check_starts(record, complain)
+    check_full_disks(record, complain)
     check_status(record, complain)
     check_custody(record, history, complain)
     check_lies(record, history, complain)

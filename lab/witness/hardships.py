@@ -1,10 +1,12 @@
-"""Operations that bring their own fault: hindered starts, operators who are cut off, and liars.
+"""Operations that bring their own fault: hindered starts, full disks, cut-off operators and liars.
 
 Each waits for the round's disturbance to end, so that it alone decides which servers run.
 """
 
+import contextlib
 import json
 import os
+import resource
 import subprocess
 import time
 
@@ -12,7 +14,8 @@ from . import disturbances, network
 from .clients import FILTER, GatewayUser
 from .world import SIDE_M
 
-FIRST_SEED = 10_000  # lower seeds keep the plans that they drew before these rounds existed
+# Lower seeds keep the plans that they drew before these rounds existed.
+FIRST_SEED, FIRST_SEED_WITH_FULL_DISKS = 10_000, 20_000
 LIES = [
     "silent", "slow", "censor", "equivocate", "duplicate",
     "erase", "seize", "replay", "forge", "mislead",
@@ -82,6 +85,45 @@ def start_with_unreadable_files(stage, rng):
         _start_hindered(stage, group, f"{len(files)} unreadable files", wrapper, files)
         for file in (it for it in files if it.exists()):
             file.chmod(modes[file])
+    _start_again(stage, group)
+
+
+def _newest_size(server):
+    """The length of the file that the server wrote last."""
+    files = []
+    for file in server.data.iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            files.append(file.stat())
+    return max(files, key=lambda it: it.st_mtime).st_size
+
+
+def fill_the_disks(stage, rng):
+    """A whole group's disks fill under load, so no mate can make up for a loss.
+
+    A limit on the length of files stands in for a full disk. It cuts one write short and refuses
+    the later ones, with another error than a full disk gives.
+    """
+    group = _a_healthy_group(stage, rng)
+    _kill(stage, group)
+    # They inherit Python's deafness to SIGXFSZ, and log to a pipe, which the limit spares.
+    options = {"restore_signals": False, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+    # They run as no party, for a process may only set the limits of those with its own group id.
+    children = {it: stage.baton.popen(it.line.split(), **options) for it in group}
+    try:
+        stage.eventually(31, "healthy group", lambda: all(it.is_healthy() for it in group))
+        time.sleep(2)
+        for room in (lambda it: _newest_size(it) + rng.randrange(5000), lambda _: 0):
+            for server, child in children.items():
+                if child.poll() is None:
+                    resource.prlimit(child.pid, resource.RLIMIT_FSIZE, (room(server),) * 2)
+            time.sleep(2)
+        codes = {server.name: child.poll() for server, child in children.items()}
+        stage.record.add("full_disks", codes=codes)
+    finally:
+        for server, child in children.items():
+            child.kill()
+            with open(server.log, "a") as log:
+                log.write(child.communicate()[0])
     _start_again(stage, group)
 
 
@@ -166,6 +208,6 @@ def _orders(server, how):
 
 WEIGHTS = {
     start_with_few_files: 3, start_with_unreadable_files: 3, pause_across_a_split: 3,
-    status_without_a_server: 2, lie: 5,
+    status_without_a_server: 2, lie: 5, fill_the_disks: 3,
 }  # fmt: skip
 NEED_ISOLATION = {pause_across_a_split, status_without_a_server}

@@ -43,7 +43,7 @@ class History:
         self.exported = {
             it["tick"]: {row[0]: row[1:] for row in it["rows"]} for it in record["exported"]
         }
-        self.last_known = min(self.last, max(self.exported, default=0))
+        self.last_known = min(self.last, max(self.exported, default=-1))
 
     def owner(self, entity, tick):
         """(region, hops) at the end of a tick, or None if it does not exist then."""

@@ -135,7 +135,10 @@ class Play:
     def operation_weights(self):
         is_named = any(it.__name__ in self.only for it in hardships.WEIGHTS)
         has_hardships = is_named or self.seed >= hardships.FIRST_SEED
-        return operations.WEIGHTS | (hardships.WEIGHTS if has_hardships else {})
+        weights = operations.WEIGHTS | (hardships.WEIGHTS if has_hardships else {})
+        if not is_named and self.seed < hardships.FIRST_SEED_WITH_FULL_DISKS:
+            weights.pop(hardships.fill_the_disks, None)
+        return weights
 
     def disturb(self, disturbance, delay, number):
         try:

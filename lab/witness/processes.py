@@ -12,7 +12,7 @@ import urllib.request
 from dataclasses import dataclass
 
 HANG_S = 90
-OUTCOME_UNKNOWN = 4  # the exit status of `baton send` for a command that may still apply
+OUTCOME_UNKNOWN = 4  # the exit status for a command or a row that may have applied
 
 
 @dataclass
@@ -88,7 +88,7 @@ class Process:
         with self.lock:
             if self._child and self._child.poll() is not None:
                 code, self._child = self._child.returncode, None
-                if not (self.may_end and code in (0, 1, 4)):
+                if not (self.may_end and code in (0, 1, OUTCOME_UNKNOWN)):
                     last = self.log.read_text().strip().splitlines()[-1:]
                     self.baton.record.add("exit", name=self.name, code=code, last=last)
             return self._child is not None

@@ -206,6 +206,29 @@ def crash_in_a_hindered_start(record):
     return 32
 
 
+def crash_on_a_full_disk(record):
+    record["full_disks"].append({"at": 1, "codes": {"server-0": 2, "server-1": 101}})
+    return 32
+
+
+def run_on_with_full_disks(record):
+    record["full_disks"].append({"at": 1, "codes": {"server-0": None, "server-1": None}})
+    return 37
+
+
+def _break_off(record):
+    """As if the witness had ended before it collected what the world had kept."""
+    for kind in ("rows", "audit", "exported", "custody", "branch"):
+        record[kind].clear()
+    return record
+
+
+def lose_a_write_in_a_run_that_broke_off(record):
+    promise = lose_an_acknowledged_write(record)
+    _break_off(record)
+    return promise
+
+
 def stand_still_under_a_liar(record):
     since = record["tick"][-1]["at"]
     record["lie"].append({"since": since, "at": since + 10, "name": "server-0", "how": "silent"})
@@ -237,6 +260,9 @@ DOCTORINGS = [
     call_a_sound_custody_broken,
     delete_an_unreadable_file,
     crash_in_a_hindered_start,
+    crash_on_a_full_disk,
+    run_on_with_full_disks,
+    lose_a_write_in_a_run_that_broke_off,
     stand_still_under_a_liar,
 ]
 
@@ -270,6 +296,9 @@ def main():
             f"{new[0][1][:110] if new else ''}"
         )
         missed += not new
+    if verdict.report(_break_off(records.read(file))) == 0:
+        print("MISSED: a run that broke off passes")
+        missed += 1
     return 1 if missed else 0
 
 

@@ -101,6 +101,10 @@ def report(record):
             shown[when] += 1
             if shown[when] <= 2:
                 print(f"  {at:.1f} s, {when}: {text}" if when else f"  {text}")
-    if not complaints:
-        print("every promise that was checked held")
-    return 1 if complaints else 0
+    if complaints:
+        return 1
+    if not record["branch"]:
+        print("no verdict: the run broke off before its end, so some checks could not be made")
+        return 2
+    print("every promise that was checked held")
+    return 0
