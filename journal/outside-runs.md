@@ -22,3 +22,26 @@ The commit is that of the `baton` under test. Promises are numbered as in [the l
 | 11ed405 | witness | 7705 | `--seconds 150` | held, 11 rounds |
 | 11ed405 | witness | 16 | | held, 9 rounds |
 | 11ed405 | witness | 10005 | `--seconds 30 --only pause_across_a_split --only nothing` | held, 2 rounds |
+| 7d3de7b | witness | 10101 | `--seconds 180` | held, 10 rounds |
+| 7d3de7b | witness | 10102 | `--seconds 180` | held, 11 rounds |
+| 7d3de7b | witness | 10103 | `--seconds 180` | held, 14 rounds |
+| 7d3de7b | witness | 10104 | `--seconds 180` | held, 11 rounds |
+| 7d3de7b | witness | 10105 | `--seconds 180` | held, 12 rounds |
+| 7d3de7b | witness | 10106 | `--seconds 180` | held, 15 rounds |
+| 7d3de7b | witness | 10107 | `--seconds 180` | held, 10 rounds |
+| 7d3de7b | witness | 10108 | `--seconds 180` | held, 13 rounds |
+| 7d3de7b | witness | 10109 | `--seconds 180` | held, 12 rounds |
+| 7d3de7b | witness | 10110 | `--seconds 180` | held, 10 rounds |
+| 7d3de7b | witness | 7705 | `--seconds 150` | held, 11 rounds |
+| 7d3de7b | outsider | 10111 | `--duration 60` | held |
+| 7d3de7b | witness | 20000 | `--seconds 35 --only fill_the_disks --only nothing` | **no verdict**: in round 1 the witness could not set the limits of servers that ran under another group id. They now run under its own |
+| 7d3de7b | witness | 20000 | `--seconds 25 --only fill_the_disks --only nothing` | held, 3 rounds |
+| 4076751 | witness | 7701 | `--seconds 150` | held, 13 rounds |
+| 4076751 | witness | 7705 | `--seconds 150` | held, 11 rounds |
+| 4076751 | witness | 72 | `--seconds 120 --crowd 1000 --only every_disk_in_turn --only change_speed --only nothing` | held, 10 rounds |
+| 4076751 | witness | 200 | `--seconds 100 --only slow_outage --only none` | held, 6 rounds |
+| 4076751 | outsider | 3001 | `--duration 60` | held |
+| 4076751 | outsider | 10112 | `--duration 60` | held |
+| 4076751 | witness | 20001 | `--seconds 180` | held, 14 rounds |
+| 4076751 | witness | 20002 | `--seconds 180` | held, 12 rounds |
+| 4076751 | witness | 20003 | `--seconds 180` | held, 8 rounds |
