@@ -111,3 +111,16 @@ def test_gdal_opens_the_geojson_and_finds_the_bus_on_the_earth(trip, tmp_path):
     about = ["-spat", 150.11086, -33.49550, 150.11088, -33.49548]
     found = ogrinfo(*about, "-where", f"tick = {trip.last_tick} and kind = 'vehicle'")
     assert found.count("OGRFeature") == 1 and "region (Integer) = 1" in found
+
+
+@pytest.mark.parametrize("form", ["geojson", "parquet"])
+def test_an_export_loads_to_the_millimetre_even_at_the_worlds_edge(make_world, tmp_path, form):
+    places = "select 'vehicle' kind, range * 10.101::double x_m, x_m y_m from range(100)"
+    duckdb.sql(places).write_parquet(str(tmp_path / "diagonal.parquet"))
+    world = make_world("--grid", "1x1", "--load", f"agency-0={tmp_path}/diagonal.parquet")
+    world.run("record", "kept", "--until", 2)
+    world.run("export", "kept", f"start.{form}", "--from", 0, "--to", 0)
+    place = ["--grid", "1x1", "--origin", "150.1,-33.5"]
+    world.run("init", "again", *place, "--load", f"agency-0=start.{form}")
+    first, again = (world.folder / it / "genesis/0.bin" for it in [".", "again"])
+    assert again.read_bytes() == first.read_bytes()

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `test_the_right_liar_is_named_after_a_server_has_been_replaced`.
+
+**Attacked.** Both cases of the test fail with the old look-up. The gateway takes a culprit's agency from the list of all servers that there have ever been, so that side is right too.

@@ -11,3 +11,6 @@
 **Cost.** A file that has both, and means the metres, must drop its degrees.
 
 **Tests.** `an_export_keeps_its_places_on_earth_in_a_world_with_another_origin`.
+
+**Attacked.** A line across the date line gave the same world as GeoJSON, as GeoParquet and as columns, with wrong metres beside the degrees, under two origins.
+Places outside the new world, and GeoParquet in Mercator metres, are refused with their row. A GeoJSON export was not exact at the world's edge: [T17](T17-export-at-the-edge.md).

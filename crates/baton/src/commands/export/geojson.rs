@@ -26,8 +26,8 @@ impl Sink for GeoJson {
     fn add(&mut self, row: Row) -> Result<()> {
         let (file, [lon, lat]) = (&mut self.file, row.lon_lat);
         write!(file, r#"{}{{"type":"Feature","#, mem::replace(&mut self.separator, ",\n"))?;
-        // Eight places are a millimetre.
-        write!(file, r#""geometry":{{"type":"Point","coordinates":[{lon:.8},{lat:.8}]}},"#)?;
+        // Nine places are a tenth of a millimetre, so a load finds the very same point.
+        write!(file, r#""geometry":{{"type":"Point","coordinates":[{lon:.9},{lat:.9}]}},"#)?;
         write!(file, r#""properties":"#)?;
         serde_json::to_writer(&mut *file, &row)?;
         Ok(write!(file, "}}")?)
