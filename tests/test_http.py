@@ -1,7 +1,9 @@
 """The JSON API, as curl sees it."""
 
+import contextlib
 import json
 import signal
+import socket
 import subprocess
 
 import pytest
@@ -195,3 +197,32 @@ def test_sigterm_ends_a_watch_with_a_reason_and_exits_cleanly(world):
         json.loads(line)["fields"]["message"] for line in gateway.log.read_text().splitlines()
     ]
     assert "the gateway is stopping" in logged
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue G41")
+def test_searches_whose_callers_hang_up_do_not_hold_up_other_reads(make_world):
+    world = make_world("--grid", "1x1")
+    gateway = world.gateway()
+    bus = gateway.spawn("vehicle", 20, 20)
+
+    def ask(path):
+        call = socket.create_connection(gateway.address.split(":"), timeout=10)
+        token = gateway.token("view")
+        call.sendall(f"GET /v1/{path} HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n".encode())
+        return call
+
+    def is_read():
+        # The box is beyond the world, so this needs no server.
+        with ask("snapshot?bbox_m=5000,5000,6000,6000") as call, contextlib.suppress(TimeoutError):
+            return b"200 OK" in call.recv(100)
+
+    # So that a search is slow, as it is in a crowded region.
+    for server in world.servers.values():
+        server.pause()
+    if not is_read():
+        pytest.fail("it is not read even before the searches")
+    with contextlib.ExitStack() as callers:
+        for _ in range(8):
+            callers.enter_context(ask(f"entities/{bus}"))
+        eventually(lambda: not is_read(), "the searches to take every permit")
+    assert is_read()

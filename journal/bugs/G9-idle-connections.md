@@ -1,6 +1,6 @@
 # G9. Idle connections shut everyone out of a gateway
 
-**State:** fixed
+**State:** fixed in part
 
 **How it showed.** With a limit of 700 files, 750 connections that said nothing left a request with the control token unanswered.
 The Cursor-on-Target port could be used in the same way.
@@ -21,3 +21,5 @@ that also fills the system's queue makes it try more than once. Connections that
 `one_machines_flood_does_not_hold_up_the_queue`.
 
 **Attacked.** A second reader only checked that its changed test is as strict: it has the same limit, crowd and assertion.
+A third found that 8,000 idle connections cost a holder of a token under 3 s, and that a spare connection which is silent for 15 s is still served when there is no crowd.
+A flood that keeps the queue full can cost over half a minute: [G40](G40-a-flood-fills-the-queue.md).

@@ -163,6 +163,9 @@ A bug's name is a letter for its area and a number. Earlier bugs are together in
 - [G34](G34-token-in-a-link.md): A link, curl or QGIS gives the lasting token to an impostor
 - [G35](G35-impostors-answers.md): An impostor's answers are believed
 - [G36](G36-batches-held-up.md): One caller can hold up every other's batches
+- [G40](G40-a-flood-fills-the-queue.md): A flood that keeps a gateway's queue full holds up new connections
+- [G41](G41-searches-run-on.md): A search goes on after its caller has hung up
+- [T17](T17-export-at-the-edge.md): A GeoJSON export with an entity at the world's edge could not be loaded again
 - [T13](T13-key-elsewhere.md): An agency whose key is kept elsewhere did not notice its earlier load
 - [T14](T14-branch-vouches.md): `baton check` passed any branch that we had made, whatever went into it
 - [T15](T15-enrol-again.md): Enrolling again left new keys with no card
