@@ -13,3 +13,5 @@ The draft is checked against the same clock that was counted. The case above is 
 **Cost.** One more round trip for each signer after an outage, or two seconds if a group cannot vote. A changed group that has lost its quorum's disks must be trusted before a resume, which is the order that the guide gives.
 
 **Tests.** `a_newcomer_a_liar_and_a_laggard_cannot_have_acknowledged_writes_given_up`.
+
+**Attacked.** By reading only: no way was found to put the stop behind a write. The count behind a refusal as `interrupted` had the same cause: [M50](M50-learner-confirms-a-standstill.md).

@@ -12,3 +12,5 @@ It is the time of the movement and not of the start, so a restart still counts f
 **Cost.** A new kind of entry in the log, which needs no flush of its own.
 
 **Tests.** `only_a_long_power_cut_interrupts_a_world_that_is_behind`.
+
+**Attacked.** By reading only. A restart logs no newer time than it read, a new segment repeats the entry, and a torn entry leaves one that is a second older.

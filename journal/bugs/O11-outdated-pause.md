@@ -12,3 +12,5 @@ Servers send a schedule before its digest, so this takes one that the client cou
 **Cost.** None.
 
 **Tests.** `servers_that_tell_of_a_schedule_which_the_client_lacks_do_not_confirm_a_pause`.
+
+**Attacked.** By reading: a liar can take away only its own word in this way. The same count took in a newcomer that had no seat yet: [M50](M50-learner-confirms-a-standstill.md).

@@ -20,15 +20,21 @@ impl Standstill {
 }
 
 impl Clock {
-    pub fn standstill(&self, now: Now) -> Standstill {
+    /// A server counts for a region only if it `has_vote` there.
+    pub fn standstill(
+        &self,
+        now: Now,
+        has_vote: impl Fn(RegionId, ServerId) -> bool,
+    ) -> Standstill {
         let stood = |server: &ServerId| {
             let source = &self.sources[server.index()];
             let unix_us = source.sample?.hold(now).unix_us;
             self.agreement.stands(*server, unix_us).then_some(source.answered)
         };
         let by_quorum = |region| {
+            let group = self.world.edition().group(region).iter();
             let mut all =
-                Vec::from_iter(self.world.edition().group(region).iter().filter_map(stood));
+                Vec::from_iter(group.filter(|it| has_vote(region, **it)).filter_map(stood));
             all.sort_unstable();
             (region, all.into_iter().rev().nth(self.world.quorum() - 1))
         };

@@ -92,6 +92,13 @@ impl RollCall {
         sorted(said).into_iter().rev().nth(world.f()).unwrap_or_default()
     }
 
+    /// Whether the server has said that its region has adopted its newest roster.
+    pub fn is_in_newest_roster(&self, region: RegionId, server: ServerId, world: &World) -> bool {
+        let reach = self.witnesses.get(&server).and_then(|witness| witness.reaches.get(&region));
+        let adopted = reach.and_then(|reach| world.edition_named(reach.edition));
+        adopted.is_some_and(|it| it.roster_since(region) == world.edition().roster_since(region))
+    }
+
     /// Whether it has kept us waiting for so long that we do not count on it.
     pub fn is_silent(&self, now: Now, server: ServerId) -> bool {
         let since = self.witnesses.get(&server).and_then(|witness| witness.owes_since);
