@@ -179,3 +179,6 @@ A bug's name is a letter for its area and a number. Earlier bugs are together in
 - [R12](R12-copies-in-overload.md): In an overload, copies filled a client's link
 - [L15](L15-under-the-loan.md): A leader that holds up every block a little is never charged
 - [L16](L16-slow-liar-on-a-busy-machine.md): The outside check blamed a slow liar's mates on a busy machine
+- [O16](O16-failed-round-in-a-late-pause.md): A round that fails in a late pause keeps reads of "now" waiting
+- [O17](O17-hold-shorter-than-the-lead.md): The most distant groups could commit a tick ten milliseconds early
+- [M50](M50-learner-confirms-a-standstill.md): While seats changed hands, a running world could be called interrupted
