@@ -12,3 +12,5 @@ A chain of custody that began after the forgery arrived called the restored truc
 **Cost.** None.
 
 **Tests.** `a_branch_keeps_an_entity_that_is_set_aside`, `a_custody_does_not_call_an_entity_retired_that_was_restored`, `a_region_that_sets_an_entity_aside_and_restores_it_is_not_blamed`.
+
+**Attacked.** By reading. While the real entity is still frozen beside its forgery, `baton branch` refuses that tick with a clear error, so nothing is dropped. The audit's restore test keeps its old case and adds a moved entity, so it is stricter.

@@ -11,3 +11,5 @@
 **Cost.** None. Such a block still waits for its agency's slow readers, at that server.
 
 **Tests.** `two_slow_readers_of_long_blocks_do_not_hold_up_their_agencys_shorter_ones`.
+
+**Attacked.** By reading. The transfers test asks `has_place` what it asked `hold_up`, with the same cases. A shorter block still needs a place once its agency has nearly 16 MiB queued ([A17](A17-many-clients-of-one-heavy-block.md)).

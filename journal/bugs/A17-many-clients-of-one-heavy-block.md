@@ -12,3 +12,5 @@ Three plain copies of a block of 12 MiB are more than that, and so are the piece
 **Cost.** The others wait their turn, and pieces are not packed. Dozens of clients that each leave a megabyte of shorter blocks unread are still cut off.
 
 **Tests.** `many_clients_of_one_agency_get_one_heavy_block_and_none_is_cut_off`.
+
+**Attacked.** By reading. A client takes pieces of a block of any length, and nothing is queued between the check for room and the sending, so both choose pieces alike. Nothing was found.

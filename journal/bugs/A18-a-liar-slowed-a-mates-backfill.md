@@ -11,3 +11,5 @@
 **Cost.** A server may hold one block for each mate and region, for five seconds after it was last asked for. The mate is charged for reading it.
 
 **Tests.** `a_liar_cannot_make_a_mate_pay_for_a_whole_block_with_each_piece`.
+
+**Attacked.** By reading. A liar now displaces only its own block. Nothing was found.

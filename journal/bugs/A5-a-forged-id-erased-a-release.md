@@ -17,3 +17,4 @@ To refuse every arrival whose id is in an open release would be simpler, but wou
 `an_entity_whose_id_was_forged_is_back_once_the_forgery_is_retired`, `a_region_that_sets_an_entity_aside_and_restores_it_is_not_blamed`.
 
 **Attacked.** Undoing, checkpoints, the mirror and the gateway's watches keep such an entity, and the quotas bound their number. Branches, custody and a replayed command did not: [A14](A14-a-branch-dropped-what-was-set-aside.md), [A15](A15-one-command-retired-two-entities.md).
+Snapshots and exports still omit it: [A19](A19-set-aside-is-not-listed.md).

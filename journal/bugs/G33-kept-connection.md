@@ -15,3 +15,6 @@ A page cannot choose its connection. So a gateway without TLS does not start whi
 **Tests.** `test_an_impostor_that_keeps_a_connection_gets_no_pass_for_the_next_run`,
 `test_a_gateway_does_not_start_while_another_user_keeps_a_connection_to_its_port`,
 `only_a_connection_that_a_stranger_has_accepted_and_kept_is_found`.
+
+**Attacked.** Another user's client or proxy does not stop a restart (`test_another_users_client_or_proxy_does_not_keep_a_gateway_from_restarting`). To keep a gateway down a user must get its address while it is free, and could then as well go on listening.
+Linux does not give the table in one piece, so a user who opens and closes many sockets might get a line skipped. That was not tried.

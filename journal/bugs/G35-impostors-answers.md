@@ -13,3 +13,5 @@ The map does not ask for the proof yet, and this has not been tried. A page that
 **Cost.** Two hashes for each call, and the headers `baton-challenge` and `baton-proof`, which a plain proxy must pass on.
 
 **Tests.** `test_python_believes_no_answer_of_an_impostor`. Expected to fail: `test_an_open_map_believes_no_answer_of_an_impostor`.
+
+**Attacked.** By reading. No name of a run makes a pass equal a proof, since one begins with the address and the other with `proof`. An impostor can still end a call or a watch with an error that needs no proof, but none of those says anything about the world.

@@ -13,3 +13,7 @@ Every other lie, and every tick in which the machine keeps up, is judged as befo
 **Cost.** An overloaded machine shows only that a slow liar costs no more than its delay. The simulator still demands that it is replaced. A record of the check has one more field.
 
 **Tests.** `a_slow_leader_is_excused_only_while_most_honest_ones_are_about_as_late`.
+
+**Attacked.** The old judge was wrong: from a delay of about 55 ms the allowance covers the whole lie. In the record that failed, the medians over the judged ticks were 92 to 129 ms with honest leaders and 148 ms with the liar, and 285 of its 398 ticks are excused.
+In four records of a machine that kept up, 0 to 24 of 400 ticks could have been excused, so a liar that kept the lead would still be caught. Leaving excused ticks out of the total too would fail that first record again, so the judge stays.
+It is not exact, since a client sees lateness and not the servers' delay. Nor is it known why some of that liar's ticks were only 15 ms late: a liar that is on time may rightly keep the lead, and would be blamed.

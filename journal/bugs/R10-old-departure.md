@@ -11,3 +11,5 @@
 **Cost.** A search for an entity that was released to a silent group takes up to 2 s, not 250 ms.
 
 **Tests.** `a_search_follows_an_old_departure_to_a_far_group`, `a_command_is_not_kept_astray_by_an_old_departure`.
+
+**Attacked.** By reading only. A false release can make a search wait for a silent group, but never beyond its 2 s.

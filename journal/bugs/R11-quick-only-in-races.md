@@ -12,3 +12,5 @@ The reader is now at most 48 ticks behind in that test.
 **Cost.** On a full link a stream may change replicas once for each second that it loses. A liar is found out only at the next race, and the budget can put that off for 64 blocks of 0.4 s.
 
 **Tests.** `a_replica_that_is_quick_only_in_races_cannot_keep_a_reader_behind`.
+
+**Attacked.** By reading only. An honest replica that is listed by mistake can lose a race to a silent one, which then takes its place in the list after a second.

@@ -14,3 +14,5 @@ What is left: when blocks take 60% of the link or more, the copies of one race l
 **Tests.** `overloaded_servers_are_not_asked_again_for_a_backlog_that_queues_on_the_link`.
 
 Expected to fail: `a_stream_keeps_up_with_overloaded_servers_on_a_link_that_has_little_to_spare`.
+
+**Attacked.** By reading only. Nothing more was found.

@@ -96,6 +96,7 @@ A bug's name is a letter for its area and a number. Earlier bugs are together in
 - [A16](A16-slow-readers-held-up-heavy-blocks.md): two slow readers held up all heavy blocks for their agency's other clients
 - [A17](A17-many-clients-of-one-heavy-block.md): clients that read promptly were cut off when many were owed one heavy block
 - [A18](A18-a-liar-slowed-a-mates-backfill.md): a liar made a mate pay for a whole long block with each piece
+- [A19](A19-set-aside-is-not-listed.md): snapshots and exports omit an entity that is set aside
 - [S3](S3-a-block-that-catches-up.md): A block that caught up was too long for any client
 - [S6](S6-a-long-block-could-not-be-fetched.md): A block of over 12 MiB could not be fetched, nor any before it
 - [M24](M24-born-ahead.md): A command for a new entity was told that no such entity existed
@@ -166,6 +167,7 @@ A bug's name is a letter for its area and a number. Earlier bugs are together in
 - [G40](G40-a-flood-fills-the-queue.md): A flood that keeps a gateway's queue full holds up new connections
 - [G41](G41-searches-run-on.md): A search goes on after its caller has hung up
 - [T17](T17-export-at-the-edge.md): A GeoJSON export with an entity at the world's edge could not be loaded again
+- [G37](G37-a-branchs-cursor-on-the-parent.md): A branch's cursor that names no world is resumed on the parent
 - [T13](T13-key-elsewhere.md): An agency whose key is kept elsewhere did not notice its earlier load
 - [T14](T14-branch-vouches.md): `baton check` passed any branch that we had made, whatever went into it
 - [T15](T15-enrol-again.md): Enrolling again left new keys with no card

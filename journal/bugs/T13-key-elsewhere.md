@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `an_agency_whose_key_is_kept_elsewhere_notices_an_earlier_load_too`, `a_check_in_a_folder_that_someone_has_sent_says_that_nothing_there_is_ours`.
+
+**Attacked.** By reading only. Nothing was found.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `an_agency_that_has_lost_its_keys_enrols_again_and_all_check_the_same_branch`.
+
+**Attacked.** By reading only. Nothing was found.

@@ -12,3 +12,5 @@
 **Cost.** Scripts must know the code. One test and the witness now expect 4 from a player with an unknown row.
 
 **Tests.** `an_amendment_that_may_yet_be_enacted_or_has_been_is_not_reported_as_failed`, `an_answer_that_the_servers_have_dropped_is_found_in_a_recording_and_never_guessed`.
+
+**Attacked.** By reading only. Nothing was found.

@@ -270,6 +270,20 @@ fn a_branch_keeps_an_entity_that_is_set_aside() {
     assert_eq!(west.set_aside, [Resident { entity, dedup_counters: Vec::new() }]);
 }
 
+#[test]
+#[should_panic(expected = "known issue A19")]
+fn an_export_lists_an_entity_that_is_set_aside() {
+    let (story, real) = forged_and_refused();
+    let dir = story.record(&story.entries());
+    let mut timeline = Timeline::open(story.fixture.world.clone(), dir.path()).unwrap();
+    let mut lists_it = |tick| {
+        let mut all = timeline.at(Tick(tick)).unwrap();
+        all.any(|it| (it.entity.id, it.entity.hops) == (real.id, real.hops))
+    };
+    assert!(lists_it(11), "it is frozen, beside the forgery");
+    assert!(lists_it(13), "known issue A19: only the forgery is listed");
+}
+
 /// The recording begins when the forgery is there already, so it shows no arrival that is amiss.
 #[test]
 fn a_custody_does_not_call_an_entity_retired_that_was_restored() {
