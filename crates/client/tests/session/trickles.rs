@@ -96,3 +96,28 @@ fn a_replica_that_is_quick_only_in_races_cannot_keep_a_reader_behind() {
     let lags = [60, 100, 390, u64::MAX].map(worst_lag_behind_a_sprinter);
     assert!(lags.iter().all(|lag| *lag <= 60), "{lags:?} ticks behind");
 }
+
+/// Two stalls in a row look like an overload, in which each replica is given longer.
+#[test]
+#[should_panic(expected = "known issue R17")]
+fn a_reader_soon_leaves_a_silent_replica_though_its_group_has_just_stalled_twice() {
+    let ticks_behind = |stalls| {
+        let mut bench = Bench::new(row(1, Vec::new(), |_| {}));
+        let reader = bench.subscribe(WEST, 1);
+        bench.run_ticks(20);
+        for _ in 0..stalls {
+            bench.group(WEST).is_stalled = true;
+            bench.run_ticks(100);
+            bench.group(WEST).is_stalled = false;
+            let before = bench.blocks(reader).count();
+            bench.run_until(|bench| bench.blocks(reader).count() > before);
+        }
+        bench.run_ms(2);
+        bench.set(bench.sources(WEST)[0], Conduct::Puppet);
+        bench.run_ticks(60);
+        bench.tick().since(bench.blocks(reader).last().unwrap().0.header().last_tick)
+    };
+    let [once, twice] = [1, 2].map(ticks_behind);
+    assert!(once <= 3, "{once} ticks behind after one stall");
+    assert!(twice <= 3, "known issue R17: the reader is {twice} ticks behind");
+}

@@ -56,6 +56,12 @@ mod tests {
 
     use super::*;
 
+    fn backlog(commands: usize) -> Vec<Command> {
+        let order = Order::Entity(EntityId(0), Action::Retire);
+        let (valid_from, valid_until) = (Tick(1), Tick(2));
+        vec![Command { number: 1, after: None, valid_from, valid_until, order }; commands]
+    }
+
     /// The seconds beyond `RECOVERY_MAX` that two agencies have for 100 commands each. The first has
     /// a budget of 1,000 bytes a second, half of it lent, and both may send two commands in a tick.
     fn extra_seconds(mempool_bytes: u32) -> [f64; 2] {
@@ -66,9 +72,7 @@ mod tests {
             (quotas.command_bytes_per_s, quotas.patch_bytes_per_s) = (500, 1_000);
         };
         let world = Fixture::with(1, 1, 1, |_, _| Vec::new(), adjust).world;
-        let order = Order::Entity(EntityId(0), Action::Retire);
-        let (valid_from, valid_until) = (Tick(1), Tick(2));
-        let backlog = vec![Command { number: 1, after: None, valid_from, valid_until, order }; 100];
+        let backlog = backlog(100);
         [0, 1].map(|it| (time_allowed(&world, AgencyId(it), &backlog) - RECOVERY_MAX).as_secs_f64())
     }
 
@@ -76,6 +80,19 @@ mod tests {
     fn a_small_budget_excuses_only_its_own_agency() {
         let [rationed, other] = extra_seconds(1 << 20);
         assert!((50.0..60.0).contains(&rationed) && other < 0.001, "{rationed} s, {other} s");
+    }
+
+    /// The backlog of seed 2000077001234, which no world can answer in the time that it is given.
+    #[test]
+    #[should_panic(expected = "known issue R13")]
+    fn a_backlog_is_given_the_time_that_its_quota_needs() {
+        let adjust = |charter: &mut Charter| {
+            (charter.tick_hz, charter.agencies[0].quotas.commands_max) = (10, 2);
+        };
+        let world = Fixture::with(1, 1, 1, |_, _| Vec::new(), adjust).world;
+        let allowed = time_allowed(&world, AgencyId(0), &backlog(455));
+        let needed = time_for_quota(&world, AgencyId(0), 455);
+        assert!(allowed >= needed, "known issue R13: it has {allowed:?}, and needs {needed:?}");
     }
 
     #[test]
