@@ -587,82 +587,34 @@
 
 ## Open
 
-### 60 of 359,000 new seeds fail at `caebdde`
+Each open bug has a file in [`bugs/`](bugs/README.md), a test that is expected to fail, and a line in [the README](../README.md#known-issues).
 
-`baton-lab simulate`. The audit found no breach. None of these has been diagnosed. Seven more recover only when a link is widened, and count as neither passed nor failed:
-40015332, 40136331, 40152941, 10001052167, 1000000030581, 1000000031243 and 1000000032701.
+### Seeds that still fail
 
-| seeds | what fails | which |
+The 72 seeds that earlier sweeps had left failing, and eight later ones, were run again at `526e2e1`. 45 pass, which may only mean that they take another course. The other 35 are below.
+None reports a breach of the audit. Those of L9 and R9 are placed by their symptom and by what was found in them before, and were not traced again. The large sweeps have not been repeated.
+
+| what fails | known issue | seeds |
 | --- | --- | --- |
-| 203,000 from 40000000 | an honest leader is deposed (11) | 40012829, 40021530, 40033068, 40074967, 40097433, 40105748, 40122371, 40125774, 40136473, 40165286, 40197248 |
-| | **a client is told that a running world is not started** (3). The two that were replayed fail in the first 2.2 s, with clocks far off | 40077953, 40141580, 40141909 |
-| | a replica stays behind | 40022809 |
-| 105,000 with a clock, from 10001000000 | an honest leader is deposed (16) | 10001008841, 10001011770, 10001016758, 10001026271, 10001028283, 10001030103, and ten more |
-| | not recovered 15 s after the healing (6) | 10001095609, 10001037784, 10001061812, 10001102352, 10001048991, 10001090101 |
-| | a slow liar still leads (2) | 10001026799, 10001053157 |
-| | an error that the judge does not allow (2), or an idle run | 10001033102, 10001088872, 10001053448 |
-| 48,000 with amendments, from 2000000100000 | not recovered, and **a halt is not ruled out** in the first three (9) | 2000000106586, 2000000115416, 2000000108664, 2000000108176, 2000000128466, 2000000128934, 2000000107136, 2000000135841, 2000000139421 |
-| 3,000 towns, from 1000000030000 | a command waits 2 to 4 s (5) | 1000000030288, 1000000030524, 1000000030673, 1000000031835, 1000000032879 |
-| | an honest leader is deposed (2), or it has not recovered (2) | 1000000030945, 1000000032365, 1000000032912, 1000000032408 |
+| it recovers only when a link is widened | [R9](bugs/R9-replica-stays-behind.md) | 40012829, 40015332, 40136331, 40152941, 10001037784, 10001052167, 1000000007974, 1000000031243, 1000000032701 |
+| a replica on a small link stays behind, or a region waits for it | R9 | 7125247, 7183925, 20002197, 40022809, 10000014955, 10001102352, 1000000007293, 1000000030288, 1000000030581, 1000000032912 |
+| an honest leader is deposed while a link is full | [L9](bugs/L9-full-link-deposes.md) | 7007673, 40021530, 40074967, 40122371, 10001016758, 1000000030945 |
+| a backlog is answered too slowly | [R13](bugs/R13-slow-backlogs.md) | 2000000107136, 2000077001234, 2000088000314, 3000000000127 |
+| a client is told `Trimmed` | [R16](bugs/R16-one-block-proves-nothing.md) | 3000000001900 |
+| an honest leader is deposed | **not diagnosed** | 40105748, 1000000007338, and 40097433 and 10001026271, which had shown [L7](bugs/L7-room-one-commit-ahead.md) and fail though it is fixed |
+| a town's command waits 2.4 s | **not diagnosed** | 1000000031835 |
 
-A scratch build that forced sieges and small links also failed 3 of 5,000 seeds with a region behind.
-
-### Colluders failed to fork once more, at `4bb2860`
-
-`more_than_f_colluders_fork_a_region_and_its_borders_are_severed` exited with 0, so the audit saw no fork where the drill wants one. It had passed in the twelve whole runs of the tests before.
-Its report was not kept, so it is not known whether the attack missed, as it [has before](#colluders-that-failed-to-fork), or a fork went unseen. [L11](bugs/L11-fork-drill-missed.md) has since shown how the attack could miss, and mended that.
-
-### The outside check's seed 3001 fails
-
-A command ended as unknown on a world that kept up, and then applied once. [`outsider.md`](outsider.md) has the likely cause.
+Two seeds pass now, but once ended the observer's stream with `Trimmed` after the healing, and have **no proven cause**: 3000000000133, which looks like [R17](bugs/R17-stalls-earn-patience.md),
+and 3000000001528, in which it came just as the region changed seats.
 
 ### Tests and judges that are less strict than they were, or than they should be
 
-Independent readers did not accept these.
-
-- A censor that withholds its echoes now lasts 16 blocks and not 3 (`fairness.rs`), and no liar in the lab does that.
-- The worst lag under commands given only to a distant leader is pinned at 162 ms and not 147 (`measured.rs`).
-- The simulator widens a link that an attack has filled, and then excuses a town's stalls for the rest of the run. Such seeds are listed apart, and now exit with 1 ([R9](bugs/R9-replica-stays-behind.md)).
-- In seeds with a clock, a dispute never ends, any client's clock error is excused, and no command need apply afterwards. The drill always lengthens `outage_s`.
-- No test repeats the excuse for a replica that comes late (`88459e4`). Lapsed evidence is counted, but has no test and fails no audit.
-- The planted bug "a leader rests though it may have proposed" was removed, since no test caught it.
-
-### Five seeds with a clock still fail
-
-[The clock's entry](clock.md#what-the-simulator-found) has those that were mended. None of these gives a wrong answer, and none has a proven cause.
-
-- 10000172356 and 10000022537: an honest leader is deposed during a siege (`hoard`, `wedge`). In the first, mempools were full as the world resumed at speed.
-- 10000014955: under `hoard`, the replicas of a server whose link carries 2.8 MB/s are still behind 15 s after the healing. They keep fetching blocks, and the groups go on.
-- 10000007830: no command took effect in the whole run.
-- 10000400219: an honest leader is deposed in a calm region. It is the only failure in 10000400000..10000401500 at `365ca6e`, and nobody has looked into it.
-
-### 102 of 201,000 new seeds fail at `cd7c24d`
-
-`baton-lab simulate` on 7000000..7200000, where 95 fail, and on the towns of 1000000007000..1000000008000, where 7 do. The audit found no breach in any seed that ran to its end.
-Those that are not listed here have been mended, or recover only when a link is widened. A later commit may draw other faults from the same seed.
-
-- **An honest leader is deposed in a calm region** (83). [`judging-leaders.md`](judging-leaders.md#83-seeds-that-deposed-an-honest-leader) has the causes that were mended.
-  Four still fail, all under `hoard`, whose lists are committed faster than a link of 2 to 2.7 MB/s can fetch them. In 7007673, 7079300 and 7170132 the leader is blamed for leaving out a forwarded
-  input, which by reading has not reached it 0.8 s later. In 7063628 a mate on such a link finds the block late. The judge was not changed. Which seeds fail so shifts with every change.
-
-### Six worlds under attack still fail, on links of 18 to 26 Mbit/s
-
-All are on less than half of what [`sizing.md`](../docs/sizing.md#the-link) demands. None halts.
-
-- **7125247 and 7183925.** A replica stays behind on a full link, of which 65 and 71% of what the liars leave is first copies. The judge demands 75%.
-- **20002197** (f = 2), one of 86,582 at `47c725e`. A replica stays behind. Every mate forwards it the attacker's lists, and those copies take 37% of its link. Mates could leave out a replica that is behind.
-- **1000000007293** (f = 3). A replica is still behind after 15 s. Its link is full, and 28% of that is second copies, which is more than the judge excuses.
-- **1000000007338,** at some commits. The attacker leaves a group while another replica is behind, so the region stalls, and a command waits 4.2 s.
-- **1000000007974.** A region needs a replica whose link is too small, and its leader, whose own link is sound, is deposed.
-
-### Commands are slow to catch an entity that crosses every tick or three
-
-With an uplink of 110 ms and a quota of two a tick, 50 commands took 29 s and 18 s in two of the 36 cases of `tries_do_not_fall_in_step_with_an_entity_that_crosses_to_and_fro`. The others take 5.4 s at most.
-Each command needs about eight tries. Letting the next command go on with the chase made it worse (42 s), and so did shorter gaps (36 s, or for ever). Chasing with two commands at a time gave 23 s.
-
-### A whole run of the tests at `862af1a` failed the outside check, and its log was not kept
-
-Four tests of seeds and one drill failed in the same run, which `27cd024` and `5c5e143` then mended. The outside check passed at `f1893fe`. Its cause is not proven to be the same.
+- A leader that withholds its echoes may still leave an input out of 16 blocks and not 3 (`fairness.rs`), though no longer again and again ([L4](bugs/L4-no-echo.md)). Going back needs L9 mended.
+- Two measurements are pinned at worse figures (`measured.rs`): a lag of 162 ms and not 147 under commands given only to a distant leader, and a liar that may be 340 ms late and not 270 among overloaded mates.
+- The simulator widens a link that an attack has filled, and then excuses a town's stalls for the rest of the run. Such a seed does not pass.
+- In seeds with a clock, `Schedule` and `ScheduleUnconfirmed` are excused at any time. In every seed, so are the roamer's `Trimmed` and `TimedOut`.
+- The drill always lengthens `outage_s`, so no drill meets the rule for long outages.
+- Lapsed evidence is counted, but has no test and fails no audit.
 
 ## A mate's probes filled the sender with echoes
 

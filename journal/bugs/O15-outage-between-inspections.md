@@ -12,3 +12,5 @@ The judge excused that only once an inspection had seen it, and the client heard
 **Cost.** None.
 
 **Tests.** That seed showed it at 11ed405. Later changes have altered its course, and no seed that shows it now is known.
+
+**Attacked.** A world that moved was excused too, if it was more than `outage_s` behind. [That is mended](../changed-tests-simulator.md).
