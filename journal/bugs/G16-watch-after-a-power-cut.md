@@ -12,4 +12,5 @@
 
 **Tests.** `test_a_watch_outlasts_a_power_cut_of_the_gateways_machine`.
 
-**Attacked.** Its test still passes now that Python opens a new connection for each run. Nothing more was tried.
+**Attacked.** Its test still passes now that Python opens a new connection for each run.
+It fails without the pings. A watch of a paused world and an idle channel kept their connections for four minutes, and both worked afterwards.
