@@ -1,6 +1,6 @@
 # T14. `baton check` passed any branch that we had made, whatever went into it
 
-**State:** fixed in part
+**State:** fixed
 
 **How it showed.** A card in fire's name gave fire's seats to another's key. Fire made the branch with it, as everyone must, and its server's key was on the server's machine, so nothing objected.
 A branch of the world file that came inside a recording passed too.
@@ -9,11 +9,11 @@ A branch of the world file that came inside a recording passed too.
 
 **Fix.** `baton branch` refuses a card that gives an agency of this folder keys that it has not enrolled there. It leaves its mark only if the parent passes the check
 in the folder of one of its agencies, and otherwise warns. It still makes the branch, which may be the only way out.
-An agency that has enrolled again has no marks to hold the parent against, and relies on comparing the id.
+An agency that has enrolled again has no marks to hold the parent against. It says so with `--keys-lost`, and relies on comparing the id.
 
 **Cost.** The parent's genesis is made again from its loads, which must still be in the folder.
 
 **Tests.** `a_card_for_a_branch_cannot_give_our_seats_to_another_s_key`, `a_branch_passes_the_check_only_if_its_parent_does`.
 
-**Attacked.** An agency that gives its own card to a parent with other keys in its name is taken to have enrolled again, so that parent is not checked. Nothing in the folder tells the two cases apart if the whole folder was lost, so a fix needs the operator's word, and none has been tried.
-Expected to fail: `our_own_card_does_not_make_a_branch_of_a_forged_parent_pass_the_check`.
+**Attacked.** At first, an agency that gave its own card to a parent with other keys in its name was taken to have enrolled again, so that parent was not checked.
+Nothing in the folder tells the two cases apart, which is why it now takes the operator's word. `our_own_card_does_not_make_a_branch_of_a_forged_parent_pass_the_check` shows it.

@@ -20,7 +20,7 @@ use crate::{
 #[command(after_help = "\
 Examples:
   baton branch kept again --world ours --at 01:30:00 --name second-try
-  baton branch kept rescued --world ours --card fire.card.toml
+  baton branch kept rescued --world ours --card fire.card.toml --keys-lost
 
 Every entity is there once, under its id, with its plan and its riders. Each agency runs the same
 command on its own recording, and compares the id with the others. Then comes `baton init-disks`.
@@ -39,6 +39,9 @@ pub struct Branch {
     /// The new card of an agency that has lost its keys or moved its servers
     #[arg(long = "card", value_name = "FILE")]
     cards: Vec<PathBuf>,
+    /// We have lost our keys, and with them the means to check the parent. We know it by its id
+    #[arg(long)]
+    keys_lost: bool,
     #[command(flatten)]
     output: Output,
 }
@@ -71,20 +74,23 @@ impl Branch {
         charter.parent = Some(Parent { world: parent.id(), tick, retired });
         charter.start_unix_ms = None;
         charter.name = self.name.unwrap_or(charter.name);
-        let (enrolled, mut has_enrolled_again) = (parent_folder.enrolled()?, false);
+        let enrolled = parent_folder.enrolled()?;
         for path in &self.cards {
-            let gives_us_keys = put_card(&Card::read(path)?, &mut charter, &enrolled);
-            has_enrolled_again |= gives_us_keys.with_context(|| path.display().to_string())?;
+            let put = put_card(&Card::read(path)?, &mut charter, &enrolled);
+            put.with_context(|| path.display().to_string())?;
         }
         let world = with_genesis(charter, &genesis)?;
 
         fs::create_dir_all(&self.out).with_context(|| self.out.display().to_string())?;
         genesis.iter().try_for_each(|state| folder.write_genesis(state, tick).map(drop))?;
         share_keys(&parent_folder, &folder)?;
-        // An agency that has lost its keys has lost its marks too, and can only compare the id.
-        match if has_enrolled_again { Ok(()) } else { check_parent(&parent, &parent_folder) } {
+        // Only the operator can tell lost keys from a forged parent that has others in our name.
+        match if self.keys_lost { Ok(()) } else { check_parent(&parent, &parent_folder) } {
             Ok(()) => folder.mark_branch(&world)?,
-            Err(why) => tracing::warn!("the branch will not pass `baton check`: {why:#}"),
+            Err(why) => tracing::warn!(
+                "the branch will not pass `baton check`: {why:#}. If we have enrolled again since \
+                 the parent was made, make the branch anew with --keys-lost"
+            ),
         }
         injects::inherit((&parent, &parent_folder), (&world, &folder))?;
         // It goes last, so that a branch that was cut short cannot be taken for a whole one.
@@ -100,9 +106,9 @@ impl Branch {
     }
 }
 
-/// Returns whether the card gives new keys to an agency that has enrolled here. Anyone may have
-/// written the card, so they must be the keys that it has enrolled.
-fn put_card(card: &Card, charter: &mut Charter, enrolled: &[Card]) -> Result<bool> {
+/// Anyone may have written the card. So if it gives new keys to an agency that has enrolled here, they
+/// must be the keys that it has enrolled.
+fn put_card(card: &Card, charter: &mut Charter, enrolled: &[Card]) -> Result<()> {
     let keys = |charter: &Charter| {
         let servers = charter.servers.iter().map(|server| server.key);
         Vec::from_iter(charter.agencies.iter().map(|agency| agency.key).chain(servers))
@@ -115,7 +121,7 @@ fn put_card(card: &Card, charter: &mut Charter, enrolled: &[Card]) -> Result<boo
         "it gives {} keys that it has not enrolled here",
         card.name
     );
-    Ok(ours.is_some())
+    Ok(())
 }
 
 /// A branch has whatever was forged in its parent.

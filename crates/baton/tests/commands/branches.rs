@@ -212,7 +212,7 @@ fn a_branch_is_the_way_out_when_a_group_has_lost_its_disks_and_keys() {
         fs::remove_file(shell.path(key)).unwrap();
     }
     shell.ok(&format!("enrol . --name agency-3 --server 127.0.0.1:{}", shell.port() + 9));
-    let options = "--world . --card agency-3.card.toml";
+    let options = "--world . --card agency-3.card.toml --keys-lost";
     let branch = shell.json(&format!("branch kept new {options}"));
     assert!(branch["parent"]["tick"].as_u64() > Some(closed) && branch["entities"] == 50);
     shell.ok("check new");
