@@ -604,8 +604,7 @@ None reports a breach of the audit. Those of L9 and R9 are placed by their sympt
 | an honest leader is deposed | **not diagnosed** | 40105748, 1000000007338, and 40097433 and 10001026271, which had shown [L7](bugs/L7-room-one-commit-ahead.md) and fail though it is fixed |
 | a town's command waits 2.4 s | **not diagnosed** | 1000000031835 |
 
-Two seeds pass now, but once ended the observer's stream with `Trimmed` after the healing, and have **no proven cause**: 3000000000133, which looks like [R17](bugs/R17-stalls-earn-patience.md),
-and 3000000001528, in which it came just as the region changed seats.
+Two that pass had ended the observer's stream with `Trimmed` at `11ed405`: 3000000000133 by [R17](bugs/R17-stalls-earn-patience.md), and 3000000001528 by R16.
 
 ### Tests and judges that are less strict than they were, or than they should be
 

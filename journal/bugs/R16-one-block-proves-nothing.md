@@ -4,6 +4,7 @@
 
 **How it showed.** In seed 3000000001900 the commander was told, during the storm, that region 0 keeps nothing from before tick 757, and a command ended as unknown.
 That was true: it needed tick 686, and the region was at 870 and kept 42. But it was avoidable. One honest replica had answered its request for that block three times.
+Seed 3000000001528 ended the observer's stream at `11ed405` from the same state: it awaited tick 315, which only one honest present replica and the leaver had.
 
 **Cause.** The block was of a roster that had since been changed, so it needs its child or f+1 present replicas as witnesses (`feed/doubts.rs`).
 After a second's stall, a stream asks each replica for the next block alone (`Request::Await`), so no child comes. And there was no second witness:

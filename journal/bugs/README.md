@@ -181,7 +181,7 @@ A bug's name is a letter for its area and a number. Earlier bugs are together in
 - [R12](R12-copies-in-overload.md): In an overload, copies filled a client's link
 - [R13](R13-slow-backlogs.md): A backlog of commands outlasts the simulator's deadline
 - [R16](R16-one-block-proves-nothing.md): After a stall, a stream asks for one block that it cannot believe alone
-- [R17](R17-stalls-earn-patience.md): Two stalls in a row make a stream wait long for a silent replica
+- [R17](R17-stalls-earn-patience.md): Two stalls in a row made a stream wait long, even with nobody asked
 - [L15](L15-under-the-loan.md): A leader that holds up every block a little is never charged
 - [L16](L16-slow-liar-on-a-busy-machine.md): The outside check blamed a slow liar's mates on a busy machine
 - [O16](O16-failed-round-in-a-late-pause.md): A round that fails in a late pause keeps reads of "now" waiting

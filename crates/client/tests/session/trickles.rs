@@ -97,27 +97,52 @@ fn a_replica_that_is_quick_only_in_races_cannot_keep_a_reader_behind() {
     assert!(lags.iter().all(|lag| *lag <= 60), "{lags:?} ticks behind");
 }
 
+/// A reader that has just been sent the block that ended the last of these stalls.
+fn after_stalls(stalls: usize) -> (Bench, Ticket) {
+    let mut bench = Bench::new(row(1, Vec::new(), |_| {}));
+    let reader = bench.subscribe(WEST, 1);
+    bench.run_ticks(20);
+    for _ in 0..stalls {
+        bench.group(WEST).is_stalled = true;
+        bench.run_ticks(100);
+        bench.group(WEST).is_stalled = false;
+        let before = bench.blocks(reader).count();
+        bench.run_until(|bench| bench.blocks(reader).count() > before);
+    }
+    bench.run_ms(2);
+    (bench, reader)
+}
+
+fn ticks_behind(bench: &Bench, reader: Ticket) -> u32 {
+    bench.tick().since(bench.blocks(reader).last().unwrap().0.header().last_tick)
+}
+
 /// Two stalls in a row look like an overload, in which each replica is given longer.
 #[test]
 #[should_panic(expected = "known issue R17")]
 fn a_reader_soon_leaves_a_silent_replica_though_its_group_has_just_stalled_twice() {
-    let ticks_behind = |stalls| {
-        let mut bench = Bench::new(row(1, Vec::new(), |_| {}));
-        let reader = bench.subscribe(WEST, 1);
-        bench.run_ticks(20);
-        for _ in 0..stalls {
-            bench.group(WEST).is_stalled = true;
-            bench.run_ticks(100);
-            bench.group(WEST).is_stalled = false;
-            let before = bench.blocks(reader).count();
-            bench.run_until(|bench| bench.blocks(reader).count() > before);
-        }
-        bench.run_ms(2);
+    let [once, twice] = [1, 2].map(|stalls| {
+        let (mut bench, reader) = after_stalls(stalls);
         bench.set(bench.sources(WEST)[0], Conduct::Puppet);
         bench.run_ticks(60);
-        bench.tick().since(bench.blocks(reader).last().unwrap().0.header().last_tick)
-    };
-    let [once, twice] = [1, 2].map(ticks_behind);
+        ticks_behind(&bench, reader)
+    });
     assert!(once <= 3, "{once} ticks behind after one stall");
     assert!(twice <= 3, "known issue R17: the reader is {twice} ticks behind");
+}
+
+#[test]
+fn a_reader_soon_asks_again_when_every_replica_was_catching_up_after_two_stalls() {
+    let (mut bench, reader) = after_stalls(2);
+    bench.group(WEST).is_hidden = true;
+    let (topic, why) = (Topic::Blocks, Unavailable::CatchingUp);
+    for server in 0..4 {
+        bench.inject(ServerId(server), &Response::Unavailable { region: WEST, topic, why });
+    }
+    bench.run_ms(20);
+    assert_eq!(bench.sources(WEST), []);
+    bench.group(WEST).is_hidden = false;
+    bench.run_ticks(40);
+    let behind = ticks_behind(&bench, reader);
+    assert!(behind <= 3, "the reader is {behind} ticks behind");
 }
