@@ -1,83 +1,48 @@
 # One file for each bug
 
-Each file says how a bug showed, what caused it, how it was fixed, what the fix cost and which tests show it.
-A bug's name is a letter for its area and a number. Earlier bugs are together in [bugs.md](../bugs.md).
-- [T3](T3-earlier-load.md): One agency could put back another's earlier load
-- [T4](T4-forged-branch.md): The clerk could forge genesis by calling the world a branch
-- [T6](T6-export-origin.md): An export that was loaded into a new world put every entity in the wrong place
-- [T9](T9-server-in-our-name.md): `baton check` vouched for a server that the clerk had added in our name
-- [T10](T10-load-replaces-world.md): `baton load` replaced a running world's file
-- [T11](T11-half-written-files.md): A command that was cut short left a file half written
-- [T12](T12-failed-init.md): A failed `baton init` deleted files that it had not made
-- [G2](G2-expired-row.md): `baton inject` played an expired row after a later one
-- [G3](G3-row-overtakes.md): A late `baton inject` let a row overtake one that names `@1`
-- [G11](G11-row-in-outage.md): `baton inject` lost a row that fell due as an outage began
-- [O7](O7-rows-in-outage.md): Rows that fell due in an outage were never played
-- [O8](O8-send-unknown.md): `baton send` reported failure for a command that then applied
+Each file says how a bug showed, what caused it, how it was fixed, what the fix cost and which tests show it. Its part *Attacked* says what a second reader tried.
+A bug's name is a letter for its area and a number. It is fixed unless its line says otherwise, and [the README](../../README.md#known-issues) describes what is left.
+Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 
-- [G8](G8-dead-gateways-port.md): whoever takes a dead gateway's port gets a working token
-- [G9](G9-idle-connections.md): idle connections shut everyone out of a gateway
-- [G10](G10-memory-of-a-request.md): one request takes gigabytes of a gateway's memory
-- [G15](G15-batches-after-an-error.md): `SendMany` applies batches after the one that failed the call
-- [G16](G16-watch-after-a-power-cut.md): a Python watch hangs when its gateway's machine loses power
-- [G17](G17-callers-that-hang-up.md): callers that hang up make sound regions seem unreachable
-- [G19](G19-forgotten-retirement.md): a command for an entity that was retired long ago gets no true answer
-- [G23](G23-cursor-of-another-world.md): a watch that resumes on a branch keeps its parent's entities
-- [G24](G24-clock-change-unknown.md): a change of the clock is said to have failed when it may have been made
-- [T1](T1-map-names-the-wrong-liar.md): the map names an innocent agency as the liar
-- [T8](T8-map-of-a-stale-world.md): an open map shows a dead server as up, and a branch as its parent
-- [S9](S9-recording-after-a-power-cut.md): a power cut made a whole recording unreadable
-- [G18](G18-recording-not-resumed.md): a power cut left a recording that could not be resumed
-- [M3](M3-closed-roster-reopened.md): a restart reopened a closed roster, and an entity was duplicated
-- [M2](M2-forged-snapshot.md): retired keys and a liar forged a snapshot of the present
-- [M7](M7-forged-past.md): a changed roster's past could be forged for a reader
-- [G5](G5-doctored-custody.md): the chain of custody believed a doctored recording
-- [G6](G6-fork-left-out.md): the audit passed a forked world once the proof was left out
-- [G14](G14-sound-custody-called-broken.md): the chain of custody called a sound recording broken
-- [M17](M17-export-wall-times.md): an export gave wrong wall times after a newly seated agency had signed a schedule
-- [R1](R1-batches-of-a-closed-roster.md): a group halted for good on batches that only a closed roster had proven
-- [M11](M11-newcomer-seated-early.md): a newcomer was seated before it could start, and the group stopped
-- [M30](M30-swapped-closings.md): whoever passed an amendment on could swap its closings
-- [M31](M31-branch-revives-retired-keys.md): a branch made retired servers members again
-- [M32](M32-submit-trusts-reports.md): a liar could keep a dead server from being replaced
-- [M33](M33-signing-for-a-strangers-key.md): an agency signed for a server in its name whose key another had
-- [M34](M34-slow-resume.md): a long recording could not be resumed in time
-- [M35](M35-forged-head-remembered.md): a replica that was shown a forged head never voted again
-- [M36](M36-reader-without-amendments.md): retired keys mislead a reader that knows of no amendment
-- [M37](M37-leaver-not-told.md): a leaver that led was not told that its newcomer was ready
-- [M40](M40-branch-from-forged-recording.md): a branch believed a recording that retired keys had forged
-- [M41](M41-decoy-in-a-recording.md): a decoy in a recording vouched for a forged past
-- [M42](M42-forged-checkpoint-kept.md): a replica that had been set right went on offering a forged checkpoint
-- [C1](C1-one-liar-and-a-distant-replica.md): one liar stops a group of four if one replica is far away
-- [C2](C2-an-old-disk-goes-unnoticed.md): an old disk goes unnoticed, and with one liar the chain forks
-- [C3](C3-two-liars-draw-a-replica-on.md): two liars halt a group of seven for good
-- [C4](C4-two-replicas-locked-in-turn.md): two liars keep a group of seven from committing by locking two replicas in turn
-- [C5](C5-a-block-beyond-a-pause.md): a lying leader holds its region still through a step, or short of a pause
-- [C6](C6-a-halt-takes-ever-more.md): a halted region takes ever more time and memory
-- [C7](C7-slow-to-resume.md): after a long halt, a healed group takes ten seconds and more to resume
-- [C8](C8-three-liars-of-ten.md): three liars of ten hand the lead round among themselves
-- [C9](C9-slow-when-a-liar-relents.md): a halted group is slow to go on when its liar relents
-- [L1](L1-two-liars-of-ten.md): two liars of ten pass the lead to and fro
-- [R7](R7-an-old-request-to-rejoin.md): an old request to rejoin costs its seat every round of a height
-- [T5](T5-not-brought-up-to-an-interruption.md): after an overload, a region is not brought up to the tick of the interruption
-- [M1](M1-resume-after-replacements.md): Once servers had been replaced, an interrupted world could never be resumed
-- [M4](M4-withheld-schedules.md): One agency could keep a signed schedule, and later stop the world or a server with it
-- [M5](M5-leaver-and-clock.md): A leaver that still voted was never told of the clock
-- [M8](M8-resume-lost.md): A resume that was confirmed was lost in a power cut
-- [M9](M9-highest-number.md): An agency without seats could help one other to freeze the clock for good
-- [M10](M10-rolling-restart.md): Restarts one at a time interrupted a world that was behind the clock
-- [M13](M13-preview.md): `baton clock sign --show` hid what a schedule does
-- [M15](M15-unsigned-schedules.md): Unsigned schedules took far more than their sender's share of a server
-- [M16](M16-planned-night.md): A change of speed called off a planned night
-- [M20](M20-change-interrupts.md): A change of the clock interrupted a world that was behind
-- [M21](M21-liar-behind-schedules.md): A lying leader kept the lead for as long as the clock kept changing
-- [M22](M22-far-tick.md): A tick that colluders have certified early hides an outage
-- [M23](M23-refusal-not-final.md): A change of the clock that was said to have failed could still take effect
-- [R3](R3-leaver-missed-resume.md): A server that was being replaced never heard of a schedule
-- [R4](R4-servers-disagree.md): Servers that missed changes of the clock for over a minute disagreed for good
-- [R5](R5-restart-is-no-commit.md): A restart counted as a commit, so a long outage was played through
-- [O3](O3-resume-behind-writes.md): `baton clock resume` set the clock back behind acknowledged writes
-- [G12](G12-unchanged-but-changed.md): A director was told "the clock is unchanged" when it had changed
+## Consensus and old disks
+
+- [C1](C1-one-liar-and-a-distant-replica.md): One liar stops a group of four if one replica is far away
+- [C2](C2-an-old-disk-goes-unnoticed.md): An old disk goes unnoticed, and with one liar the chain forks (**fixed in part**)
+- [C3](C3-two-liars-draw-a-replica-on.md): Two liars halt a group of seven for good
+- [C4](C4-two-replicas-locked-in-turn.md): Two liars keep a group of seven from committing by locking two replicas in turn
+- [C5](C5-a-block-beyond-a-pause.md): A lying leader holds its region still through a step, or short of a pause
+- [C6](C6-a-halt-takes-ever-more.md): A halted region takes ever more time and memory
+- [C7](C7-slow-to-resume.md): After a long halt, a healed group takes ten seconds and more to resume
+- [C8](C8-three-liars-of-ten.md): Three liars of ten hand the lead round among themselves
+- [C9](C9-slow-when-a-liar-relents.md): A halted group is slow to go on when its liar relents (**open**)
+
+## Storage and health
+
+- [S1](S1-unreadable-checkpoints.md): A start deleted the checkpoints that it could not read
+- [S2](S2-flush-only-in-the-cache.md): A start built on a flush that was only in the cache
+- [S3](S3-a-block-that-catches-up.md): A block that caught up was too long for any client
+- [S4](S4-history-lost-with-disks.md): Replacing disks or servers in turn lost the kept blocks
+- [S5](S5-waiting-for-lost-blocks.md): A client waited for blocks that no server had
+- [S6](S6-a-long-block-could-not-be-fetched.md): A block of over 12 MiB could not be fetched, nor any before it
+- [S7](S7-never-catching-up.md): At a high speed, a server that was cut off never caught up
+- [S8](S8-all-downloads-at-once.md): A new disk downloaded all its checkpoints at once, and finished none
+- [S9](S9-recording-after-a-power-cut.md): A power cut made a whole recording unreadable
+- [S10](S10-restarts-never-trim.md): A server that restarted often never trimmed its disk (**fixed in part**)
+- [S11](S11-checkpoints-pile-up.md): Checkpoints that waited for the disk piled up without limit (**fixed in part**)
+- [S12](S12-an-outage-aged-the-log.md): Blocks were trimmed straight after an outage, before a client could read them
+- [S13](S13-read-errors-taken-for-absence.md): Other read errors were taken for absence or rot
+- [S14](S14-events-after-a-failed-sync.md): Events whose sync had failed were lost in a later power cut
+- [S15](S15-rot-never-mended.md): Rot in a checkpoint or a logged block was never mended
+- [S16](S16-giving-up-on-a-gap.md): A server gave up on its history too soon, or never
+- [S17](S17-ok-without-a-seat.md): A newcomer said `ok` before it had its seat
+- [S18](S18-lost-events-of-an-old-seat.md): A start warned of lost events that nobody was owed
+- [S19](S19-a-replay-tore-older-events.md): A power cut during a start took events that were durable
+- [S20](S20-no-mate-writes-the-newest-checkpoint.md): A new disk cannot catch up while all its mates' disks are too slow for the checkpoints (**open**)
+- [S21](S21-status-0-just-after-a-cut.md): `baton status` exited with 0 just after a cut that left the connections open
+- [S22](S22-too-short-a-run-to-trim.md): A server that dies a moment after each start never trims its disk (**open**)
+
+## Hostile agencies and colluders
+
 - [A1](A1-frames-of-empty-items.md): One server took its peers' threads with frames of empty items
 - [A2](A2-a-block-that-no-client-can-get.md): One agency made a block that no client could be sent
 - [A3](A3-rival-streams.md): Colluders halted a sound neighbour by showing its replicas different streams
@@ -90,100 +55,162 @@ A bug's name is a letter for its area and a number. Earlier bugs are together in
 - [A10](A10-entities-that-could-not-be-retired.md): Colluders planted entities that could never be retired
 - [A11](A11-outlines-of-empty-batches.md): Colluders made a sound leader fill its link with outlines
 - [A12](A12-a-flood-of-connections.md): A stranger's flood of connections kept servers out
-- [A13](A13-dedup-counters-that-arrive.md): Dedup counters that arrive with entities count against no quota
-- [A14](A14-a-branch-dropped-what-was-set-aside.md): a branch dropped the entities that were set aside
-- [A15](A15-one-command-retired-two-entities.md): the command that retired a forgery retired the real entity too
-- [A16](A16-slow-readers-held-up-heavy-blocks.md): two slow readers held up all heavy blocks for their agency's other clients
-- [A17](A17-many-clients-of-one-heavy-block.md): clients that read promptly were cut off when many were owed one heavy block
-- [A18](A18-a-liar-slowed-a-mates-backfill.md): a liar made a mate pay for a whole long block with each piece
-- [A19](A19-set-aside-is-not-listed.md): snapshots and exports omit an entity that is set aside
-- [S3](S3-a-block-that-catches-up.md): A block that caught up was too long for any client
-- [S6](S6-a-long-block-could-not-be-fetched.md): A block of over 12 MiB could not be fetched, nor any before it
-- [M24](M24-born-ahead.md): A command for a new entity was told that no such entity existed
-- [S1](S1-unreadable-checkpoints.md): a start deleted the checkpoints that it could not read
-- [S2](S2-flush-only-in-the-cache.md): a start built on a flush that was only in the cache
-- [S4](S4-history-lost-with-disks.md): replacing disks or servers in turn lost the kept blocks
-- [S5](S5-waiting-for-lost-blocks.md): a client waited for blocks that no server had
-- [S7](S7-never-catching-up.md): at a high speed, a server that was cut off never caught up
-- [S8](S8-all-downloads-at-once.md): a new disk downloaded all its checkpoints at once, and finished none
-- [S10](S10-restarts-never-trim.md): a server that restarted often never trimmed its disk
-- [S11](S11-checkpoints-pile-up.md): checkpoints that waited for the disk piled up without limit
-- [S12](S12-an-outage-aged-the-log.md): blocks were trimmed straight after an outage, before a client could read them
-- [S13](S13-read-errors-taken-for-absence.md): other read errors were taken for absence or rot
-- [S14](S14-events-after-a-failed-sync.md): events whose sync had failed were lost in a later power cut
-- [S15](S15-rot-never-mended.md): rot in a checkpoint or a logged block was never mended
-- [S16](S16-giving-up-on-a-gap.md): a server gave up on its history too soon, or never
-- [S17](S17-ok-without-a-seat.md): a newcomer said `ok` before it had its seat
-- [O1](O1-ok-on-an-empty-disk.md): `/healthz` said `ok` on an empty disk
-- [O4](O4-history-lost-from-outside.md): replacing each disk as soon as the last said `ok` lost the recent ticks
-- [O9](O9-status-0-while-cut-off.md): `baton status` exited with 0 while a server was cut off
-- [T7](T7-lost-disks-after-an-interruption.md): the procedure for lost disks could not be followed in an interrupted world
-- [S18](S18-lost-events-of-an-old-seat.md): a start warned of lost events that nobody was owed
-- [S19](S19-a-replay-tore-older-events.md): a power cut during a start took events that were durable
-- [S20](S20-no-mate-writes-the-newest-checkpoint.md): a new disk cannot catch up while all its mates' disks are too slow for the checkpoints
-- [S21](S21-status-0-just-after-a-cut.md): `baton status` exited with 0 just after a cut that left the connections open
-- [S22](S22-too-short-a-run-to-trim.md): a server that dies a moment after each start never trims its disk
-- [O2](O2-now-misses-writes.md): A read of "now" missed acknowledged writes, and a running world was called interrupted
-- [O5](O5-overrun-pause.md): "Now" lacked the writes of a group that had missed a pause
-- [O6](O6-ended-pause.md): A gateway that was cut off served a pause that had ended as "now"
-- [M6](M6-liar-picks-now.md): One liar made a client take an old tick for "now"
-- [G22](G22-answered-past-pause.md): After a split, reads of a paused world timed out
-- [R8](R8-not-started.md): A running world was called "not started"
-- [G1](G1-outage-command.md): A command from a long outage undid a later one
-- [M12](M12-given-up-command.md): A command that was given up in a long outage undid a later one
-- [R6](R6-unsent-command-waits.md): A command that was dated just before an outage was heard of waited out the whole outage
-- [M14](M14-new-signer.md): A client shunned every honest server once a newly seated agency had signed a schedule
-- [O10](O10-old-checkpoint.md): A liar's old checkpoint made a snapshot of "now" fail as out of range
-- [O11](O11-outdated-pause.md): A client refused a command as paused on answers that told of a resume
-- [O12](O12-old-checkpoint-for-a-verdict.md): A liar's old checkpoint of a neighbour made a snapshot fail as out of range
-- [O13](O13-half-finished-block.md): After a late pause, reads of "now" timed out until the resume
-- [O14](O14-played-tick-yet-to-come.md): A gateway said that a tick which had been acknowledged was yet to come
-- [O15](O15-outage-between-inspections.md): The simulator's judge took a true interruption for a false one
-- [L2](L2-one-mate-waiting.md): A lying leader kept one mate waiting, and with it the region
-- [L3](L3-excuses-add-up.md): Two agencies kept a region four seconds behind for ever
+- [A13](A13-dedup-counters-that-arrive.md): Dedup counters that arrive with entities count against no quota (**open**)
+- [A14](A14-a-branch-dropped-what-was-set-aside.md): A branch dropped the entities that were set aside
+- [A15](A15-one-command-retired-two-entities.md): The command that retired a forgery retired the real entity too
+- [A16](A16-slow-readers-held-up-heavy-blocks.md): Two slow readers held up all heavy blocks for their agency's other clients
+- [A17](A17-many-clients-of-one-heavy-block.md): Clients that read promptly were cut off when many were owed one heavy block
+- [A18](A18-a-liar-slowed-a-mates-backfill.md): A liar made a mate pay for a whole long block with each piece
+- [A19](A19-set-aside-is-not-listed.md): Snapshots and exports omit an entity that is set aside (**open**)
+
+## Leaders
+
+- [L1](L1-two-liars-of-ten.md): Two liars of ten pass the lead to and fro
+- [L2](L2-one-mate-waiting.md): A lying leader kept one mate waiting, and with it the region (**fixed in part**)
+- [L3](L3-excuses-add-up.md): Two agencies kept a region four seconds behind for ever (**fixed in part**)
 - [L4](L4-no-echo.md): A leader that echoed no probe held every command back for 0.8 s
 - [L5](L5-patience-kept.md): A leader that stayed slightly in debt could be 200 ms late for ever
 - [L6](L6-one-liar-deposes.md): One liar alone deposed an honest leader
 - [L7](L7-room-one-commit-ahead.md): A leader dropped a forwarded list, and was deposed as a censor
 - [L8](L8-slow-replica-blames.md): A replica that was slow itself found the leader's next block late
-- [L9](L9-full-link-deposes.md): An attack that fills a small link deposes an honest leader
+- [L9](L9-full-link-deposes.md): An attack that fills a small link deposes an honest leader (**open**)
 - [L10](L10-one-failed-lap.md): A proven liar led for ten seconds after one failed lap
 - [L11](L11-fork-drill-missed.md): The drill of a fork failed now and then
 - [L12](L12-slow-liar-on-time.md): The lab's slow liar was not late
-- [L13](L13-rival-schedule.md): Rival schedules of different speeds deposed honest leaders
+- [L13](L13-rival-schedule.md): Rival schedules of different speeds deposed honest leaders (**fixed in part**)
 - [L14](L14-loan-deposed-honest.md): One agency could use up an honest leader's loan
-- [R9](R9-replica-stays-behind.md): A replica on a small link stays behind while an agency attacks
+- [L15](L15-under-the-loan.md): A leader that holds up every block a little is never charged (**open**)
+- [L16](L16-slow-liar-on-a-busy-machine.md): The outside check blamed a slow liar's mates on a busy machine
+
+## Clients, the gateway and the tools
+
+- [G1](G1-outage-command.md): A command from a long outage undid a later one
+- [G2](G2-expired-row.md): `baton inject` played an expired row after a later one
+- [G3](G3-row-overtakes.md): A late `baton inject` let a row overtake one that names `@1`
 - [G4](G4-search-denies.md): A search denied a living entity
-- [G13](G13-staged-retirement.md): A search reported a retirement that was never committed
+- [G5](G5-doctored-custody.md): The chain of custody believed a doctored recording
+- [G6](G6-fork-left-out.md): The audit passed a forked world once the proof was left out
 - [G7](G7-flooded-client.md): One agency's servers could all but stop another agency's client
+- [G8](G8-dead-gateways-port.md): Whoever takes a dead gateway's port gets a working token
+- [G9](G9-idle-connections.md): Idle connections shut everyone out of a gateway (**fixed in part**)
+- [G10](G10-memory-of-a-request.md): One request takes gigabytes of a gateway's memory
+- [G11](G11-row-in-outage.md): `baton inject` lost a row that fell due as an outage began
+- [G12](G12-unchanged-but-changed.md): A director was told "the clock is unchanged" when it had changed
+- [G13](G13-staged-retirement.md): A search reported a retirement that was never committed
+- [G14](G14-sound-custody-called-broken.md): The chain of custody called a sound recording broken
+- [G15](G15-batches-after-an-error.md): `SendMany` applies batches after the one that failed the call
+- [G16](G16-watch-after-a-power-cut.md): A Python watch hangs when its gateway's machine loses power
+- [G17](G17-callers-that-hang-up.md): Callers that hang up make sound regions seem unreachable (**fixed in part**)
+- [G18](G18-recording-not-resumed.md): A power cut left a recording that could not be resumed
+- [G19](G19-forgotten-retirement.md): A command for an entity that was retired long ago gets no true answer
 - [G20](G20-lone-replica.md): A command ended as unknown while every region kept up
 - [G21](G21-slow-chase.md): Commands took half a minute to catch a fast entity
-- [R2](R2-trimmed-head.md): After a long cut, a client stopped reading a region
-- [T2](T2-recorder-in-overload.md): In a long overload, clients stopped reading and every recording ended
+- [G22](G22-answered-past-pause.md): After a split, reads of a paused world timed out
+- [G23](G23-cursor-of-another-world.md): A watch that resumes on a branch keeps its parent's entities
+- [G24](G24-clock-change-unknown.md): A change of the clock is said to have failed when it may have been made
 - [G33](G33-kept-connection.md): An impostor that kept a connection was sent the pass of the next run
-- [G34](G34-token-in-a-link.md): A link, curl or QGIS gives the lasting token to an impostor
-- [G35](G35-impostors-answers.md): An impostor's answers are believed
-- [G36](G36-batches-held-up.md): One caller can hold up every other's batches
-- [G40](G40-a-flood-fills-the-queue.md): A flood that keeps a gateway's queue full holds up new connections
-- [G41](G41-searches-run-on.md): A search goes on after its caller has hung up
-- [T17](T17-export-at-the-edge.md): A GeoJSON export with an entity at the world's edge could not be loaded again
-- [G37](G37-a-branchs-cursor-on-the-parent.md): A branch's cursor that names no world is resumed on the parent
+- [G34](G34-token-in-a-link.md): A link, curl or QGIS gives the lasting token to an impostor (**fixed in part**)
+- [G35](G35-impostors-answers.md): An impostor's answers are believed (**fixed in part**)
+- [G36](G36-batches-held-up.md): One caller can hold up every other's batches (**open**)
+- [G37](G37-a-branchs-cursor-on-the-parent.md): A branch's cursor that names no world is resumed on the parent (**open**)
+- [G40](G40-a-flood-fills-the-queue.md): A flood that keeps a gateway's queue full holds up new connections (**open**)
+- [G41](G41-searches-run-on.md): A search goes on after its caller has hung up (**open**)
+
+## Members and the clock
+
+- [M1](M1-resume-after-replacements.md): Once servers had been replaced, an interrupted world could never be resumed
+- [M2](M2-forged-snapshot.md): Retired keys and a liar forged a snapshot of the present
+- [M3](M3-closed-roster-reopened.md): A restart reopened a closed roster, and an entity was duplicated
+- [M4](M4-withheld-schedules.md): One agency could keep a signed schedule, and later stop the world or a server with it
+- [M5](M5-leaver-and-clock.md): A leaver that still voted was never told of the clock
+- [M6](M6-liar-picks-now.md): One liar made a client take an old tick for "now"
+- [M7](M7-forged-past.md): A changed roster's past could be forged for a reader
+- [M8](M8-resume-lost.md): A resume that was confirmed was lost in a power cut
+- [M9](M9-highest-number.md): An agency without seats could help one other to freeze the clock for good
+- [M10](M10-rolling-restart.md): Restarts one at a time interrupted a world that was behind the clock
+- [M11](M11-newcomer-seated-early.md): A newcomer was seated before it could start, and the group stopped
+- [M12](M12-given-up-command.md): A command that was given up in a long outage undid a later one
+- [M13](M13-preview.md): `baton clock sign --show` hid what a schedule does
+- [M14](M14-new-signer.md): A client shunned every honest server once a newly seated agency had signed a schedule
+- [M15](M15-unsigned-schedules.md): Unsigned schedules took far more than their sender's share of a server
+- [M16](M16-planned-night.md): A change of speed called off a planned night
+- [M17](M17-export-wall-times.md): An export gave wrong wall times after a newly seated agency had signed a schedule
+- [M20](M20-change-interrupts.md): A change of the clock interrupted a world that was behind
+- [M21](M21-liar-behind-schedules.md): A lying leader kept the lead for as long as the clock kept changing
+- [M22](M22-far-tick.md): A tick that colluders have certified early hides an outage (**open**)
+- [M23](M23-refusal-not-final.md): A change of the clock that was said to have failed could still take effect
+- [M24](M24-born-ahead.md): A command for a new entity was told that no such entity existed
+- [M25](M25-resume-during-amendment.md): While seats changed hands, a resume could still go behind an acknowledged write
+- [M26](M26-receipts-kept.md): Receipts that were signed in a split can be completed long afterwards (**open**)
+- [M27](M27-lone-holder.md): A schedule stays with its one holder if a receipt's signer is retired (**open**)
+- [M28](M28-short-cut-while-behind.md): A power cut of seconds interrupted a world that was behind the clock
+- [M30](M30-swapped-closings.md): Whoever passed an amendment on could swap its closings
+- [M31](M31-branch-revives-retired-keys.md): A branch made retired servers members again
+- [M32](M32-submit-trusts-reports.md): A liar could keep a dead server from being replaced
+- [M33](M33-signing-for-a-strangers-key.md): An agency signed for a server in its name whose key another had
+- [M34](M34-slow-resume.md): A long recording could not be resumed in time
+- [M35](M35-forged-head-remembered.md): A replica that was shown a forged head never voted again
+- [M36](M36-reader-without-amendments.md): Retired keys mislead a reader that knows of no amendment (**open**)
+- [M37](M37-leaver-not-told.md): A leaver that led was not told that its newcomer was ready
+- [M40](M40-branch-from-forged-recording.md): A branch believed a recording that retired keys had forged
+- [M41](M41-decoy-in-a-recording.md): A decoy in a recording vouched for a forged past
+- [M42](M42-forged-checkpoint-kept.md): A replica that had been set right went on offering a forged checkpoint
+- [M50](M50-learner-confirms-a-standstill.md): While seats changed hands, a running world could be called interrupted
+
+## Recovery
+
+- [R1](R1-batches-of-a-closed-roster.md): A group halted for good on batches that only a closed roster had proven
+- [R2](R2-trimmed-head.md): After a long cut, a client stopped reading a region
+- [R3](R3-leaver-missed-resume.md): A server that was being replaced never heard of a schedule
+- [R4](R4-servers-disagree.md): Servers that missed changes of the clock for over a minute disagreed for good
+- [R5](R5-restart-is-no-commit.md): A restart counted as a commit, so a long outage was played through
+- [R6](R6-unsent-command-waits.md): A command that was dated just before an outage was heard of waited out the whole outage
+- [R7](R7-an-old-request-to-rejoin.md): An old request to rejoin costs its seat every round of a height
+- [R8](R8-not-started.md): A running world was called "not started"
+- [R9](R9-replica-stays-behind.md): A replica on a small link stays behind while an agency attacks (**open**)
+- [R10](R10-old-departure.md): An old departure kept commands and searches astray
+- [R11](R11-quick-only-in-races.md): A replica that was quick only in races kept a stream behind for ever
+- [R12](R12-copies-in-overload.md): In an overload, copies filled a client's link (**fixed in part**)
+- [R13](R13-slow-backlogs.md): A backlog of commands outlasts the simulator's deadline (**open**)
+- [R16](R16-one-block-proves-nothing.md): After a stall, a stream asks for one block that it cannot believe alone (**open**)
+- [R17](R17-stalls-earn-patience.md): Two stalls in a row made a stream wait long, even with nobody asked (**fixed in part**)
+
+## Found from outside, and what "now" is
+
+- [O1](O1-ok-on-an-empty-disk.md): `/healthz` said `ok` on an empty disk
+- [O2](O2-now-misses-writes.md): A read of "now" missed acknowledged writes, and a running world was called interrupted
+- [O3](O3-resume-behind-writes.md): `baton clock resume` set the clock back behind acknowledged writes
+- [O4](O4-history-lost-from-outside.md): Replacing each disk as soon as the last said `ok` lost the recent ticks
+- [O5](O5-overrun-pause.md): "Now" lacked the writes of a group that had missed a pause
+- [O6](O6-ended-pause.md): A gateway that was cut off served a pause that had ended as "now"
+- [O7](O7-rows-in-outage.md): Rows that fell due in an outage were never played
+- [O8](O8-send-unknown.md): `baton send` reported failure for a command that then applied
+- [O9](O9-status-0-while-cut-off.md): `baton status` exited with 0 while a server was cut off
+- [O10](O10-old-checkpoint.md): A liar's old checkpoint made a snapshot of "now" fail as out of range
+- [O11](O11-outdated-pause.md): A client refused a command as paused on answers that told of a resume
+- [O12](O12-old-checkpoint-for-a-verdict.md): A liar's old checkpoint of a neighbour made a snapshot fail as out of range
+- [O13](O13-half-finished-block.md): After a late pause, reads of "now" timed out until the resume (**fixed in part**)
+- [O14](O14-played-tick-yet-to-come.md): A gateway said that a tick which had been acknowledged was yet to come
+- [O15](O15-outage-between-inspections.md): The simulator's judge took a true interruption for a false one
+- [O16](O16-failed-round-in-a-late-pause.md): A round that fails in a late pause keeps reads of "now" waiting (**open**)
+- [O17](O17-hold-shorter-than-the-lead.md): The most distant groups could commit a tick ten milliseconds early
+
+## Setting up, overload and the map
+
+- [T1](T1-map-names-the-wrong-liar.md): The map names an innocent agency as the liar
+- [T2](T2-recorder-in-overload.md): In a long overload, clients stopped reading and every recording ended
+- [T3](T3-earlier-load.md): One agency could put back another's earlier load
+- [T4](T4-forged-branch.md): The clerk could forge genesis by calling the world a branch
+- [T5](T5-not-brought-up-to-an-interruption.md): After an overload, a region is not brought up to the tick of the interruption
+- [T6](T6-export-origin.md): An export that was loaded into a new world put every entity in the wrong place
+- [T7](T7-lost-disks-after-an-interruption.md): The procedure for lost disks could not be followed in an interrupted world
+- [T8](T8-map-of-a-stale-world.md): An open map shows a dead server as up, and a branch as its parent
+- [T9](T9-server-in-our-name.md): `baton check` vouched for a server that the clerk had added in our name
+- [T10](T10-load-replaces-world.md): `baton load` replaced a running world's file
+- [T11](T11-half-written-files.md): A command that was cut short left a file half written
+- [T12](T12-failed-init.md): A failed `baton init` deleted files that it had not made
 - [T13](T13-key-elsewhere.md): An agency whose key is kept elsewhere did not notice its earlier load
 - [T14](T14-branch-vouches.md): `baton check` passed any branch that we had made, whatever went into it
 - [T15](T15-enrol-again.md): Enrolling again left new keys with no card
 - [T16](T16-unknown-exit-codes.md): An amendment or a row that may have applied was reported as failed
-- [M25](M25-resume-during-amendment.md): While seats changed hands, a resume could still go behind an acknowledged write
-- [M26](M26-receipts-kept.md): Receipts that were signed in a split can be completed long afterwards
-- [M27](M27-lone-holder.md): A schedule stays with its one holder if a receipt's signer is retired
-- [M28](M28-short-cut-while-behind.md): A power cut of seconds interrupted a world that was behind the clock
-- [R10](R10-old-departure.md): An old departure kept commands and searches astray
-- [R11](R11-quick-only-in-races.md): A replica that was quick only in races kept a stream behind for ever
-- [R12](R12-copies-in-overload.md): In an overload, copies filled a client's link
-- [R13](R13-slow-backlogs.md): A backlog of commands outlasts the simulator's deadline
-- [R16](R16-one-block-proves-nothing.md): After a stall, a stream asks for one block that it cannot believe alone
-- [R17](R17-stalls-earn-patience.md): Two stalls in a row made a stream wait long, even with nobody asked
-- [L15](L15-under-the-loan.md): A leader that holds up every block a little is never charged
-- [L16](L16-slow-liar-on-a-busy-machine.md): The outside check blamed a slow liar's mates on a busy machine
-- [O16](O16-failed-round-in-a-late-pause.md): A round that fails in a late pause keeps reads of "now" waiting
-- [O17](O17-hold-shorter-than-the-lead.md): The most distant groups could commit a tick ten milliseconds early
-- [M50](M50-learner-confirms-a-standstill.md): While seats changed hands, a running world could be called interrupted
+- [T17](T17-export-at-the-edge.md): A GeoJSON export with an entity at the world's edge could not be loaded again
