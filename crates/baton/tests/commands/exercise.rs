@@ -110,3 +110,17 @@ pub fn await_recorded(shell: &Shell, folder: &str, tick: u64) {
         (findings["ticks_checked"].as_u64()? > tick).then_some(())
     });
 }
+
+/// Makes the branch `again`, and returns an entity that it has forgotten and the tick of its retirement.
+/// A region forgets a retirement after `COMMAND_LIFETIME_TICKS_MAX`, and a branch at once.
+pub fn branch_after_a_retirement(shell: &Shell) -> (Value, Value) {
+    let recorder = shell.start("record kept");
+    let (up, _) = shell.up(".");
+    let fire = shell.json("send spawn fire --at 5,5")["entity"].clone();
+    let retired = shell.json(&format!("send retire {fire}"))["certificate"]["tick"].clone();
+    await_recorded(&shell, "kept", retired.as_u64().unwrap());
+    assert!(recorder.end("TERM").success() && up.end("TERM").success());
+    shell.ok(&format!("branch kept again --world . --at {retired}"));
+    shell.ok("init-disks again");
+    (fire, retired)
+}
