@@ -118,7 +118,7 @@ pub fn branch_after_a_retirement(shell: &Shell) -> (Value, Value) {
     let (up, _) = shell.up(".");
     let fire = shell.json("send spawn fire --at 5,5")["entity"].clone();
     let retired = shell.json(&format!("send retire {fire}"))["certificate"]["tick"].clone();
-    await_recorded(&shell, "kept", retired.as_u64().unwrap());
+    await_recorded(shell, "kept", retired.as_u64().unwrap());
     assert!(recorder.end("TERM").success() && up.end("TERM").success());
     shell.ok(&format!("branch kept again --world . --at {retired}"));
     shell.ok("init-disks again");
