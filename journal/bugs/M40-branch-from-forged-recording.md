@@ -13,3 +13,5 @@
 that ends before two later changes, can be had in full only by an agency that trusts the recording and leaves out its amendments.
 
 **Tests.** `a_branch_rests_on_no_block_that_retired_keys_could_have_made`, `replacing_every_server_in_turn_whether_it_is_dead_or_alive`.
+
+**Attacked.** A second reader, by reading alone, tried `--at` beyond the last tick that is believed. The timeline refuses it, in the one function through which both branches and exports go.

@@ -14,3 +14,5 @@ If one of these is spoilt, the timeline ends there.
 **Cost.** A recording with a block that is repeated or out of place is exported only up to that block. No recorder writes one.
 
 **Tests.** `a_true_block_vouches_for_no_forged_chain_that_is_recorded_after_it`, `a_forged_checkpoint_cannot_hide_behind_a_false_genesis`.
+
+**Attacked.** A second reader, by reading alone, tried a second first state, a block before any state, and a true block after a break in the chain. Both readers drop each of them alike.

@@ -12,3 +12,6 @@ the replica soon goes on from a true checkpoint. It still offered the forged one
 **Cost.** A true checkpoint in that place is fetched again.
 
 **Tests.** `a_changed_rosters_checkpoint_that_no_block_has_followed_is_never_offered_after_a_jump`.
+
+**Attacked.** A second reader, by reading alone, tried a forged checkpoint with no block, and one above the last block. Both are forgotten. One at or above the new block's parent
+is outside the gap, and this rule leaves it alone; that case was not tried.

@@ -13,3 +13,6 @@ Without it, the quorum is of servers that are in both rosters.
 **Cost.** If a newcomer has yet to take its seat and another server is down, a command in a true pause waits two seconds, and is then refused because the region may be running.
 
 **Tests.** `a_newcomer_a_liar_and_a_laggard_cannot_have_a_running_world_called_interrupted`.
+
+**Attacked.** A second reader, by reading alone, tried a newcomer that lies about its seat, and several newcomers at f = 2. Any quorum that is counted still has f + 1 honest servers
+of the old roster, which then cannot commit, or else an honest newcomer that has seen it end. Nothing was found.

@@ -15,3 +15,6 @@ events, and a start writes nothing there. Any that have rotted there are made ag
 **Cost.** None. A start writes less than it did.
 
 **Tests.** `a_power_cut_during_a_replay_takes_no_events_that_a_checkpoint_covers`.
+
+**Attacked.** A second reader, by reading alone, tried events that straddle the last covered page, and settled events that have rotted. The first were synced with the rest
+before the checkpoint, and the second go into the log. Nothing was found.

@@ -15,3 +15,6 @@ it exits with 3. `/healthz` answers at once, and so is still up to two seconds o
 **Cost.** A new field in the status. In a healthy world `baton status` asks twice, and takes a quarter of a second longer.
 
 **Tests.** `status_is_not_0_straight_after_a_cut_that_leaves_the_connections_open`.
+
+**Attacked.** A second reader checked the change to `replacing_every_server_in_turn_whether_it_is_dead_or_alive`, which now waits for `baton status` to exit with 0. Every call must still
+say `ok`, and a lasting 3 still fails. It is looser in one way: a 3 for any reason passes for up to a minute, and not only one for a mate that was missed.
