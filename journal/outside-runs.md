@@ -3,6 +3,10 @@
 Every run of the [witness](../lab/witness/README.md) and the [outsider](../lab/outsider/README.md) is logged here, the failed ones too.
 The commit is that of the `baton` under test. Promises are numbered as in [the list](../docs/promise-list.md). Add new runs at the end.
 
+**Attacked.** A second reader tried the witness on records of runs that broke off. One that is cut short gives 2, though if the cut is within a line, nothing in it is checked.
+Two gaps are left. A finished run whose export had no rows skips the checks of what commands did, and still gives 0. And, by reading, a failure in one of the witness's
+own threads is not recorded, so the run gives 2 but a later check of its folder can give 0.
+
 | commit | checker | seed | options | result |
 | --- | --- | --- | --- | --- |
 | 43e4b50 | witness | 8101 | `--seconds 180` | held, 13 rounds |
@@ -45,3 +49,23 @@ The commit is that of the `baton` under test. Promises are numbered as in [the l
 | 4076751 | witness | 20001 | `--seconds 180` | held, 14 rounds |
 | 4076751 | witness | 20002 | `--seconds 180` | held, 12 rounds |
 | 4076751 | witness | 20003 | `--seconds 180` | held, 8 rounds |
+| d6e887c | witness | 20101 | `--seconds 180` | held, 10 rounds |
+| d6e887c | witness | 20102 | `--seconds 180` | held, 10 rounds |
+| d6e887c | witness | 20103 | `--seconds 180` | held, 13 rounds |
+| d6e887c | witness | 20104 | `--seconds 180` | held, 14 rounds |
+| d6e887c | witness | 20105 | `--seconds 180` | held, 11 rounds |
+| d6e887c | witness | 20106 | `--seconds 180` | held, 13 rounds |
+| d6e887c | witness | 20107 | `--seconds 180` | held, 12 rounds |
+| d6e887c | witness | 20108 | `--seconds 180` | held, 11 rounds |
+| d6e887c | outsider | 20201 | `--duration 60` | held |
+| d6e887c | outsider | 20202 | `--duration 60` | held |
+| 5320abb | witness | 20109 | `--seconds 180` | held, 10 rounds |
+| 5320abb | witness | 20110 | `--seconds 180` | held, 10 rounds |
+| 5320abb | witness | 20111 | `--seconds 180` | held, 13 rounds |
+| 5320abb | witness | 20112 | `--seconds 180` | held, 11 rounds |
+| 5320abb | witness | 20113 | `--seconds 180` | held, 11 rounds |
+| 5320abb | witness | 20114 | `--seconds 180` | held, 12 rounds |
+| 5320abb | witness | 20115 | `--seconds 180` | held, 10 rounds |
+| 5320abb | witness | 20116 | `--seconds 180` | held, 10 rounds |
+| 5320abb | outsider | 20203 | `--duration 60` | held |
+| 5320abb | outsider | 20204 | `--duration 60` | held |
