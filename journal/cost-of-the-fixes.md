@@ -19,4 +19,6 @@ So the fixes may cost a tenth more CPU and a few percent more memory. Over all t
 In all 18 runs the audit held, and nothing was lost, unanswered or left open. Every run of `stampede` missed a bound on speed, on both commits.
 In the pair with the busiest host, its p99 handoff was 975 ms before and 5,694 ms after. In the third pair it was 265 ms before and 124 ms after.
 
+`evacuation`, cut to 30 s, ran three times each at `b7cb232` and `fc0e41c`. The medians were 7.4 and 7.8 cores, 2,148 and 2,216 MB, and a p99 handoff of 10.5 and 11.2 ms. No leader changed.
+
 The figures in [`performance.md`](../docs/performance.md) are from before the fixes, and were not measured again.

@@ -69,3 +69,8 @@ own threads is not recorded, so the run gives 2 but a later check of its folder 
 | 5320abb | witness | 20116 | `--seconds 180` | held, 10 rounds |
 | 5320abb | outsider | 20203 | `--duration 60` | held |
 | 5320abb | outsider | 20204 | `--duration 60` | held |
+
+## A run that a suspended machine spoilt
+
+The outsider's test failed once at `fc0e41c`, with "the warm-up is over already". The whole virtual machine had been suspended between the making of a world and its start.
+The kernel's log shows that, and the clients of another world logged a step of 23.4 s in the clock at the same moment. No promise was judged, and nothing was changed.
