@@ -18,5 +18,5 @@ An agency that has enrolled again has no marks to hold the parent against. It sa
 **Attacked.** At first, an agency that gave its own card to a parent with other keys in its name was taken to have enrolled again, so that parent was not checked.
 Nothing in the folder tells the two cases apart, which is why it now takes the operator's word. `our_own_card_does_not_make_a_branch_of_a_forged_parent_pass_the_check` shows it.
 With the real program, a parent with another's agency key or server key in our name gave no branch that passed, with our card or without, and nor did an edited branch.
-Two ways did. Without `--world`, the recording's folder is taken for ours: if its sender has put a `keys` folder in it, the branch links to that, passes, and is said to be signed for by our agency. Always give `--world`.
-And `--keys-lost` is believed even where the agency's key is at hand and is the parent's, so an agency that copies another's command line skips its own check.
+Two ways did, and are now closed. Without `--world`, a `keys` folder that the sender had put into the recording was taken for ours: that is now refused (`keys_that_come_inside_a_recording_are_not_taken_for_ours`).
+And `--keys-lost` was believed of an agency that had lost none: it now counts only if a card gives that agency new keys (`an_agency_that_gets_no_new_keys_checks_the_parent_whatever_it_says`). Nobody has attacked these two.

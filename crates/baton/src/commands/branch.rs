@@ -57,6 +57,13 @@ impl Branch {
     pub fn run(self) -> Result<ExitCode> {
         let folder = new_folder(&self.out)?;
         let (parent, parent_folder) = self.recording.open_world()?;
+        // The branch would be linked to them, and `baton check` would take their marks for ours.
+        let sent_keys = WorldFolder::new(&self.recording.folder).keys_folder();
+        ensure!(
+            parent_folder.keys_folder() != sent_keys || !sent_keys.exists(),
+            "{} came with the recording, which has no keys of its own: name ours with --world",
+            sent_keys.display()
+        );
         let timeline = Timeline::open(parent.clone(), &self.recording.folder)?;
         let tick = match self.at {
             Some(when) => when.tick_in(&parent)?,
@@ -74,10 +81,10 @@ impl Branch {
         charter.parent = Some(Parent { world: parent.id(), tick, retired });
         charter.start_unix_ms = None;
         charter.name = self.name.unwrap_or(charter.name);
-        let enrolled = parent_folder.enrolled()?;
+        let (enrolled, mut has_new_keys) = (parent_folder.enrolled()?, false);
         for path in &self.cards {
-            let put = put_card(&Card::read(path)?, &mut charter, &enrolled);
-            put.with_context(|| path.display().to_string())?;
+            let gives_us_keys = put_card(&Card::read(path)?, &mut charter, &enrolled);
+            has_new_keys |= gives_us_keys.with_context(|| path.display().to_string())?;
         }
         let world = with_genesis(charter, &genesis)?;
 
@@ -85,7 +92,8 @@ impl Branch {
         genesis.iter().try_for_each(|state| folder.write_genesis(state, tick).map(drop))?;
         share_keys(&parent_folder, &folder)?;
         // Only the operator can tell lost keys from a forged parent that has others in our name.
-        match if self.keys_lost { Ok(()) } else { check_parent(&parent, &parent_folder) } {
+        let cannot_check = self.keys_lost && has_new_keys;
+        match if cannot_check { Ok(()) } else { check_parent(&parent, &parent_folder) } {
             Ok(()) => folder.mark_branch(&world)?,
             Err(why) => tracing::warn!(
                 "the branch will not pass `baton check`: {why:#}. If we have enrolled again since \
@@ -106,9 +114,9 @@ impl Branch {
     }
 }
 
-/// Anyone may have written the card. So if it gives new keys to an agency that has enrolled here, they
-/// must be the keys that it has enrolled.
-fn put_card(card: &Card, charter: &mut Charter, enrolled: &[Card]) -> Result<()> {
+/// Returns whether the card gives new keys to an agency that has enrolled here. Anyone may have
+/// written the card, so they must be the keys that it has enrolled.
+fn put_card(card: &Card, charter: &mut Charter, enrolled: &[Card]) -> Result<bool> {
     let keys = |charter: &Charter| {
         let servers = charter.servers.iter().map(|server| server.key);
         Vec::from_iter(charter.agencies.iter().map(|agency| agency.key).chain(servers))
@@ -121,7 +129,7 @@ fn put_card(card: &Card, charter: &mut Charter, enrolled: &[Card]) -> Result<()>
         "it gives {} keys that it has not enrolled here",
         card.name
     );
-    Ok(())
+    Ok(ours.is_some())
 }
 
 /// A branch has whatever was forged in its parent.
