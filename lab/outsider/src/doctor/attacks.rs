@@ -1,9 +1,10 @@
 //! Forgeries for the record of the world that is attacked.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use baton_protocol::{
-    Budget, Changes, Event, Outcome, Quotas, RegionId, Rejection, ServerId, decode, encode,
+    AgencyId, Budget, Changes, Event, Outcome, Quotas, RegionId, Rejection, ServerId, decode,
+    encode,
 };
 
 use super::{Trial, edit_all_events, edit_event};
@@ -91,6 +92,21 @@ pub const OF_ATTACKS: &[Trial] = &[
             _ => None,
         })?;
         entries.push(Entry { unix_us, fact: Fact::Convicted(ServerId(leader.0.into())) });
+        Some(())
+    }),
+    ("a liar that kept the lead", Promise::InSpiteOfLiars, |entries| {
+        // Say that all who led region 0 under `grind` were liars in a siege. Seat n is agency n's.
+        let Range { start: begun_us, end: until_us } = span_us(entries, "grind")?;
+        let during = entries.iter().filter(|entry| (begun_us..until_us).contains(&entry.unix_us));
+        let leaders = during.filter_map(|entry| match &entry.fact {
+            Fact::Block { block, .. } if block.header().region == RegionId(0) => {
+                Some(AgencyId(block.header().leader.0.into()))
+            }
+            _ => None,
+        });
+        let rogues = Vec::from_iter(BTreeSet::from_iter(leaders));
+        let siege = Fact::Siege { rogues, begun_us, until_us, delay_ms: None };
+        entries.push(Entry { unix_us: entries.last()?.unix_us, fact: siege });
         Some(())
     }),
 ];
