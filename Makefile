@@ -57,12 +57,15 @@ test-clients:
 		echo "SKIPPED tests/: it needs Python 3.11 or later with venv, and PyPI"; test -z "$$CI"; \
 	fi
 
+# With the Python package, the witness also uses that and gRPC.
+WITNESS_PYTHON = $$(test -e .venv/installed && echo .venv/bin/python || echo python3)
+
 # The witness must catch each doctoring of a real record. The record is kept only if it does not.
 test-witness:
 	cargo build --locked --package baton
 	@if python3 -c 'from itertools import pairwise' 2>/dev/null; then \
 		rm -rf target/witness/selftest && \
-		python3 -m lab.witness.selftest --baton target/debug/baton target/witness/selftest && \
+		$(WITNESS_PYTHON) -m lab.witness.selftest --baton target/debug/baton target/witness/selftest && \
 		rm -rf target/witness/selftest; \
 	else \
 		echo "SKIPPED lab/witness/: it needs Python 3.10 or later"; test -z "$$CI"; \
@@ -131,5 +134,5 @@ witness: DURATION = 180
 witness:
 	cargo build --locked --package baton
 	cargo build --locked --package baton-lab
-	python3 -m lab.witness --baton target/debug/baton --seed $(SEED) --seconds $(DURATION) \
+	$(WITNESS_PYTHON) -m lab.witness --baton target/debug/baton --seed $(SEED) --seconds $(DURATION) \
 		target/witness/seed-$(SEED)-$$(date +%Y%m%d-%H%M%S)

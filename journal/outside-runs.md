@@ -4,8 +4,7 @@ Every run of the [witness](../lab/witness/README.md) and the [outsider](../lab/o
 The commit is that of the `baton` under test. Promises are numbered as in [the list](../docs/promise-list.md). Add new runs at the end.
 
 **Attacked.** A second reader tried the witness on records of runs that broke off. One that is cut short gives 2, though if the cut is within a line, nothing in it is checked.
-Two gaps are left. A finished run whose export had no rows skips the checks of what commands did, and still gives 0. And, by reading, a failure in one of the witness's
-own threads is not recorded, so the run gives 2 but a later check of its folder can give 0.
+That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md).
 
 | commit | checker | seed | options | result |
 | --- | --- | --- | --- | --- |
@@ -69,6 +68,17 @@ own threads is not recorded, so the run gives 2 but a later check of its folder 
 | 5320abb | witness | 20116 | `--seconds 180` | held, 10 rounds |
 | 5320abb | outsider | 20203 | `--duration 60` | held |
 | 5320abb | outsider | 20204 | `--duration 60` | held |
+| 3c8ded8 | witness | 20301 | `--seconds 180` | held; run by an author of fixes |
+| 3c8ded8 | witness | 20302 | `--seconds 180` | held; run by an author of fixes |
+| 3c8ded8 | witness | 30000 | `--seconds 130`, with `--only` for the three rounds of wrong clocks and `nothing` | held, 8 rounds |
+| 3c8ded8 | witness | 30001 | `--seconds 130`, with `--only` for the other four new rounds and `nothing` | held, 9 rounds |
+| 3c8ded8 | witness | 10401 | `--seconds 180` | held, 13 rounds |
+| 3c8ded8 | witness | 20401 | `--seconds 180` | held, 15 rounds |
+| 3c8ded8 | outsider | 9401 | `--duration 60` | held |
+| 3c8ded8 | witness | 20402 | `--seconds 180` | held, 14 rounds |
+| 3c8ded8 | witness | 30101 | `--seconds 180` | held, 11 rounds |
+| 3c8ded8 | witness | 30102 | `--seconds 180` | held, 10 rounds |
+| 3c8ded8 | witness | 10402 | `--seconds 180` | held, 12 rounds |
 
 ## A run that a suspended machine spoilt
 

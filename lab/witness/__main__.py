@@ -3,15 +3,28 @@
 """
 
 import argparse
+import os
 import shutil
 import signal
 import sys
 import traceback
 from pathlib import Path
 
-from . import disturbances, hardships, network, operations, record, verdict
+from . import disturbances, hardships, network, operations, record, strains, verdict
+from .clocks import Clocks
 from .play import Play
 from .processes import Baton
+
+
+def _python_clients():
+    """The module, if the Python package is installed."""
+    # Our children run other programs at once, and gRPC's care for them can hang a fork.
+    os.environ["GRPC_ENABLE_FORK_SUPPORT"] = "0"
+    try:
+        from . import python_clients
+    except ImportError:
+        return None
+    return python_clients
 
 
 def play(
@@ -25,21 +38,34 @@ def play(
     keep_disks=False,
     splits=True,
     commands_min=0,
+    with_python=False,
 ):
     program, folder = Path(shutil.which(program) or program).resolve(), folder.resolve()
     isolated = splits and network.isolate()
-    if splits and not isolated:
-        print("There will be no network splits: they need root, `nft` and `ip`.")
     (folder / "logs").mkdir(parents=True)
     baton = Baton(program, folder, record.Recorder(folder / "record.jsonl"), isolated)
+    has_strains = strains.are_drawn(seed, only)
+    if has_strains and Clocks.are_possible():
+        baton.clocks = Clocks(folder / "clocks")
+    python = (with_python or has_strains) and _python_clients()
+    for is_missing, text in [
+        (splits and not isolated, "network splits: they need root, `nft` and `ip`"),
+        (has_strains and not baton.clocks, "wrong clocks: they need `rustc`"),
+        (python is None, "gRPC and the Python package: run this with `.venv/bin/python`"),
+    ]:
+        if is_missing:
+            print(f"This run is without {text}.")
+            baton.record.add("without", text=text)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))  # so that our processes are ended too
-    Play(baton, seed, seconds, port or network.free_ports(), only, crowd, commands_min).run()
+    port = port or network.free_ports()
+    Play(baton, seed, seconds, port, only, crowd, commands_min, python).run()
     for disk in [] if keep_disks else list(folder.glob("*/*data")):
         shutil.rmtree(disk)
 
 
 def main():
-    names = [it.__name__ for it in [*operations.WEIGHTS, *hardships.WEIGHTS, *disturbances.WEIGHTS]]
+    kinds = operations, hardships, strains, disturbances
+    names = [it.__name__ for rounds in kinds for it in rounds.WEIGHTS]
     parser = argparse.ArgumentParser(prog="python3 -m lab.witness", description=__doc__)
     parser.add_argument(
         "folder", type=Path, help="a new folder for the world, its logs and the record"

@@ -279,6 +279,7 @@ def check(record, history, complain):
     seen = {}
     if history.exported:  # a run that broke off has no export, so nothing shows the marks
         seen = check_effects(record, history, commands, complain)
+    if history.exported and record["custody"]:  # otherwise the export may lack a spawn's mark
         check_nothing_unasked(history, commands, seen, complain)
     check_acknowledgements(history, commands, seen, complain)
     check_refusals(record, history, commands, complain)

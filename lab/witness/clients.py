@@ -46,12 +46,12 @@ def crowd_in(snapshot):
     ]
 
 
+def authorization(gateway, role):
+    return {"Authorization": "Bearer " + (gateway.tokens / f"{role}.token").read_text().strip()}
+
+
 def request(gateway, path, body=None, role="control", timeout=HANG_S):
-    headers = {"Content-Type": "application/json"}
-    if role:
-        headers["Authorization"] = (
-            "Bearer " + (gateway.tokens / f"{role}.token").read_text().strip()
-        )
+    headers = {"Content-Type": "application/json", **(authorization(gateway, role) if role else {})}
     connection = http.client.HTTPConnection("127.0.0.1", gateway.port, timeout=timeout)
     connection.request("POST" if body else "GET", f"/v1/{path}", body and json.dumps(body), headers)
     return connection.getresponse()
@@ -170,12 +170,7 @@ class GatewayUser(Client):
                 {"verb": verb, "entity": entity, "mark": mark, "order": next(self.order)}
             )
         starts, sent = self.gateway.starts, self.record.now()
-        if len(commands) == 1:
-            answers = [call(self.record, self.gateway, "command", commands[0])]
-        else:
-            reply = call(self.record, self.gateway, "commands", {"commands": commands})
-            answers = reply.get("answers") or [reply] * len(commands)
-        for entry, answer in zip(entries, answers, strict=False):
+        for entry, answer in zip(entries, self.deliver(commands), strict=True):
             error = answer.get("error", answer)
             if answer.get("outcome") == "applied":
                 entry.update(
@@ -188,9 +183,7 @@ class GatewayUser(Client):
             else:
                 outcome = "unknown" if error["code"] in ("unknown", "lost") else "failed"
                 entry.update(outcome=outcome, code=error["code"], message=error.get("message"))
-            if entry.get("code") == "unsent":
-                time.sleep(0.1)
-            else:
+            if entry.get("code") != "unsent":
                 client = f"{self.gateway.name}#{starts}"
                 self.record.add(
                     "command",
@@ -200,19 +193,33 @@ class GatewayUser(Client):
                     sent=sent,
                     **entry,
                 )
+        if any(it.get("code") == "unsent" for it in entries):
+            time.sleep(0.1)
         return entries
 
+    def deliver(self, commands):
+        """Gives an answer to each."""
+        if len(commands) == 1:
+            return [call(self.record, self.gateway, "command", commands[0])]
+        reply = call(self.record, self.gateway, "commands", {"commands": commands})
+        return reply.get("answers") or [reply] * len(commands)
+
+    def gateway_for_a_read(self):
+        return self.rng.choice(self.world.gateways)
+
     def read(self, path, **question):
-        gateway = self.rng.choice(self.world.gateways)
+        gateway = self.gateway_for_a_read()
         client, sent = f"{gateway.name}#{gateway.starts}", self.record.now()
+        told = self.ask(gateway, path, **question)
+        self.record.add("read", client=client, user=self.name, sent=sent, **question, **told)
+
+    def ask(self, gateway, path, **_):
         answer = call(self.record, gateway, path)
         if "error" in answer:
-            told = {"code": answer["error"]["code"], "message": answer["error"].get("message")}
-        elif "entity" in answer:
-            told = found(answer, answer["entity"]["tick"])
-        else:
-            told = {"tick": answer["tick"], "entities": all_seen(answer["entities"])}
-        self.record.add("read", client=client, sent=sent, **question, **told)
+            return {"code": answer["error"]["code"], "message": answer["error"].get("message")}
+        if "entity" in answer:
+            return found(answer, answer["entity"]["tick"])
+        return {"tick": answer["tick"], "entities": all_seen(answer["entities"])}
 
 
 def found(answer, tick):

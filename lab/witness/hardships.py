@@ -24,13 +24,13 @@ LIES = [
 AS_A_PLAIN_USER = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
 
 
-def _await_health(stage):
+def await_health(stage):
     stage.calm.wait()
     stage.settle()
 
 
 def _a_healthy_group(stage, rng):
-    _await_health(stage)
+    await_health(stage)
     return stage.groups[rng.choice(stage.world.regions)]
 
 
@@ -169,7 +169,7 @@ def status_without_a_server(stage, rng):
 
 def lie(stage, rng):
     """For some seconds, the lab's tampered server takes an honest one's key, disk and address."""
-    _await_health(stage)
+    await_health(stage)
     # The tampered server can only be one that the first world file lists.
     founders = [it for it in stage.world.servers if it.number < stage.world.shape.servers]
     server, how = rng.choice(founders), rng.choice(LIES)

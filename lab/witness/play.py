@@ -8,11 +8,12 @@ import shutil
 import signal
 import threading
 import time
+import traceback
 from collections import defaultdict
 from functools import partial
 
-from . import clients, disturbances, hardships, operations
-from .processes import Process
+from . import clients, disturbances, hardships, operations, strains
+from .processes import HANG_S, Process
 from .stage import Stage, Stuck
 from .world import SHAPES, World
 
@@ -22,8 +23,9 @@ CUSTODY_SAMPLE = 8
 
 
 class Play:
-    def __init__(self, baton, seed, seconds, first_port, only, crowd, commands_min):
-        self.commands_min = commands_min
+    def __init__(self, baton, seed, seconds, first_port, only, crowd, commands_min, python):
+        """`python` is the module `python_clients`, or None."""
+        self.commands_min, self.python = commands_min, python
         self.baton, self.record, self.seed, self.seconds, self.only = (
             baton,
             baton.record,
@@ -39,18 +41,17 @@ class Play:
         return random.Random(f"{self.seed} {purpose}")
 
     def in_background(self, work):
-        def guarded():
-            try:
-                work()
-            except Exception as error:  # a mistake of the witness, which must not pass for a result
-                self.failures.append(error)
-                raise
-
-        thread = threading.Thread(target=guarded, daemon=True)
+        thread = threading.Thread(target=work, daemon=True)
         thread.start()
         return thread
 
+    def on_failure(self, failure):
+        """A mistake of the witness, in any of its threads, must not pass for a result."""
+        self.failures.append(failure.exc_value)
+        self.record.fail("".join(traceback.format_exception(failure.exc_value)))
+
     def run(self):
+        threading.excepthook = self.on_failure
         try:
             try:
                 self.begin()
@@ -66,6 +67,7 @@ class Play:
                 child.kill()
         if self.failures:
             raise self.failures[0]
+        self.record.add("end")
 
     def begin(self):
         stage, world = self.stage, self.world
@@ -89,6 +91,7 @@ class Play:
             self.in_background(lambda region=region: self.follow(region))
         stage.eventually(44, "start of the clock", lambda: stage.change_clock("start"))
         stage.settle()
+        stage.note_the_schedule()
         users = [clients.CommandLineUser(stage, self.rng("command line"), "command line")]
         users += [
             clients.Watcher(stage, self.rng(it), it, regions)
@@ -97,6 +100,11 @@ class Play:
         for gateway in world.gateways:
             for name in (f"{gateway.name}-user-{it}" for it in range(USERS_OF_EACH_GATEWAY)):
                 users.append(clients.GatewayUser(stage, self.rng(name), name, gateway))
+            if self.python:
+                name = f"{gateway.name}-python"
+                users.append(self.python.PythonUser(stage, self.rng(name), name, gateway))
+        if self.python:
+            users.append(self.python.PythonWatcher(stage, self.rng("python"), "python"))
         self.users = [self.in_background(it.run) for it in users]
 
     def follow(self, region):
@@ -127,8 +135,10 @@ class Play:
         (self.baton.folder / "events.csv").write_text("\n".join(rows) + "\n")
 
     def choose(self, weights, rng):
-        need_isolation = disturbances.NEED_ISOLATION | hardships.NEED_ISOLATION
-        choices = [it for it in weights if self.baton.isolated or it not in need_isolation]
+        impossible = set() if self.baton.clocks else set(strains.NEED_CLOCKS)
+        for rounds in () if self.baton.isolated else (disturbances, hardships, strains):
+            impossible |= rounds.NEED_ISOLATION
+        choices = [it for it in weights if it not in impossible]
         choices = [it for it in choices if it.__name__ in self.only] or choices
         return rng.choices(choices, [weights[it] for it in choices])[0]
 
@@ -138,7 +148,7 @@ class Play:
         weights = operations.WEIGHTS | (hardships.WEIGHTS if has_hardships else {})
         if not is_named and self.seed < hardships.FIRST_SEED_WITH_FULL_DISKS:
             weights.pop(hardships.fill_the_disks, None)
-        return weights
+        return weights | (strains.WEIGHTS if strains.are_drawn(self.seed, self.only) else {})
 
     def disturb(self, disturbance, delay, number):
         try:
@@ -192,6 +202,7 @@ class Play:
             stage.calm.wait()
             stage.settle()
             self.record.add("settled")
+            stage.note_the_schedule()
             reader = self.rng(f"reader {number}")
             stage.read_again(
                 reader.choice(self.world.regions), reader.randrange(50, self.world.keep_ticks // 2)
@@ -211,7 +222,9 @@ class Play:
         self.record.add("calm", tick=stage.common_tick())
         stage.load_ends.set()
         for user in self.users:
-            user.join()
+            user.join(2 * HANG_S)
+            if user.is_alive():
+                self.record.complain(32, "a client's call has not returned in a healthy world")
         time.sleep(3)
         last = stage.eventually(44, "last pause", lambda: stage.change_clock("pause"))["last_tick"]
         stage.eventually(

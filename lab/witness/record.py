@@ -27,16 +27,24 @@ class Recorder:
         """Something that was done to the world, for whoever reads the record."""
         self.add("note", text=text, utc=time.strftime("%H:%M:%S", time.gmtime()))
 
+    def fail(self, text):
+        """The witness itself went wrong, so this run shows nothing to have held."""
+        self.add("failure", text=text)
+
     def complain(self, promise, text):
         """A promise that was seen to break during the run."""
         self.add("complaint", promise=promise, text=text)
 
 
 def read(path):
-    """The entries of a record, by kind, each in the order in which they were added."""
+    """The entries of a record, by kind, each in the order in which they were added.
+
+    A last line that was cut short is given as an entry of the kind `failure`.
+    """
     record = defaultdict(list)
     with open(path) as lines:
         for line in lines:
-            entry = json.loads(line)
+            is_whole = line.endswith("\n")
+            entry = json.loads(line) if is_whole else {"kind": "failure", "text": "a line is cut"}
             record[entry["kind"]].append(entry)
     return record

@@ -23,6 +23,7 @@ class Stage:
         self.ticks = dict.fromkeys(world.regions, 0)
         self.moved_at, self.longest_standstill = record.now(), 0.0
         self.schedule_told = 0
+        self.speed, self.tick_due = 1, 0  # when the world was last healthy
         self.groups = {}  # each region's servers, when the world was last healthy
         self.loaded, self.loaded_by = [], {}
         self.excused = set()  # servers that were trusted after losing their votes
@@ -55,9 +56,15 @@ class Stage:
         """A command by the operators, who hold every agency's key. Only a `party` is cut off."""
         return self.baton.run(f"{line} --world operator --json", party)
 
-    def status(self, away=None):
-        """`away` tells of a server that cannot vote for as long as this takes."""
-        ran = self.operate("status --timeout 2")
+    def ticks_everywhere(self):
+        """Whether every region goes on, and none is a second behind another."""
+        before = max(self.ticks.values())
+        time.sleep(1)
+        return self.common_tick() > before
+
+    def status(self, away=None, party=None):
+        """`away` tells of a server that cannot vote, or be asked, for as long as this takes."""
+        ran = self.operate("status --timeout 2", party)
         self.record.add("status", code=ran.code, away=away)
         return ran
 
@@ -65,6 +72,8 @@ class Stage:
         """Gives the new clock if the operators were told that the change is in force."""
         if line.startswith(("pause", "step")):
             self.record.add("clock", runs=False)
+        if line.startswith("speed"):
+            self.record.add("speed_asked", speed=float(line.split()[1]))
         ran = self.operate(f"clock {line}", party)
         self.record.note(f"clock {line}: {ran.value if ran.ok else ran.error}")
         if not ran.ok:
@@ -127,6 +136,7 @@ class Stage:
         """Waits until every server votes and every region is on time."""
         status = self.eventually(30, "healthy world", self.is_well)
         self.longest_standstill, by_number = 0.0, {it.number: it for it in self.world.servers}
+        self.speed, self.tick_due = status["clock"]["speed"], status["tick_due"]
         self.groups = {
             it["region"]: [by_number[seat["server"]] for seat in it["replicas"]]
             for it in status["regions"]
@@ -140,6 +150,16 @@ class Stage:
             if not culprits or not culprits <= self.excused:
                 self.record.complain(38, f"evidence against honest servers: {evidence}")
                 self.excused |= culprits
+
+    def note_the_schedule(self):
+        """Records which tick is due at one moment. Call it just after `settle`."""
+        now = clients.call(self.record, self.world.gateways[1], "time")
+        clock = now.get("clock", {})
+        # A gateway that has just been reconnected may have an old schedule.
+        is_current = clock.get("phase") == "running" and clock["speed"] == self.speed
+        if is_current and now["tick_due"] >= self.tick_due:
+            since = self.record.now() + now["unix_ms"] / 1000 - time.time()
+            self.record.add("due", tick=now["tick_due"], since=since, speed=self.speed)
 
     def read_again(self, region, ticks_ago):
         """A new subscriber asks for ticks that are well within `keep_ticks`."""

@@ -4,8 +4,13 @@ docs/promise-list.md.
 
 from collections import Counter, defaultdict
 
-from . import check_commands, check_operating, check_reads
+from . import check_commands, check_operating, check_reads, check_strains
 from .history import History
+
+KINDS_OF_EVERY_RUN = [
+    "genesis", "round", "tick", "command", "read", "update", "status", "due", "calm",
+    "rows", "audit", "exported", "custody", "branch",
+]  # fmt: skip
 
 
 def judge(record):
@@ -24,6 +29,7 @@ def judge(record):
         check_commands.check(record, history, complain)
         check_reads.check(record, history, complain)
         check_operating.check(record, history, complain)
+        check_strains.check(record, history, complain)
     return complaints
 
 
@@ -53,6 +59,9 @@ def _check_end(record, history, complain):
                 f"{history.last} ticks",
             )
     for calm in record["calm"]:
+        # The export is whole once custody is asked for. No answer after its end can be checked.
+        if record["custody"] and (last := max(history.exported, default=None) or 0) < calm["tick"]:
+            complain(57, f"the export ends at tick {last}, and the world ran past {calm['tick']}")
         for release in history.releases.values():
             if release["released"] < calm["tick"] < history.last and not release["settled"]:
                 complain(8, f"a release is still open at the end: {release}")
@@ -63,6 +72,20 @@ def _check_end(record, history, complain):
                     f"entity {entity} patrols over a border, and has not crossed since tick "
                     f"{history.owners[entity][-1][0]}",
                 )
+
+
+def gaps(record):
+    """Why this record cannot show that the promises held, even if it draws no complaint."""
+    for failure in record["failure"]:
+        yield f"the witness itself failed: {failure['text'].strip()}"
+    if not record["end"]:
+        yield "the run broke off before its end, so some checks could not be made"
+    elif missing := [it for it in KINDS_OF_EVERY_RUN if not record[it]]:
+        yield f"it has no entry of the kinds {missing}, so there was nothing to check"
+    elif not any(it["outcome"] == "applied" for it in record["command"]):
+        yield "no command was applied"
+    elif all("code" in it for it in record["read"]):
+        yield "no read was answered"
 
 
 def summary(record):
@@ -101,10 +124,12 @@ def report(record):
             shown[when] += 1
             if shown[when] <= 2:
                 print(f"  {at:.1f} s, {when}: {text}" if when else f"  {text}")
+    for it in record["without"]:
+        print(f"this run was without {it['text']}")
     if complaints:
         return 1
-    if not record["branch"]:
-        print("no verdict: the run broke off before its end, so some checks could not be made")
+    if gap := next(gaps(record), None):
+        print(f"no verdict: {gap}")
         return 2
     print("every promise that was checked held")
     return 0

@@ -1,0 +1,353 @@
+"""Ways to falsify a real record. Each changes it, and gives the promise that must then break."""
+
+from itertools import pairwise
+
+
+def _events(record, kind):
+    """Each event of a kind in the history, with the tick that holds it."""
+    for tick in record["tick"]:
+        for event in tick["events"] if tick["reader"] == "subscriber" else ():
+            if event["event"] == kind:
+                yield tick, event
+
+
+def _later_tick(record, tick, by):
+    wanted = "subscriber", tick["region"], tick["tick"] + by
+    return next(it for it in record["tick"] if (it["reader"], it["region"], it["tick"]) == wanted)
+
+
+def _lone_set(record):
+    """An acknowledged `set` through a gateway whose mark stayed for three ticks, and the exported
+    row of each tick that has it.
+    """
+    for command in record["command"]:
+        if command["verb"] == "set" and command.get("header") and command["order"] > 20:
+            rows = [
+                row for it in record["exported"] for row in it["rows"] if row[3] == command["mark"]
+            ]
+            if len(rows) > 2:
+                return command, rows
+
+
+def _snapshot(record):
+    return next(
+        it
+        for it in record["read"]
+        if it.get("tick", 0) > 40 and not it.keys() & {"entity", "regions", "asked"}
+    )
+
+
+def lose_an_acknowledged_write(record):
+    command, _ = _lone_set(record)
+    for tick, event in _events(record, "answered"):
+        if tick["tick"] == command["tick"] and event["outcome"].get("applied") == command["entity"]:
+            event["outcome"] = {"try_again": "busy"}
+    return 10
+
+
+def lose_only_its_effect(record):
+    command, rows = _lone_set(record)
+    before = next(
+        row
+        for row in record["exported"][command["tick"] - 1]["rows"]
+        if row[0] == command["entity"]
+    )
+    for row in rows:
+        row[3] = before[3]
+    return 10
+
+
+def double_an_entity_in_a_snapshot(record):
+    entities = _snapshot(record)["entities"]
+    entities.append({**entities[0], "region": entities[0]["region"] ^ 1})
+    return 2
+
+
+def drop_an_entity_from_a_snapshot(record):
+    _snapshot(record)["entities"].pop()
+    return 2
+
+
+def keep_an_entity_in_the_region_that_it_left(record):
+    tick, event = next(_events(record, "settled"))
+    tick["events"].append({"event": "moved", "id": event["id"]})
+    return 1
+
+
+def accept_a_release_twice(record):
+    tick, event = next(_events(record, "arrived"))
+    _later_tick(record, tick, 1)["events"].append(event)
+    return 3
+
+
+def guess_a_verdict(record):
+    next(_events(record, "settled"))[1]["accepted"] ^= True
+    return 4
+
+
+def rewind_a_subscriber(record):
+    record["tick"].append(next(it for it in record["tick"] if it["reader"] == "subscriber"))
+    return 19
+
+
+def rewind_a_watch(record):
+    updates = [it for it in record["update"] if it["watcher"] == "all" and it["tick"] > 40]
+    earlier, later = next(it for it in pairwise(updates) if not it[1]["reset"])
+    later["tick"] = earlier["tick"] - 1
+    return 25
+
+
+def hide_a_change_from_a_watch(record):
+    whole = (it for it in record["update"] if not (it["regions"] or it["stale"] or it["more"]))
+    update = next(it for it in whole if it["entities"] and it["tick"] > 40 and not it["gone"])
+    update["entities"][0]["mark"] = "old"
+    return 24
+
+
+def tell_two_histories(record):
+    next(it for it in record["tick"] if it["reader"] != "subscriber")["header"] = "00"
+    return 20
+
+
+def _repeat_an_old_snapshot(record, client):
+    end = record["command"][-1]["at"] + 1
+    record["read"].append({**_snapshot(record), "client": client, "sent": end, "at": end + 1})
+
+
+def serve_a_stale_read(record):
+    _repeat_an_old_snapshot(record, "a new client")
+    return 22
+
+
+def take_a_client_back_in_time(record):
+    _repeat_an_old_snapshot(record, _lone_set(record)[0]["client"])
+    return 21
+
+
+def apply_a_command_twice(record):
+    tick, event = next(it for it in _events(record, "answered") if "applied" in it[1]["outcome"])
+    _later_tick(record, tick, 5)["events"].append(event)
+    return 12
+
+
+def bring_an_overwritten_mark_back(record):
+    """As a command would that is sent again under a new number."""
+    _lone_set(record)[1][1][3] = "between"
+    return 12
+
+
+def apply_a_command_that_failed(record):
+    _lone_set(record)[0].update(outcome="failed", code="expired", message="")
+    return 14
+
+
+def apply_commands_out_of_order(record):
+    _lone_set(record)[0]["order"] = -1
+    return 13
+
+
+def call_a_live_entity_retired(record):
+    loaded = {it["id"] for it in record["genesis"][0]["entities"]}
+    read = next(it for it in record["read"] if it.get("entity") in loaded)
+    read.update(code="retired", message="")
+    return 15
+
+
+def call_a_world_whole_without_a_server(record):
+    status = next(it for it in record["status"] if it["code"] == 0)
+    status["away"] = {"name": "server-0", "how": "kill", "seconds": 1}
+    return 39
+
+
+def drop_an_owner_from_a_custody(record):
+    record["custody"][0]["owners"].pop(1)
+    return 57
+
+
+def retire_a_live_entity_in_a_custody(record):
+    record["custody"][0]["retired"] = 1
+    return 57
+
+
+def call_a_sound_custody_broken(record):
+    record["custody"][0].update(code=1, error="BROKEN")
+    return 57
+
+
+def _hinder_a_start(record, code, lost):
+    start = {"at": 1, "name": "server-0", "how": "unreadable files", "code": code, "lost": lost}
+    record["hindered_start"].append(start)
+
+
+def delete_an_unreadable_file(record):
+    _hinder_a_start(record, 2, ["checkpoint"])
+    return 37
+
+
+def crash_in_a_hindered_start(record):
+    _hinder_a_start(record, 101, [])
+    return 32
+
+
+def crash_on_a_full_disk(record):
+    record["full_disks"].append({"at": 1, "codes": {"server-0": 2, "server-1": 101}})
+    return 32
+
+
+def run_on_with_full_disks(record):
+    record["full_disks"].append({"at": 1, "codes": {"server-0": None, "server-1": None}})
+    return 37
+
+
+def break_off(record):
+    """As if the witness had ended before it collected what the world had kept."""
+    for kind in ("rows", "audit", "exported", "custody", "branch", "end"):
+        record[kind].clear()
+    return record
+
+
+def lose_a_write_in_a_run_that_broke_off(record):
+    promise = lose_an_acknowledged_write(record)
+    break_off(record)
+    return promise
+
+
+def stand_still_under_a_liar(record):
+    since = record["tick"][-1]["at"]
+    record["lie"].append({"since": since, "at": since + 10, "name": "server-0", "how": "silent"})
+    return 61
+
+
+def export_nothing(record):
+    record["exported"].clear()
+    return 57
+
+
+def export_only_the_first_ticks(record):
+    del record["exported"][20:]
+    return 57
+
+
+def commit_a_tick_early(record):
+    """The last one, just as the first note of the schedule was made."""
+    last = next(it for it in reversed(record["tick"]) if it["reader"] == "subscriber")
+    last["at"] = record["due"][0]["at"] + 0.0001
+    return 40
+
+
+def commit_earlier_than_the_wrong_clocks_are(record):
+    record["clocks_mended"].append({"at": record["due"][0]["at"] + 0.0001, "early_s": 1})
+    return commit_a_tick_early(record)
+
+
+def _a_spell(record):
+    """Makes one of the whole load."""
+    spell = {"what": "nothing", "since": record["command"][0]["at"], "at": record["calm"][0]["at"]}
+    record["spell"].append(spell)
+    return spell
+
+
+def stand_still_in_a_spell(record):
+    _a_spell(record)["at"] = record["tick"][-1]["at"] + 10
+    return 29
+
+
+def answer_no_command_of_a_gateway_in_a_spell(record):
+    spell, client = _a_spell(record), _lone_set(record)[0]["client"]
+    for command in (it for it in record["command"] if it["client"] == client):
+        command["at"] = spell["at"] + 1
+    return 29
+
+
+def call_a_sound_region_unreachable_in_a_spell(record):
+    _a_spell(record)
+    read = _snapshot(record)
+    read.update(code="unavailable", message="", sent=record["spell"][0]["since"] + 0.1)
+    return 29
+
+
+def _direct(record, code, after, is_cut_off=True):
+    told = {"code": code, "error": "", "is_cut_off": is_cut_off}
+    record["direction"].append({"at": 1, "before": 1, "asked": 2, "after": after, **told})
+
+
+def lose_a_change_of_the_clock(record):
+    _direct(record, code=0, after=1)
+    return 42
+
+
+def make_a_change_of_the_clock_that_failed(record):
+    _direct(record, code=1, after=2)
+    return 43
+
+
+def refuse_operators_whose_clock_is_wrong(record):
+    _direct(record, code=1, after=1, is_cut_off=False)
+    return 44
+
+
+def drop_a_row_from_a_data_frame(record):
+    reads = (it for it in record["read"] if it.get("user", "").endswith("python"))
+    next(it for it in reads if "entity" not in it and it.get("entities"))["entities"].pop()
+    return 2
+
+
+def raise_an_error_for_a_command_that_applied(record):
+    marks = {row[3] for it in record["exported"] for row in it["rows"]}
+    commands = (it for it in record["command"] if it["user"].endswith("python"))
+    command = next(it for it in commands if it["mark"] in marks)
+    command.update(outcome="failed", code="unavailable", message="")
+    return 14
+
+
+def keep_an_old_entity_in_a_python_watch(record):
+    updates = (it for it in record["update"] if it["watcher"] == "python")
+    next(it for it in updates if not it["stale"])["entities"][0]["hops"] += 1
+    return 24
+
+
+OF_PYTHON = [
+    drop_a_row_from_a_data_frame,
+    raise_an_error_for_a_command_that_applied,
+    keep_an_old_entity_in_a_python_watch,
+]
+DOCTORINGS = [
+    lose_an_acknowledged_write,
+    lose_only_its_effect,
+    double_an_entity_in_a_snapshot,
+    drop_an_entity_from_a_snapshot,
+    keep_an_entity_in_the_region_that_it_left,
+    accept_a_release_twice,
+    guess_a_verdict,
+    rewind_a_subscriber,
+    rewind_a_watch,
+    hide_a_change_from_a_watch,
+    tell_two_histories,
+    serve_a_stale_read,
+    take_a_client_back_in_time,
+    apply_a_command_twice,
+    bring_an_overwritten_mark_back,
+    apply_a_command_that_failed,
+    apply_commands_out_of_order,
+    call_a_live_entity_retired,
+    call_a_world_whole_without_a_server,
+    drop_an_owner_from_a_custody,
+    retire_a_live_entity_in_a_custody,
+    call_a_sound_custody_broken,
+    delete_an_unreadable_file,
+    crash_in_a_hindered_start,
+    crash_on_a_full_disk,
+    run_on_with_full_disks,
+    lose_a_write_in_a_run_that_broke_off,
+    stand_still_under_a_liar,
+    export_nothing,
+    export_only_the_first_ticks,
+    commit_a_tick_early,
+    commit_earlier_than_the_wrong_clocks_are,
+    stand_still_in_a_spell,
+    answer_no_command_of_a_gateway_in_a_spell,
+    call_a_sound_region_unreachable_in_a_spell,
+    lose_a_change_of_the_clock,
+    make_a_change_of_the_clock_that_failed,
+    refuse_operators_whose_clock_is_wrong,
+]
