@@ -1,6 +1,6 @@
 # S11. Checkpoints that waited for the disk piled up without limit
 
-**State:** fixed in part
+**State:** fixed
 
 **How it showed.** With large states the queue of the disk's thread grew for ever. Each job held a region's state in memory, and a
 new disk could not rejoin, since the newest checkpoint was on no disk.
@@ -11,11 +11,11 @@ new disk could not rejoin, since the newest checkpoint was on no disk.
 have jobs, and one more waits and gives way to any newer one (`store/checkpoint_queue.rs`). The checkpoint before one that is left
 out is kept instead, with the blocks after it.
 
-**Cost.** A server with such a disk keeps more log, and has fewer checkpoints to offer. A new disk cannot catch up while all its
-mates are too slow to write the newest: that is [S20](S20-no-mate-writes-the-newest-checkpoint.md).
+**Cost.** A server with such a disk keeps more log, and has fewer checkpoints to offer. A new disk could not catch up while all its
+mates were too slow to write the newest: that was [S20](S20-no-mate-writes-the-newest-checkpoint.md).
 
 **Tests.** `large_checkpoints_do_not_pile_up_or_keep_a_new_disk_from_rejoining`,
 `a_disk_that_writes_nothing_for_long_holds_few_checkpoints_and_then_catches_up`.
 
 **Attacked.** A second reader traced each order in which captures and installs can meet in the queue, and found no block or event
-that is lost. The new disk that cannot catch up now has a test.
+that is lost. The new disk that could not catch up now has a test.

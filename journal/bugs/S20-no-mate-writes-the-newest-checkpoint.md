@@ -1,17 +1,19 @@
 # S20. A new disk cannot catch up while all its mates' disks are too slow for the checkpoints
 
-**State:** open
+**State:** fixed
 
 **How it showed.** It is what the fix of [S11](S11-checkpoints-pile-up.md) left. With disks that need two seconds for each
-checkpoint, and a checkpoint every second, the group went on and a new disk stayed `catching_up`. Nothing is lost, but the group has
+checkpoint, and a checkpoint every second, the group went on and a new disk stayed `catching_up`. Nothing was lost, but the group had
 no fault to spare meanwhile.
 
-**Cause.** A replica downloads only the checkpoint that the newest commit vouches for, and moves on when that download starves and a
-newer one is vouched for. Such mates write each checkpoint several intervals late, or leave it out.
+**Cause.** A replica downloaded only the checkpoint that the newest commit vouches for, and moved on when that download starved and a
+newer one was vouched for. Such mates write each checkpoint several intervals late, or leave it out.
 
-**Fix.** None has been tried. Mates would have to offer the newest checkpoint that they have written, with its proof, and a replica
-would have to choose among the offers in a way that no liar can use to hold it back.
+**Fix.** A mate that has neither the blocks nor the newest checkpoint offers the last that it has written, with its proof. While the newest
+is starved, the replica tries the offers one at a time, in the order in which their senders came (`group/src/offers.rs`). The newest is still asked for
+meanwhile, so a liar's offer delays only other offers, and only while it sends true chunks. An offer must be of the newest's edition, so retired keys cannot make one.
 
-**Cost.** None yet.
+**Cost.** A new message, `Offer`. A replica may hold parts of two checkpoints at once.
 
-**Tests.** `a_new_disk_catches_up_though_every_mates_disk_is_too_slow_for_the_checkpoints`, which is expected to fail.
+**Tests.** `a_new_disk_catches_up_though_every_mates_disk_is_too_slow_for_the_checkpoints`, `an_offered_checkpoint_needs_a_true_certificate`,
+`a_liar_that_keeps_offering_what_it_does_not_send_cannot_shut_out_an_honest_offer`.

@@ -23,6 +23,10 @@ impl History for NoHistory {
         None
     }
 
+    fn written_proof(&self, _: RegionId) -> Option<Arc<Commit>> {
+        None
+    }
+
     fn chunk(&self, _: ChunkRequest) -> Option<Chunk> {
         None
     }

@@ -216,7 +216,9 @@ impl Envelope {
         match &mut self.message {
             Message::Vote(signed) => signed.each_seal(visit),
             Message::StreamSlice(slice) => slice.each_seal(visit),
-            Message::Head { commit: Some(commit), .. } => commit.each_seal(visit),
+            Message::Head { commit: Some(commit), .. } | Message::Offer(commit) => {
+                commit.each_seal(visit)
+            }
             Message::Commands(signed) => signed.each_seal(visit),
             Message::Wanted(wanted) => visit(&mut wanted.seal),
             Message::Polka { certificate, .. } => certificate.each_seal(visit),

@@ -1,5 +1,7 @@
 //! What a replica that is behind believes of its mates.
 
+use std::sync::Arc;
+
 use crate::harness::*;
 
 /// `D` alone at genesis. It has been shown the head of the chain, and has asked `A` for blocks.
@@ -217,6 +219,52 @@ fn a_replica_that_is_past_the_checkpoint_does_not_download_it() {
     story[D].sent.clear();
     story.say(A, wire::fetched([], Some(chain.head()))).unwrap();
     assert!(!story[D].told(A).any(|message| matches!(message, Message::FetchChunk(_))));
+}
+
+/// `D` has waited in vain for the third checkpoint. These are the first two, with their proofs.
+fn starved() -> (Story, Branch, [(Arc<Commit>, Chunk); 2]) {
+    let (mut story, chain) = behind(3 * CHECKPOINT_TICKS + 5);
+    story.say(A, wire::fetched([], None)).unwrap();
+    story.run_until(|story| fetches(story).len() == 2);
+    let older = [CHECKPOINT_TICKS, 2 * CHECKPOINT_TICKS].map(|height| {
+        let bytes = story.branch(HOME).grown(A, height).checkpoint;
+        (chain.commit(height + 5), wire::chunk(height, &bytes))
+    });
+    (story, chain, older)
+}
+
+fn has_asked_for(story: &Story, mate: ServerId, chunk: &Chunk) -> bool {
+    story[D].told(mate).any(|message| *message == Message::FetchChunk(chunk.request))
+}
+
+#[test]
+fn an_offered_checkpoint_needs_a_true_certificate() {
+    let (mut story, chain, [(proof, chunk), _]) = starved();
+    for forged in false_commits(&proof) {
+        assert!(story.say(B, Message::Offer(forged)).is_err());
+        assert!(!has_asked_for(&story, B, &chunk));
+    }
+    story.say(B, Message::Offer(proof)).unwrap();
+    assert!(has_asked_for(&story, B, &chunk));
+    story.say(B, Message::Chunk(chunk)).unwrap();
+    assert!(story[D].stands_on(chain.block(CHECKPOINT_TICKS)));
+}
+
+#[test]
+fn a_liar_that_keeps_offering_what_it_does_not_send_cannot_shut_out_an_honest_offer() {
+    let (mut story, chain, [(honest, chunk), (bait, _)]) = starved();
+    story.say(A, Message::Offer(bait.clone())).unwrap();
+    story.say(B, Message::Offer(honest)).unwrap();
+    for _ in 0..200 {
+        story.say(A, Message::Offer(bait.clone())).unwrap();
+        story.run_ticks(1);
+        if has_asked_for(&story, B, &chunk) {
+            break;
+        }
+    }
+    story.say(A, Message::Offer(bait)).unwrap();
+    story.say(B, Message::Chunk(chunk)).unwrap();
+    assert!(story[D].stands_on(chain.block(CHECKPOINT_TICKS)));
 }
 
 #[test]

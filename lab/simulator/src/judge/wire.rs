@@ -114,6 +114,7 @@ impl Wire {
             match &envelope.message {
                 Message::Vote(signed) => self.on_vote(from, signed, repute)?,
                 Message::StreamSlice(StreamSlice { commit, .. })
+                | Message::Offer(commit)
                 | Message::Head { commit: Some(commit), .. } => {
                     self.on_commit(commit)?;
                 }

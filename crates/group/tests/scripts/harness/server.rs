@@ -66,6 +66,11 @@ impl History for Disk {
         Some(headers.find(|it| (it.first_tick..=it.last_tick).contains(&tick))?.height)
     }
 
+    fn written_proof(&self, _: RegionId) -> Option<Arc<Commit>> {
+        let mut commits = self.commits().map(|decided| &decided.commit);
+        commits.rfind(|it| self.checkpoints.contains_key(&it.header.checkpoint.height)).cloned()
+    }
+
     fn chunk(&self, request: ChunkRequest) -> Option<Chunk> {
         Some(wire::chunk(request.height.0, self.checkpoints.get(&request.height)?))
     }
