@@ -1,16 +1,17 @@
 # S22. A server that dies a moment after each start never trims its disk
 
-**State:** open
+**State:** fixed
 
 **How it showed.** It is what the fix of [S10](S10-restarts-never-trim.md) left. A server that was restarted every 0.15 s kept up
-with its group, and its disk grew without limit. With runs of 0.3 s it did not, in a test whose segments are small.
+with its group, and its disk grew without limit.
 
-**Cause.** Uptime is counted at heartbeats, so a run that is shorter than one ages nothing. A real server must also prepare its next
-segment, which takes at least a third of a second, and write a checkpoint. Each start begins those anew.
+**Cause.** Uptime was counted at heartbeats, so a run that is shorter than one aged nothing. A real server must also prepare its next
+segment, which takes at least a third of a second, and write a checkpoint. Each start began those anew.
 
-**Fix.** None has been tried. Counting the uptime more finely would pass the test and help no real server. A start would have to
-finish that work before it logs anything more.
+**Fix.** Every flush counts the uptime. And if the last run was shorter than ten seconds, the start itself writes the checkpoints that its replay has
+made, moves on from a full segment, and trims (`Store::make_up_for_short_run`). A server that dies during that has added nothing to its log.
 
-**Cost.** None yet.
+**Cost.** Such a start takes longer by that work, which is usually none, and at most a segment of 16 MB and four checkpoints of each region. Each flush is 25 bytes longer.
+Blocks are still kept for `keep_ticks` of uptime, so a server that is mostly down keeps more of them than its mates.
 
-**Tests.** `a_server_that_dies_a_moment_after_each_start_still_trims_its_disk`, which is expected to fail.
+**Tests.** `a_server_that_dies_a_moment_after_each_start_still_trims_its_disk`, `a_server_that_dies_before_any_job_is_done_still_trims_its_disk`.

@@ -61,6 +61,7 @@ impl Node {
             }
             (unsealed.flushing_since, unsealed.must_flush) = (Some(now), false);
             unsealed.flushing.append(&mut unsealed.logged);
+            self.store.count_uptime(now);
             self.store.begin_flush(self.sequence_numbers.next())?;
             if !is_slow {
                 self.end_flush()?;

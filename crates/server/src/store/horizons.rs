@@ -55,6 +55,11 @@ impl Horizons {
         self.note_end(uptime, place);
     }
 
+    /// For how long the newest run has lasted. Until this one is counted, that is the one before.
+    pub fn run_length(&self) -> Duration {
+        self.uptime - self.run_began
+    }
+
     fn note_end(&mut self, uptime: Duration, end: Place) {
         self.uptime = uptime;
         self.kept.since.push_back((uptime, end));
@@ -67,18 +72,29 @@ impl Store {
     /// After an outage a region commits that many ticks in a moment, and its clients must have time
     /// to read them.
     pub fn age(&mut self, now: Moment) {
+        self.count_uptime(now);
+        self.advance_horizons();
+    }
+
+    pub(super) fn advance_horizons(&mut self) {
         let Limits { keep_ticks, checkpoint_ticks, .. } = *self.world.limits();
         let time = |ticks: u32| Duration::from_secs(ticks.into()) / self.world.tick_hz();
         let horizons = &mut self.index.horizons;
-        if horizons.counted.is_none() {
-            horizons.run_began = horizons.uptime;
-        }
-        let uptime = horizons.uptime + (now - horizons.counted.replace(now).unwrap_or(now));
+        let uptime = horizons.uptime;
         horizons.note_end(uptime, self.log.end);
         horizons.kept.advance(uptime, time(keep_ticks));
         // A running region needs a block until the next checkpoint is `keep_ticks` old. One more
         // interval leaves room for a region that lags.
         horizons.overdue.advance(uptime, time(keep_ticks) + 2 * time(checkpoint_ticks));
+    }
+
+    /// Call it before each flush, so that even a run which is shorter than a heartbeat counts.
+    pub fn count_uptime(&mut self, now: Moment) {
+        let horizons = &mut self.index.horizons;
+        if horizons.counted.is_none() {
+            horizons.run_began = horizons.uptime;
+        }
+        horizons.uptime += now - horizons.counted.replace(now).unwrap_or(now);
     }
 
     /// Adds the uptime to a flush that is about to be written, if it has grown.
