@@ -85,6 +85,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [changed-tests-leaders](changed-tests-leaders.md): a second reader found five tests as strict as before the fixes that changed them.
 - [bugs/](bugs/README.md): one file for each bug that was found in `b7cb232` or later, with its state.
 - [bugs](bugs.md): the earlier bugs, with how each was found, its cause and its test.
+- [suspicions](suspicions.md): what became of the things that the review of `b7cb232` suspected.
 - [changed-tests-simulator](changed-tests-simulator.md): a second reader on three changes to the simulator's judge.
 
 ## Measurements
