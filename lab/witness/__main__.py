@@ -10,9 +10,9 @@ import sys
 import traceback
 from pathlib import Path
 
-from . import disturbances, hardships, network, operations, record, strains, verdict
+from . import disturbances, hardships, mishaps, network, operations, record, strains, verdict
 from .clocks import Clocks
-from .play import Play
+from .play import Play, are_drawn
 from .processes import Baton
 
 
@@ -44,7 +44,7 @@ def play(
     isolated = splits and network.isolate()
     (folder / "logs").mkdir(parents=True)
     baton = Baton(program, folder, record.Recorder(folder / "record.jsonl"), isolated)
-    has_strains = strains.are_drawn(seed, only)
+    has_strains = are_drawn(strains, seed, only)
     if has_strains and Clocks.are_possible():
         baton.clocks = Clocks(folder / "clocks")
     python = (with_python or has_strains) and _python_clients()
@@ -64,7 +64,7 @@ def play(
 
 
 def main():
-    kinds = operations, hardships, strains, disturbances
+    kinds = operations, hardships, strains, mishaps, disturbances
     names = [it.__name__ for rounds in kinds for it in rounds.WEIGHTS]
     parser = argparse.ArgumentParser(prog="python3 -m lab.witness", description=__doc__)
     parser.add_argument(

@@ -1,4 +1,4 @@
-"""Checks the clock, and what clients get under wrong clocks, overload and cut-off operators."""
+"""Checks the clock, and the rounds of `strains.py` and `mishaps.py`."""
 
 import math
 
@@ -46,16 +46,33 @@ def check_spells(record, history, complain):
 
 def check_directions(record, complain):
     for it in record["direction"]:
-        what = f"`baton clock speed {it['asked']}` ended with {it['code']} ({it['error']})"
+        what = f"the order for speed {it['asked']} ended with {it['code']} ({it['error']})"
         if it["code"] == 0 and it["after"] != it["asked"]:
             complain(42, f"{what}, but the speed is {it['after']}", it)
         elif it["code"] not in (0, OUTCOME_UNKNOWN) and it["after"] != it["before"]:
             complain(43, f"{what}, but the speed went from {it['before']} to {it['after']}", it)
-        elif it["code"] != 0 and not it["is_cut_off"]:
+        elif it["code"] != 0 and not it["may_fail"]:
             complain(44, f"{what}, though every server could be reached", it)
+
+
+def check_submissions(record, complain):
+    for it in record["submission"]:
+        what = f"`baton amend submit` ended with {it['code']} ({it['error']})"
+        if it["code"] == 0 and not it["is_enacted"]:
+            complain(48, f"{what}, but the amendment is not enacted", it)
+        elif it["code"] not in (0, OUTCOME_UNKNOWN) and it["is_enacted"]:
+            complain(14, f"{what}, but the amendment is enacted", it)
+
+
+def check_rollbacks(record, complain):
+    for it in record["rollback"]:
+        if not it["has_rejoined"]:
+            complain(34, f"{it['name']} votes from a disk that was rolled back in place", it)
 
 
 def check(record, history, complain):
     check_not_early(record, history, complain)
     check_spells(record, history, complain)
     check_directions(record, complain)
+    check_submissions(record, complain)
+    check_rollbacks(record, complain)

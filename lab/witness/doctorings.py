@@ -266,8 +266,8 @@ def call_a_sound_region_unreachable_in_a_spell(record):
     return 29
 
 
-def _direct(record, code, after, is_cut_off=True):
-    told = {"code": code, "error": "", "is_cut_off": is_cut_off}
+def _direct(record, code, after, may_fail=True):
+    told = {"code": code, "error": "", "may_fail": may_fail}
     record["direction"].append({"at": 1, "before": 1, "asked": 2, "after": after, **told})
 
 
@@ -282,8 +282,23 @@ def make_a_change_of_the_clock_that_failed(record):
 
 
 def refuse_operators_whose_clock_is_wrong(record):
-    _direct(record, code=1, after=1, is_cut_off=False)
+    _direct(record, code=1, after=1, may_fail=False)
     return 44
+
+
+def lose_an_amendment(record):
+    record["submission"].append({"at": 1, "code": 0, "error": "", "is_enacted": False})
+    return 48
+
+
+def enact_an_amendment_that_was_refused(record):
+    record["submission"].append({"at": 1, "code": 2, "error": "", "is_enacted": True})
+    return 14
+
+
+def vote_from_a_disk_that_was_rolled_back(record):
+    record["rollback"].append({"at": 1, "name": "server-0", "has_rejoined": False})
+    return 34
 
 
 def drop_a_row_from_a_data_frame(record):
@@ -350,4 +365,7 @@ DOCTORINGS = [
     lose_a_change_of_the_clock,
     make_a_change_of_the_clock_that_failed,
     refuse_operators_whose_clock_is_wrong,
+    lose_an_amendment,
+    enact_an_amendment_that_was_refused,
+    vote_from_a_disk_that_was_rolled_back,
 ]

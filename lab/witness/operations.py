@@ -180,7 +180,7 @@ def every_disk_in_turn(stage, rng):
     stage.read_again(region, stage.world.keep_ticks // 2)
 
 
-def _times_noticed(server):
+def times_noticed(server):
     return server.log.read_text().count("so it will rejoin")
 
 
@@ -195,7 +195,7 @@ def old_disk(stage, rng, twice=False):
             server.start()
         _await_rejoin(stage, 31, server)
         time.sleep(2)
-    noticed = _times_noticed(server)
+    noticed = times_noticed(server)
     with server.lock:
         party = server.party
         if twice:  # the first time, before its network is up
@@ -213,7 +213,7 @@ def old_disk(stage, rng, twice=False):
     _await_rejoin(stage, 34, server)
     stage.calm.wait()
     stage.settle()
-    if _times_noticed(server) == noticed:
+    if times_noticed(server) == noticed:
         stage.record.complain(34, f"{server.name} votes from an old disk, and has not rejoined")
     if rng.random() < 0.5:
         shutil.rmtree(copy)
@@ -275,8 +275,11 @@ def lose_too_many_disks(stage, rng):
 # The members
 
 
-def _amend(stage, agency, change):
-    """Drafts an amendment, has every agency sign it, and has it enacted."""
+def _amend(stage, agency, change, first_try=None):
+    """Drafts an amendment, has every agency sign it, and has it enacted.
+
+    `first_try` is given the signed file, to submit it in a way of its own.
+    """
     file = f"amendment-{stage.record.now()}.toml"
     stage.eventually(
         48,
@@ -285,6 +288,8 @@ def _amend(stage, agency, change):
     )
     for signer in stage.world.agencies:
         stage.operate(f"amend sign {file} --agency {signer}")
+    if first_try:
+        first_try(file)
     stage.eventually(
         48, f"enactment of `{change}`", lambda: stage.operate(f"amend submit {file} --no-wait").ok
     )
@@ -384,9 +389,9 @@ def move_a_seat(stage, rng):
         _await_whole(stage)
 
 
-def change_an_address(stage, rng):
+def change_an_address(stage, rng, first_try=None):
     server, port = _any_but_the_first(stage, rng), next(stage.world.ports)
-    _amend(stage, server.agency, f"address {server.number} 127.0.0.1:{port}")
+    _amend(stage, server.agency, f"address {server.number} 127.0.0.1:{port}", first_try)
     _hand_over_amendments(stage, server)
     with server.lock:
         server.kill()

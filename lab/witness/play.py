@@ -12,7 +12,7 @@ import traceback
 from collections import defaultdict
 from functools import partial
 
-from . import clients, disturbances, hardships, operations, strains
+from . import clients, disturbances, hardships, mishaps, operations, strains
 from .processes import HANG_S, Process
 from .stage import Stage, Stuck
 from .world import SHAPES, World
@@ -20,6 +20,11 @@ from .world import SHAPES, World
 USERS_OF_EACH_GATEWAY = 3
 TICKS_BETWEEN_ROWS = 15
 CUSTODY_SAMPLE = 8
+
+
+def are_drawn(rounds, seed, only):
+    """Whether a run has the rounds of this module."""
+    return seed >= rounds.FIRST_SEED or any(it.__name__ in only for it in rounds.WEIGHTS)
 
 
 class Play:
@@ -136,7 +141,7 @@ class Play:
 
     def choose(self, weights, rng):
         impossible = set() if self.baton.clocks else set(strains.NEED_CLOCKS)
-        for rounds in () if self.baton.isolated else (disturbances, hardships, strains):
+        for rounds in () if self.baton.isolated else (disturbances, hardships, strains, mishaps):
             impossible |= rounds.NEED_ISOLATION
         choices = [it for it in weights if it not in impossible]
         choices = [it for it in choices if it.__name__ in self.only] or choices
@@ -148,7 +153,9 @@ class Play:
         weights = operations.WEIGHTS | (hardships.WEIGHTS if has_hardships else {})
         if not is_named and self.seed < hardships.FIRST_SEED_WITH_FULL_DISKS:
             weights.pop(hardships.fill_the_disks, None)
-        return weights | (strains.WEIGHTS if strains.are_drawn(self.seed, self.only) else {})
+        for rounds in (strains, mishaps):
+            weights |= rounds.WEIGHTS if are_drawn(rounds, self.seed, self.only) else {}
+        return weights
 
     def disturb(self, disturbance, delay, number):
         try:

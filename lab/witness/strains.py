@@ -20,10 +20,6 @@ ERROR_OF_MANY_S = 3
 SPELL_S = 8
 
 
-def are_drawn(seed, only):
-    return seed >= FIRST_SEED or any(it.__name__ in only for it in WEIGHTS)
-
-
 @contextlib.contextmanager
 def _spell(stage, what):
     """Waits for the round's disturbance to end, and for the regions to be on time again."""
@@ -92,33 +88,31 @@ def wrong_clocks_on_clients(stage, rng):
         if seen_s is not None and abs(seen_s - errors_s[world.command_line_party]) > 2:
             raise RuntimeError(f"clocks were set wrong by {errors_s}, and `baton` sees {seen_s} s")
         with _spell(stage, "wrong clocks on clients"):
-            _change_speed_from_the_command_line(stage, rng, is_cut_off=False)
+            direct(stage, rng, lambda speed: _order_speed(stage, speed), may_fail=False)
 
 
-def _change_speed_from_the_command_line(stage, rng, is_cut_off):
-    """Records what the operators were told, and the speed before and afterwards."""
+def direct(stage, rng, order, may_fail):
+    """Records what the operators were told of a new speed, and the speed before and afterwards.
 
-    def speed():
-        return stage.eventually(30, "healthy world", stage.is_well)["clock"]["speed"]
-
+    `order` asks for a speed, and gives the exit status and the error.
+    """
     before = stage.speed
     asked = rng.choice([it for it in (1, 1.5, 2) if it != before])
     stage.record.add("speed_asked", speed=asked)
-    timeout = "--timeout 3" if is_cut_off else ""
-    ran = stage.operate(f"clock speed {asked} {timeout}", stage.world.command_line_party)
-    if is_cut_off:
-        time.sleep(rng.choice([0, 0, 3]))
-        disturbances.heal(stage)
+    code, error = order(asked)
     time.sleep(4)  # a change takes effect in two seconds
-    told = {"code": ran.code, "error": ran.error[-300:], "is_cut_off": is_cut_off}
-    stage.record.add("direction", before=before, asked=asked, after=speed(), **told)
+    stage.settle()
+    told = {"code": code, "error": error[-300:], "may_fail": may_fail}
+    stage.record.add("direction", before=before, asked=asked, after=stage.speed, **told)
 
 
-def direct_while_cut_off(stage, rng):
-    """The operators reach only some servers, which may reach no others. What they are told of the
-    world and of their change must be true.
-    """
-    await_health(stage)
+def _order_speed(stage, words):
+    ran = stage.operate(f"clock speed {words}", stage.world.command_line_party)
+    return ran.code, ran.error
+
+
+def cut_off_the_operators(stage, rng):
+    """They reach only some servers, which may reach no others. Gives one that they do not reach."""
     world, party = stage.world, stage.world.command_line_party
     near = rng.sample(world.servers, rng.randint(0, len(world.servers) - 1))
     far = [it for it in world.servers if it not in near]
@@ -127,9 +121,23 @@ def direct_while_cut_off(stage, rng):
     else:
         network.cut((party, it.port) for it in far)
         stage.record.add("fault", what="operators cut off", name=[it.name for it in far])
+    return far[0]
+
+
+def direct_while_cut_off(stage, rng):
+    """What the operators are told of the world and of their change must be true."""
+
+    def order(speed):
+        told = _order_speed(stage, f"{speed} --timeout 3")
+        time.sleep(rng.choice([0, 0, 3]))
+        disturbances.heal(stage)
+        return told
+
+    await_health(stage)
+    away = {"name": cut_off_the_operators(stage, rng).name, "how": "cut off", "seconds": 0}
     if rng.random() < 0.5:
-        stage.status({"name": far[0].name, "how": "cut off", "seconds": 0}, party)
-    _change_speed_from_the_command_line(stage, rng, is_cut_off=True)
+        stage.status(away, stage.world.command_line_party)
+    direct(stage, rng, order, may_fail=True)
 
 
 def starve(stage, rng):
