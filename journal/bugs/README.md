@@ -215,7 +215,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [T16](T16-unknown-exit-codes.md): An amendment or a row that may have applied was reported as failed
 - [T17](T17-export-at-the-edge.md): A GeoJSON export with an entity at the world's edge could not be loaded again
 
-## The outside checkers
+## The outside checkers, and what they found later
 
 - [W1](W1-witness-passed-unchecked.md): The witness passed records that it had not checked
 - [W2](W2-outsider-missed-a-liar.md): The outsider excused a proven liar for too long
+- [W3](W3-restarted-mates-forget-stamps.md): Mates that restart forget an old disk's stamps, though their logs hold them (**open**)
