@@ -14,4 +14,6 @@ Mates also counted more of each wait than the leader did when it made the lists 
 
 **Tests.** `long_lists_that_only_an_honest_leader_was_given_do_not_use_up_its_loan`.
 
-**Attacked.** A leader that stays under the new threshold at every height keeps the lead at f = 2 ([L15](L15-under-the-loan.md)). A mate that never got a block, with the others' votes up to 100 ms slow, deposed nobody in a minute. At 200 ms leaders fell, with or without the charge for votes.
+The loan has since been put on [one rule](L3-excuses-add-up.md), with other figures.
+
+**Attacked.** A leader that stays under the new threshold at every height kept the lead at f = 2 ([L15](L15-under-the-loan.md)). A mate that never got a block, with the others' votes up to 100 ms slow, deposed nobody in a minute. At 200 ms leaders fell, with or without the charge for votes.

@@ -1,18 +1,23 @@
 # L3. Two agencies kept a region four seconds behind for ever
 
-**State:** fixed in part
+**State:** fixed
 
 **How it showed.** At f = 2 one agency led, and another gave it a short command in every tick. The leader answered each request for it after 1.4 s.
-After 30 s it still led, 87 ticks behind.
+After 30 s it still led, 87 ticks behind. After a first fix it could still do that once in six seconds.
 
-**Cause.** The wait for missing commands was excused anew at every block.
+**Cause.** The wait for missing commands was excused anew at every block. The first fix added up certain waits in a loan, each beyond a threshold of its own, and repaid it at a quarter of the time.
 
-**Fix.** Excused delays add up in a loan (`group/src/loan.rs`), which is repaid at a quarter of the time that passes. At 4 s the leader is blamed.
-What is left: the same trick once in six seconds is repaid in time, and puts the region 29 ticks behind each time. An honest leader on a link of 2 MB/s can be made as late,
-so a smaller loan needs a larger link to count as sound.
+**Fix.** The loan is charged with one thing: the time for which the region is further behind the clock than the leader's mates explain (`Consensus::review_outcome`). It is repaid at a twelfth of the time, and
+at 4 s the leader is blamed. [`docs/liveness.md`](../../docs/liveness.md#judging-leaders) states the bound. Within it, a liar can still hold up a block for 1.4 s about once in 16 s. Its accomplices can do nearly as much to an honest leader on a link of 2 MB/s.
 
-**Cost.** An honest leader whose link is slower than a sound one for several seconds is replaced. The first form of the loan caused [L14](L14-loan-deposed-honest.md).
+A form that charged only heights at which a replica had waited for inputs, or a mate had voted for no block, failed the search: liars kept a region behind for twice as long as the bound allows.
+Since every height now counts, a mate's slow disk must be explained, so heartbeats carry how long their sender has been held up.
 
-**Tests.** `a_leader_cannot_hold_up_every_block_with_an_accomplices_commands`.
+**Cost.** A heartbeat has two more bytes, which changes the protocol. An agency whose long lists have held a block up rests 16f times as long, not 4f, and a liar that asks for an honest agency's lists
+at a slow height makes that one rest too. Its long lists then go in only as mates forward them. An honest leader falls sooner if its link is not sound, and in [L21](L21-quorum-left-to-a-slow-mate.md).
 
-Expected to fail: `a_leader_cannot_hold_up_a_block_every_few_seconds_with_an_accomplices_commands`.
+**Tests.** `a_leader_cannot_hold_up_every_block_with_an_accomplices_commands`, `a_leader_cannot_hold_up_a_block_every_few_seconds_with_an_accomplices_commands`,
+`no_delays_let_a_leader_that_hides_its_blocks_keep_its_region_behind`, `no_delays_let_a_leader_with_an_accomplice_keep_its_region_behind`,
+`a_leader_answers_for_slow_heights_unless_a_mates_slow_disk_explains_them`.
+
+`its_long_lists_then_rest_for_sixteen_times_as_long_as_the_block_was_held_up` pinned four times before, under that name.

@@ -66,8 +66,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 ## Leaders
 
 - [L1](L1-two-liars-of-ten.md): Two liars of ten pass the lead to and fro
-- [L2](L2-one-mate-waiting.md): A lying leader kept one mate waiting, and with it the region (**fixed in part**)
-- [L3](L3-excuses-add-up.md): Two agencies kept a region four seconds behind for ever (**fixed in part**)
+- [L2](L2-one-mate-waiting.md): A lying leader kept one mate waiting, and with it the region
+- [L3](L3-excuses-add-up.md): Two agencies kept a region four seconds behind for ever
 - [L4](L4-no-echo.md): A leader that echoed no probe held every command back for 0.8 s
 - [L5](L5-patience-kept.md): A leader that stayed slightly in debt could be 200 ms late for ever
 - [L6](L6-one-liar-deposes.md): One liar alone deposed an honest leader
@@ -79,8 +79,10 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [L12](L12-slow-liar-on-time.md): The lab's slow liar was not late
 - [L13](L13-rival-schedule.md): Rival schedules of different speeds deposed honest leaders (**fixed in part**)
 - [L14](L14-loan-deposed-honest.md): One agency could use up an honest leader's loan
-- [L15](L15-under-the-loan.md): A leader that holds up every block a little is never charged (**open**)
+- [L15](L15-under-the-loan.md): A leader that held up every block a little was never charged
 - [L16](L16-slow-liar-on-a-busy-machine.md): The outside check blamed a slow liar's mates on a busy machine
+- [L20](L20-many-short-lists.md): Many short lists deposed an honest leader
+- [L21](L21-quorum-left-to-a-slow-mate.md): Liars can leave the quorum to a distant mate, and the leader is blamed (**open**)
 
 ## Clients, the gateway and the tools
 

@@ -1,5 +1,5 @@
-//! The delays that a leader has been excused, added up. An honest leader can have any of them, but a
-//! liar could have one at every block.
+//! The time for which a leader has kept its region or its inputs waiting, added up. An honest leader
+//! has such a delay now and then, and each is excused. But a liar could have one at every block.
 
 use std::time::Duration;
 
@@ -17,8 +17,8 @@ pub(crate) struct Loan {
 }
 
 impl Loan {
-    /// Returns whether this delay uses the loan up. One delay can show in several ways, such as a wait
-    /// for inputs and then for votes, so a height is charged only its longest.
+    /// Returns whether this delay uses the loan up. A slow height can also keep an input waiting,
+    /// so a height is charged only its longest delay.
     pub fn charge(&mut self, now: Moment, height: Height, delay: Duration) -> bool {
         let charged = if self.newest.0 == height { self.newest.1 } else { Duration::ZERO };
         let more = delay.saturating_sub(charged);

@@ -71,8 +71,8 @@ fn an_agency_waits_while_a_long_list_of_its_is_on_the_way_and_not_for_ever() {
 }
 
 #[test]
-fn its_long_lists_then_rest_for_four_times_as_long_as_the_block_was_held_up() {
-    for (committed_ms, rests_until) in [(90, 90), (300, 1_100), (60_000, 62_800)] {
+fn its_long_lists_then_rest_for_sixteen_times_as_long_as_the_block_was_held_up() {
+    for (committed_ms, rests_until) in [(90, 90), (300, 3_500), (60_000, 71_200)] {
         let mut lists = asked_for(100_000);
         lists.on_commit(Moment(committed_ms * 1_000), RegionId(0), 1);
         assert_eq!(allowed(&lists, rests_until - 1), [true, false, true]);

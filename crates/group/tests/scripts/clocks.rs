@@ -75,7 +75,7 @@ fn absurd_numbers_in_a_heartbeat_do_no_harm() {
             peers.on_heartbeat(
                 D,
                 now.steady,
-                &Heartbeat { steady_us, unix_us, echo_us, highest: None },
+                &Heartbeat { steady_us, unix_us, echo_us, held_up_ms: u16::MAX, highest: None },
             );
             peers.heartbeat(D, now, None);
             replica.observe(peers, now);

@@ -103,8 +103,13 @@ fn false_vote(scene: &mut Scene, check: Check, model: &Commit) -> Option<(Forger
 fn false_stamp(scene: &Scene, model: &Commit) -> Vec<u8> {
     let own = scene.signer.sign(model.vote());
     let stamp = Stamp { sequence: u64::MAX / 2, ..own.seal.stamp(own.vote.hash()) };
-    let heartbeat =
-        Heartbeat { steady_us: 0, unix_us: scene.unix_us, echo_us: None, highest: Some(stamp) };
+    let heartbeat = Heartbeat {
+        steady_us: 0,
+        unix_us: scene.unix_us,
+        echo_us: None,
+        held_up_ms: 0,
+        highest: Some(stamp),
+    };
     encode(&PeerFrame { heartbeat: Some(heartbeat), envelopes: Vec::new() })
 }
 

@@ -24,6 +24,8 @@ pub struct Distant {
     pub host: Host,
     /// How long the frames that reach it have taken.
     pub one_way: Duration,
+    /// The same for those from a server that is further away than the others.
+    pub further: BTreeMap<ServerId, Duration>,
     /// It does not run before then, and then reads its links one after the other.
     pub paused_until: Moment,
     in_flight: BTreeMap<Moment, Vec<(ServerId, LinkEvent)>>,
@@ -46,7 +48,8 @@ impl Machine for Distant {
     fn handle(&mut self, now: Now, event: LinkEvent, out: &mut dyn Outlet) {
         match event {
             LinkEvent::Frame(Link::Server(from), _) => {
-                let arrival = (now.steady + self.one_way).max(self.paused_until);
+                let one_way = self.further.get(&from).unwrap_or(&self.one_way);
+                let arrival = (now.steady + *one_way).max(self.paused_until);
                 self.in_flight.entry(arrival).or_default().push((from, event))
             }
             event => self.machine().handle(now, event, out),
@@ -93,7 +96,8 @@ impl Net {
             let node = testing::start(&fixture, server, disk, Moment(0)).unwrap();
             let (host, one_way) =
                 (Host::Honest(Box::new(node)), Duration::from_micros(500 * round_trip_ms));
-            Distant { host, one_way, paused_until: Moment(0), in_flight: BTreeMap::new() }
+            let (further, paused_until, in_flight) = Default::default();
+            Distant { host, one_way, further, paused_until, in_flight }
         });
         Self { fixture, testnet, numbers: 0 }
     }

@@ -1,0 +1,173 @@
+//! A search over the delays that a leader can choose, for one that breaks the bound of `docs/liveness.md`.
+
+use std::time::Duration;
+
+use baton_group::Message;
+use baton_protocol::{testing::Fixture, *};
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    meddler::{AT_ONCE, Filter, meddle, open},
+    net::{Net, TICK, default_quotas, padding},
+};
+
+const REGION: RegionId = RegionId(0);
+const LEADER: u16 = 0;
+/// It lies too, at f = 2.
+const ACCOMPLICE: u16 = 6;
+const TERM_TICKS: u32 = 600;
+/// The usual lag at a round trip of 30 ms is 108 ms, which can show as three ticks.
+const USUAL_TICKS: u32 = 3;
+
+/// `None` is for ever.
+const DELAYS_MS: [Option<u64>; 10] = [
+    Some(0),
+    Some(15),
+    Some(30),
+    Some(50),
+    Some(75),
+    Some(100),
+    Some(150),
+    Some(300),
+    Some(700),
+    None,
+];
+
+// The kinds of message that can be delayed. A proposal goes with its outline.
+const PROPOSALS: usize = 0;
+const PREVOTES: usize = 1;
+const PRECOMMITS: usize = 2;
+const UNASKED: usize = 3;
+const ANSWERS: usize = 4;
+const ECHOES: usize = 5;
+const KINDS: usize = 6;
+
+fn kind_of(message: &Message) -> Option<usize> {
+    Some(match message {
+        Message::Vote(signed) if signed.vote.kind == VoteKind::Prevote => PREVOTES,
+        Message::Vote(signed) if signed.vote.kind == VoteKind::Precommit => PRECOMMITS,
+        Message::Vote(_) | Message::Outline(_) => PROPOSALS,
+        Message::Commands(_) => UNASKED,
+        Message::Wanted(_) | Message::Block { .. } => ANSWERS,
+        Message::Echo(_) => ECHOES,
+        _ => return None,
+    })
+}
+
+/// What the liars do.
+#[derive(Clone, Copy, Debug)]
+struct Plot {
+    f: u8,
+    /// For each kind of message, its delay to the victims and to the others.
+    delays_ms: [[Option<u64>; 2]; KINDS],
+    /// They are so many seats, from this one on.
+    victims: (u16, u16),
+    /// The liars delay nothing in one of so many seconds, to let their debts fade.
+    rest_every_s: u64,
+    /// A liar gives the leader alone a list of so many bytes, once in so many ticks.
+    lists: (usize, u32),
+}
+
+impl Plot {
+    fn harmless(f: u8) -> Self {
+        let delays_ms = [[Some(0); 2]; KINDS];
+        Self { f, delays_ms, victims: (3, f.into()), rest_every_s: 100, lists: (1, 1) }
+    }
+
+    fn vary(mut self, dice: &mut ChaCha8Rng) -> Self {
+        let delay = *DELAYS_MS.choose(dice).unwrap();
+        let delays = &mut self.delays_ms[dice.random_range(..KINDS)];
+        match dice.random_range(0..10) {
+            0..=3 => delays[0] = delay,
+            4..=6 => *delays = [delay; 2],
+            7 => {
+                self.victims =
+                    (dice.random_range(1..=3), dice.random_range(1..=u16::from(self.f) + 1))
+            }
+            8 => self.rest_every_s = *[2, 4, 100].choose(dice).unwrap(),
+            _ => {
+                self.lists =
+                    *[(1, 1), (1, 5), (1, 120), (17_000, 2), (250_000, 40)].choose(dice).unwrap()
+            }
+        }
+        self
+    }
+
+    fn filter(self) -> Filter {
+        Box::new(move |now, to, envelope| {
+            let rests = (now.0 / 1_000_000).is_multiple_of(self.rest_every_s);
+            let Some(kind) = kind_of(&envelope.message).filter(|_| !rests) else { return AT_ONCE };
+            let (first, count) = self.victims;
+            let is_spared = !(first..first + count).contains(&to.0);
+            self.delays_ms[kind][usize::from(is_spared)].map(Duration::from_millis)
+        })
+    }
+
+    /// For how many ticks the leader led, and in how many of those the region was further behind than is usual.
+    fn play(self) -> (u32, u32) {
+        let mut net = Net::new(Fixture::with(1, 1, self.f, |_, _| Vec::new(), default_quotas), 30);
+        net.run(40 * TICK);
+        let liars = &[LEADER, ACCOMPLICE][..self.f.into()];
+        liars.iter().for_each(|liar| meddle(&mut net, *liar, open(), self.filter()));
+        let (mut behind, (bytes, every)) = (0, self.lists);
+        for tick in 0..TERM_TICKS {
+            if tick % every == 0 {
+                let list =
+                    net.sign(liars[liars.len() - 1], REGION, net.present().next(), padding(bytes));
+                net.submit(LEADER, &list);
+            }
+            net.run(TICK);
+            // The region is as far as f+1 honest replicas are.
+            let honest = 1..=2 * u16::from(self.f) + 1;
+            let mut all = Vec::from_iter(honest.map(|it| net.node(it).status().replicas.remove(0)));
+            all.sort_by_key(|replica| replica.tick);
+            let replica = &all[usize::from(self.f)];
+            if replica.leader_changes > 0 {
+                return (tick, behind);
+            }
+            behind += u32::from(net.present().since(replica.tick) > USUAL_TICKS);
+        }
+        (TERM_TICKS, behind)
+    }
+}
+
+/// Four seconds, a twelfth of its term, and the two heights that it takes to be rid of it.
+fn most_ticks_behind(term: u32) -> u32 {
+    80 + term / 12 + 30
+}
+
+/// Climbs from this plot toward those that do the most harm, and holds each on the way to the bound.
+/// `SEARCH_STEPS` makes the climb longer.
+fn search(start: Plot, steps: u32) {
+    let steps = std::env::var("SEARCH_STEPS").map_or(steps, |it| it.parse().unwrap());
+    let mut dice = ChaCha8Rng::seed_from_u64(0);
+    let (mut plot, mut worst) = (start, (start, 0));
+    for _ in 0..steps {
+        let (term, behind) = plot.play();
+        assert!(behind <= most_ticks_behind(term), "behind in {behind} ticks of {term}: {plot:?}");
+        if behind >= worst.1 {
+            worst = (plot, behind);
+        }
+        plot = (0..dice.random_range(1..=3)).fold(worst.0, |plot, _| plot.vary(&mut dice));
+    }
+    println!("behind in {} ticks at worst: {:?}", worst.1, worst.0);
+    assert!(worst.1 > 0, "no plot did any harm");
+}
+
+#[test]
+fn no_delays_let_a_leader_that_hides_its_blocks_keep_its_region_behind() {
+    let mut plot = Plot::harmless(1);
+    (plot.delays_ms[PROPOSALS][0], plot.delays_ms[PRECOMMITS]) = (None, [Some(150); 2]);
+    plot.delays_ms[PREVOTES][0] = None;
+    search(plot, 30);
+}
+
+/// No mate votes against these blocks, and none waits long for their commands.
+#[test]
+fn no_delays_let_a_leader_with_an_accomplice_keep_its_region_behind() {
+    let mut plot = Plot { victims: (2, 2), ..Plot::harmless(2) };
+    plot.delays_ms[PRECOMMITS][0] = Some(150);
+    (plot.delays_ms[UNASKED], plot.delays_ms[ANSWERS]) = ([Some(150); 2], [Some(100); 2]);
+    search(plot, 12);
+}
