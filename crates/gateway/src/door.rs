@@ -4,9 +4,12 @@
 //! A connection is a stranger until it shows a token or a certificate. There are only so many places
 //! for strangers. When all are taken the oldest is closed, but not before it has had its `GRACE`.
 //! Until then newcomers wait in the system's queue, where they cost the gateway nothing.
+//!
+//! A flood that goes on would fill that queue, and keep out everyone. So once newcomers have been kept
+//! waiting for a whole `GRACE`, the machines that crowd the door get only `HASTY_GRACE`.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     io,
     net::{IpAddr, SocketAddr},
     time::Duration,
@@ -21,6 +24,10 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 /// Enough for a TLS handshake and a request over a poor link.
 const GRACE: Duration = Duration::from_secs(2);
+/// Enough for a request from nearby. It lets in ten times as many strangers a second as there are places.
+const HASTY_GRACE: Duration = Duration::from_millis(100);
+/// A flood is over when every newcomer has found a place for this long.
+const CALM: Duration = Duration::from_secs(10);
 const PLACES_MAX: u64 = 4_096;
 /// The system's queue. When there are `PLACES_MAX` places, all of it gets in within one `GRACE`.
 const QUEUE: u32 = 4_096;
@@ -30,6 +37,14 @@ pub struct Door {
     listener: TcpListener,
     /// The oldest first.
     strangers: VecDeque<Stranger>,
+    flood: Option<Flood>,
+}
+
+/// When newcomers first and last found every place taken by a stranger in its grace.
+#[derive(Clone, Copy)]
+struct Flood {
+    began: Instant,
+    last_seen: Instant,
 }
 
 struct Stranger {
@@ -78,7 +93,7 @@ impl Door {
         // Connections inherit this, so one whose machine has died gives up its permits in the end.
         socket.set_keepalive(true)?;
         socket.bind(address)?;
-        Ok(Self { listener: socket.listen(QUEUE)?, strangers: VecDeque::new() })
+        Ok(Self { listener: socket.listen(QUEUE)?, strangers: VecDeque::new(), flood: None })
     }
 
     pub fn address(&self) -> io::Result<SocketAddr> {
@@ -120,16 +135,51 @@ impl Door {
             if self.strangers.len() < places {
                 return true;
             }
-            if let Some(oldest) = self.strangers.pop_front_if(|it| it.came.elapsed() >= GRACE) {
-                oldest.dismissed.cancel();
+            if self.dismiss(places, |it| it.came.elapsed() >= GRACE) {
                 continue;
             }
             let its_own = self.strangers.iter().filter(|stranger| stranger.from == from).count();
             if !from.is_loopback() && 2 * its_own >= places {
                 return false;
             }
-            sleep(GLANCE).await;
+            if !(self.note_flood() >= GRACE && self.hurry_the_crowd(places)) {
+                sleep(GLANCE).await;
+            }
         }
+    }
+
+    /// Returns for how long it has gone on.
+    fn note_flood(&mut self) -> Duration {
+        let now = Instant::now();
+        let going_on = self.flood.filter(|flood| now - flood.last_seen < CALM);
+        let began = going_on.map_or(now, |flood| flood.began);
+        self.flood = Some(Flood { began, last_seen: now });
+        now - began
+    }
+
+    /// A machine that has fewer strangers than the average keeps its whole grace.
+    fn hurry_the_crowd(&mut self, places: usize) -> bool {
+        let mut by_machine = BTreeMap::<_, usize>::new();
+        self.strangers.iter().for_each(|it| *by_machine.entry(it.from).or_default() += 1);
+        let average = self.strangers.len() / by_machine.len();
+        self.dismiss(places, |it| {
+            it.came.elapsed() >= HASTY_GRACE && by_machine[&it.from] >= average
+        })
+    }
+
+    /// Closes the oldest of those that may be closed, and returns whether there was any. It frees a
+    /// sixteenth of the places, so that a flood does not cost a look at every stranger for each newcomer.
+    fn dismiss(&mut self, places: usize, may_go: impl Fn(&Stranger) -> bool) -> bool {
+        let (before, mut wanted) = (self.strangers.len(), places.div_ceil(16));
+        self.strangers.retain(|stranger| {
+            let goes = wanted > 0 && may_go(stranger);
+            if goes {
+                wanted -= 1;
+                stranger.dismissed.cancel();
+            }
+            !goes
+        });
+        self.strangers.len() < before
     }
 }
 
@@ -164,6 +214,21 @@ mod tests {
         assert!(began.elapsed() >= GRACE);
         let dismissed = Vec::from_iter(seated.iter().map(|(_, it)| it.is_cancelled()));
         assert_eq!(dismissed, [false, true, false, false]);
+    }
+
+    #[tokio::test]
+    async fn a_flood_that_goes_on_is_hurried_and_a_machine_that_has_no_part_in_it_is_not() {
+        let (here, far) = (IpAddr::from([127, 0, 0, 1]), IpAddr::from([192, 0, 2, 1]));
+        let (mut door, _seated) = crowded_by(here);
+        door.strangers.pop_front();
+        let (_badge, far_one) = door.seat(far);
+        let (_badge, near_one) = door.seat(here);
+        // The one from afar is the oldest, and all have had more than a hasty grace.
+        door.strangers.rotate_right(2);
+        door.strangers.iter_mut().for_each(|it| it.came -= HASTY_GRACE);
+        door.flood = Some(Flood { began: Instant::now() - GRACE, last_seen: Instant::now() });
+        assert_eq!(door.make_room(here, PLACES + 1).now_or_never(), Some(true));
+        assert_eq!((far_one.is_cancelled(), near_one.is_cancelled()), (false, true));
     }
 
     #[tokio::test]
