@@ -10,7 +10,7 @@ takes up to a second, and over three on a busy machine, where it allows for queu
 
 **Fix.** A server's answer says within what time it has heard from every mate. If all seems well, `baton status` asks again until
 each server has heard all its mates since the first answers, or one has trouble (`status/roll_call.rs`). If its timeout ends first,
-it exits with 3. `/healthz` answers at once, and so is still up to two seconds old, or more on a busy machine.
+it exits with 3. For `/healthz`, see [G51](G51-health-of-a-moment-ago.md).
 
 **Cost.** A new field in the status. In a healthy world `baton status` asks twice, and takes a quarter of a second longer.
 

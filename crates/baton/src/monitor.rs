@@ -8,7 +8,7 @@ mod reading;
 
 use std::{
     net::{SocketAddr, TcpListener},
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, MutexGuard},
     thread,
     time::Duration,
 };
@@ -21,18 +21,30 @@ use http::Page;
 use reading::Reading;
 
 const READ_EVERY: Duration = Duration::from_secs(1);
+/// Longer than a busy server takes to miss its mates.
+const CONFIRM_TIME: Duration = Duration::from_secs(5);
+const GLANCE: Duration = Duration::from_millis(10);
 
 #[derive(Clone)]
 pub struct Monitor {
     world: Arc<World>,
     server: ServerId,
+    board: Arc<Mutex<Board>>,
+}
+
+/// What the two threads leave for each other.
+#[derive(Clone, Default)]
+struct Board {
     /// `None` until the server has read its disk.
-    newest: Arc<Mutex<Option<Arc<Reading>>>>,
+    newest: Option<Arc<Reading>>,
+    /// When `/healthz` was asked. The server's thread clears this, and leaves a new reading, once it has
+    /// heard its groups since then.
+    asked: Option<Moment>,
 }
 
 impl Monitor {
     pub fn new(world: Arc<World>, server: ServerId) -> Self {
-        Self { world, server, newest: Arc::default() }
+        Self { world, server, board: Arc::default() }
     }
 
     /// Returns the address that it got, which matters if the port was 0.
@@ -50,25 +62,48 @@ impl Monitor {
     }
 
     fn page(&self, path: &str) -> Page {
-        let reading = self.newest.lock().expect("nothing panics while holding the lock").clone();
-        let troubles = match &reading {
-            Some(reading) => reading.troubles(&self.world, now().steady),
-            None => vec!["it is reading its disk".into()],
-        };
         match path {
-            "/healthz" if troubles.is_empty() => {
-                let phase = reading.map(|it| it.phase(&self.world)).filter(|it| !it.is_running());
-                Page::plain(
-                    "200 OK",
-                    &phase.map_or("ok".into(), |it| format!("ok\nthe world is {it}")),
-                )
-            }
-            "/healthz" => Page::plain("503 Service Unavailable", &troubles.join("\n")),
+            "/healthz" => match self.confirm_health().map(|it| it.phase(&self.world)) {
+                Ok(phase) if phase.is_running() => Page::plain("200 OK", "ok"),
+                Ok(phase) => Page::plain("200 OK", &format!("ok\nthe world is {phase}")),
+                Err(troubles) => Page::plain("503 Service Unavailable", &troubles.join("\n")),
+            },
             "/metrics" => {
-                metrics::page(&self.world, self.server, reading.as_deref(), troubles.is_empty())
+                let reading = self.board().newest.clone();
+                let is_healthy = self.if_healthy(reading.clone()).is_ok();
+                metrics::page(&self.world, self.server, reading.as_deref(), is_healthy)
             }
             _ => Page::plain("404 Not Found", "there are /metrics and /healthz"),
         }
+    }
+
+    /// A reading may be a second old, and a cut that leaves the connections open takes another to show.
+    /// So if all seems well, this waits until the server has heard its groups again, or has a trouble.
+    fn confirm_health(&self) -> Result<Arc<Reading>, Vec<String>> {
+        let asked = now().steady;
+        self.board().asked = Some(asked);
+        let health = loop {
+            let Board { newest, asked: unanswered } = self.board().clone();
+            match self.if_healthy(newest) {
+                Ok(_) if unanswered.is_some() => thread::sleep(GLANCE),
+                settled => break settled,
+            }
+            if now().steady >= asked + CONFIRM_TIME {
+                break Err(vec![format!("it has not heard its groups for {CONFIRM_TIME:?}")]);
+            }
+        };
+        self.board().asked = None;
+        health
+    }
+
+    fn if_healthy(&self, reading: Option<Arc<Reading>>) -> Result<Arc<Reading>, Vec<String>> {
+        let reading = reading.ok_or_else(|| vec!["it is reading its disk".into()])?;
+        let troubles = reading.troubles(&self.world, now().steady);
+        if troubles.is_empty() { Ok(reading) } else { Err(troubles) }
+    }
+
+    fn board(&self) -> MutexGuard<'_, Board> {
+        self.board.lock().expect("nothing panics while holding the lock")
     }
 }
 
@@ -89,16 +124,12 @@ impl Machine for Watched {
 
     fn step(&mut self, now: Now, out: &mut dyn Outlet) -> Result<Moment, ServerError> {
         let next_step = self.node.step(now, out)?;
-        if now.steady >= self.next_reading
-            && let Ok(mut newest) = self.monitor.newest.try_lock()
-        {
+        let Ok(mut board) = self.monitor.board.try_lock() else { return Ok(next_step) };
+        let is_answer = board.asked.take_if(|it| self.node.has_heard_quorums_since(*it)).is_some();
+        if is_answer || now.steady >= self.next_reading {
             let (status, paths) = (self.node.status(), self.node.paths().clone());
-            *newest = Some(Arc::new(Reading {
-                taken: now,
-                status,
-                clock: self.node.clock().clone(),
-                paths,
-            }));
+            let clock = self.node.clock().clone();
+            board.newest = Some(Arc::new(Reading { taken: now, status, clock, paths }));
             self.next_reading = now.steady + READ_EVERY;
         }
         Ok(next_step)
