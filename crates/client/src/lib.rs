@@ -55,7 +55,7 @@ mod ticket;
 mod tuning;
 mod update;
 
-pub use client::{Blocks, Client, Found, Handoff, Reply};
+pub use client::{Blocks, Client, Found, Handoff, Patience, Reply};
 pub use clock::{ClockError, Time};
 pub use error::Error;
 pub use fetch::VerifiedCheckpoint;

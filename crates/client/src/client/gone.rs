@@ -21,7 +21,7 @@ impl Client {
     /// up its commands and returns true. See [`Session::give_up_on`].
     pub fn give_up_if_gone(&self, id: CommandId, timeout: Duration) -> bool {
         let is_gone = |entity: &EntityId| {
-            matches!(self.search(*entity, now().steady + timeout), Err(Error::NotFound(_)))
+            matches!(self.search(*entity, &timeout.into()), Err(Error::NotFound(_)))
         };
         let Some(entity) = self.sought(id).filter(is_gone) else { return false };
         self.request(|shared| shared.session.give_up_on(now(), entity));

@@ -5,7 +5,7 @@ use std::{pin::Pin, sync::Arc, time::Duration};
 use baton_protocol::RegionId;
 use flume::{Receiver, RecvTimeoutError};
 
-use crate::{Error, News, VerifiedBlock};
+use crate::{Error, News, Patience, VerifiedBlock};
 
 /// One result to come: [`wait`](Self::wait) for it, or `.await` it.
 #[must_use]
@@ -28,6 +28,19 @@ impl<T> Reply<T> {
     pub fn wait_for(&self, timeout: Duration) -> Result<T, Error> {
         let news = self.news.as_ref().map_err(Error::clone)?;
         open(receive(news, timeout, &[])?, self.pick)
+    }
+
+    /// As [`wait`](Self::wait), for a request whose timeout is what was left of `patience`. Such a
+    /// request says itself what it was still waiting for.
+    pub(super) fn wait_unless_cancelled(self, patience: &Patience) -> Result<T, Error> {
+        let news = self.news?;
+        let ended = patience.wait(|glance| unless_late(receive(&news, glance, &[])));
+        open(ended.ok_or(Error::TimedOut(Vec::new()))??, self.pick)
+    }
+
+    /// As [`wait_for`](Self::wait_for), for a request that has no timeout of its own.
+    pub(super) fn wait_within(self, patience: &Patience) -> Result<T, Error> {
+        open(receive_within(&self.news?, patience, &[])?, self.pick)
     }
 }
 
@@ -58,6 +71,10 @@ impl Blocks {
         open(receive(&self.news, timeout, &[self.region])?, block_in)
     }
 
+    pub(super) fn next_within(&self, patience: &Patience) -> Result<Arc<VerifiedBlock>, Error> {
+        open(receive_within(&self.news, patience, &[self.region])?, block_in)
+    }
+
     pub async fn next_async(&self) -> Result<Arc<VerifiedBlock>, Error> {
         open(self.news.recv_async().await.map_err(|_| Error::Stopped)?, block_in)
     }
@@ -72,6 +89,22 @@ fn receive(news: &Receiver<News>, timeout: Duration, from: &[RegionId]) -> Resul
         RecvTimeoutError::Timeout => Error::TimedOut(from.to_vec()),
         RecvTimeoutError::Disconnected => Error::Stopped,
     })
+}
+
+fn receive_within(
+    news: &Receiver<News>,
+    patience: &Patience,
+    from: &[RegionId],
+) -> Result<News, Error> {
+    let ended = patience.wait(|glance| match patience.left() {
+        left if left <= glance => Some(receive(news, left, from)),
+        _ => unless_late(receive(news, glance, from)),
+    });
+    ended.unwrap_or_else(|| Err(Error::TimedOut(from.to_vec())))
+}
+
+fn unless_late(received: Result<News, Error>) -> Option<Result<News, Error>> {
+    Some(received).filter(|it| !matches!(it, Err(Error::TimedOut(_))))
 }
 
 fn open<T>(news: News, pick: fn(News) -> Option<T>) -> Result<T, Error> {

@@ -6,28 +6,27 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    mem, thread,
-    time::Duration,
+    mem,
 };
 
 use baton_protocol::*;
 use baton_transport::now;
 
 use crate::{
-    Client, Error, Present,
+    Client, Error, Patience, Present,
     tuning::{SEARCH_PAUSE_MAX, SEARCH_PAUSE_MIN, SEARCH_TIME},
 };
 
 impl Client {
     /// An entity is not found only if two rounds miss it. The second comes after every spawn that had
     /// been acknowledged.
-    pub(super) fn search(&self, id: EntityId, deadline: Moment) -> Result<Sighting, Error> {
+    pub(super) fn search(&self, id: EntityId, patience: &Patience) -> Result<Sighting, Error> {
         let mut was_missed = false;
-        search(deadline, |_| {
+        search(patience, || {
             if mem::take(&mut was_missed) {
-                self.await_commits(deadline)?;
+                self.await_commits(patience)?;
             }
-            let sighting = self.locate(id).wait_for(deadline - now().steady);
+            let sighting = self.locate(id).wait_within(patience);
             was_missed = matches!(sighting, Err(Error::NotFound(_)));
             sighting
         })
@@ -35,18 +34,18 @@ impl Client {
 
     /// Waits until a quorum of every group has committed the tick that is now. Any quorum that answers
     /// a later question then has an honest replica which has.
-    fn await_commits(&self, deadline: Moment) -> Result<(), Error> {
-        let (edition, mut patience) = (self.world.edition(), SEARCH_PAUSE_MIN);
+    fn await_commits(&self, patience: &Patience) -> Result<(), Error> {
+        let (edition, mut round) = (self.world.edition(), SEARCH_PAUSE_MIN);
         let mut behind = Vec::from_iter(self.world.region_ids());
         let Present { tick, unheard } =
-            self.confirm_present(&behind, deadline - now().steady).wait()?;
+            self.confirm_present(&behind, patience.left()).wait_unless_cancelled(patience)?;
         if !unheard.is_empty() {
             return Err(Error::TimedOut(unheard));
         }
-        while now().steady < deadline {
-            let again = now().steady + patience;
-            let reports =
-                self.status(&Vec::from_iter(edition.active_servers()), patience).wait()?;
+        while !patience.left().is_zero() {
+            let again = now().steady + round;
+            let reports = self.status(&Vec::from_iter(edition.active_servers()), round);
+            let reports = reports.wait_unless_cancelled(patience)?;
             let mut there = BTreeMap::<_, BTreeSet<_>>::new();
             for (server, report) in reports {
                 let replicas = report.into_iter().flat_map(|report| report.replicas);
@@ -58,21 +57,21 @@ impl Client {
             if behind.is_empty() {
                 return Ok(());
             }
-            thread::sleep(again.min(deadline) - now().steady);
-            patience = SEARCH_TIME.min(2 * patience).min(deadline - now().steady);
+            patience.sleep(again - now().steady);
+            round = SEARCH_TIME.min(2 * round).min(patience.left());
         }
         Err(Error::TimedOut(behind))
     }
 }
 
-/// `locate` asks all servers once, and waits at most as long as it is told.
+/// `locate` asks all servers once, and waits no longer than `patience` lasts.
 fn search(
-    deadline: Moment,
-    mut locate: impl FnMut(Duration) -> Result<Sighting, Error>,
+    patience: &Patience,
+    mut locate: impl FnMut() -> Result<Sighting, Error>,
 ) -> Result<Sighting, Error> {
     let (mut pause, mut was_missed, mut doubts) = (SEARCH_PAUSE_MIN, false, Vec::new());
     loop {
-        match locate(deadline - now().steady) {
+        match locate() {
             // The entity may have crossed between one region's answer and the next's.
             Err(Error::NotFound(_)) if !mem::replace(&mut was_missed, true) => {}
             Err(Error::TimedOut(regions)) => {
@@ -80,10 +79,10 @@ fn search(
                 if !regions.is_empty() {
                     doubts = regions;
                 }
-                if now().steady + pause >= deadline {
+                if pause >= patience.left() {
                     return Err(Error::TimedOut(doubts));
                 }
-                thread::sleep(pause);
+                patience.sleep(pause);
                 (pause, was_missed) = (SEARCH_PAUSE_MAX.min(2 * pause), false);
             }
             settled => return settled,
@@ -93,6 +92,8 @@ fn search(
 
 #[cfg(test)]
 mod tests {
+    use std::{thread, time::Duration};
+
     use super::*;
 
     const BUS: EntityId = EntityId(7);
@@ -108,7 +109,7 @@ mod tests {
     /// The outcome of a search that has all the time it wants, and must use the whole script.
     fn after(script: &[Result<Sighting, Error>]) -> Result<Sighting, Error> {
         let mut rounds = script.iter().cloned();
-        let outcome = search(now().steady + Duration::from_secs(3_600), |_| rounds.next().unwrap());
+        let outcome = search(&Duration::from_secs(3_600).into(), || rounds.next().unwrap());
         assert_eq!(rounds.next(), None);
         outcome
     }
@@ -127,12 +128,13 @@ mod tests {
     #[test]
     fn a_search_ends_at_its_deadline_and_names_the_regions_last_in_doubt() {
         let mut first = Some(in_doubt());
-        let locate = |patience| {
+        let patience = Patience::from(10 * SEARCH_PAUSE_MIN);
+        let locate = || {
             first.take().unwrap_or_else(|| {
-                thread::sleep(patience);
+                thread::sleep(patience.left());
                 Err(Error::TimedOut(Vec::new()))
             })
         };
-        assert_eq!(search(now().steady + 10 * SEARCH_PAUSE_MIN, locate), in_doubt());
+        assert_eq!(search(&patience, locate), in_doubt());
     }
 }

@@ -1,9 +1,8 @@
 //! Where an entity is and how it got there, with proof.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use baton_protocol::*;
-use baton_transport::now;
 
 use crate::*;
 
@@ -35,11 +34,11 @@ pub struct Handoff {
 impl Client {
     /// Asks where an entity is, then proves it with a snapshot. [`Error::NotFound`] and
     /// [`Error::Retired`] come from the servers' answers, and have no proof.
-    pub fn find(&self, id: EntityId, timeout: Duration) -> Result<Found, Error> {
-        let deadline = now().steady + timeout;
+    pub fn find(&self, id: EntityId, patience: impl Into<Patience>) -> Result<Found, Error> {
+        let patience = &patience.into();
         let (mut has_slipped, mut bound_for) = (false, Vec::new());
         loop {
-            let sighting = self.search(id, deadline)?;
+            let sighting = self.search(id, patience)?;
             let mut regions = vec![sighting.region];
             match sighting.presence {
                 Presence::Retired => return Err(Error::Retired { id, region: sighting.region }),
@@ -48,7 +47,8 @@ impl Client {
                 Presence::Live { .. } => {}
             }
             regions.extend(&bound_for);
-            let snapshot = self.snapshot(&regions, None, deadline - now().steady).wait()?;
+            let snapshot = self.snapshot(&regions, None, patience.left());
+            let snapshot = snapshot.wait_unless_cancelled(patience)?;
             if let Some((region, listed)) = snapshot.find(id) {
                 // The neighbour may be further on, and have acknowledged a command for it there.
                 if let Some(to) = listed.crossing_to.filter(|to| !regions.contains(to)) {
@@ -71,9 +71,9 @@ impl Client {
         &self,
         found: &Found,
         limit: usize,
-        timeout: Duration,
+        patience: impl Into<Patience>,
     ) -> Result<Vec<Handoff>, Error> {
-        let (entity, deadline) = (&found.listed.entity, now().steady + timeout);
+        let (entity, patience) = (&found.listed.entity, &patience.into());
         let oldest = found
             .tick
             .minus(self.world.limits().keep_ticks)
@@ -84,7 +84,7 @@ impl Client {
         let mut span = FIRST_LOOK_TICKS;
         loop {
             let since = found.tick.minus(span).max(oldest);
-            let mut history = History { client: self, since, deadline, read: BTreeMap::new() };
+            let mut history = History { client: self, since, patience, read: BTreeMap::new() };
             let mut handoffs = Vec::new();
             let (mut region, mut until) = (found.region, found.tick);
             while handoffs.len() < wanted {
@@ -108,7 +108,7 @@ const FIRST_LOOK_TICKS: u32 = 40;
 struct History<'a> {
     client: &'a Client,
     since: Tick,
-    deadline: Moment,
+    patience: &'a Patience,
     /// The blocks of a region in which an entity arrives or is released.
     read: BTreeMap<(RegionId, EntityId), Vec<Arc<VerifiedBlock>>>,
 }
@@ -166,7 +166,7 @@ impl History<'_> {
             let mut next = self.since;
             let mut blocks = self.client.subscribe(region, Some(next))?;
             while next <= until && !kept.last().is_some_and(|block: &Arc<_>| is_last(block)) {
-                match blocks.next(self.deadline - now().steady) {
+                match blocks.next_within(self.patience) {
                     Ok(block) => {
                         next = block.header().last_tick.next();
                         let matters = block.events().any(|(_, event)| moves(event, id));
