@@ -6,10 +6,17 @@
 
 **Cause.** The link had the token itself, and a browser runs whatever the port serves.
 
-**Fix.** Without TLS the printed link has a pass, which ends with that run. A page that begins with a pass, as after a reload, first learns
+**Fix.** Without TLS the printed link has a token that ends with that run, and which curl and QGIS can use too. A page that begins with it, as after a reload, first learns
 the gateway's address. Otherwise an impostor could have had a token that was typed later made into another gateway's pass.
-What is left is a tool or a bookmark that is given the token itself. It hands that over before it has heard anything from the gateway, so nothing that the gateway does can stop it.
-An impostor's page can also ask for the token, or stay in the tab and read the next link. Only TLS closes these.
+What is left is a tool or a bookmark that is given the lasting token, and a page that the impostor has served.
+
+**Tried.** A gateway without TLS made new tokens at each start. The expected failure then passed, but `test_a_watch_outlasts_its_gateway_and_any_thread_can_end_it` and
+`test_an_open_map_gives_an_impostor_nothing_and_outlasts_a_restart` failed. Those two could be given a second secret, but no other tool could: every restart would shut out every wall display and every tool behind a proxy, where `deploy/` restarts a gateway by itself. So it was dropped.
+
+**Why the gateway cannot close it.** Such a tool sends fixed bytes before it has heard anything, so the impostor has all that the tool has. If the tool is served after a restart, so is the impostor,
+unless the gateway can tell them apart by who is connecting. It cannot: behind a proxy both are the proxy, and an impostor's page runs in the victim's own browser, as the victim. That page can also stay
+in the tab and read the next secret, however short-lived, so new tokens would not close it either. What remains is to keep the impostor off the port or to unmask it. No process holds a port from boot
+and across its own death, so that takes the system's help, as with a port below 1024, and a browser unmasks a server only by TLS.
 
 **Cost.** A map that was opened by the printed link asks for the view token, or the new link, when its gateway restarts. One that was given the token does not.
 

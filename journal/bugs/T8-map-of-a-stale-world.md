@@ -17,4 +17,4 @@ and a gateway of another world refuses it. So not even for a moment is a branch 
 `test_a_map_does_not_show_another_world_under_the_old_name`,
 `test_a_map_takes_nothing_from_another_world_before_it_has_learnt_of_it`.
 
-**Attacked.** Its changed test is stricter than before. An impostor on the port can still show a made-up world ([G35](G35-impostors-answers.md)).
+**Attacked.** Its changed test is stricter than before. An impostor on the port could still show a made-up world ([G35](G35-impostors-answers.md)).

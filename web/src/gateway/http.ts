@@ -1,6 +1,6 @@
 /** Requests to the gateway that served the page. */
 
-import { authorization, renewPass, usesPasses } from "./token";
+import { credentials, meetRun, usesPasses } from "./token";
 
 /** Longer than the gateway waits before it names a region as unreachable. */
 const TIMEOUT_MS = 15_000;
@@ -43,12 +43,17 @@ export async function request(path: string, init: Init = { headers: meant }): Pr
   const url = new URL(path, location.origin + location.pathname);
   const caution = usesPasses() ? WITHOUT_TLS : {};
   for (let isFirstTry = true; ; isFirstTry = false) {
-    const headers = { ...init.headers, ...authorization() };
+    const shown = await credentials();
+    const headers = { ...init.headers, ...shown.headers };
     const signal = AbortSignal.timeout(TIMEOUT_MS);
     const response = await fetch(url, { ...init, ...caution, headers, signal });
-    if (response.ok) return response;
+    const isProven = shown.isProven(response);
+    if (response.ok && isProven) return response;
     const body = await response.json().catch(() => null);
-    if (isFirstTry && typeof body?.run === "string" && (await renewPass(body.run))) continue;
+    if (isFirstTry && typeof body?.run === "string" && (await meetRun(body.run))) continue;
+    // This one cannot have a proof. Its words are not shown, since they may be an impostor's.
+    if (response.status === 401) throw new Refusal("unauthenticated", "It needs a token.");
+    if (!isProven) throw new Error("the answer does not prove that it is the gateway's");
     if (body?.error) throw new Refusal(body.error.code, body.error.message);
     throw new Error(`${path}: ${response.status} ${response.statusText}`);
   }

@@ -3,8 +3,12 @@
  *
  * On loopback without TLS, any user of the machine may take the gateway's port once it has stopped.
  * That user would get our requests, and after a reload our storage too. So there the token stays in
- * this module, and the rest see only a pass that is good for one run of one gateway. The link that
- * such a gateway prints has `#pass=` for the same reason: it may be opened when the gateway has gone.
+ * this module. Requests bear a pass, and the storage has a token of the run's own: both are good only
+ * for one run of one gateway. The link that such a gateway prints has that token too, as `#pass=`,
+ * since it may be opened when the gateway has gone.
+ *
+ * That user could also make up answers. So we believe only one that proves that it comes from a holder
+ * of our token, which we never send.
  */
 
 const KEY = "baton-token";
@@ -12,6 +16,7 @@ const KEY = "baton-token";
 let token: string | null = null;
 /** Where the gateway that served the page listens, which behind a proxy is not the page's address. */
 let listensOn: string | null = null;
+let run: string | null = null;
 
 /** A page that has come over plain HTTP is a secure context only if it has come from loopback. */
 export function usesPasses(): boolean {
@@ -41,6 +46,8 @@ export function takeTokenFromLink(): boolean {
 /** It goes by this tab's storage. A cookie would be sent to every port of its host. */
 export function takeToken(given: string) {
   token = given;
+  // The next refusal names the run again, and its own token is stored then.
+  run = null;
   if (usesPasses()) sessionStorage.removeItem(KEY);
   else sessionStorage.setItem(KEY, given);
 }
@@ -50,27 +57,48 @@ function takePass(given: string) {
   sessionStorage.setItem(KEY, given);
 }
 
-export function authorization(): Record<string, string> {
-  // The first request is to be refused, so that we learn the address while the gateway still has it.
-  const secret = usesPasses() && listensOn === null ? null : sessionStorage.getItem(KEY);
-  return secret ? { authorization: `Bearer ${secret}` } : {};
+/** What one request bears, and whether an answer to it is to be believed. */
+export interface Credentials {
+  headers: Record<string, string>;
+  isProven: (answer: Response) => boolean;
 }
 
-/** Makes the pass for a run, whose name is `ADDRESS/NONCE`. Returns whether to ask again. */
-export async function renewPass(run: string): Promise<boolean> {
-  const address = run.slice(0, run.lastIndexOf("/"));
-  const isFirst = listensOn === null;
+export async function credentials(): Promise<Credentials> {
+  const stored = sessionStorage.getItem(KEY);
+  if (!usesPasses()) return { headers: stored ? bearing(stored) : {}, isProven: () => true };
+  const secret = token ?? stored;
+  // The first request is to be refused, so that we learn the address while the gateway still has it.
+  if (!secret || run === null) return { headers: {}, isProven: () => false };
+  const challenge = hex(crypto.getRandomValues(new Uint8Array(16)));
+  const [pass, proof] = await Promise.all([
+    keyedHash(secret, run),
+    keyedHash(secret, `proof of ${run} for ${challenge}`),
+  ]);
+  return {
+    headers: { ...bearing(pass), "baton-challenge": challenge },
+    isProven: (answer) => answer.headers.get("baton-proof") === proof,
+  };
+}
+
+/** Learns of a run, whose name is `ADDRESS/NONCE`. Returns whether to ask again. */
+export async function meetRun(name: string): Promise<boolean> {
+  const address = name.slice(0, name.lastIndexOf("/"));
   listensOn ??= address;
   // An impostor could pass on the run of a gateway that has our token and another port.
-  if (!usesPasses() || !token || address !== listensOn) return usesPasses() && isFirst;
-  sessionStorage.setItem(KEY, await passFor(token, run));
+  if (!usesPasses() || address !== listensOn) return false;
+  run = name;
+  if (token) sessionStorage.setItem(KEY, await keyedHash(token, `token of ${name}`));
   return true;
 }
 
-async function passFor(token: string, run: string): Promise<string> {
-  const bytes = (text: string) => new TextEncoder().encode(text);
+const bearing = (secret: string) => ({ authorization: `Bearer ${secret}` });
+
+const hex = (bytes: Uint8Array) =>
+  Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+
+async function keyedHash(secret: string, text: string): Promise<string> {
+  const bytes = (words: string) => new TextEncoder().encode(words);
   const hmac = { name: "HMAC", hash: "SHA-256" };
-  const key = await crypto.subtle.importKey("raw", bytes(token), hmac, false, ["sign"]);
-  const pass = new Uint8Array(await crypto.subtle.sign(hmac, key, bytes(run)));
-  return Array.from(pass, (byte) => byte.toString(16).padStart(2, "0")).join("");
+  const key = await crypto.subtle.importKey("raw", bytes(secret), hmac, false, ["sign"]);
+  return hex(new Uint8Array(await crypto.subtle.sign(hmac, key, bytes(text))));
 }

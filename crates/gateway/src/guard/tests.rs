@@ -11,6 +11,7 @@ use axum::{
 use baton_client::Client;
 use baton_protocol::testing::Fixture;
 use prost::Message;
+use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
 use super::*;
@@ -78,7 +79,7 @@ fn routes() -> Routes {
 }
 
 fn new_run() -> Run {
-    Run::begin(([127, 0, 0, 1], 8400).into())
+    Run::begin(([127, 0, 0, 1], 8400).into(), CancellationToken::new())
 }
 
 fn app(routes: Routes) -> Router {
@@ -159,6 +160,19 @@ async fn a_pass_allows_what_its_token_does_and_only_in_its_own_run() {
             assert_eq!(refusal(&response), expected);
         }
     }
+}
+
+#[tokio::test]
+async fn a_gateway_that_is_stopping_answers_no_challenge() {
+    let (tokens, stopping) = (Tokens::new(Role::ALL.map(token)).unwrap(), CancellationToken::new());
+    let run = Run::begin(([127, 0, 0, 1], 8400).into(), stopping.clone());
+    let pass = format!("Bearer {}", run.passes(&tokens).get(View));
+    let headers = [("authorization", pass.as_str()), (CHALLENGE_HEADER, "7")];
+    let app = guarded(routes(), tokens, run);
+    let answer = async || ask(&app, "GET /v1/world", &headers, Vec::new()).await;
+    assert!(answer().await.headers().contains_key(PROOF_HEADER));
+    stopping.cancel();
+    assert!(!answer().await.headers().contains_key(PROOF_HEADER));
 }
 
 #[test]
