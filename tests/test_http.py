@@ -199,7 +199,6 @@ def test_sigterm_ends_a_watch_with_a_reason_and_exits_cleanly(world):
     assert "the gateway is stopping" in logged
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue G41")
 def test_searches_whose_callers_hang_up_do_not_hold_up_other_reads(make_world):
     world = make_world("--grid", "1x1")
     gateway = world.gateway()

@@ -7,7 +7,7 @@
 **Cause.** A message was decoded whole before anything in it was counted, and an empty command or place is a hundred times larger in memory.
 
 **Fix.** A batch's commands are counted while they are still encoded, and then turned into orders one at a time. Each may take 256 KiB.
-Batches wait for their share of 512 MiB, over HTTP before their body is read, and keep it until their answers are taken.
+Batches wait for their share of 512 MiB, over HTTP as their body comes, and keep it until their answers are taken.
 There are at most 256 `SendMany` calls, 8 views being drawn, and 4,096 requests in hand with each token.
 
 **Cost.** A gRPC batch may take 4 MiB and another gRPC request 64 KiB, where both could take 32 MiB. Callers past a limit wait, or get `exhausted`.
@@ -17,4 +17,4 @@ There are at most 256 `SendMany` calls, 8 views being drawn, and 4,096 requests 
 `test_many_batches_at_once_wait_their_turn_for_memory`,
 `requests_in_hand_are_bounded_and_viewers_cannot_shut_out_commanders`.
 
-**Attacked.** The bound holds in the tests, but one caller can fill it and hold up others' batches ([G36](G36-batches-held-up.md)).
+**Attacked.** The bound holds in the tests, but one caller could fill it and hold up others' batches ([G36](G36-batches-held-up.md)).

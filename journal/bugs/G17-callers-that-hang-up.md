@@ -1,6 +1,6 @@
 # G17. Callers that hang up make sound regions seem unreachable
 
-**State:** fixed in part
+**State:** fixed
 
 **How it showed.** After 200 snapshots or watches of 100,000 entities whose callers had hung up, the next snapshot timed out waiting for a sound region.
 
@@ -14,4 +14,4 @@
 `watches_whose_callers_hang_up_do_not_make_sound_regions_seem_unreachable`.
 
 **Attacked.** After 200 callers had hung up on each of a past snapshot, a resumed watch, GeoJSON, Cursor-on-Target, the view and the density, the next snapshot took under 3 s.
-Searches are not cancelled, and can still make it time out: [G41](G41-searches-run-on.md).
+Searches were not cancelled, and could still make it time out: [G41](G41-searches-run-on.md).

@@ -13,4 +13,4 @@ So does a branch's gateway if the reader names no world.
 
 **Tests.** `test_a_watch_that_resumes_on_a_branch_keeps_nothing_of_its_parents`.
 
-**Attacked.** A reader that names no world can still resume a branch's cursor on the parent's gateway, which cannot tell. Python always names it, and `docs/gateway.md` tells others to. That is [G37](G37-a-branchs-cursor-on-the-parent.md).
+**Attacked.** A reader that names no world could still resume a branch's cursor on the parent's gateway. Since [G37](G37-a-branchs-cursor-on-the-parent.md) the cursor itself names its world, and `world` may be left out at no cost.

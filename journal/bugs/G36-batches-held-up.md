@@ -1,15 +1,18 @@
 # G36. One caller can hold up every other's batches
 
-**State:** open
+**State:** fixed
 
 **How it showed.** With the command token, twenty connections each announced a batch of 32 MiB and sent none of it. Another caller's empty batch got no answer.
 
-**Cause.** A batch takes its share of the memory for batches ([G10](G10-memory-of-a-request.md)) before its body comes, which may take two minutes, and keeps it until its answers are read.
-Others wait in order. A `SendMany` whose answers are never read keeps its shares while its connection lasts.
+**Cause.** A batch took its share of the memory for batches ([G10](G10-memory-of-a-request.md)) before its body came, and kept it until its answers were read.
+A `SendMany` call that was not read also kept any turn that it had been waiting for, and 256 idle calls kept out all others.
 
-**Fix.** None has been tried. Shares could be taken as the bytes come, and answers that nobody reads could be dropped. Nothing is lost, `/v1/command` and `Send` still work,
-and the same token could retire all of the agency's entities.
+**Fix.** A body takes memory as its bytes come, from a part of its own (`intake.rs`), and one of up to 256 KiB never waits for that. One body at a time may go beyond it, so that bodies cannot all wait for each other.
+Then one rule: whoever has kept the gateway waiting for 5 s gives up what it holds, once somebody else is waiting for it. That ends a body that trickles, a call that sends nothing, and a call whose answers are not read.
+A call waits for its turns in a task of its own. Answers that are ready behind a slower batch now keep their share too, which they did not.
 
-**Cost.** None.
+**Cost.** Only when the gateway is at a limit: a slow sender is refused as `exhausted`, and a reader that stops for 5 s loses its answers, and is told `unknown`.
+Batches still go in order, so a caller that really sends thousands of large ones delays others' large ones, by up to 5 s for each that it leaves unfinished. Callers with one token cannot be told apart.
 
-**Tests.** Expected to fail: `test_batches_that_never_come_do_not_hold_up_another_callers`.
+**Tests.** `test_batches_that_never_come_do_not_hold_up_another_callers`, `a_body_that_trickles_is_refused_only_once_another_needs_its_memory`, `bodies_that_outgrow_the_memory_together_all_come_in_turn`,
+`answers_that_are_not_read_are_kept_until_another_caller_needs_their_memory`, `a_call_that_sends_nothing_gives_its_place_to_one_that_is_waiting`.

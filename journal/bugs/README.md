@@ -117,6 +117,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G37](G37-a-branchs-cursor-on-the-parent.md): A branch's cursor that names no world is resumed on the parent (**open**)
 - [G40](G40-a-flood-fills-the-queue.md): A flood that keeps a gateway's queue full holds up new connections (**open**)
 - [G41](G41-searches-run-on.md): A search goes on after its caller has hung up (**open**)
+- [G50](G50-proofs-while-stopping.md): A gateway that was stopping gave proofs to an impostor
+- [G51](G51-health-of-a-moment-ago.md): A server's `/healthz` said `ok` just after it had been cut off
 
 ## Members and the clock
 

@@ -27,6 +27,9 @@ pub const COMMAND_BYTES_MAX: usize = 256 << 10;
 const ANSWER_BYTES: usize = 512;
 /// How long a batch waits for its turn. Those ahead of it may take minutes under the least budget.
 pub const TURN_TIME: Duration = Duration::from_secs(600);
+/// How long a caller may keep the gateway waiting, for a batch or to take its answers, before it must
+/// give up what others are waiting for.
+pub const CALLER_GRACE: Duration = Duration::from_secs(5);
 
 /// Each command as an order, or else the reason why it is rejected.
 pub struct Batch {

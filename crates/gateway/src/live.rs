@@ -6,6 +6,7 @@
 //! start in the past and fall behind.
 
 mod atlas;
+mod cursor;
 mod density;
 mod picture;
 mod pump;
@@ -17,6 +18,7 @@ mod tests;
 mod watch;
 
 pub use atlas::Atlas;
+pub use cursor::Cursors;
 pub use density::{Census, Density};
 pub use picture::Picture;
 pub use watch::WatchStream;

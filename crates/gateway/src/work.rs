@@ -11,19 +11,22 @@ use futures_util::{
     stream::{self, BoxStream},
 };
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
-    time::timeout,
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch},
+    time::{sleep, timeout},
 };
 
 use crate::error::{Code, Error, Result};
 
 /// A reader that takes nothing for this long is cut off, so that it cannot keep its permit.
 const READER_TIME: Duration = Duration::from_secs(30);
+const GLANCE: Duration = Duration::from_millis(50);
 
 /// So much of something, to be shared among the requests in hand.
 pub struct Permits {
     free: Arc<Semaphore>,
     all: usize,
+    /// It has a receiver for each request that is waiting.
+    queue: watch::Sender<()>,
     /// What they are counted in, for the error.
     unit: &'static str,
 }
@@ -35,7 +38,7 @@ pub struct ReadPermit {
 
 impl Permits {
     pub fn new(all: usize, unit: &'static str) -> Self {
-        Self { free: Arc::new(Semaphore::new(all)), all, unit }
+        Self { free: Arc::new(Semaphore::new(all)), all, queue: watch::Sender::new(()), unit }
     }
 
     pub fn take_now(&self) -> Result<OwnedSemaphorePermit> {
@@ -43,8 +46,21 @@ impl Permits {
     }
 
     pub async fn take(&self, count: usize, wait: Duration) -> Result<OwnedSemaphorePermit> {
+        if let Ok(permit) = self.free.clone().try_acquire_many_owned(count as u32) {
+            return Ok(permit);
+        }
+        let _waiting = self.queue.subscribe();
         let permit = timeout(wait, self.free.clone().acquire_many_owned(count as u32));
         permit.await.ok().and_then(Result::ok).ok_or_else(|| self.exhausted())
+    }
+
+    /// Returns once `grace` has passed and somebody is waiting for a permit. A holder that is itself
+    /// waiting for its caller then gives way, so that a slow caller suffers only when it holds up others.
+    pub async fn needed_after(&self, grace: Duration) {
+        sleep(grace).await;
+        while self.queue.receiver_count() == 0 {
+            sleep(GLANCE).await;
+        }
     }
 
     fn exhausted(&self) -> Error {

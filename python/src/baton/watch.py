@@ -102,6 +102,6 @@ class Watch:
         self._table.update((entity.id, entity) for entity in changed)
         for entity in gone:
             self._table.pop(entity, None)
-        self._request.resume, self._request.world = last.cursor, last.world
+        self._request.resume = last.cursor
         stale = {each.region: each.tick if each.HasField("tick") else None for each in last.stale}
         return Update(last.tick, MappingProxyType(self._table), changed, sorted(gone), stale, reset)

@@ -1,57 +1,51 @@
 //! What a handler is given: the gateway, and the request's body.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use axum::{
-    body::{Bytes, HttpBody, to_bytes},
     extract::{FromRequest, Request, State},
     http::header::CONTENT_TYPE,
 };
+use futures_util::TryStreamExt;
+use http_body_util::{BodyExt, LengthLimitError, Limited};
 use serde::{Deserialize, de::DeserializeOwned};
-use tokio::time::timeout;
 
 use crate::{
     Gateway,
     batch::COMMAND_BYTES_MAX,
     error::{Code, Error, Result},
+    intake::Arrival,
 };
-
-/// A body that takes longer to come is refused, so that a sender that has died keeps no memory.
-const BODY_TIME: Duration = Duration::from_secs(120);
 
 pub type Shared = State<Arc<Gateway>>;
 
 /// A JSON body no longer than one command.
 pub struct Payload<T>(pub T);
 
-impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Payload<T> {
+impl<T: DeserializeOwned> FromRequest<Arc<Gateway>> for Payload<T> {
     type Rejection = Error;
 
-    async fn from_request(request: Request, _: &S) -> Result<Self> {
-        from_json(&json_body(request, COMMAND_BYTES_MAX).await?).map(Self)
+    async fn from_request(request: Request, gateway: &Arc<Gateway>) -> Result<Self> {
+        from_json(&json_body(gateway, request, COMMAND_BYTES_MAX).await?.body).map(Self)
     }
 }
 
-/// The most that the body can take, if it is within `limit`.
-pub fn length_of(request: &Request, limit: usize) -> usize {
-    request.body().size_hint().upper().map_or(limit, |bytes| limit.min(bytes as usize))
-}
-
-pub async fn json_body(request: Request, limit: usize) -> Result<Bytes> {
+/// A body of at most `limit` bytes that says that it is JSON.
+pub async fn json_body(gateway: &Gateway, request: Request, limit: usize) -> Result<Arrival> {
     // Requiring this type also stops cross-site requests. A browser sends it to another site
     // only after a CORS preflight, which the gateway never grants.
     let content_type = request.headers().get(CONTENT_TYPE);
     if !content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/json")) {
         return Err(Code::NotJson.because("send the header Content-Type: application/json"));
     }
-    let body = timeout(BODY_TIME, to_bytes(request.into_body(), limit)).await;
-    let body = body.map_err(|_| Error::invalid(format!("send the body within {BODY_TIME:?}")))?;
-    body.map_err(|problem| match problem.into_inner() {
-        cause if cause.is::<http_body_util::LengthLimitError>() => {
+    let parts = Limited::new(request.into_body(), limit).into_data_stream().map_err(|cause| {
+        if cause.is::<LengthLimitError>() {
             Code::TooLarge.because(format!("send at most {limit} bytes"))
+        } else {
+            Error::invalid(cause)
         }
-        cause => Error::invalid(cause),
-    })
+    });
+    gateway.intake.receive(parts).await
 }
 
 pub fn from_json<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {

@@ -14,7 +14,7 @@ use baton_protocol::*;
 use tokio::sync::mpsc::Sender;
 
 use super::{
-    Picture,
+    Cursors, Picture,
     pump::{GLANCE, Pump},
     table::Table,
 };
@@ -167,12 +167,13 @@ impl WatchStream {
         let (put, gone) = run.table.take(&run.picture);
         let (mut put, mut gone) = (put.into_iter(), gone.into_iter().map(|id| id.0));
         let (tick, stale) = (run.picture.tick().0, run.stale(&self.filter));
+        let cursor = Cursors::of(self.client.world()).at(Tick(tick));
         loop {
             let part = api::take_part(&mut put, |seen| seen.entity.attributes.len());
             let entities = part.iter().map(|seen| outgoing::entity(self.client.world(), seen));
             let (entities, ids) = (entities.collect(), api::take_part(&mut gone, |_| 0));
             let more = put.len() + gone.len() > 0;
-            let cursor = if more || !stale.is_empty() { 0 } else { tick };
+            let cursor = if more || !stale.is_empty() { 0 } else { cursor };
             let (stale, world) = (stale.clone(), self.client.world().id().to_string());
             let update =
                 api::Update { tick, reset, more, entities, gone: ids, stale, cursor, world };

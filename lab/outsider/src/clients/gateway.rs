@@ -184,9 +184,10 @@ pub fn watch(stage: &Stage, board: &Board, watch: usize) {
                 if update.is_null() || (gateway == 1 && update["error"]["code"] == "unavailable") {
                     break;
                 }
-                cursor = update["cursor"].as_u64().unwrap_or(0) as u32;
+                cursor = update["cursor"].as_u64().unwrap_or(0);
+                let whole_at = update["tick"].as_u64().filter(|_| cursor != 0).unwrap_or(0);
                 stage.note(Fact::Watched { query: WATCHES[watch].to_owned(), line });
-                board.cursors[watch].store(cursor, SeqCst);
+                board.watched[watch].store(whole_at as u32, SeqCst);
             }
         }
         sleep_ms(200);
@@ -200,5 +201,5 @@ pub fn look_afresh(stage: &Stage, board: &Board) {
     eventually(|| exchange(stage, "/v1/command", Some(set())));
     eventually(|| exchange(stage, "/v1/snapshot", None));
     eventually(|| exchange(stage, &format!("/v1/entities/{}?handoffs=2", hot[0]), None));
-    eventually(|| board.cursors.iter().all(|cursor| cursor.load(SeqCst) > due.0));
+    eventually(|| board.watched.iter().all(|tick| tick.load(SeqCst) > due.0));
 }

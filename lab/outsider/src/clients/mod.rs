@@ -36,7 +36,7 @@ pub struct Board {
     streams: AtomicU32,
     /// How many commands the gateway has been sent, and how far each of its watches is fresh.
     sequence_numbers: AtomicU64,
-    cursors: [AtomicU32; WATCHES.len()],
+    watched: [AtomicU32; WATCHES.len()],
     loading: AtomicBool,
     subscribing: AtomicBool,
 }
@@ -48,7 +48,7 @@ impl Board {
             replicas: Mutex::new(vec![None; stage.world.edition().servers().len()]),
             streams: AtomicU32::new(0),
             sequence_numbers: AtomicU64::new(0),
-            cursors: Default::default(),
+            watched: Default::default(),
             loading: AtomicBool::new(true),
             subscribing: AtomicBool::new(true),
         }

@@ -1,0 +1,46 @@
+use futures_util::{StreamExt, future::join_all, stream};
+use tokio::time::timeout;
+
+use super::*;
+
+const MIB: usize = 1 << 20;
+static PART: [u8; MIB] = [b' '; MIB];
+
+/// A body that lets the others go first before each of its parts.
+fn mebibytes(count: usize) -> impl Stream<Item = Result<Bytes>> {
+    stream::iter(0..count).then(async |_| {
+        tokio::task::yield_now().await;
+        Ok(Bytes::from_static(&PART))
+    })
+}
+
+async fn length(intake: &Intake, parts: impl Stream<Item = Result<Bytes>>) -> Result<usize, Code> {
+    intake.receive(parts).await.map(|arrival| arrival.body.len()).map_err(|error| error.code)
+}
+
+#[tokio::test]
+async fn bodies_that_outgrow_the_memory_together_all_come_in_turn() {
+    let intake = Intake::new();
+    let all = join_all((0..8).map(|_| length(&intake, mebibytes(32))));
+    assert_eq!(timeout(BODY_TIME, all).await.unwrap(), [Ok(32 * MIB); 8]);
+}
+
+#[tokio::test]
+async fn a_body_that_trickles_is_refused_only_once_another_needs_its_memory() {
+    let intake = Intake::new();
+    let trickle = stream::repeat(()).then(async |()| {
+        sleep(Duration::from_millis(100)).await;
+        Ok(Bytes::from_static(b" "))
+    });
+    let slow = async {
+        let outcome = length(&intake, mebibytes(BYTES_MAX / MIB + 1).chain(trickle)).await;
+        (outcome, Instant::now())
+    };
+    let other = async {
+        sleep(CALLER_GRACE + Duration::from_secs(2)).await;
+        (Instant::now(), length(&intake, mebibytes(2)).await)
+    };
+    let ((slow, refused), (came, other)) = tokio::join!(slow, other);
+    assert_eq!((slow, other), (Err(Code::Exhausted), Ok(2 * MIB)));
+    assert!(came <= refused);
+}
