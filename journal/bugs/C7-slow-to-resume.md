@@ -12,8 +12,8 @@ Timeouts followed the round's number, though those rounds had failed for want of
 
 ## Fix
 
-Timeouts start again when a seat votes after a lap of silence (`agreement/returns.rs`). Each seat can do that four times at a height, so that in the end they still grow without bound.
-A halt that ends in another way, as when a liar begins to vote for blocks, still waits out the round that it is in ([C9](C9-slow-when-a-liar-relents.md)).
+Timeouts start again when a seat votes after a lap of silence (`agreement/vote_set/waiting.rs`). Each seat can do that four times at a height, so that in the end they still grow without bound.
+A halt that ends in another way, as when a liar begins to vote for blocks, is [C9](C9-slow-when-a-liar-relents.md).
 
 ## Cost
 
@@ -21,7 +21,8 @@ A liar can set the timeouts back four times, and so delay a height that needs lo
 
 ## Tests
 
-`a_group_goes_on_as_soon_as_it_can_however_long_it_was_halted`, `a_group_that_is_halted_for_an_hour_holds_no_more_votes_and_goes_on_within_three_seconds`
+`a_group_goes_on_as_soon_as_it_can_however_long_it_was_halted`, `a_group_goes_on_as_soon_as_a_server_returns_though_its_liar_has_feigned_proposals`,
+`a_group_that_is_halted_for_an_hour_holds_no_more_votes_and_goes_on_within_three_seconds`
 
 **Attacked.** A liar cannot use up an absent mate's four returns with votes that it has kept back: returns are more than a lap apart, and votes are refused after four laps, which leaves room for three.
-A halt that ends because the liar relents is still slow, and is now [C9](C9-slow-when-a-liar-relents.md). The older test's returning server must again catch up a block, as it had to at first.
+A halt that ends because the liar relents was still slow, which is [C9](C9-slow-when-a-liar-relents.md). The older test's returning server must again catch up a block, as it had to at first.

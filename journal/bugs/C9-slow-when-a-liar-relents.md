@@ -1,28 +1,20 @@
 # C9. A halted group is slow to go on when its liar relents
 
-**State:** open
+**State:** fixed
 
-## How it showed
+**How it showed.** One server of four was down, and a liar voted against every block for an hour. Then the liar began to vote for blocks. The group committed 31 s later, where it took under 3 s if the missing server returned.
 
-One server of four was down, and a liar voted against every block for an hour. Then the liar began to vote for blocks. The group committed 31 s later, where it takes under 3 s if the missing server returns.
-Nothing is lost. It takes more than f faults for the whole halt.
+**Cause.** Every timeout grew with the round, and [started again](C7-slow-to-resume.md) only when a seat voted after a lap of silence. The liar was never silent.
 
-## Cause
+**Fix.** The liar's votes do look like those of an honest mate that got the proposal too late. But that mate's own wait is the one that must grow, and ours need not once we have its vote.
+So while a seat has been absent for a lap, two waits stay as short as in round 7 (`agreement/vote_set/waiting.rs`): that for votes, once every other seat has cast its own, and that for a proposer which has prevoted for no block in its own round.
+[The argument](../../docs/liveness.md#a-halt-for-want-of-a-vote) shows that an honest replica is in the end always waited for in full.
 
-Timeouts grow with the round, and [start again](C7-slow-to-resume.md) only when a seat votes after a lap of silence. The liar was never silent.
-By the code, the same wait follows if the missing server has already come back four times at this height without a commit, as in a crash loop.
+A replica may now leave the wait for prevotes early while a mate uses all of it. So the wait for precommits must outgrow that one alone: the three grow by 25, 75 and 125 ms a round, where they grew by 50, 50 and 100.
+A server that is connected and never votes is still waited for: [C11](C11-a-connected-server-that-never-votes.md).
 
-## Fix
+**Cost.** A halted group goes through about two rounds a second, each with its syncs, where it used to slow down. So that this does not make the full waits far longer, they grow with the square root of the round from round 64.
+A network that needs waits of more than some seconds, beyond what was measured, takes more rounds to get them. From round 2, votes for no block beyond the quorum are checked and kept.
 
-None yet. The liar has already voted in the round in which it relents, so its mates can learn nothing until that round's timeouts have run out. To them its votes for no block look just like those of an honest mate
-that the proposal reached too late, and for that one timeouts must grow without bound. A limit on them would trade this wait for a lasting halt on a slow network.
-
-Not tried: counting a seat's restart as a return. That would cover a liar that is mended by its operator, though not one that changes its mind.
-
-## Cost
-
-None.
-
-## Tests
-
-`a_group_that_is_halted_for_an_hour_goes_on_within_three_seconds_when_its_liar_relents` is expected to fail.
+**Tests.** `a_group_that_is_halted_for_an_hour_goes_on_within_three_seconds_when_its_liar_relents`, `a_group_of_seven_goes_on_within_three_seconds_when_its_liars_relent`,
+and against waits that are too short, `a_liar_cannot_hurry_a_group_past_a_replica_that_is_slower_than_any_short_timeout`.

@@ -1,6 +1,6 @@
 # O13. After a late pause, reads of "now" timed out until the resume
 
-**State:** fixed in part
+**State:** fixed
 
 **How it showed.** Two replicas of four sent their precommits just before they heard of a pause, and two heard just before. Or all had locked the block, and were restarted in the pause. Or one had precommitted, and a liar said that it had too.
 The region's ceiling was then a tick that it would not commit before the resume. No fault is needed for the first two, only a group that runs past a pause.
@@ -18,4 +18,4 @@ A replica that has sent a precommit repeats the round's votes until the block is
 `a_block_that_one_replica_precommitted_before_it_heard_of_a_pause_is_committed`.
 
 **Attacked.** Every polka has f+1 honest prevotes that waited for their time, so neither a liar nor a slow speed gets a tick past a pause that came in time. The hold was too short for the most distant groups: [O17](O17-hold-shorter-than-the-lead.md).
-Nothing is repeated once the block is committed (`a_group_that_has_finished_a_block_in_a_late_pause_falls_silent`), but a round that fails still waits for the resume: [O16](O16-failed-round-in-a-late-pause.md).
+Nothing is repeated once the block is committed (`a_group_that_has_finished_a_block_in_a_late_pause_falls_silent`), but a round that failed still waited for the resume: [O16](O16-failed-round-in-a-late-pause.md).

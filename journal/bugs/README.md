@@ -14,7 +14,9 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [C6](C6-a-halt-takes-ever-more.md): A halted region takes ever more time and memory
 - [C7](C7-slow-to-resume.md): After a long halt, a healed group takes ten seconds and more to resume
 - [C8](C8-three-liars-of-ten.md): Three liars of ten hand the lead round among themselves
-- [C9](C9-slow-when-a-liar-relents.md): A halted group is slow to go on when its liar relents (**open**)
+- [C9](C9-slow-when-a-liar-relents.md): A halted group is slow to go on when its liar relents
+- [C10](C10-old-block-holds-up-a-resume.md): A long block that had waited out a pause held up the resume
+- [C11](C11-a-connected-server-that-never-votes.md): A halted group waits out the round of a server that is connected and never votes (**open**)
 
 ## Storage and health
 
@@ -193,10 +195,10 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [O10](O10-old-checkpoint.md): A liar's old checkpoint made a snapshot of "now" fail as out of range
 - [O11](O11-outdated-pause.md): A client refused a command as paused on answers that told of a resume
 - [O12](O12-old-checkpoint-for-a-verdict.md): A liar's old checkpoint of a neighbour made a snapshot fail as out of range
-- [O13](O13-half-finished-block.md): After a late pause, reads of "now" timed out until the resume (**fixed in part**)
+- [O13](O13-half-finished-block.md): After a late pause, reads of "now" timed out until the resume
 - [O14](O14-played-tick-yet-to-come.md): A gateway said that a tick which had been acknowledged was yet to come
 - [O15](O15-outage-between-inspections.md): The simulator's judge took a true interruption for a false one
-- [O16](O16-failed-round-in-a-late-pause.md): A round that fails in a late pause keeps reads of "now" waiting (**open**)
+- [O16](O16-failed-round-in-a-late-pause.md): A round that fails in a late pause keeps reads of "now" waiting
 - [O17](O17-hold-shorter-than-the-lead.md): The most distant groups could commit a tick ten milliseconds early
 
 ## Setting up, overload and the map

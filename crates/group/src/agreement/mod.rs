@@ -3,7 +3,6 @@
 mod early;
 mod logged_votes;
 mod malachite;
-mod returns;
 mod vote_set;
 mod voter;
 

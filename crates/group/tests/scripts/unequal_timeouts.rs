@@ -59,3 +59,25 @@ fn one_liar_cannot_keep_a_group_from_committing_because_one_replica_is_far_away(
     let rounds = cases.map(|(liar, far, round_trip_ms)| deciding_round(liar, far, round_trip_ms));
     assert!(!rounds.contains(&None), "{rounds:?}");
 }
+
+/// One honest replica's messages take far longer than anybody has measured, so its mates find it absent
+/// for laps on end. The liar hurries them through the rounds, and votes for no block.
+#[test]
+fn a_liar_cannot_hurry_a_group_past_a_replica_that_is_slower_than_any_short_timeout() {
+    for round_trip_ms in [3_000, 8_000] {
+        let mut story = Story::of(&F1, &[B, C, D]);
+        let block = story.first_block(A);
+        story.delay(D, round_trip_ms);
+        while story[B].height() == 0 {
+            assert!(story.now < Moment(3_600_000_000), "it is halted at {round_trip_ms} ms");
+            let round = story[B].signed.last().map_or(0, |vote| vote.round.0);
+            for vote in [prevote(round, &block), precommit(round, &block)] {
+                for to in [B, C] {
+                    story.send(A, to, Message::Vote(story.sign(A, nil(vote)))).unwrap();
+                }
+            }
+            story.run_ms(20);
+            [B, C, D].into_iter().for_each(|server| story[server].sent.clear());
+        }
+    }
+}

@@ -162,7 +162,7 @@ impl Server {
             }
             Effect::Sign(vote) => {
                 let records = [LogRecord::Vote(vote), LogRecord::PrevoteAhead(vote)];
-                let is_logged = records.iter().any(|record| self.disk.log.contains(record));
+                let is_logged = self.disk.log.iter().rev().any(|it| records.contains(it));
                 assert!(is_logged || vote.kind == VoteKind::Accusation, "{vote:?} is not logged");
                 self.disk.sync();
                 self.unsealed.push(vote);
