@@ -11,6 +11,8 @@ use crate::feed::{Feeds, Owner};
 struct RegionWatch {
     /// No answer at or before this tick is still to come.
     seen: Tick,
+    /// The newest tick that the region is known to have played. `seen` may only go by the clock.
+    played: Tick,
     /// While the region is subscribed to, the tick at which to stop.
     until: Option<Tick>,
     reminders: Vec<(Tick, CommandId)>,
@@ -78,7 +80,7 @@ impl RegionWatches {
 
     pub fn on_block(&mut self, header: &Header) -> Vec<CommandId> {
         let watch = self.0.entry(header.region).or_default();
-        watch.seen = header.last_tick;
+        (watch.seen, watch.played) = (header.last_tick, header.last_tick);
         let due = watch.reminders.extract_if(.., |(tick, _)| *tick <= header.last_tick);
         due.map(|(_, id)| id).collect()
     }
@@ -103,13 +105,21 @@ impl RegionWatches {
         self.0.values().filter_map(|watch| watch.until).max().unwrap_or_default()
     }
 
+    /// Forgets all that went by the clock. A region that has run ahead of the new one takes no list for
+    /// a tick that it has played, and may no longer have that tick's block to show so.
     pub fn clear(&mut self, feeds: &mut Feeds) {
-        let watched = std::mem::take(&mut self.0).into_iter().filter(|(_, it)| it.until.is_some());
-        watched.for_each(|(region, _)| feeds.remove(region, Owner::Commands));
+        for (region, watch) in &mut self.0 {
+            if watch.until.is_some() {
+                feeds.remove(*region, Owner::Commands);
+            }
+            *watch =
+                RegionWatch { seen: watch.played, played: watch.played, ..RegionWatch::default() };
+        }
     }
 
     pub fn on_trimmed(&mut self, region: RegionId, oldest: Tick) {
-        let seen = self.seen(region).max(oldest.minus(1));
-        self.0.insert(region, RegionWatch { seen, ..RegionWatch::default() });
+        let watch = self.0.entry(region).or_default();
+        let (seen, played) = (watch.seen.max(oldest.minus(1)), watch.played.max(oldest.minus(1)));
+        *watch = RegionWatch { seen, played, ..RegionWatch::default() };
     }
 }

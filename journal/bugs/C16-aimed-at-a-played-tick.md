@@ -1,0 +1,13 @@
+# C16. After the clock was set back, a command was aimed at a tick that its region had played
+
+**State:** fixed
+
+**How it showed.** In seed 3000000000068, once it had taken another course, a group had missed a slower schedule and run 200 ticks ahead. The client had read it that far. A later schedule set the clock back, and the next command ended as unknown, with `Trimmed`.
+
+**Cause.** When the clock is set back, the client forgets how far it has read each region, since that may have gone by the old clock. It then aimed its list at a tick that the region had played and no longer kept, and could not read what had become of it.
+
+**Fix.** It keeps the newest tick that it has seen each region play, and aims after that (`client/src/commands/watch.rs`).
+
+**Cost.** None.
+
+**Tests.** `after_the_clock_is_set_back_no_list_is_aimed_at_a_tick_that_its_region_was_seen_to_play`.
