@@ -17,6 +17,11 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [C9](C9-slow-when-a-liar-relents.md): A halted group is slow to go on when its liar relents
 - [C10](C10-old-block-holds-up-a-resume.md): A long block that had waited out a pause held up the resume
 - [C11](C11-a-connected-server-that-never-votes.md): A halted group waits out the round of a server that is connected and never votes (**open**)
+- [C12](C12-a-short-list-behind-long-ones.md): A liar's refusal ended round 0 while a mate waited for a short list
+- [C13](C13-blame-without-a-probe.md): A replica blamed its leader for its own full link, without having probed
+- [C14](C14-loan-on-a-fast-clock.md): On a fast clock, a late echo used up the leader's loan several times too quickly
+- [C15](C15-an-outline-that-was-asked-for.md): A replica that had caught up found a fresh block stale
+- [C16](C16-aimed-at-a-played-tick.md): After the clock was set back, a command was aimed at a tick that its region had played
 
 ## Storage and health
 

@@ -29,6 +29,20 @@ fn a_short_list_that_only_the_leader_has_may_take_as_long_as_the_longest_unless_
     }
 }
 
+/// Simulator seed 40105748, in which a flood had filled the replica's own link for a moment.
+#[test]
+fn a_leaders_own_list_is_excused_if_every_echo_is_as_late() {
+    let mut story = Story::solo(D);
+    let signed = list_of(&story, 0);
+    let block = story.branch(HOME).draft(A, naming(&signed));
+    story.hold(|letter| letter.to == D);
+    story.lead(&block, 0);
+    story.run_ms(60);
+    story.release();
+    story.say(A, wire::wanted_commands(signed)).unwrap();
+    assert_eq!(story[D].signed, [prevote(0, &block)]);
+}
+
 #[test]
 fn commands_are_not_waited_for_once_their_proposer_is_gone() {
     let mut story = Story::solo(D);
@@ -144,6 +158,19 @@ fn a_block_that_a_mate_passes_on_with_f_plus_1_prevotes_may_leave_out_ticks_that
         story.cast(prevoters, prevote(0, &block));
         story.cast(&[A], proposal(0, &block));
         story.say(from, wire::proposed_block(&block)).unwrap();
+        assert_eq!(story[D].has_signed(nil(prevote(0, &block))), is_refused);
+    }
+}
+
+/// Simulator seed 10001026271. The replica had dropped the outline while it was behind.
+#[test]
+fn a_block_whose_outline_was_asked_of_its_leader_may_leave_out_due_ticks_if_f_plus_1_prevote_it() {
+    for (prevoters, is_refused) in [(&[A, B][..], false), (&[A], true)] {
+        let (mut story, block) = behind_by(10);
+        story.cast(prevoters, prevote(0, &block));
+        story.cast(&[A], proposal(0, &block));
+        story.run_until(|story| story[D].took(Path::InputWanted) > 0);
+        story.say(A, wire::proposed_block(&block)).unwrap();
         assert_eq!(story[D].has_signed(nil(prevote(0, &block))), is_refused);
     }
 }

@@ -1,5 +1,7 @@
 //! What a leader may leave out of its blocks, and what it may not put in.
 
+use std::sync::Arc;
+
 use crate::harness::*;
 
 fn rejoin(server: ServerId, nonce: u8) -> Rejoin {
@@ -248,4 +250,23 @@ fn a_leader_answers_for_a_forwarded_input_from_its_own_echo_or_soon_after_a_quor
         (0..20).take_while(|_| follower.prevotes(A, idle())).count()
     };
     assert_eq!([&[][..], &[C], &[A], &[A, C]].map(blocks_allowed), [1, 1, 16, 20]);
+}
+
+/// Simulator seed 10062000189. The input is held back for half a second, however many ticks that is.
+#[test]
+fn a_leader_whose_echo_is_late_owes_no_more_on_a_fast_clock() {
+    let Follower { mut story, mut chain } = Follower::new();
+    let faster = ClockChange::Speed(Speed::times(10.0).unwrap());
+    let schedule = F1.world.first_schedule().changed(faster, story.clocks().unix_us).unwrap();
+    let (now, schedule) = (story.now, Arc::new(schedule));
+    story[D].call(now, |replica, _| replica.follow(schedule.clone(), now));
+    story.hold(|it| matches!(it.message, Message::Echo(_)) && it.from == A);
+    story.say(C, each_input()[1].0.clone()).unwrap();
+    for _ in 0..120 {
+        let block = chain.push(A, idle());
+        story.run_until(|it| it.clocks().unix_us >= schedule.due_us(block.header.first_tick));
+        story.decide(&[A, B, C], &block);
+        assert!(story[D].has_signed(prevote(0, &block)), "height {}", block.header.height);
+    }
+    assert_eq!(story[D].took(Path::InputForwarded), 1);
 }
