@@ -79,6 +79,16 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | 3c8ded8 | witness | 30101 | `--seconds 180` | held, 11 rounds |
 | 3c8ded8 | witness | 30102 | `--seconds 180` | held, 10 rounds |
 | 3c8ded8 | witness | 10402 | `--seconds 180` | held, 12 rounds |
+| 3c8ded8 | witness | 20403 | `--seconds 180` | held, 11 rounds |
+| 3c8ded8 | witness | 30103 | `--seconds 180` | held, 9 rounds |
+| 3c8ded8 | witness | 10403 | `--seconds 180` | held, 14 rounds |
+| 3c8ded8 | witness | 40000 | `--seconds 180 --only old_disk_in_place --only amend_while_cut_off --only direct_through_a_gateway --only nothing` | **the witness's error** (30): after an address was amended, it awaited a healthy world before it had moved that server |
+| 3c8ded8 | witness | 40001 | `--seconds 180 --only old_disk_in_place --only amend_while_cut_off --only direct_through_a_gateway --only direct_while_cut_off --only nothing` | **broke 34** ([W3](bugs/W3-restarted-mates-forget-stamps.md)) in round 4, and then the same error of the witness |
+| 3c8ded8 | witness | 30104 | `--seconds 180` | held, 10 rounds |
+| 3c8ded8 | outsider | 9402 | `--duration 60` | **the outsider's error** (S2): [W4](bugs/W4-outsider-guessed-the-liar.md) |
+| 3c8ded8 | witness | 20404 | `--seconds 180` | held, 15 rounds |
+| 3c8ded8 | witness | 30105 | `--seconds 180` | held, 10 rounds |
+| 3c8ded8 | witness | 1 | `--seconds 100 --only old_disk_in_place --only nothing`, altered so that the mates always restart | **broke 34** (W3), in all 13 rounds |
 
 ## A run that a suspended machine spoilt
 

@@ -93,10 +93,9 @@ pub(crate) enum Fact {
     },
     /// The operators let this server vote, though it had forgotten its votes.
     Trusted(ServerId),
-    /// These servers, and whoever led that region, were told to lie.
+    /// These servers were told to lie.
     Lie {
         servers: Vec<ServerId>,
-        leader_of: Option<RegionId>,
         /// The one lie that sends commands under its own agency's key.
         floods: bool,
         since_us: i64,

@@ -94,6 +94,11 @@ pub const OF_ATTACKS: &[Trial] = &[
         entries.push(Entry { unix_us, fact: Fact::Convicted(ServerId(leader.0.into())) });
         Some(())
     }),
+    ("a server that is convicted before anyone has lied", Promise::Evidence, |entries| {
+        let unix_us = entries.first()?.unix_us;
+        entries.push(Entry { unix_us, fact: Fact::Convicted(ServerId(1)) });
+        Some(())
+    }),
     ("a liar that kept the lead", Promise::InSpiteOfLiars, |entries| {
         // Say that all who led region 0 under `grind` were liars in a siege. Seat n is agency n's.
         let Range { start: begun_us, end: until_us } = span_us(entries, "grind")?;

@@ -44,6 +44,8 @@ pub struct Script<'a> {
     /// Each fault's name, in the scenario's order.
     names: Vec<String>,
     facts: Vec<Fact>,
+    /// For each lie by a region's leader, its places in `names` and in `facts`.
+    leaders_lies: Vec<(usize, usize)>,
 }
 
 impl<'a> Script<'a> {
@@ -51,7 +53,8 @@ impl<'a> Script<'a> {
         let scenario = format!(
             "name = \"outsider\"\nseed = 1\nwarmup_s = {WARMUP_S}\nduration_s = {seconds}\n"
         );
-        Self { stage, seconds, scenario, names: Vec::new(), facts: Vec::new() }
+        let (names, facts, leaders_lies) = Default::default();
+        Self { stage, seconds, scenario, names, facts, leaders_lies }
     }
 
     pub fn unix_us(&self, at_s: f64) -> i64 {
@@ -115,11 +118,12 @@ impl<'a> Script<'a> {
     }
 
     pub fn agency_lies(&mut self, how: &str, span: &Span, agency: AgencyId) {
-        self.lie(how, span, &format!("agency = {agency}"), self.stage.servers_of(agency), None);
+        self.lie(how, span, &format!("agency = {agency}"), self.stage.servers_of(agency));
     }
 
     pub fn leader_lies(&mut self, how: &str, span: &Span, region: RegionId) {
-        self.lie(how, span, &format!("leader_of = [{region}, 0]"), Vec::new(), Some(region));
+        self.leaders_lies.push((self.names.len(), self.facts.len()));
+        self.lie(how, span, &format!("leader_of = [{region}, 0]"), Vec::new());
     }
 
     pub fn pause_leader(&mut self, span: &Span, region: RegionId) {
@@ -136,22 +140,15 @@ impl<'a> Script<'a> {
         self.note(Fact::Attack { how, rogues, since_us, begun_us, until_us });
     }
 
-    fn lie(
-        &mut self,
-        how: &str,
-        span: &Span,
-        who: &str,
-        servers: Vec<ServerId>,
-        leader_of: Option<RegionId>,
-    ) {
+    fn lie(&mut self, how: &str, span: &Span, who: &str, servers: Vec<ServerId>) {
         let delay = if how == "slow" { format!("\ndelay_ms = {SLOW_MS}") } else { String::new() };
         let keys = format!("do = \"lie\"\nhow = \"{how}\"\nwho = {{ {who} }}{delay}");
         self.add(&format!("lie: {how}"), span, &keys);
         let (since_us, until_us) = (self.unix_us(span.start), self.unix_us(span.end));
-        self.note(Fact::Lie { servers, leader_of, floods: how == "flood", since_us, until_us });
+        self.note(Fact::Lie { servers, floods: how == "flood", since_us, until_us });
     }
 
-    pub fn play(self) -> Result<()> {
+    pub fn play(mut self) -> Result<()> {
         let stage = self.stage;
         let (file, report) = (stage.folder.join("faults.toml"), stage.folder.join("drill.json"));
         fs::write(&file, &self.scenario)?;
@@ -177,6 +174,14 @@ impl<'a> Script<'a> {
         let report =
             fs::read(report).with_context(|| format!("no report: see {}", log.display()))?;
         let report: Value = serde_json::from_slice(&report)?;
+        // Only the drill knows whom it took for the leader. The chain does not show that.
+        for (fault, fact) in self.leaders_lies {
+            let Fact::Lie { servers, .. } = &mut self.facts[fact] else { unreachable!() };
+            let [leader]: [u16; 1] =
+                serde_json::from_value(report["faults"][fault]["servers"].clone())
+                    .context("the drill's report does not name the leader that lied")?;
+            servers.push(ServerId(leader));
+        }
         for (n, name) in self.names.into_iter().enumerate() {
             let idle = name.starts_with("lie") && report["faults"][n]["acts"] == 0;
             stage.note(Fact::Fault(if idle { name + " (no chance to)" } else { name }));

@@ -21,7 +21,7 @@ pub fn judge(record: &RunRecord) -> Verdict {
     let mut verdict = Verdict::default();
     let chains = Chains::establish(record, &mut verdict);
     chains::judge_streams(record, &mut verdict);
-    servers::judge(record, &chains, &mut verdict);
+    servers::judge(record, &mut verdict);
     progress::judge(record, &chains, &mut verdict);
     leaders::judge(record, &chains, &mut verdict);
     gateway::timing::judge(record, &mut verdict);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use baton_protocol::{Header, Height, RegionId, ServerId};
 use serde::Deserialize;
 
-use super::{chains::Chains, gateway::Named};
+use super::gateway::Named;
 use crate::{
     promise::{Promise, Verdict},
     record::{Disk, Entry, Fact, RunRecord},
@@ -24,7 +24,7 @@ struct Evidence {
     culprits: Vec<Named>,
 }
 
-pub fn judge(record: &RunRecord, chains: &Chains, verdict: &mut Verdict) {
+pub fn judge(record: &RunRecord, verdict: &mut Verdict) {
     let world = &record.world;
     let mut newest = Newest::new();
     // For each replica that has yet to answer since its restart: where its group had got to.
@@ -65,13 +65,13 @@ pub fn judge(record: &RunRecord, chains: &Chains, verdict: &mut Verdict) {
                     format!("server {server} sent a stranger {stranger} bytes")
                 });
             }
-            Fact::Convicted(server) => convict(record, chains, entry, *server, verdict),
+            Fact::Convicted(server) => convict(record, entry, *server, verdict),
             Fact::Http { path, status: 200, body, .. } if path == "/v1/status" => {
                 let evidence = serde_json::from_str(body).map(|status: Status| status.evidence);
                 verdict.require(Promise::GatewayStatus, evidence.is_ok(), || body.clone());
                 for culprit in evidence.into_iter().flatten().flat_map(|proof| proof.culprits) {
                     if named.insert(culprit.server) {
-                        convict(record, chains, entry, culprit.server, verdict);
+                        convict(record, entry, culprit.server, verdict);
                     }
                 }
             }
@@ -80,14 +80,8 @@ pub fn judge(record: &RunRecord, chains: &Chains, verdict: &mut Verdict) {
     }
 }
 
-fn convict(
-    record: &RunRecord,
-    chains: &Chains,
-    when: &Entry,
-    server: ServerId,
-    verdict: &mut Verdict,
-) {
-    let guilty = at_fault(record, chains, when.unix_us).contains(&server);
+fn convict(record: &RunRecord, when: &Entry, server: ServerId, verdict: &mut Verdict) {
+    let guilty = at_fault(record, when.unix_us).contains(&server);
     verdict.case(Promise::Evidence, guilty, || {
         let due = record.world.first_schedule().tick_at(when.unix_us);
         format!("at tick {due} server {server} was convicted, and had done nothing")
@@ -95,8 +89,7 @@ fn convict(
 }
 
 /// The servers that may have lied by this time, or voted from a disk that had forgotten.
-fn at_fault(record: &RunRecord, chains: &Chains, by_us: i64) -> BTreeSet<ServerId> {
-    let world = &record.world;
+fn at_fault(record: &RunRecord, by_us: i64) -> BTreeSet<ServerId> {
     let mut faulty = BTreeSet::new();
     for entry in &record.entries {
         match &entry.fact {
@@ -105,23 +98,7 @@ fn at_fault(record: &RunRecord, chains: &Chains, by_us: i64) -> BTreeSet<ServerI
             {
                 faulty.insert(*server);
             }
-            Fact::Lie { servers, leader_of, since_us, until_us, .. } if *since_us < by_us => {
-                faulty.extend(servers);
-                let Some(region) = *leader_of else { continue };
-                // The drill does not say whom it took for the leader. In a stall, that is the
-                // builder of the last block before it.
-                let first = chains.at_tick(
-                    region,
-                    world.first_schedule().tick_at(*since_us).minus(world.tick_hz()),
-                );
-                let last = chains.at_tick(region, world.first_schedule().tick_at(*until_us));
-                let height = |header: Option<&Header>| header.map_or(0, |header| header.height.0);
-                let heights = height(first).saturating_sub(1)..=height(last);
-                let headers = heights.filter_map(|height| chains.at_height(region, height));
-                faulty.extend(
-                    headers.filter_map(|header| world.edition().server_at(region, header.leader)),
-                );
-            }
+            Fact::Lie { servers, since_us, .. } if *since_us < by_us => faulty.extend(servers),
             _ => {}
         }
     }
