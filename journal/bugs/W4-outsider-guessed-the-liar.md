@@ -11,3 +11,5 @@
 **Cost.** Records from before this cannot be judged again.
 
 **Tests.** "a server that is convicted before anyone has lied" in `every_promise_holds_and_a_doctored_record_is_caught` shows that the check can fail. No test makes a region fall that far behind.
+
+**Also.** In the next run of that seed the doctor missed "a gateway that gives up on a healthy world", since that world had not kept up during any single command. The forgery now also makes every block punctual, and is caught in that record. The judge is unchanged.

@@ -211,11 +211,13 @@ pub const OF_ANY_WORLD: &[Trial] = &[
         edit_reply(&mut entries[late..], "/v1/snapshot", |snapshot| snapshot["tick"] = 1.into())
     }),
     ("a gateway that gives up on a healthy world", Promise::GatewayKnows, |entries| {
+        // On a busy machine the world may never have kept up, so say that no block came late.
+        let first_us = entries.first()?.unix_us;
         for entry in entries {
-            if let Fact::Http { path, status, .. } = &mut entry.fact
-                && path == "/v1/command"
-            {
-                *status = 504;
+            match &mut entry.fact {
+                Fact::Http { path, status, .. } if path == "/v1/command" => *status = 504,
+                Fact::Block { .. } => entry.unix_us = first_us,
+                _ => {}
             }
         }
         Some(())
