@@ -89,6 +89,12 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | 3c8ded8 | witness | 20404 | `--seconds 180` | held, 15 rounds |
 | 3c8ded8 | witness | 30105 | `--seconds 180` | held, 10 rounds |
 | 3c8ded8 | witness | 1 | `--seconds 100 --only old_disk_in_place --only nothing`, altered so that the mates always restart | **broke 34** (W3), in all 13 rounds |
+| 3c8ded8 | witness | 10404 | `--seconds 180` | held, 11 rounds |
+| 3c8ded8 | witness | 30106 | `--seconds 180` | held, 10 rounds |
+| ea676d1 | witness | 40003 | `--seconds 180 --only wrong_clocks_on_f_servers --only wrong_clocks_on_clients --only flood_with_commands` | held, 8 rounds |
+| ea676d1 | witness | 40002 | `--seconds 180 --only amend_while_cut_off --only direct_through_a_gateway --only direct_while_cut_off --only nothing` | held, 12 rounds |
+| ea676d1 | witness | 40101 | `--seconds 180` | held, 10 rounds |
+| ea676d1 | outsider | 9402 | `--duration 60`, with W4 mended | **broke L3** ([W5](bugs/W5-commands-pile-up-behind-a-chase.md)). S2 held |
 
 ## A run that a suspended machine spoilt
 
