@@ -6,12 +6,15 @@
 
 **Cause.** The frontier is the latest tick that has a certificate, whether or not it is due. Making one takes more than f colluders in a group.
 
-**Fix.** None. A group that has run past a pause has such certificates honestly, and a server that ignored them would stay interrupted while the world goes on.
-Nor would it keep the promise: such colluders can certify the present tick as an outage ends, which looks just like one group that was never out.
-A cure would have to leave out regions that are proven corrupt, and an early tick leaves no proof. None was built.
+**Fix.** None exists against such colluders. Take two runs in which every other group is off for an hour. In the first, one sound group goes on throughout, and the others must catch up unasked when they return.
+In the second everything is off, and the world must wait. But that one group has colluders, who sign the hour's blocks as the others return, and say that it has been moving. Nothing in a signature tells when it was made,
+so the returning servers get the same bytes in both runs, and must do the same. f+1 colluders are enough, since they set their group's time, and are f+1 witnesses.
+
+**Tried.** Servers ignored proofs of ticks that were not yet due, which would at least stop colluders who act once and then leave. The expected failure passed, but an honest world broke:
+a group that came back beside one that had run past a pause stayed interrupted for good, at tick 40 with 1,640 due. Nor could the agencies have resumed it, since a resume must not go behind any region's certified tick (O3). It was undone.
 
 **Cost.** None.
 
-**Tests.** `a_tick_that_colluders_have_certified_early_hides_no_outage`, which is expected to fail.
+**Tests.** `a_tick_that_colluders_have_certified_early_hides_no_outage`, which is expected to fail. `a_group_that_was_out_alone_catches_up_beside_one_that_has_run_far_past_a_pause` is what the attempt broke.
 
 **Attacked.** A second reader weighed ignoring proofs that are not yet due, and built nothing. It would interrupt a group that comes back beside one that has honestly overrun a pause, and so hide a moving world from it. And a resume would still need the colluders' own quorum.
