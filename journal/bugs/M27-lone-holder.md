@@ -1,14 +1,18 @@
-# M27. A schedule stays with its one holder if a receipt's signer is retired
+# M27. A schedule stayed with its one holder if a receipt's signer was retired
 
-**State:** open
+**State:** fixed
 
 **How it showed.** In a split, one server took a pause with the receipts of a liar and of a server that was then replaced. After the split it stayed paused alone. With the liar's word, a client may have been told that the pause was in force.
 
-**Cause.** A retired key's receipt does not count, and one holder is too few to vouch for a schedule. The holder signs no receipt for the next change either, which has the number of its own.
-So in a world of four servers that change needs the liar, or the holder must start on an empty folder.
+**Cause.** A retired key's receipt does not count, and one holder is too few to vouch for a schedule. The other signers had forgotten it within seconds.
 
-**Fix.** None. Counting retired keys would let a liar who has them bring out any schedule that it has kept (M4). The second round that would cure M26 would cure this too, if a client were told only after it.
+**Fix.** That of [M26](M26-receipts-kept.md). Behind every holder there are now f+1 honest servers of one group that have logged a pledge, and repeat it until it is settled. That group cannot change its seats without one of them.
+Mates follow a pledge even if up to f of its receipts are of retired servers, and a holder adds its own pledge in place of a retired one.
 
-**Cost.** None.
+**Cost.** That of M26. One retired key can stand in for one receipt, beside f+1 of keys that are in use.
 
-**Tests.** `a_pause_that_one_server_holds_spreads_though_a_receipts_signer_has_left`, which is expected to fail.
+**Tests.** `a_pause_that_one_server_holds_spreads_though_a_server_that_pledged_has_left`, `a_server_that_has_pledged_alone_is_followed_though_a_receipts_signer_has_left`,
+`a_lone_holder_pledges_in_place_of_a_liar_that_has_left`, `a_pause_that_one_server_holds_spreads_though_a_receipts_signer_has_left`.
+
+The last was the expected failure, and could not pass as written: it first asserted that the lone server holds the pause, and receipts alone no longer make a holder. That line is gone, and the demand that all agree is the same.
+The first test has a lone holder, and demands that its pause spreads.

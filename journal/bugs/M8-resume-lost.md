@@ -12,4 +12,4 @@
 
 **Tests.** `a_resume_that_two_agencies_have_confirmed_survives_a_power_cut`.
 
-**Attacked.** A second reader followed each way in which a holder can lack its receipts. The change is lost only if a receipt's signer is retired first, which is M27.
+**Attacked.** A second reader followed each way in which a holder can lack its receipts. The change was lost only if a receipt's signer was retired first, which was M27. Since M26 it is the pledges that are logged and convince.

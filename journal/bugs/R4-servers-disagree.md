@@ -14,4 +14,4 @@ The simulator has storms that outlast `outage_s`, and demands that every sound r
 **Tests.** `a_server_that_alone_took_a_pause_while_it_was_cut_off_votes_again`, `servers_that_each_missed_another_change_come_to_hold_one_schedule`,
 `servers_agree_on_the_clock_and_vote_after_long_storms_in_which_seats_change_too`.
 
-**Attacked.** The changed test still has three servers on three schedules, and now demands that all three end on the newest. One holder can still stay apart, which is M27.
+**Attacked.** The changed test still has three servers on three schedules, and now demands that all three end on the newest. One holder could still stay apart, which was M27.

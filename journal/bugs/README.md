@@ -84,7 +84,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [L10](L10-one-failed-lap.md): A proven liar led for ten seconds after one failed lap
 - [L11](L11-fork-drill-missed.md): The drill of a fork failed now and then
 - [L12](L12-slow-liar-on-time.md): The lab's slow liar was not late
-- [L13](L13-rival-schedule.md): Rival schedules of different speeds deposed honest leaders (**fixed in part**)
+- [L13](L13-rival-schedule.md): Rival schedules of different speeds deposed honest leaders
 - [L14](L14-loan-deposed-honest.md): One agency could use up an honest leader's loan
 - [L15](L15-under-the-loan.md): A leader that held up every block a little was never charged
 - [L16](L16-slow-liar-on-a-busy-machine.md): The outside check blamed a slow liar's mates on a busy machine
@@ -152,8 +152,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M23](M23-refusal-not-final.md): A change of the clock that was said to have failed could still take effect
 - [M24](M24-born-ahead.md): A command for a new entity was told that no such entity existed
 - [M25](M25-resume-during-amendment.md): While seats changed hands, a resume could still go behind an acknowledged write
-- [M26](M26-receipts-kept.md): Receipts that were signed in a split can be completed long afterwards (**open**)
-- [M27](M27-lone-holder.md): A schedule stays with its one holder if a receipt's signer is retired (**open**)
+- [M26](M26-receipts-kept.md): Receipts that were signed in a split could be completed long afterwards (**fixed in part**)
+- [M27](M27-lone-holder.md): A schedule stays with its one holder if a receipt's signer is retired
 - [M28](M28-short-cut-while-behind.md): A power cut of seconds interrupted a world that was behind the clock
 - [M30](M30-swapped-closings.md): Whoever passed an amendment on could swap its closings
 - [M31](M31-branch-revives-retired-keys.md): A branch made retired servers members again
@@ -167,6 +167,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M41](M41-decoy-in-a-recording.md): A decoy in a recording vouched for a forged past
 - [M42](M42-forged-checkpoint-kept.md): A replica that had been set right went on offering a forged checkpoint
 - [M50](M50-learner-confirms-a-standstill.md): While seats changed hands, a running world could be called interrupted
+- [M60](M60-a-group-that-stood-still.md): Kept receipts can still be used while some group stands still (**open**)
 
 ## Recovery
 

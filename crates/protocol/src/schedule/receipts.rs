@@ -1,8 +1,8 @@
 //! Proof that a schedule came in time.
 //!
 //! The agencies' signatures say nothing of when a schedule was handed in, so whoever has them could
-//! keep it for later. A server therefore signs a receipt for one that it gets in time, and acts only
-//! on the receipts of 2f+1 agencies' servers. Those convince any other server, however late they come.
+//! keep it for later. A server therefore signs a receipt for one that it gets in time, and goes on to
+//! the round of [`Pledges`] only on the receipts of 2f+1 agencies' servers.
 
 use std::collections::BTreeSet;
 
@@ -44,6 +44,10 @@ impl Receipts {
             }
         }
         Ok((self.count() - before) as u64)
+    }
+
+    pub(super) fn retain(&mut self, counts: impl Fn(ServerId) -> bool) {
+        self.0.retain(|(server, _)| counts(*server));
     }
 
     fn signed_bytes(world: &World, schedule: Hash) -> Hash {

@@ -1,4 +1,4 @@
-//! Schedules that we have signed a receipt for, and that have yet to gather a quorum's.
+//! Schedules that we have signed a receipt or a pledge for, and that are not yet in force.
 //!
 //! We pass each on with its receipts, and every receipt allows a little more lateness. So while the
 //! honest servers are connected, a schedule that one of them takes in time is taken by all, however

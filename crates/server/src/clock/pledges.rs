@@ -1,0 +1,65 @@
+//! Schedules that we have pledged for, and that are neither in force nor given up.
+//!
+//! Each has a **horizon**: the last tick that we vote for without it. Meanwhile we ask our mates for
+//! their pledges. So either they give them, or the region passes the horizon without us, which frees us.
+//!
+//! Horizons lie in steps after the first tick that the schedule changes, and ours is a whole step beyond
+//! where the region stood. A server may pledge one step later for each pledge that it has seen. So until
+//! the region has passed our horizon, any mate that we tell of our pledge can follow.
+
+use std::collections::BTreeMap;
+
+use baton_protocol::*;
+
+use crate::tuning::{CLOCK_NEWS_EVERY, HORIZON_STEP_TICKS};
+
+/// The tick that lies so many steps after the first that `new` changes.
+pub(super) fn horizon(held: &Schedule, new: &Schedule, steps: u32) -> Tick {
+    new.first_difference(held).map_or(Tick::NEVER, |first| first.plus(steps * HORIZON_STEP_TICKS))
+}
+
+struct Open {
+    pledged: Pledged,
+    next: Moment,
+}
+
+#[derive(Default)]
+pub(super) struct OpenPledges(BTreeMap<(Rank, RegionId), Open>);
+
+impl OpenPledges {
+    pub fn get(&self, key: (Rank, RegionId)) -> Option<&Pledged> {
+        self.0.get(&key).map(|open| &open.pledged)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Pledged> {
+        self.0.values().map(|open| &open.pledged)
+    }
+
+    pub fn keep(&mut self, pledged: Pledged) {
+        self.0.insert(pledged.key(), Open { pledged, next: Moment(0) });
+    }
+
+    pub fn forget(&mut self, key: (Rank, RegionId)) {
+        self.0.remove(&key);
+    }
+
+    /// Our mates are taking the same schedule, so they may now be able to follow the later ones.
+    pub fn on_adopted(&mut self, held: Rank) {
+        self.0.retain(|(rank, _), _| *rank > held);
+        self.0.values_mut().for_each(|open| open.next = Moment(0));
+    }
+
+    /// Those to send to their regions' servers now.
+    pub fn take_due(&mut self, now: Moment) -> Vec<Pledged> {
+        let due = self.0.values_mut().filter(|open| open.next <= now);
+        let send = |open: &mut Open| {
+            open.next = now + CLOCK_NEWS_EVERY;
+            open.pledged.clone()
+        };
+        due.map(send).collect()
+    }
+
+    pub fn alarm(&self) -> Moment {
+        self.0.values().map(|open| open.next).fold(Moment::NEVER, Moment::min)
+    }
+}

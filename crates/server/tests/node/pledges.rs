@@ -1,0 +1,247 @@
+//! The second round of a change of the clock: what becomes of a schedule that has its receipts.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_group::ClockNews;
+use baton_protocol::ClockChange::*;
+
+use crate::{cluster::*, council::*};
+
+const LIAR: u16 = 1;
+
+/// Only these servers hear anything of the clock from others. All else gets through.
+fn run_informing(council: &mut Council, ms: u64, informed: &[u16]) {
+    council.testnet.run_altering(Duration::from_millis(ms), |_, to, frame| {
+        if matches!(to, Link::Server(to) if !informed.contains(&to.0)) {
+            let mut sent = decode::<PeerFrame>(frame).unwrap();
+            sent.envelopes.retain(|it| !matches!(it.message, Message::Clock(_)));
+            *frame = encode(&sent).into();
+        }
+    });
+}
+
+/// A pause in two seconds, with receipts that the liar has kept to itself.
+fn kept_pause(council: &Council) -> ClockNews {
+    council.with_receipts(council.agreed(Pause, 2_000_000), [LIAR, 2, 3])
+}
+
+fn show(council: &mut Council, to: u16, news: &ClockNews) {
+    council.tell(if to < 4 { LIAR } else { 5 }, to, HOME, Message::Clock(news.clone()));
+}
+
+fn with_pledge(council: &Council, news: &ClockNews, (by, region): (u16, RegionId)) -> ClockNews {
+    let (key, world) = (&council.fixture.server_keys[usize::from(by)], &council.fixture.world);
+    let pledges = Pledges::by(ServerId(by), key, world, (news.holds, region));
+    ClockNews { pledges, ..news.clone() }
+}
+
+fn last_tick(news: &ClockNews) -> u32 {
+    news.schedule.as_ref().and_then(|it| it.schedule.last_tick()).unwrap().0
+}
+
+/// The liar can complete their pledges whenever it likes, so their region must not run on.
+#[test]
+fn two_pledges_hold_their_region_back_through_a_power_cut_until_a_third_server_hears() {
+    let mut council = Council::new();
+    let news = kept_pause(&council);
+    show(&mut council, 2, &news);
+    run_informing(&mut council, 1_000, &[3]);
+    [2, 3].into_iter().for_each(|server| council.switch_off(server));
+    [2, 3].into_iter().for_each(|server| council.switch_on(server));
+    run_informing(&mut council, 50_000, &[]);
+    assert_eq!(council.last_ticks(), [None]);
+    let overrun = [HOME, BORDERING].map(|it| council.replica(0, it).tick.0 - last_tick(&news));
+    assert!(overrun.iter().all(|ticks| *ticks <= 241), "{overrun:?}");
+
+    council.switch_off(LIAR);
+    council.run_ms(2_000);
+    assert_eq!(council.last_ticks(), [Some(last_tick(&news))]);
+}
+
+#[test]
+fn a_server_that_has_pledged_alone_is_freed_when_its_region_goes_on() {
+    let mut council = Council::new();
+    let news = kept_pause(&council);
+    show(&mut council, 3, &news);
+    run_informing(&mut council, 30_000, &[]);
+    let news = with_pledge(&council, &news, (LIAR, HOME));
+    [0, 2, 3].into_iter().for_each(|server| show(&mut council, server, &news));
+    council.switch_off(LIAR);
+    council.run_ms(2_000);
+    let before = council.replica(0, HOME).tick;
+    council.run_ms(10_000);
+    let progress = council.replica(0, HOME).tick.since(before);
+    assert_eq!((council.last_ticks(), progress), (vec![None], 200));
+}
+
+/// Its own pledge buys it one step of the horizon.
+#[test]
+fn however_a_liar_times_its_pledge_the_honest_servers_agree_and_none_is_left_bound() {
+    for (late_ticks, is_taken) in [(0, true), (240, true), (241, true), (242, false), (900, false)]
+    {
+        let mut council = Council::new();
+        let news = with_pledge(&council, &kept_pause(&council), (LIAR, HOME));
+        council.switch_off(LIAR);
+        while council.replica(3, HOME).tick.0 < last_tick(&news) + late_ticks {
+            council.run_ms(5);
+        }
+        for to in [3, 0, 2] {
+            show(&mut council, to, &news);
+            council.run_ms(15_000);
+            assert_eq!(
+                council.last_ticks(),
+                [is_taken.then_some(last_tick(&news))],
+                "{late_ticks}"
+            );
+        }
+        assert_eq!(council.replica(0, HOME).stall, None);
+    }
+}
+
+#[test]
+fn a_world_whose_every_region_has_run_far_past_a_pause_can_be_resumed() {
+    let mut council = Council::new();
+    let news = with_pledge(&council, &kept_pause(&council), (LIAR, HOME));
+    council.run_ms(13_000);
+    show(&mut council, 3, &news);
+    council.run_ms(1_000);
+    assert_eq!(council.last_ticks(), [Some(last_tick(&news))]);
+    council.change(Resume(None));
+    council.run_ms(1_000);
+    assert_eq!(council.last_ticks(), [None]);
+}
+
+/// Its neighbour's newest tick is not yet due, just like one that colluders have certified early.
+#[test]
+fn a_group_that_was_out_alone_catches_up_beside_one_that_has_run_far_past_a_pause() {
+    let mut council = Council::new();
+    let pause = Request::Schedule(council.agreed(Pause, 200_000));
+    (4..8).for_each(|server| council.switch_off(server));
+    council.submit(&pause);
+    run_informing(&mut council, 1_000, &[0, 1, 2, 3]);
+    (4..8).for_each(|server| council.switch_on(server));
+    run_informing(&mut council, 200_000, &[]);
+    council.run_ms(1_000);
+    council.change(Resume(None));
+    council.run_ms(1_000);
+    (0..4).for_each(|server| council.switch_off(server));
+    council.run_ms(70_000);
+    (0..4).for_each(|server| council.switch_on(server));
+    council.run_ms(10_000);
+    let (home, abroad) = (council.replica(0, HOME).tick, council.replica(4, ABROAD).tick);
+    let due = council.node(4).schedule().tick_at(council.unix_us());
+    assert!(due.since(home) <= 1 && due < abroad, "{home} and {abroad}, with {due} due");
+}
+
+/// Server 6 alone holds it, by the pledges of the liar and of server 4, which is then replaced.
+#[test]
+fn a_pause_that_one_server_holds_spreads_though_a_server_that_pledged_has_left() {
+    let mut council = Council::new();
+    let news = council.with_receipts(council.agreed(Pause, 60_000_000), [LIAR, 4, 6]);
+    show(&mut council, 4, &news);
+    run_informing(&mut council, 100, &[6]);
+    let pledge = with_pledge(&council, &news, (5, ABROAD));
+    show(&mut council, 6, &pledge);
+    run_informing(&mut council, 100, &[]);
+    assert_eq!([4, 6].map(|server| council.node(server).schedule().number()), [0, 1]);
+    council.switch_off(6);
+    council.reseat(0);
+    run_informing(&mut council, 1_000, &[7]);
+    council.switch_on(SPARE);
+    run_informing(&mut council, 20_000, &[]);
+    [4, 5, LIAR].into_iter().for_each(|server| council.switch_off(server));
+    council.switch_on(6);
+    council.run_ms(20_000);
+    assert_eq!(council.last_ticks(), [Some(last_tick(&news))]);
+}
+
+/// Server 4 lies. It completes the pledges of servers 5 and 7 for server 6 alone, and is then replaced.
+#[test]
+fn a_lone_holder_pledges_in_place_of_a_liar_that_has_left() {
+    let mut council = Council::new();
+    let mut news = council.with_receipts(council.agreed(Pause, 60_000_000), [4, 5, 7]);
+    for server in [5, 7] {
+        council.tell(4, server, ABROAD, Message::Clock(news.clone()));
+    }
+    news.pledges = Pledges::none(ABROAD);
+    for server in [4, 5, 7] {
+        let one = with_pledge(&council, &news, (server, ABROAD)).pledges;
+        news.pledges.gather(&council.fixture.world, (news.holds, &one), |_| true).unwrap();
+    }
+    council.tell(4, 6, ABROAD, Message::Clock(news.clone()));
+    council.reseat(0);
+    run_informing(&mut council, 1_000, &[]);
+    council.switch_on(SPARE);
+    run_informing(&mut council, 20_000, &[]);
+    [4, SPARE].into_iter().for_each(|server| council.switch_off(server));
+    council.run_ms(2_000);
+    assert_eq!(council.last_ticks(), [Some(last_tick(&news))]);
+}
+
+/// Otherwise it would wait at its horizon for good, and its group with it while the liar is silent.
+#[test]
+fn a_server_that_has_pledged_alone_is_followed_though_a_receipts_signer_has_left() {
+    let mut council = Council::new();
+    let news = council.with_receipts(council.agreed(Pause, 60_000_000), [LIAR, 4, 6]);
+    show(&mut council, 6, &news);
+    council.reseat(0);
+    run_informing(&mut council, 1_000, &[]);
+    council.switch_on(SPARE);
+    // By then it is too late for new receipts.
+    run_informing(&mut council, 66_000, &[]);
+    [4, 5, LIAR].into_iter().for_each(|server| council.switch_off(server));
+    council.run_ms(2_000);
+    assert_eq!(council.last_ticks(), [Some(last_tick(&news))]);
+}
+
+/// It would be held at its horizon, with nothing to convince its mates.
+#[test]
+fn another_groups_pledges_bind_no_server_that_lacks_the_receipts() {
+    let mut council = Council::new();
+    let (bare, world) = (
+        ClockNews { receipts: Receipts::default(), ..kept_pause(&council) },
+        council.fixture.world.clone(),
+    );
+    let mut news = with_pledge(&council, &bare, (LIAR, HOME));
+    let honest = with_pledge(&council, &bare, (2, HOME)).pledges;
+    news.pledges.gather(&world, (bare.holds, &honest), |_| true).unwrap();
+    council.run_ms(7_000);
+    show(&mut council, 6, &news);
+    council.switch_off(5);
+    council.run_ms(30_000);
+    assert_eq!(council.replica(6, ABROAD).tick, council.replica(0, HOME).tick);
+}
+
+#[test]
+fn pledges_count_only_for_their_own_region_and_only_from_its_servers() {
+    let mut council = Council::new();
+    let (signed, world) = (council.agreed(Pause, 0), council.fixture.world.clone());
+    council.run_ms(60_000);
+    let (holds, mut pledges) = (signed.schedule.id(), Pledges::none(HOME));
+    for server in [LIAR, 4, 6].map(ServerId) {
+        let key = &council.fixture.server_keys[server.index()];
+        let one = Pledges::by(server, key, &world, (holds, HOME));
+        pledges.gather(&world, (holds, &one), |_| true).unwrap();
+    }
+    assert!(Pledges::none(ABROAD).gather(&world, (holds, &pledges), |_| true).is_err());
+    let schedule = Some(Arc::clone(&signed));
+    show(&mut council, 0, &ClockNews { holds, schedule, pledges, ..Default::default() });
+    council.run_ms(2_000);
+    assert_eq!(council.last_ticks(), [None]);
+}
+
+#[test]
+#[should_panic(expected = "known issue M60")]
+fn a_group_that_was_off_is_no_way_to_bring_out_a_pause_whose_receipts_were_kept() {
+    let mut council = Council::new();
+    let news = kept_pause(&council);
+    (4..8).for_each(|server| council.switch_off(server));
+    council.run_ms(50_000);
+    (4..8).for_each(|server| council.switch_on(server));
+    for _ in 0..2_000 {
+        show(&mut council, 4, &news);
+        council.run_ms(1);
+    }
+    let (held, reached) = (council.last_ticks(), council.replica(0, HOME).tick);
+    assert!(held == [None], "known issue M60: at tick {reached} it is paused at {held:?}");
+}
