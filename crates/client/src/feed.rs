@@ -11,14 +11,13 @@
 //!
 //! A region's summaries are read in place of its blocks, for as long as no reader needs more.
 
-mod dawdlers;
 mod doubts;
 mod head;
 mod hedge_budget;
+mod inquiry;
 mod lag;
 mod position;
 mod region;
-mod slowness;
 mod source;
 
 use std::collections::BTreeMap;
@@ -27,7 +26,7 @@ use baton_protocol::*;
 pub(crate) use position::Owner;
 use region::Feed;
 
-use crate::servers::Servers;
+use crate::{present::RollCall, servers::Servers};
 
 pub(crate) struct Feeds {
     whole_receipts: bool,
@@ -85,13 +84,14 @@ impl Feeds {
         added.inspect_err(|error| servers.refuse(now, server, *error)).ok()?
     }
 
-    pub fn step(&mut self, now: Now, servers: &mut Servers) -> Moment {
+    pub fn step(&mut self, now: Now, roll_call: &mut RollCall, servers: &mut Servers) -> Moment {
         let peers_changed = self.peer_changes != servers.changes();
         self.peer_changes = servers.changes();
         if peers_changed {
             self.partial.retain(|server, _| servers.connection(*server).is_some());
         }
-        let wakes = self.feeds.values_mut().map(|feed| feed.step(now, peers_changed, servers));
+        let wakes =
+            self.feeds.values_mut().map(|feed| feed.step(now, peers_changed, roll_call, servers));
         wakes.fold(Moment::NEVER, Moment::min)
     }
 }

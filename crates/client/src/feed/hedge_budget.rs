@@ -32,12 +32,12 @@ impl HedgeBudget {
             self.spent_bytes.min(HEDGE_BURST_BYTES + HEDGE_DEBT_BLOCKS_MAX * self.largest);
     }
 
-    /// With no budget, how long no block must have come before other replicas are asked. A long block
+    /// How long a replica is given for what the others have, when there is no race. A long block
     /// on a full link is slow to arrive, and is no silence. But a replica that dawdles can stretch
     /// this only to what the blocks' size explains.
-    pub fn silence(&self) -> Option<Duration> {
+    pub fn silence(&self) -> Duration {
         let by_size = HEDGE_SILENCE.mul_f32(self.largest as f32 / (HEDGE_BURST_BYTES / 2) as f32);
-        self.is_used_up().then(|| by_size.min(2 * self.slowest).clamp(HEDGE_SILENCE, RENEWAL))
+        by_size.min(2 * self.slowest).clamp(HEDGE_SILENCE, RENEWAL)
     }
 
     pub fn is_used_up(&self) -> bool {
@@ -65,7 +65,7 @@ mod tests {
         let silence_ms = |bytes, waited_ms| {
             let mut budget = HedgeBudget::default();
             budget.on_block(bytes, 100, Duration::from_millis(waited_ms));
-            budget.silence().unwrap().as_millis()
+            budget.silence().as_millis()
         };
         let cases = [(1 << 20, 600), (1 << 20, 50), (10_000, 600), (16 << 20, 9_000)];
         assert_eq!(

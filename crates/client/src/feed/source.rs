@@ -1,5 +1,7 @@
 //! One replica that is being subscribed to.
 
+use std::mem;
+
 use baton_protocol::*;
 
 use crate::{connection::Connection, servers::Servers};
@@ -10,30 +12,39 @@ pub(super) struct Source {
     asked: Option<Connection>,
     /// Whether that was for whole blocks.
     is_whole: bool,
+    /// It is asked for only the next block.
+    is_for_one: bool,
 }
 
 impl Source {
     pub fn open(server: ServerId, region: RegionId, servers: &mut Servers) -> Self {
         servers.add_load(server, 1);
-        Self { server, region, asked: None, is_whole: true }
+        Self { server, region, asked: None, is_whole: true, is_for_one: false }
     }
 
-    /// Subscribes to blocks or to their summaries, once on each connection.
-    pub fn subscribe(&mut self, from: Option<Tick>, is_whole: bool, servers: &mut Servers) {
-        if std::mem::replace(&mut self.is_whole, is_whole) != is_whole {
+    /// Sends the request, once on each connection.
+    pub fn ask(&mut self, from: Option<Tick>, is_whole: bool, servers: &mut Servers) {
+        if mem::replace(&mut self.is_whole, is_whole) != is_whole && !self.is_for_one {
             self.renew();
         }
-        let region = self.region;
-        servers.ask_once(self.server, &mut self.asked, || match is_whole {
-            true => Request::Subscribe { region, from },
-            false => Request::SubscribeToSummaries { region, from },
+        let (region, only) = (self.region, from.filter(|_| self.is_for_one));
+        servers.ask_once(self.server, &mut self.asked, || match only {
+            Some(tick) => Request::Await { region, tick },
+            None if is_whole => Request::Subscribe { region, from },
+            None => Request::SubscribeToSummaries { region, from },
         });
     }
 
-    /// Sends an `Await` for the block that holds this tick, once on each connection.
-    pub fn await_block(&mut self, tick: Tick, servers: &mut Servers) {
-        let region = self.region;
-        servers.ask_once(self.server, &mut self.asked, || Request::Await { region, tick });
+    pub fn ask_for_one(&mut self) {
+        if !mem::replace(&mut self.is_for_one, true) {
+            self.renew();
+        }
+    }
+
+    pub fn ask_for_all(&mut self) {
+        if mem::take(&mut self.is_for_one) {
+            self.renew();
+        }
     }
 
     /// Makes the next request go out even if this connection has already carried one.

@@ -26,6 +26,8 @@ struct Witness {
 #[derive(Default)]
 pub(crate) struct RollCall {
     newest: Query,
+    /// What [`Self::begin_lately`] gives, and until when.
+    shared: (Query, Moment),
     witnesses: BTreeMap<ServerId, Witness>,
 }
 
@@ -34,6 +36,15 @@ impl RollCall {
     pub fn begin(&mut self) -> Query {
         self.newest.0 += 1;
         self.newest
+    }
+
+    /// Like `begin`, for those that can do with an answer from a moment ago. However many they are, they
+    /// share one question.
+    pub fn begin_lately(&mut self, now: Now) -> Query {
+        if now.steady >= self.shared.1 {
+            self.shared = (self.begin(), now.steady + ROLL_CALL_AGAIN);
+        }
+        self.shared.0
     }
 
     /// Asks a server, unless it has lately been asked since `began`. Says when to call again.
@@ -64,6 +75,15 @@ impl RollCall {
         (witness.answered, witness.owes_since) = (Query(query).min(self.newest), None);
     }
 
+    pub fn has_answered(&self, server: ServerId, began: Query) -> bool {
+        self.witnesses.get(&server).is_some_and(|witness| witness.answered >= began)
+    }
+
+    /// How far the server last said that the region had got.
+    pub fn reached(&self, region: RegionId, server: ServerId) -> Option<Tick> {
+        Some(self.witnesses.get(&server)?.reaches.get(&region)?.tick)
+    }
+
     /// A tick after which the region had certified nothing when `began` was drawn: a quorum has said
     /// since then that it had got no further, and any certificate has an honest signer among them.
     /// Liars can only make it too high.
@@ -88,7 +108,7 @@ impl RollCall {
     /// Liars can only make it too low.
     pub fn vouched(&self, region: RegionId, world: &World) -> Tick {
         let group = world.edition().group(region).iter();
-        let said = group.filter_map(|it| Some(self.witnesses.get(it)?.reaches.get(&region)?.tick));
+        let said = group.filter_map(|it| self.reached(region, *it));
         sorted(said).into_iter().rev().nth(world.f()).unwrap_or_default()
     }
 

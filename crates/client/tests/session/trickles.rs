@@ -117,9 +117,8 @@ fn ticks_behind(bench: &Bench, reader: Ticket) -> u32 {
     bench.tick().since(bench.blocks(reader).last().unwrap().0.header().last_tick)
 }
 
-/// Two stalls in a row look like an overload, in which each replica is given longer.
+/// By time alone, two stalls in a row look like an overload.
 #[test]
-#[should_panic(expected = "known issue R17")]
 fn a_reader_soon_leaves_a_silent_replica_though_its_group_has_just_stalled_twice() {
     let [once, twice] = [1, 2].map(|stalls| {
         let (mut bench, reader) = after_stalls(stalls);
@@ -128,7 +127,7 @@ fn a_reader_soon_leaves_a_silent_replica_though_its_group_has_just_stalled_twice
         ticks_behind(&bench, reader)
     });
     assert!(once <= 3, "{once} ticks behind after one stall");
-    assert!(twice <= 3, "known issue R17: the reader is {twice} ticks behind");
+    assert!(twice <= 3, "the reader is {twice} ticks behind");
 }
 
 #[test]
