@@ -202,6 +202,10 @@ impl Clock {
         source.asked = source.asked.filter(|_| source.owes_answer);
     }
 
+    pub fn has_answered(&self, server: ServerId) -> bool {
+        self.sources[server.index()].sample.is_some()
+    }
+
     pub fn newest_answered(&self, server: ServerId) -> Moment {
         self.sources[server.index()].answered
     }

@@ -40,6 +40,7 @@ mod drafts;
 mod error;
 mod feed;
 mod fetch;
+mod introduction;
 mod listing;
 mod locate;
 mod mirror;

@@ -12,37 +12,38 @@ pub(super) struct Source {
     asked: Option<Connection>,
     /// Whether that was for whole blocks.
     is_whole: bool,
-    /// It is asked for only the next block.
-    is_for_one: bool,
+    /// Set while it is asked for only the block that holds this tick.
+    awaited: Option<Tick>,
 }
 
 impl Source {
     pub fn open(server: ServerId, region: RegionId, servers: &mut Servers) -> Self {
         servers.add_load(server, 1);
-        Self { server, region, asked: None, is_whole: true, is_for_one: false }
+        Self { server, region, asked: None, is_whole: true, awaited: None }
     }
 
     /// Sends the request, once on each connection.
     pub fn ask(&mut self, from: Option<Tick>, is_whole: bool, servers: &mut Servers) {
-        if mem::replace(&mut self.is_whole, is_whole) != is_whole && !self.is_for_one {
+        if mem::replace(&mut self.is_whole, is_whole) != is_whole && self.awaited.is_none() {
             self.renew();
         }
-        let (region, only) = (self.region, from.filter(|_| self.is_for_one));
-        servers.ask_once(self.server, &mut self.asked, || match only {
+        let (region, awaited) = (self.region, self.awaited);
+        servers.ask_once(self.server, &mut self.asked, || match awaited {
             Some(tick) => Request::Await { region, tick },
             None if is_whole => Request::Subscribe { region, from },
             None => Request::SubscribeToSummaries { region, from },
         });
     }
 
-    pub fn ask_for_one(&mut self) {
-        if !mem::replace(&mut self.is_for_one, true) {
-            self.renew();
-        }
+    /// Asks for one block, and for the rest only once that has come.
+    pub fn await_block(&mut self, tick: Tick) {
+        self.awaited = Some(tick);
+        self.renew();
     }
 
-    pub fn ask_for_all(&mut self) {
-        if mem::take(&mut self.is_for_one) {
+    /// Earlier blocks are still on their way from an earlier request, and are no answer.
+    pub fn on_block(&mut self, header: &Header) {
+        if self.awaited.take_if(|tick| *tick <= header.last_tick).is_some() {
             self.renew();
         }
     }

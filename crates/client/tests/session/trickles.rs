@@ -145,3 +145,102 @@ fn a_reader_soon_asks_again_when_every_replica_was_catching_up_after_two_stalls(
     let behind = ticks_behind(&bench, reader);
     assert!(behind <= 3, "the reader is {behind} ticks behind");
 }
+
+/// Has the liar send the reader's next block after each of so many gaps.
+fn trickle(bench: &mut Bench, reader: Ticket, liar: ServerId, gap_ms: u64, gaps: usize) {
+    for _ in 0..gaps {
+        bench.run_ms(gap_ms);
+        let next = bench.blocks(reader).count();
+        if let Some(block) = bench.group(WEST).blocks.get(next).cloned() {
+            bench.inject(liar, &Response::Block(block));
+        }
+    }
+}
+
+/// Races against replicas that fall silent by turns have used up the budget for copies.
+#[test]
+fn a_replica_that_trickles_is_left_without_waiting_for_a_race() {
+    let mut bench = Bench::new(row(1, Vec::new(), |_| {}));
+    let reader = bench.subscribe(WEST, 1);
+    bench.run_ticks(20);
+    for _ in 0..30 {
+        let silent = bench.sources(WEST)[0];
+        bench.set(silent, Conduct::Puppet);
+        bench.run_ticks(2);
+        bench.set(silent, Conduct::Honest);
+        bench.run_ticks(8);
+    }
+    let (liar, since) = (bench.sources(WEST)[0], bench.blocks(reader).count());
+    bench.set(liar, Conduct::Puppet);
+    trickle(&mut bench, reader, liar, 350, 30);
+    let worst_ms = bench.blocks(reader).skip(since).map(|(_, lag)| lag).max().unwrap();
+    assert!(
+        worst_ms <= 1_000 && ticks_behind(&bench, reader) <= 3,
+        "a block was {worst_ms} ms late"
+    );
+}
+
+/// Two minutes in which the servers run only every 3 s. Then they are well, and so is the reader's link.
+#[test]
+fn an_overload_leaves_no_patience_for_a_replica_that_then_trickles() {
+    let mut bench = Bench::new(row(1, Vec::new(), |_| {}));
+    let reader = bench.subscribe(WEST, 1);
+    bench.run_ticks(20);
+    (bench.servers_run_every_ms, bench.ms_per_block) = (3_000, 40);
+    bench.run_ticks(2_400);
+    (bench.servers_run_every_ms, bench.ms_per_block) = (1, 0);
+    let liar = bench.sources(WEST)[0];
+    bench.set(liar, Conduct::Puppet);
+    trickle(&mut bench, reader, liar, 900, 4);
+    let behind = ticks_behind(&bench, reader);
+    assert!(behind <= 3, "the reader is {behind} ticks behind");
+}
+
+/// It answers the question how far it is at once, and the honest servers only when they next run.
+#[test]
+fn a_liar_that_says_it_is_far_ahead_cannot_part_a_reader_from_an_overloaded_replica() {
+    let (source, liar) = (ServerId(0), ServerId(1));
+    let mut bench = Bench::with(row(1, Vec::new(), |_| {}), |o| o.prefer = vec![source]);
+    bench.run_ticks(100);
+    (bench.servers_run_every_ms, bench.ms_per_block) = (2_500, 40);
+    bench.set(liar, Conduct::Puppet);
+    let reader = bench.subscribe(WEST, 1);
+    let boast = Reach { region: WEST, tick: Tick(1_000_000), edition: EditionId::FIRST };
+    for _ in 0..2_400 {
+        bench.inject(liar, &Response::Reach { query: u64::MAX, regions: vec![boast] });
+        bench.run_ticks(1);
+    }
+    let honest = bench.servers.iter().filter(|server| server.id != liar);
+    let sent: usize = honest.map(|server| server.blocks_sent).sum();
+    let behind = ticks_behind(&bench, reader);
+    assert!(behind <= 110 && sent <= 2_600, "{behind} ticks behind, after {sent} blocks");
+}
+
+#[test]
+fn a_reader_that_is_behind_goes_on_with_the_only_replica_that_answers() {
+    let mut bench = with_history();
+    (0..3).for_each(|server| bench.set(ServerId(server), Conduct::Puppet));
+    let reader = bench.subscribe(WEST, 1);
+    bench.run_ticks(40);
+    let behind = ticks_behind(&bench, reader);
+    assert!(behind <= 3, "the reader is {behind} ticks behind");
+}
+
+/// The replicas all say that they are ahead, and nothing of theirs gets through for 15 s.
+#[test]
+#[should_panic(expected = "known issue R20")]
+fn a_reader_soon_leaves_a_silent_replica_though_all_have_lately_been_too_slow() {
+    let mut bench = with_history();
+    bench.group(WEST).is_hidden = true;
+    let reader = bench.subscribe(WEST, 1);
+    bench.run_ticks(300);
+    let before = bench.sources(WEST);
+    bench.run_until(|bench| bench.sources(WEST) != before);
+    bench.set(bench.sources(WEST)[0], Conduct::Puppet);
+    bench.group(WEST).is_hidden = false;
+    bench.run_ticks(40);
+    let soon = bench.blocks(reader).count();
+    bench.run_ticks(140);
+    assert!(ticks_behind(&bench, reader) <= 3, "it is never left");
+    assert!(soon > 0, "known issue R20: the reader has waited for over two seconds");
+}

@@ -1,0 +1,59 @@
+//! A new client may lack amendments, and would then take retired keys for the present ones. Their
+//! holders could answer first. So what servers say is held back until every server that has been
+//! dialled has told of its edition, and any amendments have been fetched.
+//!
+//! A command ends the wait, since one server that is down must not delay it.
+
+use std::mem;
+
+use baton_protocol::*;
+
+use crate::{servers::Servers, tuning::INTRODUCTION_PATIENCE};
+
+#[derive(Default)]
+pub(crate) struct Introduction {
+    is_over: bool,
+    /// Set by the first answer, so that a distant client waits no less than a near one.
+    deadline: Option<Moment>,
+    /// The newest edition that we had when the deadline was set. Each amendment takes its own time.
+    edition: EditionId,
+    held: Vec<(ServerId, Response)>,
+}
+
+impl Introduction {
+    /// Returns the response if it may be acted on at once.
+    pub fn screen(&mut self, now: Now, server: ServerId, response: Response) -> Option<Response> {
+        self.deadline.get_or_insert(now.steady + INTRODUCTION_PATIENCE);
+        let is_greeting =
+            matches!(response, Response::Editions(_) | Response::Clock(_) | Response::Time { .. });
+        if self.is_over || is_greeting {
+            return Some(response);
+        }
+        self.held.push((server, response));
+        None
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.is_over
+    }
+
+    /// All that was held back, once the wait is over.
+    pub fn release(
+        &mut self,
+        now: Now,
+        has_commands: bool,
+        servers: &Servers,
+    ) -> Vec<(ServerId, Response)> {
+        let edition = servers.world().edition().id();
+        if mem::replace(&mut self.edition, edition) != edition {
+            self.deadline = self.deadline.map(|_| now.steady + INTRODUCTION_PATIENCE);
+        }
+        let is_done = |deadline| now.steady >= deadline || servers.have_all_greeted(now);
+        self.is_over = self.is_over || has_commands || self.deadline.is_some_and(is_done);
+        if self.is_over { mem::take(&mut self.held) } else { Vec::new() }
+    }
+
+    pub fn alarm(&self) -> Moment {
+        self.deadline.filter(|_| !self.is_over).unwrap_or(Moment::NEVER)
+    }
+}
