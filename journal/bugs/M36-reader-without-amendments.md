@@ -1,18 +1,26 @@
 # M36. Retired keys mislead a reader that knows of no amendment
 
-**State:** open
+**State:** fixed in part
 
 **How it showed.** A reader has only the first world file. It is given a forged recording, or reaches only liars and holders of retired keys, and these are a quorum of the first roster. It believes them.
 
-**Cause.** It takes the first roster for the present one.
+**Cause.** It takes the first roster for the present one. A new client did so even with an honest server in reach, if the others answered first.
 
-**Fix.** None is possible with servers' keys alone. Take a world that was never amended, in which that quorum is honest and the other servers are down, as f may be. The reader gets the very same bytes there,
-and must believe them, or one crash would stop every read. Only knowledge from outside tells the two apart. So a reader keeps amendments beside its world file, `baton amend status` fetches them,
-and one honest server is enough to learn them all.
+**Fix.** A new client holds back what servers say until each that it has dialled has told its edition or is down, and it has fetched what they offer (`client/src/introduction.rs`).
+It waits half a second for that, and again after each amendment. False offers cannot keep it from asking the honest server.
 
-**Cost.** None.
+**Tried and given up.** To make commands wait too: with one silent server a first command took ten ticks, where three tests allow two. So a command ends the wait.
+Keys that destroy themselves were only thought through. A leaver that is dead when it is replaced (promise 48) destroys nothing, and a branch needs the keys of its tick's members (58).
+If every replica erased its key at each adoption, too few would be left for a quorum. That needs keys that evolve, and stops only a thief who comes afterwards, not an agency that has kept a copy or a backup.
 
-**Tests.** `retired_keys_cannot_mislead_a_reader_that_has_heard_of_no_amendment`.
+**Why the rest cannot be closed.** Take any protocol, and two worlds with one first file. A is never amended. Only a quorum Q of each group runs, and every other machine is down or cut off for as long as we like, which is no fault.
+Promises 19, 29, 55 and 56 demand that Q goes on, and that a reader or an audit with that file accepts what comes of it. In B the seats were changed, and someone has copies of all that Q's servers held before, which promise 51 says is harmless.
+He runs the honest program on them, with commands of his own agency, and plays A. The reader gets the same bytes at the same times, so it accepts them, or else it breaks those promises in A.
+A lease changes nothing. If Q can renew it, so can the copies. If it takes anyone else, such as the agencies' own keys, then A stops when it runs out. Nor does a longer wait, since A's silence has no end.
+So only knowledge from outside helps: the folder `amendments`, or one honest server.
 
-**Attacked.** The argument holds while a reader goes by servers' keys alone, and so for this protocol. It does not rule out another one: the agencies' own keys are not retired, and could sign every few minutes which edition is the newest.
-A reader would refuse a world without such a lease, and a recording would need their signatures on its end. That puts those keys online, stops reads when they are not, and was not tried. Knowing only the first of two changes is no help either.
+**Cost.** While a server is silent, a new client's first read takes half a second longer. A liar can cause that.
+
+**Tests.** `retired_keys_that_answer_first_cannot_mislead_a_new_reader_that_reaches_one_honest_server`, `a_new_reader_waits_only_briefly_for_a_server_that_says_nothing`.
+
+Expected to fail: `retired_keys_cannot_mislead_a_reader_that_has_heard_of_no_amendment`.

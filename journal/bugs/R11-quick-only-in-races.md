@@ -6,11 +6,10 @@
 
 **Cause.** The races used up the budget for copies. A stream that is behind and has no budget keeps whichever replica is first with a block, and that was always the liar.
 
-**Fix.** The last f replicas that have let the stream fall another second behind cannot win that way (`feed/dawdlers.rs`). They are forgiven when it has caught up, or when several replicas were together as slow.
-The reader is now at most 48 ticks behind in that test.
+**Fix.** Races are run only for a stream that is less than a second behind. Beyond that, and whenever there is no budget, a replica is judged by what it has sent of what f+1 say they have,
+and the next seat takes its turn without a race ([R12](R12-copies-in-overload.md), `feed/inquiry.rs`). So to be first gains nothing.
+An earlier fix kept a list of dawdlers. It found a liar out only at the next race, which the budget could put off for 26 s.
 
-**Cost.** On a full link a stream may change replicas once for each second that it loses. A liar is found out only at the next race, and the budget can put that off for 64 blocks of 0.4 s.
+**Cost.** That of R12.
 
-**Tests.** `a_replica_that_is_quick_only_in_races_cannot_keep_a_reader_behind`.
-
-**Attacked.** By reading only. An honest replica that is listed by mistake can lose a race to a silent one, which then takes its place in the list after a second.
+**Tests.** `a_replica_that_is_quick_only_in_races_cannot_keep_a_reader_behind`, `a_replica_that_trickles_is_left_without_waiting_for_a_race`.

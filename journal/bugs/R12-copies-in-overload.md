@@ -1,18 +1,20 @@
 # R12. In an overload, copies filled a client's link
 
-**State:** fixed in part
+**State:** fixed
 
 **How it showed.** The servers ran every 1.5 s, and the blocks took 40% of the client's link, on which they queued. After two minutes the stream was 13 s behind, and most of what had been sent was copies.
+With 80% of the link taken it read at half speed, so a recording would have ended.
 
-**Cause.** The replica that ended a stall was always subscribed to anew, though it might be sending the backlog already. It then sent that again.
+**Cause.** A stream guessed from time alone whether its replica was silent, slow or overloaded, and asked the others for blocks to find out. The copies of one race then looked like the next stall.
 
-**Fix.** A replica that owes the backlog keeps its subscription.
-What is left: when blocks take 60% of the link or more, the copies of one race look like the next stall, and the stream reads at about half speed. The test's link queues without limit, which is harsher than a real one.
+**Fix.** Replicas race only while the stream is less than a second behind. Otherwise they are asked how far they are, which takes a few bytes, and the source is changed only on that evidence
+(`feed/inquiry.rs`; [the rules](../../docs/traffic.md)). The others' answers are the clock by which the source is judged, so an overload slows both alike and leaves nothing behind.
+This took the place of the learned patience, the list of dawdlers and the rule for who owes a backlog.
 
-**Cost.** None.
+**Cost.** A stream that is over a second behind leaves a silent replica after half a second, where it took 20 ms if it had a budget. History that needs f+1 witnesses waits some 0.1 s for each.
+A client that is behind asks each server ten small questions a second. One race can still bring two seconds of blocks from every replica:
+on a link that is 80 or 90% full and queues without limit, a stream was up to 11 or 19 s behind before it recovered. [R20](R20-long-turns-after-a-full-link.md) remains. No format has changed.
 
-**Tests.** `overloaded_servers_are_not_asked_again_for_a_backlog_that_queues_on_the_link`.
-
-Expected to fail: `a_stream_keeps_up_with_overloaded_servers_on_a_link_that_has_little_to_spare`.
-
-**Attacked.** By reading only. Nothing more was found.
+**Tests.** `overloaded_servers_are_not_asked_again_for_a_backlog_that_queues_on_the_link`, `a_stream_keeps_up_with_overloaded_servers_on_a_link_that_has_little_to_spare`,
+`a_stream_on_a_link_that_has_little_to_spare_keeps_up_however_often_its_servers_run`, `a_liar_that_says_it_is_far_ahead_cannot_part_a_reader_from_an_overloaded_replica`,
+`a_reader_that_is_behind_goes_on_with_the_only_replica_that_answers`.

@@ -1,17 +1,17 @@
-# R16. After a stall, a stream asks for one block that it cannot believe alone
+# R16. After a stall, a stream asked for one block that it could not believe alone
 
-**State:** open
+**State:** fixed
 
 **How it showed.** In seed 3000000001900 the commander was told, during the storm, that region 0 keeps nothing from before tick 757, and a command ended as unknown.
 That was true: it needed tick 686, and the region was at 870 and kept 42. But it was avoidable. One honest replica had answered its request for that block three times.
 Seed 3000000001528 ended the observer's stream at `11ed405` from the same state: it awaited tick 315, which only one honest present replica and the leaver had.
 
 **Cause.** The block was of a roster that had since been changed, so it needs its child or f+1 present replicas as witnesses (`feed/doubts.rs`).
-After a second's stall, a stream asks each replica for the next block alone (`Request::Await`), so no child comes. And there was no second witness:
+After a second's stall, a stream asked each replica for the next block alone (`Request::Await`), so no child came. And there was no second witness:
 one replica was down, one lied, and the newcomer had not caught up. The leaver kept the region going, but is not asked.
 
-**Fix.** None yet. A replica whose awaited block is held back should be subscribed to, so that it sends the child.
+**Fix.** A replica is subscribed to as soon as its awaited block comes, whether or not that can be believed yet. The others are still awaited, so a liar cannot take their place with a false one. Both seeds pass.
 
-**Cost.** The stream waits until a second replica answers, and ends if that takes longer than `keep_ticks`. It takes more than f of the present replicas out of reach. No answer is wrong.
+**Cost.** Across a change of seats, several replicas may begin to send one backlog.
 
-**Tests.** Expected to fail: `after_a_stall_one_replica_is_enough_to_read_on_across_a_change_of_seats`. It also shows that a new stream gets across with that one replica.
+**Tests.** `after_a_stall_one_replica_is_enough_to_read_on_across_a_change_of_seats`.

@@ -161,7 +161,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M33](M33-signing-for-a-strangers-key.md): An agency signed for a server in its name whose key another had
 - [M34](M34-slow-resume.md): A long recording could not be resumed in time
 - [M35](M35-forged-head-remembered.md): A replica that was shown a forged head never voted again
-- [M36](M36-reader-without-amendments.md): Retired keys mislead a reader that knows of no amendment (**open**)
+- [M36](M36-reader-without-amendments.md): Retired keys mislead a reader that knows of no amendment (**fixed in part**)
 - [M37](M37-leaver-not-told.md): A leaver that led was not told that its newcomer was ready
 - [M40](M40-branch-from-forged-recording.md): A branch believed a recording that retired keys had forged
 - [M41](M41-decoy-in-a-recording.md): A decoy in a recording vouched for a forged past
@@ -182,10 +182,11 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R9](R9-replica-stays-behind.md): A replica on a small link stays behind while an agency attacks (**open**)
 - [R10](R10-old-departure.md): An old departure kept commands and searches astray
 - [R11](R11-quick-only-in-races.md): A replica that was quick only in races kept a stream behind for ever
-- [R12](R12-copies-in-overload.md): In an overload, copies filled a client's link (**fixed in part**)
+- [R12](R12-copies-in-overload.md): In an overload, copies filled a client's link
 - [R13](R13-slow-backlogs.md): A backlog of commands outlasts the simulator's deadline (**open**)
-- [R16](R16-one-block-proves-nothing.md): After a stall, a stream asks for one block that it cannot believe alone (**open**)
-- [R17](R17-stalls-earn-patience.md): Two stalls in a row made a stream wait long, even with nobody asked (**fixed in part**)
+- [R16](R16-one-block-proves-nothing.md): After a stall, a stream asked for one block that it could not believe alone
+- [R17](R17-stalls-earn-patience.md): Two stalls in a row made a stream wait long, even with nobody asked
+- [R20](R20-long-turns-after-a-full-link.md): After a full link, a silent replica gets a long turn (**open**)
 
 ## Found from outside, and what "now" is
 

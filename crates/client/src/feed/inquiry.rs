@@ -116,10 +116,10 @@ impl Inquiry {
         let vouched = self.vouched(world.f());
         self.debt.take_if(|debt| debt.to < reading.next);
         let Some(debt) = self.debt.or_else(|| self.open_debt(now, reading, vouched)) else {
-            return self.lone_claim(now, reading, world.f(), allowed);
+            return self.lone_claim(reading, allowed);
         };
         if self.accusers() <= world.f() {
-            return self.lone_claim(now, reading, world.f(), allowed);
+            return self.lone_claim(reading, allowed);
         }
         if now.steady - debt.since < self.turn(reading, world.f()) {
             return None;
@@ -211,20 +211,16 @@ impl Inquiry {
     /// A replica that has long been ahead, when too few others are ahead or in reach to bear it out.
     fn lone_claim(
         &mut self,
-        now: Now,
         reading: Reading,
-        f: usize,
         allowed: impl Fn(ServerId) -> bool,
     ) -> Option<Finding> {
-        let turn = self.turn(reading, f);
         let (server, witness) = self.witnesses.iter_mut().find(|(server, witness)| {
             let times = witness.times_ahead;
-            times >= ANSWERS_ALONE && ROLL_CALL_AGAIN * times >= turn && allowed(**server)
+            times >= ANSWERS_ALONE
+                && ROLL_CALL_AGAIN * times >= 2 * reading.patience
+                && allowed(**server)
         })?;
         witness.times_ahead = 0;
-        if *server == reading.source {
-            self.changes.push_back(now.steady);
-        }
         Some(Finding::Try(*server))
     }
 }

@@ -240,7 +240,7 @@ fn a_reader_soon_leaves_a_silent_replica_though_all_have_lately_been_too_slow() 
     bench.group(WEST).is_hidden = false;
     bench.run_ticks(40);
     let soon = bench.blocks(reader).count();
-    bench.run_ticks(140);
+    bench.run_ticks(160);
     assert!(ticks_behind(&bench, reader) <= 3, "it is never left");
     assert!(soon > 0, "known issue R20: the reader has waited for over two seconds");
 }
