@@ -13,7 +13,7 @@ table shows that one agency could take a whole core in several ways, and a gigab
   sender pay whenever we were descheduled. The connections of one payer share its bucket by fair queueing.
 - A dialler *knocks*: ahead of TLS it sends a tag that only it and that server can make. Checking it costs a hash, and tells
   us whose bucket pays for the handshake. Servers that share no region or border with us are refused at that point.
-- While the accept queue is backed up, a socket filter has the kernel ignore the addresses that filled it.
+- While the accept queue is backed up, a socket filter has the kernel ignore the addresses that filled it, or if they are more than 128, all but the members'.
 - A link that sends more than a dozen key updates, or as many bytes of other TLS messages, is closed.
 - An agency's servers may hold 24 MiB of unfinished frames, and a queue of 24 MiB; when that is full, each may still queue its
   equal part of as much again. Its clients may hold 32 MiB, in 256 connections. Unfinished frames are checked four times a
@@ -64,7 +64,7 @@ only 40,000 handoffs a second and missed its bounds, so a run at full speed will
 
 **What it does not stop.**
 
-- More than 750 connections a second, from an address that honest members share or from more than 128 addresses, delay new links for seconds
+- More than 750 connections a second, from an address that honest members share, delay new links for seconds
   or longer. Links that are up are not affected. That needs a firewall, as does a flood of packets, whose cost in the kernel is not counted here.
 - The kernel's buffers are not in the RSS, and were not measured. A client's connection is limited to 512 KiB each way, besides what is
   in flight, so 256 of them could hold 256 MiB. A server's link has the system's limits.

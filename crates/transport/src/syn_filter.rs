@@ -2,10 +2,12 @@
 //!
 //! We accept only so many connections a second. A faster flood would keep the queue full, and the
 //! kernel would then ignore honest diallers too. So until the queue has been emptied, the kernel is
-//! told to ignore new connections from the addresses that have filled it. That works on Linux only.
+//! told to ignore new connections from the addresses that have filled it. If those are too many to
+//! list, it is told to ignore all but the members' addresses. That works on Linux only.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
+    io,
     net::{IpAddr, SocketAddr},
 };
 
@@ -14,8 +16,8 @@ use mio::net::TcpListener;
 
 /// An address is blocked once this many of its connections have been taken from a backed-up queue.
 const CONNECTIONS_MAX: u32 = 4;
-/// The kernel limits the size of a filter. A flood from more addresses than this needs a firewall.
-const BLOCKED_MAX: usize = 128;
+/// The kernel limits the size of a filter.
+const LISTED_MAX: usize = 128;
 const COUNTED_MAX: usize = 4_096;
 
 /// An IPv4 address, or the first half of an IPv6 one, since one host may own all of the second.
@@ -28,10 +30,18 @@ fn source_of(address: SocketAddr) -> Source {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Listed {
+    AreIgnored,
+    AloneAreHeard,
+}
+
 #[derive(Default)]
 pub struct SynFilter {
+    /// Those taken since the queue was last empty.
     connections: BTreeMap<Source, u32>,
     blocked: Vec<Source>,
+    hears_only_members: bool,
     /// The one agency that has proven a key at each address, or `None` if several have.
     agencies: BTreeMap<Source, Option<AgencyId>>,
 }
@@ -48,39 +58,72 @@ impl SynFilter {
         }
     }
 
-    /// Notes a connection that was accepted when the listener had nearly used up its share.
-    pub fn note_late(&mut self, listener: &TcpListener, from: SocketAddr) {
+    /// Notes a connection that was accepted when the listener had nearly used up its share. `peers`
+    /// are the addresses of the servers that may dial us. It fails if the kernel refuses the filter.
+    pub fn note_late(
+        &mut self,
+        listener: &TcpListener,
+        from: SocketAddr,
+        peers: impl Iterator<Item = SocketAddr>,
+    ) -> io::Result<()> {
         let source = source_of(from);
         if self.agencies.get(&source) == Some(&None) {
-            return;
+            return Ok(());
         }
+        // Only a kernel that refuses the filter lets so many through.
         if self.connections.len() == COUNTED_MAX {
-            self.connections.clear();
+            self.note_queue_empty(listener);
         }
         let count = self.connections.entry(source).or_default();
         *count += 1;
-        if *count == CONNECTIONS_MAX && self.blocked.len() < BLOCKED_MAX {
-            self.blocked.push(source);
-            block(listener, &self.blocked);
+        let is_blocked_now = *count == CONNECTIONS_MAX;
+        self.blocked.extend(is_blocked_now.then_some(source));
+        let was_listable = !self.hears_only_members;
+        self.hears_only_members = self.connections.len() > LISTED_MAX;
+        match self.hears_only_members {
+            false if is_blocked_now => filter(listener, &self.blocked, Listed::AreIgnored),
+            true if is_blocked_now || was_listable => {
+                filter(listener, &self.members(peers), Listed::AloneAreHeard)
+            }
+            _ => Ok(()),
         }
     }
 
+    /// The peers come first, since an agency can prove its key at any number of addresses.
+    fn members(&self, peers: impl Iterator<Item = SocketAddr>) -> Vec<Source> {
+        let mut seen = BTreeSet::from_iter(self.blocked.iter().copied());
+        let all = peers.map(source_of).chain(self.agencies.keys().copied());
+        all.filter(|source| seen.insert(*source)).take(LISTED_MAX).collect()
+    }
+
     pub fn note_queue_empty(&mut self, listener: &TcpListener) {
-        self.connections.clear();
-        if !self.blocked.is_empty() {
-            self.blocked.clear();
-            block(listener, &[]);
+        if self.hears_only_members || !self.blocked.is_empty() {
+            // That fails only if the kernel had refused the filter.
+            _ = filter(listener, &[], Listed::AreIgnored);
         }
+        self.connections.clear();
+        self.blocked.clear();
+        self.hears_only_members = false;
     }
 }
 
 #[cfg(not(target_os = "linux"))]
-fn block(_: &TcpListener, _: &[Source]) {}
+fn filter(_: &TcpListener, _: &[Source], _: Listed) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
+}
 
-/// Replaces the listener's filter with a classic BPF program that drops these sources' SYNs.
+/// Replaces the listener's filter with a classic BPF program that drops the SYNs of these sources,
+/// or of all others.
 #[cfg(target_os = "linux")]
-fn block(listener: &TcpListener, sources: &[Source]) {
+fn filter(listener: &TcpListener, sources: &[Source], listed: Listed) -> io::Result<()> {
     use socket2::{SockFilter, SockRef};
+
+    let socket = SockRef::from(listener);
+    let (of_listed, of_others) = match listed {
+        Listed::AreIgnored if sources.is_empty() => return socket.detach_filter(),
+        Listed::AreIgnored => (0, u32::MAX),
+        Listed::AloneAreHeard => (u32::MAX, 0),
+    };
 
     /// Offsets count from the TCP header, or with this added, from the IP header.
     const IP: u32 = -0x10_0000_i32 as u32;
@@ -111,45 +154,12 @@ fn block(listener: &TcpListener, sources: &[Source]) {
     ];
     for source in sources {
         program.extend([recall(0), unless_equal_skip((source >> 32) as u32, 3)]);
-        program.extend([recall(1), unless_equal_skip(*source as u32, 1), keep_bytes(0)]);
+        program.extend([recall(1), unless_equal_skip(*source as u32, 1), keep_bytes(of_listed)]);
     }
-    program.push(keep_bytes(u32::MAX));
-    let socket = SockRef::from(listener);
-    if sources.is_empty() || socket.attach_filter(&program).is_err() {
-        // Without a filter the listener still works, as it does on other systems.
-        _ = socket.detach_filter();
-    }
+    program.push(keep_bytes(of_others));
+    // Without a filter the listener still works, as it does on other systems.
+    socket.attach_filter(&program).inspect_err(|_| _ = socket.detach_filter())
 }
 
 #[cfg(all(test, target_os = "linux"))]
-mod tests {
-    use std::{net::TcpStream, time::Duration};
-
-    use super::*;
-
-    #[test]
-    fn only_the_address_that_filled_the_queue_is_ignored_and_only_until_it_is_empty() {
-        for (ours, another) in [("127.0.0.1:0", "127.0.0.2:0"), ("[::1]:0", "[0:1::1]:0")] {
-            let listener = match TcpListener::bind(ours.parse().unwrap()) {
-                // Some machines have no IPv6.
-                Err(_) if ours.starts_with('[') => continue,
-                listener => listener.unwrap(),
-            };
-            let (address, mut filter) = (listener.local_addr().unwrap(), SynFilter::default());
-            let connects =
-                |ms| TcpStream::connect_timeout(&address, Duration::from_millis(ms)).is_ok();
-            (0..CONNECTIONS_MAX)
-                .for_each(|_| filter.note_late(&listener, another.parse().unwrap()));
-            (0..2).for_each(|_| filter.note_link(address, AgencyId(0)));
-            (1..CONNECTIONS_MAX).for_each(|_| filter.note_late(&listener, address));
-            assert!(connects(30_000));
-            filter.note_late(&listener, address);
-            assert!(!connects(200));
-            filter.note_queue_empty(&listener);
-            assert!(connects(30_000));
-            filter.note_link(address, AgencyId(1));
-            (0..CONNECTIONS_MAX).for_each(|_| filter.note_late(&listener, address));
-            assert!(connects(30_000), "two agencies share the address");
-        }
-    }
-}
+mod tests;

@@ -21,8 +21,15 @@ impl Endpoint {
             let Some(listener) = self.listener.as_ref().filter(|_| due) else { break };
             let opened = match listener.accept() {
                 Ok((socket, address)) => {
-                    if self.limits.is_low(Payer::Listener, now) {
-                        self.syn_filter.note_late(listener, address);
+                    let (peers, edition) = (self.peers.iter().flatten(), self.world.edition());
+                    let peers = peers.filter_map(|it| edition.server(*it).address.parse().ok());
+                    if self.limits.is_low(Payer::Listener, now)
+                        && let Err(error) = self.syn_filter.note_late(listener, address, peers)
+                    {
+                        self.complain(format_args!(
+                            "a flood of connections may keep members out, since the kernel refuses \
+                             to filter it ({error}): limit new connections in a firewall"
+                        ));
                     }
                     self.open(socket, address, Phase::Stranger { caller: None }, Class::Votes)
                 }
