@@ -1,15 +1,18 @@
-# A13. Dedup counters that arrive with entities count against no quota
+# A13. Dedup counters that arrived with entities counted against no quota
 
-**State:** open
+**State:** fixed
 
-**How it showed.** By reading, and then in a test: three people, each given a whole quota of records in a region of its own, walk into a fourth, which then holds three quotas.
+**How it showed.** Three people, each given a whole quota of records in a region of its own, walked into a fourth, which then held three quotas.
 
-**Cause.** A record is charged where its command is applied, and a dedup counter travels with its entity. An agency can so bring a region up to 64 for each of its entities there,
-which under the default quotas is about 400 MB, for ten minutes. Its motion budget pays for carrying them, and nothing is lost.
+**Cause.** A record was charged only where its command was applied, and a dedup counter travels with its entity. An agency could so bring a region 64 for each of its entities there, or about 400 MB.
 
-**Fix.** None yet. The destination could refuse such a release while the agency has no records left. But events do not show dedup counters, so the audit could not tell that refusal from a false one.
-To drop the counters instead would let a command apply twice.
+**Fix.** Each dedup counter beyond an entity's first two is charged on arrival, to a second bucket of `records_max`. While that is empty such a release is refused as `TooManyRecords`, and asks again in its turn.
+It is a second bucket because colluders next door could otherwise empty the one that an agency needs in order to retire their forgeries. A guest may go into debt as far as its host has any left, as in [A7](A7-a-guest-kept-a-vehicle-out.md).
 
-**Cost.** None.
+Events do not show dedup counters. So the audit keeps a lower bound on the bucket, as if every arrival had brought 64, and blames a refusal while that is above zero. It cannot blame an acceptance.
 
-**Tests.** `dedup_counters_that_arrive_count_against_the_destinations_quota`, which is expected to fail.
+**Cost.** A new reason for a refusal, and a new field in each account. An agency's records in a region are bounded by about four times `records_max`: twice by its commands, and twice by arrival.
+Under the default quotas, arrivals can go on bringing a thousand such counters a second.
+
+**Tests.** `dedup_counters_that_arrive_count_against_the_destinations_quota`, `entities_that_were_refused_for_their_dedup_counters_get_in_as_the_quota_refills`,
+`a_guests_dedup_counters_do_not_keep_its_hosts_vehicle_out`, `a_refusal_for_dedup_counters_needs_earlier_arrivals_that_could_have_brought_them`.

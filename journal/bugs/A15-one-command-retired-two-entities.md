@@ -15,4 +15,4 @@ so an entity that is set aside no longer waits ten minutes after the forgery is 
 The second replaces `an_entity_whose_id_was_forged_is_back_once_the_forgery_is_retired_and_forgotten`, which demanded the wait. It sends the copy in every tick of the command's life instead.
 
 **Attacked.** By reading. Without colluders no id is live where it was retired. Replicas that have and have not swept an expired record agree, since a command that is still valid outlives that record. The audit judges no such rejection.
-The new test is as strict as the old in what the wait was for. The rule holds within one region: a command cannot say which of two entities it means, so a client that sends it to two regions can retire both.
+The new test is as strict as the old in what the wait was for. The rule holds within one region. For two, see [A20](A20-one-command-in-two-regions.md).

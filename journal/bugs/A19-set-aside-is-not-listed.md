@@ -1,14 +1,18 @@
-# A19. Snapshots and exports omit an entity that is set aside
+# A19. Snapshots and exports omitted an entity that was set aside
 
-**State:** open
+**State:** fixed
 
 **How it showed.** Colluders forged a truck's id while it was crossing, and the real one was refused and set aside ([A5](A5-a-forged-id-erased-a-release.md)).
-An export lists it while it is frozen, and then only the forgery until it is restored. So does a snapshot. Nothing is lost: checkpoints and branches keep it.
+Snapshots, watches and exports then listed only the forgery until the real one was restored.
 
-**Cause.** Both list what is live or frozen, and an entity that is set aside is neither.
+**Cause.** They listed what was live or frozen, and an entity that is set aside is neither.
 
-**Fix.** None has been tried. Readers keep entities by id, so listing both would make one hide the other. They need a list of their own in snapshots, watches and exports.
+**Fix.** The client's mirror keeps such entities as the region does. Whatever is a list has them as further rows, in the state `set_aside`: snapshots, data frames, GeoJSON, Cursor-on-Target and exports.
+A watch keeps a table by id, so it lists them apart, in `set_aside`. A search gives the live one. The map does not draw them.
+A region now keeps even two copies that are alike, since a mirror sees no dedup counters and could not tell when they are.
 
-**Cost.** None.
+**Cost.** A new state and a new field in the gateway's messages. Without a forgery no row or field of any answer changes, though a data frame's `state` has one more category.
+While any is set aside, each update of a watch repeats it.
 
-**Tests.** Expected to fail: `an_export_lists_an_entity_that_is_set_aside`. No test shows it for a snapshot.
+**Tests.** `an_export_lists_an_entity_that_is_set_aside`, `a_snapshot_lists_an_entity_that_is_set_aside_until_it_is_restored`, `every_listing_shows_an_entity_that_is_set_aside_beside_its_forgery`,
+`test_a_watch_lists_what_is_set_aside_apart_from_its_table`.

@@ -6,11 +6,14 @@
 
 **Cause.** A release was refused as `Full` for anyone's quota, and everyone stayed aboard.
 
-**Fix.** If the host has room, the refusal is `GuestsFull`, and names the agency that has none. The source sets down that agency's riders, and no others.
-After any other refusal everyone stays aboard. The audit and the outside check follow.
+**Fix.** Guests may exceed their agency's quotas by as much as their host has spare in that region (`region/src/tick/admission.rs`). So the vehicle crosses with all aboard. They still count against
+their own agency, which can bring in or spawn no more. The host's room is only the bound, and it loses none. The audit and the outside check follow.
 
-**Cost.** A new reason for a refusal. In this one case a refused vehicle does not keep all its riders: the alternatives are to exceed a quota, or to let one agency stop another. Large guests still cost their host on crossings that succeed.
+A first fix set such guests down at the border, which broke the promise that a refused entity keeps its riders. That is undone. When the host's spare room is used up too, the refusal is `GuestsFull`,
+and all stay aboard. No rule can avoid that case: [A22](A22-guests-beyond-both-quotas.md).
 
-**Tests.** `one_guest_over_its_quota_does_not_keep_its_hosts_vehicle_out_for_good`, `guests_over_their_quota_do_not_stop_their_hosts_other_entities`, `only_the_guests_whose_quota_keeps_a_vehicle_out_are_set_down`.
+**Cost.** A new rule of execution. An agency that others carry can hold in one region its own quota and its host's. Large guests still cost their host on crossings that succeed.
 
-**Attacked.** The outside check demands the new reason exactly, and that only those riders are set down. The exception to "with its riders" was missing from `docs/promises.md` and the list of promises, which now state it.
+**Tests.** `one_guest_over_its_quota_does_not_keep_its_hosts_vehicle_out_for_good`, `guests_over_their_quota_do_not_stop_their_hosts_other_entities`, `a_refused_vehicle_keeps_all_its_riders_whoever_has_no_room`,
+`a_guest_may_exceed_its_quota_by_as_much_as_its_host_has_spare_and_no_more`, and the audit's `a_rider_counts_against_its_own_agencys_quota`.
+The third replaces `only_the_guests_whose_quota_keeps_a_vehicle_out_are_set_down`, with the same cases. The fourth replaces `one_guest_has_a_vehicle_refused_where_the_guests_agency_is_at_its_quota`, which demanded the bug.

@@ -62,13 +62,17 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [A10](A10-entities-that-could-not-be-retired.md): Colluders planted entities that could never be retired
 - [A11](A11-outlines-of-empty-batches.md): Colluders made a sound leader fill its link with outlines
 - [A12](A12-a-flood-of-connections.md): A stranger's flood of connections kept servers out
-- [A13](A13-dedup-counters-that-arrive.md): Dedup counters that arrive with entities count against no quota (**open**)
+- [A13](A13-dedup-counters-that-arrive.md): Dedup counters that arrived with entities counted against no quota
 - [A14](A14-a-branch-dropped-what-was-set-aside.md): A branch dropped the entities that were set aside
 - [A15](A15-one-command-retired-two-entities.md): The command that retired a forgery retired the real entity too
 - [A16](A16-slow-readers-held-up-heavy-blocks.md): Two slow readers held up all heavy blocks for their agency's other clients
 - [A17](A17-many-clients-of-one-heavy-block.md): Clients that read promptly were cut off when many were owed one heavy block
 - [A18](A18-a-liar-slowed-a-mates-backfill.md): A liar made a mate pay for a whole long block with each piece
-- [A19](A19-set-aside-is-not-listed.md): Snapshots and exports omit an entity that is set aside (**open**)
+- [A19](A19-set-aside-is-not-listed.md): Snapshots and exports omitted an entity that was set aside
+- [A20](A20-one-command-in-two-regions.md): One command retired a forgery in one region and the real entity in another
+- [A21](A21-an-id-that-two-entities-have.md): Nobody can say which of two live entities an id means (**open**)
+- [A22](A22-guests-beyond-both-quotas.md): Guests who have used up their host's spare room keep its vehicles out (**open**)
+- [A23](A23-a-flood-that-cannot-be-filtered.md): A flood of connections that cannot be filtered keeps servers out (**open**)
 
 ## Leaders
 

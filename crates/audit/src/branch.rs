@@ -47,7 +47,6 @@ impl Region {
         // Their order in a replay depends on where its recording began.
         let mut set_aside = Vec::from_iter(replay.set_aside().iter().cloned().map(resident));
         set_aside.sort_by_cached_key(encode);
-        set_aside.dedup();
         let summary = replay.summary();
         Checkpoint {
             next_serial: summary.next_serial,

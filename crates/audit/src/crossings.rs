@@ -5,7 +5,10 @@
 //! still lacks a part at the end is a breach only if the other region's history should hold that
 //! part.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use baton_protocol::*;
 
@@ -41,8 +44,9 @@ pub struct Judgement {
 pub enum Grounds {
     /// The entity and its riders, as they arrived.
     Arrived(Vec<Entity>),
-    /// The destination's state when it refused, with each agency's live entities.
-    Refused { id: EntityId, closed: Kinds, live: Vec<Holding> },
+    /// The destination's state when it refused, with each agency's live entities, and the fewest
+    /// dedup counters that each could still bring.
+    Refused { id: EntityId, closed: Kinds, live: Vec<Holding>, records_left: Vec<i64> },
     /// The verdict is from before the checkpoint at which the destination's replay began.
     Unknown,
 }
@@ -197,8 +201,15 @@ fn check_verdict(world: &World, release: &Frozen, judgement: &Judgement, log: &m
             log.report(Breach::Duplicate, site, message);
         }
         Grounds::Arrived(party) => check_arrival(world, release, judgement, party, log),
-        Grounds::Refused { closed, live, .. } => {
-            let due = verdict_due(world, &release.party, *closed, live);
+        Grounds::Refused { closed, live, records_left, .. } => {
+            let due = match (verdict_due(world, &release.party, *closed, live), judgement.verdict) {
+                (Verdict::Accept, given @ Verdict::Refuse(Refusal::TooManyRecords(agency)))
+                    if may_lack_records(&release.party, agency, records_left) =>
+                {
+                    given
+                }
+                (due, _) => due,
+            };
             if !release.party.is_empty() && judgement.verdict != due {
                 let given = judgement.verdict;
                 let message = format_args!("{given:?}, where closures and quotas call for {due:?}");
@@ -213,23 +224,37 @@ fn check_verdict(world: &World, release: &Frozen, judgement: &Judgement, log: &m
     }
 }
 
-/// The verdict that the rules call for. It is never `Invalid`, because what a sound region releases
-/// is in range and is live nowhere else.
+/// The verdict that closures, `entities_max` and `held_bytes_max` call for. It is never `Invalid`,
+/// because what a sound region releases is in range and is live nowhere else.
 pub fn verdict_due(world: &World, party: &[Entity], closed: Kinds, live: &[Holding]) -> Verdict {
-    let over_quota = |entity: &&Entity| {
-        let agency = entity.agency.index();
-        let coming = party.iter().filter(|other| other.agency == entity.agency).map(Holding::of);
-        let terms = world.edition().agencies().get(agency).zip(live.get(agency));
-        terms.is_none_or(|(agency, live)| !agency.quotas.admits(coming.fold(*live, Holding::plus)))
-    };
-    if party.first().is_some_and(|traveller| closed.contains(traveller.kind)) {
-        Verdict::Refuse(Refusal::Closed)
-    } else if let Some(Entity { agency, .. }) = party.iter().find(over_quota) {
-        let is_host = *agency == party[0].agency;
-        Verdict::Refuse(if is_host { Refusal::Full } else { Refusal::GuestsFull(*agency) })
-    } else {
-        Verdict::Accept
+    let Some(&Entity { agency: host, kind, .. }) = party.first() else { return Verdict::Accept };
+    if closed.contains(kind) {
+        return Verdict::Refuse(Refusal::Closed);
     }
+    let after = |agency: AgencyId| {
+        let coming = party.iter().filter(|it| it.agency == agency).map(Holding::of);
+        let quotas = world.edition().agencies().get(agency.index())?.quotas;
+        Some((quotas, coming.fold(*live.get(agency.index())?, Holding::plus)))
+    };
+    let Some((hosts, mut load)) = after(host).filter(|(quotas, own)| quotas.admits(*own)) else {
+        return Verdict::Refuse(Refusal::Full);
+    };
+    // What guests have beyond their own quotas must fit in their host's.
+    for guest in BTreeSet::from_iter(party.iter().map(|it| it.agency).filter(|it| *it != host)) {
+        match after(guest).map(|(quotas, own)| load.plus(quotas.excess_of(own))) {
+            Some(with_guest) if hosts.admits(with_guest) => load = with_guest,
+            _ => return Verdict::Refuse(Refusal::GuestsFull(guest)),
+        }
+    }
+    Verdict::Accept
+}
+
+/// Whether an agency of the party can have run out of arriving records, and its host with it.
+fn may_lack_records(party: &[Entity], agency: AgencyId, least: &[i64]) -> bool {
+    let left = |agency: AgencyId| least.get(agency.index()).copied().unwrap_or(0);
+    let host = party.first().map(|traveller| traveller.agency).filter(|host| *host != agency);
+    party.iter().any(|member| member.agency == agency)
+        && left(agency).saturating_add(host.map_or(0, left).max(0)) <= 0
 }
 
 fn check_arrival(

@@ -7,7 +7,8 @@ use baton_protocol::*;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Snapshot {
     pub tick: Tick,
-    /// What each region owns, in order of id.
+    /// What each region owns, in order of id. An id repeats only if colluders have forged it, and the
+    /// live entity then comes first.
     pub regions: BTreeMap<RegionId, Vec<Listed>>,
 }
 
@@ -18,13 +19,15 @@ pub struct Listed {
     pub velocity: Velocity,
     /// It is frozen: released to this neighbour, which has not accepted it.
     pub crossing_to: Option<RegionId>,
+    /// It waits for its id, which colluders have given to another entity.
+    pub is_set_aside: bool,
 }
 
 impl Snapshot {
     pub fn find(&self, id: EntityId) -> Option<(RegionId, &Listed)> {
         self.regions.iter().find_map(|(region, listed)| {
-            let index = listed.binary_search_by_key(&id, |listed| listed.entity.id).ok()?;
-            Some((*region, &listed[index]))
+            let first = listed.get(listed.partition_point(|listed| listed.entity.id < id))?;
+            (first.entity.id == id).then_some((*region, first))
         })
     }
 }

@@ -95,19 +95,23 @@ fn event(
         let state = entity.state().as_str_name().trim_start_matches("STATE_").to_lowercase();
         remarks += &format!(" At the border with region {to}: {state}.");
     }
+    let mut uid = format!("baton.{:.8}.{id}", world.id());
+    if entity.state() == api::State::SetAside {
+        uid += &format!(".set-aside.{region}");
+        remarks += " Set aside: another entity has its id.";
+    }
     remarks += &format!(" Exercise time {}, {}.", ExerciseTime::of(world, tick), now.phase);
     if is_stale {
         remarks += " STALE: its region is not being heard from.";
     }
     // 9999999 is "unknown", and how="m-s" is "simulated".
     format!(
-        "<event version=\"2.0\" uid=\"baton.{world:.8}.{id}\" type=\"{cot_type}\" how=\"m-s\" \
+        "<event version=\"2.0\" uid=\"{uid}\" type=\"{cot_type}\" how=\"m-s\" \
          time=\"{start}\" start=\"{start}\" stale=\"{stale}\">\
          <point lat=\"{lat:.7}\" lon=\"{lon:.7}\" hae=\"9999999.0\" ce=\"1.0\" le=\"9999999.0\"/>\
          <detail><contact callsign=\"{callsign}\"/>\
          <track course=\"{course:.1}\" speed=\"{speed:.2}\"/>\
-         <remarks>{remarks}</remarks></detail></event>",
-        world = world.id(),
+         <remarks>{remarks}</remarks></detail></event>"
     )
 }
 

@@ -14,13 +14,14 @@ pub struct Seen<'a> {
     pub velocity: Velocity,
     /// It is frozen, and this neighbour is not known to have accepted it.
     pub crossing_to: Option<RegionId>,
+    pub is_set_aside: bool,
 }
 
 impl<'a> Seen<'a> {
     /// An entity from a snapshot.
     pub fn listed(listed: &'a Listed, region: RegionId, tick: Tick) -> Self {
-        let Listed { ref entity, position, velocity, crossing_to } = *listed;
-        Self { entity, region, tick, position, velocity, crossing_to }
+        let Listed { ref entity, position, velocity, crossing_to, is_set_aside } = *listed;
+        Self { entity, region, tick, position, velocity, crossing_to, is_set_aside }
     }
 
     pub fn all_in(snapshot: &'a Snapshot) -> impl Iterator<Item = Self> {
@@ -36,6 +37,7 @@ impl<'a> Seen<'a> {
     /// The entity's state, and the region beyond the border that it is at, if any.
     pub fn state(&self) -> (api::State, Option<RegionId>) {
         match (self.entity.status, self.crossing_to) {
+            _ if self.is_set_aside => (api::State::SetAside, None),
             (Status::Aboard(_), to) => (api::State::Aboard, to),
             (_, Some(to)) => (api::State::Crossing, Some(to)),
             (Status::Free, None) => (api::State::Free, None),

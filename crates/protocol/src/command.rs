@@ -56,6 +56,12 @@ pub enum Order {
     Entity(EntityId, Action),
 }
 
+impl Order {
+    pub fn is_retirement(&self) -> bool {
+        matches!(self, Self::Entity(_, Action::Retire))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Spawn {
     pub kind: Kind,
@@ -147,8 +153,15 @@ pub enum Obstacle {
     /// `valid_from` is still to come.
     Early,
     /// Too many other clients have commanded the entity lately, or the agency's commands have
-    /// caused more events, dedup counters or tombstones than its quotas allow for now.
+    /// caused more events, dedup counters or tombstones than its quotas allow for now. Or this is a
+    /// copy of a retirement from before the entity came.
     Busy,
+}
+
+impl Obstacle {
+    pub fn is_absence(self) -> bool {
+        matches!(self, Self::NotHere | Self::Crossing(_))
+    }
 }
 
 #[derive(

@@ -43,7 +43,8 @@ pub struct Quotas {
     /// The most bytes that the live entities may hold.
     pub held_bytes_max: u32,
     /// The most dedup counters and tombstones that the agency's commands may create in a burst. The
-    /// quota refills over [`COMMAND_LIFETIME_TICKS_MAX`], which is the longest that one lasts.
+    /// quota refills over [`COMMAND_LIFETIME_TICKS_MAX`], which is the longest that one lasts. Its
+    /// entities may bring as many again from other regions.
     pub records_max: u32,
     /// The most commands in one tick.
     pub commands_max: u32,
@@ -89,6 +90,19 @@ impl Quotas {
     pub fn exceeded_by(&self, holding: Holding) -> Option<Quota> {
         let too_many = (holding.entities > self.entities_max.into()).then_some(Quota::EntitiesMax);
         too_many.or((holding.bytes > self.held_bytes_max.into()).then_some(Quota::HeldBytesMax))
+    }
+
+    /// The part of a holding that does not fit.
+    pub fn excess_of(&self, holding: Holding) -> Holding {
+        Holding {
+            entities: holding.entities.saturating_sub(self.entities_max.into()),
+            bytes: holding.bytes.saturating_sub(self.held_bytes_max.into()),
+        }
+    }
+
+    /// What each of the two buckets of records gains in a tick.
+    pub fn records_per_tick(&self) -> i64 {
+        self.records_max.div_ceil(COMMAND_LIFETIME_TICKS_MAX).into()
     }
 
     pub fn command_burst(&self) -> i64 {
@@ -151,6 +165,8 @@ pub struct Account {
     pub ids_left: u32,
     /// How many more dedup counters and tombstones its commands may leave.
     pub records: i64,
+    /// How many more dedup counters its entities may bring when they arrive.
+    pub arriving_records: i64,
     pub commands: i64,
     pub motion: i64,
 }

@@ -57,7 +57,9 @@ impl Quota {
         let (effect, is_rate) = match self {
             Self::EntitiesMax => ("Its spawns and arrivals are refused", false),
             Self::HeldBytesMax => ("Its spawns, arrivals and larger attributes are refused", false),
-            Self::RecordsMax => ("Its spawns wait", false),
+            Self::RecordsMax => {
+                ("Its spawns wait, and so do arrivals that many clients command", false)
+            }
             Self::CommandBytesPerS => ("Its commands wait", true),
             Self::MotionBytesPerS | Self::MotionBytesPerTick => {
                 ("Its entities stand still in turn", true)

@@ -34,8 +34,7 @@ pub trait Rules: Send + Sync {
 pub struct Gate {
     /// The kinds that its steward has closed it to.
     pub closed: Kinds,
-    /// Whether the traveller and its riders would take an agency past `entities_max` or
-    /// `held_bytes_max`.
+    /// Whether the quotas have no room for the traveller and its riders.
     pub over_quota: bool,
 }
 

@@ -8,8 +8,9 @@ use baton_protocol::*;
 
 use crate::ledger::{self, Ledger};
 
-/// The hash tells apart two copies of one id.
-type Key = (EntityId, Hash);
+/// The hash tells apart two copies of one id, and the number two that are alike. Both of those are
+/// kept, because a reader sees no dedup counters and so could not tell whether they were.
+type Key = (EntityId, Hash, usize);
 
 pub(crate) struct SetAside {
     copies: Ledger<Key, Resident>,
@@ -37,18 +38,17 @@ impl SetAside {
     }
 
     pub fn add(&mut self, copy: Resident) {
-        let (key, agency) =
-            ((copy.entity.id, Hash::of(Domain::Checkpoint, &copy)), copy.entity.agency);
-        if !self.copies.contains_key(&key) {
-            self.holdings.insert(agency, self.holding(agency).plus(Holding::of(&copy.entity)));
-            self.copies.insert(key, copy);
-        }
+        let (Entity { id, agency, .. }, hash) = (&copy.entity, Hash::of(Domain::Checkpoint, &copy));
+        let last = self.copies.range((*id, hash, 0)..=(*id, hash, usize::MAX)).next_back();
+        let key = (*id, hash, last.map_or(0, |((.., number), _)| number + 1));
+        self.holdings.insert(*agency, self.holding(*agency).plus(Holding::of(&copy.entity)));
+        self.copies.insert(key, copy);
     }
 
     /// Takes out one copy for each id that is free, in order of id.
     pub fn take(&mut self, is_free: impl Fn(EntityId) -> bool) -> Vec<Resident> {
-        let mut keys = Vec::from_iter(self.copies.keys().copied().filter(|(id, _)| is_free(*id)));
-        keys.dedup_by_key(|(id, _)| *id);
+        let mut keys = Vec::from_iter(self.copies.keys().copied().filter(|(id, ..)| is_free(*id)));
+        keys.dedup_by_key(|(id, ..)| *id);
         let take = |key| {
             let copy = self.copies[&key].clone();
             let agency = copy.entity.agency;

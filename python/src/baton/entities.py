@@ -8,7 +8,7 @@ from .places import Area, LonLat, Metres, encode_area
 from .v1 import entity_pb2 as wire
 
 Kind = Literal["person", "vehicle", "aircraft", "fire"]
-State = Literal["free", "crossing", "held", "refused", "aboard"]
+State = Literal["free", "crossing", "held", "refused", "aboard", "set_aside"]
 
 # By their numbers on the wire.
 KINDS: dict[int, Kind] = {wire.Kind.Value(f"KIND_{k.upper()}"): k for k in get_args(Kind)}

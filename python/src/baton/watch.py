@@ -3,7 +3,7 @@
 import threading
 import time
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from types import MappingProxyType
 from typing import Self
 
@@ -31,6 +31,8 @@ class Update:
     """Regions that are behind, with the last tick known of each. Their entities are as then."""
     reset: bool
     """It is a whole snapshot: the first, or after falling minutes behind or a change of world."""
+    set_aside: list[Entity] = field(default_factory=list)
+    """Those that wait for their ids, which colluders have given to others. None is in the table."""
 
 
 class Watch:
@@ -104,4 +106,6 @@ class Watch:
             self._table.pop(entity, None)
         self._request.resume = last.cursor
         stale = {each.region: each.tick if each.HasField("tick") else None for each in last.stale}
-        return Update(last.tick, MappingProxyType(self._table), changed, sorted(gone), stale, reset)
+        set_aside = [decode_entity(entity) for part in parts for entity in part.set_aside]
+        table = MappingProxyType(self._table)
+        return Update(last.tick, table, changed, sorted(gone), stale, reset, set_aside)

@@ -6,7 +6,7 @@ use super::{Events, Replay};
 use crate::{Breach, crossings::Frozen, effect::alighted};
 
 impl Replay {
-    pub(super) fn thaw(&mut self, release: &Frozen, reason: Refusal, rest: &mut Events) {
+    pub(super) fn thaw(&mut self, release: &Frozen, rest: &mut Events) {
         let Some((traveller, riders)) = release.party.split_first() else {
             return self.report(Breach::WrongSettlement, release.id, "refused, it does not wait");
         };
@@ -25,10 +25,8 @@ impl Replay {
         }
         let at_border = Motion::still(self.bounds.clamp(stopped), self.now);
         for rider in riders {
-            let is_the_cause =
-                reason == Refusal::GuestsFull(rider.agency) && rider.agency != traveller.agency;
             let due = alighted(rider.clone(), at_border);
-            if self.take_back(rider, due.clone()) && (is_the_cause || !is_back) {
+            if self.take_back(rider, due.clone()) && !is_back {
                 match rest.next_if(|next| matches!(next, Event::Changed(it) if **it == due)) {
                     Some(_) => _ = self.put(due),
                     None => self.report(Breach::WrongSettlement, rider.id, "it was not set down"),

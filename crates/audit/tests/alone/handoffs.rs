@@ -173,10 +173,25 @@ fn a_rider_counts_against_its_own_agencys_quota() {
     let story = released_in(Story::with_quota([truck(), guest(rider())], 1));
     story.at(EAST, 7, [arrival(&[hopped(&truck()), hopped(&guest(rider()))], 0)]).passes();
     let bus = [guest(truck()), rider(), Entity { id: EntityId(2), ..rider() }];
-    let story = released_in(Story::with_quota(bus.clone(), 1));
-    story
-        .at(EAST, 7, [arrival(&bus.map(|one| hopped(&one)), 0)])
-        .breaks(&[(WrongAdmission, "Full")]);
+    // The second rider is beyond its agency's quota, and so needs a place that its host has spare.
+    let hosted = |hosts_max| {
+        released_in(Story::with(bus.clone(), |charter| {
+            charter.agencies[OWNER.index()].quotas.entities_max = 1;
+            charter.agencies[2].quotas.entities_max = hosts_max;
+        }))
+    };
+    let accepted = arrival(&bus.clone().map(|one| hopped(&one)), 0);
+    let refused = refusal(FIRST, Refusal::GuestsFull(OWNER));
+    hosted(1).at(EAST, 7, [accepted.clone()]).breaks(&[(WrongAdmission, "Full")]);
+    hosted(1).at(EAST, 7, [refused.clone()]).passes();
+    hosted(2).at(EAST, 7, [accepted]).passes();
+    hosted(2).at(EAST, 7, [refused]).breaks(&[(UnexplainedRefusal, "call for Accept")]);
+}
+
+#[test]
+fn a_refusal_for_dedup_counters_needs_earlier_arrivals_that_could_have_brought_them() {
+    let refused = refusal(FIRST, Refusal::TooManyRecords(OWNER));
+    released().at(EAST, 7, [refused]).breaks(&[(UnexplainedRefusal, "call for Accept")]);
 }
 
 #[test]
@@ -271,7 +286,6 @@ fn a_branch_keeps_an_entity_that_is_set_aside() {
 }
 
 #[test]
-#[should_panic(expected = "known issue A19")]
 fn an_export_lists_an_entity_that_is_set_aside() {
     let (story, real) = forged_and_refused();
     let dir = story.record(&story.entries());
@@ -281,7 +295,10 @@ fn an_export_lists_an_entity_that_is_set_aside() {
         all.any(|it| (it.entity.id, it.entity.hops) == (real.id, real.hops))
     };
     assert!(lists_it(11), "it is frozen, beside the forgery");
-    assert!(lists_it(13), "known issue A19: only the forgery is listed");
+    assert!(lists_it(13), "only the forgery is listed");
+    let aside = timeline.at(Tick(14)).unwrap().filter(|it| it.is_set_aside);
+    let at_border = Point { x: 99_999, y: 50_000 };
+    assert_eq!(Vec::from_iter(aside.map(|it| (it.entity, it.position))), [(&real, at_border)]);
 }
 
 /// The recording begins when the forgery is there already, so it shows no arrival that is amiss.

@@ -28,7 +28,8 @@ fn wake(id: u64) -> Event {
 
 /// The entries of one who began to watch a region at tick 10, when the owner had this balance there.
 fn from_balance(story: &Story, region: RegionId, motion: i64) -> Vec<Entry> {
-    let accounts = vec![Account { ids_left: 9, records: 0, commands: 0, motion }; 4];
+    let accounts =
+        vec![Account { ids_left: 9, records: 0, arriving_records: 0, commands: 0, motion }; 4];
     story.entries_from(
         region,
         10,

@@ -34,6 +34,7 @@ pub enum StatusView {
     Held { to: RegionId },
     Refused { to: RegionId },
     Aboard { vehicle: EntityId },
+    SetAside,
 }
 
 impl EntityView {
@@ -41,7 +42,12 @@ impl EntityView {
     pub const HEADING: &str = "id\tkind\tagency\tregion\teast m\tnorth m\tm/s\thops\tstatus";
 
     pub fn new(world: &World, region: RegionId, listed: &Listed) -> Self {
-        let Listed { entity, position, crossing_to, .. } = listed;
+        let Listed { entity, position, crossing_to, is_set_aside, .. } = listed;
+        let status = match *crossing_to {
+            Some(to) => StatusView::Crossing { to },
+            None if *is_set_aside => StatusView::SetAside,
+            None => entity.status.into(),
+        };
         Self {
             id: entity.id,
             kind: entity.kind,
@@ -51,7 +57,7 @@ impl EntityView {
             lon_lat: Projection::new(world.origin()).lon_lat(*position),
             speed_mps: f64::from(entity.speed) / 1e3,
             hops: entity.hops,
-            status: crossing_to.map_or(entity.status.into(), |to| StatusView::Crossing { to }),
+            status,
             attributes: hex::encode(&*entity.attributes),
         }
     }
@@ -84,6 +90,7 @@ impl fmt::Display for StatusView {
             Self::Held { to } => write!(f, "held at the border with region {to}"),
             Self::Refused { to } => write!(f, "refused by region {to}"),
             Self::Aboard { vehicle } => write!(f, "aboard {vehicle}"),
+            Self::SetAside => write!(f, "set aside until its id is free"),
         }
     }
 }

@@ -154,6 +154,12 @@ impl fmt::Display for EventView {
                     "{id}, #{number} from region {from}, is refused: no room for its riders of agency {agency}"
                 )
             }
+            Self::Refused { id, from, number, reason: Refusal::TooManyRecords(agency) } => {
+                write!(
+                    f,
+                    "{id}, #{number} from region {from}, is refused: agency {agency} is at its records_max"
+                )
+            }
             Self::Refused { id, from, number, reason } => {
                 write!(f, "{id}, #{number} from region {from}, is refused: {}", word(reason))
             }

@@ -28,6 +28,10 @@ impl RegionWatches {
         self.0.get(&region).map_or(Tick(0), |watch| watch.seen)
     }
 
+    pub fn played(&self, region: RegionId) -> Tick {
+        self.0.get(&region).map_or(Tick(0), |watch| watch.played)
+    }
+
     /// [`RegionWatches::seen`], if the region is subscribed to.
     pub fn seen_if_watched(&self, region: RegionId) -> Option<Tick> {
         self.0.get(&region).and_then(|watch| watch.until.and(Some(watch.seen)))

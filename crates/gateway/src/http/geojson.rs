@@ -30,7 +30,9 @@ const FEATURES_AT_ONCE: usize = 1_000;
 #[derive(Serialize)]
 #[serde(tag = "type")]
 struct Feature<P> {
-    id: u64,
+    /// One that is set aside has none, since another feature has its id.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    id: Option<u64>,
     geometry: Value,
     properties: P,
 }
@@ -82,7 +84,7 @@ fn point<'a>(
     let (name, time) = (entity.name(), schedule.due(tick).map(wall_time));
     let exercise_s = ExerciseTime::of(world, tick).seconds();
     Feature {
-        id: entity.id,
+        id: Some(entity.id).filter(|_| entity.state() != api::State::SetAside),
         geometry: json!({"type": "Point", "coordinates": [entity.lon, entity.lat]}),
         properties: Properties { entity, name, time, exercise_s, stale: present.is_stale(entity) },
     }
@@ -96,7 +98,7 @@ pub async fn regions(State(gateway): Shared, params: Params) -> Result<Response>
         let group = outgoing::servers(world, world.edition().group(region)).into_iter().map(name);
         let held = status.held_borders.iter();
         Feature {
-            id: status.region.into(),
+            id: Some(status.region.into()),
             geometry: json!({"type": "Polygon", "coordinates": [ring(world, world.region(region).bounds)]}),
             properties: json!({
                 "region": status.region,

@@ -156,6 +156,13 @@ impl Picture {
         sample.finish()
     }
 
+    /// Those that pass the filter and are set aside. They are apart from the others, since each
+    /// shares its id with another entity.
+    pub fn set_aside(&self, filter: &Filter) -> Vec<Seen<'_>> {
+        let sheets = filter.regions.iter().filter_map(|region| self.sheet(*region));
+        sheets.flat_map(Sheet::set_aside).filter(|seen| filter.passes(seen)).collect()
+    }
+
     /// The newest frozen copy of each entity that is crossing out of the filter's regions.
     pub(super) fn frozen(&self, filter: &Filter) -> FxHashMap<EntityId, Seen<'_>> {
         let mut newest = FxHashMap::default();

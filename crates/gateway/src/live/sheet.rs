@@ -153,6 +153,10 @@ impl Sheet {
         self.mirror.entities().map(|entity| self.see(entity))
     }
 
+    pub fn set_aside(&self) -> impl Iterator<Item = Seen<'_>> {
+        self.mirror.set_aside().map(|entity| Seen { is_set_aside: true, ..self.see(entity) })
+    }
+
     pub fn get(&self, id: EntityId) -> Option<Seen<'_>> {
         self.mirror.get(id).map(|entity| self.see(entity))
     }
@@ -165,6 +169,7 @@ impl Sheet {
             position: self.mirror.position(entity),
             velocity: self.mirror.velocity(entity),
             crossing_to: None,
+            is_set_aside: false,
         }
     }
 
@@ -180,6 +185,7 @@ impl Sheet {
             position,
             velocity,
             crossing_to: Some(frozen.to),
+            is_set_aside: false,
         })
     }
 }

@@ -7,6 +7,7 @@ use std::{
     sync::Arc,
     thread,
     time::{Duration, Instant},
+    vec,
 };
 
 use baton_client::{Client, Error, Present, Reply};
@@ -21,6 +22,7 @@ use super::{
 use crate::{
     api::{self, outgoing},
     filter::Filter,
+    seen::Seen,
 };
 
 /// How often a watch asks what "now" is, while the clock stands still or a region has not said.
@@ -168,15 +170,28 @@ impl WatchStream {
         let (mut put, mut gone) = (put.into_iter(), gone.into_iter().map(|id| id.0));
         let (tick, stale) = (run.picture.tick().0, run.stale(&self.filter));
         let cursor = Cursors::of(self.client.world()).at(Tick(tick));
+        let mut aside = run.picture.set_aside(&self.filter).into_iter();
+        let take_part = |rest: &mut vec::IntoIter<Seen>| {
+            let part = api::take_part(rest, |seen| seen.entity.attributes.len());
+            Vec::from_iter(part.iter().map(|seen| outgoing::entity(self.client.world(), seen)))
+        };
         loop {
-            let part = api::take_part(&mut put, |seen| seen.entity.attributes.len());
-            let entities = part.iter().map(|seen| outgoing::entity(self.client.world(), seen));
-            let (entities, ids) = (entities.collect(), api::take_part(&mut gone, |_| 0));
-            let more = put.len() + gone.len() > 0;
+            let (entities, set_aside) = (take_part(&mut put), take_part(&mut aside));
+            let ids = api::take_part(&mut gone, |_| 0);
+            let more = put.len() + gone.len() + aside.len() > 0;
             let cursor = if more || !stale.is_empty() { 0 } else { cursor };
             let (stale, world) = (stale.clone(), self.client.world().id().to_string());
-            let update =
-                api::Update { tick, reset, more, entities, gone: ids, stale, cursor, world };
+            let update = api::Update {
+                tick,
+                reset,
+                more,
+                entities,
+                gone: ids,
+                stale,
+                cursor,
+                world,
+                set_aside,
+            };
             self.reader.blocking_send(update).map_err(|_| ReaderLeft)?;
             reset = false;
             if !more {

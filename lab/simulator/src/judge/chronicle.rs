@@ -75,9 +75,10 @@ impl Chronicle {
                 Seen::BordersSevered
             }
             Event::Refused { reason: Refusal::Closed, .. } => Seen::RefusedClosed,
-            Event::Refused { reason: Refusal::Full | Refusal::GuestsFull(_), .. } => {
-                Seen::RefusedFull
-            }
+            Event::Refused {
+                reason: Refusal::Full | Refusal::GuestsFull(_) | Refusal::TooManyRecords(_),
+                ..
+            } => Seen::RefusedFull,
             Event::Waiting { status: Status::Held { .. }, .. } => Seen::Holds,
             Event::Answered { outcome: Outcome::Applied(_), .. } => Seen::CommandsApplied,
             Event::Answered { outcome: Outcome::Rejected(_), .. } => Seen::CommandsRejected,

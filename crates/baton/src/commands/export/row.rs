@@ -55,8 +55,9 @@ impl<'a> Rows<'a> {
         }
     }
 
-    pub fn row(&self, tick: Tick, &Owned { owner, entity, position }: &Owned) -> Row {
+    pub fn row(&self, tick: Tick, &Owned { owner, entity, position, is_set_aside }: &Owned) -> Row {
         let (status, aboard) = match entity.status {
+            _ if is_set_aside => ("set_aside", None),
             Status::Free => ("free", None),
             Status::Held { .. } => ("held", None),
             Status::Refused { .. } => ("refused", None),

@@ -7,7 +7,9 @@ const EAST: RegionId = RegionId(1);
 
 /// An empty block, when each of four agencies has this much left of its budget for commands.
 fn room(budget: i64) -> Room {
-    Room::new(&[Account { ids_left: 0, records: 0, commands: budget, motion: 0 }; 4])
+    Room::new(
+        &[Account { ids_left: 0, records: 0, arriving_records: 0, commands: budget, motion: 0 }; 4],
+    )
 }
 
 /// A batch of just this size, which must be 24 bytes or more.

@@ -1,0 +1,125 @@
+//! Colluders have given a second entity the id of ours.
+
+use baton_client::*;
+use baton_protocol::*;
+
+use crate::{commands::TRUCK, fake::*};
+
+const RETIRE: Order = Order::Entity(TRUCK, Action::Retire);
+
+/// Has the middle region release to `to` a vehicle that it has made up, with the truck's id.
+fn forge(bench: &mut Bench, to: RegionId) {
+    let x_m = if to == WEST { 90 } else { 250 };
+    let entity = Entity { id: TRUCK, hops: 7, ..vehicle(x_m, 0, Plan::Stop) };
+    let release =
+        Release { traveller: Resident { entity, dedup_counters: Vec::new() }, riders: Vec::new() };
+    let batch = Batch { tick: bench.tick(), releases: vec![release], ..Batch::default() };
+    bench.group(to).inbox.entry(MIDDLE).or_default().push_front(Hashed::new(batch));
+}
+
+/// The truck is in the west, and a forgery of it in the east.
+fn with_two_trucks() -> Bench {
+    let mut bench = Bench::new(row(3, vec![vehicle(50, 0, Plan::Stop)], |_| {}));
+    forge(&mut bench, EAST);
+    bench.run_ticks(10);
+    bench
+}
+
+fn retirements(bench: &Bench) -> usize {
+    let events = bench.groups.iter().flat_map(Group::events);
+    events.filter(|(_, event)| *event == Event::Retired(TRUCK)).count()
+}
+
+/// The east is slow to answer, and meanwhile the client hears of the truck in the west.
+#[test]
+fn one_command_does_not_retire_a_forgery_in_one_region_and_the_real_entity_in_another() {
+    let mut bench = with_two_trucks();
+    let now = bench.tick();
+    bench.ask(|session, _| session.hint(TRUCK, EAST, now)).unwrap();
+    bench.group(EAST).is_hidden = true;
+    let id = bench.send(RETIRE).id;
+    bench.run_until(|bench| retirements(bench) > 0);
+    let now = bench.tick();
+    bench.ask(|session, _| session.hint(TRUCK, WEST, now)).unwrap();
+    bench.run_ticks(200);
+    bench.group(EAST).is_hidden = false;
+    assert_eq!(bench.answer_to(id), Ok(Some(TRUCK)));
+    assert_eq!(retirements(&bench), 1);
+    assert_eq!(bench.group(WEST).region.entity_count(), 1);
+}
+
+/// A player of an event list does this after it was killed.
+#[test]
+#[should_panic(expected = "known issue A21")]
+fn a_retirement_that_an_earlier_run_had_sent_retires_no_second_entity() {
+    let mut bench = with_two_trucks();
+    let (tick, client) = (bench.tick().next(), ClientId(4));
+    let command =
+        Command { number: 1, after: None, valid_from: tick, valid_until: Tick(999), order: RETIRE };
+    let list = vec![command.clone()];
+    let earlier = Commands { region: EAST, agency: US, client, tick, list };
+    bench.group(EAST).offer(Hashed::new(earlier), 0);
+    bench.run_until(|bench| retirements(bench) > 0);
+    let issued = Issued { id: CommandId { agency: US, client, number: 1 }, command };
+    bench.ask(|session, now| session.send_numbered(now, issued)).unwrap();
+    bench.finish();
+    assert_eq!(retirements(&bench), 1, "known issue A21: the real one is retired too");
+}
+
+#[test]
+fn a_retirement_catches_an_entity_that_crosses_to_and_fro() {
+    for (leg_m, uplink_ms) in [1, 2, 3, 5].into_iter().flat_map(|m| [(m, 1), (m, 60), (m, 160)]) {
+        let patrol = Plan::Patrol(at(100 - leg_m), at(100 + leg_m));
+        let mut bench = Bench::new(row(3, vec![vehicle(99, 20, patrol)], |_| {}));
+        bench.uplink_ms = uplink_ms;
+        bench.run_ticks(30);
+        let id = bench.send(RETIRE).id;
+        let ticks = bench.finish();
+        println!("leg {leg_m} m, uplink {uplink_ms} ms: {ticks} ticks");
+        bench.assert_applied(&[id]);
+        assert!(ticks < COMMANDS_LIFETIME_TICKS, "it waited for a copy to expire");
+    }
+}
+
+#[test]
+fn a_retirement_does_not_wait_for_a_halted_region_that_its_entity_has_left() {
+    let mut bench = Bench::new(row(3, vec![vehicle(90, 50, Plan::Goto(at(150)))], |_| {}));
+    bench.run_ticks(60);
+    bench.group(WEST).is_stalled = true;
+    bench.run_ticks(10);
+    let id = bench.send(RETIRE).id;
+    assert!(bench.finish() < 60);
+    bench.assert_applied(&[id]);
+}
+
+/// Each entity of the west that has the truck's id: its hops, whether it is set aside, and its place.
+fn trucks_in_the_west(bench: &mut Bench) -> Vec<(u32, bool, Point)> {
+    let tick = Some(bench.tick());
+    let ticket = bench.ask(|session, now| session.snapshot(now, &[WEST], tick, TIMEOUT)).unwrap();
+    let News::Snapshot(_, snapshot) = bench.wait_for(ticket) else { panic!("no snapshot") };
+    assert!(!snapshot.find(TRUCK).unwrap().1.is_set_aside);
+    let all = snapshot.regions[&WEST].iter().filter(|listed| listed.entity.id == TRUCK);
+    all.map(|listed| (listed.entity.hops, listed.is_set_aside, listed.position)).collect()
+}
+
+#[test]
+fn a_snapshot_lists_an_entity_that_is_set_aside_until_it_is_restored() {
+    // With the short wait, the snapshots learn of it from events, and otherwise from a checkpoint.
+    for wait in [2, 100] {
+        let mut bench = Bench::new(row(2, vec![vehicle(95, 50, Plan::Goto(at(150)))], |_| {}));
+        bench.group(MIDDLE).deaf_to.insert(WEST);
+        bench.run_ticks(5);
+        let verdicts = vec![Verdict::Refuse(Refusal::Closed)];
+        let refusal = Batch { tick: bench.tick(), verdicts, ..Batch::default() };
+        bench.group(WEST).inbox.entry(MIDDLE).or_default().push_back(Hashed::new(refusal));
+        forge(&mut bench, WEST);
+        bench.run_ticks(wait);
+        let border = Point { x: 99_999, ..at(0) };
+        assert_eq!(trucks_in_the_west(&mut bench), [(8, false, at(90)), (0, true, border)]);
+
+        bench.send(RETIRE);
+        bench.finish();
+        bench.run_ticks(21);
+        assert_eq!(trucks_in_the_west(&mut bench), [(0, false, border)]);
+    }
+}
