@@ -22,6 +22,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [C14](C14-loan-on-a-fast-clock.md): On a fast clock, a late echo used up the leader's loan several times too quickly
 - [C15](C15-an-outline-that-was-asked-for.md): A replica that had caught up found a fresh block stale
 - [C16](C16-aimed-at-a-played-tick.md): After the clock was set back, a command was aimed at a tick that its region had played
+- [C17](C17-room-filled-by-a-proposer.md): A mate that had proposed in vain filled its own room at the leader, and blamed it
 
 ## Storage and health
 
