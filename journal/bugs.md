@@ -601,8 +601,14 @@ None reports a breach of the audit. Those of L9 and R9 are placed by their sympt
 | an honest leader is deposed while a link is full | [L9](bugs/L9-full-link-deposes.md) | 7007673, 40021530, 40074967, 40122371, 10001016758, 1000000030945 |
 | a backlog is answered too slowly | [R13](bugs/R13-slow-backlogs.md) | 2000000107136, 2000077001234, 2000088000314, 3000000000127 |
 | a client is told `Trimmed` | [R16](bugs/R16-one-block-proves-nothing.md) | 3000000001900 |
-| an honest leader is deposed | **not diagnosed** | 40105748, 1000000007338, and 40097433 and 10001026271, which had shown [L7](bugs/L7-room-one-commit-ahead.md) and fail though it is fixed |
-| a town's command waits 2.4 s | **not diagnosed** | 1000000031835 |
+| the leader's own link has a backlog of 0.5 to 1.5 s, so its echoes come too late | L9 | 10062000189, 1000000007338 |
+| a town's command waits 2.4 s, where the judge allows 2 | [a limit](../docs/limits.md#as-a-leader-or-a-clients-replica) | 1000000031835 |
+
+In 1000000031835, at f = 3, a lying leader names commands and sends forgeries of them to three mates, who refuse its block at once. The other six are sent nothing, and cannot be shown the forgery.
+They wait the 2.3 s that an honest leader may need to send long lists to nine mates, and then replace it.
+
+Four seeds in which an honest leader was deposed had causes of their own: 40097433 ([C12](bugs/C12-a-short-list-behind-long-ones.md), [C17](bugs/C17-room-filled-by-a-proposer.md)), 40105748 ([C13](bugs/C13-blame-without-a-probe.md)),
+10001026271 ([C15](bugs/C15-an-outline-that-was-asked-for.md)), and in part 10062000189 ([C14](bugs/C14-loan-on-a-fast-clock.md)).
 
 Two that pass had ended the observer's stream with `Trimmed` at `11ed405`: 3000000000133 by [R17](bugs/R17-stalls-earn-patience.md), and 3000000001528 by R16.
 
