@@ -18,5 +18,8 @@ A group in which f+1 have pledged, and the rest are down or silent about it, sto
 `a_server_that_has_pledged_alone_is_freed_when_its_region_goes_on`, `however_a_liar_times_its_pledge_the_honest_servers_agree_and_none_is_left_bound`,
 `a_world_whose_every_region_has_run_far_past_a_pause_can_be_resumed`, `another_groups_pledges_bind_no_server_that_lacks_the_receipts`, `pledges_count_only_for_their_own_region_and_only_from_its_servers`.
 
+At first every open pledge was sent again whenever it gained a signature, and in seed 3000000900119 a dozen rivals kept a restarted server busy. Now only a region's highest is sent, twice a second:
+`rivals_that_wait_for_a_quorum_cost_no_more_messages_than_one`.
+
 In `servers_that_each_missed_another_change_come_to_hold_one_schedule` the deaf server now hears the receipts, since its pledge is needed to leave three servers on three schedules. The assertions are the same.
 The simulator no longer takes the clock for settled while a server in service has an open pledge, and demands that none stays open. In seed 3000000700049 a change from the storm came into force 0.9 s after the healing, when its group could vote again.

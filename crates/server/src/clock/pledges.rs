@@ -7,7 +7,7 @@
 //! where the region stood. A server may pledge one step later for each pledge that it has seen. So until
 //! the region has passed our horizon, any mate that we tell of our pledge can follow.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_protocol::*;
 
@@ -35,8 +35,10 @@ impl OpenPledges {
         self.0.values().map(|open| &open.pledged)
     }
 
+    /// A new one is sent at once. Those who added to an old one have told our mates themselves.
     pub fn keep(&mut self, pledged: Pledged) {
-        self.0.insert(pledged.key(), Open { pledged, next: Moment(0) });
+        let next = self.0.get(&pledged.key()).map_or(Moment(0), |open| open.next);
+        self.0.insert(pledged.key(), Open { pledged, next });
     }
 
     pub fn forget(&mut self, key: (Rank, RegionId)) {
@@ -49,17 +51,18 @@ impl OpenPledges {
         self.0.values_mut().for_each(|open| open.next = Moment(0));
     }
 
-    /// Those to send to their regions' servers now.
-    pub fn take_due(&mut self, now: Moment) -> Vec<Pledged> {
-        let due = self.0.values_mut().filter(|open| open.next <= now);
-        let send = |open: &mut Open| {
-            open.next = now + CLOCK_NEWS_EVERY;
-            open.pledged.clone()
-        };
-        due.map(send).collect()
-    }
-
-    pub fn alarm(&self) -> Moment {
-        self.0.values().map(|open| open.next).fold(Moment::NEVER, Moment::min)
+    /// Those to send to their regions' servers now, and when there will be more. Of a region's only
+    /// the highest is sent, since that one settles the rest.
+    pub fn take_due(&mut self, now: Moment) -> (Vec<Pledged>, Moment) {
+        let (mut due, mut alarm, mut regions) = (Vec::new(), Moment::NEVER, BTreeSet::new());
+        for (_, open) in self.0.iter_mut().rev().filter(|((_, region), _)| regions.insert(*region))
+        {
+            if open.next <= now {
+                open.next = now + CLOCK_NEWS_EVERY;
+                due.push(open.pledged.clone());
+            }
+            alarm = alarm.min(open.next);
+        }
+        (due, alarm)
     }
 }

@@ -74,6 +74,29 @@ fn a_server_that_has_pledged_alone_is_freed_when_its_region_goes_on() {
     assert_eq!((council.last_ticks(), progress), (vec![None], 200));
 }
 
+#[test]
+fn rivals_that_wait_for_a_quorum_cost_no_more_messages_than_one() {
+    let mut council = Council::new();
+    [LIAR, 2, 4, 5, 6, 7].into_iter().for_each(|server| council.switch_off(server));
+    for _ in 0..10 {
+        let news = kept_pause(&council);
+        show(&mut council, 0, &news);
+        council.run_ms(100);
+    }
+    let mut told = 0;
+    council.testnet.run_for(Duration::from_secs(10), |from, to, frame| {
+        if (from, to) == (ServerId(0), Link::Server(ServerId(3))) {
+            let sent = decode::<PeerFrame>(frame).unwrap().envelopes.into_iter();
+            told += sent
+                .filter(
+                    |it| matches!(&it.message, Message::Clock(news) if news.pledges.count() > 0),
+                )
+                .count();
+        }
+    });
+    assert_eq!(told, 20);
+}
+
 /// Its own pledge buys it one step of the horizon.
 #[test]
 fn however_a_liar_times_its_pledge_the_honest_servers_agree_and_none_is_left_bound() {
