@@ -12,4 +12,4 @@ The first 0.8 s stay, since an honest leader's echo can wait that long behind lo
 
 **Cost.** None.
 
-**Tests.** `a_leader_that_echoes_no_probe_cannot_hold_every_command_back_for_long`.
+**Tests.** `a_leader_that_echoes_no_probe_cannot_hold_every_command_back_for_long`, `an_honest_leader_is_no_censor_while_long_lists_are_forwarded_to_it_over_a_sound_link`.

@@ -86,11 +86,14 @@ impl Probes {
     /// How much of a delay is not the leader's fault: twice what the probes are overdue by, since the
     /// leader's message may have been less lucky. So while a probe stays unanswered the excuse grows
     /// faster than time passes, and no deadline comes.
+    ///
+    /// An echo also waits in the queues that heartbeats have measured, which are allowed for already.
     pub fn excuse(&self, turn: &Turn) -> Duration {
         let (took, when) = self.answered;
         let lately = (turn.now - when < PROBE_COUNTS_FOR).then_some(took);
         let age = self.awaited.map(|(_, since)| turn.now - since);
-        2 * lately.max(age).unwrap_or_default().saturating_sub(turn.timeouts.echo())
+        let overdue = lately.max(age).unwrap_or_default().saturating_sub(turn.timeouts.echo());
+        (2 * overdue).saturating_sub(turn.timeouts.delay())
     }
 
     /// From when the leader answers for what we sent before this probe: from its own echo, or from

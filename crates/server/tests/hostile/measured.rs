@@ -106,7 +106,7 @@ fn a_leader_can_be_later_when_its_mates_are_overloaded() {
         group.status(1).leader_changes == leader_changes
     };
     let latest = |queue_ms| (0..2_000).step_by(10).take_while(|it| stays(queue_ms, *it)).last();
-    assert_eq!([0, 70, 150].map(latest), [Some(10), Some(340), Some(740)]);
+    assert_eq!([0, 70, 150].map(latest), [Some(10), Some(270), Some(590)]);
 }
 
 /// A leader leaves out agency 0's commands, while some agencies give its mates long lists that it

@@ -95,3 +95,17 @@ fn a_replica_keeps_up_though_long_lists_fill_its_link() {
     let lag = net.present().since(oldest.expect("it answers"));
     assert!(lag <= 20, "known issue R9: it is {lag} ticks behind");
 }
+
+/// Each mate was given another list, and forwards it. The last reaches the leader after 0.36 s, and its probe with it.
+#[test]
+fn an_honest_leader_is_no_censor_while_long_lists_are_forwarded_to_it_over_a_sound_link() {
+    let mut net = calm(1, 1);
+    meddle(&mut net, LEADER, link(2_100), open());
+    for mate in 1..=3 {
+        let list = net.sign(3, RegionId(0), net.present().next(), padding(LIST_BYTES));
+        net.submit(mate, &list);
+    }
+    net.run(60 * TICK);
+    assert!(net.took(WITNESS, baton_group::Path::InputForwarded) > 0);
+    assert_eq!(leader_changes(&net), 0);
+}
