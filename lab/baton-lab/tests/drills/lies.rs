@@ -92,8 +92,10 @@ fn f_liars_that_back_each_other_gain_nothing() {
 fn more_than_f_colluders_fork_a_region_and_its_borders_are_severed() {
     // Only a proposer can offer two blocks, so the colluders include the region's first leader.
     let colluders = lie(0, 6, "equivocate", "{ servers = [0, 1] }");
+    // Otherwise an honest server that was held up may learn of the other's block before it has committed its own.
+    let cut = fault(0, 4, "split", "{ servers = [2, 3] }") + "within = true\n";
     let sets = ["duration_s=6", "world.servers=12", "world.regions=[3, 1]"];
-    let drill = Drill::new(&colluders, &sets);
+    let drill = Drill::new(&(colluders + &cut), &sets);
     assert_eq!(drill.run(&[]), Some(1), "a fork breaks a promise");
 
     let report = drill.report("report.json");

@@ -95,6 +95,9 @@ impl Orders {
         let to_me = |harm: Harm| doing(harm).filter(|episode| episode.who.contains(&me));
         let silences = |split: &Episode, peer: ServerId| {
             let inside = split.who.contains(&me);
+            if split.fault.within == Some(true) {
+                return inside && peer != me && split.who.contains(&peer);
+            }
             inside != split.who.contains(&peer) && !(inside && split.fault.one_way == Some(true))
         };
         let cut_off = |peer: &ServerId| doing(Harm::Split).any(|split| silences(split, *peer));

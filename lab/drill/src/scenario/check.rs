@@ -278,6 +278,9 @@ impl Table<'_> {
         self.require(at_once, "at_once", r#"goes only with how = "equivocate""#)?;
         let one_way = fault.one_way.is_none() || fault.harm == Harm::Split;
         self.require(one_way, "one_way", r#"goes only with do = "split""#)?;
+        let within =
+            fault.within.is_none() || (fault.harm == Harm::Split && fault.one_way.is_none());
+        self.require(within, "within", r#"goes only with do = "split", and not with one_way"#)?;
         let most = SECONDS_MAX * 1e3;
         self.within("delay_ms", fault.delay_ms.unwrap_or(0.0), 0.0..=most)?;
         self.within("skew_ms", fault.skew_ms.unwrap_or(0.0), -most..=most)

@@ -21,6 +21,7 @@ pub struct Fault {
     pub delay_ms: Option<f64>,
     pub skew_ms: Option<f64>,
     pub one_way: Option<bool>,
+    pub within: Option<bool>,
     pub mbit_s: Option<f64>,
     pub at_once: Option<bool>,
 }
