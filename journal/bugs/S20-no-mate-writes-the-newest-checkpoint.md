@@ -17,3 +17,6 @@ meanwhile, so a liar's offer delays only other offers, and only while it sends t
 
 **Tests.** `a_new_disk_catches_up_though_every_mates_disk_is_too_slow_for_the_checkpoints`, `an_offered_checkpoint_needs_a_true_certificate`,
 `a_liar_that_keeps_offering_what_it_does_not_send_cannot_shut_out_an_honest_offer`.
+
+**Attacked.** A liar could take every turn by sending true but ancient checkpoints: [S30](S30-a-liars-offers-take-every-turn.md). By reading, retired keys cannot make an offer, and
+an install below what the log holds leaves the fence and the logged votes as they were.

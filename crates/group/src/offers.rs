@@ -49,7 +49,7 @@ impl Offers {
         self.taken.as_mut().map(|(download, _)| download)
     }
 
-    /// Returns the checkpoint once it is whole. The other offers are then forgotten.
+    /// Returns the checkpoint once it is whole. The other offers keep their turns.
     pub fn on_chunk(
         &mut self,
         now: Moment,
@@ -59,7 +59,7 @@ impl Offers {
         let Some((download, proof)) = &mut self.taken else { return Ok(None) };
         let whole = download.on_chunk(now, from, chunk)?.map(|bytes| (Some(proof.clone()), bytes));
         if whole.is_some() {
-            *self = Self::default();
+            self.taken = None;
         }
         Ok(whole)
     }

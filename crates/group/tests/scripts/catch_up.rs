@@ -267,6 +267,17 @@ fn a_liar_that_keeps_offering_what_it_does_not_send_cannot_shut_out_an_honest_of
     assert!(story[D].stands_on(chain.block(CHECKPOINT_TICKS)));
 }
 
+/// It could otherwise lead the replica through all the old checkpoints, more slowly than new ones come.
+#[test]
+fn a_liar_whose_old_checkpoint_is_installed_does_not_get_the_next_turn_too() {
+    let (mut story, chain, [(bait, stale), (honest, chunk)]) = starved();
+    story.say(A, Message::Offer(bait)).unwrap();
+    story.say(B, Message::Offer(honest)).unwrap();
+    story.say(A, Message::Chunk(stale)).unwrap();
+    assert!(story[D].stands_on(chain.block(CHECKPOINT_TICKS)));
+    assert!(has_asked_for(&story, B, &chunk));
+}
+
 #[test]
 fn a_mate_is_given_at_most_32_blocks_and_only_this_regions_checkpoint() {
     let mut story = Story::of(&F1, &[A, B, C]);
