@@ -48,6 +48,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [S20](S20-no-mate-writes-the-newest-checkpoint.md): A new disk cannot catch up while all its mates' disks are too slow for the checkpoints (**open**)
 - [S21](S21-status-0-just-after-a-cut.md): `baton status` exited with 0 just after a cut that left the connections open
 - [S22](S22-too-short-a-run-to-trim.md): A server that dies a moment after each start never trims its disk (**open**)
+- [S30](S30-a-liars-offers-take-every-turn.md): A liar's old checkpoints take every turn among the offers
+- [S31](S31-a-crash-loop-beside-a-halted-region.md): A server that keeps dying never trims its disk if a region is halted, or it has lost a seat
 
 ## Hostile agencies and colluders
 

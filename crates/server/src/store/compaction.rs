@@ -31,7 +31,7 @@ impl Store {
     }
 
     /// The oldest overdue segment that a region may still need, and that region.
-    fn next_overdue(&self) -> Option<(u64, RegionId)> {
+    pub(super) fn next_overdue(&self) -> Option<(u64, RegionId)> {
         let mut overdue = self.index.segments.range(..self.index.horizons.overdue.place.segment);
         overdue.find_map(|(number, segment)| Some((*number, *segment.heights.keys().next()?)))
     }

@@ -217,3 +217,30 @@ fn the_time_for_which_a_server_was_down_ages_no_block() {
     }
     assert!(rig.blocks(WEST)[0] > 3 * KEEP_STEPS, "the time for which it has run adds up");
 }
+
+/// Each start lets go of the lost seat again, so it has an entry to log.
+#[test]
+fn a_server_that_has_lost_a_seat_and_dies_before_any_job_is_done_still_trims_its_disk() {
+    let mut rig = Rig::new();
+    for _ in 0..400 {
+        rig.store.age(rig.now);
+        rig.now = rig.now + STEP / 2;
+        rig.store.age(rig.now);
+        rig.commit(EAST);
+        rig.store.flush(rig.store.sequence() + 1).unwrap();
+        rig = rig.after_power_loss();
+        rig.store.release(WEST);
+        // A replay would make the newest checkpoint again.
+        let proof = rig.commit_of(EAST, rig.heights[EAST.index()]);
+        let height = proof.header.checkpoint.height.0;
+        if height > 0 {
+            rig.store.install(EAST, Some(proof), checkpoint_bytes(height));
+        }
+        let mut sequences = rig.store.sequence() + 1..;
+        rig.store.make_up_for_short_run(|| sequences.next().unwrap()).unwrap();
+    }
+    let size = |name: &String| rig.disk.cache.files()[name].len() as u64;
+    let bytes: u64 = rig.files("log-").iter().map(size).sum();
+    assert!(bytes < 20 * SEGMENT, "the log has {bytes} bytes");
+    assert!(rig.after_power_loss().blocks(EAST).ends_with(&Vec::from_iter(390..=400)));
+}
