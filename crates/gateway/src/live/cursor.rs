@@ -6,9 +6,10 @@
 
 use baton_protocol::{Tick, World};
 
-/// Every cursor is above every tick, and is exact as a JSON number in any language.
+/// Every cursor is above every tick, and has at most 15 digits, which is all that spreadsheets and
+/// some JSON libraries keep. One that was rounded would stand for another tick.
 const LOWEST: u64 = 1 << 32;
-const ORIGIN_BITS: u32 = 52;
+const ORIGIN_BITS: u32 = 49;
 
 /// The cursors of one world.
 pub struct Cursors {
@@ -45,7 +46,7 @@ mod tests {
             let cursor = ours.at(tick);
             assert_eq!((ours.tick_of(cursor), theirs.tick_of(cursor)), (Some(tick), None));
             assert_eq!(ours.tick_of(tick.0.into()), None);
-            assert!(cursor < 1 << f64::MANTISSA_DIGITS);
+            assert!(cursor < 10u64.pow(f64::DIGITS));
         }
     }
 }
