@@ -23,3 +23,6 @@ and across its own death, so that takes the system's help, as with a port below 
 **Tests.** `test_the_printed_link_opens_the_map_and_is_worthless_to_a_later_impostor`, `test_a_map_that_began_with_a_pass_makes_none_for_another_gateway`.
 `test_a_terminal_is_shown_a_link_that_can_only_view` now asks the gateway for the link's role.
 Expected to fail: `test_a_bookmark_with_a_token_is_worthless_to_an_impostor`.
+
+**Attacked.** The argument holds for a browser: even a service worker is replaced by whatever the port serves. For curl and QGIS it holds only while they send a bearer token.
+A Unix socket or Digest authentication would protect those who changed to it, and none of those who did not.

@@ -16,3 +16,6 @@ Batches still go in order, so a caller that really sends thousands of large ones
 
 **Tests.** `test_batches_that_never_come_do_not_hold_up_another_callers`, `a_body_that_trickles_is_refused_only_once_another_needs_its_memory`, `bodies_that_outgrow_the_memory_together_all_come_in_turn`,
 `answers_that_are_not_read_are_kept_until_another_caller_needs_their_memory`, `a_call_that_sends_nothing_gives_its_place_to_one_that_is_waiting`.
+
+**Attacked.** Forty callers each sent 31 MiB of a batch and stalled. Another's small batch was answered at once, and ones of 1 and 8 MiB after 7 s.
+That is a wait in a queue among holders of one token, who could cause as much with real batches, and no hang.

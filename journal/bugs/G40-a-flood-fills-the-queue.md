@@ -14,3 +14,5 @@ A short burst changes nothing, and a far machine that has no part in the flood k
 The door lets in at most ten strangers a second for each place. With 1,024 files and 12,000 connections the queue still overflowed, and the longest wait was 8.5 s.
 
 **Tests.** `test_strangers_who_far_outnumber_the_places_do_not_shut_out_one_who_has_a_token`, `a_flood_that_goes_on_is_hurried_and_a_machine_that_has_no_part_in_it_is_not`.
+
+**Attacked.** Four processes kept 24,000 connections going, on a very busy machine. All of 20 requests with a token were answered: within 1.5 s with 16,384 files, and within 7.3 s with 1,024.

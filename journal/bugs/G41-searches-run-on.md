@@ -14,3 +14,5 @@ The gateway cancels it when the request is dropped. The thread then drops its `R
 **Cost.** None. A `Duration` is still accepted.
 
 **Tests.** `test_searches_whose_callers_hang_up_do_not_hold_up_other_reads`.
+
+**Attacked.** By reading only. Nothing was found.

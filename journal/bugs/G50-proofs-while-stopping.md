@@ -12,3 +12,5 @@ could take the port, finish the request with a caller's pass and challenge, and 
 **Cost.** The map calls a change of the clock unknown, and not refused, if the gateway was stopping.
 
 **Tests.** `a_gateway_that_is_stopping_answers_no_challenge`.
+
+**Attacked.** By reading only. Nothing was found.

@@ -12,3 +12,6 @@ It says 503 as soon as a reading has a trouble, or after five seconds. So `ok` w
 **Cost.** `ok` takes until the mates' next frames, which in a pause is up to 0.2 s, and the port serves nobody else meanwhile. The metric `healthy` is as old as before.
 
 **Tests.** `healthz_is_not_ok_straight_after_a_cut_that_leaves_the_connections_open`.
+
+**Attacked.** By reading. Heartbeats go on in a pause, and a flood of requests holds the port for less than a silent connection always could. A frame counts when it is read,
+so one that was on its way at the cut can still give one `ok`, which is as old as that frame.

@@ -15,3 +15,6 @@ A crash can still take those of its last moments, unless a lock or a vote rests 
 
 **Tests.** `a_liar_and_an_old_disk_that_a_restarted_mate_has_blocks_from_do_not_fork_the_chain`, `an_old_disk_is_found_out_by_a_restarted_mate_however_long_it_was_down`.
 The witness's round `old_disk_in_place` shows it on real processes.
+
+**Attacked.** By reading: power cuts, `trust-disk`, amendments, pauses and wrong clocks. Only a stamp that the server's own key has signed is believed, a server signs only with a number that is on its disk,
+and a new key is a new server, so no needless rejoin was found. Restarting the mates no longer rids a server of a stamp that a thief of its key has made: it needs a new key.
