@@ -14,7 +14,7 @@ use baton_protocol::*;
 use crate::servers::Servers;
 use crate::tuning::{
     FIRST_WINDOW_BYTES_EACH, FIRST_WINDOW_PARTS, LEAST_WINDOW_PARTS, LISTS_AFTER_LOSS,
-    LISTS_IN_FLIGHT_MAX, SILENCE_DOUBLINGS_MAX, SILENCE_TICKS, TARGET_WAIT_TICKS,
+    LISTS_IN_FLIGHT_MAX, LONE_LIST_BYTES, SILENCE_DOUBLINGS_MAX, SILENCE_TICKS, TARGET_WAIT_TICKS,
     WINDOW_BYTES_LEAST,
 };
 
@@ -199,7 +199,8 @@ impl Window {
     }
 }
 
-/// The largest window whose lists fit in a replica's mempool once they are decoded.
+/// The largest window whose lists fit in a replica's mempool once they are decoded. A mempool that is
+/// not full takes one more list however long, so a tiny one is no reason to cut a list short.
 fn most(mempool_bytes: usize) -> usize {
-    mempool_bytes / 4
+    (mempool_bytes / 4).max(2 * LONE_LIST_BYTES)
 }

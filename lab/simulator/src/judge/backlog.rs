@@ -1,6 +1,6 @@
 //! How long each agency has, after the healing, to get its commands answered.
 //!
-//! The time is fixed at the healing, from what is unanswered then. So budget that a client wastes
+//! The most time is fixed at the healing, from what is unanswered then. So budget that a client wastes
 //! afterwards earns it nothing, and one agency's small budget excuses no other agency.
 
 use std::time::Duration;
@@ -13,9 +13,37 @@ pub const RECOVERY_MAX: Duration = Duration::from_secs(15);
 /// If one list fills the mempool, the next is sent when it is answered, and may miss the next tick.
 const TICKS_FOR_ONE_LIST: u32 = 2;
 
-/// [`RECOVERY_MAX`], and twice the time that the agency's budget needs for its `backlog`. If the
-/// mempools hold only one list, and taking the lists one at a time is slower still, that is the time.
-pub fn time_allowed(world: &World, agency: AgencyId, backlog: &[Command]) -> Duration {
+/// The time that one agency has for its backlog.
+#[derive(Clone, Copy)]
+pub struct Allowance {
+    pub agency: AgencyId,
+    /// If its quota of commands never holds it back, and if that does all the time.
+    least: Duration,
+    most: Duration,
+}
+
+impl Allowance {
+    pub fn new(world: &World, agency: AgencyId, backlog: &[Command]) -> Self {
+        let least = RECOVERY_MAX + time_to_send(world, agency, backlog);
+        Self { agency, least, most: time_allowed(world, agency, backlog) }
+    }
+
+    /// The quota is each region's own, and entities move. So it earns time only for the `full_ticks`
+    /// in which some region was seen to take as many of the agency's commands as it may.
+    pub fn given(&self, world: &World, full_ticks: usize) -> Duration {
+        self.most.min(self.least + Duration::from_secs(full_ticks as u64) / world.tick_hz())
+    }
+}
+
+/// The most time that a backlog can earn: [`RECOVERY_MAX`], and what the tightest of its limits needs.
+fn time_allowed(world: &World, agency: AgencyId, backlog: &[Command]) -> Duration {
+    let for_quota = time_for_quota(world, agency, backlog.len());
+    RECOVERY_MAX + time_to_send(world, agency, backlog).max(for_quota)
+}
+
+/// Twice the time that the agency's budget needs for its `backlog`. If the mempools hold only one
+/// list, and taking the lists one at a time is slower still, that is the time.
+fn time_to_send(world: &World, agency: AgencyId, backlog: &[Command]) -> Duration {
     let quotas = world.edition().agency(agency).quotas;
     let lists = backlog.chunks(quotas.commands_max as usize).map(|list| {
         let (region, client, tick) = (RegionId(0), ClientId(0), Tick(0));
@@ -31,12 +59,11 @@ pub fn time_allowed(world: &World, agency: AgencyId, backlog: &[Command]) -> Dur
     let cost: i64 = lists.map(|list| commands_cost(&list)).sum();
     let rate = quotas.command_bytes_per_s + quotas.patch_bytes_per_s / claims_max(world);
     let for_budget = Duration::from_secs(cost as u64) / rate;
-    RECOVERY_MAX + for_mempool.max(2 * for_budget)
+    for_mempool.max(2 * for_budget)
 }
 
-/// A region takes only `commands_max` of an agency's commands in a tick. A backlog from a long storm
-/// needs this time besides.
-pub fn time_for_quota(world: &World, agency: AgencyId, backlog: usize) -> Duration {
+/// A region takes only `commands_max` of an agency's commands in a tick.
+fn time_for_quota(world: &World, agency: AgencyId, backlog: usize) -> Duration {
     let ticks = backlog as u64 / u64::from(world.edition().agency(agency).quotas.commands_max);
     Duration::from_secs(ticks) / world.tick_hz()
 }
@@ -73,7 +100,8 @@ mod tests {
         };
         let world = Fixture::with(1, 1, 1, |_, _| Vec::new(), adjust).world;
         let backlog = backlog(100);
-        [0, 1].map(|it| (time_allowed(&world, AgencyId(it), &backlog) - RECOVERY_MAX).as_secs_f64())
+        let allowed = |agency| Allowance::new(&world, AgencyId(agency), &backlog).given(&world, 0);
+        [0, 1].map(|agency| (allowed(agency) - RECOVERY_MAX).as_secs_f64())
     }
 
     #[test]
@@ -82,9 +110,8 @@ mod tests {
         assert!((50.0..60.0).contains(&rationed) && other < 0.001, "{rationed} s, {other} s");
     }
 
-    /// The backlog of seed 2000077001234, which no world can answer in the time that it is given.
+    /// The backlog of seed 2000077001234, which no world can answer in `RECOVERY_MAX`.
     #[test]
-    #[should_panic(expected = "known issue R13")]
     fn a_backlog_is_given_the_time_that_its_quota_needs() {
         let adjust = |charter: &mut Charter| {
             (charter.tick_hz, charter.agencies[0].quotas.commands_max) = (10, 2);
@@ -92,7 +119,16 @@ mod tests {
         let world = Fixture::with(1, 1, 1, |_, _| Vec::new(), adjust).world;
         let allowed = time_allowed(&world, AgencyId(0), &backlog(455));
         let needed = time_for_quota(&world, AgencyId(0), 455);
-        assert!(allowed >= needed, "known issue R13: it has {allowed:?}, and needs {needed:?}");
+        assert!(allowed >= needed, "it has {allowed:?}, and needs {needed:?}");
+    }
+
+    #[test]
+    fn a_quota_earns_only_the_ticks_that_it_was_seen_to_fill_and_no_more_than_the_backlog_needs() {
+        let adjust = |charter: &mut Charter| charter.agencies[0].quotas.commands_max = 2;
+        let world = Fixture::with(1, 1, 1, |_, _| Vec::new(), adjust).world;
+        let allowance = Allowance::new(&world, AgencyId(0), &backlog(400));
+        let extra = |full_ticks| (allowance.given(&world, full_ticks) - RECOVERY_MAX).as_secs();
+        assert_eq!([0, 60, 200, 1_000].map(extra), [0, 3, 10, 10]);
     }
 
     #[test]

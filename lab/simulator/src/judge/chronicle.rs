@@ -1,6 +1,9 @@
 //! Where each region has got to, from the blocks that one client was given.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use baton_client::VerifiedBlock;
 use baton_protocol::*;
@@ -17,6 +20,8 @@ pub struct Chronicle {
     /// The tick of each release that is not settled, by source, destination and number.
     open: BTreeMap<(RegionId, RegionId, u64), Tick>,
     severed: Vec<(RegionId, RegionId)>,
+    /// The ticks since the healing in which some region took all the commands that an agency may give.
+    full_ticks: BTreeSet<(AgencyId, Tick)>,
     pub has_release: bool,
     pub tally: Tally,
 }
@@ -34,6 +39,7 @@ impl Chronicle {
             open,
             severed,
             deposed_before_healing: 0,
+            full_ticks: BTreeSet::new(),
             has_release: false,
             tally,
         }
@@ -47,6 +53,23 @@ impl Chronicle {
         let (_, before) = std::mem::replace(&mut self.tips[region.index()], (last_tick, leader));
         self.deposed.extend((before != leader).then_some((region, before)));
         block.events().for_each(|(tick, event)| self.on_event(region, tick, event));
+        self.note_full_ticks(block);
+    }
+
+    fn note_full_ticks(&mut self, block: &VerifiedBlock) {
+        let mut taken = BTreeMap::new();
+        for (tick, event) in block.events() {
+            if let Event::Answered { command, .. } = event {
+                *taken.entry((command.agency, tick)).or_insert(0) += 1;
+            }
+        }
+        let quota = |agency| self.world.edition().agency(agency).quotas.commands_max;
+        taken.retain(|(agency, _), count| *count >= quota(*agency));
+        self.full_ticks.extend(taken.into_keys());
+    }
+
+    pub fn full_ticks(&self, agency: AgencyId) -> usize {
+        self.full_ticks.iter().filter(|(of, _)| *of == agency).count()
     }
 
     fn on_event(&mut self, region: RegionId, tick: Tick, event: &Event) {
@@ -108,6 +131,7 @@ impl Chronicle {
 
     pub fn note_healing(&mut self) {
         self.deposed_before_healing = self.deposed.len();
+        self.full_ticks.clear();
     }
 
     /// It was right to depose these servers, if they have been since the healing.
