@@ -592,14 +592,11 @@ Each open bug has a file in [`bugs/`](bugs/README.md), a test that is expected t
 ### Seeds that still fail
 
 The 72 seeds that earlier sweeps had left failing, and eight later ones, were run again at `526e2e1`. 45 pass, which may only mean that they take another course. The other 35 are below.
-None reports a breach of the audit. Those of L9 and R9 are placed by their symptom and by what was found in them before, and were not traced again. The large sweeps have not been repeated.
+None reports a breach of the audit. The 29 of [R9](bugs/R9-replica-stays-behind.md), L9 and R13 were run again after those fixes, and the ones that pass have been taken out. The large sweeps have not been repeated.
 
 | what fails | known issue | seeds |
 | --- | --- | --- |
-| it recovers only when a link is widened | [R9](bugs/R9-replica-stays-behind.md) | 40012829, 40015332, 40136331, 40152941, 10001037784, 10001052167, 1000000007974, 1000000031243, 1000000032701 |
-| a replica on a small link stays behind, or a region waits for it | R9 | 7125247, 7183925, 20002197, 40022809, 10000014955, 10001102352, 1000000007293, 1000000030288, 1000000030581, 1000000032912 |
-| an honest leader is deposed while a link is full | [L9](bugs/L9-full-link-deposes.md) | 7007673, 40021530, 40074967, 40122371, 10001016758, 1000000030945 |
-| a backlog is answered too slowly | [R13](bugs/R13-slow-backlogs.md) | 2000000107136, 2000077001234, 2000088000314, 3000000000127 |
+| a link of 2 to 2.7 MB/s is full: a replica stays behind, or in the last seed is deposed | [R30](bugs/R30-links-below-the-least.md) | 7125247, 40022809, 40136331, 10001102352, 1000000030581, 1000000032701, 1000000032912, 40021530 |
 | a client is told `Trimmed` | [R16](bugs/R16-one-block-proves-nothing.md) | 3000000001900 |
 | the leader's own link has a backlog of 0.5 to 1.5 s, so its echoes come too late | L9 | 10062000189, 1000000007338 |
 | a town's command waits 2.4 s, where the judge allows 2 | [a limit](../docs/limits.md#as-a-leader-or-a-clients-replica) | 1000000031835 |
@@ -618,10 +615,9 @@ Two that pass had ended the observer's stream with `Trimmed` at `11ed405`: 30000
   when its mates forward three long lists at once, as `an_honest_leader_is_no_censor_while_long_lists_are_forwarded_to_it_over_a_sound_link` shows. Until the last list has come, no mate can tell it from a liar.
 - The figures in `measured.rs` are no worse than at `801818b` again. Among overloaded mates a liar could be 340 ms late, because proposing ahead gave it a head start, and slow probes excused the queues that heartbeats had already measured.
   They now excuse one delay less, and it can be 270 and 590 ms late, where it was 270 and 740. The lag under commands given only to a distant leader is 157 ms. It was 275 at `801818b`, and 147 for a while in between.
-- The simulator widens a link that an attack has filled, and then excuses a town's stalls for the rest of the run. Such a seed does not pass.
-- In seeds with a clock, `Schedule` and `ScheduleUnconfirmed` are excused at any time. In every seed, so are the roamer's `Trimmed` and `TimedOut`.
+- The simulator widens a link that an attack has filled, to tell a small link from a halt. Such a seed does not pass.
+- In a storm the roamer's `TimedOut` is excused at any time, though it must be given a snapshot of the whole world at the end. Its `Trimmed` is held only against the newest tick of any region.
 - The drill always lengthens `outage_s`, so no drill meets the rule for long outages.
-- Lapsed evidence is counted, but has no test and fails no audit.
 
 ## A mate's probes filled the sender with echoes
 

@@ -1,18 +1,14 @@
-# L9. An attack that fills a small link deposes an honest leader
+# L9. An attack that filled a small link deposed an honest leader
 
-**State:** open
+**State:** fixed
 
-**How it showed.** In 14 of 359,000 seeds, such as 40012829, 40021530 and 40122371. In most a link carries 2 to 3.5 MB/s, which `docs/liveness.md` calls sound.
-In the test, an agency gives long lists to every server but one. That one must ask for them all, and loses the regions that it leads.
+**How it showed.** In 14 of 359,000 seeds, such as 40012829 and 40122371. In the test, an agency gave long lists to every server but one. That one had to ask for them all, and lost the regions that it led.
 
-**Cause.** Each leader limits what it names of an agency's, but nothing limits what all of them together make one server fetch.
-Its probes and inputs then wait on its link for longer than its mates allow. In 40105748, 10001011770 and 10001028283 the cause is not known.
+**Cause.** That of [R9](R9-replica-stays-behind.md): every list crossed its link several times, and nothing limited the lists over all regions.
+What its mates forwarded to it then waited on that link for longer than they allow.
 
-**Fix.** None yet. A limit for each agency over all of a server's regions would mend [R9](R9-replica-stays-behind.md) too.
-Calling only 50 Mbit/s sound would not be enough: with lists for eight regions, the test's server lost its regions on such a link as well. The test's link is one queue, and does not pack frames.
+**Fix.** That of R9. Of the six seeds that were left only 40021530 still fails, in which two servers share 16 Mbit/s. That is [R30](R30-links-below-the-least.md).
 
-**Cost.** It costs a change of leader, and cannot stop a group.
+**Cost.** See R9.
 
-**Tests.** `long_lists_that_fill_a_sound_link_depose_no_honest_leader`.
-
-It is expected to fail.
+**Tests.** `long_lists_that_fill_a_sound_link_depose_no_honest_leader`, `an_agency_and_its_server_cannot_fill_the_least_link_that_a_world_must_have`.

@@ -1,17 +1,20 @@
-# R9. A replica on a small link stays behind while an agency attacks
+# R9. A replica on a small link stayed behind while an agency attacked
 
-**State:** open
+**State:** fixed
 
-**How it showed.** In ten seeds, such as 40022809 and 10001102352, a liar hoards or bloats, and a replica falls behind until the attack ends. All pass with no link under 100 Mbit/s.
-In the test, an agency gives long lists to every server but one, whose link carries 20 Mbit/s. After 15 s that one is 10 s behind.
+**How it showed.** An agency gave long lists to every server but one, whose link carried 20 Mbit/s. After 15 s that one was 10 s behind. With 32 regions it failed on 50 Mbit/s too.
 
-**Cause.** What an agency may put in blocks is limited for each region and for each leader. A server must fetch the sum over all its regions, which can be more than its link carries.
-The other three go on without it, so nothing slows the attacker. A region that needs its vote waits.
+**Cause.** Each list crossed the link five times: the replica asked the proposer, then all mates for the whole block, and then fetched it. Once it was behind, each region's fetch timed out
+behind the others' answers, and was repeated. A leader also sent every mate whatever a liar forwarded. And only the quotas of each region bounded the first copy.
 
-**Fix.** None yet. See [L9](L9-full-link-deposes.md). `baton-lab simulate` now exits with 1 for a seed that recovers only on a wider link, and never widens one of the size that `docs/sizing.md` demands.
+**Fix.** [`liveness.md`](../../docs/liveness.md#one-agency-cannot-fill-a-mates-link) has the rules. A replica waits for long inputs that are on their way, unless f+1 mates are held up.
+A fetch is timed by all that the server is fetching. A leader names at most 0.5 MB a second of an agency's lists that a mate had to ask for, and owes a forwarder no more than an honest one sends.
+With one copy but no limit the test's replica was 23 ticks behind, and with a limit of 1 MB a second 53, since mates forward what a leader holds back.
 
-**Cost.** While it is behind, its groups bear one fault less.
+**Cost.** A liar that asks for all of an honest agency's lists slows it to that rate and what mates forward: about 0.9 MB a second for each leader, where the default quotas allow 1.5, and 0.6 at f = 2.
+A leader cannot tell that from an agency that keeps its lists from an honest mate. A lying leader can keep one mate up to 0.8 s behind while the group does not need it.
+A mate that never answers a fetch of long blocks wastes up to 4 s, once. No format changes. Links below the least size are [R30](R30-links-below-the-least.md).
 
-**Tests.** `a_replica_keeps_up_though_long_lists_fill_its_link`.
-
-It is expected to fail. `a_full_link_is_not_widened_if_it_is_as_large_as_its_world_must_have` tests the simulator.
+**Tests.** `a_replica_keeps_up_though_long_lists_fill_its_link`, `a_long_list_that_must_be_asked_for_crosses_the_link_once`, `a_server_that_is_behind_in_many_regions_fetches_each_long_block_once`,
+`a_leader_makes_a_mate_ask_for_only_so_much_of_one_agencys_commands`, `an_agency_and_its_server_cannot_fill_the_least_link_that_a_world_must_have`,
+and for honest mates `all_that_an_honest_mate_forwards_is_backed_though_its_link_holds_it_up_for_three_seconds`.

@@ -87,7 +87,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [L6](L6-one-liar-deposes.md): One liar alone deposed an honest leader
 - [L7](L7-room-one-commit-ahead.md): A leader dropped a forwarded list, and was deposed as a censor
 - [L8](L8-slow-replica-blames.md): A replica that was slow itself found the leader's next block late
-- [L9](L9-full-link-deposes.md): An attack that fills a small link deposes an honest leader (**open**)
+- [L9](L9-full-link-deposes.md): An attack that fills a small link deposes an honest leader
 - [L10](L10-one-failed-lap.md): A proven liar led for ten seconds after one failed lap
 - [L11](L11-fork-drill-missed.md): The drill of a fork failed now and then
 - [L12](L12-slow-liar-on-time.md): The lab's slow liar was not late
@@ -186,7 +186,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R6](R6-unsent-command-waits.md): A command that was dated just before an outage was heard of waited out the whole outage
 - [R7](R7-an-old-request-to-rejoin.md): An old request to rejoin costs its seat every round of a height
 - [R8](R8-not-started.md): A running world was called "not started"
-- [R9](R9-replica-stays-behind.md): A replica on a small link stays behind while an agency attacks (**open**)
+- [R9](R9-replica-stays-behind.md): A replica on a small link stays behind while an agency attacks
 - [R10](R10-old-departure.md): An old departure kept commands and searches astray
 - [R11](R11-quick-only-in-races.md): A replica that was quick only in races kept a stream behind for ever
 - [R12](R12-copies-in-overload.md): In an overload, copies filled a client's link
@@ -194,6 +194,11 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R16](R16-one-block-proves-nothing.md): After a stall, a stream asked for one block that it could not believe alone
 - [R17](R17-stalls-earn-patience.md): Two stalls in a row made a stream wait long, even with nobody asked
 - [R20](R20-long-turns-after-a-full-link.md): After a full link, a silent replica gets a long turn (**open**)
+- [R12](R12-copies-in-overload.md): In an overload, copies filled a client's link (**fixed in part**)
+- [R13](R13-slow-backlogs.md): A backlog of commands outlasts the simulator's deadline
+- [R16](R16-one-block-proves-nothing.md): After a stall, a stream asks for one block that it cannot believe alone (**open**)
+- [R17](R17-stalls-earn-patience.md): Two stalls in a row made a stream wait long, even with nobody asked (**fixed in part**)
+- [R30](R30-links-below-the-least.md): An agency and its server can fill a link that is smaller than a world needs (**open**)
 
 ## Found from outside, and what "now" is
 

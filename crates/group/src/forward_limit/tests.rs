@@ -79,3 +79,21 @@ fn its_long_lists_then_rest_for_sixteen_times_as_long_as_the_block_was_held_up()
         assert_eq!(allowed(&lists, rests_until), [true; 3]);
     }
 }
+
+#[test]
+fn all_that_an_honest_mate_forwards_is_backed_though_its_link_holds_it_up_for_three_seconds() {
+    for (f, bytes) in [(1, 100), (1, 8_000), (1, 250_000), (3, 8_000)] {
+        let (mut mate, mut leader) = (ForwardLimit::default(), ForwardLimit::default());
+        let (signed, mut link_free) = (list(0, 0, bytes), Moment(5_000_000));
+        for now in (2_000..20_000).map(|ms| Moment(ms * 1_000)) {
+            while mate.admits(now, f, &signed) {
+                link_free = link_free.max(now)
+                    + std::time::Duration::from_nanos(250 * (bytes as u64 + 100));
+                assert!(
+                    leader.backs(link_free, f, ServerId(1), &signed.commands),
+                    "{bytes} B at {now:?}"
+                );
+            }
+        }
+    }
+}

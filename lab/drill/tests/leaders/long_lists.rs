@@ -1,8 +1,11 @@
 //! Agencies send long lists, and one honest server has a small link that
 //! `docs/liveness.md` still calls sound.
 
-use baton_group::Message;
+use std::{cell::Cell, rc::Rc};
+
+use baton_group::{Envelope, Message};
 use baton_protocol::{testing::Fixture, *};
+use baton_server::PeerFrame;
 
 use crate::{
     meddler::{AT_ONCE, Filter, link, meddle, open},
@@ -14,6 +17,8 @@ const WITNESS: u16 = 1;
 const STARVED: u16 = 2;
 /// 20 Mbit/s.
 const SMALL_BYTES_PER_MS: usize = 2_500;
+/// 50 Mbit/s, which `docs/sizing.md` demands.
+const DEMANDED_BYTES_PER_MS: usize = 6_250;
 const LIST_BYTES: usize = 250_000;
 
 fn calm(regions: u16, f: u8) -> Net {
@@ -77,23 +82,129 @@ fn starve(regions: u16, ticks: u32) -> Net {
 }
 
 #[test]
-#[should_panic(expected = "known issue L9")]
 fn long_lists_that_fill_a_sound_link_depose_no_honest_leader() {
-    assert_eq!(leader_changes(&starve(8, 2)), 0, "known issue L9: honest leaders were deposed");
+    assert_eq!(leader_changes(&starve(8, 2)), 0, "honest leaders were deposed");
 }
 
-#[test]
-#[should_panic(expected = "known issue R9")]
-fn a_replica_keeps_up_though_long_lists_fill_its_link() {
-    let (mut net, mut oldest) = (starve(16, 1), None);
+/// How many ticks the starved server is behind, in the worst of its regions.
+fn lag(mut net: Net) -> u32 {
+    let mut oldest = None;
     net.request(STARVED, STARVED, &Request::Status);
     net.testnet.run_for(TICK, |_, to, frame| {
         if let (Link::Client { .. }, Ok(Response::Status(status))) = (to, decode(frame)) {
             oldest = status.replicas.iter().map(|replica| replica.tick).min();
         }
     });
-    let lag = net.present().since(oldest.expect("it answers"));
-    assert!(lag <= 20, "known issue R9: it is {lag} ticks behind");
+    net.present().since(oldest.expect("it answers"))
+}
+
+#[test]
+fn a_replica_keeps_up_though_long_lists_fill_its_link() {
+    let lag = lag(starve(16, 1));
+    assert!(lag <= 20, "it is {lag} ticks behind");
+}
+
+/// Agency 3 gives a list to all servers but the starved one. Its own server may forward it to the
+/// region's leader too, which then owes it a place.
+fn offer(net: &mut Net, region: RegionId, is_forwarded: bool) {
+    let list = net.sign(3, region, net.present().next(), padding(LIST_BYTES));
+    [LEADER, WITNESS, 3].iter().for_each(|server| net.submit(*server, &list));
+    if is_forwarded {
+        let envelopes = vec![Envelope { region, message: Message::Commands(list) }];
+        let frame = encode(&PeerFrame { heartbeat: None, envelopes }).into();
+        let leader = net.fixture.world.edition().first_led_by(region);
+        net.testnet.deliver(leader, LinkEvent::Frame(Link::Server(ServerId(3)), frame));
+    }
+}
+
+/// The same for 15 s in 16 of 32 regions, with the help of the agency's server. That also keeps its
+/// precommits from the starved one, which then cannot tell at once that a block is decided.
+fn starve_with_a_server(bytes_per_ms: usize) -> Net {
+    let mut net = calm(32, 1);
+    meddle(&mut net, STARVED, link(bytes_per_ms), open());
+    let says: Filter = Box::new(|_, to, envelope| match &envelope.message {
+        Message::Vote(it) if (to.0, it.vote.kind) == (STARVED, VoteKind::Precommit) => None,
+        _ => AT_ONCE,
+    });
+    meddle(&mut net, 3, open(), says);
+    for region in (0..32).filter(|region| region % 4 < 2).map(RegionId).cycle().take(300) {
+        offer(&mut net, region, true);
+        net.run(TICK);
+    }
+    net
+}
+
+#[test]
+fn an_agency_and_its_server_cannot_fill_the_least_link_that_a_world_must_have() {
+    let net = starve_with_a_server(DEMANDED_BYTES_PER_MS);
+    assert_eq!(leader_changes(&net), 0);
+    let lag = lag(net);
+    assert!(lag <= 20, "it is {lag} ticks behind");
+}
+
+#[test]
+#[should_panic(expected = "known issue R30")]
+fn an_agency_and_its_server_cannot_fill_a_sound_link() {
+    let lag = lag(starve_with_a_server(SMALL_BYTES_PER_MS));
+    assert!(lag <= 20, "known issue R30: it is {lag} ticks behind");
+}
+
+/// Puts the starved server on a link that is down until the tick `up`, and counts the lists that come.
+fn count_lists(net: &mut Net, bytes_per_ms: usize, up: u64) -> Rc<Cell<usize>> {
+    let (lists, mut link) = (Rc::new(Cell::new(0)), link(bytes_per_ms));
+    let counted = lists.clone();
+    let hears: Filter = Box::new(move |now, from, envelope| {
+        if now.0 < up * TICK.as_micros() as u64 {
+            return None;
+        }
+        counted.set(counted.get() + encoded_len(envelope) / LIST_BYTES);
+        link(now, from, envelope)
+    });
+    meddle(net, STARVED, hears, open());
+    lists
+}
+
+#[test]
+fn a_long_list_that_must_be_asked_for_crosses_the_link_once() {
+    for (f, to) in [(1, &[0, 1, 3][..]), (2, &[0, 1, 3, 4, 5, 6])] {
+        let mut net = calm(1, f);
+        let lists = count_lists(&mut net, SMALL_BYTES_PER_MS, 0);
+        send_lists(&mut net, (&[3], to), &[RegionId(0)], 20, 3);
+        assert_eq!(lists.get(), 3, "at f = {f}");
+    }
+}
+
+#[test]
+fn a_server_that_is_behind_in_many_regions_fetches_each_long_block_once() {
+    let mut net = calm(16, 1);
+    let lists = count_lists(&mut net, SMALL_BYTES_PER_MS, 130);
+    let attacked = Vec::from_iter((0..16).filter(|region| region % 4 < 2).map(RegionId));
+    send_lists(&mut net, (&[3], &[0, 1, 3]), &attacked, 5, 4);
+    net.run(200 * TICK);
+    assert_eq!(lists.get(), 16);
+}
+
+/// No quota bounds the sum over a server's regions, so here there are none. The agency offers 5 MB a
+/// second to one leader, from its client or through its server. It may fill half of the least link that
+/// `docs/sizing.md` demands. A liar that asks for an honest agency's lists slows that agency just as
+/// much, so it must not be stopped either.
+#[test]
+fn a_leader_makes_a_mate_ask_for_only_so_much_of_one_agencys_commands() {
+    for is_forwarded in [false, true] {
+        let lifted = |charter: &mut Charter| charter.agencies[3].quotas = Quotas::LIFTED;
+        let mut net = Net::new(Fixture::with(8, 1, 1, |_, _| Vec::new(), lifted), 30);
+        net.run(40 * TICK);
+        let lists = count_lists(&mut net, 100_000, 0);
+        for region in [0, 4].map(RegionId).into_iter().cycle().take(200) {
+            offer(&mut net, region, is_forwarded);
+            net.run(TICK);
+        }
+        let kb_per_s = lists.get() * LIST_BYTES / 10_000;
+        assert!(
+            (500..DEMANDED_BYTES_PER_MS / 2).contains(&kb_per_s),
+            "{kb_per_s} KB/s, forwarded: {is_forwarded}"
+        );
+    }
 }
 
 /// Each mate was given another list, and forwards it. The last reaches the leader after 0.36 s, and its probe with it.

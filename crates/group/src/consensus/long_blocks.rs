@@ -1,0 +1,54 @@
+//! Waiting for the inputs of a long block, so that they cross our link only once.
+//!
+//! An agency's quotas bound one copy of what it puts in blocks, and a link is sized for that. But
+//! long inputs can take longer to come than the group takes to go on without us. If we then asked
+//! for the block again, the copies would fill our link, and every later block would be late too.
+
+use baton_protocol::*;
+
+use super::Consensus;
+use crate::{
+    catch_up::Gap,
+    mempool::Mempool,
+    tuning::UNASKED_BYTES_MAX,
+    turn::{Turn, longest_wait},
+};
+
+impl Consensus {
+    /// A mate has asked for our head, as it does when its height is overdue.
+    pub fn on_mate_overdue(&mut self, seat: Seat) {
+        self.overdue_mates.insert(seat);
+    }
+
+    pub fn gap(&self, turn: &mut Turn, mempool: &Mempool) -> Gap {
+        Gap {
+            bytes: self.assembly.as_ref().map_or(0, |it| it.proposed.bytes as usize),
+            is_closing: self.expects_inputs(turn, mempool),
+            is_urgent: self.is_group_held_up(turn),
+        }
+    }
+
+    fn is_group_held_up(&self, turn: &Turn) -> bool {
+        self.overdue_mates.len() > turn.me.world.f()
+    }
+
+    /// Whether this block is long, and we can afford to go on waiting for it.
+    pub(super) fn can_wait_for(&self, turn: &mut Turn, value: Hash) -> bool {
+        self.vote_set.outline(value).is_some_and(|(proposed, arrived)| {
+            proposed.bytes as usize > UNASKED_BYTES_MAX
+                && !self.is_group_held_up(turn)
+                && !turn.timer.wait_until(*arrived + longest_wait(turn.me))
+        })
+    }
+
+    /// Whether all that we lack of a long block is probably on its way, so that it is too soon to
+    /// fetch the block. Batches come unasked, but only while we keep up with their streams.
+    fn expects_inputs(&self, turn: &mut Turn, mempool: &Mempool) -> bool {
+        let Some(assembly) = &self.assembly else { return false };
+        let has_kept_up = self.last_vote_set.decision().and_then(|it| it.value);
+        let has_kept_up = has_kept_up.is_some_and(|it| self.last_vote_set.block(it).is_some());
+        assembly.has_asked_for_its_commands(mempool)
+            && (has_kept_up || assembly.has_its_batches())
+            && self.can_wait_for(turn, assembly.value())
+    }
+}
