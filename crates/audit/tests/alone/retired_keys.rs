@@ -159,3 +159,19 @@ fn retired_keys_cannot_mislead_a_reader_that_has_heard_of_no_amendment() {
     let is_believed = found.is_ok_and(|it| it.retired.is_some());
     assert!(!is_believed, "known issue M36: it takes the first roster for the present one");
 }
+
+#[test]
+fn a_fork_that_retired_keys_could_have_forged_is_counted_as_lapsed_and_convicts_nobody() {
+    let found = |replaced| {
+        let story = retiring(20, replaced);
+        let ours = story.block(WEST, 10).commit;
+        let theirs = Header { leader: Seat(3), ..(*ours.header).clone() };
+        let theirs = story.certify(theirs, vec![Vec::new()]).commit;
+        let mut entries = story.entries();
+        entries.push(Entry::Evidence(Evidence::Fork([ours, theirs])));
+        let findings = audited(&story, &entries);
+        let counts = (findings.evidence.len(), findings.lapsed_evidence, findings.false_evidence);
+        (findings.has(Breach::Fork), counts)
+    };
+    assert_eq!([0, 1].map(found), [(true, (1, 0, 0)), (false, (0, 1, 0))]);
+}

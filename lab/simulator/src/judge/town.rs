@@ -17,8 +17,6 @@ pub struct TownWatch {
     tick_hz: u32,
     /// Whether faults may stop regions, whose commands and crossings then come all at once.
     may_stall: bool,
-    /// Whether it had already been held back when the world healed.
-    was_held_back: bool,
     throttled_ticks: u32,
     was_lent: bool,
     /// Where each refused car waits, for which neighbour, and since when.
@@ -36,7 +34,6 @@ impl TownWatch {
         Self {
             tick_hz: world.tick_hz(),
             may_stall,
-            was_held_back: false,
             throttled_ticks: 0,
             was_lent: false,
             refused: BTreeMap::new(),
@@ -50,17 +47,6 @@ impl TownWatch {
     /// Notes that one of the town's commands is still unanswered after so long.
     pub fn on_wait(&mut self, wait: Duration) {
         self.longest_wait = self.longest_wait.max(wait);
-    }
-
-    pub fn note_healing(&mut self) {
-        self.was_held_back = self.throttled_ticks > 0
-            || self.longest_wait > ANSWER_MAX
-            || self.left_waiting.is_some();
-    }
-
-    /// Regions may have stalled since the healing, though not before.
-    pub fn excuse_stalls(&mut self) {
-        self.may_stall |= !self.was_held_back;
     }
 
     pub fn on_block(&mut self, block: &VerifiedBlock) {
