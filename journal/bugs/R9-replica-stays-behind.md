@@ -8,10 +8,10 @@
 behind the others' answers, and was repeated. A leader also sent every mate whatever a liar forwarded. And only the quotas of each region bounded the first copy.
 
 **Fix.** [`liveness.md`](../../docs/liveness.md#one-agency-cannot-fill-a-mates-link) has the rules. A replica waits for long inputs that are on their way, unless f+1 mates are held up.
-A fetch is timed by all that the server is fetching. A leader names at most 0.5 MB a second of an agency's lists that a mate had to ask for, and owes a forwarder no more than an honest one sends.
+A fetch is timed by all that the server is fetching. A leader names at most 0.5 MB a second of an agency's lists that a mate asks for and gets too late to vote on, and owes a forwarder no more than an honest one sends.
 With one copy but no limit the test's replica was 23 ticks behind, and with a limit of 1 MB a second 53, since mates forward what a leader holds back.
 
-**Cost.** A liar that asks for all of an honest agency's lists slows it to that rate and what mates forward: about 0.9 MB a second for each leader, where the default quotas allow 1.5, and 0.6 at f = 2.
+**Cost.** A liar that asks for all of an honest agency's lists, and withholds its votes, slows it to that rate and what mates forward: about 0.9 MB a second for each leader, where the default quotas allow 1.5, and 0.6 at f = 2.
 A leader cannot tell that from an agency that keeps its lists from an honest mate. A lying leader can keep one mate up to 0.8 s behind while the group does not need it.
 A mate that never answers a fetch of long blocks wastes up to 4 s, once. No format changes. Links below the least size are [R30](R30-links-below-the-least.md).
 

@@ -9,6 +9,7 @@ use baton_protocol::*;
 use super::Consensus;
 use crate::{
     catch_up::Gap,
+    member::{Member, Role},
     mempool::Mempool,
     tuning::UNASKED_BYTES_MAX,
     turn::{Turn, longest_wait},
@@ -18,6 +19,23 @@ impl Consensus {
     /// A mate has asked for our head, as it does when its height is overdue.
     pub fn on_mate_overdue(&mut self, seat: Seat) {
         self.overdue_mates.insert(seat);
+    }
+
+    /// Notes a mate's own vote for a block. The vote set cannot tell of it, since that drops the votes
+    /// beyond a quorum. It is not verified, because a liar could as well have asked for nothing.
+    pub(super) fn note_voter(&mut self, turn: &Turn, from: ServerId, signed: &SignedVote) {
+        let is_own = turn.me.role_of(from).and_then(Role::seat) == Some(signed.seat);
+        if is_own && signed.vote.value.is_some() {
+            let height = self.voted_at.entry(signed.seat).or_default();
+            *height = signed.vote.height.max(*height);
+        }
+    }
+
+    /// Whether this mate has voted for a block at our height, or a later one.
+    pub fn has_voted(&self, me: &Member, mate: ServerId) -> bool {
+        let voted_at =
+            me.role_of(mate).and_then(Role::seat).and_then(|seat| self.voted_at.get(&seat));
+        voted_at.is_some_and(|height| *height >= self.height())
     }
 
     pub fn gap(&self, turn: &mut Turn, mempool: &Mempool) -> Gap {
