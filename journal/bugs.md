@@ -596,7 +596,8 @@ None reports a breach of the audit. The 29 of [R9](bugs/R9-replica-stays-behind.
 
 | what fails | known issue | seeds |
 | --- | --- | --- |
-| a link of 2 to 2.7 MB/s is full: a replica stays behind, or in the last seed is deposed | [R30](bugs/R30-links-below-the-least.md) | 7125247, 40022809, 40136331, 10001102352, 1000000030581, 1000000032701, 1000000032912, 40021530 |
+| a link of 2 to 2.7 MB/s is full: a replica stays behind, or in the last two seeds is deposed | [R30](bugs/R30-links-below-the-least.md) | 40015332, 40074967, 40136331, 10001102352, 1000000032701, 1000000032912, 7007673, 40021530 |
+| the same, but they pass or fail with small changes | R30 | 7125247, 40022809, 10000014955, 10001037784, 1000000030581 |
 | a client is told `Trimmed` | [R16](bugs/R16-one-block-proves-nothing.md) | 3000000001900 |
 | the leader's own link has a backlog of 0.5 to 1.5 s, so its echoes come too late | L9 | 10062000189, 1000000007338 |
 | a town's command waits 2.4 s, where the judge allows 2 | [a limit](../docs/limits.md#as-a-leader-or-a-clients-replica) | 1000000031835 |

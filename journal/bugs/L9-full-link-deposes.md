@@ -1,13 +1,13 @@
 # L9. An attack that filled a small link deposed an honest leader
 
-**State:** fixed
+**State:** fixed in part
 
 **How it showed.** In 14 of 359,000 seeds, such as 40012829 and 40122371. In the test, an agency gave long lists to every server but one. That one had to ask for them all, and lost the regions that it led.
 
 **Cause.** That of [R9](R9-replica-stays-behind.md): every list crossed its link several times, and nothing limited the lists over all regions.
 What its mates forwarded to it then waited on that link for longer than they allow.
 
-**Fix.** That of R9. Of the six seeds that were left only 40021530 still fails, in which two servers share 16 Mbit/s. That is [R30](R30-links-below-the-least.md).
+**Fix.** That of R9. Of the six seeds that were left, 7007673, 40021530 and 40074967 still fail, on links of 16 or 17 Mbit/s. That is [R30](R30-links-below-the-least.md).
 
 **Cost.** See R9.
 

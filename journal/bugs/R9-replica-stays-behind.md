@@ -1,6 +1,6 @@
 # R9. A replica on a small link stayed behind while an agency attacked
 
-**State:** fixed
+**State:** fixed in part
 
 **How it showed.** An agency gave long lists to every server but one, whose link carried 20 Mbit/s. After 15 s that one was 10 s behind. With 32 regions it failed on 50 Mbit/s too.
 
@@ -9,6 +9,7 @@ behind the others' answers, and was repeated. A leader also sent every mate what
 
 **Fix.** [`liveness.md`](../../docs/liveness.md#one-agency-cannot-fill-a-mates-link) has the rules. A replica waits for long inputs that are on their way, unless f+1 mates are held up.
 A fetch is timed by all that the server is fetching. A leader names at most 0.5 MB a second of an agency's lists that a mate asks for and gets too late to vote on, and owes a forwarder no more than an honest one sends.
+Twelve of the 25 seeds passed with every variant that was tried, and 17 pass now.
 With one copy but no limit the test's replica was 23 ticks behind, and with a limit of 1 MB a second 53, since mates forward what a leader holds back.
 
 **Cost.** A liar that asks for all of an honest agency's lists, and withholds its votes, slows it to that rate and what mates forward: about 0.9 MB a second for each leader, where the default quotas allow 1.5, and 0.6 at f = 2.
