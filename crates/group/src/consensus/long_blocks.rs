@@ -11,9 +11,17 @@ use crate::{
     catch_up::Gap,
     member::{Member, Role},
     mempool::Mempool,
+    message::BlockOutline,
     tuning::UNASKED_BYTES_MAX,
     turn::{Turn, longest_wait},
 };
+
+/// Only its builder's word tells a block's size. Any other counts as long, unless it names no input.
+pub(super) fn is_long(proposed: &BlockOutline) -> bool {
+    let outline = &proposed.outline;
+    proposed.bytes as usize > UNASKED_BYTES_MAX
+        && (outline.commands().next().is_some() || outline.batches().next().is_some())
+}
 
 impl Consensus {
     /// A mate has asked for our head, as it does when its height is overdue.
@@ -53,7 +61,7 @@ impl Consensus {
     /// Whether this block is long, and we can afford to go on waiting for it.
     pub(super) fn can_wait_for(&self, turn: &mut Turn, value: Hash) -> bool {
         self.vote_set.outline(value).is_some_and(|(proposed, arrived)| {
-            proposed.bytes as usize > UNASKED_BYTES_MAX
+            is_long(proposed)
                 && !self.is_group_held_up(turn)
                 && !turn.timer.wait_until(*arrived + longest_wait(turn.me))
         })
@@ -65,7 +73,8 @@ impl Consensus {
         let Some(assembly) = &self.assembly else { return false };
         let has_kept_up = self.last_vote_set.decision().and_then(|it| it.value);
         let has_kept_up = has_kept_up.is_some_and(|it| self.last_vote_set.block(it).is_some());
-        assembly.has_asked_for_its_commands(mempool)
+        assembly.lacks_inputs()
+            && assembly.has_asked_for_its_commands(mempool)
             && (has_kept_up || assembly.has_its_batches())
             && self.can_wait_for(turn, assembly.value())
     }
