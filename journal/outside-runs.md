@@ -95,6 +95,23 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | ea676d1 | witness | 40002 | `--seconds 180 --only amend_while_cut_off --only direct_through_a_gateway --only direct_while_cut_off --only nothing` | held, 12 rounds |
 | ea676d1 | witness | 40101 | `--seconds 180` | held, 10 rounds |
 | ea676d1 | outsider | 9402 | `--duration 60`, with W4 mended | **broke L3** ([W5](bugs/W5-commands-pile-up-behind-a-chase.md)). S2 held |
+| ea676d1 | witness | 40102 | `--seconds 180` | held, 14 rounds |
+| ea676d1 | witness | 30107 | `--seconds 180` | held, 11 rounds |
+| ea676d1 | witness | 20405 | `--seconds 180` | held, 10 rounds |
+| ac9c819 | witness | 40111 | `--seconds 180` | held, 9 rounds |
+| ac9c819 | outsider | 9411 | `--duration 60` | held |
+| ac9c819 | witness | 20411 | `--seconds 180` | held, 8 rounds |
+| ac9c819 | witness | 40112 | `--seconds 180` | held, 9 rounds |
+| ac9c819 | outsider | 9412 | `--duration 60` | held |
+| ac9c819 | witness | 20412 | `--seconds 180` | held, 11 rounds |
+| ac9c819 | witness | 40113 | `--seconds 180` | **broke 34** (W3) in round 8, in which the mates restarted |
+| 4edbff1 | outsider | 9421 | `--duration 60` | **broke P4** (promise 40): one tick of 137,386 came 1.6 ms before it was due, while one seat's clock was 2 s fast. The cause is not yet proven |
+| 4edbff1 | witness | 40001 | `--seconds 180 --only old_disk_in_place --only amend_while_cut_off --only direct_through_a_gateway --only direct_while_cut_off --only nothing` | held, 14 rounds |
+| 4edbff1 | witness | 40121 | `--seconds 180` | held, 10 rounds |
+| 4edbff1 | witness | 40113 | `--seconds 180` | held, 9 rounds |
+| 4edbff1 | witness | 40122 | `--seconds 180` | held, 12 rounds |
+| 4edbff1 | witness | 1 | as for seed 1 above, now that W3 is fixed | held, 12 rounds |
+| 4edbff1 | witness | 40001, 40121, 40122 | `--seconds 180` | **no verdict**: they did not start, since the installed Python package was older than `proto/` |
 
 ## A run that a suspended machine spoilt
 
