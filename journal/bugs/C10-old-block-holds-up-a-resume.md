@@ -12,3 +12,5 @@ Twelve seconds later the clock reached tick 617. The region then stood still for
 **Cost.** An honest leader whose block of several ticks has waited out a late pause loses the lead at the resume.
 
 **Tests.** `a_block_of_40_ticks_that_has_waited_out_a_pause_does_not_hold_up_the_resume`.
+
+**Attacked.** By reading only. A liar gains nothing from an old block, since it now only gets a deadline sooner, and a block with a polka is still proposed again.

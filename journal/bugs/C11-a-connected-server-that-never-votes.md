@@ -15,3 +15,5 @@ Only a second round that ran beside the waiting one could avoid that, and Tender
 **Cost.** None.
 
 **Tests.** `a_group_with_a_connected_server_that_never_votes_goes_on_within_three_seconds_when_its_liar_relents` is expected to fail.
+
+**Attacked.** A second reader could not refute it. It shows that some wait must grow without bound, and not how fast, so the half minute could be traded for a slower recovery on a very slow network. A server that is honestly slow could now say so in its heartbeats, but a mute liar could say the same.

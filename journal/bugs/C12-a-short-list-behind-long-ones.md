@@ -11,3 +11,5 @@
 **Cost.** If f+1 have prevoted a block with commands, a few have refused it and a connected mate stays silent, the round lasts 0.8 s longer, or 1.5 s at f = 2. A lying leader could already get that with long lists.
 
 **Tests.** `one_liars_refusal_does_not_end_the_round_while_a_short_list_waits_behind_other_traffic`.
+
+**Attacked.** A lying leader could have this wait after it had used up the same wait for its commands, and was charged for one: [C20](C20-time-for-commands-twice.md).

@@ -11,3 +11,5 @@
 **Cost.** One more probe, and its echoes, in a round whose inputs are slow.
 
 **Tests.** `a_leaders_own_list_is_excused_if_every_echo_is_as_late`.
+
+**Attacked.** By reading only. The probe excuses only what a quorum's echoes show, and at least one of those is honest and not the leader's, so a leader gains nothing by causing it.

@@ -11,3 +11,5 @@
 **Cost.** On a fast clock a censor that withholds its echoes lasts as many seconds as in real time, which is more ticks than before.
 
 **Tests.** `a_leader_whose_echo_is_late_owes_no_more_on_a_fast_clock`.
+
+**Attacked.** By reading only. On a fast clock the blocks' lengths still add up to the time that passes, so a censor is charged in full. On a slow one it is charged less, as before, and 0.8 s is then few ticks.

@@ -11,3 +11,5 @@
 **Cost.** None. A leader could already keep its outline from a mate, and the first honest replica to prevote has still judged the block.
 
 **Tests.** `a_block_whose_outline_was_asked_of_its_leader_may_leave_out_due_ticks_if_f_plus_1_prevote_it`.
+
+**Attacked.** By reading only. A leader can make mates ask, and get the one honest prevote that they need from a mate that prevotes ahead, before it judges. But stale blocks keep the region behind, which the loan is charged with whatever was excused.

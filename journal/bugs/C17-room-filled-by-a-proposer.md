@@ -12,3 +12,5 @@ which the leader dropped for want of room. The mate then refused the leader's bl
 **Cost.** A block of a later round takes a round trip more, if it holds a list that only its proposer has.
 
 **Tests.** `a_mate_that_proposes_in_a_later_round_uses_none_of_its_room_at_the_leader`.
+
+**Attacked.** By reading only. Nothing is judged after round 0, so a liar gains nothing. A leader that has just been deposed may have sent lists unasked, but its successor holds those and proposes them at once.

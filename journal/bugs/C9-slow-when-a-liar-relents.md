@@ -18,3 +18,5 @@ A network that needs waits of more than some seconds, beyond what was measured, 
 
 **Tests.** `a_group_that_is_halted_for_an_hour_goes_on_within_three_seconds_when_its_liar_relents`, `a_group_of_seven_goes_on_within_three_seconds_when_its_liars_relent`,
 and against waits that are too short, `a_liar_cannot_hurry_a_group_past_a_replica_that_is_slower_than_any_short_timeout`.
+
+**Attacked.** A second reader found no gap in the argument. At f = 2, with one liar absent and the other hurrying the near replicas and showing a slow one its prevotes, the group commits at unmeasured round trips of 1 and 3 s (`two_liars_cannot_use_short_waits_to_hide_the_locks_of_a_slow_replica`). No case was played at f = 3.

@@ -12,3 +12,5 @@ With 260 ms it was 19 ticks behind, and with 350 ms it was replaced. At f = 1, w
 **Cost.** That of L3.
 
 **Tests.** `a_leader_cannot_hold_up_every_block_a_little_with_an_accomplices_commands`.
+
+**Attacked.** Such waits did not build up while blocks were full: [C21](C21-ever-further-behind-with-full-blocks.md).

@@ -17,3 +17,5 @@ The leader no longer has to send the next block's lists along with an answer.
 
 **Tests.** `a_leader_that_keeps_one_mate_waiting_for_its_commands_cannot_hold_up_every_block`, `a_leader_that_keeps_one_mate_waiting_in_a_stampede_is_replaced`,
 `a_leader_that_is_late_with_its_votes_costs_at_most_a_round_trip_and_two_ticks`, `lists_that_must_be_asked_for_at_every_height_depose_no_honest_leader`.
+
+**Attacked.** The bound failed in two ways: [C20](C20-time-for-commands-twice.md) and [C21](C21-ever-further-behind-with-full-blocks.md).

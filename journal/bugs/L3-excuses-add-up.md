@@ -21,3 +21,5 @@ at a slow height makes that one rest too. Its long lists then go in only as mate
 `a_leader_answers_for_slow_heights_unless_a_mates_slow_disk_explains_them`.
 
 `its_long_lists_then_rest_for_sixteen_times_as_long_as_the_block_was_held_up` pinned four times before, under that name.
+
+**Attacked.** By reading, a lying leader and its accomplices cannot raise the usual lag by their heartbeats, and one liar at f = 1 cannot lower it. At f = 2 two liars can leave the quorum to a mate with a slow disk just as to a distant one ([L21](L21-quorum-left-to-a-slow-mate.md)). Scripts broke the bound twice: [C20](C20-time-for-commands-twice.md) and [C21](C21-ever-further-behind-with-full-blocks.md).

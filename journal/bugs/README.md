@@ -23,6 +23,10 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [C15](C15-an-outline-that-was-asked-for.md): A replica that had caught up found a fresh block stale
 - [C16](C16-aimed-at-a-played-tick.md): After the clock was set back, a command was aimed at a tick that its region had played
 - [C17](C17-room-filled-by-a-proposer.md): A mate that had proposed in vain filled its own room at the leader, and blamed it
+- [C20](C20-time-for-commands-twice.md): A lying leader had the time for commands twice at one height
+- [C21](C21-ever-further-behind-with-full-blocks.md): A lying leader could fall ever further behind with full blocks (**fixed in part**)
+- [C22](C22-outsider-counted-one-height.md): The outside check allowed a slow liar its delay once, where a tick meets it twice
+- [C23](C23-a-slow-leader-among-overloaded-mates.md): Among overloaded mates a slow leader keeps the lead (**open**)
 
 ## Storage and health
 

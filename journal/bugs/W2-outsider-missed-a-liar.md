@@ -12,3 +12,5 @@ The doctor has a forgery in which the leaders of a region are the liars of a sie
 **Cost.** None. The judge is stricter in that one case, and the same in all others. A lap does not fail in every run, so only some runs would show L10.
 
 **Tests.** `a_liar_is_excused_for_ten_seconds_only_after_two_failed_laps_within_twenty`, and "a liar that kept the lead" in `every_promise_holds_and_a_doctored_record_is_caught`.
+
+**Attacked.** A second reader found that no liar is excused for longer than before ([changed tests](../changed-tests-consensus.md)).

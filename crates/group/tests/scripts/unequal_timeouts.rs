@@ -81,3 +81,29 @@ fn a_liar_cannot_hurry_a_group_past_a_replica_that_is_slower_than_any_short_time
         }
     }
 }
+
+/// One liar is absent, so that waits may be short, and the other hurries the four near replicas. It shows
+/// the slow one a prevote for whatever they have prevoted, so that only that one may lock in time.
+#[test]
+fn two_liars_cannot_use_short_waits_to_hide_the_locks_of_a_slow_replica() {
+    for (slow, round_trip_ms) in [(2, 1_000), (4, 3_000), (6, 3_000)] {
+        let (honest, slow) = ([2, 3, 4, 5, 6].map(ServerId), ServerId(slow));
+        let mut story = Story::of(&F2, &honest);
+        story.delay(slow, round_trip_ms);
+        let (witness, mut answered) = (ServerId(3), None);
+        while story[witness].height() == 0 {
+            assert!(story.now < Moment(600_000_000), "it is halted at {round_trip_ms} ms");
+            let last = story[witness].signed.iter().rfind(|it| it.kind == VoteKind::Prevote);
+            if let Some(theirs) = last.copied().filter(|it| answered.replace(*it) != Some(*it)) {
+                for to in honest {
+                    let first = if to == slow { theirs } else { nil(theirs) };
+                    for vote in [first, Vote { kind: VoteKind::Precommit, ..nil(theirs) }] {
+                        story.send(B, to, Message::Vote(story.sign(B, vote))).unwrap();
+                    }
+                }
+            }
+            story.run_ms(5);
+            honest.into_iter().for_each(|server| story[server].sent.clear());
+        }
+    }
+}

@@ -84,27 +84,35 @@ fn a_leader_can_hold_each_command_back_for_a_few_ticks() {
     assert_eq!((0..10).take_while(stays).last(), Some(1));
 }
 
+/// Whether a leader lasts 10 s while it proposes this late, among mates whose queues are this long.
+fn stays(queue_ms: u64, late_ms: u64) -> bool {
+    let mut group = Group::new(Fixture::grid(1, 1, 1));
+    // Every server reads its sockets only this often, as if its steps took that long.
+    let queued = move |now: Moment| {
+        let step = 1_000 * queue_ms.max(1);
+        Duration::from_micros(step - now.0 % step)
+    };
+    group.delay(move |now, _, _| queued(now));
+    group.run(100);
+    let ReplicaStatus { leader, leader_changes, .. } = group.status(1);
+    group.delay(move |now, from, frame| {
+        let envelopes = decode::<PeerFrame>(frame).unwrap().envelopes;
+        let proposes = envelopes.iter().any(|it| matches!(it.message, Message::Outline(_)));
+        let late = ms(if proposes && from.index() == leader.index() { late_ms } else { 0 });
+        late + queued(now + late)
+    });
+    group.run(200);
+    group.status(1).leader_changes == leader_changes
+}
+
+#[test]
+#[should_panic(expected = "known issue C23")]
+fn a_leader_that_is_120_ms_late_is_replaced_though_its_mates_are_overloaded() {
+    assert!(!stays(70, 120), "known issue C23: it still leads");
+}
+
 #[test]
 fn a_leader_can_be_later_when_its_mates_are_overloaded() {
-    let stays = |queue_ms: u64, late_ms: u64| {
-        let mut group = Group::new(Fixture::grid(1, 1, 1));
-        // Every server reads its sockets only this often, as if its steps took that long.
-        let queued = move |now: Moment| {
-            let step = 1_000 * queue_ms.max(1);
-            Duration::from_micros(step - now.0 % step)
-        };
-        group.delay(move |now, _, _| queued(now));
-        group.run(100);
-        let ReplicaStatus { leader, leader_changes, .. } = group.status(1);
-        group.delay(move |now, from, frame| {
-            let envelopes = decode::<PeerFrame>(frame).unwrap().envelopes;
-            let proposes = envelopes.iter().any(|it| matches!(it.message, Message::Outline(_)));
-            let late = ms(if proposes && from.index() == leader.index() { late_ms } else { 0 });
-            late + queued(now + late)
-        });
-        group.run(200);
-        group.status(1).leader_changes == leader_changes
-    };
     let latest = |queue_ms| (0..2_000).step_by(10).take_while(|it| stays(queue_ms, *it)).last();
     assert_eq!([0, 70, 150].map(latest), [Some(10), Some(270), Some(590)]);
 }

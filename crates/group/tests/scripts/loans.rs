@@ -1,0 +1,68 @@
+//! Lying leaders that keep their region behind for longer than their loan is charged.
+
+use std::sync::Arc;
+
+use crate::harness::*;
+
+/// `A` leads, and `B` is its accomplice. `A` shows two mates nothing, and gives the other three a list at
+/// the last moment. Those then wait for the prevote of `B`, which might still be getting that list.
+#[test]
+fn a_leader_cannot_have_the_time_for_commands_twice_at_one_height() {
+    let honest = [2, 3, 4, 5, 6].map(ServerId);
+    let mut story = Story::of(&F2, &honest);
+    let signed = story.seal(AgencyId(1), Commands { agency: AgencyId(1), ..commands(1, 1) });
+    let commands = vec![signed.commands.clone()];
+    let block =
+        story.branch(HOME).draft(A, one_tick(TickInputs { commands, ..TickInputs::default() }));
+    let shown = &honest[..3];
+    for to in shown.iter().copied() {
+        story.send(A, to, Message::Vote(story.sign(A, proposal(0, &block)))).unwrap();
+        story.send(A, to, wire::proposed_block(&block)).unwrap();
+    }
+    story.run_ms(1_450);
+    for to in shown.iter().copied() {
+        story.send(A, to, wire::wanted_commands(signed.clone())).unwrap();
+        assert!(story[to].has_signed(prevote(0, &block)));
+    }
+    story.run_ms(250);
+    assert!(shown.iter().all(|it| story[*it].has_signed(nil(precommit(0, &block)))));
+}
+
+/// The clock runs at ten times real time, so a full block lasts 200 ms. The round trip is 70 ms, and the
+/// leader makes each height take this long. Returns how far behind it is after 30 s, if it still leads.
+fn ticks_behind_with_full_blocks(height_ms: u64) -> Option<u32> {
+    let mut story = Story::solo(D);
+    let mut chain = story.branch(HOME);
+    story.lead(&chain.push(A, idle()), 0);
+    story.cast(&[A, B, C], precommit(0, chain.block(1)));
+    story.run_ms(30);
+    story.measure(D, |_| (70, 0));
+    let faster = ClockChange::Speed(Speed::times(10.0).unwrap());
+    let schedule = F1.world.first_schedule().changed(faster, story.clocks().unix_us).unwrap();
+    let (now, schedule) = (story.now, Arc::new(schedule));
+    story[D].call(now, |replica, _| replica.follow(schedule.clone(), now));
+    let due = |story: &Story| schedule.tick_at(story.clocks().unix_us);
+    let mut block = chain.push(A, idle());
+    story.propose(A, proposal(0, &block), &block);
+    while story.now < Moment(30_000_000) {
+        story.run_ms(height_ms - 35);
+        if story[D].has_signed(nil(prevote(0, &block))) {
+            return None;
+        }
+        // A block is built for the ticks that will be due when it is prevoted.
+        let ticks = due(&story).plus(8).since(block.header.last_tick).min(BLOCK_TICKS_MAX);
+        let next = chain.push(A, idle_for(ticks as usize));
+        story.propose(A, proposal(0, &next), &next);
+        story.run_ms(35);
+        story.cast(&[A, B, C], precommit(0, &block));
+        block = next;
+    }
+    Some(due(&story).since(story[D].replica.status().tick))
+}
+
+#[test]
+fn a_leader_cannot_fall_ever_further_behind_with_full_blocks() {
+    let lags = [100, 230, 270].map(ticks_behind_with_full_blocks);
+    assert!(lags[0].is_some(), "it keeps up, and is refused: {lags:?}");
+    assert!(lags.iter().all(|lag| *lag <= Some(2 * BLOCK_TICKS_MAX)), "it leads: {lags:?}");
+}

@@ -1,0 +1,17 @@
+# C21. A lying leader could fall ever further behind with full blocks
+
+**State:** fixed in part
+
+**How it showed.** In a script, with the clock at ten times real time and a round trip of 70 ms. A leader proposed 40 ticks at a time, which last 200 ms, and made each height take 270 ms.
+After 30 s it was some 1,600 ticks behind, and had been charged nothing. Blocks that are full after four heavy ticks would allow the same in real time.
+
+**Cause.** A full block answers only for its own height, since it cannot make up for an earlier halt. But that height was given the whole usual lag, which is the time of two.
+
+**Fix.** It gets the round trips of one height (`Timeouts::lag_with`). The leader in that script must now make up time with every block.
+
+What is left: an honest height can take two round trips, and longer under load. Where that is more than a full block lasts, as from a round trip of 85 ms on the fastest clock, a liar can fall behind as fast as an honest leader that has to be asked for commands.
+That is part of [C23](C23-a-slow-leader-among-overloaded-mates.md).
+
+**Cost.** In a group whose round trip is over 30 ms, an honest leader that takes more than two round trips over each of many full blocks is replaced sooner.
+
+**Tests.** `a_leader_cannot_fall_ever_further_behind_with_full_blocks`.
