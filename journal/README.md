@@ -87,6 +87,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [bugs/](bugs/README.md): one file for each bug that was found in `b7cb232` or later, with its state.
 - [bugs](bugs.md): the earlier bugs, with how each was found, its cause and its test.
 - [suspicions](suspicions.md): what became of the things that the review of `b7cb232` suspected.
+- [changed-tests-clock](changed-tests-clock.md): a second reader on the tests that the pledges changed.
 - [changed-tests-gateway](changed-tests-gateway.md): a second reader found the gateway's changed tests as strict as before.
 - [changed-tests-simulator](changed-tests-simulator.md): a second reader on three changes to the simulator's judge.
 

@@ -8,4 +8,4 @@ Somebody who wrote none of them has read each against the check that it replaced
 | The judge looks at the clock before each fault (seed 3000000001715) | Yes. A blackout could switch off every holder of a pause between two inspections, so a true refusal was held against an outdated schedule. | Yes. The demand is the same, and is checked more often against a fresher schedule. As before, any change of schedule before the next look excuses a refusal. |
 | `is_outage` excuses `ClockSetBack` ([O15](bugs/O15-outage-between-inspections.md)) | Yes. Servers may rightly stop the clock between two inspections. | It was not. It also excused a world that was more than `outage_s` behind and catching up, where servers must not stop. Now blocks that come once the world has settled end the excuse (`a_world_that_is_seen_to_catch_up_is_in_no_outage`). |
 
-The two narrower checks have had no second reader themselves. Each only takes away from an excuse.
+The two narrower checks have since had [a second reader](changed-tests-clock.md) themselves.

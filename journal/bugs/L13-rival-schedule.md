@@ -19,3 +19,4 @@ That also covers a rival that ends in the middle of the block, such as a step.
 The last was the expected failure, and could not pass as written: the test itself played the leader, and proposed the eight ticks that a real one no longer does. It now has a real leader, at the same speeds and with a round trip of 30 ms.
 
 **Attacked.** The expected failure came at its own assertion in three runs of three, as did those of L2, L3, L9 and R9.
+A later reader found that the excuse for short blocks had no test. Without it honest leaders are deposed at a round trip of 60 ms, which `no_leader_is_blamed_for_the_single_ticks_that_follow_a_change_of_the_clock` now shows.

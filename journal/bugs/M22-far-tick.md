@@ -18,3 +18,5 @@ a group that came back beside one that had run past a pause stayed interrupted f
 **Tests.** `a_tick_that_colluders_have_certified_early_hides_no_outage`, which is expected to fail. `a_group_that_was_out_alone_catches_up_beside_one_that_has_run_far_past_a_pause` is what the attempt broke.
 
 **Attacked.** A second reader weighed ignoring proofs that are not yet due, and built nothing. It would interrupt a group that comes back beside one that has honestly overrun a pause, and so hide a moving world from it. And a resume would still need the colluders' own quorum.
+A third tried to refute the proof, and could not. f+1 colluders cannot sign blocks alone, but as f+1 witnesses they set their honest mates going, who then sign with them.
+The proof needs colluders who are there when the others return. For those who act once and leave, as in the test, there is only the failed attempt.

@@ -23,3 +23,6 @@ At first every open pledge was sent again whenever it gained a signature, and in
 
 In `servers_that_each_missed_another_change_come_to_hold_one_schedule` the deaf server now hears the receipts, since its pledge is needed to leave three servers on three schedules. The assertions are the same.
 The simulator no longer takes the clock for settled while a server in service has an open pledge, and demands that none stays open. In seed 3000000700049 a change from the storm came into force 0.9 s after the healing, when its group could vote again.
+
+**Attacked.** One agency could halt a region with a pledge that an amendment had left nobody able to follow, which is [M71](M71-a-pledge-that-nobody-can-follow.md). Losing every holder does no harm ([M73](M73-both-holders-lost.md)).
+By reading, nothing came of the horizon's edges at f = 2, of rivals, of servers in several groups, or of a resume after an outage.

@@ -16,3 +16,5 @@ Mates follow a pledge even if up to f of its receipts are of retired servers, an
 
 The last was the expected failure, and could not pass as written: it first asserted that the lone server holds the pause, and receipts alone no longer make a holder. That line is gone, and the demand that all agree is the same.
 The first test has a lone holder, and demands that its pause spreads.
+
+**Attacked.** With more than f of the receipts' signers retired, the server that had pledged held up its region: see [M71](M71-a-pledge-that-nobody-can-follow.md).

@@ -16,3 +16,5 @@ By reading, there is one more way. A pledge that is given up is not taken back. 
 **Cost.** None.
 
 **Tests.** `a_group_that_was_off_is_no_way_to_bring_out_a_pause_whose_receipts_were_kept`, which is expected to fail.
+
+**Attacked.** By reading, a server that pledges and then loses its disk is as good to a liar as one that is cut off. A server that was off alone is no use to it, since it pledges only once it has caught up.

@@ -179,6 +179,10 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M42](M42-forged-checkpoint-kept.md): A replica that had been set right went on offering a forged checkpoint
 - [M50](M50-learner-confirms-a-standstill.md): While seats changed hands, a running world could be called interrupted
 - [M60](M60-a-group-that-stood-still.md): Kept receipts can still be used while some group stands still (**open**)
+- [M70](M70-a-lone-witness.md): A server that alone saw the world move kept it from being resumed
+- [M71](M71-a-pledge-that-nobody-can-follow.md): After an amendment, a pledge that no mate could follow halted a region
+- [M72](M72-schedules-between-inspections.md): The simulator's judge missed schedules that came between two inspections
+- [M73](M73-both-holders-lost.md): A schedule was lost with its only two holders
 
 ## Recovery
 

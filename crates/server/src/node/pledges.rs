@@ -130,7 +130,15 @@ impl Node {
         for mut pledged in Vec::from_iter(self.clock.open_pledges().cloned()) {
             let pledgers = self.pledgers(pledged.pledges.region());
             pledged.pledges.retain(|it| pledgers.contains(&it));
-            self.clock.keep_open(pledged);
+            // We must not hold our region where our mates can no longer follow us.
+            pledged.horizon_steps = pledged.horizon_steps.min(pledged.pledges.count() as u32 + 1);
+            let (id, mut receipts) = (pledged.signed.schedule.id(), Receipts::default());
+            self.gather_receipts(&mut receipts, (id, &pledged.receipts), true).ok();
+            if self.came_in_time(&receipts, &pledged.pledges) {
+                self.clock.keep_open(pledged);
+            } else {
+                self.clock.give_up(pledged.key());
+            }
         }
         if self.clock.state().schedule.is_some() {
             let mut proof = self.clock.proof().clone();

@@ -217,6 +217,71 @@ fn a_server_that_has_pledged_alone_is_followed_though_a_receipts_signer_has_left
     assert_eq!(council.last_ticks(), [Some(last_tick(&news))]);
 }
 
+/// Whether region `ABROAD` keeps up with the clock, though these servers are silent.
+fn goes_on_without(council: &mut Council, silent: &[u16]) -> bool {
+    silent.iter().for_each(|server| council.switch_off(*server));
+    council.run_ms(30_000);
+    let due = council.node(7).schedule().tick_at(council.unix_us());
+    due.since(council.replica(6, ABROAD).tick) <= 1
+}
+
+/// Server 4 lies, and so does the spare that its agency puts in its place.
+#[test]
+fn a_step_that_a_leavers_pledge_has_bought_does_not_halt_the_region() {
+    for is_restarted in [false, true] {
+        let mut council = Council::new();
+        let news = council.with_receipts(council.agreed(Pause, 2_000_000), [4, 5, 7]);
+        council.run_ms(9_000);
+        let news = with_pledge(&council, &news, (4, ABROAD));
+        council.tell(4, 6, ABROAD, Message::Clock(news));
+        council.reseat(0);
+        run_informing(&mut council, 10, &[]);
+        assert!(council.node(6).has_open_pledge());
+        run_informing(&mut council, 1_000, &[]);
+        council.switch_on(SPARE);
+        run_informing(&mut council, 6_000, &[]);
+        if is_restarted {
+            council.switch_off(6);
+            council.switch_on(6);
+        }
+        assert!(goes_on_without(&mut council, &[4, SPARE]), "restarted: {is_restarted}");
+    }
+}
+
+#[test]
+fn a_pledge_whose_receipts_convince_nobody_any_more_does_not_halt_the_region() {
+    let mut council = Council::new();
+    let news = council.with_receipts(council.agreed(Pause, 30_000_000), [LIAR, 4, 6]);
+    show(&mut council, 6, &news);
+    let clauses =
+        [(HOME, 1, 5), (BORDERING, 1, 5), (ABROAD, 0, SPARE)].map(|(region, seat, to)| {
+            Clause::Reseat { region, seat: Seat(seat), server: ServerId(to) }
+        });
+    let amendment = Amendment::to(council.fixture.world.edition(), clauses.to_vec());
+    council.submit(&Request::Bill(Arc::new(council.fixture.bill(amendment, &[0, 1, 2, 3]))));
+    run_informing(&mut council, 1_000, &[]);
+    council.switch_on(SPARE);
+    // By then it is too late for new receipts.
+    run_informing(&mut council, 36_000, &[]);
+    assert!([LIAR, 4].iter().all(|it| council.node(*it).status().replicas.is_empty()));
+    assert!(goes_on_without(&mut council, &[LIAR, 4, 5]));
+}
+
+/// They are of two agencies, so a client has been told. Each group can spare its one.
+#[test]
+fn a_pause_outlasts_the_loss_of_the_only_two_servers_that_held_it() {
+    let mut council = Council::new();
+    let news = kept_pause(&council);
+    (0..8).for_each(|server| show(&mut council, server, &news));
+    run_informing(&mut council, 100, &[2, 7]);
+    let numbers = Vec::from_iter((0..8).map(|server| council.node(server).schedule().number()));
+    assert_eq!(numbers, [0, 0, 1, 0, 0, 0, 0, 1]);
+    [2, 7].into_iter().for_each(|server| council.switch_off(server));
+    run_informing(&mut council, 30_000, &[]);
+    council.run_ms(1_000);
+    assert_eq!(council.last_ticks(), [Some(last_tick(&news))]);
+}
+
 /// It would be held at its horizon, with nothing to convince its mates.
 #[test]
 fn another_groups_pledges_bind_no_server_that_lacks_the_receipts() {

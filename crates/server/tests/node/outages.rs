@@ -1,0 +1,62 @@
+//! Servers that have seen different things of an outage.
+
+use std::time::Duration;
+
+use baton_group::ClockNews;
+use baton_protocol::ClockChange::*;
+
+use crate::{cluster::*, council::*};
+
+/// Server 0 gets the last second's votes 50 s into an outage, and locks their blocks. No other saw that.
+/// It returns after 70 s, with server 0 alone switched on.
+fn outage_with_a_lone_witness() -> Council {
+    let (mut council, mut delayed) = (Council::new(), Vec::new());
+    council.testnet.run_altering(Duration::from_secs(1), |from, to, frame| {
+        if to == Link::Server(ServerId(0)) {
+            delayed.push((from, std::mem::replace(frame, encode(&PeerFrame::default()).into())));
+        }
+    });
+    (1..8).for_each(|server| council.switch_off(server));
+    council.run_ms(50_000);
+    for (from, frame) in delayed {
+        council.testnet.deliver(ServerId(0), LinkEvent::Frame(Link::Server(from), frame));
+        council.run_ms(1);
+    }
+    council.run_ms(20_000);
+    assert_eq!(council.node(0).clock().interrupted_at, None);
+    council
+}
+
+/// With server 1 down, neither a block nor a resume can do without it.
+#[test]
+fn a_server_that_alone_saw_the_world_move_joins_an_interruption_and_its_resume() {
+    let mut council = outage_with_a_lone_witness();
+    (2..8).for_each(|server| council.switch_on(server));
+    council.run_ms(5_000);
+    let stops = [0, 2, 3].map(|server| council.node(server).clock().interrupted_at);
+    assert!(stops[0].is_some() && stops == [stops[0]; 3], "{stops:?}");
+
+    council.change(Resume(None));
+    council.run_ms(1_200);
+    assert_eq!(council.replica(0, HOME).tick.since(stops[0].unwrap()), 19);
+}
+
+/// Servers 1 and 5 are one agency's. Server 2 is as one that has just come back, and has yet to ask
+/// the others.
+#[test]
+fn one_agency_and_a_server_that_is_just_back_cannot_talk_a_witness_into_an_interruption() {
+    let mut council = outage_with_a_lone_witness();
+    let holds = council.fixture.world.first_schedule().id();
+    let mut say = |servers: &[u16], ask| {
+        for server in servers {
+            let news = ClockNews { holds, ask, ..Default::default() };
+            council.tell(*server, 0, HOME, Message::Clock(news));
+        }
+        council.run_ms(500);
+        council.node(0).clock().interrupted_at.is_some()
+    };
+    assert!((0..10).all(|_| !say(&[1, 5], true)));
+    assert!((0..3).all(|_| !say(&[1, 2, 5], true)));
+    assert!((0..3).any(|_| say(&[1, 2, 5], true)));
+    assert!(!say(&[2], false));
+}
