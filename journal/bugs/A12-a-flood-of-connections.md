@@ -15,3 +15,4 @@ If they are more than the 128 that a filter can list, it ignores all but the mem
 `a_flood_from_more_addresses_than_can_be_listed_does_not_keep_a_peer_out`. Where the kernel refuses the filter they fail at once, and say that they need it.
 
 **Attacked.** The flood test was run repeatedly on a busy machine, and passed. On a Linux whose kernel refused the filter, the bug was back and neither the log nor the tests said why. Both now do.
+The members-only filter was read, not flooded again: it never lists a blocked address, passes the packets of open links, and goes when the queue is empty. A peer whose address is a host name is listed only once it has linked.

@@ -16,3 +16,6 @@ Under the default quotas, arrivals can go on bringing a thousand such counters a
 
 **Tests.** `dedup_counters_that_arrive_count_against_the_destinations_quota`, `entities_that_were_refused_for_their_dedup_counters_get_in_as_the_quota_refills`,
 `a_guests_dedup_counters_do_not_keep_its_hosts_vehicle_out`, `a_refusal_for_dedup_counters_needs_earlier_arrivals_that_could_have_brought_them`.
+
+**Attacked.** By reading, a crowd that at most two clients command is charged nothing, and never refused. Colluders next door can keep the second bucket empty, which holds up entities that three or more clients command on that region's other borders too,
+as filling the agency's quota would. The audit's bound is soon of no use: [A31](A31-a-refusal-that-the-audit-cannot-check.md).

@@ -16,3 +16,6 @@ While any is set aside, each update of a watch repeats it.
 
 **Tests.** `an_export_lists_an_entity_that_is_set_aside`, `a_snapshot_lists_an_entity_that_is_set_aside_until_it_is_restored`, `every_listing_shows_an_entity_that_is_set_aside_beside_its_forgery`,
 `test_a_watch_lists_what_is_set_aside_apart_from_its_table`.
+
+**Attacked.** Cursor-on-Target from a real gateway gives both entities, under two uids (`cursor_on_target_gives_an_entity_that_is_set_aside_a_uid_of_its_own`), and a data frame has both rows.
+No test has such an entity cross gRPC, and the map still does not draw one.

@@ -16,3 +16,6 @@ Other commands lose no entity, and are still sent to several regions at once.
 
 **Tests.** `one_command_does_not_retire_a_forgery_in_one_region_and_the_real_entity_in_another`, `a_retirement_that_did_not_find_its_entity_is_void_when_one_with_that_id_comes`.
 For honest use: `a_retirement_catches_an_entity_that_crosses_to_and_fro`, `a_retirement_does_not_wait_for_a_halted_region_that_its_entity_has_left`. What is left is [A21](A21-an-id-that-two-entities-have.md).
+
+**Attacked.** A retirement behind other commands caught an entity of up to 1,000 m/s, once and in order, in 48 cases. It never waited for a copy to expire, but over three regions it hits one try in three, and can take over 100 ticks (`a_retirement_behind_other_commands_catches_a_fast_entity_in_its_turn`).
+By reading, a replayed copy is void for all of its life, also across a checkpoint. A halted region could still be sent one: [A30](A30-a-detour-to-a-halted-region.md).

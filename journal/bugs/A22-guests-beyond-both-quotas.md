@@ -18,3 +18,6 @@ A guest leaves only by its own agency's command, and crosses only with its vehic
 **Cost.** None.
 
 **Tests.** Expected to fail: `guests_whom_their_host_has_carried_in_never_keep_its_next_vehicle_out`.
+
+**Attacked.** The proof stands for any rule at the border. To charge the guest to its host for good breaks promise 64 another way, and to set it down before the next try breaks 5 a second later.
+To refuse the boarding would need one count of the agency's entities in all regions, which a split does not allow.

@@ -48,6 +48,9 @@ impl Effect {
                 let Entity { kind, speed, plan, motion, attributes, .. } = (**entity).clone();
                 **spawn == Spawn { kind, at: motion.from, speed, plan, attributes }
             }
+            (Order::Entity(id, Action::RetireSeen { region, .. }), Self::Retired(retired)) => {
+                (id, *region) == (retired, applied_in)
+            }
             (Order::Entity(id, action), _) => self.entity() == Some(*id) && self.is(action),
             _ => false,
         }

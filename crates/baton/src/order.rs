@@ -57,7 +57,18 @@ pub enum Verb {
     /// Replace the text that an entity carries
     Set { id: Subject, attributes: String },
     /// Take an entity out of the world; its riders get off
-    Retire { id: Subject },
+    Retire {
+        id: Subject,
+        /// If two entities have the id: the region of the one that you mean, as a snapshot has it
+        #[arg(long = "in", requires_all = ["tick", "hops"], value_name = "REGION")]
+        region: Option<RegionId>,
+        /// And that snapshot's tick
+        #[arg(long, requires = "region")]
+        tick: Option<u32>,
+        /// And its hops there
+        #[arg(long, requires = "region")]
+        hops: Option<u32>,
+    },
     /// Put a person aboard a vehicle or aircraft within 100 m: their own agency's, or one that has invited it
     Board { id: Subject, vehicle: Subject },
     /// Let a rider off
@@ -122,7 +133,10 @@ impl Verb {
             Self::Set { id, attributes } => {
                 Order::Entity(find(id)?, Action::Set(attributes.as_bytes().into()))
             }
-            Self::Retire { id } => Order::Entity(find(id)?, Action::Retire),
+            Self::Retire { id, region: Some(region), tick: Some(tick), hops: Some(hops) } => {
+                Order::Entity(find(id)?, Action::RetireSeen { region, tick: Tick(tick), hops })
+            }
+            Self::Retire { id, .. } => Order::Entity(find(id)?, Action::Retire),
             Self::Board { id, vehicle } => {
                 Order::Entity(find(id)?, Action::Board { vehicle: find(vehicle)? })
             }

@@ -132,7 +132,7 @@ impl From<Rejection> for Error {
             Rejection::Retired => Code::Retired,
             Rejection::Malformed => Code::Invalid,
             Rejection::OverQuota => Code::Exhausted,
-            Rejection::Impossible => Code::Impossible,
+            Rejection::Impossible | Rejection::NotAsSeen => Code::Impossible,
         };
         code.because(rejection)
     }

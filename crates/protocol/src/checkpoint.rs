@@ -18,13 +18,15 @@ pub struct Checkpoint {
     pub claims: Vec<((AgencyId, Claimant), u64)>,
     /// In order of neighbour. A border on which nothing has happened may be left out.
     pub borders: Vec<BorderState>,
-    /// Spawns and closures that have had a final answer, in order of id. Each has the tick at which
-    /// it is forgotten.
+    /// Commands for this region alone that have had a final answer, and retirements that have
+    /// missed, in order of id. Each has the tick at which it is forgotten.
     pub answered: Vec<(CommandId, Tick)>,
     /// Entities retired here lately, in order, each with the tick at which it is forgotten.
     pub retired: Vec<(EntityId, Tick)>,
     /// Refused entities that wait for their ids, which others have taken. Only colluders cause any.
     pub set_aside: Vec<Resident>,
+    /// For each resident, the tick since which it has been live here without a break. Genesis has none.
+    pub live_since: Vec<Tick>,
     /// The live entities, in order of id.
     pub residents: Vec<Resident>,
 }
@@ -48,6 +50,7 @@ impl Checkpoint {
             answered: Vec::new(),
             retired: Vec::new(),
             set_aside: Vec::new(),
+            live_since: Vec::new(),
             residents,
         }
     }

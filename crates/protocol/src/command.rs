@@ -57,6 +57,7 @@ pub enum Order {
 }
 
 impl Order {
+    /// Whether it retires whichever entity it finds with its id.
     pub fn is_retirement(&self) -> bool {
         matches!(self, Self::Entity(_, Action::Retire))
     }
@@ -89,6 +90,14 @@ pub enum Action {
     /// Lets this agency's people board the vehicle, in place of any that was invited before.
     /// Those who are aboard already stay.
     Invite(Option<AgencyId>),
+    /// Retires the entity that was live in this region at this tick with these hops, if it has been
+    /// ever since. That tells a forgery from the real entity, however alike they are. Like a spawn,
+    /// it goes to one region and is answered there once.
+    RetireSeen {
+        region: RegionId,
+        tick: Tick,
+        hops: u32,
+    },
 }
 
 /// One client's commands for one region, applied in order.
@@ -195,6 +204,10 @@ pub enum Rejection {
          alight before being driven"
     )]
     Impossible,
+    #[error(
+        "no entity with that id and those hops has been live in that region ever since that tick"
+    )]
+    NotAsSeen,
 }
 
 /// What an entity remembers of one client. It travels with the entity, which is what makes a

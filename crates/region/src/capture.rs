@@ -8,7 +8,7 @@ use std::{
 use baton_protocol::*;
 use smallvec::SmallVec;
 
-use crate::{population::SharedPage, state::State};
+use crate::{population::CapturedPage, state::State};
 
 /// Whether the block holds one of its region's checkpoint ticks.
 pub(crate) fn is_due(limits: &Limits, header: &Header) -> bool {
@@ -26,7 +26,7 @@ pub struct Capture {
     tick: Tick,
     /// The residents are in `pages`.
     without_residents: Checkpoint,
-    pages: Vec<SharedPage>,
+    pages: Vec<CapturedPage>,
     id: OnceLock<CheckpointId>,
 }
 
@@ -45,6 +45,7 @@ impl Capture {
             answered: state.answered.sweep(tick),
             retired: state.retired.sweep(tick),
             set_aside: state.set_aside.iter().cloned().collect(),
+            live_since: Vec::new(),
             residents: Vec::new(),
         };
         state.population.drop_expired_dedup_counters(tick);
@@ -80,15 +81,16 @@ impl Capture {
     }
 
     fn bytes(&self) -> Vec<u8> {
-        let records = self.pages.iter().flat_map(SharedPage::records);
-        let mut records: Vec<_> = records.map(|record| (record.entity.id, record)).collect();
-        records.sort_unstable_by_key(|(id, _)| *id);
-        // The residents come last, so they can take the place of the empty list without
-        // being copied into one first.
+        let records = self.pages.iter().flat_map(CapturedPage::records);
+        let mut records = Vec::from_iter(records.map(|(it, since)| (it.entity.id, it, since)));
+        records.sort_unstable_by_key(|(id, ..)| *id);
+        // The residents and their ticks come last, so they can take the place of the empty lists
+        // without being copied into one first.
         let mut bytes = encode(&self.without_residents);
-        bytes.truncate(bytes.len() - size_of::<u32>());
+        bytes.truncate(bytes.len() - 2 * size_of::<u32>());
+        encode_into(&Vec::from_iter(records.iter().map(|(.., since)| *since)), &mut bytes);
         encode_into(&(records.len() as u32), &mut bytes);
-        for (_, record) in records {
+        for (_, record, _) in records {
             let dedup_counters: SmallVec<[DedupCounter; 4]> =
                 record.dedup_counters(self.tick).collect();
             encode_into(&(&record.entity, &dedup_counters[..]), &mut bytes);

@@ -20,6 +20,7 @@ pub fn action(world: &World, edition: &Edition, action: &Action) -> bool {
         Action::Drive { speed, plan } => course(world, *speed, plan),
         Action::Set(bytes) => attributes(bytes),
         Action::Invite(agency) => invitation(edition, *agency),
+        Action::RetireSeen { region, .. } => world.has_region(*region),
         Action::Retire | Action::Board { .. } | Action::Alight => true,
     }
 }

@@ -52,9 +52,15 @@ class Set:
 
 @dataclass(frozen=True)
 class Retire:
-    """Takes it out of the world. A vehicle's riders are left where it stood."""
+    """Takes it out of the world. A vehicle's riders are left where it stood.
+
+    If two entities have the id, give the `region`, `tick` and `hops` of the one that you mean.
+    """
 
     id: int
+    region: int | None = None
+    tick: int | None = None
+    hops: int | None = None
 
 
 @dataclass(frozen=True)
@@ -139,8 +145,8 @@ def _encode(command: Command) -> wire.Command:
             return wire.Command(steer=wire.Steer(id=entity, heading_deg=heading_deg))
         case Set(entity, attributes):
             return wire.Command(set=wire.Set(id=entity, attributes=_as_bytes(attributes)))
-        case Retire(entity):
-            return wire.Command(retire=wire.Retire(id=entity))
+        case Retire(entity, region, tick, hops):
+            return wire.Command(retire=wire.Retire(id=entity, region=region, tick=tick, hops=hops))
         case Board(entity, vehicle):
             return wire.Command(board=wire.Board(id=entity, vehicle=vehicle))
         case Alight(entity):

@@ -188,6 +188,25 @@ fn a_rider_counts_against_its_own_agencys_quota() {
     hosted(2).at(EAST, 7, [refused]).breaks(&[(UnexplainedRefusal, "call for Accept")]);
 }
 
+/// Nobody has commanded anything, so no entity has a dedup counter.
+#[test]
+#[should_panic(expected = "known issue A31")]
+fn a_false_refusal_for_dedup_counters_is_blamed_after_other_arrivals_too() {
+    let next = Entity { id: EntityId(2), ..truck() };
+    let story = Story::with([truck(), rider(), next.clone()], |charter| {
+        charter.agencies[OWNER.index()].quotas.records_max = 100;
+    });
+    let reason = Refusal::TooManyRecords(OWNER);
+    let refused = Event::Refused { from: WEST, number: 1, id: next.id, reason };
+    let story = story.at(WEST, 5, [release(&truck(), 0), release(&next, 1)]);
+    let story = story.at(EAST, 7, [arrival(&party(), 0), refused]);
+    let mut auditor = Auditor::new(story.fixture.world.clone());
+    story.entries().into_iter().for_each(|entry| auditor.feed(entry));
+    let kinds = Vec::from_iter(auditor.finish().violations.iter().map(|it| it.kind));
+    assert!(!kinds.is_empty(), "known issue A31: the audit finds nothing");
+    assert_eq!(kinds, [UnexplainedRefusal]);
+}
+
 #[test]
 fn a_refusal_for_dedup_counters_needs_earlier_arrivals_that_could_have_brought_them() {
     let refused = refusal(FIRST, Refusal::TooManyRecords(OWNER));

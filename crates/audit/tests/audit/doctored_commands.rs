@@ -144,7 +144,7 @@ fn an_effect_other_than_what_was_ordered() {
         Action::Drive { speed, plan } => Action::Drive { speed: speed + 1, plan },
         Action::Set(_) => Action::Set(Attributes::default()),
         Action::Board { vehicle } => Action::Board { vehicle: EntityId(vehicle.0 + 1) },
-        Action::Retire => Action::Alight,
+        Action::Retire | Action::RetireSeen { .. } => Action::Alight,
         Action::Alight => Action::Retire,
         Action::Invite(agency) => Action::Invite(agency.xor(Some(AgencyId(0)))),
     };

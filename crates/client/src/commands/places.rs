@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Target {
     Entity(EntityId),
-    /// The target of spawns and closures.
+    /// The target of commands that only one region can apply.
     Region(RegionId),
 }
 

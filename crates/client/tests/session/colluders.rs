@@ -6,6 +6,8 @@ use baton_protocol::*;
 use crate::{commands::TRUCK, fake::*};
 
 const RETIRE: Order = Order::Entity(TRUCK, Action::Retire);
+const RETIRE_FORGERY: Order =
+    Order::Entity(TRUCK, Action::RetireSeen { region: EAST, tick: Tick(5), hops: 8 });
 
 /// Has the middle region release to `to` a vehicle that it has made up, with the truck's id.
 fn forge(bench: &mut Bench, to: RegionId) {
@@ -48,14 +50,24 @@ fn one_command_does_not_retire_a_forgery_in_one_region_and_the_real_entity_in_an
     assert_eq!(bench.group(WEST).region.entity_count(), 1);
 }
 
-/// A player of an event list does this after it was killed.
 #[test]
-#[should_panic(expected = "known issue A21")]
-fn a_retirement_that_an_earlier_run_had_sent_retires_no_second_entity() {
+fn a_retirement_of_the_forgery_leaves_the_real_entity_wherever_the_client_last_saw_that() {
+    let mut bench = with_two_trucks();
+    let now = bench.tick();
+    bench.ask(|session, _| session.hint(TRUCK, WEST, now)).unwrap();
+    for answer in [Ok(Some(TRUCK)), Err(Rejection::NotAsSeen)] {
+        let id = bench.send(RETIRE_FORGERY).id;
+        assert_eq!(bench.answer_to(id), answer);
+    }
+    assert_eq!([WEST, EAST].map(|region| bench.group(region).region.entity_count()), [1, 0]);
+}
+
+/// How many entities a command retires that one session sends to the east, and a later one again.
+fn retirements_across_a_restart(order: Order) -> usize {
     let mut bench = with_two_trucks();
     let (tick, client) = (bench.tick().next(), ClientId(4));
     let command =
-        Command { number: 1, after: None, valid_from: tick, valid_until: Tick(999), order: RETIRE };
+        Command { number: 1, after: None, valid_from: tick, valid_until: Tick(999), order };
     let list = vec![command.clone()];
     let earlier = Commands { region: EAST, agency: US, client, tick, list };
     bench.group(EAST).offer(Hashed::new(earlier), 0);
@@ -63,7 +75,22 @@ fn a_retirement_that_an_earlier_run_had_sent_retires_no_second_entity() {
     let issued = Issued { id: CommandId { agency: US, client, number: 1 }, command };
     bench.ask(|session, now| session.send_numbered(now, issued)).unwrap();
     bench.finish();
-    assert_eq!(retirements(&bench), 1, "known issue A21: the real one is retired too");
+    retirements(&bench)
+}
+
+#[test]
+#[should_panic(expected = "known issue A21")]
+fn a_retirement_that_an_earlier_run_had_sent_retires_no_second_entity() {
+    assert_eq!(
+        retirements_across_a_restart(RETIRE),
+        1,
+        "known issue A21: the real one is retired too"
+    );
+}
+
+#[test]
+fn a_retirement_of_the_forgery_may_be_sent_again_after_a_restart() {
+    assert_eq!(retirements_across_a_restart(RETIRE_FORGERY), 1);
 }
 
 #[test]
@@ -90,6 +117,52 @@ fn a_retirement_does_not_wait_for_a_halted_region_that_its_entity_has_left() {
     let id = bench.send(RETIRE).id;
     assert!(bench.finish() < 60);
     bench.assert_applied(&[id]);
+}
+
+/// The truck is frozen between the two when the west halts, and then it arrives.
+#[test]
+fn a_retirement_makes_no_detour_to_a_region_that_has_halted() {
+    let mut bench = Bench::new(row(3, vec![vehicle(95, 50, Plan::Goto(at(150)))], |_| {}));
+    bench.group(MIDDLE).deaf_to.insert(WEST);
+    bench.run_ticks(10);
+    let id = bench.send(RETIRE).id;
+    let is_answer = |(_, event): (Tick, Event)| matches!(event, Event::Answered { .. });
+    bench.run_until(|bench| bench.groups[MIDDLE.index()].events().into_iter().any(is_answer));
+    bench.group(WEST).is_stalled = true;
+    bench.run_ticks(200);
+    bench.group(MIDDLE).deaf_to.clear();
+    bench.run_ticks(60);
+    assert_eq!(retirements(&bench), 1, "it waits for the west");
+    bench.finish();
+    bench.assert_applied(&[id]);
+}
+
+#[test]
+fn a_retirement_behind_other_commands_catches_a_fast_entity_in_its_turn() {
+    let plans = [(20, 98, 102), (200, 90, 110), (200, 10, 290), (1_000, 10, 290)];
+    let cases = plans.into_iter().flat_map(|plan| [1, 60, 160].map(|uplink_ms| (plan, uplink_ms)));
+    for ((speed, west, east), uplink_ms) in cases {
+        for gap in [0, 1, 3, 7] {
+            let truck = vehicle(99, speed, Plan::Patrol(at(west), at(east)));
+            let mut bench = Bench::new(row(3, vec![truck], |_| {}));
+            bench.uplink_ms = uplink_ms;
+            bench.run_ticks(30);
+            let set = Order::Entity(TRUCK, Action::Set(Attributes::default()));
+            let ids = [set.clone(), set, RETIRE].map(|order| {
+                bench.run_ticks(gap);
+                bench.send(order).id
+            });
+            let ticks = bench.finish();
+            println!("{speed} m/s from {west} m, uplink {uplink_ms} ms, gap {gap}: {ticks} ticks");
+            // How many tries it takes is luck, but none may wait for a copy to expire.
+            let events = bench.groups.iter().flat_map(Group::events);
+            let answers = events.filter(|(_, event)| matches!(event, Event::Answered { .. }));
+            let mut tries = Vec::from_iter(answers.map(|(tick, _)| tick));
+            tries.sort();
+            assert!(tries.windows(2).all(|it| it[1].since(it[0]) < COMMANDS_LIFETIME_TICKS / 2));
+            bench.assert_applied(&ids);
+        }
+    }
 }
 
 /// Each entity of the west that has the truck's id: its hops, whether it is set aside, and its place.

@@ -25,7 +25,9 @@ pub fn order(world: &World, command: api::Command) -> Result<Order> {
         Some(Api::Set(it)) => {
             ("set", attributes(&it.attributes).and_then(|new| on(it.id, Action::Set(new))))
         }
-        Some(Api::Retire(it)) => ("retire", on(it.id, Action::Retire)),
+        Some(Api::Retire(it)) => {
+            ("retire", retire(world, &it).and_then(|action| on(it.id, action)))
+        }
         Some(Api::Board(it)) => {
             let vehicle = entity("vehicle", it.vehicle);
             ("board", vehicle.and_then(|vehicle| on(it.id, Action::Board { vehicle })))
@@ -36,6 +38,16 @@ pub fn order(world: &World, command: api::Command) -> Result<Order> {
         }
     };
     order.map_err(|error| error.under(name))
+}
+
+fn retire(world: &World, retire: &api::Retire) -> Result<Action> {
+    match (retire.region, retire.tick.map(Tick), retire.hops) {
+        (None, None, None) => Ok(Action::Retire),
+        (Some(number), Some(tick), Some(hops)) => {
+            Ok(Action::RetireSeen { region: region(world, "region", number)?, tick, hops })
+        }
+        _ => Err(Error::invalid("give all of region, tick and hops, or none")),
+    }
 }
 
 fn invite(world: &World, name: &str) -> Result<Action> {

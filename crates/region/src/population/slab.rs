@@ -6,7 +6,7 @@
 
 use std::{mem, sync::Arc};
 
-use baton_protocol::prefetch;
+use baton_protocol::{Tick, prefetch};
 
 use super::EntityRecord;
 
@@ -30,7 +30,7 @@ impl Slot {
 }
 
 #[derive(Clone)]
-pub(crate) struct SharedPage {
+struct SharedPage {
     base: Arc<Records>,
     patches: Vec<(usize, Option<EntityRecord>)>,
 }
@@ -49,9 +49,15 @@ impl SharedPage {
         });
         &mut self.patches[index].1
     }
+}
 
-    pub fn records(&self) -> impl Iterator<Item = &EntityRecord> {
-        (0..PAGE_RECORDS).filter_map(|line| self.get(line))
+/// A page as a checkpoint has it.
+pub(crate) struct CapturedPage(SharedPage, [Tick; PAGE_RECORDS]);
+
+impl CapturedPage {
+    /// Each record, with the tick since which it has been live.
+    pub fn records(&self) -> impl Iterator<Item = (&EntityRecord, Tick)> {
+        (0..PAGE_RECORDS).filter_map(|line| Some((self.0.get(line)?, self.1[line])))
     }
 }
 
@@ -102,6 +108,8 @@ impl Page {
 #[derive(Default)]
 pub(super) struct Slab {
     pages: Vec<Page>,
+    /// For each line, the tick since which its entity has been live. A record has no room for it.
+    live_since: Vec<[Tick; PAGE_RECORDS]>,
     /// For each page, a bit for each line in use.
     used: Vec<u128>,
     /// The pages that are not full.
@@ -134,9 +142,14 @@ impl Slab {
         self.pages[slot.page()].line_mut(slot.line()).as_mut().expect("the slot is in use")
     }
 
-    pub fn insert(&mut self, record: EntityRecord) -> Slot {
+    pub fn live_since(&self, slot: Slot) -> Tick {
+        self.live_since[slot.page()][slot.line()]
+    }
+
+    pub fn insert(&mut self, record: EntityRecord, live_since: Tick) -> Slot {
         let page = self.roomy.pop().unwrap_or_else(|| {
             self.pages.push(Page::Empty);
+            self.live_since.push([Tick(0); PAGE_RECORDS]);
             self.used.push(0);
             self.pages.len() - 1
         });
@@ -146,6 +159,7 @@ impl Slab {
             self.roomy.push(page);
         }
         *self.pages[page].line_mut(line) = Some(record);
+        self.live_since[page][line] = live_since;
         Slot((page * PAGE_RECORDS + line).try_into().expect("fewer than 2^32 records"))
     }
 
@@ -163,7 +177,8 @@ impl Slab {
     }
 
     /// All the records as they are now, whatever happens to them later.
-    pub fn share(&mut self) -> Vec<SharedPage> {
-        self.pages.iter_mut().filter_map(Page::share).collect()
+    pub fn share(&mut self) -> Vec<CapturedPage> {
+        let pages = self.pages.iter_mut().zip(&self.live_since);
+        pages.filter_map(|(page, since)| Some(CapturedPage(page.share()?, *since))).collect()
     }
 }

@@ -19,7 +19,7 @@ fn standing(people: u64, until: Tick, counters: u64) -> Population {
         dedup_counters: (0..counters).map(counter).collect(),
     };
     let residents = (0..people).map(resident).collect();
-    Population::new(&world, world.edition(), RegionId(0), Tick(0), residents)
+    Population::new(&world, world.edition(), RegionId(0), Tick(0), residents, Vec::new())
 }
 
 #[test]

@@ -26,7 +26,7 @@ impl Execution<'_> {
             status: Status::Free,
             attributes: spawn.attributes.clone(),
         });
-        self.state.population.add(EntityRecord::new(entity.clone(), &[]));
+        self.state.population.add(EntityRecord::new(entity.clone(), &[]), self.now);
         self.events.push(&Event::Spawned(Box::new(entity)));
     }
 
@@ -34,7 +34,7 @@ impl Execution<'_> {
         let entity = self.entity(slot);
         let aboard = matches!(entity.status, Status::Aboard(_));
         match action {
-            Action::Set(_) | Action::Retire => true,
+            Action::Set(_) | Action::Retire | Action::RetireSeen { .. } => true,
             Action::Alight => aboard,
             Action::Invite(_) => ranges::takes_riders(entity),
             Action::Steer(_) | Action::Drive { .. } => !aboard,
@@ -57,7 +57,7 @@ impl Execution<'_> {
         let entity = self.entity(slot);
         let changed = match action {
             Action::Steer(heading) => return self.steer(slot, *heading),
-            Action::Retire => return self.retire(slot),
+            Action::Retire | Action::RetireSeen { .. } => return self.retire(slot),
             Action::Set(attributes) => Entity { attributes: attributes.clone(), ..entity.clone() },
             Action::Drive { speed, plan } => {
                 self.start_plan(Entity { speed: *speed, plan: plan.clone(), ..self.halted(entity) })
