@@ -13,4 +13,4 @@ It goes on telling what it saw, so if another witness turns up the others go on,
 **Cost.** Such a server is interrupted two seconds after its mates have told it. No message has changed.
 
 **Tests.** `a_server_that_alone_saw_the_world_move_joins_an_interruption_and_its_resume`, `one_agency_and_a_server_that_is_just_back_cannot_talk_a_witness_into_an_interruption`.
-Later changes have altered the course of both seeds, so they no longer show it.
+Later changes have altered the course of both seeds, so they no longer show it. With this fix alone on 3c8ded8 the first passes: the fourth server stops 4 s after the healing, and the world is resumed.
