@@ -234,9 +234,15 @@ fn worlds_outlast_pauses_speeds_and_schedules_that_are_partial_late_or_in_confli
     let counts = BTreeMap::from_iter(summary.tally.counts());
     let schedules =
         ["RivalSchedules", "SchedulesSentToSome", "SchedulesSentLate", "SchedulesUnsigned"];
-    for name in ["Pauses", "ChangesOfSpeed", "Interruptions"].into_iter().chain(schedules) {
+    for name in ["Pauses", "ChangesOfSpeed"].into_iter().chain(schedules) {
         assert!(counts[&format!("seen.{name}")] > 0, "{name} never happened");
     }
+    // Only about one of these short storms in a hundred ends in an interruption, and any change to the
+    // system moves it. So more are run until one has, and every one of them must pass too.
+    let more = (2..10).map(|hundred| pass((FIRST_CLOCK_SEED + 100 * hundred..).take(100)));
+    let interruptions = |it: Summary| BTreeMap::from_iter(it.tally.counts())["seen.Interruptions"];
+    let mut all = [summary].into_iter().chain(more);
+    assert!(all.any(|summary| interruptions(summary) > 0), "Interruptions never happened");
 }
 
 #[test]
