@@ -35,6 +35,31 @@ fn one_wrong_clock_moves_nothing_and_three_that_agree_overrule_ours() {
     assert_eq!(proposes_at([-22; 3]), on_time + 20);
 }
 
+/// On a busy machine one way is often slower than the other, and right clocks then seem to be ahead.
+#[test]
+fn lopsided_round_trips_and_one_fast_clock_commit_no_tick_early() {
+    let mut story = Story::group();
+    for server in [A, B, C, D] {
+        // The right clocks' heartbeats arrive at once, and the whole round trip is spent going to them.
+        story.measure(server, |mate| if mate == D { (8, 2_000) } else { (24, 12) });
+    }
+    for tick in (2..20).map(Tick) {
+        story.run_until(|story| story[A].replica.status().tick >= tick);
+        let early_us = F1.world.first_schedule().due_us(tick) - story.clocks().unix_us;
+        assert!(early_us <= 0, "tick {tick} came {early_us} us early");
+    }
+}
+
+#[test]
+fn a_clock_that_is_certainly_slow_is_put_forward_by_the_way_here_too() {
+    let put_forward_ms = |ahead_ms| {
+        let mut story = Story::solo(D);
+        story.measure(D, |_| (40, ahead_ms));
+        (story[D].replica.unix_us(story.now) - story.clocks().unix_us) / 1_000
+    };
+    assert_eq!([22, 23, 1_002].map(put_forward_ms), [0, 21, 1_000]);
+}
+
 #[test]
 fn f_wrong_clocks_and_f_slow_mates_move_nothing_in_a_larger_group() {
     let gives_up_at = |of: fn(ServerId) -> (u64, i64)| {
