@@ -258,3 +258,4 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [W4](W4-outsider-guessed-the-liar.md): The outsider took a true conviction for a false one
 - [W5](W5-commands-pile-up-behind-a-chase.md): Commands pile up behind a chase (**open**)
 - [W6](W6-right-clocks-put-forward.md): Right clocks were put forward, and a tick was committed early
+- [W10](W10-chase-waits-for-a-halted-region.md): A chase waited for a halted region that its entity had left

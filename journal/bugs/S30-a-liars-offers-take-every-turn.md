@@ -12,3 +12,6 @@ It could lead a new disk through all old checkpoints, more slowly than new ones 
 **Cost.** A replica may download one more checkpoint of each mate than it needed.
 
 **Tests.** `a_liar_whose_old_checkpoint_is_installed_does_not_get_the_next_turn_too`.
+
+**Attacked.** By reading only. A liar that offers again during its download goes behind every offer that is waiting, a new offer keeps its sender's place, and an install drops only offers that it has passed.
+So f liars get at most f turns before an honest offer, besides the download that is under way. Nothing was found.

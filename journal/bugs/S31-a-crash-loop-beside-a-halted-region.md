@@ -12,3 +12,6 @@ And it could not move on at all if an entry was waiting for a flush. One always 
 **Cost.** A start that follows a short run and finds its segment full takes a few more syncs, and copies what its halted regions need.
 
 **Tests.** `a_server_that_dies_before_any_job_is_done_trims_its_disk_past_a_halted_region`, `a_server_that_has_lost_a_seat_and_dies_before_any_job_is_done_still_trims_its_disk`.
+
+**Attacked.** A second reader cut the power at every write of 400 such starts beside a halted region (`a_power_loss_at_any_moment_of_a_start_that_trims_loses_no_vote_lock_or_block`). Nothing was lost.
+By reading, both loops end: the overdue horizon does not move during a start, and a job that fails ends it with an error.

@@ -111,6 +111,32 @@ fn a_power_loss_at_any_moment_of_a_halt_loses_no_vote_lock_or_block() {
 }
 
 #[test]
+fn a_power_loss_at_any_moment_of_a_start_that_trims_loses_no_vote_lock_or_block() {
+    let mut rig = halted(300);
+    let segments_at_halt = rig.files("log-");
+    // Each run lasts for a second, and does none of its jobs.
+    for run in 0..400 {
+        rig.store.age(rig.now);
+        rig.now = rig.now + STEP / 10;
+        rig.store.age(rig.now);
+        rig.commit(EAST);
+        rig.store.flush(rig.store.sequence() + 1).unwrap();
+        rig = rig.after_power_loss();
+        rig.replay_checkpoint(EAST);
+        rig.disk.take_crashes();
+        let mut sequences = rig.store.sequence() + 1..;
+        rig.store.make_up_for_short_run(|| sequences.next().unwrap()).unwrap();
+        for disk in rig.disk.take_crashes() {
+            let mut restarted = rig.on(disk);
+            assert!(restarted.stands_after(0), "run {run}");
+            restarted.assert_west_is_whole();
+            assert_eq!(restarted.blocks(EAST).last(), Some(&rig.heights[EAST.index()]));
+        }
+    }
+    assert!(rig.files("log-").iter().all(|name| !segments_at_halt.contains(name)));
+}
+
+#[test]
 fn large_blocks_are_copied_a_little_with_each_flush() {
     let mut rig = halted(100 << 10);
     let last_at_halt = segment_name(rig.store.index.regions[&WEST].votes_logged_since);

@@ -148,6 +148,15 @@ impl Rig {
         self.store.append(region, &LogRecord::Commit { decided, changes });
     }
 
+    /// Makes the region's newest checkpoint again, as a replay would.
+    fn replay_checkpoint(&mut self, region: RegionId) {
+        let proof = self.commit_of(region, self.heights[region.index()]);
+        let height = proof.header.checkpoint.height.0;
+        if height > 0 {
+            self.store.install(region, Some(proof), checkpoint_bytes(height));
+        }
+    }
+
     fn run_jobs(&mut self) {
         while let Some(job) = self.store.take_job() {
             job.run(&mut || {});

@@ -230,12 +230,7 @@ fn a_server_that_has_lost_a_seat_and_dies_before_any_job_is_done_still_trims_its
         rig.store.flush(rig.store.sequence() + 1).unwrap();
         rig = rig.after_power_loss();
         rig.store.release(WEST);
-        // A replay would make the newest checkpoint again.
-        let proof = rig.commit_of(EAST, rig.heights[EAST.index()]);
-        let height = proof.header.checkpoint.height.0;
-        if height > 0 {
-            rig.store.install(EAST, Some(proof), checkpoint_bytes(height));
-        }
+        rig.replay_checkpoint(EAST);
         let mut sequences = rig.store.sequence() + 1..;
         rig.store.make_up_for_short_run(|| sequences.next().unwrap()).unwrap();
     }

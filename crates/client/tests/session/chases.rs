@@ -1,0 +1,90 @@
+//! A chase keeps its commands' order and answers, and no region that the entity has left holds it up.
+
+use baton_protocol::*;
+
+use crate::{
+    commands::{TRUCK, set},
+    fake::*,
+};
+
+const RETIRE: Order = Order::Entity(TRUCK, Action::Retire);
+
+/// So far east of the border between the west and the middle.
+fn beside_border(mm: i32) -> Point {
+    Point { x: 100_000 + mm, ..at(0) }
+}
+
+/// The truck zigzags along the border under a stream of commands, and then drives off into the middle.
+/// The west halts just after its last release, which the middle has yet to hear of.
+fn halted_behind_a_chase(crossings: usize, uplink_ms: u64) -> (Bench, Vec<CommandId>) {
+    println!("{crossings} crossings, {uplink_ms} ms");
+    let zigzag = (0..crossings).map(|n| beside_border(if n % 2 == 0 { 1_000 } else { -1_000 }));
+    let route = Vec::from_iter(zigzag.chain([at(150)]));
+    let mut bench = Bench::new(row(2, vec![vehicle(99, 10, Plan::Route(route.into()))], |_| {}));
+    bench.uplink_ms = uplink_ms;
+    let releases = |bench: &Bench| {
+        let events = bench.groups[WEST.index()].events();
+        events.filter(|(_, event)| matches!(event, Event::Released { .. })).count()
+    };
+    let mut ids = Vec::new();
+    while releases(&bench) <= crossings / 2 {
+        ids.extend(bench.pester(1, 1));
+    }
+    bench.group(WEST).is_stalled = true;
+    bench.group(MIDDLE).deaf_to.insert(WEST);
+    (bench, ids)
+}
+
+#[test]
+fn a_chase_does_not_wait_for_a_halted_region_that_its_entity_has_left() {
+    for (crossings, uplink_ms) in (9..40).step_by(2).flat_map(|n| [(n, 110), (n, 300)]) {
+        let (mut bench, ids) = halted_behind_a_chase(crossings, uplink_ms);
+        bench.run_ticks(15);
+        bench.group(MIDDLE).deaf_to.clear();
+        assert!(bench.finish() < COMMANDS_LIFETIME_TICKS);
+        bench.assert_applied(&ids);
+    }
+}
+
+/// It could go nowhere else until that region was back.
+#[test]
+fn a_chase_sends_no_retirement_to_a_region_that_has_long_been_halted() {
+    for (crossings, before_it) in (9..40).step_by(12).flat_map(|n| (0..12).map(move |m| (n, m))) {
+        let (mut bench, mut ids) = halted_behind_a_chase(crossings, 110);
+        bench.run_ticks(40);
+        ids.extend((0..before_it).map(|_| bench.send(set(TRUCK)).id));
+        ids.push(bench.send(RETIRE).id);
+        bench.group(MIDDLE).deaf_to.clear();
+        assert!(bench.finish() < COMMANDS_LIFETIME_TICKS);
+        bench.assert_applied(&ids);
+    }
+}
+
+#[test]
+fn rejections_and_a_retirement_in_the_middle_of_a_chased_run_get_their_true_answers() {
+    for (ticks, uplink_ms) in [(1, 60), (2, 110), (3, 110), (5, 300), (10, 700)] {
+        let patrol = Plan::Patrol(beside_border(-250 * ticks), beside_border(250 * ticks));
+        let mut bench = Bench::new(row(2, vec![vehicle(99, 10, patrol)], |_| {}));
+        bench.uplink_ms = uplink_ms;
+        let mut expected = Vec::new();
+        for n in 0..330 {
+            let (order, verdict) = match n {
+                301.. => (set(TRUCK), Err(Rejection::Retired)),
+                300 => (RETIRE, Ok(Some(TRUCK))),
+                _ if n % 7 == 3 => {
+                    (Order::Entity(TRUCK, Action::Alight), Err(Rejection::Impossible))
+                }
+                _ => (set(TRUCK), Ok(Some(TRUCK))),
+            };
+            expected.push((bench.send(order).id, verdict));
+            bench.run_ticks(1);
+        }
+        bench.finish();
+        let mut answers = Vec::from_iter(bench.answers().map(|it| (it.id, it.result)));
+        answers.sort_by_key(|(id, _)| *id);
+        assert_eq!(answers, expected);
+        let applied = bench.history().into_iter().filter(|it| matches!(it.2, Outcome::Applied(_)));
+        let good = expected.iter().filter(|(_, verdict)| verdict.is_ok());
+        assert!(applied.map(|(_, id, _)| id).eq(good.map(|(id, _)| *id)));
+    }
+}
