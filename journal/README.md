@@ -91,6 +91,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [changed-tests-gateway](changed-tests-gateway.md): a second reader found the gateway's changed tests as strict as before.
 - [changed-tests-regions](changed-tests-regions.md): a second reader on the changed tests of guests and retirements found one judge weaker.
 - [changed-tests-simulator](changed-tests-simulator.md): a second reader on three changes to the simulator's judge.
+- [changed-tests-outside](changed-tests-outside.md): a second reader on eight changes to the outside checkers and other tests.
 
 ## Measurements
 
