@@ -92,6 +92,7 @@ the words and paths of their time. The [glossary](../docs/glossary.md) translate
 - [changed-tests-regions](changed-tests-regions.md): a second reader on the changed tests of guests and retirements found one judge weaker.
 - [changed-tests-simulator](changed-tests-simulator.md): a second reader on three changes to the simulator's judge.
 - [changed-tests-outside](changed-tests-outside.md): a second reader on eight changes to the outside checkers and other tests.
+- [changed-tests-streams](changed-tests-streams.md): a second reader on the tests that the new streams changed.
 
 ## Measurements
 

@@ -24,3 +24,6 @@ So only knowledge from outside helps: the folder `amendments`, or one honest ser
 **Tests.** `retired_keys_that_answer_first_cannot_mislead_a_new_reader_that_reaches_one_honest_server`, `a_new_reader_waits_only_briefly_for_a_server_that_says_nothing`.
 
 Expected to fail: `retired_keys_cannot_mislead_a_reader_that_has_heard_of_no_amendment`.
+
+**Attacked.** The wait did not cover the time ([R41](R41-retired-keys-tell-the-time.md)), and held answers without limit ([R42](R42-held-answers-fill-memory.md)).
+The proof stands for a reader that hears no honest server: keys that evolve, leases and longer waits all fail on world A. It does not cover a client whose command ends the wait while an honest server is 80 ms away, which is a choice of speed, and could be closed.

@@ -13,3 +13,5 @@ An earlier fix kept a list of dawdlers. It found a liar out only at the next rac
 **Cost.** That of R12.
 
 **Tests.** `a_replica_that_is_quick_only_in_races_cannot_keep_a_reader_behind`, `a_replica_that_trickles_is_left_without_waiting_for_a_race`.
+
+**Attacked.** By reading only: a source that boasts, skips or sends unasked resets only its own count, and f liars alone cannot cause the f+1 changes that lengthen a turn.

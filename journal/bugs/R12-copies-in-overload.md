@@ -18,3 +18,7 @@ on a link that is 80 or 90% full and queues without limit, a stream was up to 11
 **Tests.** `overloaded_servers_are_not_asked_again_for_a_backlog_that_queues_on_the_link`, `a_stream_keeps_up_with_overloaded_servers_on_a_link_that_has_little_to_spare`,
 `a_stream_on_a_link_that_has_little_to_spare_keeps_up_however_often_its_servers_run`, `a_liar_that_says_it_is_far_ahead_cannot_part_a_reader_from_an_overloaded_replica`,
 `a_reader_that_is_behind_goes_on_with_the_only_replica_that_answers`.
+
+**Attacked.** With f = 1 and 2, up to eight regions on one link, and the history of an outlived roster (`a_reader_on_a_slow_link_gets_through_the_history_of_an_outlived_roster`), no stream fell behind for good.
+But on a link that is 64 to 84% full and queues without limit, one that has been behind can stay 1 to 7 s behind for minutes, and barring races for the end of a backlog did not help. On such a link an outlived roster's history hardly moves, since one request queues all of it; with 64 blocks in flight it is read at a third to a half of the link's rate.
+Seed 3000000000096 recovers slowly for another reason: its director draws other pauses, 482 commands pile up in place of 89, and their budget answers 8 a second as before.

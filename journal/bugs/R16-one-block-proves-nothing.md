@@ -15,3 +15,5 @@ one replica was down, one lied, and the newcomer had not caught up. The leaver k
 **Cost.** Across a change of seats, several replicas may begin to send one backlog.
 
 **Tests.** `after_a_stall_one_replica_is_enough_to_read_on_across_a_change_of_seats`.
+
+**Attacked.** 800 new long storms ended one stream, and that was the simulator's fault ([R40](R40-simulator-cut-off-its-observer.md)).

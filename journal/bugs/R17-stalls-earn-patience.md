@@ -14,3 +14,5 @@ A stream that has asked nobody tries again after its ordinary wait. The seed pas
 **Cost.** That of R12.
 
 **Tests.** `a_reader_soon_asks_again_when_every_replica_was_catching_up_after_two_stalls`, `a_reader_soon_leaves_a_silent_replica_though_its_group_has_just_stalled_twice`.
+
+**Attacked.** Stalls of 3 s on full links, with f = 1 and 2, left no stream waiting for a replica.

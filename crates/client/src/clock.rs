@@ -136,6 +136,11 @@ impl Clock {
         retired.for_each(|server| self.agreement.forget(server));
     }
 
+    /// Forgets what the groups were taken to agree on, and works it out again from their answers.
+    pub fn reconsider(&mut self) {
+        (self.bounds, self.is_confirmed, self.has_new_samples) = (None, false, true);
+    }
+
     /// Notices when the wall clock has jumped against the steady clock. Call it with each reading
     /// of the machine's clocks, before anything else.
     pub fn watch_for_step(&mut self, machine: Now) {

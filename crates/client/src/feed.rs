@@ -63,6 +63,10 @@ impl Feeds {
         }
     }
 
+    pub fn places(&self) -> impl Iterator<Item = (RegionId, Tick)> {
+        self.feeds.iter().filter_map(|(region, feed)| Some((*region, feed.oldest_wanted()?)))
+    }
+
     /// `None` if nobody has ever read the region.
     pub fn of(&mut self, region: RegionId) -> Option<&mut Feed> {
         self.feeds.get_mut(&region)

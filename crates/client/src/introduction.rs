@@ -4,11 +4,14 @@
 //!
 //! A command ends the wait, since one server that is down must not delay it.
 
-use std::mem;
+use std::{collections::BTreeMap, mem};
 
 use baton_protocol::*;
 
-use crate::{servers::Servers, tuning::INTRODUCTION_PATIENCE};
+use crate::{
+    servers::Servers,
+    tuning::{HELD_BYTES_MAX, INTRODUCTION_PATIENCE},
+};
 
 #[derive(Default)]
 pub(crate) struct Introduction {
@@ -18,6 +21,9 @@ pub(crate) struct Introduction {
     /// The newest edition that we had when the deadline was set. Each amendment takes its own time.
     edition: EditionId,
     held: Vec<(ServerId, Response)>,
+    /// How much each server has sent to be held. What goes beyond the limit is dropped, as by a full
+    /// queue, and is asked for again.
+    bytes: BTreeMap<ServerId, usize>,
 }
 
 impl Introduction {
@@ -29,7 +35,11 @@ impl Introduction {
         if self.is_over || is_greeting {
             return Some(response);
         }
-        self.held.push((server, response));
+        let bytes = self.bytes.entry(server).or_default();
+        *bytes = bytes.saturating_add(size_of::<Response>() + encoded_len(&response));
+        if *bytes <= HELD_BYTES_MAX {
+            self.held.push((server, response));
+        }
         None
     }
 
@@ -55,5 +65,21 @@ impl Introduction {
 
     pub fn alarm(&self) -> Moment {
         self.deadline.filter(|_| !self.is_over).unwrap_or(Moment::NEVER)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_liar_cannot_fill_a_new_clients_memory_or_crowd_out_an_honest_answer() {
+        let (mut introduction, liar, honest) = (Introduction::default(), ServerId(0), ServerId(1));
+        let now = Now { steady: Moment(0), unix_us: 0 };
+        for server in std::iter::repeat_n(liar, 2_000_000).chain([honest]) {
+            introduction.screen(now, server, Response::Reach { query: 0, regions: Vec::new() });
+        }
+        assert!(introduction.held.len() * size_of::<Response>() <= HELD_BYTES_MAX);
+        assert_eq!(introduction.held.last().map(|(server, _)| *server), Some(honest));
     }
 }

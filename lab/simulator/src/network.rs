@@ -24,8 +24,9 @@ use crate::{
 const SILENCE_MAX: Duration = ms(2_250);
 const REDIAL: Duration = ms(75);
 /// Of the three clients, only the roamer may be cut off for longer than the servers keep history.
-/// Just before that could happen to another client, it loses no frame for this long.
-const RESPITE: Duration = ms(500);
+/// Just before that could happen to another client, it loses no frame for this long. History is kept in
+/// ticks, which a blackout or a fast clock makes pass at any speed, so see [`Network::note_peril`] too.
+pub const RESPITE: Duration = ms(500);
 
 /// A machine. Servers come first, by id, and then the clients.
 pub type Host = usize;
@@ -110,6 +111,8 @@ struct Lane {
 struct Spell {
     first: Moment,
     last: Moment,
+    /// Whether the client is about to be further behind than the servers keep history.
+    is_in_peril: bool,
 }
 
 pub struct Network {
@@ -303,6 +306,15 @@ impl Network {
         }
     }
 
+    pub fn is_lossy(&self) -> bool {
+        self.weather.iter().any(|weather| matches!(weather.trouble, Trouble::Loss(_)))
+    }
+
+    /// A client that is in peril loses no frame. So if it loses its place, it does so while connected.
+    pub fn note_peril(&mut self, client: usize, is_in_peril: bool) {
+        self.spells[client].is_in_peril = is_in_peril;
+    }
+
     /// Whether to deliver a frame that would have been lost, because this client needs its
     /// `RESPITE`.
     fn spares(&mut self, now: Moment, client: usize) -> bool {
@@ -310,7 +322,8 @@ impl Network {
         if now - spell.last > RESPITE {
             spell.first = now;
         }
-        let is_spared = client != ROAMER && now - spell.first > self.spell_max;
+        let is_spared =
+            client != ROAMER && (spell.is_in_peril || now - spell.first > self.spell_max);
         if !is_spared {
             spell.last = now;
         }
