@@ -212,6 +212,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R40](R40-simulator-cut-off-its-observer.md): The simulator cut off clients that it holds to be connected
 - [R41](R41-retired-keys-tell-the-time.md): Retired keys that answered first told a new reader the time
 - [R42](R42-held-answers-fill-memory.md): A liar could fill a new client's memory
+- [R43](R43-backfill-overstates-what-is-gone.md): A server that was still backfilling called kept history gone
 
 ## Found from outside, and what "now" is
 

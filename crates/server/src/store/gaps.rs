@@ -102,6 +102,7 @@ impl Store {
 
     /// The reason to give for a tick that we lack. A client gives up when a quorum says that a tick
     /// is trimmed. So while a mate should still have the tick, we say only that we are catching up.
+    /// Nor is such a tick called gone in the answer about an older one, which ends other readers too.
     pub(super) fn excuse(
         &self,
         stored: &StoredRegion,
@@ -109,8 +110,13 @@ impl Store {
         oldest: Option<Tick>,
     ) -> Unavailable {
         let keep_ticks = self.world.limits().keep_ticks;
-        let is_gone = stored.prospect(keep_ticks) > Some(Prospect::Open);
-        let oldest = oldest.filter(|_| is_gone || !stored.owes(tick, keep_ticks));
+        let first_owed = stored.first_owed(keep_ticks);
+        let oldest = match stored.prospect(keep_ticks) {
+            Some(Prospect::Doubtful | Prospect::Hopeless) => oldest,
+            _ if tick >= first_owed => None,
+            Some(Prospect::Open) => oldest.map(|oldest| oldest.min(first_owed)),
+            None => oldest,
+        };
         oldest.map_or(Unavailable::CatchingUp, |oldest| Unavailable::Trimmed { oldest })
     }
 }

@@ -126,7 +126,7 @@ fn a_tick_is_said_to_be_gone_only_if_no_mate_owes_it() {
     let why = |tick| rig.store.block_at(WEST, tick).map(|block| block.header().height.0);
     assert_eq!([tick_of(34).next(), tick_of(35), tick_of(40)].map(why), [Ok(35), Ok(35), Ok(40)]);
     assert_eq!([tick_of(28).next(), tick_of(34)].map(why), [Err(Unavailable::CatchingUp); 2]);
-    assert_eq!(why(tick_of(28)), Err(Unavailable::Trimmed { oldest: tick_of(34).next() }));
+    assert_eq!(why(tick_of(28)), Err(Unavailable::Trimmed { oldest: tick_of(28).next() }));
     assert_eq!(rig.store.height_at(WEST, tick_of(36)), Some(Height(36)));
     assert_eq!(rig.store.block_at(RegionId(2), Tick(1)).err(), Some(Unavailable::NotHosted));
     assert_eq!(rig.store.decided(WEST, Height(40)), None, "it has no inputs to give a mate");
