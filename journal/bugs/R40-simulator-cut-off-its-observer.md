@@ -12,6 +12,9 @@ A blackout has no frames to lose, so it passed for such a rest. And a region tha
 **Fix.** Those two clients also lose no frame while they are within half a second's ticks of being `keep_ticks` behind an honest replica. That is the old margin, counted in ticks.
 The judge is unchanged: any such error still fails the run. A client that is stuck by its own fault gets a faultless link, and still fails.
 
+Of 1,500 new long storms before this fix one ended so, and of 600 after it none. Eleven other seeds had ended so before the streams were rewritten ([R12](R12-copies-in-overload.md)).
+They pass now, but take other courses, and were not traced.
+
 **Cost.** None to the system. `Session::places` tells the simulator where a client is.
 
 **Tests.** Both seeds are in `lab/simulator/tests/seeds.rs`.
