@@ -1,15 +1,19 @@
 # C23. Among overloaded mates a slow leader keeps the lead
 
-**State:** open
+**State:** fixed in part
 
 **How it showed.** In the outside check on a very busy machine ([C22](C22-outsider-counted-one-height.md)), a leader that sent everything 120 ms late led for all 30 s. Its region was about twice as late as the others.
-In simulated time a leader may be 270 ms late where every server reads its sockets only every 70 ms. The same goes for a distant group on a fast clock ([C21](C21-ever-further-behind-with-full-blocks.md)).
+In simulated time a leader could be 270 ms late where every server read its sockets only every 70 ms, and 590 ms where they did so every 150 ms.
 
-**Cause.** The allowance, the probes' excuse and the usual lag all grow with the queues that the mates show, or an overload would depose one honest leader after another.
+**Cause.** The allowance and the probes' excuse grow with the queues that the mates show. They are for a block that is unlucky in every queue, but a leader could use all of them at every block.
 
-**Fix.** None. Excusing one delay less brought 340 ms down to 270, which is not enough. In that record the heights of honest leaders took 84 to 127 ms on average and the liar's 175 ms, so a rule that told them apart would have little room.
-It would have to compare a leader with its mates over many heights, and not each block with a limit. That has not been tried.
+**Fix.** A leader is also judged by its average over about 32 blocks, for which it gets one delay (`LeaderWatch::is_habit`). Those figures are now 60 and 290 ms. The limit is no tighter than the allowance unless the delay is over 30 ms.
 
-**Cost.** None.
+Tighter limits were tried, and failed. With half a delay, starved groups deposed 11 honest leaders in 80 s, and with none 25 (`starved_groups_keep_their_leaders_and_are_punctual_again_afterwards`).
+Also left: a liar that is late with its votes answers only for the usual lag, which has twelve delays, and a distant group on a fast clock has the gap of [C21](C21-ever-further-behind-with-full-blocks.md).
+It is not known whether the liar in that record would now be replaced.
 
-**Tests.** `a_leader_that_is_120_ms_late_is_replaced_though_its_mates_are_overloaded` is expected to fail.
+**Cost.** In an overload, an honest leader that is steadily much slower than its mates is replaced sooner. Nobody has attacked this rule yet.
+
+**Tests.** `a_leader_that_is_120_ms_late_is_replaced_though_its_mates_are_overloaded`. `a_leader_that_is_later_than_the_longest_queue_of_its_mates_is_replaced` is expected to fail.
+`a_leader_can_be_later_when_its_mates_are_overloaded` pins the lower figures.

@@ -26,7 +26,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [C20](C20-time-for-commands-twice.md): A lying leader had the time for commands twice at one height
 - [C21](C21-ever-further-behind-with-full-blocks.md): A lying leader could fall ever further behind with full blocks (**fixed in part**)
 - [C22](C22-outsider-counted-one-height.md): The outside check allowed a slow liar its delay once, where a tick meets it twice
-- [C23](C23-a-slow-leader-among-overloaded-mates.md): Among overloaded mates a slow leader keeps the lead (**open**)
+- [C23](C23-a-slow-leader-among-overloaded-mates.md): Among overloaded mates a slow leader keeps the lead (**fixed in part**)
 
 ## Storage and health
 

@@ -106,15 +106,20 @@ fn stays(queue_ms: u64, late_ms: u64) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue C23")]
 fn a_leader_that_is_120_ms_late_is_replaced_though_its_mates_are_overloaded() {
-    assert!(!stays(70, 120), "known issue C23: it still leads");
+    assert!(!stays(70, 120), "it still leads");
+}
+
+#[test]
+#[should_panic(expected = "known issue C23")]
+fn a_leader_that_is_later_than_the_longest_queue_of_its_mates_is_replaced() {
+    assert!(!stays(150, 200), "known issue C23: it still leads");
 }
 
 #[test]
 fn a_leader_can_be_later_when_its_mates_are_overloaded() {
     let latest = |queue_ms| (0..2_000).step_by(10).take_while(|it| stays(queue_ms, *it)).last();
-    assert_eq!([0, 70, 150].map(latest), [Some(10), Some(270), Some(590)]);
+    assert_eq!([0, 70, 150].map(latest), [Some(10), Some(60), Some(290)]);
 }
 
 /// A leader leaves out agency 0's commands, while some agencies give its mates long lists that it
