@@ -105,7 +105,8 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | ac9c819 | outsider | 9412 | `--duration 60` | held |
 | ac9c819 | witness | 20412 | `--seconds 180` | held, 11 rounds |
 | ac9c819 | witness | 40113 | `--seconds 180` | **broke 34** (W3) in round 8, in which the mates restarted |
-| 4edbff1 | outsider | 9421 | `--duration 60` | **broke P4** (promise 40): one tick of 137,386 came 1.6 ms before it was due, while one seat's clock was 2 s fast. The cause is not yet proven |
+| 4edbff1 | outsider | 9421 | `--duration 60` | **broke P4** (promise 40): one tick of 137,386 came 1.6 ms before it was due, while one seat's clock was 2 s fast: [W6](bugs/W6-right-clocks-put-forward.md) |
+| with the fix of W6 | outsider | 9421 | `--duration 60` | every promise held. That proves little, since most runs did before |
 | 4edbff1 | witness | 40001 | `--seconds 180 --only old_disk_in_place --only amend_while_cut_off --only direct_through_a_gateway --only direct_while_cut_off --only nothing` | held, 14 rounds |
 | 4edbff1 | witness | 40121 | `--seconds 180` | held, 10 rounds |
 | 4edbff1 | witness | 40113 | `--seconds 180` | held, 9 rounds |
