@@ -19,3 +19,5 @@ which was given the quota's time unseen and on top of the rest, has less. All fo
 
 **Tests.** `a_backlog_is_soon_cleared_though_a_mempool_holds_only_one_list`, `a_backlog_is_given_the_time_that_its_quota_needs`,
 `a_quota_earns_only_the_ticks_that_it_was_seen_to_fill_and_no_more_than_the_backlog_needs`.
+
+**Attacked.** A second reader [checked the judge](../changed-tests-simulator.md), and traced the town seeds whose backlogs still missed the deadline. They had another cause, [R50](R50-a-window-that-never-grew.md).

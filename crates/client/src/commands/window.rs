@@ -6,6 +6,9 @@
 //! limit. It grows while its lists are answered promptly, and shrinks when they wait. So a backlog
 //! waits in the client, where it costs nothing and can follow an entity that moves.
 //!
+//! But a list also waits if it just misses its tick, or if the leader holds it for as long as it can
+//! without blame. No smaller window cures that, so a small one puts up with a longer wait.
+//!
 //! A list stays in the window until it is answered or has expired. If it seems lost, the same signed
 //! list is sent again. A replica knows a list by its hash, so that never costs any budget.
 
@@ -15,7 +18,7 @@ use crate::servers::Servers;
 use crate::tuning::{
     FIRST_WINDOW_BYTES_EACH, FIRST_WINDOW_PARTS, LEAST_WINDOW_PARTS, LISTS_AFTER_LOSS,
     LISTS_IN_FLIGHT_MAX, LONE_LIST_BYTES, SILENCE_DOUBLINGS_MAX, SILENCE_TICKS, TARGET_WAIT_TICKS,
-    WINDOW_BYTES_LEAST,
+    UNEXPLAINED_WAIT_TICKS_MAX, WINDOW_BYTES_LEAST,
 };
 
 /// One list that a block could still take.
@@ -34,11 +37,19 @@ struct Flight {
     is_overtaken: bool,
     /// Whether the window was at least half full with it. Only then is a larger one of any use.
     was_pressed: bool,
+    /// The agency's budget was used up while it waited.
+    was_throttled: bool,
 }
 
 impl Flight {
     fn aim(&self) -> Tick {
         self.signed.commands.tick
+    }
+
+    /// The wait at which it leaves its window as it is, if that has shrunk to one part in `parts`.
+    fn target_wait(&self, parts: usize) -> u32 {
+        let parts = if self.was_throttled { 1 } else { parts as u32 };
+        TARGET_WAIT_TICKS.saturating_mul(parts).min(UNEXPLAINED_WAIT_TICKS_MAX)
     }
 }
 
@@ -113,6 +124,7 @@ impl Window {
             excused_to: signed.commands.tick,
             is_overtaken: false,
             was_pressed: used >= self.bytes / 2,
+            was_throttled: false,
             signed,
         });
     }
@@ -138,8 +150,14 @@ impl Window {
         }
     }
 
+    /// Notes a tick in which the agency's budget was used up.
+    pub fn on_throttled(&mut self, tick: Tick) {
+        self.flights.iter_mut().for_each(|flight| flight.was_throttled = true);
+        self.on_busy(tick);
+    }
+
     /// Notes a tick in which the region may have had no room for the lists that it left out.
-    pub fn on_busy(&mut self, tick: Tick) {
+    fn on_busy(&mut self, tick: Tick) {
         self.progress = tick;
         for flight in self.flights.iter_mut().filter(|flight| !flight.is_overtaken) {
             flight.excused_to = flight.excused_to.max(tick);
@@ -186,9 +204,10 @@ impl Window {
             let useful = size * (count - on_spent(commands)) / count;
             // A prompt list makes room for half as much again. If the window doubled, it would be
             // as large as the agency's savings when those ran out, and its lists would expire.
+            let target = flight.target_wait(self.first_bytes.div_ceil(self.bytes));
             let earned = match flight.answered_at.unwrap_or(seen).since(flight.expected) {
-                ..TARGET_WAIT_TICKS => useful + useful / 2,
-                wait => useful * TARGET_WAIT_TICKS as usize / wait as usize,
+                wait if wait < target => useful + useful / 2,
+                wait => useful * target as usize / wait as usize,
             };
             let ceiling =
                 if flight.was_pressed { most(self.mempool_bytes) } else { self.first_bytes };
