@@ -14,3 +14,5 @@ A leader could slow an agency whenever a mate is behind, but any liar can say th
 **Cost.** While a replica is behind, its groups bear one fault less.
 
 **Tests.** `an_agency_and_its_server_cannot_fill_a_sound_link` is expected to fail. `a_full_link_is_not_widened_if_it_is_as_large_as_its_world_must_have` tests the simulator.
+
+**Attacked.** Seed 1000076000003 looks like another of these: a liar hoards, two honest servers have 2.2 and 2.9 MB/s, and one is deposed as a censor. Its last steps were not traced.

@@ -213,6 +213,10 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R41](R41-retired-keys-tell-the-time.md): Retired keys that answered first told a new reader the time
 - [R42](R42-held-answers-fill-memory.md): A liar could fill a new client's memory
 - [R43](R43-backfill-overstates-what-is-gone.md): A server that was still backfilling called kept history gone
+- [R50](R50-a-window-that-never-grew.md): After an outage, a client's window never grew again
+- [R51](R51-asking-before-a-list-is-named.md): A liar that asked for lists early kept them out of blocks
+- [R52](R52-a-leader-understates-its-blocks.md): A leader that called its long blocks short had each sent five times
+- [R53](R53-kept-ticks-called-gone.md): Servers with new disks called ticks gone that a mate still kept
 
 ## Found from outside, and what "now" is
 

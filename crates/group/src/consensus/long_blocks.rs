@@ -11,7 +11,7 @@ use crate::{
     catch_up::Gap,
     member::{Member, Role},
     mempool::Mempool,
-    message::BlockOutline,
+    message::{BlockOutline, size_of_inputs},
     tuning::UNASKED_BYTES_MAX,
     turn::{Turn, longest_wait},
 };
@@ -44,6 +44,15 @@ impl Consensus {
         let voted_at =
             me.role_of(mate).and_then(Role::seat).and_then(|seat| self.voted_at.get(&seat));
         voted_at.is_some_and(|height| *height >= self.height())
+    }
+
+    /// Checks the size that this height's block was said to have. A builder that calls its long blocks
+    /// short would have us ask every mate for each, so it is not believed again.
+    pub fn check_size(&mut self, me: &Member, header: &Hashed<Header>, inputs: &Inputs) {
+        let said = self.vote_set.outline(header.hash()).map(|(proposed, _)| proposed.bytes);
+        if said.is_some_and(|bytes| (bytes as usize) < size_of_inputs(inputs)) {
+            self.understaters.insert(me.server_at(header.leader));
+        }
     }
 
     pub fn gap(&self, turn: &mut Turn, mempool: &Mempool) -> Gap {

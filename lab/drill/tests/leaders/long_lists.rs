@@ -1,7 +1,12 @@
 //! Agencies send long lists, and one honest server has a small link that
 //! `docs/liveness.md` still calls sound.
 
-use std::{cell::Cell, rc::Rc};
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
 
 use baton_group::{Envelope, Message};
 use baton_protocol::{testing::Fixture, *};
@@ -172,6 +177,43 @@ fn a_long_list_that_must_be_asked_for_crosses_the_link_once() {
         send_lists(&mut net, (&[3], to), &[RegionId(0)], 20, 3);
         assert_eq!(lists.get(), 3, "at f = {f}");
     }
+}
+
+/// The leader tells the starved server alone that its blocks are empty, so no mate can see the lie.
+#[test]
+fn a_leader_that_understates_its_blocks_cannot_have_each_cross_a_link_many_times() {
+    let mut net = calm(1, 1);
+    let (lists, outlines) = (Rc::new(Cell::new(0)), Rc::new(RefCell::new(Vec::new())));
+    let (counted, mut link) = (lists.clone(), link(SMALL_BYTES_PER_MS));
+    let hears: Filter = Box::new(move |now, from, envelope| {
+        counted.set(counted.get() + encoded_len(envelope) / LIST_BYTES);
+        link(now, from, envelope)
+    });
+    meddle(&mut net, STARVED, hears, open());
+    let kept = outlines.clone();
+    let says: Filter = Box::new(move |_, to, envelope| {
+        let mut envelope = envelope.clone();
+        let (STARVED, Message::Outline(outline)) = (to.0, &mut envelope.message) else {
+            return AT_ONCE;
+        };
+        Arc::make_mut(outline).bytes = 0;
+        kept.borrow_mut().push(envelope);
+        None
+    });
+    meddle(&mut net, LEADER, open(), says);
+    for ms in 0..10_000 {
+        if ms % 1_000 == 0 {
+            let list = net.sign(3, RegionId(0), net.present().next(), padding(LIST_BYTES));
+            [LEADER, WITNESS, 3].iter().for_each(|server| net.submit(*server, &list));
+        }
+        for envelope in outlines.take() {
+            let frame = encode(&PeerFrame { heartbeat: None, envelopes: vec![envelope] }).into();
+            let event = LinkEvent::Frame(Link::Server(ServerId(LEADER)), frame);
+            net.testnet.deliver(ServerId(STARVED), event);
+        }
+        net.run(Duration::from_millis(1));
+    }
+    assert!(lists.get() <= 15, "ten lists came in {} copies", lists.get());
 }
 
 #[test]
