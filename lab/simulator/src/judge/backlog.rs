@@ -1,7 +1,7 @@
 //! How long each agency has, after the healing, to get its commands answered.
 //!
 //! The most time is fixed at the healing, from what is unanswered then. So budget that a client wastes
-//! afterwards earns it nothing, and one agency's small budget excuses no other agency.
+//! afterwards cannot raise it, and one agency's small budget excuses no other agency.
 
 use std::time::Duration;
 
