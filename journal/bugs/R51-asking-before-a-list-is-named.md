@@ -11,6 +11,6 @@ Every server that was asked also charged the agency for [R9](R9-replica-stays-be
 
 **Fix.** A request counts only for lists that this replica has put in a block (`CommandPool::note_asker`). The others are still sent.
 
-**Cost.** None. A liar that also withholds its votes still slows an agency to about 1 MB a second for each leader, which is R9's cost.
+**Cost.** None. A liar that also withholds its votes still slows an agency to 0.5 MB a second for each leader, which is R9's cost.
 
-**Tests.** `a_liar_that_asks_for_lists_before_they_are_named_holds_no_agency_back`, `a_liar_that_asks_for_every_list_leaves_an_agency_most_of_its_rate`.
+**Tests.** `a_liar_that_asks_for_lists_before_they_are_named_holds_no_agency_back`, `a_liar_that_asks_for_every_list_leaves_an_agency_half_a_megabyte_a_second`.

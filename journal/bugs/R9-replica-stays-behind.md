@@ -12,7 +12,7 @@ A fetch is timed by all that the server is fetching. A leader names at most 0.5 
 Twelve of the 25 seeds passed with every variant that was tried, and 17 pass now.
 With one copy but no limit the test's replica was 23 ticks behind, and with a limit of 1 MB a second 53, since mates forward what a leader holds back.
 
-**Cost.** A liar that asks for all of an honest agency's lists, and withholds its votes, slows it to that rate and what mates forward: about 0.9 MB a second for each leader, where the default quotas allow 1.5, and 0.6 at f = 2.
+**Cost.** A liar that asks for all of an honest agency's lists, and withholds its votes, slows it to that rate, or to what mates forward if that is more: 0.5 MB a second for each leader, where the default quotas allow 1.5, and 0.3 at f = 2.
 A leader cannot tell that from an agency that keeps its lists from an honest mate. A lying leader can keep one mate up to 0.8 s behind while the group does not need it.
 A mate that never answers a fetch of long blocks wastes up to 4 s, once. No format changes. Links below the least size are [R30](R30-links-below-the-least.md).
 
@@ -21,5 +21,5 @@ A mate that never answers a fetch of long blocks wastes up to 4 s, once. No form
 and for honest mates `all_that_an_honest_mate_forwards_is_backed_though_its_link_holds_it_up_for_three_seconds`.
 
 **Attacked.** A second reader got an honest agency held back by asking for its lists early ([R51](R51-asking-before-a-list-is-named.md)), and five copies of each list with a false size ([R52](R52-a-leader-understates-its-blocks.md)).
-A liar that asks for every list and withholds its votes left the agency 1 MB a second, as the cost says. By reading only: an outline that is passed on makes a replica slower to ask again, but not to ask first,
+A liar that asks for every list and withholds its votes left the agency 0.5 MB a second for each of three leaders. The cost had said 0.9, but what mates forward is charged too. By reading only: an outline that is passed on makes a replica slower to ask again, but not to ask first,
 and a replica that only fetches, or asks after the commit, is outside the leader's limit, which is part of R30.

@@ -73,10 +73,10 @@ fn a_liar_that_asks_for_lists_before_they_are_named_holds_no_agency_back() {
     assert!(results.as_flattened().iter().all(is_prompt), "{results:?}");
 }
 
-/// That is 0.4 and 1.2 MB a second for each leader, where `docs/limits.md` allows 0.5 and what mates forward.
+/// That is 0.4 and 1.2 MB a second for each leader, of which `docs/limits.md` allows 0.5.
 #[test]
-fn a_liar_that_asks_for_every_list_leaves_an_agency_most_of_its_rate() {
-    for (list_bytes, least) in [(20_000, 95), (60_000, 75)] {
+fn a_liar_that_asks_for_every_list_leaves_an_agency_half_a_megabyte_a_second() {
+    for (list_bytes, least) in [(20_000, 95), (60_000, 40)] {
         let (answered, _) = pester(list_bytes, usize::MAX, false);
         assert!(answered >= least, "{answered} in a hundred lists of {list_bytes} bytes");
     }
