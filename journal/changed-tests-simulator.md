@@ -18,5 +18,5 @@ Again the reader wrote none of them.
 | --- | --- | --- |
 | A backlog earns time for ticks in which its quota was full ([R13](bugs/R13-slow-backlogs.md)) | Yes. 455 commands at two in a tick and ten ticks a second need 23 s, and had 15. | Yes, as far as a check can be that a sound world can meet. With no full tick the deadline is the old one, and after a long storm it is earlier. Copies that are turned away fill a tick too, so waste can earn time, but never more than the backlog of the healing needs in one region. It gave no time to the seeds of [R50](bugs/R50-a-window-that-never-grew.md), which it rightly failed. |
 | A schedule may be refused only in a dispute | It was too lax: any run with a director had the excuse. | Stricter. A dispute needs a director and a storm, and ends 2.3 s after the servers have settled. |
-| The roamer's `Trimmed` and `TimedOut` | It was too lax: they were always excused. | Stricter, and it found [R53](bugs/R53-kept-ticks-called-gone.md). A timeout is still excused for the whole of a stormy run, but the roamer must now read the whole world at the end, and no excuse meets that demand. `Trimmed` goes by the clock and the newest tick of any region, so it is lenient about a region that is far behind. |
+| The roamer's `Trimmed` and `TimedOut` | It was too lax: they were always excused. | Stricter, and it found [R43](bugs/R43-backfill-overstates-what-is-gone.md). A timeout is still excused for the whole of a stormy run, but the roamer must now read the whole world at the end, and no excuse meets that demand. `Trimmed` goes by the clock and the newest tick of any region, so it is lenient about a region that is far behind. |
 | A widened link excuses no stall of a town | It was too lax. | Stricter. An excuse is gone, and nothing else has changed. |

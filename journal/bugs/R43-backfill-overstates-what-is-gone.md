@@ -13,3 +13,5 @@ A client believes that of a quorum. It ends all its readers of the region that a
 
 **Tests.** `a_tick_is_said_to_be_gone_only_if_no_mate_owes_it`, and the seed. That test had expected the false answer: that all before block 35 is gone, one line after it expected "catching up" for blocks 29 to 34.
 It now expects the first tick of block 29, as exactly.
+
+**Attacked.** A second reader traced the same seed without knowing of this, and came to the same cause, fix and change to the test.

@@ -216,7 +216,6 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R50](R50-a-window-that-never-grew.md): After an outage, a client's window never grew again
 - [R51](R51-asking-before-a-list-is-named.md): A liar that asked for lists early kept them out of blocks
 - [R52](R52-a-leader-understates-its-blocks.md): A leader that called its long blocks short had each sent five times
-- [R53](R53-kept-ticks-called-gone.md): Servers with new disks called ticks gone that a mate still kept
 
 ## Found from outside, and what "now" is
 
