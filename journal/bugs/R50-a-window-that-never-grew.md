@@ -12,6 +12,6 @@ A lying leader could cause one without blame, by naming each list only once a ma
 **Fix.** Unless the region has said `Throttled`, a window that has shrunk to one part in n of its first size puts up with n times the wait, up to 12 ticks (`Flight::target_wait`).
 The four seeds recover in 4.1 to 4.6 s.
 
-**Cost.** On a link that is too small, a client's lists may queue for up to 12 ticks, not 2. A leader that holds every list for 6 ticks still limits a client to about half of its first window in that time.
+**Cost.** On a link that is too small, a client's lists may queue for up to 12 ticks, not 2. A leader that holds every list for 6 ticks still limits a client to between a third and a half of its first window for each round trip.
 
 **Tests.** `a_backlog_is_soon_cleared_though_the_leader_holds_every_list_for_some_ticks`, and seed 1000075000045.
