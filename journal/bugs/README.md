@@ -39,8 +39,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [S7](S7-never-catching-up.md): At a high speed, a server that was cut off never caught up
 - [S8](S8-all-downloads-at-once.md): A new disk downloaded all its checkpoints at once, and finished none
 - [S9](S9-recording-after-a-power-cut.md): A power cut made a whole recording unreadable
-- [S10](S10-restarts-never-trim.md): A server that restarted often never trimmed its disk (**fixed in part**)
-- [S11](S11-checkpoints-pile-up.md): Checkpoints that waited for the disk piled up without limit (**fixed in part**)
+- [S10](S10-restarts-never-trim.md): A server that restarted often never trimmed its disk
+- [S11](S11-checkpoints-pile-up.md): Checkpoints that waited for the disk piled up without limit
 - [S12](S12-an-outage-aged-the-log.md): Blocks were trimmed straight after an outage, before a client could read them
 - [S13](S13-read-errors-taken-for-absence.md): Other read errors were taken for absence or rot
 - [S14](S14-events-after-a-failed-sync.md): Events whose sync had failed were lost in a later power cut
@@ -49,9 +49,9 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [S17](S17-ok-without-a-seat.md): A newcomer said `ok` before it had its seat
 - [S18](S18-lost-events-of-an-old-seat.md): A start warned of lost events that nobody was owed
 - [S19](S19-a-replay-tore-older-events.md): A power cut during a start took events that were durable
-- [S20](S20-no-mate-writes-the-newest-checkpoint.md): A new disk cannot catch up while all its mates' disks are too slow for the checkpoints (**open**)
+- [S20](S20-no-mate-writes-the-newest-checkpoint.md): A new disk cannot catch up while all its mates' disks are too slow for the checkpoints
 - [S21](S21-status-0-just-after-a-cut.md): `baton status` exited with 0 just after a cut that left the connections open
-- [S22](S22-too-short-a-run-to-trim.md): A server that dies a moment after each start never trims its disk (**open**)
+- [S22](S22-too-short-a-run-to-trim.md): A server that dies a moment after each start never trims its disk
 - [S30](S30-a-liars-offers-take-every-turn.md): A liar's old checkpoints take every turn among the offers
 - [S31](S31-a-crash-loop-beside-a-halted-region.md): A server that keeps dying never trims its disk if a region is halted, or it has lost a seat
 
@@ -93,7 +93,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [L6](L6-one-liar-deposes.md): One liar alone deposed an honest leader
 - [L7](L7-room-one-commit-ahead.md): A leader dropped a forwarded list, and was deposed as a censor
 - [L8](L8-slow-replica-blames.md): A replica that was slow itself found the leader's next block late
-- [L9](L9-full-link-deposes.md): An attack that fills a small link deposes an honest leader
+- [L9](L9-full-link-deposes.md): An attack that filled a small link deposed an honest leader (**fixed in part**)
 - [L10](L10-one-failed-lap.md): A proven liar led for ten seconds after one failed lap
 - [L11](L11-fork-drill-missed.md): The drill of a fork failed now and then
 - [L12](L12-slow-liar-on-time.md): The lab's slow liar was not late
@@ -114,7 +114,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G6](G6-fork-left-out.md): The audit passed a forked world once the proof was left out
 - [G7](G7-flooded-client.md): One agency's servers could all but stop another agency's client
 - [G8](G8-dead-gateways-port.md): Whoever takes a dead gateway's port gets a working token
-- [G9](G9-idle-connections.md): Idle connections shut everyone out of a gateway (**fixed in part**)
+- [G9](G9-idle-connections.md): Idle connections shut everyone out of a gateway
 - [G10](G10-memory-of-a-request.md): One request takes gigabytes of a gateway's memory
 - [G11](G11-row-in-outage.md): `baton inject` lost a row that fell due as an outage began
 - [G12](G12-unchanged-but-changed.md): A director was told "the clock is unchanged" when it had changed
@@ -122,7 +122,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G14](G14-sound-custody-called-broken.md): The chain of custody called a sound recording broken
 - [G15](G15-batches-after-an-error.md): `SendMany` applies batches after the one that failed the call
 - [G16](G16-watch-after-a-power-cut.md): A Python watch hangs when its gateway's machine loses power
-- [G17](G17-callers-that-hang-up.md): Callers that hang up make sound regions seem unreachable (**fixed in part**)
+- [G17](G17-callers-that-hang-up.md): Callers that hang up make sound regions seem unreachable
 - [G18](G18-recording-not-resumed.md): A power cut left a recording that could not be resumed
 - [G19](G19-forgotten-retirement.md): A command for an entity that was retired long ago gets no true answer
 - [G20](G20-lone-replica.md): A command ended as unknown while every region kept up
@@ -132,11 +132,11 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G24](G24-clock-change-unknown.md): A change of the clock is said to have failed when it may have been made
 - [G33](G33-kept-connection.md): An impostor that kept a connection was sent the pass of the next run
 - [G34](G34-token-in-a-link.md): A link, curl or QGIS gives the lasting token to an impostor (**fixed in part**)
-- [G35](G35-impostors-answers.md): An impostor's answers are believed (**fixed in part**)
-- [G36](G36-batches-held-up.md): One caller can hold up every other's batches (**open**)
-- [G37](G37-a-branchs-cursor-on-the-parent.md): A branch's cursor that names no world is resumed on the parent (**open**)
-- [G40](G40-a-flood-fills-the-queue.md): A flood that keeps a gateway's queue full holds up new connections (**open**)
-- [G41](G41-searches-run-on.md): A search goes on after its caller has hung up (**open**)
+- [G35](G35-impostors-answers.md): An impostor's answers are believed
+- [G36](G36-batches-held-up.md): One caller can hold up every other's batches
+- [G37](G37-a-branchs-cursor-on-the-parent.md): A branch's cursor that names no world is resumed on the parent
+- [G40](G40-a-flood-fills-the-queue.md): A flood that keeps a gateway's queue full holds up new connections
+- [G41](G41-searches-run-on.md): A search goes on after its caller has hung up
 - [G50](G50-proofs-while-stopping.md): A gateway that was stopping gave proofs to an impostor
 - [G51](G51-health-of-a-moment-ago.md): A server's `/healthz` said `ok` just after it had been cut off
 
@@ -166,7 +166,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M24](M24-born-ahead.md): A command for a new entity was told that no such entity existed
 - [M25](M25-resume-during-amendment.md): While seats changed hands, a resume could still go behind an acknowledged write
 - [M26](M26-receipts-kept.md): Receipts that were signed in a split could be completed long afterwards (**fixed in part**)
-- [M27](M27-lone-holder.md): A schedule stays with its one holder if a receipt's signer is retired
+- [M27](M27-lone-holder.md): A schedule stayed with its one holder if a receipt's signer was retired
 - [M28](M28-short-cut-while-behind.md): A power cut of seconds interrupted a world that was behind the clock
 - [M30](M30-swapped-closings.md): Whoever passed an amendment on could swap its closings
 - [M31](M31-branch-revives-retired-keys.md): A branch made retired servers members again
@@ -196,18 +196,14 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R6](R6-unsent-command-waits.md): A command that was dated just before an outage was heard of waited out the whole outage
 - [R7](R7-an-old-request-to-rejoin.md): An old request to rejoin costs its seat every round of a height
 - [R8](R8-not-started.md): A running world was called "not started"
-- [R9](R9-replica-stays-behind.md): A replica on a small link stays behind while an agency attacks
+- [R9](R9-replica-stays-behind.md): A replica on a small link stayed behind while an agency attacked (**fixed in part**)
 - [R10](R10-old-departure.md): An old departure kept commands and searches astray
 - [R11](R11-quick-only-in-races.md): A replica that was quick only in races kept a stream behind for ever
 - [R12](R12-copies-in-overload.md): In an overload, copies filled a client's link
-- [R13](R13-slow-backlogs.md): A backlog of commands outlasts the simulator's deadline (**open**)
+- [R13](R13-slow-backlogs.md): A backlog of commands outlasted the simulator's deadline
 - [R16](R16-one-block-proves-nothing.md): After a stall, a stream asked for one block that it could not believe alone
 - [R17](R17-stalls-earn-patience.md): Two stalls in a row made a stream wait long, even with nobody asked
 - [R20](R20-long-turns-after-a-full-link.md): After a full link, a silent replica gets a long turn (**open**)
-- [R12](R12-copies-in-overload.md): In an overload, copies filled a client's link (**fixed in part**)
-- [R13](R13-slow-backlogs.md): A backlog of commands outlasts the simulator's deadline
-- [R16](R16-one-block-proves-nothing.md): After a stall, a stream asks for one block that it cannot believe alone (**open**)
-- [R17](R17-stalls-earn-patience.md): Two stalls in a row made a stream wait long, even with nobody asked (**fixed in part**)
 - [R30](R30-links-below-the-least.md): An agency and its server can fill a link that is smaller than a world needs (**open**)
 - [R40](R40-simulator-cut-off-its-observer.md): The simulator cut off clients that it holds to be connected
 - [R41](R41-retired-keys-tell-the-time.md): Retired keys that answered first told a new reader the time
@@ -257,12 +253,12 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [T16](T16-unknown-exit-codes.md): An amendment or a row that may have applied was reported as failed
 - [T17](T17-export-at-the-edge.md): A GeoJSON export with an entity at the world's edge could not be loaded again
 
-## The outside checkers, and what they found later
+## Found by the outside checkers, or in them
 
 - [W1](W1-witness-passed-unchecked.md): The witness passed records that it had not checked
 - [W2](W2-outsider-missed-a-liar.md): The outsider excused a proven liar for too long
-- [W3](W3-restarted-mates-forget-stamps.md): Mates that restart forget an old disk's stamps, though their logs hold them (**open**)
+- [W3](W3-restarted-mates-forget-stamps.md): Mates that restart forget an old disk's stamps, though their logs hold them
 - [W4](W4-outsider-guessed-the-liar.md): The outsider took a true conviction for a false one
-- [W5](W5-commands-pile-up-behind-a-chase.md): Commands pile up behind a chase (**open**)
+- [W5](W5-commands-pile-up-behind-a-chase.md): Commands pile up behind a chase
 - [W6](W6-right-clocks-put-forward.md): Right clocks were put forward, and a tick was committed early
 - [W10](W10-chase-waits-for-a-halted-region.md): A chase waited for a halted region that its entity had left
