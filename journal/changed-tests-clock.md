@@ -11,4 +11,11 @@ Somebody who wrote none of these changes has read each against the check that it
 | Commands that the judge orders late have 15 s from the order ([the first check](changed-tests-simulator.md)) | Yes. | Yes. The deadline is the later of that and the backlog's own, and is capped. Nothing is ordered until every backlog is answered, so none gains time. |
 | Blocks that come once the world has settled end the excuse of `is_outage` | Yes. | Yes. It is one more condition on an excuse, so it can only fail more runs. |
 
-The change to the judge in M72 is this reader's own, and has had no second reader.
+The change to the judge in M72 is this reader's own. Another reader, who wrote neither, has checked it and one more.
+
+| change | was the old check wrong? | is the new one as strict? |
+| --- | --- | --- |
+| The judge notes the highest schedule after each honest server's turn ([M72](bugs/M72-schedules-between-inspections.md)) | Yes. In seed 3000076004011 too, a pause that all four servers had taken was outranked just before a true refusal. With the change that run is the same up to there, and passes. | It was not. A pause whose holders had died excused refusals for good. Now it does so for three seconds ([M80](bugs/M80-a-dead-pause-excuses.md)). That a new schedule unsettles the clock excuses only what an inspection at that moment would have. |
+| The clock's seeds go on until one has met an interruption (`seeds.rs`) | Yes. Whether 200 short storms hold an interruption is chance, and says nothing of the system. | Yes. The same 200 must pass, and so must every further one that is run. It still fails unless some run has met an interruption and passed. It would no longer notice their becoming up to five times rarer. |
+
+M80 and [M81](bugs/M81-restored-before-a-hurry.md) are that reader's own changes to the simulator, and have had no second reader.

@@ -14,3 +14,5 @@ A new schedule unsettles the clock at once, as it did whenever an inspection met
 
 **Tests.** `a_pause_that_no_inspection_saw_excuses_a_refusal_only_if_it_has_just_stood`, `only_a_schedule_that_is_new_unsettles_the_clock`.
 Later changes have altered the course of the seeds, so they no longer show it. With this judge the first passes on 3c8ded8, and the third on 50cdd4b. The second was diagnosed from its log.
+
+**Attacked.** The new judge excused too much after a pause's holders had died, which is [M80](M80-a-dead-pause-excuses.md).

@@ -71,6 +71,16 @@ fn is_shared(world: &World, clock: &ClockState, servers: &[Server]) -> bool {
     world.edition().groups().all(|group| count(group) >= world.quorum())
 }
 
+/// Whether the clock runs at real time, and no other speed is on its way.
+fn keeps_real_time(schedule: &Schedule, unix_us: i64) -> bool {
+    schedule.phase_at(unix_us) == Phase::Running { speed: Speed::REAL }
+        && ends_at_speed(schedule, Speed::REAL)
+}
+
+fn ends_at_speed(schedule: &Schedule, speed: Speed) -> bool {
+    schedule.spans().last().is_some_and(|it| (it.speed, it.last) == (speed, Tick::NEVER))
+}
+
 impl Director {
     pub fn new(
         stage: Arc<Stage>,
@@ -193,8 +203,7 @@ impl Director {
         let lead = ticks.iter().max().map_or(0, |furthest| furthest.since(due));
         let speed = if lead > 3 * world.tick_hz() { Speed::times(HURRY.into()) } else { None }
             .unwrap_or(Speed::REAL);
-        let is_set =
-            schedule.spans().last().is_some_and(|it| (it.speed, it.last) == (speed, Tick::NEVER));
+        let is_set = ends_at_speed(&schedule, speed);
         if !is_set && now >= self.next {
             self.tally.saw(Seen::Interruptions, phase == Phase::Interrupted);
             let at_us = unix_us(now + NOTICE);
@@ -214,8 +223,25 @@ impl Director {
         if self.is_long && is_set && speed != Speed::REAL && phase.is_running() {
             self.hurry_ends.get_or_insert(now + ms(1_000) * lead / (HURRY * world.tick_hz()));
         }
-        let is_real = is_set && phase == Phase::Running { speed: Speed::REAL };
+        let is_real = is_set && keeps_real_time(&schedule, unix_us(now));
         require!(is_real, "the world is {phase}, with a region {lead} ticks ahead of the clock");
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::testing::Fixture;
+
+    use super::*;
+
+    #[test]
+    fn a_clock_that_is_about_to_hurry_is_not_restored() {
+        let adjust = |it: &mut Charter| it.start_unix_ms = Some(DAWN_UNIX_US as u64 / 1_000);
+        let world = Fixture::with(1, 1, 1, |_, _| Vec::new(), adjust).world;
+        let (first, now_us) = (world.first_schedule(), unix_us(Moment(0) + ms(5_000)));
+        let hurry = ClockChange::Speed(Speed::times(HURRY.into()).unwrap());
+        let hurried = first.changed(hurry, now_us + 600_000).unwrap();
+        assert!(keeps_real_time(first, now_us) && !keeps_real_time(&hurried, now_us));
     }
 }
