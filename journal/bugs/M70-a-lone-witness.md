@@ -14,3 +14,6 @@ It goes on telling what it saw, so if another witness turns up the others go on,
 
 **Tests.** `a_server_that_alone_saw_the_world_move_joins_an_interruption_and_its_resume`, `one_agency_and_a_server_that_is_just_back_cannot_talk_a_witness_into_an_interruption`.
 Later changes have altered the course of both seeds, so they no longer show it. With this fix alone on 3c8ded8 the first passes: the fourth server stops 4 s after the healing, and the world is resumed.
+
+**Attacked.** A liar and a deaf server could briefly interrupt a sound group in a world that was far behind and slow, which is [M82](M82-slow-world-interrupted.md).
+By reading, no acknowledged write can be given up so, since a server still stops no earlier than its own locks. A liar that stalls its group beside a deaf mate, which is f+1 faults, can have such a world interrupted after two seconds.

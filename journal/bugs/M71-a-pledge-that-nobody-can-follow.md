@@ -12,3 +12,5 @@ When the new one fell silent, the region stopped at that server's horizon, and s
 **Cost.** A pledge that is given up so is not taken back, as in [M60](M60-a-group-that-stood-still.md).
 
 **Tests.** `a_step_that_a_leavers_pledge_has_bought_does_not_halt_the_region`, `a_pledge_whose_receipts_convince_nobody_any_more_does_not_halt_the_region`.
+
+**Attacked.** By reading only. While no pledger has left, the new bound never shortens a horizon, and a schedule that f+1 remaining servers have pledged for is never given up by this rule. Nothing was found beyond M60.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_group::ClockNews;
 use baton_protocol::ClockChange::*;
 
-use crate::{cluster::*, council::*};
+use crate::{cluster::*, council::*, kept_schedules::far_behind};
 
 /// Server 0 gets the last second's votes 50 s into an outage, and locks their blocks. No other saw that.
 /// It returns after 70 s, with server 0 alone switched on.
@@ -59,4 +59,24 @@ fn one_agency_and_a_server_that_is_just_back_cannot_talk_a_witness_into_an_inter
     assert!((0..3).all(|_| !say(&[1, 2, 5], true)));
     assert!((0..3).any(|_| say(&[1, 2, 5], true)));
     assert!(!say(&[2], false));
+}
+
+/// Server 5 lies, and server 6 is as one that hears nobody. Neither is in the group of server 0, whose
+/// blocks come seconds apart.
+#[test]
+fn a_liar_and_a_deaf_server_cannot_interrupt_a_world_that_is_behind_and_slow() {
+    let mut council = far_behind();
+    [5, 6].into_iter().for_each(|server| council.switch_off(server));
+    council.testnet.one_way = Duration::from_millis(1_500);
+    let holds = council.node(0).clock().agreed(&council.fixture.world).id();
+    let before = council.replica(0, HOME).tick;
+    for n in 0..900 {
+        for server in [5, 6] {
+            let news = ClockNews { holds, ask: true, ..Default::default() };
+            council.tell(server, 0, HOME, Message::Clock(news));
+        }
+        council.run_ms(100);
+        assert_eq!(council.node(0).clock().interrupted_at, None, "after {n}00 ms");
+    }
+    assert!(council.replica(0, HOME).tick > before);
 }
