@@ -185,6 +185,10 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M71](M71-a-pledge-that-nobody-can-follow.md): After an amendment, a pledge that no mate could follow halted a region
 - [M72](M72-schedules-between-inspections.md): The simulator's judge missed schedules that came between two inspections
 - [M73](M73-both-holders-lost.md): A schedule was lost with its only two holders
+- [M80](M80-a-dead-pause-excuses.md): A pause that no server held any more excused every later refusal
+- [M81](M81-restored-before-a-hurry.md): The simulator took a clock that was about to hurry for restored
+- [M82](M82-slow-world-interrupted.md): A liar and a deaf server could interrupt a running world that was far behind
+- [M83](M83-blame-for-a-skipped-list.md): A replica that had skipped blocks blamed the leader for a list that they held
 
 ## Recovery
 

@@ -1,0 +1,16 @@
+# M83. A replica that had skipped blocks blamed the leader for a list that they held
+
+**State:** fixed
+
+**How it showed.** In seed 1000076000003, at `82b7887`, a replica caught up by a checkpoint while its fourth mate was down. It then called two honest leaders in turn censors, each for a hoarder's list from before that checkpoint.
+
+**Cause.** A leader must leave out a list that an earlier block has held. A replica that begins from a checkpoint does not know those blocks, so to it the list was new.
+Any mate could send it such a list, and with that mate silent its vote alone deposed the leader.
+
+**Fix.** It forwards a list that is dated no later than its checkpoint once, and blames nobody for it.
+
+**Cost.** That replica does not help to depose a censor of such lists. They expire within 100 ticks of the checkpoint, and their clients sign new ones.
+
+**Tests.** `an_honest_leader_is_no_censor_for_a_list_that_was_in_a_block_which_a_mate_has_skipped`.
+
+**Left.** By reading, a replica that comes to lead within those 100 ticks can be handed such a list, repeat it, and lose the lead. That has not been tried.
