@@ -6,8 +6,10 @@ use rustc_hash::FxHashMap;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Target {
     Entity(EntityId),
-    /// The target of commands that only one region can apply.
+    /// The target of spawns and closures.
     Region(RegionId),
+    /// The entity that has this id in this region, whatever has it elsewhere.
+    Seen(EntityId, RegionId),
 }
 
 /// Where to send an entity's commands.
@@ -72,7 +74,7 @@ impl Places {
 
     pub fn of(&self, target: Target, world: &World) -> Place {
         match target {
-            Target::Region(region) => Place::live(region, Tick(0)),
+            Target::Region(region) | Target::Seen(_, region) => Place::live(region, Tick(0)),
             Target::Entity(id) => self.get(id).unwrap_or_else(|| {
                 // Any region will say that an id with no birth region is unknown.
                 let anywhere = RegionId((id.0 % world.regions().len() as u64) as u16);

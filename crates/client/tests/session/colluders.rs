@@ -3,7 +3,10 @@
 use baton_client::*;
 use baton_protocol::*;
 
-use crate::{commands::TRUCK, fake::*};
+use crate::{
+    commands::{TRUCK, set},
+    fake::*,
+};
 
 const RETIRE: Order = Order::Entity(TRUCK, Action::Retire);
 const RETIRE_FORGERY: Order =
@@ -195,4 +198,28 @@ fn a_snapshot_lists_an_entity_that_is_set_aside_until_it_is_restored() {
         bench.run_ticks(21);
         assert_eq!(trucks_in_the_west(&mut bench), [(0, false, border)]);
     }
+}
+
+/// The truck stands in the middle, and the client has to search for it.
+#[test]
+fn a_retirement_that_names_its_entity_waits_for_earlier_commands_to_it() {
+    let mut bench = Bench::new(row(3, vec![vehicle(90, 50, Plan::Goto(at(150)))], |_| {}));
+    bench.run_ticks(60);
+    let seen = Action::RetireSeen { region: MIDDLE, tick: bench.tick(), hops: 1 };
+    let ids = [set(TRUCK), Order::Entity(TRUCK, seen)].map(|order| bench.send(order).id);
+    bench.finish();
+    bench.assert_applied(&ids);
+}
+
+/// The east is slow, so a command that did not wait would take effect first.
+#[test]
+fn later_commands_to_an_id_wait_for_a_retirement_that_names_its_entity() {
+    let mut bench = with_two_trucks();
+    bench.group(EAST).is_stalled = true;
+    let [retirement, later] = [RETIRE_FORGERY, set(TRUCK)].map(|order| bench.send(order).id);
+    bench.run_ticks(20);
+    assert_eq!(bench.answers().count(), 0, "the later command went first");
+    bench.group(EAST).is_stalled = false;
+    bench.finish();
+    assert_eq!([retirement, later].map(|id| bench.answer_to(id)), [Ok(Some(TRUCK)); 2]);
 }
