@@ -9,7 +9,7 @@
 **Fix.** Each dedup counter beyond an entity's first two is charged on arrival, to a second bucket of `records_max`. While that is empty such a release is refused as `TooManyRecords`, and asks again in its turn.
 It is a second bucket because colluders next door could otherwise empty the one that an agency needs in order to retire their forgeries. A guest may go into debt as far as its host has any left, as in [A7](A7-a-guest-kept-a-vehicle-out.md).
 
-Events do not show dedup counters. So the audit keeps a lower bound on the bucket, as if every arrival had brought 64, and blames a refusal while that is above zero. It cannot blame an acceptance.
+The audit follows that bucket by the `Carried` events, and blames a refusal that it does not explain. It does not blame an acceptance.
 
 **Cost.** A new reason for a refusal, and a new field in each account. An agency's records in a region are bounded by about four times `records_max`: twice by its commands, and twice by arrival.
 Under the default quotas, arrivals can go on bringing a thousand such counters a second.
@@ -18,4 +18,4 @@ Under the default quotas, arrivals can go on bringing a thousand such counters a
 `a_guests_dedup_counters_do_not_keep_its_hosts_vehicle_out`, `a_refusal_for_dedup_counters_needs_earlier_arrivals_that_could_have_brought_them`.
 
 **Attacked.** By reading, a crowd that at most two clients command is charged nothing, and never refused. Colluders next door can keep the second bucket empty, which holds up entities that three or more clients command on that region's other borders too,
-as filling the agency's quota would. The audit's bound is soon of no use: [A31](A31-a-refusal-that-the-audit-cannot-check.md).
+as filling the agency's quota would. The audit's first bound on the bucket was soon of no use: [A31](A31-a-refusal-that-the-audit-cannot-check.md).

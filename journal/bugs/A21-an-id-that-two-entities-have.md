@@ -20,3 +20,6 @@ If the servers have dropped those blocks and there is no recording, it ends as `
 **Tests.** `a_retirement_that_is_meant_for_a_forgery_does_not_take_the_entity_that_is_restored`, `a_retirement_that_is_meant_for_a_forgery_does_not_take_an_entity_with_the_same_hops`,
 `a_retirement_of_the_forgery_leaves_the_real_entity_wherever_the_client_last_saw_that`, `a_retirement_of_the_forgery_may_be_sent_again_after_a_restart`, `a_retirement_can_say_which_of_two_entities_it_means`,
 `a_player_that_was_killed_retires_no_second_entity_with_the_same_id`, `a_retirement_that_never_left_an_earlier_run_applies_after_a_later_row`. Expected to fail: `a_retirement_that_an_earlier_run_had_sent_retires_no_second_entity`.
+
+**Attacked.** A `RetireSeen` broke the order of one client's commands for an entity: [A40](A40-a-named-retirement-out-of-order.md). By reading, `live_since` survives a checkpoint, an undone tick and a change to the entity,
+and a branch starts it at its first tick. The audit checks the id and region of a `RetireSeen`, but not its tick or hops, and neither the simulator nor the outside check sends one.

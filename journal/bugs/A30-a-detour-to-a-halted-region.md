@@ -11,3 +11,5 @@
 **Cost.** A region that lags by more than four ticks gets a retirement only once an event or a search puts the entity there.
 
 **Tests.** `a_retirement_makes_no_detour_to_a_region_that_has_halted`.
+
+**Attacked.** By reading only, and nothing was found. The test of a chased retirement has [a verdict](../changed-tests-regions.md).

@@ -81,7 +81,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [A22](A22-guests-beyond-both-quotas.md): Guests who have used up their host's spare room keep its vehicles out (**open**)
 - [A23](A23-a-flood-that-cannot-be-filtered.md): A flood of connections that cannot be filtered keeps servers out (**open**)
 - [A30](A30-a-detour-to-a-halted-region.md): A retirement went to a region that had long been halted, and waited for it
-- [A31](A31-a-refusal-that-the-audit-cannot-check.md): After many arrivals, the audit believes any refusal for dedup counters (**open**)
+- [A31](A31-a-refusal-that-the-audit-cannot-check.md): After many arrivals, the audit believes any refusal for dedup counters
+- [A40](A40-a-named-retirement-out-of-order.md): A retirement that named its entity did not keep its place among that entity's commands
 
 ## Leaders
 

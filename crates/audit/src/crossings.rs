@@ -18,6 +18,9 @@ use crate::{
     log::{Log, Site},
 };
 
+/// The agency and the records of each member of a party who carries any, in the party's order.
+pub type Records = Vec<(AgencyId, usize)>;
+
 /// A release, as the source's replay knows it.
 pub struct Frozen {
     pub to: RegionId,
@@ -28,6 +31,7 @@ pub struct Frozen {
     pub id: EntityId,
     /// The entity, then its riders. Empty if the source released what it did not own.
     pub party: Vec<Entity>,
+    pub records: Records,
     pub digest: Digest,
 }
 
@@ -43,9 +47,9 @@ pub struct Judgement {
 
 pub enum Grounds {
     /// The entity and its riders, as they arrived.
-    Arrived(Vec<Entity>),
-    /// The destination's state when it refused, with each agency's live entities, and the fewest
-    /// dedup counters that each could still bring.
+    Arrived(Vec<Entity>, Records),
+    /// The destination's state when it refused, with each agency's live entities, and the records
+    /// that each could still bring.
     Refused { id: EntityId, closed: Kinds, live: Vec<Holding>, records_left: Vec<i64> },
     /// The verdict is from before the checkpoint at which the destination's replay began.
     Unknown,
@@ -177,7 +181,7 @@ impl Crossings {
 
 fn report_unreleased(judgement: &Judgement, log: &mut Log) {
     let (kind, id) = match &judgement.grounds {
-        Grounds::Arrived(party) => (Breach::Seizure, party.first().map(|entity| entity.id)),
+        Grounds::Arrived(party, _) => (Breach::Seizure, party.first().map(|entity| entity.id)),
         Grounds::Refused { id, .. } => (Breach::ConsumedOutOfOrder, Some(*id)),
         Grounds::Unknown => (Breach::ConsumedOutOfOrder, None),
     };
@@ -189,26 +193,28 @@ fn report_unreleased(judgement: &Judgement, log: &mut Log) {
 fn check_verdict(world: &World, release: &Frozen, judgement: &Judgement, log: &mut Log) {
     let site = Site::at(judgement.to, judgement.tick).of(release.id);
     match &judgement.grounds {
-        Grounds::Arrived(party) if party[0].id != release.id => {
+        Grounds::Arrived(party, _) if party[0].id != release.id => {
             log.report(Breach::Vanished, site, "another entity was accepted in its place");
             return report_unreleased(judgement, log);
         }
         Grounds::Refused { id, .. } if *id != release.id => {
             return report_unreleased(judgement, log);
         }
-        Grounds::Arrived(_) if release.party.is_empty() => {
+        Grounds::Arrived(..) if release.party.is_empty() => {
             let message = format_args!("it is a copy that region {} did not own", judgement.from);
             log.report(Breach::Duplicate, site, message);
         }
-        Grounds::Arrived(party) => check_arrival(world, release, judgement, party, log),
+        Grounds::Arrived(party, records) => {
+            check_arrival(world, release, judgement, party, log);
+            if *records != release.records {
+                let message = "its records are not those that it was released with";
+                log.report(Breach::AlteredInTransit, site, message);
+            }
+        }
         Grounds::Refused { closed, live, records_left, .. } => {
-            let due = match (verdict_due(world, &release.party, *closed, live), judgement.verdict) {
-                (Verdict::Accept, given @ Verdict::Refuse(Refusal::TooManyRecords(agency)))
-                    if may_lack_records(&release.party, agency, records_left) =>
-                {
-                    given
-                }
-                (due, _) => due,
+            let due = match verdict_due(world, &release.party, *closed, live) {
+                Verdict::Accept => verdict_on_records(release, records_left),
+                due => due,
             };
             if !release.party.is_empty() && judgement.verdict != due {
                 let given = judgement.verdict;
@@ -249,12 +255,15 @@ pub fn verdict_due(world: &World, party: &[Entity], closed: Kinds, live: &[Holdi
     Verdict::Accept
 }
 
-/// Whether an agency of the party can have run out of arriving records, and its host with it.
-fn may_lack_records(party: &[Entity], agency: AgencyId, least: &[i64]) -> bool {
-    let left = |agency: AgencyId| least.get(agency.index()).copied().unwrap_or(0);
-    let host = party.first().map(|traveller| traveller.agency).filter(|host| *host != agency);
-    party.iter().any(|member| member.agency == agency)
-        && left(agency).saturating_add(host.map_or(0, left).max(0)) <= 0
+/// The verdict that `records_max` calls for. A guest may go into debt as far as its host has any left.
+fn verdict_on_records(release: &Frozen, records_left: &[i64]) -> Verdict {
+    let left = |agency: AgencyId| records_left.get(agency.index()).copied().unwrap_or(0);
+    let is_short = |agency: &AgencyId| {
+        let host = release.party.first().map(|it| it.agency).filter(|host| host != agency);
+        left(*agency).saturating_add(host.map_or(0, left).max(0)) <= 0
+    };
+    let short = release.records.iter().map(|(agency, _)| *agency).find(is_short);
+    short.map_or(Verdict::Accept, |agency| Verdict::Refuse(Refusal::TooManyRecords(agency)))
 }
 
 fn check_arrival(

@@ -24,7 +24,11 @@ use std::{
 use baton_protocol::*;
 use rustc_hash::FxHasher;
 
-use self::{borders::Border, budgets::MotionBudget, population::Population};
+use self::{
+    borders::{Border, take_records},
+    budgets::MotionBudget,
+    population::Population,
+};
 use crate::{
     Breach, HandoffCounts,
     crossings::{Judgement, Step},
@@ -156,10 +160,10 @@ impl Replay {
             Event::Moved { id, motion } => self.woke(id, motion),
             Event::Waiting { id, motion, status } => self.held(id, motion, status),
             Event::Released { to, number, id, reached, motion } => {
-                self.released(to, number, id, reached, motion);
+                self.released(to, number, id, reached, motion, take_records(rest));
             }
             Event::Arrived { from, number, entity, riders } => {
-                self.arrived(from, number, *entity, riders);
+                self.arrived(from, number, *entity, riders, take_records(rest));
             }
             Event::Refused { from, number, id, reason } => self.refused(from, number, id, reason),
             Event::Settled { to, number, id, verdict } => {
@@ -175,6 +179,9 @@ impl Replay {
             Event::Lent { agency, .. } => {
                 let message = format_args!("agency {agency} was lent budget out of turn");
                 self.report(Breach::WrongHold, None, message);
+            }
+            Event::Carried { .. } => {
+                self.report(Breach::WrongRelease, None, "records were carried by no handoff");
             }
             Event::Changed(entity) => {
                 self.report(Breach::Seizure, entity.id, "it was changed with no command");

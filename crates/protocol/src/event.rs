@@ -79,4 +79,10 @@ pub enum Event {
     },
     /// An entity that was set aside is live again, as it is given here.
     Restored(Box<Entity>),
+    /// Directly after a `Released` or an `Arrived`, one for each member in turn who has dedup
+    /// counters that count as its agency's records. With these a reader can check `TooManyRecords`.
+    Carried {
+        agency: AgencyId,
+        records: u8,
+    },
 }

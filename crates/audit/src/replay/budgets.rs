@@ -1,7 +1,7 @@
-//! Each agency's motion budget. A release is priced with its dedup counters, which events do not
-//! show, so the audit keeps a lower and an upper bound on each balance. A region may throttle an
+//! Each agency's motion budget. A release is priced with its dedup counters, which events show
+//! only in part, so the audit keeps a lower and an upper bound on each balance. A region may throttle an
 //! agency only if the lower bound is used up, and must if the upper one is.
-//! For the same reason it has only a lower bound on the dedup counters that may still arrive.
+//! Events do show those that count as records, so it follows the bucket of arriving records exactly.
 //!
 //! What a budget is lent depends on claims that events do not show. So the audit checks only that
 //! it is within the agency's allowance, and that a budget that was used up gets its equal part.
@@ -9,12 +9,10 @@
 use baton_protocol::*;
 
 use super::{Events, Replay};
-use crate::Breach;
+use crate::{Breach, crossings::Records};
 
 /// The most that an entity's dedup counters add to a release.
 pub(super) const DEDUP_COUNTERS_BYTES_MAX: usize = 64 * 20;
-/// The most of them that count as records.
-const RECORDS_EACH_MAX: i64 = 62;
 
 #[derive(Clone, Copy)]
 struct Bucket {
@@ -42,7 +40,7 @@ impl Bucket {
 pub(super) struct MotionBudget {
     least: Bucket,
     most: Bucket,
-    least_arriving_records: i64,
+    arriving_records: i64,
     /// Whether the region has said that it is throttled in this tick.
     throttled: bool,
     /// The last tick that ended with it not throttled, and so with none of its entities overdue.
@@ -77,12 +75,12 @@ impl Replay {
             let full = agency.quotas.motion_burst(*holding);
             let balance = accounts.get(n).map_or(full, |account| account.motion);
             let bucket = Bucket { balance, left_in_tick: 0 };
-            let least_arriving_records =
+            let arriving_records =
                 accounts.get(n).map_or(agency.quotas.records_max.into(), |it| it.arriving_records);
             MotionBudget {
                 least: bucket,
                 most: bucket,
-                least_arriving_records,
+                arriving_records,
                 throttled: false,
                 last_free: self.now,
             }
@@ -118,7 +116,7 @@ impl Replay {
                 bucket.add(gain, quotas.motion_burst(self.live.by_agency()[agency.index()]));
                 bucket.left_in_tick = quotas.motion_peak(for_motion);
             }
-            let records = &mut budget.least_arriving_records;
+            let records = &mut budget.arriving_records;
             *records =
                 records.saturating_add(quotas.records_per_tick()).min(quotas.records_max.into());
         }
@@ -139,13 +137,19 @@ impl Replay {
         let burst = self.world.edition().agency(agency).quotas.motion_burst(holding);
         budget.least.add(ARRIVAL_CREDIT, burst);
         budget.most.add(ARRIVAL_CREDIT, burst);
-        budget.least_arriving_records =
-            budget.least_arriving_records.saturating_sub(RECORDS_EACH_MAX);
     }
 
-    /// By agency, the fewest dedup counters that may still arrive.
-    pub(super) fn least_arriving_records(&self) -> Vec<i64> {
-        self.budgets.iter().map(|budget| budget.least_arriving_records).collect()
+    pub(super) fn charge_arriving_records(&mut self, records: &Records) {
+        for (agency, count) in records {
+            if let Some(budget) = self.budgets.get_mut(agency.index()) {
+                budget.arriving_records = budget.arriving_records.saturating_sub(*count as i64);
+            }
+        }
+    }
+
+    /// By agency, the records that may still arrive.
+    pub(super) fn arriving_records(&self) -> Vec<i64> {
+        self.budgets.iter().map(|budget| budget.arriving_records).collect()
     }
 
     /// Charges for something whose price is between these two.

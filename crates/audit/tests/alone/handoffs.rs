@@ -190,7 +190,6 @@ fn a_rider_counts_against_its_own_agencys_quota() {
 
 /// Nobody has commanded anything, so no entity has a dedup counter.
 #[test]
-#[should_panic(expected = "known issue A31")]
 fn a_false_refusal_for_dedup_counters_is_blamed_after_other_arrivals_too() {
     let next = Entity { id: EntityId(2), ..truck() };
     let story = Story::with([truck(), rider(), next.clone()], |charter| {
@@ -203,8 +202,38 @@ fn a_false_refusal_for_dedup_counters_is_blamed_after_other_arrivals_too() {
     let mut auditor = Auditor::new(story.fixture.world.clone());
     story.entries().into_iter().for_each(|entry| auditor.feed(entry));
     let kinds = Vec::from_iter(auditor.finish().violations.iter().map(|it| it.kind));
-    assert!(!kinds.is_empty(), "known issue A31: the audit finds nothing");
+    assert!(!kinds.is_empty(), "the audit finds nothing");
     assert_eq!(kinds, [UnexplainedRefusal]);
+}
+
+/// The truck is released with 62 records, and the next with as many as `second`, which is refused.
+/// The destination says that the truck has brought as many as `brought`.
+fn refused_for_records(records_max: u32, brought: u8, second: u8) -> Story {
+    let next = Entity { id: EntityId(2), ..truck() };
+    let story = Story::with([truck(), rider(), next.clone()], |charter| {
+        charter.agencies[OWNER.index()].quotas.records_max = records_max;
+    });
+    let carried = |records| (records > 0).then_some(Event::Carried { agency: OWNER, records });
+    let reason = Refusal::TooManyRecords(OWNER);
+    let refused = Event::Refused { from: WEST, number: 1, id: next.id, reason };
+    let story = story.at(WEST, 5, [release(&truck(), 0)]).at(WEST, 5, carried(62));
+    let story = story.at(WEST, 5, [release(&next, 1)]).at(WEST, 5, carried(second));
+    story.at(EAST, 7, [arrival(&party(), 0)]).at(EAST, 7, carried(brought)).at(EAST, 7, [refused])
+}
+
+#[test]
+fn a_refusal_for_dedup_counters_needs_an_empty_bucket_and_a_member_who_has_records() {
+    let unexplained = (UnexplainedRefusal, "call for Accept");
+    refused_for_records(62, 62, 1).passes();
+    refused_for_records(63, 62, 1).breaks(&[unexplained]);
+    refused_for_records(62, 62, 0).breaks(&[unexplained]);
+}
+
+#[test]
+fn a_destination_cannot_empty_its_bucket_with_records_that_never_came() {
+    refused_for_records(63, 63, 1).breaks(&[(AlteredInTransit, "its records")]);
+    let stray = Event::Carried { agency: OWNER, records: 1 };
+    Story::new([]).at(EAST, 7, [stray]).breaks(&[(WrongRelease, "no handoff")]);
 }
 
 #[test]

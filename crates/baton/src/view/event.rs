@@ -80,6 +80,10 @@ pub enum EventView {
         budget: Budget,
         bytes: u32,
     },
+    Carried {
+        agency: String,
+        records: u8,
+    },
 }
 
 impl EventView {
@@ -123,6 +127,9 @@ impl EventView {
             }
             Event::Lent { agency, budget, bytes } => {
                 Self::Lent { agency: agency_name(world, agency), budget, bytes }
+            }
+            Event::Carried { agency, records } => {
+                Self::Carried { agency: agency_name(world, agency), records }
             }
         }
     }
@@ -188,6 +195,9 @@ impl fmt::Display for EventView {
             }
             Self::Lent { agency, budget, bytes } => {
                 write!(f, "{agency} is lent {bytes} bytes of budget for {}", word(budget))
+            }
+            Self::Carried { agency, records } => {
+                write!(f, "that handoff carries {records} of {agency}'s records")
             }
         }
     }

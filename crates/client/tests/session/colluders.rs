@@ -151,6 +151,7 @@ fn a_retirement_behind_other_commands_catches_a_fast_entity_in_its_turn() {
             bench.uplink_ms = uplink_ms;
             bench.run_ticks(30);
             let set = Order::Entity(TRUCK, Action::Set(Attributes::default()));
+            let start = bench.tick();
             let ids = [set.clone(), set, RETIRE].map(|order| {
                 bench.run_ticks(gap);
                 bench.send(order).id
@@ -161,6 +162,7 @@ fn a_retirement_behind_other_commands_catches_a_fast_entity_in_its_turn() {
             let events = bench.groups.iter().flat_map(Group::events);
             let answers = events.filter(|(_, event)| matches!(event, Event::Answered { .. }));
             let mut tries = Vec::from_iter(answers.map(|(tick, _)| tick));
+            tries.extend([start, bench.tick()]);
             tries.sort();
             assert!(tries.windows(2).all(|it| it[1].since(it[0]) < COMMANDS_LIFETIME_TICKS / 2));
             bench.assert_applied(&ids);

@@ -15,6 +15,14 @@ pub(super) fn records_of(member: &Resident) -> usize {
     member.dedup_counters.len().saturating_sub(DEDUP_COUNTERS_FREE)
 }
 
+/// The events that tell readers of a release's records.
+pub(super) fn records_carried(release: &Release) -> impl Iterator<Item = Event> {
+    release.residents().filter(|member| records_of(member) > 0).map(|member| {
+        let records = records_of(member).try_into().expect("at most 64 dedup counters");
+        Event::Carried { agency: member.entity.agency, records }
+    })
+}
+
 impl Execution<'_> {
     /// The refusal that `entities_max` and `held_bytes_max` call for, if any.
     pub(super) fn want_of_room(&mut self, release: &Release) -> Option<Refusal> {

@@ -58,6 +58,7 @@ impl View {
             | Event::Throttled { .. }
             | Event::Closed(_)
             | Event::Lent { .. }
+            | Event::Carried { .. }
             | Event::BorderSevered(_) => {}
         }
     }

@@ -263,6 +263,13 @@ fn bloaters(record: &RunRecord) -> Vec<(AgencyId, Tick)> {
     bloaters
 }
 
+/// A handoff may be followed by a count of its records, which a client cannot check.
+fn pass_over_records(rest: &mut Events) {
+    while matches!(rest.front(), Some(Event::Carried { .. })) {
+        rest.pop_front();
+    }
+}
+
 /// The judging of one event, with those that it causes.
 struct Step<'s, 'a> {
     replay: &'s mut Replay<'a>,
@@ -280,9 +287,11 @@ impl Step<'_, '_> {
             }
             Event::Released { to, number, id, reached, motion } => {
                 self.release(to, number, id, reached, motion);
+                pass_over_records(rest);
             }
             Event::Arrived { from, number, ref entity, ref riders } => {
                 self.arrive(from, number, entity, riders);
+                pass_over_records(rest);
             }
             Event::Refused { from, number, id, reason } => self.refuse(from, number, id, reason),
             Event::Settled { to, number, id, verdict } => {
