@@ -17,4 +17,31 @@ The fixes of C9 to C17, O16, L2, L3, L15 and W2 changed these. Somebody who wrot
 | planted: "timeouts stay long when a seat returns" | It moved, and names a new test. | The same bug. The old test no longer needs that rule, since its waits are now short anyway. The new one has the same limit, and was seen to catch it. |
 | the outside check of leaders | A liar is excused for 12 s only after two failed laps, and for 5 s after one. | Stricter. It was 12 s after any. |
 
-That reader changed the outside check of slow liars ([C22](bugs/C22-outsider-counted-one-height.md)), which is less strict on an overloaded machine. Nobody else has read that change yet.
+That reader changed the outside check of slow liars ([C22](bugs/C22-outsider-counted-one-height.md)), which is less strict on an overloaded machine. A third reader checked that change, and the tests of C23.
+
+## The outside check of slow liars
+
+**The new check is not as strict as the old one, and it hides C23.** In the record that failed, the liar led its region for all 391 judged ticks. A slow leader is promised to be replaced, so that was a real bug.
+It is a known issue, and only simulated time tests it: on an overloaded machine the outside check cannot show that a slow liar is replaced.
+
+The old check was wrong all the same. It was meant to excuse the lie on such a machine, and did so only by luck. The table gives the share of that record's ticks that each limit counts, and the check fails above 50%.
+The honest regions were each judged as if a liar led them.
+
+| a tick is excused up to | the liar | the liar, 100 and 200 ms later | the worst honest region, 0 and 120 ms later |
+| --- | --- | --- | --- |
+| the median honest region + 120 ms (the old check) | 72% | 93%, 99% | 45%, 80% |
+| the median + 240 ms | 38% | 65%, 92% | 21%, 45% |
+| the last + 120 ms | 32% | 59%, 87% | 18%, 43% |
+| the last + 240 ms (C22) | 8% | 26%, 51% | 10%, 18% |
+| the last, but at most twice the median, + 240 ms (now) | 11% | 32%, 62% | 12%, 22% |
+
+C22's limit had no bound, since one stalled honest region excused anything. The last row mends that. The second and third rows are stricter, and pass this record.
+But they fail a slow region that meets the lie at two heights (81% and 75%, against 50%), which the servers allow while C23 is open. Once it is fixed, the excuse should go altogether.
+
+The doctor's "a liar that kept the lead" names no delay, so no tick of it is excused, before or after. For the same reason it does not test the excuse. Only the tests in `judge/lateness.rs` do.
+
+| test in `hostile/measured.rs` | what changed | finding |
+| --- | --- | --- |
+| `a_leader_can_be_later_when_its_mates_are_overloaded` | Its closure became the function `stays`. It pins 60 and 290 ms, and not 270 and 590. | Stricter, and still exact. The workload is the same. |
+| `a_leader_that_is_120_ms_late_is_replaced_though_its_mates_are_overloaded` | It lost its mark. | Its workload and limit are the same. |
+| `a_leader_that_is_later_than_the_longest_queue_of_its_mates_is_replaced` | New, and expected to fail. | It shows what is left: 200 ms is within the pinned 290. |

@@ -12,3 +12,5 @@ So a height could take 3 s, and the loan is charged at most 1.5 s for one. That 
 **Cost.** None.
 
 **Tests.** `a_leader_cannot_have_the_time_for_commands_twice_at_one_height`.
+
+**Attacked.** By reading only. The wait now ends two steps and the longest wait after the block was shown, and a sound link has carried the commands by then. The simulated runs of [C23](C23-a-slow-leader-among-overloaded-mates.md), some with lists that only the leader had, ran with this rule, but not without it.

@@ -17,3 +17,6 @@ In that record 8% of the liar's ticks now count, and not 72%. The faults, the lo
 **Cost.** On a machine that keeps up, the verdict is the same. On one that does not, the check is less strict: it shows only that a slow liar costs no more than its lie can. Simulated time pins how late a leader may then be (`a_leader_can_be_later_when_its_mates_are_overloaded`).
 
 **Tests.** `a_slow_leader_may_cost_a_tick_its_delay_at_two_heights`.
+
+**Attacked.** The figures are right, and so is the first reason. But the failure was no false alarm: the liar led all 391 ticks, and the new check passes that record, so it does hide C23.
+It also had a hole: one stalled honest region excused any lag at all. So the last honest region now counts as at most twice as late as the median one, and 11% of that liar's ticks count (`one_stalled_region_does_not_excuse_a_slow_leader`). [The comparison](../changed-tests-consensus.md#the-outside-check-of-slow-liars) has the limits that were tried.

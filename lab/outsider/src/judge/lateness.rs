@@ -28,7 +28,8 @@ impl Lateness {
     /// By `docs/liveness.md` a leader is allowed twice the delay that all servers have, since an
     /// honest one would otherwise be deposed. Each of its heights then takes `delay_ms` longer, and a
     /// tick that just misses a block waits for almost two. A busy machine is not fair to its servers,
-    /// so that comes on top of what the unluckiest honest leader takes.
+    /// so that comes on top of what the unluckiest honest leader takes. But a region that is more than
+    /// twice as late as is usual has a trouble of its own, which is no excuse for the liar.
     pub fn hides(
         &self,
         delay_ms: u32,
@@ -41,7 +42,7 @@ impl Lateness {
         others.sort_unstable();
         let (Some(worst), Some(own)) = (others.last(), late_ms(region)) else { return false };
         let (usual, delay) = (others[(others.len() - 1) / 2], i64::from(delay_ms));
-        2 * usual >= delay && own < worst + 2 * delay
+        2 * usual >= delay && own < (2 * usual).min(*worst) + 2 * delay
     }
 }
 
@@ -63,6 +64,11 @@ mod tests {
         assert!(!hides(&[130, 10, 20, 900, 900]), "only some regions are late");
         assert!(!hides(&[400, 100, 130, 160]), "it takes more than its delay");
         assert!(!hides(&[130]), "there is nobody to compare it with");
+    }
+
+    #[test]
+    fn one_stalled_region_does_not_excuse_a_slow_leader() {
+        assert!(!hides(&[3_000, 100, 130, 160, 5_000]));
     }
 
     /// The medians of a recorded run, on a machine with three times as much work as cores.
