@@ -18,3 +18,5 @@ They pass now, but take other courses, and were not traced.
 **Cost.** None to the system. `Session::places` tells the simulator where a client is.
 
 **Tests.** Both seeds are in `lab/simulator/tests/seeds.rs`.
+
+**Attacked.** [A second reader](../changed-tests-streams.md#two-later-changes) agrees with the change. But both seeds now pass with the old rule too, so no test fails without the new one.

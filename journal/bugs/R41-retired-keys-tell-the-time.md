@@ -12,3 +12,5 @@ And a time that the first roster had confirmed stayed confirmed when the amendme
 **Cost.** While a server is silent, a new client's first read of the time takes half a second longer.
 
 **Tests.** `retired_keys_that_answer_first_cannot_tell_a_new_reader_a_false_time`, which fails without either part.
+
+**Attacked.** A read with a short timeout still got the false time: [R64](R64-a-short-timeout-took-a-false-time.md).

@@ -15,3 +15,5 @@ A client believes that of a quorum. It ends all its readers of the region that a
 It now expects the first tick of block 29, as exactly.
 
 **Attacked.** A second reader traced the same seed without knowing of this, and came to the same cause, fix and change to the test.
+A third looked, by reading, for a client that now waits for ever ([S5](S5-waiting-for-lost-blocks.md)), and found none. No refusal has turned into "catching up", and the tick that is named is still later than the one asked for.
+A client that goes on from it waits only until the gap is filled or given up, and that verdict is never taken back.

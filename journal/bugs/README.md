@@ -217,6 +217,11 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R50](R50-a-window-that-never-grew.md): After an outage, a client's window never grew again
 - [R51](R51-asking-before-a-list-is-named.md): A liar that asked for lists early kept them out of blocks
 - [R52](R52-a-leader-understates-its-blocks.md): A leader that called its long blocks short had each sent five times
+- [R60](R60-a-stream-stays-behind.md): On a link with little to spare, a stream stays seconds behind (**open**)
+- [R61](R61-outlived-history-on-a-long-queue.md): An outlived roster's history hardly moves on a slow link with a long queue (**open**)
+- [R62](R62-short-lists-lose-a-chase.md): With short lists, a stream of commands outruns a chase (**open**)
+- [R63](R63-a-paused-reader-blocks-witnesses.md): A paused reader stopped another in an outlived roster's history
+- [R64](R64-a-short-timeout-took-a-false-time.md): A new reader with a short timeout took the time from retired keys
 
 ## Found from outside, and what "now" is
 

@@ -13,3 +13,6 @@ That tick stands still once the entity stays, so a region that halted at about t
 **Cost.** None.
 
 **Tests.** `a_chase_does_not_wait_for_a_halted_region_that_its_entity_has_left`.
+
+**Attacked.** The test's cases were run with a world that falls 0.5, 3 or 10 s behind the clock at the halt, and every command applied in order. The slowest took 11, 106 and 386 ticks, which is about twice the lag.
+A stream of commands also kept up with a chase in a world that was 3 s behind throughout.

@@ -14,3 +14,6 @@ The record does not hold the estimates, so the script shows that this can happen
 **Cost.** A clock that is slow by less than the way from its mates, plus 2 ms, is now left alone. That replica is late by as much, so 100 ms at a round trip of 200 ms.
 
 **Tests.** `lopsided_round_trips_and_one_fast_clock_commit_no_tick_early`, `a_clock_that_is_certainly_slow_is_put_forward_by_the_way_here_too`.
+
+**Attacked.** A leader's clock was made slow by up to and just over the way from its mates, at round trips of 10 to 200 ms. It was never deposed (`a_distant_leader_whose_clock_is_slightly_slow_is_not_deposed`).
+So its whole group bears the cost: at 200 ms it was seven ticks behind the clock, where it had been five.

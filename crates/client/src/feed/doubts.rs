@@ -22,8 +22,8 @@ pub(super) struct Doubts {
 }
 
 impl Doubts {
-    /// Returns the block's parent and the block, each if it may now be believed. No reader needs a
-    /// tick before `wanted`.
+    /// Returns the block's parent and the block, each if it may now be believed. Only a paused reader
+    /// may need a tick before `wanted`.
     pub fn screen(
         &mut self,
         now: Now,
@@ -83,10 +83,14 @@ impl Doubts {
         self.witnessed.retain(|witness, _| group.contains(witness));
         if group.contains(&server) {
             let sent = self.witnessed.entry(server).or_default();
-            *sent = sent.split_off(&wanted.minus(BLOCK_TICKS_MAX));
             sent.insert(header.first_tick, header.hash());
             if sent.len() > WITNESSED_MAX {
-                sent.pop_last();
+                // Blocks that have been read go first, and otherwise those that are needed last.
+                let is_read = |tick: &Tick| *tick < wanted.minus(BLOCK_TICKS_MAX);
+                match sent.keys().next().is_some_and(is_read) {
+                    true => sent.pop_first(),
+                    false => sent.pop_last(),
+                };
             }
         }
         let sent = self.witnessed.values().filter_map(|sent| sent.get(&header.first_tick));

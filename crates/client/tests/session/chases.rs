@@ -88,3 +88,21 @@ fn rejections_and_a_retirement_in_the_middle_of_a_chased_run_get_their_true_answ
         assert!(applied.map(|(_, id, _)| id).eq(good.map(|(id, _)| *id)));
     }
 }
+
+/// A command in each tick for half a minute, and then five seconds with none.
+#[test]
+#[should_panic(expected = "known issue R62")]
+fn a_stream_of_commands_keeps_up_with_a_chased_entity_though_lists_are_short() {
+    let patrol = Plan::Patrol(beside_border(-1_250), beside_border(1_250));
+    let [parked, chased] = [Plan::Stop, patrol].map(|plan| {
+        let mut bench = Bench::new(row(2, vec![vehicle(99, 10, plan)], |charter| {
+            charter.agencies[0].quotas.commands_max = 8;
+        }));
+        bench.uplink_ms = 300;
+        bench.pester(1, 600);
+        bench.run_ticks(100);
+        bench.ask(|session, _| session.unresolved())
+    });
+    assert_eq!(parked, 0, "the stream is too fast for any entity");
+    assert_eq!(chased, 0, "known issue R62: commands pile up behind the chase");
+}

@@ -19,9 +19,17 @@ type Delay = Box<dyn Fn(Moment, ServerId, &[u8]) -> Duration>;
 pub struct Switched {
     pub node: Node,
     pub is_on: bool,
+    /// By how much its clock is behind.
+    pub slow_ms: i64,
     disk: Arc<MemoryDisk>,
     delay: Option<Delay>,
     in_flight: BTreeMap<Moment, Vec<LinkEvent>>,
+}
+
+impl Switched {
+    fn read_clock(&self, now: Now) -> Now {
+        Now { unix_us: now.unix_us - 1_000 * self.slow_ms, ..now }
+    }
 }
 
 impl Machine for Switched {
@@ -30,6 +38,7 @@ impl Machine for Switched {
     }
 
     fn handle(&mut self, now: Now, event: LinkEvent, out: &mut dyn Outlet) {
+        let now = self.read_clock(now);
         if let (Some(delay), LinkEvent::Frame(Link::Server(from), frame)) = (&self.delay, &event) {
             let arrives = now.steady + delay(now.steady, *from, frame);
             self.in_flight.entry(arrives).or_default().push(event);
@@ -42,6 +51,7 @@ impl Machine for Switched {
         if !self.is_on {
             return Ok(Moment::NEVER);
         }
+        let now = self.read_clock(now);
         for (_, events) in self.in_flight.extract_if(..=now.steady, |_, _| true) {
             events.into_iter().for_each(|event| self.node.handle(now, event, out));
         }
@@ -67,7 +77,14 @@ impl Group {
             let disk = Arc::new(MemoryDisk::default());
             testing::init_disk(&fixture, server, disk.clone());
             let node = testing::start(&fixture, server, disk.clone(), Moment(0)).unwrap();
-            Switched { node, is_on: true, disk, delay: None, in_flight: BTreeMap::new() }
+            Switched {
+                node,
+                is_on: true,
+                slow_ms: 0,
+                disk,
+                delay: None,
+                in_flight: BTreeMap::new(),
+            }
         });
         let mut group = Self { fixture, testnet, numbers: 0 };
         group.run(10);
