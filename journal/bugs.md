@@ -615,7 +615,7 @@ Two that pass had ended the observer's stream with `Trimmed` at `11ed405`: 30000
 - A leader that withholds its echoes may leave an input out of 16 blocks and not 3 (`fairness.rs`), though no longer again and again ([L4](bugs/L4-no-echo.md)). The 3 were wrong: with them an honest leader on a sound link is deposed as a censor
   when its mates forward three long lists at once, as `an_honest_leader_is_no_censor_while_long_lists_are_forwarded_to_it_over_a_sound_link` shows. Until the last list has come, no mate can tell it from a liar.
 - The figures in `measured.rs` are no worse than at `801818b` again. Among overloaded mates a liar could be 340 ms late, because proposing ahead gave it a head start, and slow probes excused the queues that heartbeats had already measured.
-  They now excuse one delay less, and it can be 270 and 590 ms late, where it was 270 and 740. [C23](bugs/C23-a-slow-leader-among-overloaded-mates.md) brought that to 60 and 290. The lag under commands given only to a distant leader is 157 ms. It was 275 at `801818b`, and 147 for a while in between.
+  They now excuse one delay less, and it can be 270 and 590 ms late, where it was 270 and 740. [C23](bugs/C23-a-slow-leader-among-overloaded-mates.md) and later fixes brought that to 60 and 140. The lag under commands given only to a distant leader is 157 ms. It was 275 at `801818b`, and 147 for a while in between.
 - The simulator widens a link that an attack has filled, to tell a small link from a halt. Such a seed does not pass.
 - In a storm the roamer's `TimedOut` is excused at any time, though it must be given a snapshot of the whole world at the end. Its `Trimmed` is held only against the newest tick of any region.
 - The drill always lengthens `outage_s`, so no drill meets the rule for long outages.

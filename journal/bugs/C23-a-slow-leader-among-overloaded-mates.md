@@ -7,7 +7,7 @@ In simulated time a leader could be 270 ms late where every server read its sock
 
 **Cause.** The allowance and the probes' excuse grow with the queues that the mates show. They are for a block that is unlucky in every queue, but a leader could use all of them at every block.
 
-**Fix.** A leader is also judged by its average over about 32 blocks, for which it gets one delay (`LeaderWatch::is_habit`). Those figures are now 60 and 290 ms. The limit is no tighter than the allowance unless the delay and the probes' excuse add up to over 30 ms.
+**Fix.** A leader is also judged by its average over about 32 blocks, for which it gets one delay (`LeaderWatch::is_habit`). Those figures fell to 60 and 290 ms. The second has since become 140 ms, but that depends on how the queues fall between the ticks: at every 170 ms it is 330 ms. The limit is no tighter than the allowance unless the delay and the probes' excuse add up to over 30 ms.
 
 Tighter limits were tried, and failed. With half a delay, starved groups deposed 11 honest leaders in 80 s, and with none 25 (`starved_groups_keep_their_leaders_and_are_punctual_again_afterwards`).
 Also left: a liar that is late with its votes answers only for the usual lag, which has twelve delays, and a distant group on a fast clock has the gap of [C21](C21-ever-further-behind-with-full-blocks.md).

@@ -111,15 +111,23 @@ fn a_leader_that_is_120_ms_late_is_replaced_though_its_mates_are_overloaded() {
 }
 
 #[test]
+fn a_leader_that_is_200_ms_late_is_replaced_though_its_mates_queue_for_150() {
+    assert!(!stays(150, 200), "it still leads");
+}
+
+/// Whether it is depends on how the queues fall between the ticks, so several are tried.
+#[test]
 #[should_panic(expected = "known issue C23")]
 fn a_leader_that_is_later_than_the_longest_queue_of_its_mates_is_replaced() {
-    assert!(!stays(150, 200), "known issue C23: it still leads");
+    for queue_ms in [100, 130, 150, 170, 200] {
+        assert!(!stays(queue_ms, queue_ms + 50), "known issue C23: it still leads at {queue_ms}");
+    }
 }
 
 #[test]
 fn a_leader_can_be_later_when_its_mates_are_overloaded() {
     let latest = |queue_ms| (0..2_000).step_by(10).take_while(|it| stays(queue_ms, *it)).last();
-    assert_eq!([0, 70, 150].map(latest), [Some(10), Some(60), Some(290)]);
+    assert_eq!([0, 70, 150, 170].map(latest), [Some(10), Some(60), Some(140), Some(330)]);
 }
 
 /// A leader leaves out agency 0's commands, while some agencies give its mates long lists that it
