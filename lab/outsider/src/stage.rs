@@ -14,7 +14,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use baton_client::{Client, Options};
 use baton_protocol::{
     Agency, AgencyId, CHUNK_BYTES_MAX, Charter, Checkpoint, ClientId, Entity, EntityId, FORMAT,
@@ -38,7 +38,8 @@ pub const COMMANDERS: [AgencyId; 3] = [AgencyId(0), AgencyId(1), AgencyId(2)];
 pub const GATEWAY: AgencyId = AgencyId(3);
 
 /// The world file names its start, and only then can the disks be made, which is slow on a busy machine.
-const SETUP_MS: u64 = 6_000;
+/// If that takes too long, the world is made again with the next of these allowances.
+const SETUP_MS: [u64; 3] = [6_000, 20_000, 60_000];
 /// Servers and clients start this long before the world does.
 const LEAD_MS: u64 = 2_000;
 
@@ -75,6 +76,23 @@ pub struct Stage {
 impl Stage {
     pub fn new(programs: &Programs, folder: &Path, seed: u64, is_attacked: bool) -> Result<Self> {
         ensure!(!folder.exists(), "{} exists already", folder.display());
+        for setup_ms in SETUP_MS {
+            if let Some(stage) = Self::within(setup_ms, programs, folder, seed, is_attacked)? {
+                return Ok(stage);
+            }
+            fs::remove_dir_all(folder)?;
+        }
+        bail!("this machine is too slow to make a world's disks before it starts")
+    }
+
+    /// Returns `None` if the disks were not ready in time, since the faults are timed from the start.
+    fn within(
+        setup_ms: u64,
+        programs: &Programs,
+        folder: &Path,
+        seed: u64,
+        is_attacked: bool,
+    ) -> Result<Option<Self>> {
         fs::create_dir_all(folder.join("logs"))?;
         let files = WorldFolder::new(folder);
         let f = if seed.is_multiple_of(3) { 2 } else { 1 };
@@ -106,7 +124,7 @@ impl Stage {
             format: FORMAT,
             name: "outsider".to_owned(),
             assembled_unix_ms: 0,
-            start_unix_ms: Some(now().unix_us as u64 / 1_000 + SETUP_MS + LEAD_MS),
+            start_unix_ms: Some(now().unix_us as u64 / 1_000 + setup_ms + LEAD_MS),
             tick_hz: 20,
             f,
             origin: [0.0, 0.0],
@@ -133,11 +151,14 @@ impl Stage {
         let made = Command::new(&programs.baton).arg("init-disks").arg(folder).output()?;
         ensure!(made.status.success(), "init-disks: {}", String::from_utf8_lossy(&made.stderr));
         let ready_ms = world.start_unix_ms().expect("the charter names a start") - LEAD_MS;
-        sleep_ms(ready_ms.saturating_sub(now().unix_us as u64 / 1_000));
+        let Some(spare_ms) = ready_ms.checked_sub(now().unix_us as u64 / 1_000) else {
+            return Ok(None);
+        };
+        sleep_ms(spare_ms);
 
         let (folder, programs) = (folder.to_owned(), programs.clone());
         let (world, entries) = (Arc::new(world), Mutex::default());
-        Ok(Self {
+        Ok(Some(Self {
             world,
             files,
             folder,
@@ -148,7 +169,7 @@ impl Stage {
             seed,
             ports,
             entries,
-        })
+        }))
     }
 
     /// Dice of its own for each purpose, so that none depends on how threads interleave.
