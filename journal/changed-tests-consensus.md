@@ -21,7 +21,7 @@ That reader changed the outside check of slow liars ([C22](bugs/C22-outsider-cou
 
 ## The outside check of slow liars
 
-**The new check is not as strict as the old one, and it hides C23.** In the record that failed, the liar led its region for all 391 judged ticks. A slow leader is promised to be replaced, so that was a real bug.
+**The new check was not as strict as the old one, and it hid C23, so the old one was put back.** What follows is the finding that led to that. In the record that failed, the liar led its region for all 391 judged ticks. A slow leader is promised to be replaced, so that was a real bug.
 It is a known issue, and only simulated time tests it: on an overloaded machine the outside check cannot show that a slow liar is replaced.
 
 The old check was wrong all the same. It was meant to excuse the lie on such a machine, and did so only by luck. The table gives the share of that record's ticks that each limit counts, and the check fails above 50%.
@@ -33,7 +33,7 @@ The honest regions were each judged as if a liar led them.
 | the median + 240 ms | 38% | 65%, 92% | 21%, 45% |
 | the last + 120 ms | 32% | 59%, 87% | 18%, 43% |
 | the last + 240 ms (C22) | 8% | 26%, 51% | 10%, 18% |
-| the last, but at most twice the median, + 240 ms (now) | 11% | 32%, 62% | 12%, 22% |
+| the last, but at most twice the median, + 240 ms | 11% | 32%, 62% | 12%, 22% |
 
 C22's limit had no bound, since one stalled honest region excused anything. The last row mends that. The second and third rows are stricter, and pass this record.
 But they fail a slow region that meets the lie at two heights (81% and 75%, against 50%), which the servers allow while C23 is open. Once it is fixed, the excuse should go altogether.

@@ -17,4 +17,4 @@ Every other lie, and every tick in which the machine keeps up, is judged as befo
 **Attacked.** The old judge was wrong: from a delay of about 55 ms the allowance covers the whole lie. In the record that failed, the medians over the judged ticks were 92 to 129 ms with honest leaders and 148 ms with the liar, and 285 of its 398 ticks are excused.
 In four records of a machine that kept up, 0 to 24 of 400 ticks could have been excused, so a liar that kept the lead would still be caught. Leaving excused ticks out of the total too would fail that first record again, so the judge stays.
 It is not exact, since a client sees lateness and not the servers' delay. Nor is it known why some of that liar's ticks were only 15 ms late: a liar that is on time may rightly keep the lead, and would be blamed.
-The limit of 120 ms later proved wrong: see [C22](C22-outsider-counted-one-height.md).
+On a far busier machine this check failed again: see [C22](C22-outsider-counted-one-height.md).

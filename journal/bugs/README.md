@@ -25,7 +25,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [C17](C17-room-filled-by-a-proposer.md): A mate that had proposed in vain filled its own room at the leader, and blamed it
 - [C20](C20-time-for-commands-twice.md): A lying leader had the time for commands twice at one height
 - [C21](C21-ever-further-behind-with-full-blocks.md): A lying leader could fall ever further behind with full blocks (**fixed in part**)
-- [C22](C22-outsider-counted-one-height.md): The outside check allowed a slow liar its delay once, where a tick meets it twice
+- [C22](C22-outsider-counted-one-height.md): The outside check of slow liars failed on an overloaded machine (**fixed in part**)
 - [C23](C23-a-slow-leader-among-overloaded-mates.md): Among overloaded mates a slow leader keeps the lead (**fixed in part**)
 
 ## Storage and health
@@ -272,3 +272,4 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [W5](W5-commands-pile-up-behind-a-chase.md): Commands pile up behind a chase
 - [W6](W6-right-clocks-put-forward.md): Right clocks were put forward, and a tick was committed early
 - [W10](W10-chase-waits-for-a-halted-region.md): A chase waited for a halted region that its entity had left
+- [W30](W30-outsider-started-late.md): The outside check failed when its disks took too long to make
