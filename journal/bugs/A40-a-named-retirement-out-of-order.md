@@ -13,3 +13,5 @@ Its answer no longer moves the id's known place. A client that had last seen the
 **Cost.** A round trip between a `RetireSeen` and the same id's other commands. Like a plain retirement, it waits behind an earlier command that a halted region holds up, and another client need not.
 
 **Tests.** `a_retirement_that_names_its_entity_waits_for_earlier_commands_to_it`, `later_commands_to_an_id_wait_for_a_retirement_that_names_its_entity`.
+
+**Attacked.** A retirement that named a halted region held up that client's commands for the id everywhere, which is [A50](A50-a-retirement-in-a-halted-region.md). The queues cannot wait for each other in a circle, since the lowest number always has its turn.

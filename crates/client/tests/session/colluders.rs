@@ -225,3 +225,33 @@ fn later_commands_to_an_id_wait_for_a_retirement_that_names_its_entity() {
     bench.finish();
     assert_eq!([retirement, later].map(|id| bench.answer_to(id)), [Ok(Some(TRUCK)); 2]);
 }
+
+/// The east has the forgery and halts. The real truck stands in the west, which is sound.
+#[test]
+fn a_retirement_in_a_halted_region_does_not_hold_up_an_entity_that_is_elsewhere() {
+    let mut bench = with_two_trucks();
+    bench.group(EAST).is_stalled = true;
+    let [_, later] = [RETIRE_FORGERY, set(TRUCK)].map(|order| bench.send(order).id);
+    bench.run_ticks(1_200);
+    let is_answered = bench.answers().any(|answer| answer.id == later);
+    assert!(is_answered, "the real truck's command has waited for a minute");
+}
+
+/// The only truck stands in the west, which takes no commands for long.
+#[test]
+fn an_overdue_retirement_still_goes_first_in_the_region_that_it_names() {
+    let mut bench = Bench::new(row(3, vec![vehicle(50, 0, Plan::Stop)], |_| {}));
+    bench.run_ticks(10);
+    let seen = Action::RetireSeen { region: WEST, tick: bench.tick(), hops: 0 };
+    bench.group(WEST).drops_commands = true;
+    let [retirement, later] = [Order::Entity(TRUCK, seen), set(TRUCK)].map(|it| bench.send(it).id);
+    bench.run_ticks(100);
+    let has_later = |it: &SignedCommands| it.commands.list.iter().any(|c| c.number == later.number);
+    let sent = bench
+        .count_requests(|it| matches!(it, Request::Commands(all) if all.iter().any(has_later)));
+    assert_eq!(sent, 0, "the later command could have gone first");
+    bench.group(WEST).drops_commands = false;
+    bench.finish();
+    assert_eq!(bench.answer_to(retirement), Ok(Some(TRUCK)));
+    assert_eq!(bench.answer_to(later), Err(Rejection::Retired));
+}
