@@ -591,10 +591,13 @@ Each open bug has a file in [`bugs/`](bugs/README.md), a test that is expected t
 
 ### Seeds that still fail
 
-The 72 seeds that earlier sweeps had left failing, and eight later ones, were run again at `526e2e1`. 45 pass, which may only mean that they take another course. The other 35 are below.
+This table is from `526e2e1` and the fixes just after it, and has not been kept up. [R30](bugs/R30-links-below-the-least.md) says what is left of R9 and L9.
+Of its last three rows, 3000000001900 and 10062000189 now pass. 1000000031835 fails as before, and in 1000000007338 a town's command now waits 3.4 s, which has not been traced.
+
+The 72 seeds that earlier sweeps had left failing, and eight later ones, were run again at `526e2e1`. 45 pass, which may only mean that they take another course. The other 35 failed.
 None reports a breach of the audit. The 29 of [R9](bugs/R9-replica-stays-behind.md), L9 and R13 were run again after those fixes, and the ones that pass have been taken out. The large sweeps have not been repeated.
 
-| what fails | known issue | seeds |
+| what failed | bug | seeds |
 | --- | --- | --- |
 | a link of 2 to 2.7 MB/s is full: a replica stays behind, or in the last two seeds is deposed | [R30](bugs/R30-links-below-the-least.md) | 40015332, 40074967, 40136331, 10001102352, 1000000032701, 1000000032912, 7007673, 40021530 |
 | the same, but they pass or fail with small changes | R30 | 7125247, 40022809, 10000014955, 10001037784, 1000000030581 |

@@ -45,3 +45,12 @@ The doctor's "a liar that kept the lead" names no delay, so no tick of it is exc
 | `a_leader_can_be_later_when_its_mates_are_overloaded` | Its closure became the function `stays`. It pins 60 and 290 ms, and not 270 and 590. | Stricter, and still exact. The workload is the same. |
 | `a_leader_that_is_120_ms_late_is_replaced_though_its_mates_are_overloaded` | It lost its mark. | Its workload and limit are the same. |
 | `a_leader_that_is_later_than_the_longest_queue_of_its_mates_is_replaced` | New, and expected to fail. | It shows what is left: 200 ms is within the pinned 290. |
+
+## Three later changes, read by a fourth reader
+
+| change | finding |
+| --- | --- |
+| The outsider's check of slow liars was put back. | `judge/lateness.rs` is again exactly what it was before C22. The two tests that went tested only the wider excuse. As the table above shows, this check can fail on a machine with several times as much work as cores. |
+| `a_leader_can_be_later_when_its_mates_are_overloaded` pins 140 ms and not 290, and a fourth figure. | Stricter, and still exact. The new figure, 330 ms at queues of 170 ms, shows that C23 has moved and not gone. |
+| C23's expected failure tries five queues, and its old case is an ordinary test. | The old case has the same workload and limit. The five include it, with the same 50 ms beyond the queue. The first that fails hides the rest, so the test does not show how many do. |
+| The outsider makes its world again if its disks are late (W30). | It is no rerun of a failure: no server has started and nothing has been judged. The seed gives the same crowd and faults, and an error in the setup still ends the run. A setup that ends within the 2 s before the start is now made again too. |

@@ -14,3 +14,6 @@ and so knows the one verdict that `records_max` calls for. It is an event of its
 
 **Tests.** `a_false_refusal_for_dedup_counters_is_blamed_after_other_arrivals_too`, `a_refusal_for_dedup_counters_needs_an_empty_bucket_and_a_member_who_has_records`,
 `a_destination_cannot_empty_its_bucket_with_records_that_never_came`, `entities_that_were_refused_for_their_dedup_counters_get_in_as_the_quota_refills`.
+
+**Attacked.** Real regions refused some hundreds of entities as `TooManyRecords`, and the audit passed them all, from genesis and from checkpoints of different ticks (`refusals_for_dedup_counters_pass_from_genesis_and_from_any_checkpoint`).
+By reading, packing carries the event in its plain form, and the mirror, the exports, the gateway, `baton watch` and the witness show it or pass over it.

@@ -12,3 +12,5 @@ Two servers of another group kept saying that they were interrupted, and a serve
 **Cost.** One short message to each contact every 15 s, in a world that is at least that far behind. No message has changed.
 
 **Tests.** `a_liar_and_a_deaf_server_cannot_interrupt_a_world_that_is_behind_and_slow`.
+
+**Attacked.** By reading only, and nothing was found. No liar can make a server speak more often, since that takes a quarter of `outage_s` of sighted progress, which is never put later than now.

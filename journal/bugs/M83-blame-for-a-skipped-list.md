@@ -13,4 +13,4 @@ Any mate could send it such a list, and with that mate silent its vote alone dep
 
 **Tests.** `an_honest_leader_is_no_censor_for_a_list_that_was_in_a_block_which_a_mate_has_skipped`.
 
-**Left.** By reading, a replica that comes to lead within those 100 ticks can be handed such a list, repeat it, and lose the lead. That has not been tried.
+**Attacked.** A replica that comes to lead within those 100 ticks can be handed such a list, and loses the lead, which is [A51](A51-a-leader-repeats-a-skipped-list.md). By reading, no list that is dated after the checkpoint can have been in a skipped block.

@@ -14,3 +14,5 @@ Every server that was asked also charged the agency for [R9](R9-replica-stays-be
 **Cost.** None. A liar that also withholds its votes still slows an agency to 0.5 MB a second for each leader, which is R9's cost.
 
 **Tests.** `a_liar_that_asks_for_lists_before_they_are_named_holds_no_agency_back`, `a_liar_that_asks_for_every_list_leaves_an_agency_half_a_megabyte_a_second`.
+
+**Attacked.** By reading only, and nothing was found. A list stays named after its block has failed, so requests for it count until a block holds it or it expires, but that needs a failed round first.

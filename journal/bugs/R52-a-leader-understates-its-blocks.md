@@ -11,3 +11,5 @@
 **Cost.** None for honest leaders. A liar gets the copies of about one block in each region, and again after its victim restarts.
 
 **Tests.** `a_leader_that_understates_its_blocks_cannot_have_each_cross_a_link_many_times`.
+
+**Attacked.** By reading only. Nobody can frame an honest leader, since an outline that is passed on counts as the longest. The mark is also lost when the victim catches up by a checkpoint, which gives the liar one more block.

@@ -12,3 +12,5 @@ The paused reader kept the old ones there. Once all four replicas' shares were f
 **Cost.** A reader that was paused for that long has its witnesses send their blocks again. Blocks that have been read are now remembered until there are 4,096, which was the limit before too.
 
 **Tests.** `a_paused_reader_does_not_hold_up_another_in_the_history_of_an_outlived_roster`.
+
+**Attacked.** By reading only, and nothing was found. A liar fills only its own share, and a block that is forgotten only has to be sent again. While a reader is still waiting to be placed, the newest are forgotten first, as before.

@@ -11,3 +11,5 @@
 **Cost.** While a server is silent, a new client's reads of the time fail if they time out within its first half second. The map asks again.
 
 **Tests.** `a_new_reader_whose_timeout_is_short_is_told_no_time_and_not_that_of_retired_keys`.
+
+**Attacked.** By reading only, and nothing was found. Every kind of read of the time passes through the one check. A command still ends the introduction at once, which is part of [M36](M36-reader-without-amendments.md).

@@ -83,6 +83,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [A30](A30-a-detour-to-a-halted-region.md): A retirement went to a region that had long been halted, and waited for it
 - [A31](A31-a-refusal-that-the-audit-cannot-check.md): After many arrivals, the audit believes any refusal for dedup counters
 - [A40](A40-a-named-retirement-out-of-order.md): A retirement that named its entity did not keep its place among that entity's commands
+- [A50](A50-a-retirement-in-a-halted-region.md): A retirement that named a halted region held up the real entity's commands
+- [A51](A51-a-leader-repeats-a-skipped-list.md): A leader that had skipped blocks was deposed for repeating a list (**open**)
 
 ## Leaders
 

@@ -12,6 +12,8 @@ const CLIENT: ClientId = ClientId(7);
 
 #[derive(Default)]
 pub struct Client {
+    /// It gives its commands in turn under this many more client ids, each with its own dedup counters.
+    pub aliases: u64,
     entities: Vec<(EntityId, AgencyId, Kind)>,
     /// It has ordered these retired.
     doomed: Vec<EntityId>,
@@ -104,11 +106,15 @@ impl Client {
         if intent == Intent::Good && order == act(Action::Retire) {
             self.doomed.push(id);
         }
+        // Nothing orders the commands of different clients, so a retirement may overtake any.
+        let is_unordered = self.aliases > 0 && intent == Intent::Good;
+        let intent = if is_unordered { Intent::Doubtful } else { intent };
         self.offered += 1;
         let (number, valid_from) = (self.offered, self.now.next());
         let command =
             Command { number, after: None, valid_from, valid_until: valid_from.plus(1_000), order };
-        let id = CommandId { agency, client: CLIENT, number };
+        let client = ClientId(CLIENT.0 + number % (self.aliases + 1));
+        let id = CommandId { agency, client, number };
         entries.push(Entry::Offered { id, command: command.clone(), intent });
         self.unanswered.insert(id, (here, command));
     }
@@ -125,7 +131,7 @@ impl Client {
         for (id, (origin, command)) in self.unanswered.iter().chain(again) {
             let (after, located) = match command.order {
                 Order::Entity(target, _) => (
-                    previous.insert((id.agency, target), id.number),
+                    previous.insert((id.agency, id.client, target), id.number),
                     region.locate(target).is_some(),
                 ),
                 _ => (None, false),

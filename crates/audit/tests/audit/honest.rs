@@ -110,6 +110,24 @@ fn a_passive_watch_is_checked_from_the_first_tick_that_all_regions_have() {
 }
 
 #[test]
+fn refusals_for_dedup_counters_pass_from_genesis_and_from_any_checkpoint() {
+    let mut refusals = 0;
+    for seed in 300..306 {
+        let run = Run::play_with_many_clients(Tick(600), seed);
+        assert_ok(&run.audit(Coverage::Complete, &run.entries), seed);
+        for start in [200, 310, 420] {
+            let entries = run.passive(|region| Tick(start + 20 * u32::from(region.0)));
+            assert_ok(&run.audit(Coverage::Passive, &entries), (seed, start));
+        }
+        let is_for_records =
+            |it: &Event| matches!(it, Event::Refused { reason: Refusal::TooManyRecords(_), .. });
+        let late = events(&run.entries).filter(|(_, tick, _)| *tick > Tick(420));
+        refusals += late.filter(|(.., event)| is_for_records(event)).count();
+    }
+    assert!(refusals >= 100, "only {refusals} refusals were checked");
+}
+
+#[test]
 fn checking_nothing_is_not_a_pass() {
     let run = Run::play(102, 2, 1);
     for entries in [&[][..], &run.entries[..2], &run.entries[1..]] {

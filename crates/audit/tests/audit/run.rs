@@ -51,7 +51,18 @@ impl Run {
     }
 
     pub fn play_until(end: Tick, seed: u64, columns: u16, rows: u16) -> Self {
-        let mut run = Self::new(seed, columns, rows);
+        Self::new(seed, columns, rows, Quotas::LIFTED.records_max).finish(end)
+    }
+
+    /// Many clients command each entity, and few of their dedup counters may arrive at a time.
+    pub fn play_with_many_clients(end: Tick, seed: u64) -> Self {
+        let mut run = Self::new(seed, 2, 2, 2);
+        run.client.aliases = 40;
+        run.finish(end)
+    }
+
+    fn finish(self, end: Tick) -> Self {
+        let mut run = self;
         let ids: Vec<_> = run.fixture.world.region_ids().collect();
         while run.regions.iter().any(|region| region.tip().tick < end) {
             let id = ids[run.rng.random_range(0..ids.len())];
@@ -68,12 +79,14 @@ impl Run {
         run
     }
 
-    fn new(seed: u64, columns: u16, rows: u16) -> Self {
+    fn new(seed: u64, columns: u16, rows: u16, records_max: u32) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let side = |count: u16| i32::from(count) * Fixture::REGION_SIDE_MM;
         let whole = Rect { min: Point::default(), max: Point { x: side(columns), y: side(rows) } };
         let adjust = |charter: &mut Charter| {
-            charter.agencies.iter_mut().for_each(|agency| agency.quotas.entities_max = 16);
+            for Agency { quotas, .. } in &mut charter.agencies {
+                (quotas.entities_max, quotas.records_max) = (16, records_max);
+            }
             if seed % 4 == 3 {
                 charter.agencies[1].quotas.motion_bytes_per_s = 200;
                 charter.agencies[0].quotas.motion_bytes_per_tick = 50;
