@@ -8,7 +8,7 @@
 
 **Fix.** At the deadline it asks the servers. It says that the change failed only if a rival has outranked it, and otherwise that the outcome is unknown.
 
-**Cost.** A change that nobody countersigns ends as `unknown`, or exit code 4, where it was `impossible`, or 2.
+**Cost.** A change that nobody countersigns ends as `unknown`, or exit code 3, where it was `impossible`, or 2.
 
 **Tests.** `a_director_that_was_paused_is_not_told_that_a_changed_clock_is_unchanged`, `one_agency_cannot_start_the_clock_and_a_second_can_sign_its_file`.
 

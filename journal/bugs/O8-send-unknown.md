@@ -6,11 +6,11 @@
 
 **Cause.** Only a timeout was treated as an unknown outcome, and even that had the exit code of a failure.
 
-**Fix.** Once a command has been handed to the client, every error but "it was never sent" is an unknown outcome. That has its own exit code, 4.
+**Fix.** Once a command has been handed to the client, every error but "it was never sent" is an unknown outcome. That has its own exit code, 3 (at first 4: see [W31](W31-a-fifth-exit-code.md)).
 So has an answer that cannot be printed.
 
-**Cost.** Scripts must know the new code. Two tests that expected 2 with this warning now expect 4.
+**Cost.** Scripts must know the new code. Two tests that expected 2 with this warning now expect 3.
 
 **Tests.** `a_command_that_an_outage_overtakes_is_not_reported_as_failed`.
 
-**Attacked.** `baton clock` exits with 4 as it should. `baton amend submit` and `baton inject` did not ([T16](T16-unknown-exit-codes.md)). The two changed tests demand the same words as before.
+**Attacked.** `baton clock` exits with 3 as it should. `baton amend submit` and `baton inject` did not ([T16](T16-unknown-exit-codes.md)). The two changed tests demand the same words as before.

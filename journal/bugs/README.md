@@ -275,3 +275,4 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [W6](W6-right-clocks-put-forward.md): Right clocks were put forward, and a tick was committed early
 - [W10](W10-chase-waits-for-a-halted-region.md): A chase waited for a halted region that its entity had left
 - [W30](W30-outsider-started-late.md): The outside check failed when its disks took too long to make
+- [W31](W31-a-fifth-exit-code.md): An unknown outcome looked like a crash to existing scripts

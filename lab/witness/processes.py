@@ -12,7 +12,7 @@ import urllib.request
 from dataclasses import dataclass
 
 HANG_S = 90
-OUTCOME_UNKNOWN = 4  # the exit status for a command or a row that may have applied
+OUTCOME_UNKNOWN = 3  # the exit status for a command or a row that may have applied
 
 
 @dataclass
@@ -55,7 +55,7 @@ class Baton:
             child.kill()
             out, error = child.communicate()
             error += f"\nit had not ended after {HANG_S} s"
-        if child.returncode not in (0, 1, 2, 3, OUTCOME_UNKNOWN):
+        if child.returncode not in (0, 1, 2, 3):
             self.record.complain(
                 32, f"`baton {line}` ended with {child.returncode}: {error[-300:]}"
             )

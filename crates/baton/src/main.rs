@@ -44,7 +44,8 @@ A world among agencies that do not trust each other:
   baton enrol, assemble, load, check, init-disks and serve, in that order
 
 Exit codes: 0 for yes, 1 for no (rejected, unwell, a promise broken), 2 if it could not be done,
-and 4 if its outcome is unknown: it may have been done, or may yet be.";
+and 3 if its outcome is unknown: it may have been done, or may yet be. From `status`, 3 means that
+the world runs, but some server cannot be counted on.";
 
 fn main() -> ExitCode {
     let Cli { command, logs } = Cli::parse();

@@ -21,7 +21,7 @@ impl fmt::Display for OutcomeUnknown {
     }
 }
 
-/// Runs a command, logging at `level` unless `logs` says otherwise. An error exits with 2, or with 4
+/// Runs a command, logging at `level` unless `logs` says otherwise. An error exits with 2, or with 3
 /// if it is an [`OutcomeUnknown`].
 pub fn run(
     logs: &Logs,
@@ -36,6 +36,6 @@ pub fn run(
     }
     command().unwrap_or_else(|error| {
         logs.last_words(&error);
-        ExitCode::from(if error.is::<OutcomeUnknown>() { 4 } else { 2 })
+        ExitCode::from(if error.is::<OutcomeUnknown>() { 3 } else { 2 })
     })
 }

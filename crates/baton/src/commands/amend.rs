@@ -68,7 +68,7 @@ enum Step {
     },
     /// Have an amendment enacted, and wait until every group has made the change
     ///
-    /// Exits with 2 if it is refused, and with 4 if it may yet be enacted.
+    /// Exits with 2 if it is refused, and with 3 if it may yet be enacted.
     Submit {
         /// The signed file, or several copies of it that different agencies have signed
         #[arg(required = true)]

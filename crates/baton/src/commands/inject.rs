@@ -38,7 +38,7 @@ The list is a CSV file, and each command is written as for `baton send`:
   3,,yes,The road west is cut,close 0 vehicle
 
 It plays until every row has ended, and can be killed and started again at any moment. Nothing of a
-row leaves this machine before its time. Exits with 4 if the fate of a row is unknown, and
+row leaves this machine before its time. Exits with 3 if the fate of a row is unknown, and
 otherwise with 1 if one was rejected.")]
 pub struct Inject {
     /// The event list

@@ -104,7 +104,7 @@ impl Shell {
     /// It says, in these words, that it may have been done.
     #[track_caller]
     pub fn is_unknown(&self, line: &str, words: &str) {
-        self.complains(4, line, words);
+        self.complains(3, line, words);
     }
 
     #[track_caller]
