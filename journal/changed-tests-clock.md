@@ -18,4 +18,4 @@ The change to the judge in M72 is this reader's own. Another reader, who wrote n
 | The judge notes the highest schedule after each honest server's turn ([M72](bugs/M72-schedules-between-inspections.md)) | Yes. In seed 3000076004011 too, a pause that all four servers had taken was outranked just before a true refusal. With the change that run is the same up to there, and passes. | It was not. A pause whose holders had died excused refusals for good. Now it does so for three seconds ([M80](bugs/M80-a-dead-pause-excuses.md)). That a new schedule unsettles the clock excuses only what an inspection at that moment would have. |
 | The clock's seeds go on until one has met an interruption (`seeds.rs`) | Yes. Whether 200 short storms hold an interruption is chance, and says nothing of the system. | Yes. The same 200 must pass, and so must every further one that is run. It still fails unless some run has met an interruption and passed. It would no longer notice their becoming up to five times rarer. |
 
-M80 and [M81](bugs/M81-restored-before-a-hurry.md) are that reader's own changes to the simulator, and have had no second reader.
+M80 and [M81](bugs/M81-restored-before-a-hurry.md) are that reader's own changes to the simulator, and have had [a second reader](changed-tests-simulator.md#m80-and-m81).

@@ -20,3 +20,12 @@ Again the reader wrote none of them.
 | A schedule may be refused only in a dispute | It was too lax: any run with a director had the excuse. | Stricter. A dispute needs a director and a storm, and ends 2.3 s after the servers have settled. |
 | The roamer's `Trimmed` and `TimedOut` | It was too lax: they were always excused. | Stricter, and it found [R43](bugs/R43-backfill-overstates-what-is-gone.md). A timeout is still excused for the whole of a stormy run, but the roamer must now read the whole world at the end, and no excuse meets that demand. `Trimmed` goes by the clock and the newest tick of any region, so it is lenient about a region that is far behind. |
 | A widened link excuses no stall of a town | It was too lax. | Stricter. An excuse is gone, and nothing else has changed. |
+
+## M80 and M81
+
+The reader wrote neither, and has checked them by reading alone.
+
+| change | was the old check wrong? | is the new one as strict? |
+| --- | --- | --- |
+| The highest schedule counts for three seconds after it was last held ([M80](bugs/M80-a-dead-pause-excuses.md)) | It was too lax. | Stricter. Both excuses that rest on that schedule have one more condition, and none is new. If a dead pause is outranked within its three seconds, it still excuses for three more. |
+| A clock that is about to hurry is not restored ([M81](bugs/M81-restored-before-a-hurry.md)) | Yes. Nothing is demanded or asked for in a hurry, so one of over 15 s failed a sound world. | As strict as after any other hurry, and so later than before in these runs alone: the recovery's 15 s begin when the hurry ends, and the clock counts as disputed for its 0.6 s of notice too. No demand is dropped and no limit raised. The hurry itself must still end in time, and that time no longer starts afresh at the false restoration. |
