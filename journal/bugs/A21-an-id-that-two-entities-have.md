@@ -23,3 +23,6 @@ If the servers have dropped those blocks and there is no recording, it ends as `
 
 **Attacked.** A `RetireSeen` broke the order of one client's commands for an entity: [A40](A40-a-named-retirement-out-of-order.md). By reading, `live_since` survives a checkpoint, an undone tick and a change to the entity,
 and a branch starts it at its first tick. The audit checks the id and region of a `RetireSeen`, but not its tick or hops, and neither the simulator nor the outside check sends one.
+
+**Seen from outside.** The player's wait also follows an outage, since it then sends its unanswered rows again. With seed 200 and `--only slow_outage`, the witness of `b7cb232` ended about 140 ticks after such a `retire` row was due,
+found it still `sent`, and reported promise 53 broken. The wait is 200 ticks. It could be spared whenever only one entity has the id, which takes a search that lists every holder.

@@ -224,6 +224,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R62](R62-short-lists-lose-a-chase.md): With short lists, a stream of commands outruns a chase (**open**)
 - [R63](R63-a-paused-reader-blocks-witnesses.md): A paused reader stopped another in an outlived roster's history
 - [R64](R64-a-short-timeout-took-a-false-time.md): A new reader with a short timeout took the time from retired keys
+- [R70](R70-seeds-that-still-fail.md): A few simulator seeds fail for causes that are not all known (**open**)
 
 ## Found from outside, and what "now" is
 

@@ -282,6 +282,15 @@ fn seeds_that_once_failed_pass() {
     assert_eq!(pass(ONCE_FAILED.iter().copied()).passed, ONCE_FAILED.len() as u64);
 }
 
+/// A change can steer a seed away from its cause, so do not drop one from here without a diagnosis.
+#[test]
+#[should_panic(expected = "known issue R70")]
+fn the_seeds_that_are_not_yet_explained_pass() {
+    let seeds = [1_000_000_007_338, 1_000_000_031_835, 1_000_077_010_030, 3_000_077_015_006];
+    let failing = Vec::from_iter(seeds.into_iter().filter(|seed| simulate(*seed).is_err()));
+    assert!(failing.is_empty(), "known issue R70: these seeds fail: {failing:?}");
+}
+
 #[test]
 fn a_seed_replays_exactly_and_no_other_does() {
     let runs = || Vec::from_iter((0..6).map(|seed| simulate(seed).unwrap()));
