@@ -130,6 +130,12 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | b3cf493 | witness | 40603 | `--seconds 180` | held, 12 rounds |
 | c800f46 | the witness of b7cb232 | 7705 | `--seconds 150` | held, 11 rounds |
 | c800f46 | outsider | 9604 | `--duration 60` | held |
+| c800f46 | witness | 30603 | `--seconds 180` | held, 11 rounds |
+| c800f46 | witness | 20603 | `--seconds 180` | held, 12 rounds |
+| c800f46 | witness | 10603 | `--seconds 180` | held, 11 rounds |
+| c800f46 | witness | 40604 | `--seconds 180` | held, 10 rounds |
+| c800f46 | witness | 30604 | `--seconds 180` | held, 10 rounds |
+| c800f46 | witness | 20604 | `--seconds 180` | held, 8 rounds |
 
 ## A run that a suspended machine spoilt
 
