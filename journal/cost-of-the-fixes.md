@@ -21,4 +21,7 @@ In the pair with the busiest host, its p99 handoff was 975 ms before and 5,694 m
 
 `evacuation`, cut to 30 s, ran three times each at `b7cb232` and `fc0e41c`. The medians were 7.4 and 7.8 cores, 2,148 and 2,216 MB, and a p99 handoff of 10.5 and 11.2 ms. No leader changed.
 
+The later fixes, which made the format 6, have not been measured against `b7cb232`. Ten scenarios ran once at `4d56531`, in a debug build on a busy machine. In all of them the audit held, and no command was lost or unanswered.
+`stampede` got only 4 cores, and ended with 307,060 handoffs open. On a quiet machine it then took 8.4 cores, left none open, had a p99 handoff of 139 ms, and missed one bound (57 ms of bystanders' lag, against 50).
+
 The figures in [`performance.md`](../docs/performance.md) are from before the fixes, and were not measured again.

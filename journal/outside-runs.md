@@ -137,6 +137,9 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | c800f46 | witness | 30604 | `--seconds 180` | held, 10 rounds |
 | c800f46 | witness | 20604 | `--seconds 180` | held, 8 rounds |
 
+An author of fixes also ran the witness of `b7cb232` on `c800f46`, less the fix of A50. Seeds 72, 7701, 7705, 9701, 9702, 9704 and 9705 held.
+Seed 200, with `--seconds 100 --only slow_outage --only none`, **reported 53 broken**: the run ended while a `retire` row was in the wait that [A21](bugs/A21-an-id-that-two-entities-have.md) added.
+
 ## A run that a suspended machine spoilt
 
 The outsider's test failed once at `fc0e41c`, with "the warm-up is over already". The whole virtual machine had been suspended between the making of a world and its start.
