@@ -229,7 +229,7 @@ impl Ledger {
         }
         let previous = match (effect, effect.entity()) {
             (Effect::Spawned(_), _) | (_, None) => None,
-            (Effect::Retired(_), Some(entity)) => self.latest.remove(&(id.client, entity)),
+            (Effect::Retired { .. }, Some(entity)) => self.latest.remove(&(id.client, entity)),
             (_, Some(entity)) => self.latest.insert((id.client, entity), id.number),
         };
         if let Some(later) = previous.filter(|previous| *previous > id.number) {

@@ -3,6 +3,8 @@
 //! The replay has already checked the events against the rules that bind every command, such as
 //! that nothing jumps. It cannot do more, since blocks do not say what was ordered.
 
+use std::ops::Range;
+
 use baton_protocol::*;
 
 /// A command's final answer, as history has it.
@@ -26,7 +28,12 @@ pub enum Effect {
     },
     /// Before and after.
     Changed(Box<[Entity; 2]>),
-    Retired(EntityId),
+    Retired {
+        id: EntityId,
+        hops: u32,
+        /// The ticks at whose end it was live there, since it last came.
+        live: Range<Tick>,
+    },
 }
 
 impl Effect {
@@ -35,7 +42,7 @@ impl Effect {
             Self::Nothing | Self::Closed(_) => None,
             Self::Spawned(entity) => Some(entity.id),
             Self::Changed(pair) => Some(pair[0].id),
-            Self::Steered { id, .. } | Self::Retired(id) => Some(*id),
+            Self::Steered { id, .. } | Self::Retired { id, .. } => Some(*id),
         }
     }
 
@@ -48,9 +55,10 @@ impl Effect {
                 let Entity { kind, speed, plan, motion, attributes, .. } = (**entity).clone();
                 **spawn == Spawn { kind, at: motion.from, speed, plan, attributes }
             }
-            (Order::Entity(id, Action::RetireSeen { region, .. }), Self::Retired(retired)) => {
-                (id, *region) == (retired, applied_in)
-            }
+            (
+                Order::Entity(id, Action::RetireSeen { region, tick, hops }),
+                Self::Retired { id: it, hops: its, live },
+            ) => (id, *region, hops) == (it, applied_in, its) && live.contains(tick),
             (Order::Entity(id, action), _) => self.entity() == Some(*id) && self.is(action),
             _ => false,
         }
@@ -58,7 +66,7 @@ impl Effect {
 
     fn is(&self, action: &Action) -> bool {
         match (action, self) {
-            (Action::Retire, Self::Retired(_)) => true,
+            (Action::Retire, Self::Retired { .. }) => true,
             (Action::Steer(heading), Self::Steered { speed, was_moving, velocity, .. }) => {
                 follows(*velocity, *heading, if *was_moving { *speed } else { 0 })
             }

@@ -16,7 +16,7 @@ mod refusals;
 use std::{
     fmt::Display,
     hash::{Hash as _, Hasher},
-    iter::Peekable,
+    iter::{self, Peekable},
     sync::Arc,
     vec,
 };
@@ -101,7 +101,12 @@ impl Replay {
             log: Log::default(),
             world,
         };
-        checkpoint.residents.into_iter().for_each(|resident| replay.admit(resident.entity));
+        let live_since = checkpoint.live_since.into_iter().chain(iter::repeat(replay.now));
+        for (Resident { entity, .. }, came) in checkpoint.residents.into_iter().zip(live_since) {
+            let id = entity.id;
+            replay.admit(entity);
+            replay.live.backdate(id, came);
+        }
         checkpoint.borders.iter().for_each(|border| replay.restore_border(border));
         replay.open_budgets(&checkpoint.accounts);
         replay

@@ -69,7 +69,7 @@ impl Replay {
             Event::Moved { motion, .. } => self.steered(before, motion, Status::Free),
             Event::Waiting { motion, status, .. } => self.steered(before, motion, status),
             Event::Changed(after) => self.changed(before, *after),
-            _ => self.retired(id),
+            _ => self.retired(&before),
         };
         let is_held = |entity: &Entity| matches!(entity.status, Status::Held { .. });
         self.handoffs.abandoned += u64::from(was_held && !self.live.get(id).is_some_and(is_held));
@@ -182,13 +182,14 @@ impl Replay {
         }
     }
 
-    fn retired(&mut self, id: EntityId) -> Effect {
+    fn retired(&mut self, &Entity { id, hops, .. }: &Entity) -> Effect {
         let rider = self.live.riders(id).next();
         if rider.is_some() {
             let message = format_args!("it is still aboard {id}, which was retired");
             self.report(Breach::RiderUnaccounted, rider, message);
         }
+        let live = self.live.came(id).unwrap_or(self.now)..self.now;
         self.take(id);
-        Effect::Retired(id)
+        Effect::Retired { id, hops, live }
     }
 }

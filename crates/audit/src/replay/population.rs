@@ -11,6 +11,8 @@ pub struct Slot {
     pub entity: Entity,
     /// The tick of its last event.
     pub written: Tick,
+    /// It has been live here without a break since this tick.
+    pub came: Tick,
     fingerprint: u64,
 }
 
@@ -67,13 +69,23 @@ impl Population {
 
     /// Returns what it replaces.
     pub fn put(&mut self, entity: Entity, now: Tick) -> Option<Slot> {
-        let slot = Slot { fingerprint: fingerprint(&entity), written: now, entity };
+        let came = self.slots.get(&entity.id).map_or(now, |earlier| earlier.came);
+        let slot = Slot { fingerprint: fingerprint(&entity), written: now, came, entity };
         let Entity { id, agency, status, .. } = slot.entity;
         let size = Holding::of(&slot.entity);
         self.digest += Digest::new(id, slot.fingerprint);
         let earlier = self.slots.insert(id, slot).inspect(|earlier| self.discount(earlier));
         self.count(id, agency, status, size, 1);
         earlier
+    }
+
+    /// Says since when an entity has been here, if that was before the replay began.
+    pub fn backdate(&mut self, id: EntityId, came: Tick) {
+        self.slots.entry(id).and_modify(|slot| slot.came = came);
+    }
+
+    pub fn came(&self, id: EntityId) -> Option<Tick> {
+        self.slots.get(&id).map(|slot| slot.came)
     }
 
     pub fn take(&mut self, id: EntityId) -> Option<Slot> {

@@ -102,6 +102,28 @@ fn a_command_acts_on_the_live_entity_that_it_names_for_that_entitys_agency() {
     other.breaks(&[DISOBEYED, idle, (Seizure, "changed with no command")]);
 }
 
+/// The fire is born at tick 4, and retired at tick 10.
+#[test]
+fn a_retirement_that_names_its_entity_takes_only_the_one_that_was_seen() {
+    let fire = Entity {
+        born: Tick(4),
+        motion: Motion::still(standing(Kind::Fire, 9, 9).motion.from, Tick(4)),
+        ..standing(Kind::Fire, 9, 9)
+    };
+    let fire = Entity { id: SECOND, ..fire };
+    let story = spawning(&Story::new([standing(Kind::Fire, 9, 9)]), WEST, &fire, fire.clone());
+    let retiring = |id, region, tick, hops| {
+        let order = Order::Entity(id, Action::RetireSeen { region, tick: Tick(tick), hops });
+        story.obeying(command_id(51), order, (WEST, 10), [Event::Retired(id)])
+    };
+    for (id, tick) in [(FIRST, 0), (SECOND, 4), (SECOND, 9)] {
+        retiring(id, WEST, tick, 0).passes();
+    }
+    for (region, tick, hops) in [(EAST, 4, 0), (WEST, 3, 0), (WEST, 10, 0), (WEST, 4, 1)] {
+        retiring(SECOND, region, tick, hops).breaks(&[DISOBEYED]);
+    }
+}
+
 #[test]
 fn setting_attributes_changes_nothing_else() {
     let (before, cargo) = (eastbound(1_000), Attributes::from(&b"cargo"[..]));
