@@ -139,6 +139,7 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 
 An author of fixes also ran the witness of `b7cb232` on `c800f46`, less the fix of A50. Seeds 72, 7701, 7705, 9701, 9702, 9704 and 9705 held.
 Seed 200, with `--seconds 100 --only slow_outage --only none`, **reported 53 broken**: the run ended while a `retire` row was in the wait that [A21](bugs/A21-an-id-that-two-entities-have.md) added.
+With the recall that replaced that wait, the same run holds every promise.
 
 ## A run that a suspended machine spoilt
 

@@ -10,19 +10,21 @@
 and takes only one that has been since that tick. Region and hops alone were tried first, and failed: colluders can choose the hops that the real one will arrive with. The hops stay, to catch a user who names a row that is set aside.
 The command goes to that region alone, which remembers its answer like a spawn's.
 
-A restarted player does not resend a plain retirement until the old copies have expired and every region has been read for their answer.
+A plain retirement that may have been sent before is *recalled* (`client/src/commands/recalls.rs`): each region voids all its copies for good, unless the id has been retired there since. When all have agreed, the player issues a new command.
+`Session::send_numbered` does this for every caller, and `send_fresh` is for a first sending. Every region must be heard, since a silent one that has retired a forgery looks like one that has never seen the id.
 
-**What is left.** A search, a watch's table and a command that gives only the id reach one of the two. `Session::send_numbered` cannot tell a first sending from a second, so another program that resends a plain `Retire` must do as the player does.
+An earlier fix had the player wait 200 ticks for old copies to expire. That also followed every outage, and the witness of `b7cb232` (seed 200, `--only slow_outage`) reported promise 53 broken by the delay.
+It also missed a copy that was aimed far ahead before the clock was set back, as would going on under the old number after a recall. Pinning every retirement to a sighting would never catch an entity that keeps crossing.
 
-**Cost.** A new action and a new rejection. Four bytes for each entity, in memory and in checkpoints. A `retire` row that was under way when its player stopped takes 200 ticks longer unless it had applied, and waits while any region is halted.
-If the servers have dropped those blocks and there is no recording, it ends as `unknown` even if it never left.
+**What is left.** A search, a watch's table and a command that gives only the id reach one of the two. The table is keyed by id in the gateway's API. A command could be refused as ambiguous only by asking every region first, so any halted region would stop all commands.
+
+**Cost.** A new action, a new rejection and a new answer (`Recalled`). Four bytes for each entity, in memory and in checkpoints. A recall takes a round trip and one record in every region, and waits while any is halted, unless the retirement had applied.
 
 **Tests.** `a_retirement_that_is_meant_for_a_forgery_does_not_take_the_entity_that_is_restored`, `a_retirement_that_is_meant_for_a_forgery_does_not_take_an_entity_with_the_same_hops`,
 `a_retirement_of_the_forgery_leaves_the_real_entity_wherever_the_client_last_saw_that`, `a_retirement_of_the_forgery_may_be_sent_again_after_a_restart`, `a_retirement_can_say_which_of_two_entities_it_means`,
-`a_player_that_was_killed_retires_no_second_entity_with_the_same_id`, `a_retirement_that_never_left_an_earlier_run_applies_after_a_later_row`. Expected to fail: `a_retirement_that_an_earlier_run_had_sent_retires_no_second_entity`.
+`a_player_that_was_killed_retires_no_second_entity_with_the_same_id`, `a_retirement_that_never_left_an_earlier_run_applies_after_a_later_row`, `a_retirement_that_an_earlier_run_had_sent_retires_no_second_entity`,
+`a_retirement_is_recalled_in_one_round_trip_and_no_old_copy_applies_afterwards`, `a_recall_waits_for_every_region_and_asks_again_where_it_was_lost`, `a_recalled_retirement_never_applies_in_that_region`,
+`a_halted_region_holds_up_neither_a_fresh_retirement_nor_the_news_that_it_has_applied`, `a_retirement_that_names_its_entity_takes_only_the_one_that_was_seen`. Expected to fail: `a_search_does_not_pass_off_one_of_two_entities_as_the_only_one`.
 
 **Attacked.** A `RetireSeen` broke the order of one client's commands for an entity: [A40](A40-a-named-retirement-out-of-order.md). By reading, `live_since` survives a checkpoint, an undone tick and a change to the entity,
-and a branch starts it at its first tick. The audit checks the id and region of a `RetireSeen`, but not its tick or hops, and neither the simulator nor the outside check sends one.
-
-**Seen from outside.** The player's wait also follows an outage, since it then sends its unanswered rows again. With seed 200 and `--only slow_outage`, the witness of `b7cb232` ended about 140 ticks after such a `retire` row was due,
-found it still `sent`, and reported promise 53 broken. The wait is 200 ticks. It could be spared whenever only one entity has the id, which takes a search that lists every holder.
+and a branch starts it at its first tick. The audit now checks the tick and hops of a `RetireSeen` too. Neither the simulator nor the outside check sends one: in the simulator that would change every existing seed's run.

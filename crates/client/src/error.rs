@@ -48,6 +48,8 @@ pub enum Error {
     MayBeRunning(Vec<RegionId>),
     #[error("the world's clock was set back to before the command was sent")]
     ClockSetBack,
+    #[error("the retirement has been recalled, and never takes effect: issue a new one")]
+    Recalled,
     #[error("the clock is unchanged: {0}")]
     Schedule(#[from] ScheduleError),
     /// A signed schedule cannot be taken back, so it may come into force whatever has been said

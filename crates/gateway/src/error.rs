@@ -115,6 +115,7 @@ impl From<baton_client::Error> for Error {
             NotRunning(Phase::Interrupted) => Code::Interrupted,
             NotRunning(_) => Code::Paused,
             Schedule(_) => Code::Impossible,
+            Recalled => Code::Expired,
             ScheduleUnconfirmed { .. } | ClockSetBack => Code::Unknown,
             OutageUncertain { .. } | PauseOverrun { .. } | MayBeRunning(_) => Code::Unavailable,
             TimedOut(_) | TimeUnknown(_) | Network(_) | Stopped => Code::Unavailable,

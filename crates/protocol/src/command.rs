@@ -37,12 +37,23 @@ pub struct CommandId {
 pub struct Command {
     pub number: u64,
     /// The client's previous command for the same target, while it is still unanswered. This is
-    /// the only field that may differ when a command is sent again.
+    /// the only field that may differ when a command is sent again. See also [`Command::recall`].
     pub after: Option<u64>,
     /// It may take effect from tick `valid_from` to tick `valid_until`, both included.
     pub valid_from: Tick,
     pub valid_until: Tick,
     pub order: Order,
+}
+
+impl Command {
+    /// The copy of a retirement that asks a region never to carry it out. It is to come after itself.
+    pub fn recall(self) -> Self {
+        Self { after: Some(self.number), ..self }
+    }
+
+    pub fn is_recall(&self) -> bool {
+        self.after == Some(self.number) && self.order.is_retirement()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -163,8 +174,10 @@ pub enum Obstacle {
     Early,
     /// Too many other clients have commanded the entity lately, or the agency's commands have
     /// caused more events, dedup counters or tombstones than its quotas allow for now. Or this is a
-    /// copy of a retirement from before the entity came.
+    /// copy of a retirement from before the entity came, or of one that has been recalled.
     Busy,
+    /// The answer to a [`Command::recall`]: it has not taken effect in this region, and never will.
+    Recalled,
 }
 
 impl Obstacle {

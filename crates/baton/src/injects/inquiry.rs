@@ -1,6 +1,6 @@
 //! Finding what came of a command that an earlier run had sent, in the certified blocks.
 
-use std::{collections::BTreeMap, path::Path, thread, time::Duration};
+use std::{collections::BTreeMap, path::Path, time::Duration};
 
 use anyhow::Result;
 use baton_audit::{Entry, Recording};
@@ -8,7 +8,6 @@ use baton_client::{Client, Error, Issued};
 use baton_protocol::*;
 
 const GLANCE: Duration = Duration::from_millis(5);
-pub const TIME_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The tick of a final answer, and the answer.
 pub type Finding = (Tick, Result<Option<EntityId>, Rejection>);
@@ -72,22 +71,6 @@ pub fn find_answer(
         }
     }
     gap
-}
-
-/// [`find_answer`], up to when every copy that has been sent so far will have expired.
-pub fn outwait_copies(
-    client: &Client,
-    issued: &Issued,
-    recording: Option<&Path>,
-) -> Result<Option<Finding>> {
-    let regions = Vec::from_iter(client.world().region_ids());
-    while !client.time().is_confirmed() {
-        _ = client.confirm_time(&regions, TIME_PATIENCE).wait();
-        thread::sleep(GLANCE);
-    }
-    // A list is aimed a little ahead of the present, and a second lifetime allows for that.
-    let present = client.time().tick.max(issued.command.valid_from);
-    find_answer(client, issued, present.plus(2 * COMMANDS_LIFETIME_TICKS), recording)
 }
 
 fn answer_in(ticks: &[(Tick, Vec<Event>)], id: CommandId) -> Option<Finding> {

@@ -30,6 +30,7 @@ impl Commander {
         }
         let mut lost = Vec::from_iter(mem::take(&mut self.queued).into_keys());
         lost.extend(mem::take(&mut self.doubts).into_keys());
+        lost.extend(mem::take(&mut self.recalls).ids());
         lost.sort();
         lost.into_iter().for_each(|id| updates.push(now, News::Unknown(id, Error::ClockSetBack)));
         self.queues.clear();

@@ -82,18 +82,77 @@ fn retirements_across_a_restart(order: Order) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "known issue A21")]
 fn a_retirement_that_an_earlier_run_had_sent_retires_no_second_entity() {
-    assert_eq!(
-        retirements_across_a_restart(RETIRE),
-        1,
-        "known issue A21: the real one is retired too"
-    );
+    assert_eq!(retirements_across_a_restart(RETIRE), 1, "the real one is retired too");
 }
 
 #[test]
 fn a_retirement_of_the_forgery_may_be_sent_again_after_a_restart() {
     assert_eq!(retirements_across_a_restart(RETIRE_FORGERY), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue A21")]
+fn a_search_does_not_pass_off_one_of_two_entities_as_the_only_one() {
+    let mut bench = with_two_trucks();
+    let ticket = bench.ask(|session, _| session.locate(TRUCK));
+    let news = bench.wait_for(ticket);
+    assert!(!matches!(news, News::Located(..)), "known issue A21: {news:?}");
+}
+
+/// A retirement that an earlier session had numbered at this tick.
+fn old_retirement(bench: &Bench) -> Issued {
+    let (valid_from, valid_until) = (bench.tick().next(), Tick(999));
+    let command = Command { number: 1, after: None, valid_from, valid_until, order: RETIRE };
+    Issued { id: CommandId { agency: US, client: ClientId(4), number: 1 }, command }
+}
+
+fn is_recalled(bench: &Bench) -> bool {
+    bench.updates.iter().any(|update| matches!(update.news, News::Unsent(_, Error::Recalled)))
+}
+
+/// The old copy is aimed far ahead, as it is once the clock has been set back.
+#[test]
+fn a_retirement_is_recalled_in_one_round_trip_and_no_old_copy_applies_afterwards() {
+    let mut bench = with_two_trucks();
+    let issued = old_retirement(&bench);
+    let list = vec![issued.command.clone()];
+    let old = Commands { region: EAST, agency: US, client: ClientId(4), tick: Tick(400), list };
+    bench.group(EAST).offer(Hashed::new(old), 0);
+    bench.ask(|session, now| session.send_numbered(now, issued)).unwrap();
+    assert!(bench.finish() < 5);
+    assert!(is_recalled(&bench));
+    let id = bench.send(RETIRE).id;
+    assert_eq!(bench.answer_to(id), Ok(Some(TRUCK)));
+    bench.run_ticks(500);
+    assert_eq!(retirements(&bench), 1);
+}
+
+#[test]
+fn a_recall_waits_for_every_region_and_asks_again_where_it_was_lost() {
+    let mut bench = with_two_trucks();
+    let issued = old_retirement(&bench);
+    bench.group(EAST).drops_commands = true;
+    bench.ask(|session, now| session.send_numbered(now, issued)).unwrap();
+    bench.run_ticks(250);
+    assert!(!is_recalled(&bench), "the east could still carry it out");
+    bench.group(EAST).drops_commands = false;
+    bench.finish();
+    assert!(is_recalled(&bench));
+}
+
+#[test]
+fn a_halted_region_holds_up_neither_a_fresh_retirement_nor_the_news_that_it_has_applied() {
+    let mut bench = Bench::new(row(3, vec![vehicle(50, 0, Plan::Stop)], |_| {}));
+    bench.group(EAST).is_stalled = true;
+    bench.run_ticks(10);
+    let first = old_retirement(&bench);
+    let (id, command) = (CommandId { number: 2, ..first.id }, first.command.clone());
+    let second = Issued { id, command: Command { number: 2, ..command } };
+    bench.ask(|session, now| session.send_fresh(now, first.clone())).unwrap();
+    assert_eq!(bench.answer_to(first.id), Ok(Some(TRUCK)));
+    bench.ask(|session, now| session.send_numbered(now, second)).unwrap();
+    assert_eq!(bench.answer_to(id), Err(Rejection::Retired));
 }
 
 #[test]

@@ -98,6 +98,21 @@ fn a_command_applies_once_across_a_border() {
     assert_eq!(*land.entity(FIRST).attributes, [2]);
 }
 
+/// The copy that misses the entity must not shorten what the recall has voided.
+#[test]
+fn a_recalled_retirement_never_applies_in_that_region() {
+    let mut land = Land::new(&[eastbound(Person, 3)]);
+    let retirement = land.command(Order::Entity(FIRST, Action::Retire));
+    assert_eq!(land.send(B, &retirement.clone().recall()), TryAgain(Recalled));
+    assert_eq!(land.send(B, &retirement), TryAgain(NotHere));
+    land.run(10);
+    assert_eq!(land.send(B, &retirement), TryAgain(Busy));
+
+    let other = land.command(Order::Entity(FIRST, Action::Retire));
+    assert_eq!(land.send(B, &other), Applied(Some(FIRST)));
+    assert_eq!(land.send(B, &other.recall()), Rejected(Retired));
+}
+
 #[test]
 fn a_dedup_counter_lasts_as_long_as_any_command_that_it_covers() {
     let mut land = standing();

@@ -1,0 +1,91 @@
+//! Recalling a retirement that an earlier session may have sent.
+//!
+//! Nobody knows where its copies went. If colluders have given its id to two entities, a new copy
+//! could retire one and an old copy the other. So it is not sent again. Every region is asked
+//! instead never to carry it out, and agrees unless an entity with that id has been retired there
+//! already. Once all have agreed, it never took effect and never will.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_protocol::*;
+
+use crate::{Answer, Error, News, Receipt, tuning::PROBE_TICKS};
+
+struct Recall {
+    command: Command,
+    /// The regions that have yet to agree, each with the first tick for which to ask it.
+    unheard: BTreeMap<RegionId, Tick>,
+    /// Those that have been asked in a list which a block could still take.
+    asked: BTreeSet<RegionId>,
+}
+
+#[derive(Default)]
+pub(super) struct Recalls(BTreeMap<CommandId, Recall>);
+
+impl Recalls {
+    pub fn add(&mut self, id: CommandId, retirement: Command, world: &World) {
+        let unheard = world.region_ids().map(|region| (region, retirement.valid_from)).collect();
+        self.0.insert(id, Recall { command: retirement.recall(), unheard, asked: BTreeSet::new() });
+    }
+
+    pub fn ids(&self) -> impl ExactSizeIterator<Item = CommandId> {
+        self.0.keys().copied()
+    }
+
+    pub fn contains(&self, id: CommandId) -> bool {
+        self.0.contains_key(&id)
+    }
+
+    pub fn unheard(&self) -> impl Iterator<Item = RegionId> {
+        self.0.values().flat_map(|recall| recall.unheard.keys().copied())
+    }
+
+    /// Offers each recall for each region that is to be asked, with the first tick to aim it at.
+    /// Those that `send` takes are marked as sent.
+    pub fn send(&mut self, mut send: impl FnMut((AgencyId, RegionId), &Command, Tick) -> bool) {
+        for (id, Recall { command, unheard, asked }) in &mut self.0 {
+            for (region, not_before) in unheard {
+                if !asked.contains(region) && send((id.agency, *region), command, *not_before) {
+                    asked.insert(*region);
+                }
+            }
+        }
+    }
+
+    /// Notes that no block can take the list any more in which this region was asked.
+    pub fn on_spent(&mut self, id: CommandId, region: RegionId) {
+        if let Some(recall) = self.0.get_mut(&id) {
+            recall.asked.remove(&region);
+        }
+    }
+
+    /// The region's answers may be in blocks that are gone. It can simply be asked again.
+    pub fn on_trimmed(&mut self, region: RegionId) {
+        self.0.values_mut().for_each(|recall| _ = recall.asked.remove(&region));
+    }
+
+    /// Takes an answer to a recall or to an old copy, and gives the last word if that settles it.
+    pub fn on_answer(
+        &mut self,
+        (id, outcome): (CommandId, Outcome),
+        tick: Tick,
+        block: &Receipt,
+    ) -> Option<News> {
+        let unheard = &mut self.0.get_mut(&id)?.unheard;
+        let answer = |result| News::Answer(Answer { id, result, tick, block: block.clone() });
+        let last_word = match outcome {
+            Outcome::Applied(entity) => answer(Ok(entity)),
+            Outcome::Rejected(why) => answer(Err(why)),
+            Outcome::TryAgain(Obstacle::Recalled) => {
+                unheard.remove(&block.region());
+                unheard.is_empty().then_some(News::Unsent(id, Error::Recalled))?
+            }
+            Outcome::TryAgain(_) => {
+                *unheard.get_mut(&block.region())? = tick.plus(PROBE_TICKS);
+                return None;
+            }
+        };
+        self.0.remove(&id);
+        Some(last_word)
+    }
+}
