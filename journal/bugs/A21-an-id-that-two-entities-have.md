@@ -23,7 +23,7 @@ It also missed a copy that was aimed far ahead before the clock was set back, as
 **Tests.** `a_retirement_that_is_meant_for_a_forgery_does_not_take_the_entity_that_is_restored`, `a_retirement_that_is_meant_for_a_forgery_does_not_take_an_entity_with_the_same_hops`,
 `a_retirement_of_the_forgery_leaves_the_real_entity_wherever_the_client_last_saw_that`, `a_retirement_of_the_forgery_may_be_sent_again_after_a_restart`, `a_retirement_can_say_which_of_two_entities_it_means`,
 `a_player_that_was_killed_retires_no_second_entity_with_the_same_id`, `a_retirement_that_never_left_an_earlier_run_applies_after_a_later_row`, `a_retirement_that_an_earlier_run_had_sent_retires_no_second_entity`,
-`a_retirement_is_recalled_in_one_round_trip_and_no_old_copy_applies_afterwards`, `a_recall_waits_for_every_region_and_asks_again_where_it_was_lost`, `a_recalled_retirement_never_applies_in_that_region`,
+`a_retirement_is_recalled_in_one_round_trip_and_no_old_copy_applies_afterwards`, `a_recall_waits_for_every_region_and_asks_again_where_it_was_lost`, `a_recalled_retirement_never_applies_in_that_region`, `a_recall_pays_a_record_unless_its_note_lasts_as_long_already`,
 `a_halted_region_holds_up_neither_a_fresh_retirement_nor_the_news_that_it_has_applied`, `a_retirement_that_names_its_entity_takes_only_the_one_that_was_seen`. Expected to fail: `a_search_does_not_pass_off_one_of_two_entities_as_the_only_one`.
 
 **Attacked.** A `RetireSeen` broke the order of one client's commands for an entity: [A40](A40-a-named-retirement-out-of-order.md). By reading, `live_since` survives a checkpoint, an undone tick and a change to the entity,

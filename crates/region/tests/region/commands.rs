@@ -114,6 +114,19 @@ fn a_recalled_retirement_never_applies_in_that_region() {
 }
 
 #[test]
+fn a_recall_pays_a_record_unless_its_note_lasts_as_long_already() {
+    let mut land = standing();
+    let first = land.command(Order::Entity(FIRST, Action::Retire)).recall();
+    let longer = Command { valid_until: Tick(5_000), ..first.clone() };
+    let paid = [&first, &first, &longer].map(|recall| {
+        assert_eq!(land.send(A, recall), TryAgain(Recalled));
+        let full = land.fixture.world.edition().agency(AgencyId(0)).quotas.records_max;
+        i64::from(full) - land.regions[A.index()].accounts()[0].records
+    });
+    assert_eq!(paid, [1, 0, 1]);
+}
+
+#[test]
 fn a_dedup_counter_lasts_as_long_as_any_command_that_it_covers() {
     let mut land = standing();
     let long = land.command(set(FIRST, 1));
