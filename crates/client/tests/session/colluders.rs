@@ -314,3 +314,19 @@ fn an_overdue_retirement_still_goes_first_in_the_region_that_it_names() {
     assert_eq!(bench.answer_to(retirement), Ok(Some(TRUCK)));
     assert_eq!(bench.answer_to(later), Err(Rejection::Retired));
 }
+
+/// The real truck has driven to the middle, so a new client has to search for it.
+#[test]
+fn an_entity_is_not_taken_for_retired_because_a_forgery_of_it_was() {
+    let mut bench = Bench::new(row(3, vec![vehicle(90, 50, Plan::Goto(at(150)))], |_| {}));
+    forge(&mut bench, EAST);
+    bench.group(MIDDLE).deaf_to.insert(EAST);
+    bench.run_ticks(60);
+    let id = bench.send(RETIRE_FORGERY).id;
+    assert_eq!(bench.answer_to(id), Ok(Some(TRUCK)));
+    let ticket = bench.ask(|session, _| session.locate(TRUCK));
+    let news = bench.wait_for(ticket);
+    assert!(matches!(news, News::Located(_, seen) if seen.region == MIDDLE), "{news:?}");
+    let id = bench.send(set(TRUCK)).id;
+    assert_eq!(bench.answer_to(id), Ok(Some(TRUCK)));
+}
