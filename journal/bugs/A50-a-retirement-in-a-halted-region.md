@@ -13,3 +13,5 @@ one that takes a command elsewhere is another entity, or has left that region si
 **Cost.** The first commands after such a retirement wait for 40 ticks. The order is no longer kept for a retirement that names a tick still to come, in a region that the entity has yet to reach.
 
 **Tests.** `a_retirement_in_a_halted_region_does_not_hold_up_an_entity_that_is_elsewhere`, `an_overdue_retirement_still_goes_first_in_the_region_that_it_names`.
+
+**Attacked.** Random runs of commands and named retirements for one moving entity, with regions that stall, hide their blocks or drop lists, kept their order and got true answers in 900 seeds (`client/tests/session/turns.rs`, which keeps 100).

@@ -1,15 +1,18 @@
-# R62. With short lists, a stream of commands outruns a chase
+# R62. With short lists, a stream of commands outran a chase
 
-**State:** open
+**State:** fixed
 
 **How it showed.** By attacking [W5](W5-commands-pile-up-behind-a-chase.md), in made-up time. An entity crossed every five ticks and was sent 20 commands a second over an uplink of 300 ms.
-With `commands_max` of 8, 343 of 600 were unanswered five seconds after the last, and all had applied 48 s later. A parked entity had none waiting.
-With 2, a crossing every ten ticks and 700 ms, 117 never applied. A small budget on a slow uplink also lets commands pile up.
+With `commands_max` of 8, 343 of 600 were unanswered five seconds after the last. A parked entity had none waiting. A small budget on a slow uplink did the same.
 
-**Cause.** A try goes to each of the entity's other regions as one list, and the next try waits for its answers. So a chase moves about one list for each round trip that hits.
+**Cause.** A try went to each of the entity's other regions as one list, and the next try waited for its answers. So a chase moved about one list for each round trip that hit.
+The chase also ended whenever one answer came without a crossing, and the lists of the region that lacked the entity counted as wasted, which shrank its window.
 
-**Fix.** None has been tried. A try would have to span several ticks' lists, so the queue would have to count what is in flight for each region, where it now counts for one.
+**Fix.** A try goes on in the following ticks, to all its regions, for as long as its head may yet hit (`client/src/commands/queue/followers.rs`). A chase lasts while the entity keeps crossing, and a list is not wasted while another region has its commands.
+Of 144 mixes of quota, uplink and crossing time, 43 left commands waiting, and now 9 do. In eight of those the stream is too fast for a parked entity too. In the ninth (lists of 8, 700 ms, a crossing every three seconds)
+nothing is chased, each crossing costs a round trip as it always has, and 66 of 600 are late.
 
-**Cost.** Commands are late, and can expire.
+**Cost.** A stream for an entity that crosses at least every 32 ticks goes to two regions, or up to four at a corner, and spends the agency's budget in each.
 
-**Tests.** Expected to fail: `a_stream_of_commands_keeps_up_with_a_chased_entity_though_lists_are_short`.
+**Tests.** `a_stream_of_commands_keeps_up_with_a_chased_entity_though_lists_are_short`, `a_stream_of_commands_keeps_up_with_a_chased_entity_on_a_slow_uplink_with_small_quotas`,
+`a_chase_is_not_starved_by_a_backlog_for_another_entity` (which a first version of the fix failed), `commands_apply_once_and_in_order_up_to_the_first_retirement_that_does`.

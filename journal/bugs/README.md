@@ -84,6 +84,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [A31](A31-a-refusal-that-the-audit-cannot-check.md): After many arrivals, the audit believes any refusal for dedup counters
 - [A40](A40-a-named-retirement-out-of-order.md): A retirement that named its entity did not keep its place among that entity's commands
 - [A50](A50-a-retirement-in-a-halted-region.md): A retirement that named a halted region held up the real entity's commands
+- [A60](A60-a-forgerys-retirement-hides-the-real-entity.md): Once a forgery was retired, the real entity was said to be retired
 - [A51](A51-a-leader-repeats-a-skipped-list.md): A leader that had skipped blocks was deposed for repeating a list (**open**)
 
 ## Leaders
@@ -221,7 +222,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R52](R52-a-leader-understates-its-blocks.md): A leader that called its long blocks short had each sent five times
 - [R60](R60-a-stream-stays-behind.md): On a link with little to spare, a stream stays seconds behind (**open**)
 - [R61](R61-outlived-history-on-a-long-queue.md): An outlived roster's history hardly moves on a slow link with a long queue (**open**)
-- [R62](R62-short-lists-lose-a-chase.md): With short lists, a stream of commands outruns a chase (**open**)
+- [R62](R62-short-lists-lose-a-chase.md): With short lists, a stream of commands outran a chase
 - [R63](R63-a-paused-reader-blocks-witnesses.md): A paused reader stopped another in an outlived roster's history
 - [R64](R64-a-short-timeout-took-a-false-time.md): A new reader with a short timeout took the time from retired keys
 - [R70](R70-seeds-that-still-fail.md): A few simulator seeds fail for causes that are not all known (**open**)

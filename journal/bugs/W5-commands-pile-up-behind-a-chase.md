@@ -16,4 +16,4 @@ and then goes to them all. Eighty pairs of crossing time (1 to 30 ticks) and upl
 **Tests.** `a_stream_of_commands_keeps_up_with_an_entity_that_crosses_as_often_as_an_answer_comes`.
 
 **Attacked.** A halted region could stop a chase for good: [W10](W10-chase-waits-for-a-halted-region.md). Order and answers held with rejections and a retirement in the middle of a run (`tests/session/chases.rs`),
-and the agency's other entities waited about as long as beside a parked one. A try is no longer than one list, so with `commands_max` of 2 or 8, or a slow uplink and a small budget, a fast stream still outruns a chase ([R62](R62-short-lists-lose-a-chase.md)).
+and the agency's other entities waited about as long as beside a parked one. A try was no longer than one list, so with `commands_max` of 2 or 8, or a slow uplink and a small budget, a fast stream still outran a chase ([R62](R62-short-lists-lose-a-chase.md)).

@@ -91,7 +91,6 @@ fn rejections_and_a_retirement_in_the_middle_of_a_chased_run_get_their_true_answ
 
 /// A command in each tick for half a minute, and then five seconds with none.
 #[test]
-#[should_panic(expected = "known issue R62")]
 fn a_stream_of_commands_keeps_up_with_a_chased_entity_though_lists_are_short() {
     let patrol = Plan::Patrol(beside_border(-1_250), beside_border(1_250));
     let [parked, chased] = [Plan::Stop, patrol].map(|plan| {
@@ -104,5 +103,36 @@ fn a_stream_of_commands_keeps_up_with_a_chased_entity_though_lists_are_short() {
         bench.ask(|session, _| session.unresolved())
     });
     assert_eq!(parked, 0, "the stream is too fast for any entity");
-    assert_eq!(chased, 0, "known issue R62: commands pile up behind the chase");
+    assert_eq!(chased, 0, "commands pile up behind the chase");
+}
+
+#[test]
+fn a_stream_of_commands_keeps_up_with_a_chased_entity_on_a_slow_uplink_with_small_quotas() {
+    let small: [fn(&mut Quotas); 2] = [
+        |quotas| quotas.commands_max = 8,
+        |quotas| (quotas.command_bytes_per_s, quotas.patch_bytes_per_s) = (12_000, 0),
+    ];
+    for (adjust, ticks) in small.into_iter().flat_map(|it| [1, 2, 10, 30].map(|n| (it, n))) {
+        let patrol = Plan::Patrol(beside_border(-250 * ticks), beside_border(250 * ticks));
+        let mut bench = Bench::new(row(2, vec![vehicle(99, 10, patrol)], |charter| {
+            adjust(&mut charter.agencies[0].quotas);
+        }));
+        bench.uplink_ms = 700;
+        let ids = bench.pester(1, 600);
+        assert!(bench.finish() < 100, "a crossing every {ticks} ticks");
+        bench.assert_applied(&ids);
+    }
+}
+
+/// The other entity's commands are newer, and would fill every list for the west.
+#[test]
+fn a_chase_is_not_starved_by_a_backlog_for_another_entity() {
+    let patrol = Plan::Patrol(beside_border(-750), beside_border(750));
+    let both = vec![vehicle(99, 10, patrol), vehicle(50, 0, Plan::Stop)];
+    let mut bench = Bench::new(row(2, both, |charter| charter.agencies[0].quotas.commands_max = 8));
+    bench.uplink_ms = 110;
+    let ids = Vec::from_iter((0..400).map(|_| bench.send(set(TRUCK)).id));
+    (0..8_000).for_each(|_| _ = bench.send(set(EntityId(1))));
+    bench.run_ticks(600);
+    assert_eq!(bench.answers().filter(|answer| ids.contains(&answer.id)).count(), ids.len());
 }
