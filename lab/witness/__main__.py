@@ -10,7 +10,18 @@ import sys
 import traceback
 from pathlib import Path
 
-from . import disturbances, hardships, mishaps, network, operations, record, strains, verdict
+from . import (
+    disturbances,
+    errands,
+    hardships,
+    mishaps,
+    network,
+    operations,
+    pileups,
+    record,
+    strains,
+    verdict,
+)
 from .clocks import Clocks
 from .play import Play, are_drawn
 from .processes import Baton
@@ -64,7 +75,7 @@ def play(
 
 
 def main():
-    kinds = operations, hardships, strains, mishaps, disturbances
+    kinds = operations, hardships, strains, mishaps, errands, pileups, disturbances
     names = [it.__name__ for rounds in kinds for it in rounds.WEIGHTS]
     parser = argparse.ArgumentParser(prog="python3 -m lab.witness", description=__doc__)
     parser.add_argument(

@@ -1,5 +1,6 @@
 """Holds what clients were told of their commands against the history."""
 
+import math
 from collections import Counter, defaultdict
 
 STANDSTILL_S = 5
@@ -196,19 +197,6 @@ def check_refusals(record, history, commands, complain):
     for command in commands:
         if command["verb"] == "retire" and command["outcome"] != "failed":
             retiring.setdefault(command["entity"], command.get("sent", 0))
-    seconds = {
-        region: {int(it["at"]) for it in blocks.values()}
-        for region, blocks in history.blocks.items()
-    }
-
-    def ran(began, ended, regions):
-        """Whether no pause was asked for, and `any` or `all` regions committed in each second."""
-        clock = [it for it in record["clock"] if it["at"] < ended]
-        paused = not clock or not clock[-1]["runs"] or any(it["at"] > began for it in clock)
-        return not paused and regions(
-            ticking >= set(range(int(began), int(ended) + 1)) for ticking in seconds.values()
-        )
-
     for it in record["command"] + record["read"]:
         code, entity = it.get("code"), it.get("entity")
         what = (
@@ -225,20 +213,56 @@ def check_refusals(record, history, commands, complain):
             complain(
                 15, f"{what} was answered `{code}` ({it['message']}), but at most f servers lie", it
             )
-        elif code in STANDS_STILL and ran(it["sent"] - 3, it["at"], any):
+        elif code in STANDS_STILL and history.ran(it["sent"] - 3, it["at"], any):
             complain(
                 15, f"{what} was answered `{code}`, but the world had been running for 3 s", it
             )
         elif (
-            code == "unknown" and ran(it["sent"] - 3, it["at"], all) and _keeps_a_quorum(record, it)
+            code == "unknown"
+            and history.ran(it["sent"] - 3, it["at"], all)
+            and keeps_a_quorum(record, it)
         ):
             complain(16, f"{what} ended as unknown while every region ran: {it['message']}", it)
 
 
-def _keeps_a_quorum(record, entry):
+def keeps_a_quorum(record, entry):
     began = [it for it in record["round"] if it["at"] < entry["at"]]
     during = [it for it in began if it["at"] > entry["sent"] - 3]
     return all(it["keeps_a_quorum"] for it in began[-len(during) - 1 :])
+
+
+def _has_left(history, entity, seen, by):
+    """Whether it or its vehicle was released, or was still frozen, between two ticks."""
+    vehicle = history.exported[seen["tick"]][entity][3]
+    return any(
+        it["id"] in (entity, vehicle)
+        and it["released"] <= by
+        and (it["judged" if it.get("accepted") else "settled"] or math.inf) > seen["tick"]
+        and it["from"] == seen["region"]
+        for it in history.releases.values()
+    )
+
+
+def check_named_retirements(record, history, complain):
+    """One takes the entity exactly if that has been live where it was seen ever since."""
+    finds = defaultdict(list)
+    for read in (it for it in record["read"] if "entity" in it and "code" not in it):
+        finds[read["entity"]].append(read)
+    for command in (it for it in record["command"] if "seen" in it):
+        entity, seen = command["entity"], command["seen"]
+        later = (it["tick"] for it in finds[entity] if it["sent"] >= command["at"])
+        answered_by = command.get("tick") or min(later, default=math.inf)
+        if answered_by > history.last_known or entity not in history.exported[seen["tick"]]:
+            continue
+        is_named = history.owner(entity, seen["tick"]) == (seen["region"], seen["hops"])
+        # A rider's vehicle may be released later in the tick that retires the rider.
+        by = answered_by - (command["outcome"] == "applied")
+        is_as_seen = is_named and not _has_left(history, entity, seen, by)
+        what = f"{_name(command)}, as seen with {seen},"
+        if command["outcome"] == "applied" and not is_as_seen:
+            complain(9, f"{what} applied at tick {answered_by}, when it was not as seen", command)
+        elif command.get("code") == "impossible" and is_as_seen:
+            complain(15, f"{what} was refused, but it stayed until tick {answered_by}", command)
 
 
 def check_rows(record, history, complain):
@@ -283,5 +307,6 @@ def check(record, history, complain):
         check_nothing_unasked(history, commands, seen, complain)
     check_acknowledgements(history, commands, seen, complain)
     check_refusals(record, history, commands, complain)
+    check_named_retirements(record, history, complain)
     check_rows(record, history, complain)
     check_progress(record, history, complain)

@@ -23,6 +23,15 @@ def check_full_disks(record, complain):
             complain(37, f"none of {list(it['codes'])} stopped, though none could write", it)
 
 
+def check_steps(record, complain):
+    """A server with an empty disk rejoins in a step, and becomes whole in the pause after it."""
+    for it in record["stepped"]:
+        if set(it["standings"]) != {"voting"}:
+            complain(33, f"after `step 20`, the replicas of {it['name']} are {it['standings']}", it)
+        elif not it["health"].startswith("ok"):
+            complain(33, f"long after `step 20`, {it['name']} says: {it['health']!r}", it)
+
+
 def check_status(record, complain):
     for it in record["status"]:
         if it["code"] == 0 and (away := it["away"]):
@@ -49,7 +58,7 @@ def check_custody(record, history, complain):
 
 
 def check_lies(record, history, complain):
-    for lie in record["lie"]:
+    for lie in (it for it in record["lie"] if it["is_alone"]):
         for region in history.blocks:
             if (gap := history.standstill(region, lie["since"], lie["at"])) > STANDSTILL_S:
                 liar = f"{lie['name']} lied ({lie['how']})"
@@ -59,6 +68,7 @@ def check_lies(record, history, complain):
 def check(record, history, complain):
     check_starts(record, complain)
     check_full_disks(record, complain)
+    check_steps(record, complain)
     check_status(record, complain)
     check_custody(record, history, complain)
     check_lies(record, history, complain)

@@ -3,6 +3,10 @@
 import math
 from collections import Counter, defaultdict
 
+from .check_commands import keeps_a_quorum
+
+RECENT_S = 5  # at the highest speed that is played, this is within the least `keep_ticks`
+
 
 def _difference(history, entity, tick, place=True):
     """How an entity that a client was shown differs from the truth at a tick, or None."""
@@ -148,6 +152,23 @@ def check_watches(record, history, complain):
             )
 
 
+def check_resumes(record, history, complain):
+    """A watch begins anew without a cursor. With a recent one, in a sound world, it goes on."""
+    last = {}
+    for update in record["update"]:
+        name, before = update["watcher"], last.get(update["watcher"])
+        last[name] = update
+        if update.get("resumed") == 0 and not update["reset"]:
+            complain(25, f"watch `{name}` gave no cursor, and got no reset", update)
+        elif update.get("resumed") and update["reset"]:
+            # A gateway that cannot load some region's past has to begin anew.
+            is_sound = history.ran(before["at"] - 3, update["at"], all)
+            is_sound = is_sound and keeps_a_quorum(record, update)
+            if update["must_go_on"] or (is_sound and update["at"] - before["at"] < RECENT_S):
+                what = f"watch `{name}` gave the cursor of tick {before['tick']}"
+                complain(25, f"{what}, and was reset at tick {update['tick']}", update)
+
+
 def _is_leaving(history, entity, regions, tick):
     return any(
         it["from"] in regions and it["released"] <= tick < (it["settled"] or math.inf)
@@ -243,6 +264,7 @@ def check(record, history, complain):
     check_answers(record, history, complain)
     check_freshness(record, complain)
     check_watches(record, history, complain)
+    check_resumes(record, history, complain)
     check_export(history, complain)
     check_crowd(record, history, complain)
     check_branch(record, history, complain)

@@ -27,6 +27,13 @@ def check_not_early(record, history, complain):
                     break
 
 
+def check_the_past(record, complain):
+    first = {}
+    for it in record["dated"]:
+        if (was := first.setdefault(it["tick"], it["unix_ms"])) != it["unix_ms"]:
+            complain(43, f"tick {it['tick']} was due at {was} ms, and now at {it['unix_ms']}", it)
+
+
 def check_spells(record, history, complain):
     """Every region goes on, every gateway has commands applied, and no read is turned away."""
     gateways = {it["client"].split("#")[0] for it in record["command"]} - {"command-line"}
@@ -72,6 +79,7 @@ def check_rollbacks(record, complain):
 
 def check(record, history, complain):
     check_not_early(record, history, complain)
+    check_the_past(record, complain)
     check_spells(record, history, complain)
     check_directions(record, complain)
     check_submissions(record, complain)

@@ -102,7 +102,8 @@ class GatewayUser(Client):
             self.spawn()
         elif choice < 0.06:
             entity = rng.choice(mine)
-            if self.send(("retire", entity, {}))[0]["outcome"] != "failed":
+            retire = rng.choice([self.retire, self.retire_as_seen, self.retire_as_seen])
+            if retire(entity):
                 (self.vehicles if entity in self.vehicles else self.people).remove(entity)
         elif choice < 0.16:
             self.send(("drive", rng.choice(self.vehicles), self.motion()))
@@ -126,6 +127,21 @@ class GatewayUser(Client):
         else:
             tick = max(0, self.stage.common_tick() - rng.randrange(200))
             self.read(f"snapshot?{FILTER}&tick={tick}", asked=tick)
+
+    def retire(self, entity, **seen):
+        """Says whether it may be gone."""
+        return self.send(("retire", entity, seen))[0]["outcome"] != "failed"
+
+    def retire_as_seen(self, entity):
+        """Names where it was just found, now and then with hops that it does not have."""
+        path = f"entities/{entity}?handoffs=0"
+        if "code" in (before := self.read(path, entity=entity)):
+            return False
+        [it] = before["entities"]
+        hops = it["hops"] + (self.rng.random() < 0.2)
+        may_be_gone = self.retire(entity, region=it["region"], tick=before["tick"], hops=hops)
+        self.read(path, entity=entity)  # its tick is no earlier than a refusal's
+        return may_be_gone
 
     def corner(self):
         return SIDE_M * self.rng.randrange(1, self.world.shape.columns), SIDE_M
@@ -168,6 +184,7 @@ class GatewayUser(Client):
             commands.append({verb: body if entity is None else {"id": entity, **body}})
             entries.append(
                 {"verb": verb, "entity": entity, "mark": mark, "order": next(self.order)}
+                | ({"seen": fields} if verb == "retire" and fields else {})
             )
         starts, sent = self.gateway.starts, self.record.now()
         for entry, answer in zip(entries, self.deliver(commands), strict=True):
@@ -212,6 +229,7 @@ class GatewayUser(Client):
         client, sent = f"{gateway.name}#{gateway.starts}", self.record.now()
         told = self.ask(gateway, path, **question)
         self.record.add("read", client=client, user=self.name, sent=sent, **question, **told)
+        return told
 
     def ask(self, gateway, path, **_):
         answer = call(self.record, gateway, path)
@@ -317,10 +335,14 @@ class Watcher(Client):
         self.regions, self.cursor = regions, 0
 
     def act(self):
-        gateway = self.rng.choice(self.world.gateways)
+        self.watch(self.rng.choice(self.world.gateways), self.rng.uniform(2, 40))
+
+    def watch(self, gateway, seconds, must_go_on=False):
+        """The first update's entry says from which cursor it was `resumed`, and when."""
         path = f"watch?{FILTER}&every_ticks={self.rng.choice([1, 1, 5])}&resume={self.cursor}"
         path += f"&region={','.join(map(str, self.regions))}" if self.regions else ""
-        leaves, resumed = time.monotonic() + self.rng.uniform(2, 40), self.cursor
+        leaves = time.monotonic() + seconds
+        asked = {"resumed": self.cursor, "sent": self.record.now(), "must_go_on": must_go_on}
         try:
             for line in request(gateway, path, role="view", timeout=15):
                 update = json.loads(line)
@@ -328,9 +350,9 @@ class Watcher(Client):
                     return
                 self.cursor, update["entities"] = update["cursor"], all_seen(update["entities"])
                 self.record.add(
-                    "update", watcher=self.name, regions=self.regions, resumed=resumed, **update
+                    "update", watcher=self.name, regions=self.regions, **asked, **update
                 )
-                resumed = None
+                asked = {}
                 if self.stage.load_ends.is_set() or time.monotonic() > leaves:
                     return
         except _BROKEN:

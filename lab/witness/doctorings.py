@@ -214,7 +214,8 @@ def lose_a_write_in_a_run_that_broke_off(record):
 
 def stand_still_under_a_liar(record):
     since = record["tick"][-1]["at"]
-    record["lie"].append({"since": since, "at": since + 10, "name": "server-0", "how": "silent"})
+    lie = {"name": "server-0", "how": "silent", "is_alone": True}
+    record["lie"].append({"since": since, "at": since + 10, **lie})
     return 61
 
 
@@ -301,6 +302,114 @@ def vote_from_a_disk_that_was_rolled_back(record):
     return 34
 
 
+def _step(record, standings, health):
+    told = {"standings": standings, "health": health}
+    record["stepped"].append({"at": 1, "name": "server-0", **told})
+    return 33
+
+
+def stay_out_of_one_group_after_a_step(record):
+    return _step(record, ["voting", "rejoining"], "ok")
+
+
+def answer_nothing_after_a_step(record):
+    return _step(record, [], "ok")
+
+
+def fetch_no_history_in_a_pause(record):
+    return _step(record, ["voting"], "fetching its history")
+
+
+def _last_update(record):
+    return [it for it in record["update"] if it["watcher"] == "all"][-1]
+
+
+def keep_a_table_without_a_cursor(record):
+    _last_update(record).update(resumed=0, reset=False)
+    return 25
+
+
+def reset_a_watch_that_gave_its_cursor(record):
+    update = _last_update(record)
+    update.update(resumed=1, reset=True, must_go_on=True, sent=update["at"])
+    return 25
+
+
+def _name_a_retirement(record, hops, **told):
+    """In tick 1, of a loaded aircraft that is still live then."""
+    released = {event["id"] for tick, event in _events(record, "released") if tick["tick"] == 1}
+    it = next(it for it in record["genesis"][0]["entities"] if it["id"] not in released)
+    seen = {"region": it["region"], "tick": 0, "hops": hops}
+    command = {**_lone_set(record)[0], "verb": "retire", "mark": None, "entity": it["id"]}
+    record["command"].append({**command, "seen": seen, "tick": 1, **told})
+
+
+def retire_another_than_was_seen(record):
+    _name_a_retirement(record, hops=1)
+    return 9
+
+
+def refuse_to_retire_what_was_seen(record):
+    _name_a_retirement(record, hops=0, outcome="failed", code="impossible", message="")
+    return 15
+
+
+def change_the_past(record):
+    first = record["dated"][0]
+    record["dated"].append({**first, "unix_ms": first["unix_ms"] + 50})
+    return 43
+
+
+def pass_a_damaged_recording(record):
+    record["damaged_audit"][0]["code"] = 0
+    return 56
+
+
+def _stand(record, **wrong):
+    right = {"state": "paused", "told": "paused", "refusal": "paused", "refused_in_s": 0}
+    record["standstill"].append({"at": 1, "last": 9, "reached": 9, "reads": [9], **right, **wrong})
+
+
+def forget_a_pause(record):
+    _stand(record, told="running")
+    return 42
+
+
+def commit_in_a_pause(record):
+    _stand(record, reached=10)
+    return 40
+
+
+def leave_a_new_command_waiting_in_a_pause(record):
+    _stand(record, refused_in_s=10)
+    return 46
+
+
+def answer_no_read_in_a_pause(record):
+    _stand(record, reads=[9, None])
+    return 46
+
+
+def run_on_after_an_outage(record):
+    record["outage"].append({"at": 1, "is_interrupted": False, "ticks": 0, "speed": 1, "ran_s": 3})
+    return 45
+
+
+def play_the_ticks_that_were_given_up(record):
+    record["outage"].append({"at": 1, "is_interrupted": True, "ticks": 300, "speed": 1, "ran_s": 3})
+    return 45
+
+
+def crash_a_player_on_a_full_disk(record):
+    record["full_clients"].append({"at": 1, "codes": {"player": 101}})
+    return 32
+
+
+def call_a_recording_on_a_full_disk_complete(record):
+    record["full_clients"].append({"at": 1, "codes": {"second-recording": 0}})
+    return 55
+
+
 def drop_a_row_from_a_data_frame(record):
     reads = (it for it in record["read"] if it.get("user", "").endswith("python"))
     next(it for it in reads if "entity" not in it and it.get("entities"))["entities"].pop()
@@ -368,4 +477,21 @@ DOCTORINGS = [
     lose_an_amendment,
     enact_an_amendment_that_was_refused,
     vote_from_a_disk_that_was_rolled_back,
+    stay_out_of_one_group_after_a_step,
+    answer_nothing_after_a_step,
+    fetch_no_history_in_a_pause,
+    keep_a_table_without_a_cursor,
+    reset_a_watch_that_gave_its_cursor,
+    retire_another_than_was_seen,
+    refuse_to_retire_what_was_seen,
+    change_the_past,
+    pass_a_damaged_recording,
+    forget_a_pause,
+    commit_in_a_pause,
+    leave_a_new_command_waiting_in_a_pause,
+    answer_no_read_in_a_pause,
+    run_on_after_an_outage,
+    play_the_ticks_that_were_given_up,
+    crash_a_player_on_a_full_disk,
+    call_a_recording_on_a_full_disk_complete,
 ]

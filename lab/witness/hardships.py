@@ -167,33 +167,50 @@ def status_without_a_server(stage, rng):
         server.revive()
 
 
-def lie(stage, rng):
-    """For some seconds, the lab's tampered server takes an honest one's key, disk and address."""
-    await_health(stage)
-    # The tampered server can only be one that the first world file lists.
-    founders = [it for it in stage.world.servers if it.number < stage.world.shape.servers]
-    server, how = rng.choice(founders), rng.choice(LIES)
-    disk = stage.world.folder / f"operator/data/server-{server.number}"
+def founders(stage):
+    """The tampered server can only be one that the first world file lists."""
+    return [it for it in stage.world.servers if it.number < stage.world.shape.servers]
+
+
+@contextlib.contextmanager
+def lying(stage, server, how, is_alone=False, world="operator"):
+    """The lab's tampered server takes an honest one's key, disk and address.
+
+    Meanwhile that one counts as retired, so that no disturbance starts it. If the liar `is_alone`,
+    with no other fault, every region must go on.
+    """
+    disk = stage.world.folder / f"{world}/data/server-{server.number}"
     disk.parent.mkdir(exist_ok=True)
     disk.symlink_to(server.data)
-    _kill(stage, [server])
+    stage.record.add("fault", what=f"lie: {how}", name=server.name)
+    was_retired = server.retired
+    server.retire()
     stage.excused.add(server.number)
-    words = ["drill-server", "operator", "--server", server.number, "--runner", os.getpid()]
+    words = ["drill-server", world, "--server", server.number, "--runner", os.getpid()]
     words += ["--listen", f"127.0.0.1:{server.port}"]
     program, since = [stage.baton.path.with_name("baton-lab")], stage.record.now()
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     with open(server.log, "a") as log:
         liar = stage.baton.popen(words, server.party, program, stderr=log, **pipes)
-    print(json.dumps(_orders(server, how)), file=liar.stdin, flush=True)
-    time.sleep(10)
-    code = liar.poll()
-    liar.kill()
+    try:
+        print(json.dumps(_orders(server, how)), file=liar.stdin, flush=True)
+        yield
+    finally:
+        code = liar.poll()
+        liar.kill()
     acts = sum(json.loads(it)["count"] for it in liar.communicate()[0].splitlines())
     disk.unlink()
     if code is not None:
         raise RuntimeError(f"the liar ended with {code}: see {server.log}")
-    stage.record.add("lie", name=server.name, how=how, since=since, acts=acts)
+    stage.record.add("lie", name=server.name, how=how, since=since, acts=acts, is_alone=is_alone)
+    server.retired = was_retired
     server.start()
+
+
+def lie(stage, rng):
+    await_health(stage)
+    with lying(stage, rng.choice(founders(stage)), rng.choice(LIES), is_alone=True):
+        time.sleep(10)
 
 
 def _orders(server, how):

@@ -13,6 +13,8 @@ class History:
         genesis = record["genesis"][0]
         self.blocks = {region: {} for region in genesis["regions"]}
         self._read_ticks(record["tick"])
+        self._clock = record["clock"]
+        self._seconds = [{int(it["at"]) for it in ticks.values()} for ticks in self.blocks.values()]
         self.last = min(max(it, default=0) for it in self.blocks.values())
 
         self.owners = {
@@ -67,6 +69,14 @@ class History:
         """The longest time between two moments in which the subscriber got no tick."""
         ticks = (it["at"] for it in self.blocks[region].values() if began < it["at"] < ended)
         return max(b - a for a, b in pairwise([began, *ticks, ended]))
+
+    def ran(self, began, ended, regions):
+        """Whether no pause was asked for, and `any` or `all` regions committed in each second."""
+        clock = [it for it in self._clock if it["at"] < ended]
+        paused = not clock or not clock[-1]["runs"] or any(it["at"] > began for it in clock)
+        return not paused and regions(
+            ticking >= set(range(int(began), int(ended) + 1)) for ticking in self._seconds
+        )
 
     def _read_ticks(self, ticks):
         expected = {}

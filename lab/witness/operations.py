@@ -10,6 +10,9 @@ import time
 
 from . import network
 from .clients import request
+from .stage import SLOW_S
+
+REJOIN_S = 8
 
 
 def none(stage, rng):
@@ -136,23 +139,23 @@ def _only_waits_to_rejoin(server):
     return "rejoining" in page and "catching" not in page
 
 
-def _empty_disk(stage, server):
+def give_an_empty_disk(stage, server):
     _swap_disk(stage, server, "empty disk", lambda: shutil.rmtree(server.data))
 
 
 def empty_disk(stage, rng):
     servers = rng.sample(stage.world.servers, stage.world.shape.f)
     for server in servers:
-        _empty_disk(stage, server)
+        give_an_empty_disk(stage, server)
     for server in servers:
         _await_rejoin(stage, 33, server)
 
 
 def empty_disk_in_a_pause(stage, rng):
-    """clock.md says that `step 20` is enough for it to rejoin."""
+    """clock.md says that `step 20` is enough for it to rejoin. It then fetches its history."""
     server = rng.choice(stage.world.servers)
     if stage.change_clock("pause"):
-        _empty_disk(stage, server)
+        give_an_empty_disk(stage, server)
         stage.calm.wait()
         stage.eventually(
             33,
@@ -162,18 +165,19 @@ def empty_disk_in_a_pause(stage, rng):
         )
         time.sleep(2)
         if stage.change_clock("step 20"):
-            time.sleep(8)
-            if not server.is_healthy():
-                stage.record.complain(
-                    33, f"8 s after `step 20`, {server.name} says: {server.page('healthz')!r}"
-                )
+            time.sleep(REJOIN_S)
+            standings = server.standings()
+            ends = time.monotonic() + SLOW_S - REJOIN_S
+            while not (page := server.page("healthz")).startswith("ok") and time.monotonic() < ends:
+                time.sleep(0.3)
+            stage.record.add("stepped", name=server.name, standings=standings, health=page)
 
 
 def every_disk_in_turn(stage, rng):
     """Each as soon as the last says `ok`, which operating.md calls safe."""
     region = rng.choice(stage.world.regions)
     for server in stage.groups[region]:
-        _empty_disk(stage, server)
+        give_an_empty_disk(stage, server)
         _await_rejoin(stage, 35, server)
     stage.calm.wait()
     stage.settle()
@@ -247,7 +251,7 @@ def damage_a_disk(stage, rng):
         _swap_disk(stage, server, "damaged disk", damage)
         time.sleep(1)
         if not server.is_running():
-            _empty_disk(stage, server)
+            give_an_empty_disk(stage, server)
     _await_rejoin(stage, 37, server)
 
 
@@ -261,7 +265,7 @@ def lose_too_many_disks(stage, rng):
     for server in lost:
         server.kill()
     for server in lost:
-        _empty_disk(stage, server)
+        give_an_empty_disk(stage, server)
     stage.eventually(
         36, "catching up by the lost servers", lambda: all(map(_only_waits_to_rejoin, lost))
     )
@@ -311,24 +315,29 @@ def _start_newcomer(stage, agency, key, port):
     return server
 
 
-def _await_whole(stage):
+def await_whole(stage):
     stage.eventually(48, "whole groups", lambda: stage.operate("amend status --timeout 3").ok)
 
 
-def _any_but_the_first(stage, rng):
+def any_but_the_first(stage, rng):
     """Server 0 stays where the first world file says, so that new clients can find the world."""
     return rng.choice(stage.world.servers[1:])
 
 
+def begin_to_replace(stage, leaver):
+    """Has the amendment enacted, and gives the newcomer, which has just been started."""
+    port, key = next(stage.world.ports), stage.world.next_key(leaver.agency)
+    _amend(stage, leaver.agency, f"replace {leaver.number} --address 127.0.0.1:{port}")
+    return _start_newcomer(stage, leaver.agency, key, port)
+
+
 def replace_a_server(stage, rng):
-    leaver, port = _any_but_the_first(stage, rng), next(stage.world.ports)
+    leaver = any_but_the_first(stage, rng)
     if rng.random() < 0.4:
         stage.record.add("fault", what="dead for good", name=leaver.name)
         leaver.retire()
-    key = stage.world.next_key(leaver.agency)
-    _amend(stage, leaver.agency, f"replace {leaver.number} --address 127.0.0.1:{port}")
-    _start_newcomer(stage, leaver.agency, key, port)
-    _await_whole(stage)
+    begin_to_replace(stage, leaver)
+    await_whole(stage)
     leaver.retire()
 
 
@@ -344,20 +353,18 @@ def replace_mates_in_an_absence(stage, rng):
     absent.kill()
     stage.world.gateways[0].freeze()
     for leaver in leavers:
-        port, key = next(stage.world.ports), stage.world.next_key(leaver.agency)
-        _amend(stage, leaver.agency, f"replace {leaver.number} --address 127.0.0.1:{port}")
-        _start_newcomer(stage, leaver.agency, key, port)
+        begin_to_replace(stage, leaver)
     time.sleep(rng.uniform(0, 15))
     absent.start()
     stage.world.gateways[0].revive()
-    _await_whole(stage)
+    await_whole(stage)
     for leaver in leavers:
         leaver.retire()
 
 
 def add_a_server(stage, rng):
     """It takes one seat of a server of its agency that has more."""
-    giver, groups = _any_but_the_first(stage, rng), stage.groups
+    giver, groups = any_but_the_first(stage, rng), stage.groups
     seats = [region for region, group in groups.items() if giver in group]
     if len(seats) > 1:
         port, key = next(stage.world.ports), stage.world.next_key(giver.agency)
@@ -368,7 +375,7 @@ def add_a_server(stage, rng):
             giver.agency,
             f"move {rng.choice(seats)} --from {giver.number} --to {taker.number}",
         )
-        _await_whole(stage)
+        await_whole(stage)
 
 
 def move_a_seat(stage, rng):
@@ -386,18 +393,18 @@ def move_a_seat(stage, rng):
     if moves:
         region, giver, taker = rng.choice(moves)
         _amend(stage, giver.agency, f"move {region} --from {giver.number} --to {taker.number}")
-        _await_whole(stage)
+        await_whole(stage)
 
 
 def change_an_address(stage, rng, first_try=None):
-    server, port = _any_but_the_first(stage, rng), next(stage.world.ports)
+    server, port = any_but_the_first(stage, rng), next(stage.world.ports)
     _amend(stage, server.agency, f"address {server.number} 127.0.0.1:{port}", first_try)
     _hand_over_amendments(stage, server)
     with server.lock:
         server.kill()
         server.port = port
         server.start()
-    _await_whole(stage)
+    await_whole(stage)
 
 
 WEIGHTS = {

@@ -12,7 +12,7 @@ import traceback
 from collections import defaultdict
 from functools import partial
 
-from . import clients, disturbances, hardships, mishaps, operations, strains
+from . import clients, disturbances, errands, hardships, mishaps, operations, pileups, strains
 from .processes import HANG_S, Process
 from .stage import Stage, Stuck
 from .world import SHAPES, World
@@ -153,7 +153,7 @@ class Play:
         weights = operations.WEIGHTS | (hardships.WEIGHTS if has_hardships else {})
         if not is_named and self.seed < hardships.FIRST_SEED_WITH_FULL_DISKS:
             weights.pop(hardships.fill_the_disks, None)
-        for rounds in (strains, mishaps):
+        for rounds in (strains, mishaps, errands, pileups):
             weights |= rounds.WEIGHTS if are_drawn(rounds, self.seed, self.only) else {}
         return weights
 
@@ -210,6 +210,7 @@ class Play:
             stage.settle()
             self.record.add("settled")
             stage.note_the_schedule()
+            stage.note_the_past()
             reader = self.rng(f"reader {number}")
             stage.read_again(
                 reader.choice(self.world.regions), reader.randrange(50, self.world.keep_ticks // 2)
@@ -266,6 +267,7 @@ class Play:
         for process in self.world.servers + self.world.gateways:
             process.retire()
         self.search_logs()
+        self.audit_damaged_copies()
         self.trace_custody(self.export())
         self.branch()
 
@@ -280,6 +282,18 @@ class Play:
                 self.record.complain(68, f"a token is in {log.name}")
             if "panicked" in text:
                 self.record.complain(32, f"{log.name}: {text[text.index('panicked') :][:300]}")
+
+    def audit_damaged_copies(self):
+        """The recorder was stopped in good order, so all that is damaged had been synced."""
+        rng, copy = self.rng("damage"), self.baton.folder / "damaged-recording"
+        shutil.copytree(self.baton.folder / "recording", copy)
+        whole = (copy / "entries.bin").read_bytes()
+        at = rng.randrange(len(whole) * 9 // 10)
+        for how, middle in [("changed", bytes([whole[at] ^ 0x10])), ("left out", b"")]:
+            (copy / "entries.bin").write_bytes(whole[:at] + middle + whole[at + 1 :])
+            ran = self.baton.run(f"audit {copy.name} --world first --json")
+            self.record.add("damaged_audit", how=how, byte=at, code=ran.code)
+        shutil.rmtree(copy)
 
     def export(self):
         """`baton watch` does not show attributes or places, so they come from an export of every

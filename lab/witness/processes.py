@@ -4,6 +4,7 @@ restarted.
 
 import json
 import os
+import re
 import signal
 import subprocess
 import threading
@@ -147,6 +148,10 @@ class Server(Process):
             return error.read().decode()
         except OSError as error:
             return str(error)
+
+    def standings(self):
+        """Of each of its replicas: `catching_up`, `rejoining` or `voting`."""
+        return re.findall(r'region_standing\{.*standing="(\w+)"\} 1', self.page("metrics"))
 
     def is_healthy(self):
         return self.page("healthz").startswith("ok")

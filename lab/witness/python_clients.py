@@ -72,8 +72,8 @@ def _command(command):
             return baton.Drive(entity, speed_mps, _plan(plan))
         case {"board": {"id": entity, "vehicle": vehicle}}:
             return baton.Board(entity, vehicle)
-        case {"retire": {"id": entity}}:
-            return baton.Retire(entity)
+        case {"retire": fields}:
+            return baton.Retire(**fields)
 
 
 def _answer(answer):

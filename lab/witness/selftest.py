@@ -44,7 +44,16 @@ def spoilt_records(text):
             "it is cut in its export": text[: text.rindex('"rows": [[')],
             "it is cut before its last line": text[: text.rindex('{"kind": "end"')],
         }
-        for kind in ("read", "update", "due", "audit", "custody", "branch"):
+        for kind in (
+            "read",
+            "update",
+            "due",
+            "dated",
+            "audit",
+            "damaged_audit",
+            "custody",
+            "branch",
+        ):
             start = f'{{"kind": "{kind}"'
             texts[f"it has no {kind}"] = "".join(it for it in lines if not it.startswith(start))
         for name, spoilt in texts.items():

@@ -25,6 +25,7 @@ class Stage:
         self.schedule_told = 0
         self.speed, self.tick_due = 1, 0  # when the world was last healthy
         self.groups = {}  # each region's servers, when the world was last healthy
+        self.dated = []  # one tick from each time that it was
         self.loaded, self.loaded_by = [], {}
         self.excused = set()  # servers that were trusted after losing their votes
         self.keeps_a_quorum = True  # in this round
@@ -160,6 +161,14 @@ class Stage:
         if is_current and now["tick_due"] >= self.tick_due:
             since = self.record.now() + now["unix_ms"] / 1000 - time.time()
             self.record.add("due", tick=now["tick_due"], since=since, speed=self.speed)
+
+    def note_the_past(self):
+        """Asks when the newest tick was due, and again when each earlier round's was."""
+        self.dated.append(self.common_tick())
+        for tick in self.dated:
+            answer = clients.call(self.record, self.world.gateways[1], f"time?tick={tick}")
+            if "error" not in answer:
+                self.record.add("dated", tick=tick, unix_ms=answer["unix_ms"])
 
     def read_again(self, region, ticks_ago):
         """A new subscriber asks for ticks that are well within `keep_ticks`."""

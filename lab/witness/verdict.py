@@ -4,12 +4,12 @@ docs/promise-list.md.
 
 from collections import Counter, defaultdict
 
-from . import check_commands, check_operating, check_reads, check_strains
+from . import check_commands, check_errands, check_operating, check_reads, check_strains
 from .history import History
 
 KINDS_OF_EVERY_RUN = [
     "genesis", "round", "tick", "command", "read", "update", "status", "due", "calm",
-    "rows", "audit", "exported", "custody", "branch",
+    "rows", "audit", "damaged_audit", "dated", "exported", "custody", "branch",
 ]  # fmt: skip
 
 
@@ -30,6 +30,7 @@ def judge(record):
         check_reads.check(record, history, complain)
         check_operating.check(record, history, complain)
         check_strains.check(record, history, complain)
+        check_errands.check(record, complain)
     return complaints
 
 
@@ -58,6 +59,9 @@ def _check_end(record, history, complain):
                 f"`{audit['name']}` has only {audit['report']['ticks_checked']} of "
                 f"{history.last} ticks",
             )
+    for it in record["damaged_audit"]:
+        if it["code"] == 0:
+            complain(56, f"the audit passes a recording whose byte {it['byte']} is {it['how']}")
     for calm in record["calm"]:
         # The export is whole once custody is asked for. No answer after its end can be checked.
         if record["custody"] and (last := max(history.exported, default=None) or 0) < calm["tick"]:
