@@ -16,3 +16,4 @@ and gets `reset` in any other. So does one that gives a plain tick, or a cursor 
 It now gives the plain tick, which is the number that it gave before. The outsider and `test_a_watch_matches_the_snapshot_of_each_tick_and_resumes_on_another_gateway` took a cursor for a tick, and now read that update's `tick`.
 
 **Attacked.** A cursor had 16 digits, and a tool that keeps 15, as spreadsheets do, would have been resumed a few ticks off with no `reset`. It now has 15. The tests that changed are [as strict](../changed-tests-gateway.md).
+Another reader found that one line of an older test could no longer fail, and [tightened it](../changed-tests-exit-codes.md).

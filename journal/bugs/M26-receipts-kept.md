@@ -26,3 +26,4 @@ The simulator no longer takes the clock for settled while a server in service ha
 
 **Attacked.** One agency could halt a region with a pledge that an amendment had left nobody able to follow, which is [M71](M71-a-pledge-that-nobody-can-follow.md). Losing every holder does no harm ([M73](M73-both-holders-lost.md)).
 By reading, nothing came of the horizon's edges at f = 2, of rivals, of servers in several groups, or of a resume after an outage.
+Its changed test is [as strict](../changed-tests-exit-codes.md) as before.

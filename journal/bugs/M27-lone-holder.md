@@ -18,3 +18,4 @@ The last was the expected failure, and could not pass as written: it first asser
 The first test has a lone holder, and demands that its pause spreads.
 
 **Attacked.** With more than f of the receipts' signers retired, the server that had pledged held up its region: see [M71](M71-a-pledge-that-nobody-can-follow.md).
+Its changed test is [as strict](../changed-tests-exit-codes.md) as before.

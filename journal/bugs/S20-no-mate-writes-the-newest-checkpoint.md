@@ -20,3 +20,4 @@ meanwhile, so a liar's offer delays only other offers, and only while it sends t
 
 **Attacked.** A liar could take every turn by sending true but ancient checkpoints: [S30](S30-a-liars-offers-take-every-turn.md). By reading, retired keys cannot make an offer, and
 an install below what the log holds leaves the fence and the logged votes as they were.
+Its changed test is [as strict](../changed-tests-exit-codes.md) as before.

@@ -18,3 +18,4 @@ Blocks are still kept for `keep_ticks` of uptime, so a server that is mostly dow
 
 **Attacked.** A halted region, or a seat that the server had lost, still kept its disk from being trimmed: [S31](S31-a-crash-loop-beside-a-halted-region.md).
 Power cuts, damage, copies and a full disk were followed through each step by reading, and lose nothing.
+Its changed test is [as strict](../changed-tests-exit-codes.md) as before.

@@ -15,3 +15,4 @@ And it could not move on at all if an entry was waiting for a flush. One always 
 
 **Attacked.** A second reader cut the power at every write of 400 such starts beside a halted region (`a_power_loss_at_any_moment_of_a_start_that_trims_loses_no_vote_lock_or_block`). Nothing was lost.
 By reading, both loops end: the overdue horizon does not move during a start, and a job that fails ends it with an error.
+Its changed test is [as strict](../changed-tests-exit-codes.md) as before.

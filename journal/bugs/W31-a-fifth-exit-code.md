@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** The tests of O8 and [T16](T16-unknown-exit-codes.md) now demand 3, and the witness again takes any code above 3 for a crash.
+
+**Attacked.** A second reader found the changed tests [as strict](../changed-tests-exit-codes.md), and no command that uses 3 for both meanings.

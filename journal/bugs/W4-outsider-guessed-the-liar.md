@@ -13,3 +13,5 @@
 **Tests.** "a server that is convicted before anyone has lied" in `every_promise_holds_and_a_doctored_record_is_caught` shows that the check can fail. No test makes a region fall that far behind.
 
 **Also.** In the next run of that seed the doctor missed "a gateway that gives up on a healthy world", since that world had not kept up during any single command. The forgery now also makes every block punctual, and is caught in that record. The judge is unchanged.
+
+**Attacked.** A second reader found the change [stricter](../changed-tests-exit-codes.md) than the guess.
