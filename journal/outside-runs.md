@@ -118,7 +118,7 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | dd38199 | witness | 10601 | `--seconds 180` | held, 15 rounds |
 | dd38199 | witness | 20601 | `--seconds 180` | held, 12 rounds |
 | 4d56531 | witness | 30601 | `--seconds 180` | held, 11 rounds |
-| 4d56531 | witness | 40601 | `--seconds 180` | **the witness's error** (33): 8 s after `step 20` a server had rejoined, but was still fetching its history. [See below](#a-server-that-had-rejoined-but-lacked-its-history) |
+| 4d56531 | witness | 40601 | `--seconds 180` | **the witness's error** (33): 8 s after `step 20` a server had rejoined, but was still fetching its history. See [W40](bugs/W40-witness-hurried-a-history.md) |
 | 4d56531 | outsider | 9602 | `--duration 60` | held |
 | 4d56531 | the witness of b7cb232 | 7801 | `--seconds 150` | **broke 32** (W31), 3 times, and nothing else |
 | 4d56531 | witness | 40602 | `--seconds 180` | held, 12 rounds |
@@ -145,9 +145,3 @@ With the recall that replaced that wait, the same run holds every promise.
 
 The outsider's test failed once at `fc0e41c`, with "the warm-up is over already". The whole virtual machine had been suspended between the making of a world and its start.
 The kernel's log shows that, and the clients of another world logged a step of 23.4 s in the clock at the same moment. No promise was judged, and nothing was changed.
-
-## A server that had rejoined but lacked its history
-
-In seed 40601 the witness demanded `ok` from `/healthz` 8 s after `step 20`. Promise 33 and `clock.md` say only that the server rejoins, and it had. It lacked about 8,000 blocks,
-for which the backfill's pauses alone take 5 s, and it was `ok` within 11 s. That was just after the resume, so an altered witness played the seed again, to show that the backfill also ends in a pause.
-`empty_disk_in_a_pause` is unchanged, and can err so again after a long history on a busy machine. It should give rejoining its 8 s, and the history the usual 20 s.

@@ -278,3 +278,5 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [W10](W10-chase-waits-for-a-halted-region.md): A chase waited for a halted region that its entity had left
 - [W30](W30-outsider-started-late.md): The outside check failed when its disks took too long to make
 - [W31](W31-a-fifth-exit-code.md): An unknown outcome looked like a crash to existing scripts
+- [W40](W40-witness-hurried-a-history.md): The witness took a server that was fetching its history for one that had not rejoined
+- [W41](W41-witness-ignored-cursors.md): The witness passed a gateway that never went on from a cursor

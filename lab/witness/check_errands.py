@@ -31,6 +31,15 @@ def check_outages(record, complain):
             complain(45, f"{it['ran_s']:.1f} s after a resume, it is {played_s:.1f} s further", it)
 
 
+def check_rivals(record, complain):
+    for it in record["rivals"]:
+        codes, what = dict(it["told"]), f"after orders with (speed, exit status) {it['told']},"
+        if it["after"] not in codes and (0 in codes.values() or it["after"] != it["before"]):
+            complain(42, f"{what} the speed is {it['after']}", it)
+        elif codes.get(it["after"], 0) not in (0, OUTCOME_UNKNOWN):
+            complain(43, f"{what} the one for {it['after']} is in force", it)
+
+
 def check_full_clients(record, complain):
     for it in record["full_clients"]:
         for name, code in it["codes"].items():
@@ -43,4 +52,5 @@ def check_full_clients(record, complain):
 def check(record, complain):
     check_standstills(record, complain)
     check_outages(record, complain)
+    check_rivals(record, complain)
     check_full_clients(record, complain)

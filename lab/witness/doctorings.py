@@ -400,6 +400,16 @@ def play_the_ticks_that_were_given_up(record):
     return 45
 
 
+def lose_both_rivals(record):
+    record["rivals"].append({"at": 1, "before": 1, "told": [[2, 0], [3, 2]], "after": 1})
+    return 42
+
+
+def let_a_rival_that_failed_win(record):
+    record["rivals"].append({"at": 1, "before": 1, "told": [[2, 0], [3, 2]], "after": 3})
+    return 43
+
+
 def crash_a_player_on_a_full_disk(record):
     record["full_clients"].append({"at": 1, "codes": {"player": 101}})
     return 32
@@ -492,6 +502,8 @@ DOCTORINGS = [
     answer_no_read_in_a_pause,
     run_on_after_an_outage,
     play_the_ticks_that_were_given_up,
+    lose_both_rivals,
+    let_a_rival_that_failed_win,
     crash_a_player_on_a_full_disk,
     call_a_recording_on_a_full_disk_complete,
 ]

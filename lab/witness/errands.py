@@ -1,11 +1,14 @@
 """Rounds that ask for just what one promise says, once the round's disturbance has ended."""
 
 import resource
+import shutil
 import subprocess
+import threading
 import time
 
-from . import clients
+from . import clients, operations
 from .hardships import await_health
+from .strains import spell
 from .world import OUTAGE_S
 
 FIRST_SEED = 50_000  # lower seeds keep the plans that they drew before these rounds existed
@@ -106,6 +109,65 @@ def resume_a_watch(stage, rng):
     watcher.watch(first, 1, must_go_on=True)
 
 
+def stop_f_once_it_is_safe(stage, rng):
+    """The moment that `/healthz` or `baton status` says so, after a restart or a lost disk."""
+    await_health(stage)
+    first, *mates = rng.sample(
+        stage.groups[rng.choice(stage.world.regions)], stage.world.shape.f + 1
+    )
+    _restart(stage, [first], rng.choice([0, 3]))
+    if rng.random() < 0.6:
+        operations.give_an_empty_disk(stage, first)
+    stage.eventually(33, "`ok`", rng.choice([first.is_healthy, lambda: stage.status().ok]))
+    for mate in mates:
+        stage.record.add("fault", what="kill", name=mate.name)
+        mate.kill()
+    with spell(stage, f"f servers stopped as soon as {first.name} was said to be well"):
+        pass
+
+
+def move_too_many_disks(stage, rng):
+    """More than f of a group are copied at once, and are said to be whole, as operating.md says."""
+    await_health(stage)
+    group = stage.groups[rng.choice(stage.world.regions)]
+    moved = rng.sample(group, rng.randint(stage.world.shape.f + 1, len(group)))
+    stage.record.add("fault", what="moved disks", name=[it.name for it in moved])
+    for server in moved:
+        server.kill()
+    for server in moved:
+        original = server.data.rename(server.home / "original")
+        shutil.copytree(original, server.data)
+        shutil.rmtree(original)
+    for server in moved if rng.random() < 0.5 else ():  # it may be said after the first start
+        server.start()
+    time.sleep(2)
+    for server in moved:
+        server.kill()
+        stage.baton.must(f"trust-disk --moved {server.files}")
+        server.start()
+    stage.eventually(36, "healthy world after disks were moved", stage.is_well)
+
+
+def direct_twice_at_once(stage, rng):
+    """Two operators ask for different speeds. One that is told of a failure has changed nothing."""
+    await_health(stage)
+    before, told = stage.speed, []
+
+    def order(speed, after_s):
+        time.sleep(after_s)
+        stage.record.add("speed_asked", speed=speed)
+        told.append([speed, stage.operate(f"clock speed {speed}").code])
+
+    first, second = rng.sample([it for it in (1, 1.5, 2, 3) if it != before], 2)
+    rival = threading.Thread(target=order, args=[second, rng.choice([0, 0, 0.05, 0.5, 1.9])])
+    rival.start()
+    order(first, 0)
+    rival.join()
+    time.sleep(4)  # a change takes effect in two seconds
+    stage.settle()
+    stage.record.add("rivals", before=before, told=told, after=stage.speed)
+
+
 def _files_of_clients(stage):
     """The file that the second recorder appends to, and the player's."""
     folder, recorder = stage.world.folder, stage.recorders[1]
@@ -148,6 +210,7 @@ def cut_the_clients_power(stage, rng):
 
 
 WEIGHTS = {
-    ask_in_a_pause: 6, ask_after_an_outage: 6, resume_a_watch: 4,
+    ask_in_a_pause: 6, ask_after_an_outage: 6, resume_a_watch: 4, stop_f_once_it_is_safe: 6,
+    move_too_many_disks: 5, direct_twice_at_once: 4,
     fill_the_clients_disks: 4, cut_the_clients_power: 4,
 }  # fmt: skip

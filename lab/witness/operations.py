@@ -255,17 +255,20 @@ def damage_a_disk(stage, rng):
     _await_rejoin(stage, 37, server)
 
 
-def lose_too_many_disks(stage, rng):
+def lose_too_many_disks(stage, rng, outage_s=0):
     """f+1 disks of a group are lost at once, and one server is trusted, as operating.md says."""
     stage.calm.wait()
     stage.settle()
     groups = stage.groups
     lost = rng.sample(groups[rng.choice(stage.world.regions)], stage.world.shape.f + 1)
     halted = [region for region, group in groups.items() if set(lost) <= set(group)]
-    for server in lost:
+    for server in stage.world.servers if outage_s else lost:
         server.kill()
+    time.sleep(outage_s)
     for server in lost:
         give_an_empty_disk(stage, server)
+    for server in stage.world.servers:
+        server.start()
     stage.eventually(
         36, "catching up by the lost servers", lambda: all(map(_only_waits_to_rejoin, lost))
     )

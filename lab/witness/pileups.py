@@ -1,21 +1,26 @@
 """Rounds in which faults pile up: a liar, a lost disk or a pause comes in the midst of another.
 
-No group has more than f faulty servers in any of them.
+Only the last leaves a group with more than f faulty servers.
 """
 
+import contextlib
 import shutil
 import threading
 import time
 
 from . import operations
 from .hardships import LIES, await_health, founders, lying
+from .world import OUTAGE_S
 
 FIRST_SEED = 50_000  # lower seeds keep the plans that they drew before these rounds existed
 
 
 def lie_through_a_disturbance(stage, rng):
-    """A split that begins later spares the liar, so it may be all that both sides hear."""
-    with lying(stage, rng.choice(founders(stage)), rng.choice(LIES)):
+    """Up to f servers lie. A split that begins later spares them, so both sides may hear them."""
+    candidates = founders(stage)
+    with contextlib.ExitStack() as liars:
+        for liar in rng.sample(candidates, min(stage.world.shape.f, len(candidates))):
+            liars.enter_context(lying(stage, liar, rng.choice(LIES)))
         stage.calm.wait()
         time.sleep(4)
 
@@ -90,7 +95,11 @@ def lie_with_a_retired_key(stage, rng):
     down.start()
 
 
+def lose_too_many_disks_in_an_outage(stage, rng):
+    operations.lose_too_many_disks(stage, rng, outage_s=OUTAGE_S + 2)
+
+
 WEIGHTS = {
     lie_through_a_disturbance: 14, lie_through_an_amendment: 8, lose_a_disk_in_an_amendment: 10,
-    pause_in_an_amendment: 8, lie_with_a_retired_key: 6,
+    pause_in_an_amendment: 8, lie_with_a_retired_key: 6, lose_too_many_disks_in_an_outage: 5,
 }  # fmt: skip

@@ -21,7 +21,7 @@ SPELL_S = 8
 
 
 @contextlib.contextmanager
-def _spell(stage, what):
+def spell(stage, what):
     """Waits for the round's disturbance to end, and for the regions to be on time again."""
     stage.calm.wait()
     stage.eventually(30, f"ticks in every region with {what}", stage.ticks_everywhere)
@@ -61,7 +61,7 @@ def wrong_clocks_on_f_servers(stage, rng):
     servers = rng.sample(stage.world.servers, stage.world.shape.f)
     with _wrong_clocks(stage, {it.party: _any_error(rng) for it in servers}):
         _restart_some(rng, servers)
-        with _spell(stage, "wrong clocks on f servers"):
+        with spell(stage, "wrong clocks on f servers"):
             pass
 
 
@@ -87,7 +87,7 @@ def wrong_clocks_on_clients(stage, rng):
         seen_s = stage.status(party=world.command_line_party).value.get("clock_error_s")
         if seen_s is not None and abs(seen_s - errors_s[world.command_line_party]) > 2:
             raise RuntimeError(f"clocks were set wrong by {errors_s}, and `baton` sees {seen_s} s")
-        with _spell(stage, "wrong clocks on clients"):
+        with spell(stage, "wrong clocks on clients"):
             direct(stage, rng, lambda speed: _order_speed(stage, speed), may_fail=False)
 
 
@@ -167,7 +167,7 @@ def flood_with_commands(stage, rng):
             user.send(*[("set", rng.choice(user.vehicles), {}) for _ in range(3000)])
 
     send_batches(1)
-    with _spell(stage, "a flood of commands"):
+    with spell(stage, "a flood of commands"):
         send_batches(3)
     user.send(*[("retire", it, {}) for it in user.vehicles + user.people])
 
@@ -190,7 +190,7 @@ def flood_with_callers(stage, rng):
         while time.monotonic() < ends:
             _hang_up(gateway, path, rng.uniform(0.01, 0.2))
 
-    with _spell(stage, "callers that hang up"), contextlib.ExitStack() as strangers:
+    with spell(stage, "callers that hang up"), contextlib.ExitStack() as strangers:
         for _ in range(500):
             stranger = strangers.enter_context(socket.socket())
             stranger.connect_ex(("127.0.0.1", gateway.port))
