@@ -49,7 +49,7 @@ pub use custody::*;
 pub use entry::*;
 pub use findings::*;
 pub use recording::*;
-pub use schedules::recorded_schedule;
+pub use schedules::{Schedules, recorded_schedule};
 pub use timeline::*;
 pub use vouched::Unvouched;
 

@@ -34,6 +34,8 @@ pub struct Region {
     /// The neighbours' verdicts on this region's releases.
     pub verdicts: Vec<Judgement>,
     pub begun: Option<Begun>,
+    /// Whether it has had a block that could not be replayed.
+    pub is_spoilt: bool,
     pub crossings: Crossings,
     pub served: Served,
     pub watchers: Watchers,
@@ -79,6 +81,8 @@ impl Region {
         };
         if begun.chain.extend(world, &block.commit, proof, &mut self.log) {
             begun.blocks.push_back(block);
+        } else {
+            self.is_spoilt = true;
         }
     }
 
@@ -123,6 +127,7 @@ impl Region {
                 Err(error) => {
                     let site = Site::at(self.id, block.header().first_tick);
                     self.log.report(Breach::MalformedBlock, site, error);
+                    self.is_spoilt = true;
                 }
             }
         }

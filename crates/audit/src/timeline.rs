@@ -21,6 +21,8 @@ pub enum TimelineError {
         "the recording does not reach tick {0} in every region, with blocks that can be believed"
     )]
     TooLate(Tick),
+    #[error("a block of region {0} is altered or left out: see `baton audit`")]
+    Spoilt(RegionId),
 }
 
 /// Steps through a recording. It follows only certified blocks that retired keys cannot have forged,
@@ -30,6 +32,8 @@ pub struct Timeline {
     auditor: Auditor,
     lineages: Lineages,
     believed_until: Tick,
+    /// The first region to have had a block that does not follow its last.
+    unchained: Option<RegionId>,
 }
 
 impl Timeline {
@@ -48,6 +52,7 @@ impl Timeline {
             auditor: Auditor::with_coverage(world, Coverage::Passive),
             lineages: Lineages::default(),
             believed_until: vouched.until_all()?,
+            unchained: None,
         })
     }
 
@@ -86,20 +91,37 @@ impl Timeline {
         Ok(self.auditor.to_branch())
     }
 
+    /// Reads what is left. A block that is spoilt makes every later tick [`TimelineError::TooLate`],
+    /// and only this tells that from the recording's true end.
+    pub fn check_end(&mut self) -> Result<(), TimelineError> {
+        self.auditor.pause_at(Tick::NEVER);
+        while self.unchained.is_none() && self.read_entry()? {}
+        self.auditor.pause_at(Tick::NEVER);
+        let spoilt = self.auditor.spoilt_region().or(self.unchained);
+        spoilt.map_or(Ok(()), |region| Err(TimelineError::Spoilt(region)))
+    }
+
+    /// Returns false at the end of the recording.
+    fn read_entry(&mut self) -> Result<bool, RecordingError> {
+        match self.recording.next().transpose()? {
+            Some(entry @ Entry::Amendment(_)) => self.auditor.feed(entry),
+            Some(entry) if self.lineages.take(&entry) => self.auditor.feed(entry),
+            Some(Entry::Block(block)) => _ = self.unchained.get_or_insert(block.header().region),
+            Some(_) => {}
+            None => return Ok(false),
+        }
+        Ok(true)
+    }
+
     fn go_to(&mut self, tick: Tick) -> Result<(), TimelineError> {
         if tick > self.believed_until {
             return Err(TimelineError::TooLate(tick));
         }
         self.auditor.pause_at(tick);
         while self.auditor.reached() < Some(tick) {
-            match self.recording.next().transpose()? {
-                Some(entry @ Entry::Amendment(_)) => self.auditor.feed(entry),
-                Some(entry) if self.lineages.take(&entry) => self.auditor.feed(entry),
-                Some(_) => {}
-                None => {
-                    self.auditor.pause_at(tick);
-                    break;
-                }
+            if !self.read_entry()? {
+                self.auditor.pause_at(tick);
+                break;
             }
         }
         match self.auditor.reached() {

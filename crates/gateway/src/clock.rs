@@ -32,7 +32,7 @@ impl Gateway {
             None => (now.tick, now.unix_us, now.phase),
             Some(tick) => {
                 let schedule = self.client.schedule();
-                let due = schedule.due(tick).filter(|_| tick >= self.world().first_tick());
+                let due = schedule.remembered_due(tick, self.world().first_tick());
                 let problem = || format!("tick: the clock has no time for {tick}");
                 let due_us = due.ok_or_else(|| Code::OutOfRange.because(problem()))?;
                 (tick, due_us, schedule.phase_at(due_us))

@@ -1,9 +1,9 @@
 //! Writing a recording, and going on with one.
 
 use std::{
-    fs::{self, File, TryLockError},
+    fs::{self, File, Permissions, TryLockError},
     io::{self, BufWriter, Read, Seek, SeekFrom, Write},
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
@@ -39,11 +39,16 @@ impl Recorder {
         let path = dir.join(ENTRIES_FILE);
         at(&path, || {
             fs::create_dir_all(dir)?;
-            let mut file = locked(File::create_new(&path)?)?;
+            // It gets its name once its preamble is on the disk, since nothing less can be resumed.
+            let mut builder = tempfile::Builder::new();
+            builder.prefix(".unfinished-").permissions(Permissions::from_mode(0o644));
+            let (file, unfinished) = builder.tempfile_in(dir)?.into_parts();
+            let mut file = locked(file)?;
             let preamble = Preamble { world: world.id(), coverage, synced: 0, bookmark: 0 };
             file.write_all(&preamble.to_bytes(world.edition().format())?)?;
             let preamble = Preamble { synced: file.stream_position()?, ..preamble };
             let recorder = Self::begin(world, &path, file, preamble, Spans::new())?;
+            unfinished.persist_noclobber(&path).map_err(io::Error::from)?;
             // The names of the file and of its folder must outlast a power cut too.
             for folder in [".", ".."] {
                 File::open(dir.join(folder))?.sync_all()?;

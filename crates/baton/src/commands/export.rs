@@ -6,7 +6,7 @@ mod row;
 
 use std::{fmt, fs::File, path::PathBuf, process::ExitCode};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use baton_audit::{Timeline, TimelineError, recorded_schedule};
 use baton_protocol::{Kind, Tick, World};
 use baton_setup::{NewFile, Readers};
@@ -91,8 +91,8 @@ impl Export {
         };
         let to = self.to.unwrap_or(Tick::NEVER);
         ensure!(first_tick <= to, "the recording begins at tick {first_tick}, after --to");
-        let schedule = recorded_schedule(world, &self.recording.folder)?;
-        let (maker, mut last_tick, mut rows) = (Rows::new(world, schedule), first_tick, 0);
+        let schedules = recorded_schedule(world, &self.recording.folder)?;
+        let (maker, mut last_tick, mut rows) = (Rows::new(world, schedules), first_tick, 0);
         for tick in (first_tick.0..=to.0).step_by(self.every as usize).map(Tick) {
             let owned = match timeline.at(tick) {
                 Err(TimelineError::TooLate(_)) if self.to.is_none() && tick > first_tick => break,
@@ -105,6 +105,10 @@ impl Export {
             rows += wanted.len() as u64;
             wanted.iter().try_for_each(|owned| sink.add(maker.row(tick, owned)))?;
             last_tick = tick;
+        }
+        if self.to.is_none() {
+            let advise = |why| anyhow!("{why}. To export what comes before, give --to {last_tick}");
+            timeline.check_end().map_err(advise)?;
         }
         sink.finish()?;
         let (cut_short, unread_bytes) = (timeline.is_cut_short(), timeline.unread_bytes());

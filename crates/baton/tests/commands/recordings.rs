@@ -5,7 +5,9 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use baton_protocol::Event;
+use baton_audit::{Coverage, Entry, Recorder, Recording};
+use baton_protocol::{Event, Tick};
+use baton_setup::WorldFolder;
 use serde_json::json;
 
 use crate::{
@@ -105,4 +107,42 @@ fn what_cannot_be_recorded_or_exported_is_said_and_nothing_is_overwritten() {
     let written = fs::read(shell.path("out.parquet")).unwrap();
     shell.fails("export kept out.parquet", "exists");
     assert_eq!(fs::read(shell.path("out.parquet")).unwrap(), written);
+}
+
+#[test]
+fn an_export_does_not_take_a_spoilt_block_for_the_end_of_its_recording() {
+    let shell = with_world("--grid 1x1 --population 10");
+    let _up = shell.up(".");
+    shell.ok("record kept --until 60");
+    let world = WorldFolder::new(shell.path(".")).read_world().unwrap();
+    for name in ["left-out", "altered"] {
+        let mut copy = Recorder::create(&world, &shell.path(name), Coverage::Passive).unwrap();
+        let (mut blocks, mut sound_until) = (0, Tick(0));
+        for mut entry in Recording::open(&world, &shell.path("kept")).unwrap().map(Result::unwrap) {
+            blocks += usize::from(matches!(entry, Entry::Block(_)));
+            if let (Entry::Block(block), 2) = (&mut entry, blocks) {
+                (sound_until, block.changes) = (block.header().first_tick.minus(1), vec![].into());
+                if name == "left-out" {
+                    continue;
+                }
+            }
+            copy.append(&entry).unwrap();
+        }
+        copy.finish().unwrap();
+        let export = format!("export {name} {name}.parquet --world .");
+        shell.fails(&export, "a block of region 0 is altered or left out");
+        shell.fails(&export, &format!("give --to {sound_until}"));
+        shell.ok(&format!("{export} --to {sound_until}"));
+    }
+}
+
+#[test]
+fn a_recorder_that_dies_at_its_first_write_can_be_run_again() {
+    let shell = with_world("--grid 1x1");
+    let _up = shell.up(".");
+    let with_no_room = ["/bin/sh", "-c", "ulimit -c 0 && ulimit -f 0 && exec \"$@\"", "sh"];
+    assert!(!shell.start_under(&with_no_room, "record kept").wait().success());
+    assert!(shell.path("kept").exists());
+    shell.ok("record kept --until 5");
+    shell.ok("audit kept");
 }

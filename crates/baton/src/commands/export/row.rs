@@ -1,7 +1,7 @@
 //! One entity at one tick, in the same columns for every format.
 
 use anyhow::Result;
-use baton_audit::Owned;
+use baton_audit::{Owned, Schedules};
 use baton_protocol::*;
 use baton_setup::{ExerciseTime, Projection, metres, wall_time};
 use serde::{Serialize, Serializer};
@@ -40,16 +40,16 @@ pub struct Row {
 
 pub struct Rows<'a> {
     world: &'a World,
-    schedule: Schedule,
+    schedules: Schedules,
     projection: Projection,
     kinds: [String; Kind::ALL.len()],
 }
 
 impl<'a> Rows<'a> {
-    pub fn new(world: &'a World, schedule: Schedule) -> Self {
+    pub fn new(world: &'a World, schedules: Schedules) -> Self {
         Self {
             world,
-            schedule,
+            schedules,
             projection: Projection::new(world.origin()),
             kinds: Kind::ALL.map(word),
         }
@@ -65,7 +65,7 @@ impl<'a> Rows<'a> {
         };
         Row {
             tick,
-            unix_us: self.schedule.due(tick),
+            unix_us: self.schedules.due(tick),
             exercise_s: ExerciseTime::of(self.world, tick).seconds(),
             entity: entity.id,
             kind: self.kinds[entity.kind as usize].clone(),
