@@ -165,6 +165,10 @@ def encode_batches(commands: Iterable[Command]) -> Iterator[wire.Commands]:
             encoded = _encode(command)
         except (TypeError, ValueError) as error:
             raise InvalidError(f"{type(command).__name__}: {error}") from None
+        # The gateway would end the call unread, and leave the fate of all the others unknown.
+        if encoded.ByteSize() > BATCH_BYTES:
+            problem = f"{encoded.ByteSize():,} bytes are far more than any command may take"
+            raise InvalidError(f"{type(command).__name__}: {problem}")
         batch.commands.append(encoded)
         size += encoded.ByteSize()
         if len(batch.commands) == BATCH_COMMANDS or size >= BATCH_BYTES:

@@ -50,6 +50,7 @@ class Watch:
     def _open(self) -> None:
         self._shown = self._line.auth
         self._call = self._line.stub.Watch(self._request, metadata=self._shown)
+        self._is_mid_tick = False
 
     def __enter__(self) -> Self:
         return self
@@ -66,10 +67,17 @@ class Watch:
         return self
 
     def __next__(self) -> Update:
+        # After a Ctrl-C some parts of a tick may be lost, and gRPC is still waiting for the next.
+        if self._is_mid_tick and not self._closed.is_set():
+            self._call.cancel()
+            self._open()
         give_up, was_renewed = None, False
         while not self._closed.is_set():
             try:
-                return self._apply(self._read_tick())
+                self._is_mid_tick = True
+                update = self._apply(self._read_tick())
+                self._is_mid_tick = False
+                return update
             except grpc.RpcError as error:
                 failure = from_call(error, self._line.address)
                 is_renewed = self._line.renew(self._shown, error)
@@ -101,6 +109,8 @@ class Watch:
         gone = {entity for part in parts for entity in part.gone}
         if reset:
             gone = self._table.keys() - (entity.id for entity in changed)
+        # If we are interrupted here, the table is of no tick, and only a snapshot mends it.
+        self._request.resume = 0
         self._table.update((entity.id, entity) for entity in changed)
         for entity in gone:
             self._table.pop(entity, None)
