@@ -1,10 +1,12 @@
 """What GDAL, TAK and the live map are given."""
 
+import contextlib
 import re
 import socket
 import ssl
 import struct
 import subprocess
+from urllib.error import HTTPError
 from xml.etree import ElementTree
 
 import numpy as np
@@ -150,3 +152,17 @@ def test_density_is_counted_from_checkpoints_and_mirrors_only_what_is_viewed(mak
     assert eventually(live_regions, "a mirror") == [0]
     with gateway.open("/metrics") as metrics:
         assert b"\nbaton_gateway_mirrors 1\n" in metrics.read()
+
+
+def test_cursor_on_target_over_http_names_the_regions_that_it_cannot_reach(make_world):
+    world = make_world("--grid", "2x1", "--servers", 8, "--population", 20)
+    gateway = world.gateway("--timeout", 2)
+    for member in gateway.json("/v1/world")["regions"][1]["group"]:
+        world.servers[member["server"]].kill()
+
+    def stale(query):
+        with contextlib.suppress(HTTPError), gateway.open(f"/v1/cot?{query}") as document:
+            return ElementTree.parse(document).getroot().get("stale", "none")
+
+    eventually(lambda: stale("region=0") == "none", "region 0 to be live")
+    eventually(lambda: stale("") == "1", "region 1 to be named")

@@ -13,4 +13,4 @@ could take the port, finish the request with a caller's pass and challenge, and 
 
 **Tests.** `a_gateway_that_is_stopping_answers_no_challenge`.
 
-**Attacked.** By reading only. Nothing was found.
+**Attacked.** Half a request was sent to a real gateway, and finished with a pass and a challenge after its SIGTERM. The refusal had no proof.

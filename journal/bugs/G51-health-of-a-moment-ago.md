@@ -15,3 +15,4 @@ It says 503 as soon as a reading has a trouble, or after five seconds. So `ok` w
 
 **Attacked.** By reading. Heartbeats go on in a pause, and a flood of requests holds the port for less than a silent connection always could. A frame counts when it is read,
 so one that was on its way at the cut can still give one `ok`, which is as old as that frame.
+Two of four real servers were stopped 30 ms before the question, four times while the clock ran and four times in a pause. Each answer was 503.

@@ -28,7 +28,7 @@ const CLIENT_TIME: Duration = Duration::from_secs(30);
 /// The most clients at once where they need no certificate, and so may be anyone.
 const UNCERTIFIED_MAX: usize = 64;
 
-pub const PROLOGUE: &str = r#"<?xml version="1.0" encoding="UTF-8" standalone="yes"?>"#;
+const PROLOGUE: &str = r#"<?xml version="1.0" encoding="UTF-8" standalone="yes"?>"#;
 
 #[derive(Clone)]
 pub struct Feed {
@@ -45,12 +45,21 @@ impl Feed {
         Ok(Self { gateway, filter, limit })
     }
 
-    pub async fn round(&self) -> Result<String> {
+    /// One round as a whole document. It names the stale regions, since one that has never been heard
+    /// from has no event to say so.
+    pub async fn document(&self) -> Result<String> {
+        let (events, stale) = self.round().await?;
+        let stale = Vec::from_iter(stale.iter().map(|it| it.region.to_string())).join(" ");
+        let stale = if stale.is_empty() { stale } else { format!(" stale=\"{stale}\"") };
+        Ok(format!("{PROLOGUE}\n<events{stale}>{events}</events>\n"))
+    }
+
+    async fn round(&self) -> Result<(String, Vec<api::Stale>)> {
         let (present, _turn) = self.gateway.present(&self.filter, self.limit).await?;
         let client = &self.gateway.client;
         let (schedule, time) = (client.schedule(), Time { tick: present.tick, ..client.time() });
         let event = |it| event(client.world(), &schedule, (it, present.is_stale(it)), time);
-        Ok(present.entities.iter().map(event).collect())
+        Ok((present.entities.iter().map(event).collect(), present.stale))
     }
 
     /// Yields a round of events every `ROUND`, until the gateway stops. A slow reader gets fewer
@@ -60,7 +69,7 @@ impl Feed {
         let rounds = stream::unfold((self, Duration::ZERO), async |(feed, pause)| {
             tokio::time::sleep(pause).await;
             let round = feed.round().await.inspect_err(|error| tracing::warn!(%error, "no round"));
-            Some((round.unwrap_or_default(), (feed, ROUND)))
+            Some((round.unwrap_or_default().0, (feed, ROUND)))
         });
         rounds.take_until(stopping)
     }

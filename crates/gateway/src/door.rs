@@ -35,6 +35,7 @@ const GLANCE: Duration = Duration::from_millis(10);
 
 pub struct Door {
     listener: TcpListener,
+    side_entrance: Option<TcpListener>,
     /// The oldest first.
     strangers: VecDeque<Stranger>,
     flood: Option<Flood>,
@@ -88,12 +89,23 @@ impl Visit {
 
 impl Door {
     pub fn open(address: SocketAddr) -> io::Result<Self> {
+        let listener = Self::listen(address)?;
+        Ok(Self { listener, side_entrance: None, strangers: VecDeque::new(), flood: None })
+    }
+
+    /// Lets in those who come to this address too.
+    pub fn open_side_entrance(&mut self, address: SocketAddr) -> io::Result<()> {
+        self.side_entrance = Some(Self::listen(address)?);
+        Ok(())
+    }
+
+    fn listen(address: SocketAddr) -> io::Result<TcpListener> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         // Connections inherit this, so one whose machine has died gives up its permits in the end.
         socket.set_keepalive(true)?;
         socket.bind(address)?;
-        Ok(Self { listener: socket.listen(QUEUE)?, strangers: VecDeque::new(), flood: None })
+        socket.listen(QUEUE)
     }
 
     pub fn address(&self) -> io::Result<SocketAddr> {
@@ -102,7 +114,7 @@ impl Door {
 
     pub async fn next(&mut self) -> Visit {
         loop {
-            let Ok((socket, peer)) = self.listener.accept().await else {
+            let Ok((socket, peer)) = self.accept().await else {
                 // Out of files, most likely.
                 sleep(GLANCE).await;
                 continue;
@@ -113,6 +125,15 @@ impl Door {
                 let _leaving = badge.0.clone().drop_guard();
                 return Visit { peer, socket, badge, dismissed, _leaving };
             }
+        }
+    }
+
+    /// Either listener may be asked first, so that a flood at one does not starve the other.
+    async fn accept(&self) -> io::Result<(TcpStream, SocketAddr)> {
+        let Some(side_entrance) = &self.side_entrance else { return self.listener.accept().await };
+        tokio::select! {
+            accepted = self.listener.accept() => accepted,
+            accepted = side_entrance.accept() => accepted,
         }
     }
 

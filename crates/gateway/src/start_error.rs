@@ -23,6 +23,11 @@ pub enum StartError {
          sent a pass: have that process ended, or choose another port"
     )]
     Squatter { address: SocketAddr, user: u32 },
+    #[error(
+        "another program has {0}, and would be sent the tokens of those who ask for `localhost`: \
+         have it ended, or choose another port"
+    )]
+    LocalhostTaken(SocketAddr),
     #[error("cannot start: {0}")]
     Io(#[from] io::Error),
 }

@@ -101,7 +101,7 @@ export interface Entity extends Place {
   tick: number;
   vx_mps: number;
   vy_mps: number;
-  state: "free" | "crossing" | "held" | "refused" | "aboard";
+  state: "free" | "crossing" | "held" | "refused" | "aboard" | "set_aside";
   to: number | null;
   vehicle: number | null;
   hops: number;

@@ -1,8 +1,13 @@
 /** The binary answer of `/v1/view`, laid out in docs/gateway.md. The columns are not copied. */
 
-export const State = { free: 1, crossing: 2, held: 3, refused: 4, aboard: 5 } as const;
+export const State = { free: 1, crossing: 2, held: 3, refused: 4, aboard: 5, setAside: 6 } as const;
 /** Added to the state of an entity whose region is not being heard from. */
 export const STALE = 128;
+
+/** Colluders have given its id to another entity, whose row comes earlier. */
+export function isSetAside(state: number): boolean {
+  return state % STALE === State.setAside;
+}
 
 export interface View {
   tick: number;

@@ -1,11 +1,11 @@
 /** The entities of one kind in a view, as the arrays that the graphics card draws from. */
 
 import { KINDS, type Kind } from "../gateway/types";
-import { STALE, State, type View } from "../gateway/view";
+import { isSetAside, STALE, State, type View } from "../gateway/view";
 import type { Condition } from "../model/condition";
 import type { Pair } from "../model/geometry";
 import { isWaiting, type Positions } from "../model/reckoning";
-import { agencyColour, FIRE, HELD, PERSON, type Rgb, STALE_GREY } from "./palette";
+import { agencyColour, FIRE, HELD, LIE, PERSON, type Rgb, STALE_GREY } from "./palette";
 
 /** An agency with no more vehicles in view than this has them drawn larger: engines among cars. */
 const FEW = 120;
@@ -64,6 +64,7 @@ export class Flock {
 }
 
 function liveColour(view: View, row: number, kind: Kind): Rgb {
+  if (isSetAside(view.state[row])) return LIE;
   if (isWaiting(view.state[row])) return HELD;
   if (kind === "person") return PERSON;
   return kind === "fire" ? FIRE : agencyColour(view.agency[row]);

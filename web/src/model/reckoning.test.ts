@@ -79,3 +79,13 @@ test("a click takes what is drawn there now, and an aircraft before the crowd be
   expect(reckoning.nearest([105, 0], 20, 500)).toBe(2);
   expect(reckoning.nearest([300, 0], 20, 0)).toBeNull();
 });
+
+test("one that is set aside is not taken for the entity that has its id", () => {
+  const rows = [
+    { id: 7, x: 100, vx: 10 },
+    { id: 7, x: 90, vx: 0, state: State.setAside },
+  ];
+  const reckoning = new Reckoning(viewAt(0, ...rows), 0, new Reckoning(viewAt(0, ...rows), 0));
+  expect([reckoning.rowOf(7), reckoning.at(0).x(1)]).toEqual([0, 90]);
+  expect(reckoning.nearest([90, 0], 5, 0)).toBeNull();
+});

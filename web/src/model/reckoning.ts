@@ -4,7 +4,7 @@
  */
 
 import { KINDS } from "../gateway/types";
-import { State, type View } from "../gateway/view";
+import { isSetAside, State, type View } from "../gateway/view";
 import type { Pair } from "./geometry";
 import { Rows } from "./rows";
 
@@ -45,7 +45,7 @@ export class Reckoning {
     const jumpS = JUMP_S * Math.max(1, before.view.speed);
     for (let row = 0; row < id.length; row++) {
       const was = before.rowOf(id[row]);
-      if (was === undefined) continue;
+      if (was === undefined || isSetAside(this.view.state[row])) continue;
       const dx = old.x(was) - fresh.x(row);
       const dy = old.y(was) - fresh.y(row);
       const speed2 =
@@ -74,7 +74,7 @@ export class Reckoning {
     const positions = this.at(nowMs);
     let [found, nearestM] = [null as number | null, reachM];
     for (const [row, id] of this.view.id.entries()) {
-      if (this.view.state[row] === State.aboard) continue;
+      if (this.view.state[row] === State.aboard || isSetAside(this.view.state[row])) continue;
       const distanceM =
         Math.hypot(positions.x(row) - x, positions.y(row) - y) +
         reachM * HANDICAPS[KINDS[this.view.kind[row] - 1]];
@@ -108,5 +108,5 @@ export class Positions {
 }
 
 export function isWaiting(state: number): boolean {
-  return state === State.held || state === State.refused;
+  return state === State.held || state === State.refused || isSetAside(state);
 }

@@ -10,7 +10,8 @@ export class Rows {
   constructor(private readonly ids: Float64Array) {
     this.shift = Math.clz32(2 * ids.length + 1);
     this.slots = new Int32Array(2 ** (32 - this.shift));
-    for (let row = 0; row < ids.length; row++) this.slots[this.slotOf(ids[row])] = row + 1;
+    // Backwards, so that of two rows with one id the first is found. The other is set aside.
+    for (let row = ids.length - 1; row >= 0; row--) this.slots[this.slotOf(ids[row])] = row + 1;
   }
 
   of(id: number): number | undefined {

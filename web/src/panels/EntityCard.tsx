@@ -56,6 +56,7 @@ function doing({ state, to, vehicle, vx_mps, vy_mps }: Entity): string {
     held: `held at the border with region ${to}`,
     refused: `refused by region ${to}`,
     aboard: `aboard ${vehicle}`,
+    set_aside: "set aside until its id is free",
   }[state];
 }
 

@@ -1,6 +1,7 @@
 /** What the symbols mean and how much is shown. Each kind can be switched off. */
 
 import { KINDS, type Kind } from "../gateway/types";
+import { isSetAside } from "../gateway/view";
 import { DENSITY_SCALE } from "../map/density";
 import { agencyColour, css, DENSITY_RAMP, FIRE, PERSON } from "../map/palette";
 import { SYMBOLS } from "../map/symbols";
@@ -65,7 +66,9 @@ function coverage({ reckoning, density, status, world }: Picture): string {
     return `${figure(counted)} in view, as of up to ${ageS} s ago${loading(density.value.loading.length)}`;
   }
   if (!reckoning.value) return "";
-  const { id, matched, loadingRegions } = reckoning.value.view;
+  const { id, state, matched, loadingRegions } = reckoning.value.view;
   const sample = id.length < matched ? `A sample of ${figure(id.length)} of ` : "";
-  return `${sample}${figure(matched)} in view${loading(loadingRegions.length)}`;
+  const setAside = state.filter(isSetAside).length;
+  const forged = setAside > 0 ? ` · ${figure(setAside)} set aside (magenta): an id is forged` : "";
+  return `${sample}${figure(matched)} in view${forged}${loading(loadingRegions.length)}`;
 }

@@ -6,6 +6,7 @@ use std::{
     net::SocketAddr,
     path::{Path, PathBuf},
     process::ExitCode,
+    sync::{Arc, Mutex},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -100,8 +101,13 @@ impl Gateway {
             gateway.countersign(director?).context("--countersign")?;
         }
         let server = Server::start(gateway.clone(), settings)?;
-        let _link = TokenLink::publish(server.address(), &folder);
-        let stop = move || gateway.stop();
+        let link = Arc::new(Mutex::new(TokenLink::publish(server.address(), &folder)));
+        let link_to_drop = Arc::downgrade(&link);
+        let stop = move || {
+            // The link goes while the port is ours. Any later, it may be the next gateway's.
+            drop(link_to_drop.upgrade().and_then(|link| link.lock().ok()?.take()));
+            gateway.stop();
+        };
         if self.until_end_of_input {
             stop::on_end_of_input(stop.clone())?;
         }

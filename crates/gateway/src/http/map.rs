@@ -89,7 +89,7 @@ fn packed(
     filter: &Filter,
     limit: usize,
 ) -> Vec<u8> {
-    let (mut rows, total) = picture.entities(filter, limit);
+    let (mut rows, total) = picture.all(filter, limit);
     let tick = picture.tick();
     let (time, schedule) = (client.time(), client.schedule());
     let (as_of_us, speed) = match time.phase {

@@ -156,6 +156,16 @@ impl Picture {
         sample.finish()
     }
 
+    /// The same, with those that are set aside. Those come last, and in a sample they may take half.
+    pub fn all(&self, filter: &Filter, limit: usize) -> (Vec<Seen<'_>>, usize) {
+        let ((mut all, passed), mut aside) = (self.entities(filter, limit), self.set_aside(filter));
+        let passed = passed + aside.len();
+        aside.truncate((limit - all.len()).max(limit / 2));
+        all.truncate(limit - aside.len());
+        all.extend(aside);
+        (all, passed)
+    }
+
     /// Those that pass the filter and are set aside. They are apart from the others, since each
     /// shares its id with another entity.
     pub fn set_aside(&self, filter: &Filter) -> Vec<Seen<'_>> {
