@@ -143,6 +143,18 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G41](G41-searches-run-on.md): A search goes on after its caller has hung up
 - [G50](G50-proofs-while-stopping.md): A gateway that was stopping gave proofs to an impostor
 - [G51](G51-health-of-a-moment-ago.md): A server's `/healthz` said `ok` just after it had been cut off
+- [G60](G60-export-ends-at-a-spoilt-block.md): An export took a spoilt block for the end of its recording
+- [G61](G61-ctrl-c-in-python.md): After a Ctrl-C, a Python watch lost entities and a load went on
+- [G62](G62-huge-command-in-python.md): One huge command made a whole load from Python unknown
+- [G63](G63-recording-with-no-preamble.md): A recorder that died at its first write could not be run again
+- [G64](G64-times-that-a-schedule-forgot.md): After 1,024 changes of the clock, early ticks were given a wrong time
+- [G65](G65-map-hides-what-is-set-aside.md): The map hid entities that were set aside
+- [G66](G66-far-time-wraps.md): A time that was far too late was taken for a near one
+- [G67](G67-up-dies-of-its-own-log.md): `baton up` stopped all its servers if it could not tell of one
+- [G68](G68-old-gateway-takes-the-link.md): A gateway that was stopping removed the next one's link to its tokens
+- [G69](G69-cot-without-a-region.md): `/v1/cot` left out a region that it could not reach, and did not say so
+- [G70](G70-impostor-on-the-other-loopback.md): Another user could answer for `localhost` while the gateway ran
+- [G71](G71-signed-nothing.md): `baton clock sign` succeeded for an agency that cannot sign
 
 ## Members and the clock
 

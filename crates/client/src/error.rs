@@ -51,7 +51,7 @@ pub enum Error {
     #[error("the retirement has been recalled, and never takes effect: issue a new one")]
     Recalled,
     #[error("the clock is unchanged: {0}")]
-    Schedule(#[from] ScheduleError),
+    Schedule(ScheduleError),
     /// A signed schedule cannot be taken back, so it may come into force whatever has been said
     /// against it.
     #[error("the outcome is unknown: {}, but it may yet take effect", hindrance(*.holding, *.why))]
@@ -65,6 +65,13 @@ pub enum Error {
     Network(String),
     #[error("the client has stopped")]
     Stopped,
+}
+
+/// Not `#[from]`, which would make it a cause too, and so have it printed twice.
+impl From<ScheduleError> for Error {
+    fn from(why: ScheduleError) -> Self {
+        Self::Schedule(why)
+    }
 }
 
 fn hindrance(holding: usize, why: Option<ScheduleError>) -> String {

@@ -43,6 +43,11 @@ pub fn say(line: impl Display) -> io::Result<()> {
     was_read(writeln!(io::stdout(), "{line}")).map(drop)
 }
 
+/// A line for standard error. `eprintln!` would panic if that is full, or its terminal has gone.
+pub fn remark(line: impl Display) {
+    _ = writeln!(io::stderr(), "{line}");
+}
+
 /// A reader that has gone, as `head` does, is no failure, and must not change what a command does.
 fn was_read(written: io::Result<()>) -> io::Result<bool> {
     match written {

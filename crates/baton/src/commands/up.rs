@@ -18,7 +18,7 @@ use baton_protocol::{AgencyId, Party, ServerId, World};
 use baton_setup::WorldFolder;
 
 use crate::{
-    output::say,
+    output::{remark, say},
     stop,
     view::{ClockView, ServerView},
     world_path::open_world,
@@ -76,7 +76,8 @@ impl Up {
         while stopped.recv_timeout(GLANCE).is_err() {
             running.0.retain_mut(|process| match process.child.try_wait() {
                 Ok(Some(how)) => {
-                    eprintln!("{} has ended ({how}): see {}", process.name, process.log.display());
+                    let (name, log) = (&process.name, process.log.display());
+                    remark(format!("{name} has ended ({how}): see {log}"));
                     false
                 }
                 _ => true,
@@ -111,7 +112,7 @@ impl Surveyor {
         if let Ok(time) = client.confirm_time(&[], GRACE).wait()
             && time.check_running().is_err()
         {
-            eprintln!("{}", ClockView::of(client, time));
+            remark(ClockView::of(client, time));
         }
     }
 
@@ -120,7 +121,7 @@ impl Surveyor {
         self.report_clock();
         while self.0.is_some() {
             thread::sleep(Alarms::survey_gap(world));
-            alarms.update(world, &self.survey()).iter().for_each(|news| eprintln!("{news}"));
+            alarms.update(world, &self.survey()).iter().for_each(remark);
         }
     }
 }

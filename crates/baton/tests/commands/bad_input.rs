@@ -2,7 +2,7 @@
 
 use std::{fs, net::TcpListener};
 
-use crate::shell::Shell;
+use crate::{shell::Shell, world::with_world};
 
 #[test]
 fn a_world_that_cannot_be_made_leaves_nothing_behind() {
@@ -62,4 +62,12 @@ fn a_client_says_what_is_wrong_or_missing() {
     shell.is_unknown("send spawn fire --at 1,1 --timeout 0.2", "may have taken effect");
     shell.fails("audit .", "entries.bin");
     assert!(shell.ends_with(1, "status").out.contains("unreachable: server 0 (agency-0)"));
+}
+
+#[test]
+fn a_time_that_is_too_far_off_to_count_is_not_taken_for_a_near_one() {
+    let shell = with_world("--grid 1x1");
+    let _up = shell.up(".");
+    // That is 2^64 microseconds and an hour.
+    shell.fails("clock pause --at +18446744077309s", "out of range");
 }

@@ -161,3 +161,15 @@ fn a_command_whose_news_nobody_reads_does_its_work_all_the_same() {
     assert_eq!(shell.code_with_output("enrol ours --name fire", unread), Some(0));
     assert!(shell.path("ours/fire.card.toml").exists());
 }
+
+#[test]
+fn up_keeps_its_other_servers_though_it_cannot_tell_of_one_that_has_ended() {
+    let shell = with_world("--grid 1x1");
+    let mut up = shell.start_logged("up .", "/dev/full");
+    let pid = |line: String| line.split_once("as process ").unwrap().1.parse::<u32>().unwrap();
+    let servers = [(); 4].map(|()| pid(up.line()));
+    assert!(signal(servers[1], "KILL"));
+    // It is there as a zombie until `up` has seen it end.
+    eventually(|| (!signal(servers[1], "0")).then_some(()));
+    assert!(up.end("TERM").success());
+}
