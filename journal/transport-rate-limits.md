@@ -13,7 +13,8 @@ table shows that one agency could take a whole core in several ways, and a gigab
   sender pay whenever we were descheduled. The connections of one payer share its bucket by fair queueing.
 - A dialler *knocks*: ahead of TLS it sends a tag that only it and that server can make. Checking it costs a hash, and tells
   us whose bucket pays for the handshake. Servers that share no region or border with us are refused at that point.
-- While the accept queue is backed up, a socket filter has the kernel ignore the addresses that filled it, or if they are more than 128, all but the members'.
+- While the accept queue is backed up, a socket filter has the kernel finish only connections that begin with the knock of a member who has not helped to fill it.
+  When the table below was measured, the filter went by addresses: [A23](bugs/A23-a-flood-that-cannot-be-filtered.md) says why it no longer does.
 - A link that sends more than a dozen key updates, or as many bytes of other TLS messages, is closed.
 - An agency's servers may hold 24 MiB of unfinished frames, and a queue of 24 MiB; when that is full, each may still queue its
   equal part of as much again. Its clients may hold 32 MiB, in 256 connections. Unfinished frames are checked four times a
@@ -59,12 +60,12 @@ only 40,000 handoffs a second and missed its bounds, so a run at full speed will
   with a retry every millisecond. Single bytes from four servers then took 10.9% of a core, and all attacks 22.5%. It is now 60 µs, and 2 to 20 ms.
 - *The knock is enough against a flood of handshakes.* It is, up to the 750 connections a second that we accept. A faster flood fills the kernel's queue,
   and an honest server took 9 and 17 s to get in. With the filter it takes under half a second.
-- *Any address that floods can be blocked.* An honest server at the same address then stayed out for over 20 s. So an address at which two
-  agencies have proven keys is never blocked.
+- *Any address that floods can be blocked.* An honest server at the same address then stayed out for over 20 s. So the filter
+  now goes by knocks.
 
 **What it does not stop.**
 
-- More than 750 connections a second, from an address that honest members share, delay new links for seconds
+- More than 750 connections a second, to a kernel that refuses the filter, delay new links for seconds
   or longer. Links that are up are not affected. That needs a firewall, as does a flood of packets, whose cost in the kernel is not counted here.
 - The kernel's buffers are not in the RSS, and were not measured. A client's connection is limited to 512 KiB each way, besides what is
   in flight, so 256 of them could hold 256 MiB. A server's link has the system's limits.

@@ -1,15 +1,22 @@
 # A23. A flood of connections that cannot be filtered keeps servers out
 
-**State:** open
+**State:** fixed in part
 
-**How it showed.** It is what is left of [A12](A12-a-flood-of-connections.md). A stranger floods a server from an address that members share, or the server's kernel refuses socket filters.
-The accept queue then stays full, and new links come up only by luck. Links that are up are not affected.
+**How it showed.** It is what was left of [A12](A12-a-flood-of-connections.md). A stranger flooded a server from an address that members share, or the server's kernel refused socket filters.
+The accept queue then stayed full, and new links came up only by luck. Links that were up were not affected.
 
-**Cause.** The kernel decides on the first packet, and from one address a member's looks like a stranger's. The knock that tells them apart comes only after the connection has been accepted.
+**Cause.** The filter decided on the first packet, and from one address a member's looks like a stranger's. The knock that tells them apart was read only after the connection had been accepted.
 
-**Fix.** None. To ignore the shared address was tried, and kept its honest server out for over 20 s ([`transport-rate-limits.md`](../transport-rate-limits.md)).
-To accept as fast as the flood comes would let a stranger take most of the server's one thread.
+**Fix.** The kernel now answers every SYN, but finishes TCP's handshake only on a packet that begins with a member's knock (`transport/src/knock_filter.rs`). Addresses play no part.
+An agency's servers, or its clients, are left out after four connections, until the queue is empty. A member can hide its knock from the server while it shows it to the kernel.
+So if a whole queue of nameless connections comes through the filter, half of the members are left out by lot. Another member then has one chance in three each time that the queue fills.
 
-**Cost.** None.
+**What is left.** A kernel that refuses the filter. Nothing else decides before `accept`, and to accept as fast as the flood comes would let a stranger take most of the server's one thread.
+The kernel also refuses a list of more than 1,360 members, or about half as many before Linux 6.9. That is counted from its limits, and was not tried.
 
-**Tests.** Expected to fail: `a_flood_from_an_address_that_members_share_does_not_keep_them_out`.
+**Cost.** Format: a server's two knocks have one tag. The knock and the TLS hello go in one packet. The flood's half-open connections need SYN cookies, which Linux has on by default.
+
+**Tests.** `a_flood_from_an_address_that_members_share_does_not_keep_them_out` was the expected failure. Its flood and limits are as they were, but it had to be fitted to the new filter, and the honest server must now
+also be accepted and heard. `a_flood_from_where_two_agencies_have_proven_keys_does_not_keep_servers_out`, `a_flood_with_a_members_knock_does_not_keep_another_out`,
+`a_member_that_hides_its_knock_from_the_server_does_not_keep_another_out_for_long`. `only_the_knocks_of_those_who_have_not_filled_the_queue_are_heard_and_only_until_it_is_empty` replaces
+`only_the_address_that_filled_the_queue_is_ignored_and_only_until_it_is_empty`. Expected to fail: `a_flood_that_the_kernel_refuses_to_filter_does_not_keep_a_peer_out`.

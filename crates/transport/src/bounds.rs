@@ -59,6 +59,12 @@ pub const STRANGERS_MAX: usize = 512;
 /// The most links of one agency's clients, and also the most handshakes. Even an idle link costs
 /// four keepalives a second.
 pub const AGENCY_CONNECTIONS_MAX: usize = 256;
+/// The open files that strangers and clients must leave, whatever the process's limit: for the disk
+/// and the like, and for the connections and lookups of each peer.
+pub const FILES_RESERVED: usize = 128;
+pub const FILES_RESERVED_PER_PEER: usize = 4;
+/// Strangers and clients may hold this many in any case, or no peer could dial us.
+pub const VISITORS_MIN: usize = 16;
 
 /// What all of one agency's clients may hold, in queues and in frames that are not whole. The
 /// fullest connections are closed until the rest fit.

@@ -356,7 +356,10 @@ impl Connection {
     /// Writes until the socket is full, or all is sent, or `at_most` has been taken from the queue.
     pub fn write(&mut self, mut at_most: usize) -> Result<(), Ending> {
         if let Some(knock) = self.knock.take_if(|_| self.writable) {
-            self.socket.write_all(&knock)?;
+            // The hello goes in the same packet, since in a flood no other is heard until we are accepted.
+            let mut first = knock.to_vec();
+            self.session.write_tls(&mut first)?;
+            self.socket.write_all(&first)?;
         }
         while self.wants_write() && (at_most > 0 || self.session.wants_write()) {
             if !self.session.wants_write() {

@@ -3,9 +3,9 @@
 //!
 //! TLS names the dialler only after we have paid for a key exchange and a signature. Without the
 //! knock all handshakes would share one rate limit, and a flood of them would keep honest servers
-//! out. A knock only decides whose share pays for the handshake, and which of a server's two connections it is. So it has
-//! no protection against replay: an attacker who can copy one from the wire could as easily cut the
-//! link.
+//! out. A knock only decides whose share pays for the handshake, which of a server's two connections
+//! it is, and whether it is heard in a flood (`knock_filter.rs`). So it has no protection against
+//! replay: an attacker who can copy one from the wire could as easily cut the link.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -15,6 +15,7 @@ use sha2::{Digest, Sha512};
 
 /// The kind of member, its number, and a tag that only it and the server that it dials can make.
 pub type Knock = [u8; 19];
+pub const TAG_START: usize = 3;
 
 /// A knock's first byte is one of these. No TLS record begins with any of them.
 const SERVER: u8 = b'S';
@@ -44,6 +45,11 @@ impl Knocks {
         self.knock(self.me, class, Party::Server(server)).expect("the server is in the world")
     }
 
+    /// What a member sends when it dials us. Both of a server's connections have the same tag.
+    pub fn expected_of(&mut self, caller: Party) -> Option<Knock> {
+        self.knock(caller, Class::Votes, caller)
+    }
+
     /// Who made this knock for us, if any member did.
     pub fn caller(&mut self, knock: &Knock) -> Option<(Party, Class)> {
         let number = u16::from_le_bytes([knock[1], knock[2]]);
@@ -65,9 +71,10 @@ impl Knocks {
             Party::Agency(agency) => (AGENCY, agency.0),
         };
         let mut knock = [kind; _];
-        knock[1..3].copy_from_slice(&number.to_le_bytes());
+        knock[1..TAG_START].copy_from_slice(&number.to_le_bytes());
         let mut hasher = blake3::Hasher::new_keyed(&self.secret_with(other)?);
-        hasher.update(&self.world.id().0).update(&knock[..3]).finalize_xof().fill(&mut knock[3..]);
+        hasher.update(&self.world.id().0).update(&[(kind == AGENCY).into(), knock[1], knock[2]]);
+        hasher.finalize_xof().fill(&mut knock[TAG_START..]);
         Some(knock)
     }
 
@@ -102,6 +109,7 @@ mod tests {
             let knock = caller.for_dialling(ServerId(1), Class::Bulk);
             assert_eq!(server.caller(&knock), Some((caller.me, Class::Bulk)));
             assert_eq!(server.caller(&caller.for_dialling(ServerId(3), Class::Bulk)), None);
+            assert_eq!(server.expected_of(caller.me).unwrap()[TAG_START..], knock[TAG_START..]);
             for byte in 0..knock.len() {
                 let mut forged = knock;
                 forged[byte] ^= 1;

@@ -35,12 +35,12 @@ mod endpoint;
 mod format;
 mod frames;
 mod knock;
+mod knock_filter;
 mod pace;
 mod passive_links;
 mod rate_limit;
 mod records;
 mod socket;
-mod syn_filter;
 mod tls;
 
 pub use clock::now;

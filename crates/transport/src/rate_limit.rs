@@ -12,7 +12,7 @@ use mio::Token;
 use crate::bounds::{self, Share};
 
 /// Whose share some work comes out of. Each poll serves them in this order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Payer {
     /// Work with no rate limit. A client's reading is such, because it asked for all of it. So are
     /// knocks, which were paid for when their connections were accepted.

@@ -2,14 +2,17 @@
 
 use std::io::ErrorKind;
 
-use baton_protocol::{Class, Party, ServerId};
-use mio::{Interest, Token};
+use baton_protocol::{Class, Link, Party, ServerId};
+use mio::{Interest, Token, net::TcpStream};
+use rustix::process::{Resource, getrlimit};
 
 use super::{Endpoint, LISTENER};
 use crate::{
     bounds::{self, price},
     clock::steady,
     connection::{Ending, Phase},
+    knock::Knock,
+    knock_filter,
     rate_limit::{Payer, Place},
 };
 
@@ -21,25 +24,20 @@ impl Endpoint {
             let Some(listener) = self.listener.as_ref().filter(|_| due) else { break };
             let opened = match listener.accept() {
                 Ok((socket, address)) => {
-                    let (peers, edition) = (self.peers.iter().flatten(), self.world.edition());
-                    let peers = peers.filter_map(|it| edition.server(*it).address.parse().ok());
-                    if self.limits.is_low(Payer::Listener, now)
-                        && let Err(error) = self.syn_filter.note_late(listener, address, peers)
-                    {
-                        self.complain(format_args!(
-                            "a flood of connections may keep members out, since the kernel refuses \
-                             to filter it ({error}): limit new connections in a firewall"
-                        ));
+                    knock_filter::release(&socket);
+                    if self.limits.is_low(Payer::Listener, now) {
+                        self.note_late(&socket);
                     }
+                    self.spare_files();
                     self.open(socket, address, Phase::Stranger { caller: None }, Class::Votes)
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     self.may_accept = false;
-                    self.syn_filter.note_queue_empty(listener);
+                    self.knock_filter.note_queue_empty(listener);
                     break;
                 }
-                // We have most likely run out of file descriptors. Close a stranger's connection,
-                // so that strangers cannot hoard them.
+                // The whole system may have run out of files. Close a stranger's connection, so
+                // that a member's can take its place.
                 Err(error) => {
                     self.may_accept = self.evict_stranger(None);
                     Err(error.into())
@@ -52,6 +50,51 @@ impl Endpoint {
             }
         }
         self.mute_listener(self.may_accept);
+    }
+
+    /// Holds a connection from a backed-up queue against whoever made it.
+    fn note_late(&mut self, socket: &TcpStream) {
+        let Self { listener: Some(listener), world, knocks, peers, .. } = self else { return };
+        let mut first_bytes = Knock::default();
+        _ = socket.peek(&mut first_bytes);
+        let servers = peers.iter().flatten().copied().map(Party::Server);
+        let members =
+            servers.chain(world.edition().agency_ids().map(Party::Agency)).filter_map(|it| {
+                Some((Payer::for_handshake(world, Some(it)), knocks.expected_of(it)?))
+            });
+        if let Err(error) = self.knock_filter.note_late(listener, &first_bytes, members) {
+            self.complain(format_args!(
+                "a flood of connections may keep members out, since the kernel refuses to filter it \
+                 ({error}): limit new connections in a firewall"
+            ));
+        }
+    }
+
+    /// Makes way for a new connection if strangers and clients hold all the open files that they may,
+    /// since a server stops when its disk gets none. Whoever holds the most gives one up.
+    fn spare_files(&mut self) {
+        let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize);
+        let peers: usize = self.peers.iter().map(|peers| peers.len()).sum();
+        let reserved = bounds::FILES_RESERVED + peers * bounds::FILES_RESERVED_PER_PEER;
+        let shaking = |caller| self.strangers.get(&caller).map_or(0, |tokens| tokens.len());
+        let agencies = self.world.edition().agency_ids().map(|agency| {
+            let links = self.agency_connections[agency.index()];
+            (links + shaking(Some(Party::Agency(agency))), Some(agency))
+        });
+        let holders = Vec::from_iter(agencies.chain([(shaking(None), None)]));
+        let held: usize = holders.iter().map(|(count, _)| count).sum();
+        if held < limit.saturating_sub(reserved).max(bounds::VISITORS_MIN) {
+            return;
+        }
+        let Some(&(_, greediest)) = holders.iter().max_by_key(|(count, _)| count) else { return };
+        if !self.evict_stranger(greediest.map(Party::Agency)) {
+            let is_theirs =
+                |link| matches!(link, Link::Client { agency, .. } if Some(agency) == greediest);
+            let links = self.links.iter().filter(|(link, _)| is_theirs(**link));
+            if let Some(newest) = links.map(|(_, token)| *token).max() {
+                self.end(newest, Ending::Crowded);
+            }
+        }
     }
 
     /// While connections are known to be waiting, more of them need not wake us.

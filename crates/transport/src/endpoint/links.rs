@@ -119,11 +119,6 @@ impl Endpoint {
         if let Phase::Stranger { caller } = phase {
             self.remove_stranger(caller, token);
         }
-        let agency = match link {
-            Link::Server(server) => self.agency_of(server),
-            Link::Client { agency, .. } => agency,
-        };
-        self.syn_filter.note_link(address, agency);
         let (payer, is_first) = (self.payer_for(link, class), queued.is_none());
         let is_paced = match link {
             Link::Server(server) => class == Class::Bulk && self.is_remote(server),
