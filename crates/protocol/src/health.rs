@@ -6,8 +6,8 @@ use std::fmt;
 
 use crate::{ReplicaStatus, ServerId, Stall, Standing};
 
-/// A replica that is this far behind its group's clock is not level. It is far more than a change of
-/// leader costs.
+/// A replica that is this far behind its group's clock, or whose votes wait this long for its disk, is
+/// not level. It is far more than a change of leader costs.
 const BEHIND_SECONDS: u32 = 2;
 
 /// Why a group cannot count on a replica.
@@ -21,6 +21,10 @@ pub enum ReplicaTrouble<'a> {
     /// It hears nothing from these mates, and the others make no quorum with it.
     CutOff(&'a [ServerId]),
     Behind {
+        seconds: u32,
+    },
+    /// It follows its group, but its own votes do not get out.
+    Syncing {
         seconds: u32,
     },
     LacksHistory,
@@ -38,6 +42,9 @@ impl ReplicaStatus {
             _ if self.unheard.len() > f => ReplicaTrouble::CutOff(&self.unheard),
             _ if self.seconds_behind >= BEHIND_SECONDS => {
                 ReplicaTrouble::Behind { seconds: self.seconds_behind }
+            }
+            _ if self.seconds_syncing >= BEHIND_SECONDS => {
+                ReplicaTrouble::Syncing { seconds: self.seconds_syncing }
             }
             _ if self.lacks_history => ReplicaTrouble::LacksHistory,
             _ => return None,
@@ -57,6 +64,7 @@ impl fmt::Display for ReplicaTrouble<'_> {
                 write!(f, "cut off from servers {}", numbers.join(", "))
             }
             Self::Behind { seconds } => write!(f, "{seconds} s behind"),
+            Self::Syncing { seconds } => write!(f, "{seconds} s into a sync of its disk"),
             Self::LacksHistory => write!(f, "fetching its history"),
         }
     }

@@ -86,6 +86,23 @@ fn a_server_whose_sync_hangs_sends_no_vote_and_still_commits() {
     assert_eq!(testnet.machines[SLOW.index()].node.status().replicas[0].tick, Tick(30));
 }
 
+/// It is level with its group, but an operator who stopped another server would halt that.
+#[test]
+fn a_server_whose_sync_hangs_does_not_say_that_it_can_be_counted_on() {
+    let trouble = |testnet: &TestNet<Server>| {
+        let replica = testnet.machines[SLOW.index()].node.status().replicas.remove(0);
+        replica.trouble(1).map(|it| it.to_string())
+    };
+    let mut testnet = group();
+    assert_eq!(votes_within(&mut testnet, 20 * TICK), []);
+    assert_eq!(trouble(&testnet), None);
+    assert_eq!(votes_within(&mut testnet, 50 * TICK), []);
+    assert_eq!(trouble(&testnet).as_deref(), Some("3 s into a sync of its disk"));
+    testnet.machines[SLOW.index()].is_held = false;
+    assert_ne!(end_sync(&mut testnet), []);
+    assert_eq!(trouble(&testnet), None);
+}
+
 #[test]
 fn a_vote_that_is_logged_during_a_sync_waits_for_the_next() {
     let mut testnet = group();

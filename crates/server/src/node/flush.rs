@@ -22,6 +22,8 @@ pub(super) struct Unsealed {
     pub ready: Vec<Vote>,
     /// When the flush that is under way began.
     flushing_since: Option<Moment>,
+    /// For how long it had lasted at the last step.
+    pub seconds_flushing: u32,
     /// Whether the log is to be flushed even if no vote waits for that.
     pub must_flush: bool,
     /// Whether we have put off the coming flush for one step.
@@ -48,6 +50,7 @@ impl Node {
             self.end_flush()?;
         }
         let unsealed = &mut self.unsealed;
+        unsealed.seconds_flushing = (now - unsealed.flushing_since()).as_secs() as u32;
         unsealed.must_flush |= is_full;
         let is_needed = unsealed.must_flush || !unsealed.logged.is_empty();
         if is_needed && unsealed.flushing_since.is_none() {
