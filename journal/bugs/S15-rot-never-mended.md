@@ -16,5 +16,4 @@ checked: it is deleted after a few minutes.
 **Tests.** `an_older_checkpoint_that_has_rotted_is_no_longer_offered_and_is_fetched_again`,
 `a_block_that_has_rotted_in_the_log_is_fetched_again`.
 
-**Attacked.** By reading: rot that only compaction or a mate's catching up meets is still not fetched again. The mates keep their
-copies.
+**Attacked.** Rot that only compaction or a mate's catching up met was still not fetched again: [S43](S43-rot-that-no-client-has-met.md).

@@ -52,6 +52,7 @@ impl Store {
             }
             let Some((logged, events)) = self.read_logged(extent)? else {
                 tracing::warn!(%region, %height, "a block in the log has rotted, and is dropped");
+                self.warn_of_lost_block(region, height);
                 self.index.regions.entry(region).and_modify(|it| _ = it.blocks.remove(&height));
                 continue;
             };

@@ -114,18 +114,10 @@ fn a_power_loss_at_any_moment_of_a_halt_loses_no_vote_lock_or_block() {
 fn a_power_loss_at_any_moment_of_a_start_that_trims_loses_no_vote_lock_or_block() {
     let mut rig = halted(300);
     let segments_at_halt = rig.files("log-");
-    // Each run lasts for a second, and does none of its jobs.
     for run in 0..400 {
-        rig.store.age(rig.now);
-        rig.now = rig.now + STEP / 10;
-        rig.store.age(rig.now);
-        rig.commit(EAST);
-        rig.store.flush(rig.store.sequence() + 1).unwrap();
-        rig = rig.after_power_loss();
-        rig.replay_checkpoint(EAST);
+        rig = rig.after_short_run(STEP / 10);
         rig.disk.take_crashes();
-        let mut sequences = rig.store.sequence() + 1..;
-        rig.store.make_up_for_short_run(|| sequences.next().unwrap()).unwrap();
+        rig.make_up_for_short_run();
         for disk in rig.disk.take_crashes() {
             let mut restarted = rig.on(disk);
             assert!(restarted.stands_after(0), "run {run}");
@@ -205,6 +197,23 @@ fn a_block_that_has_rotted_is_not_copied_and_holds_up_nothing() {
     let restarted = rig.after_power_loss();
     assert_eq!(restarted.blocks(WEST), Vec::from_iter((25..=HALT).filter(|it| *it != 30)));
     assert!(restarted.stands_after(0) && restarted.store.fence(WEST) == FENCE);
+}
+
+#[test]
+fn rot_that_compaction_or_a_mate_meets_is_fetched_again() {
+    let compaction: fn(&mut Rig) = |rig| rig.run(2 * OVERDUE_STEPS, &[EAST]);
+    let mate: fn(&mut Rig) = |rig| assert_eq!(rig.store.decided(WEST, Height(30)), None);
+    for meet in [compaction, mate] {
+        let mut rig = halted(300);
+        let extent = rig.store.index.regions[&WEST].blocks[&Height(30)];
+        rig.rot(&segment_name(extent.place.segment), extent.place.offset as usize + 8);
+        meet(&mut rig);
+        assert!(rig.store.lacks_history(WEST));
+        assert_eq!(rig.store.missing_parent(WEST), Some(rig.header(WEST, 31).parent));
+        let commit = rig.commit_of(WEST, 30);
+        rig.store.append_past(CertifiedBlock { commit, changes: noise(300).into() });
+        rig.assert_west_is_whole();
+    }
 }
 
 #[test]

@@ -179,6 +179,23 @@ impl Rig {
         }
     }
 
+    /// East commits a block, in a run that does none of its jobs. The next start has replayed it.
+    fn after_short_run(mut self, length: Duration) -> Self {
+        self.store.age(self.now);
+        self.now = self.now + length;
+        self.store.age(self.now);
+        self.commit(EAST);
+        self.store.flush(self.store.sequence() + 1).unwrap();
+        let mut restarted = self.after_power_loss();
+        restarted.replay_checkpoint(EAST);
+        restarted
+    }
+
+    fn make_up_for_short_run(&mut self) {
+        let mut sequences = self.store.sequence() + 1..;
+        self.store.make_up_for_short_run(|| sequences.next().unwrap()).unwrap();
+    }
+
     /// The heights of the blocks that can be read back.
     fn blocks(&self, region: RegionId) -> Vec<u32> {
         let is_here = |height: &u32| {

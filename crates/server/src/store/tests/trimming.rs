@@ -223,16 +223,9 @@ fn the_time_for_which_a_server_was_down_ages_no_block() {
 fn a_server_that_has_lost_a_seat_and_dies_before_any_job_is_done_still_trims_its_disk() {
     let mut rig = Rig::new();
     for _ in 0..400 {
-        rig.store.age(rig.now);
-        rig.now = rig.now + STEP / 2;
-        rig.store.age(rig.now);
-        rig.commit(EAST);
-        rig.store.flush(rig.store.sequence() + 1).unwrap();
-        rig = rig.after_power_loss();
+        rig = rig.after_short_run(STEP / 2);
         rig.store.release(WEST);
-        rig.replay_checkpoint(EAST);
-        let mut sequences = rig.store.sequence() + 1..;
-        rig.store.make_up_for_short_run(|| sequences.next().unwrap()).unwrap();
+        rig.make_up_for_short_run();
     }
     let size = |name: &String| rig.disk.cache.files()[name].len() as u64;
     let bytes: u64 = rig.files("log-").iter().map(size).sum();

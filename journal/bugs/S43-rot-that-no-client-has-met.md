@@ -1,0 +1,14 @@
+# S43. A rotted block was not fetched again unless a client had asked for it
+
+**State:** fixed
+
+**How it showed.** A block of a halted region rotted in the log. Compaction found that and dropped the block, and the server went on saying that it lacked no history. So its mates' disks could be replaced, and the last copy with them.
+It was the same when a mate that was catching up had asked for the block.
+
+**Cause.** [S15](S15-rot-never-mended.md) made a gap for the backfill in only one of the three places that read blocks.
+
+**Fix.** All three do.
+
+**Cost.** None.
+
+**Tests.** `rot_that_compaction_or_a_mate_meets_is_fetched_again`.
