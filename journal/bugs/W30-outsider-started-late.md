@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** None of its own. It was tried by hand, with the first allowance set to nothing.
+**Tests.** `a_world_whose_disks_are_not_ready_in_time_is_made_again_and_never_played_late`.

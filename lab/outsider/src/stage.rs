@@ -75,8 +75,18 @@ pub struct Stage {
 
 impl Stage {
     pub fn new(programs: &Programs, folder: &Path, seed: u64, is_attacked: bool) -> Result<Self> {
+        Self::within_any(&SETUP_MS, programs, folder, seed, is_attacked)
+    }
+
+    fn within_any(
+        allowances_ms: &[u64],
+        programs: &Programs,
+        folder: &Path,
+        seed: u64,
+        is_attacked: bool,
+    ) -> Result<Self> {
         ensure!(!folder.exists(), "{} exists already", folder.display());
-        for setup_ms in SETUP_MS {
+        for &setup_ms in allowances_ms {
             if let Some(stage) = Self::within(setup_ms, programs, folder, seed, is_attacked)? {
                 return Ok(stage);
             }
@@ -343,4 +353,25 @@ fn crowd(region: RegionId, intruder: AgencyId, dice: &mut Dice) -> Vec<Entity> {
         crowd.extend(vec![entity(intruder, Kind::Fire, near(50_000), 0, route); BALLAST]);
     }
     crowd
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// No world is made within an allowance of nothing, even if its disks take no time.
+    #[test]
+    fn a_world_whose_disks_are_not_ready_in_time_is_made_again_and_never_played_late() {
+        let programs = Programs { baton: "true".into(), lab: PathBuf::new() };
+        let scratch = tempfile::tempdir().unwrap();
+        let make = |allowances_ms: &[u64]| {
+            Stage::within_any(allowances_ms, &programs, &scratch.path().join("world"), 1, false)
+        };
+        assert!(make(&[0]).is_err_and(|why| why.to_string().contains("too slow")));
+
+        let began_ms = now().unix_us as u64 / 1_000;
+        let stage = make(&[0, 1_000, 10_000, 60_000]).unwrap();
+        assert!(stage.world.start_unix_ms() >= Some(began_ms + 1_000 + LEAD_MS));
+        assert_eq!(stage.files.read_world().unwrap().id(), stage.world.id());
+    }
 }
