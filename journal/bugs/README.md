@@ -54,6 +54,11 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [S22](S22-too-short-a-run-to-trim.md): A server that dies a moment after each start never trims its disk
 - [S30](S30-a-liars-offers-take-every-turn.md): A liar's old checkpoints take every turn among the offers
 - [S31](S31-a-crash-loop-beside-a-halted-region.md): A server that keeps dying never trims its disk if a region is halted, or it has lost a seat
+- [S40](S40-a-flood-from-many-addresses.md): A flood from many addresses kept out members whose addresses were not known
+- [S41](S41-a-stranger-used-up-the-open-files.md): A stranger could stop a server by using up its open files
+- [S42](S42-ok-with-a-hung-disk.md): A server whose disk had hung said that it was healthy
+- [S43](S43-rot-that-no-client-has-met.md): A rotted block was not fetched again unless a client had asked for it
+- [S44](S44-a-repaired-server-crashed-on-its-own-stamp.md): A repaired server crashed for ever on a stamp that it had made as a liar
 
 ## Hostile agencies and colluders
 
@@ -79,7 +84,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [A20](A20-one-command-in-two-regions.md): One command retired a forgery in one region and the real entity in another
 - [A21](A21-an-id-that-two-entities-have.md): Nobody could say which of two live entities an id means (**fixed in part**)
 - [A22](A22-guests-beyond-both-quotas.md): Guests who have used up their host's spare room keep its vehicles out (**open**)
-- [A23](A23-a-flood-that-cannot-be-filtered.md): A flood of connections that cannot be filtered keeps servers out (**open**)
+- [A23](A23-a-flood-that-cannot-be-filtered.md): A flood of connections that cannot be filtered keeps servers out (**fixed in part**)
 - [A30](A30-a-detour-to-a-halted-region.md): A retirement went to a region that had long been halted, and waited for it
 - [A31](A31-a-refusal-that-the-audit-cannot-check.md): After many arrivals, the audit believes any refusal for dedup counters
 - [A40](A40-a-named-retirement-out-of-order.md): A retirement that named its entity did not keep its place among that entity's commands

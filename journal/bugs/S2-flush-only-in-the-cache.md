@@ -24,3 +24,4 @@ simulator's disk now has such a cache.
 good sync and after a failed one. No hole appeared
 (`two_starts_that_fail_anywhere_with_or_without_a_power_cut_leave_no_hole_in_the_log`), and one does without the copy. A start on
 a disk that is still full fails and harms nothing.
+Some 4,000 seeds of `server/tests/disk_faults`, in which every kind of disk operation fails or loses power, also during a start, lost no vote and no block.

@@ -20,3 +20,4 @@ could not go on, since no server had its ticks any more.
 
 **Attacked.** On real processes a second reader sampled `/healthz` before the start, in a pause, at the speeds 0.1 and 10, and
 with new disks. It never flapped.
+With failing disks and power cuts all the while, 2,000 seeds of `server/tests/disk_faults` replaced a disk whenever all were well, and lost no tick.
