@@ -163,7 +163,11 @@ const ONCE_FAILED: &[u64] = &[
     10_093_001_206,
     10_001_088_872,
     10_001_095_609,
+    10_076_008_010,
+    1_000_000_031_835,
     1_000_075_000_045,
+    1_000_076_008_038,
+    1_000_077_010_030,
     2_000_076_000_160,
     2_000_093_001_543,
     3_000_000_000_068,
@@ -286,9 +290,19 @@ fn seeds_that_once_failed_pass() {
 #[test]
 #[should_panic(expected = "known issue R70")]
 fn the_seeds_that_are_not_yet_explained_pass() {
-    let seeds = [1_000_000_007_338, 1_000_000_031_835, 1_000_077_010_030, 3_000_077_015_006];
+    let seeds = [3_000_077_015_006];
     let failing = Vec::from_iter(seeds.into_iter().filter(|seed| simulate(*seed).is_err()));
     assert!(failing.is_empty(), "known issue R70: these seeds fail: {failing:?}");
+}
+
+/// In each, an attack fills a link that is about half as large as its world needs, or less.
+#[test]
+#[should_panic(expected = "known issue R30")]
+fn worlds_outlast_attacks_on_links_that_are_smaller_than_they_need() {
+    for seed in [1_000_000_007_338, 40_021_530, 1_000_000_032_701, 1_000_070_018_001] {
+        let has_passed = simulate(seed).is_ok_and(|passed| !passed.was_overloaded);
+        assert!(has_passed, "known issue R30: seed {seed} fails");
+    }
 }
 
 #[test]

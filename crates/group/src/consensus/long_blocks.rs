@@ -9,10 +9,10 @@ use baton_protocol::*;
 use super::Consensus;
 use crate::{
     catch_up::Gap,
-    member::{Member, Role},
+    member::{Member, Recipients, Role},
     mempool::Mempool,
     message::{BlockOutline, size_of_inputs},
-    tuning::UNASKED_BYTES_MAX,
+    tuning::{HEIGHTS_BEHIND, UNASKED_BYTES_MAX},
     turn::{Turn, longest_wait},
 };
 
@@ -44,6 +44,18 @@ impl Consensus {
         let voted_at =
             me.role_of(mate).and_then(Role::seat).and_then(|seat| self.voted_at.get(&seat));
         voted_at.is_some_and(|height| *height >= self.height())
+    }
+
+    /// The leader, and the mates that are not known to have fallen behind. One that has judges no block
+    /// and fetches each whole, so to forward it inputs would only fill the link by which it catches up.
+    pub(super) fn voters(&self, me: &Member) -> Recipients {
+        let keeps_up = |seat: Seat| {
+            let voted_at = self.voted_at.get(&seat);
+            seat == self.leader()
+                || voted_at.is_none_or(|it| it.plus(HEIGHTS_BEHIND) >= self.height())
+        };
+        let seat_of = |mate: &ServerId| me.role_of(*mate).and_then(Role::seat);
+        me.mates.iter().copied().filter(|mate| seat_of(mate).is_some_and(keeps_up)).collect()
     }
 
     /// Checks the size that this height's block was said to have. A builder that calls its long blocks

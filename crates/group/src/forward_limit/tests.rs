@@ -41,7 +41,7 @@ fn each_payer_has_a_limit_of_its_own() {
     let mut limit = ForwardLimit::default();
     let commands = list(0, 0, 100_000).commands;
     let mut paid = |ms: u64, payer| {
-        (0..20).filter(|_| limit.pays(Moment(ms * 1_000), payer, &commands)).count()
+        (0..20).filter(|_| limit.pays(Moment(ms * 1_000), 1, payer, &commands)).count()
     };
     let (agency, mate) = (Party::Agency(AgencyId(0)), Party::Server(ServerId(0)));
     // Each has 256 KB and one list at once, and 5 MB a second.

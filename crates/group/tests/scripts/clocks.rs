@@ -91,6 +91,25 @@ fn one_mate_cannot_make_a_replica_more_patient_or_less() {
 }
 
 #[test]
+fn only_the_leader_and_a_mate_together_can_say_that_we_are_the_distant_one() {
+    let gives_up_at = |tellers: &[ServerId], micros| {
+        let mut story = Story::new(&F1);
+        story.run_ms(10_000);
+        story.restart(D);
+        story.measure(D, |_| (20, 0));
+        tellers.iter().for_each(|it| story.say(*it, Message::RoundTrip { micros }).unwrap());
+        story.run_until(|story| !story[D].signed.is_empty());
+        story.now
+    };
+    let usual = gives_up_at(&[], 0);
+    for tellers in [&[A][..], &[B], &[B, C]] {
+        assert_eq!([0, u32::MAX].map(|micros| gives_up_at(tellers, micros)), [usual; 2]);
+    }
+    assert_eq!(gives_up_at(&[A, B], u32::MAX), usual);
+    assert!(gives_up_at(&[A, B], 0) > usual);
+}
+
+#[test]
 fn absurd_numbers_in_a_heartbeat_do_no_harm() {
     let mut story = Story::group();
     for (steady_us, unix_us) in [(u64::MAX, i64::MAX), (0, i64::MIN)] {

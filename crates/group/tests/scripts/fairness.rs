@@ -122,6 +122,45 @@ fn a_leader_is_not_blamed_for_a_batch_whose_tick_has_not_passed() {
     assert_eq!(follower.forwards(), 0);
 }
 
+/// Simulator seeds 1000076008038 and 1000077010030, in which the copies filled the leader's link.
+#[test]
+fn each_batch_is_passed_on_once_however_many_pile_up_behind_it() {
+    for is_echoed in [false, true] {
+        let (mut follower, mut east) = (Follower::new(), Branch::new(&F1, EAST));
+        let is_held = move |it: &Message| !is_echoed && matches!(it, Message::Echo(_));
+        follower.story.hold(move |it| it.from == A && is_held(&it.message));
+        for _ in 0..6 {
+            east = east.grown(A, 1);
+            follower.story.say(C, wire::slice(east.slice(HOME, 0))).unwrap();
+            follower.prevotes(A, idle());
+        }
+        let passed_on = follower.story[D].told(A).flat_map(|told| match told {
+            Message::StreamSlice(slice) => slice.start.count..slice.end(),
+            _ => 0..0,
+        });
+        assert_eq!(Vec::from_iter(passed_on), [0, 1, 2]);
+    }
+}
+
+/// Simulator seeds 10001102352 and 1000070010016, in which those copies kept it behind.
+#[test]
+fn a_mate_that_is_behind_is_forwarded_nothing_until_it_votes_again() {
+    let mut story = Story::group();
+    let forwarded_to = |story: &mut Story, number| {
+        story.run_ticks(12);
+        let signed = story.seal(AgencyId(0), commands(number, story.now.0 as u32 / 50_000 + 1));
+        story.command(D, &signed).unwrap();
+        story.run_ticks(4);
+        let forwarded = Message::Commands(signed);
+        [A, B, C].map(|mate| story[D].told(mate).any(|it| *it == forwarded))
+    };
+    story.run_ticks(2);
+    story.hold(|it| it.from == C && matches!(it.message, Message::Vote(_)));
+    assert_eq!(forwarded_to(&mut story, 1), [true, true, false]);
+    story.release();
+    assert_eq!(forwarded_to(&mut story, 2), [true; 3]);
+}
+
 #[test]
 fn a_block_that_repeats_commands_is_refused() {
     let signed = Story::new(&F1).seal(AgencyId(0), commands(1, 1));

@@ -76,6 +76,35 @@ fn long_lists_that_only_an_honest_leader_was_given_do_not_use_up_its_loan() {
     assert_eq!(cases.map(changes), [0; 4]);
 }
 
+/// Each of nine mates must be sent all that the leader names at once.
+#[test]
+fn long_lists_for_several_regions_at_once_do_not_depose_the_leader_of_a_group_of_ten() {
+    let mut net = calm(21, 3);
+    meddle(&mut net, LEADER, open(), link(2_100));
+    // The first leaves just room for a second in the burst.
+    for (region, bytes) in [(0, 120_000), (10, LIST_BYTES), (20, LIST_BYTES)] {
+        let list = net.sign(9, RegionId(region), net.present().next(), padding(bytes));
+        net.submit(LEADER, &list);
+    }
+    net.run(60 * TICK);
+    assert_eq!(leader_changes(&net), 0);
+}
+
+/// Simulator seed 1000000031835.
+#[test]
+fn a_leader_that_names_a_list_and_never_sends_it_holds_a_group_of_ten_up_for_under_two_seconds() {
+    let mut net = calm(1, 3);
+    let says: Filter = Box::new(|_, _, envelope| match envelope.message {
+        Message::Wanted(_) | Message::Block { .. } | Message::Commands(_) => None,
+        _ => AT_ONCE,
+    });
+    meddle(&mut net, LEADER, open(), says);
+    let list = net.sign(LEADER, RegionId(0), net.present().next(), padding(1));
+    net.submit(LEADER, &list);
+    net.run(40 * TICK);
+    assert_eq!(leader_changes(&net), 1);
+}
+
 /// For 15 s an agency gives lists to all servers but the one on the small link, in the regions that two
 /// others lead. So that one must ask for them all.
 fn starve(regions: u16, ticks: u32) -> Net {

@@ -3,8 +3,11 @@
 
 use std::time::Duration;
 
-use baton_group::Message;
+use baton_group::{Envelope, Message};
 use baton_protocol::{testing::Fixture, *};
+use baton_server::PeerFrame;
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
 
 use crate::{
     meddler::{AT_ONCE, Filter, link, meddle, open},
@@ -14,6 +17,8 @@ use crate::{
 const LEADER: u16 = 0;
 const WITNESS: u16 = 1;
 const DISTANT: ServerId = ServerId(2);
+/// How long its frames take, one way.
+const FAR: Duration = Duration::from_millis(80);
 
 fn group(f: u8) -> Net {
     Net::new(Fixture::with(1, 1, f, |_, _| Vec::new(), default_quotas), 30)
@@ -63,23 +68,135 @@ fn many_short_lists_that_only_an_honest_leader_was_given_do_not_depose_it() {
     assert_eq!([1, 2].map(|f| changes_under_lists(f, 3, 12_000)), [0; 2]);
 }
 
+/// One server is 160 ms from the others, which are this far from each other.
+fn with_a_distant_mate(f: u8, round_trip_ms: u64) -> Net {
+    let mut net =
+        Net::new(Fixture::with(1, 1, f, |_, _| Vec::new(), default_quotas), round_trip_ms);
+    net.testnet.machines.iter_mut().for_each(|it| it.further = [(DISTANT, FAR)].into());
+    net.testnet.machines[DISTANT.index()].one_way = FAR;
+    net
+}
+
 fn changes_with_a_distant_mate(f: u8) -> u64 {
-    let (mut net, one_way) = (group(f), Duration::from_millis(80));
-    net.testnet.machines.iter_mut().for_each(|it| it.further = [(DISTANT, one_way)].into());
-    net.testnet.machines[DISTANT.index()].one_way = one_way;
+    let mut net = with_a_distant_mate(f, 30);
     undermine(&mut net, f);
     net.run(400 * TICK);
     leader_changes(&net)
 }
 
 #[test]
-#[should_panic(expected = "known issue L21")]
 fn a_liar_cannot_depose_an_honest_leader_by_leaving_the_quorum_to_a_distant_mate() {
-    assert_eq!(changes_with_a_distant_mate(1), 0, "known issue L21: honest leaders were deposed");
+    assert_eq!(changes_with_a_distant_mate(1), 0, "honest leaders were deposed");
 }
 
 #[test]
 #[should_panic(expected = "known issue L21")]
 fn two_liars_cannot_depose_an_honest_leader_by_leaving_the_quorum_to_a_distant_mate() {
     assert_eq!(changes_with_a_distant_mate(2), 0, "known issue L21: honest leaders were deposed");
+}
+
+/// The liar's frames take so long to each honest server, and it tells each the round trip that it has chosen
+/// for it. Its agency gives commands to the witness alone, which must forward them.
+fn changes_when_misled(mut net: Net, delays_ms: [Option<u64>; 3], claims_ms: [u32; 3]) -> u64 {
+    let liar = ServerId(3);
+    net.run(40 * TICK);
+    for (victim, ms) in net.testnet.machines.iter_mut().zip(delays_ms) {
+        victim.further.extend(ms.map(|ms| (liar, Duration::from_millis(ms))));
+    }
+    let says: Filter = Box::new(|_, _, envelope| match &envelope.message {
+        Message::Vote(signed) if signed.vote.value.is_some() => None,
+        Message::RoundTrip { .. } => None,
+        _ => AT_ONCE,
+    });
+    meddle(&mut net, liar.0, open(), says);
+    for _ in 0..300 {
+        for (to, ms) in (0..).zip(claims_ms) {
+            claim(&mut net, liar, to, ms);
+        }
+        let list = net.sign(liar.0, RegionId(0), net.present().next(), padding(1));
+        net.submit(WITNESS, &list);
+        net.run(TICK);
+    }
+    leader_changes(&net)
+}
+
+fn claim(net: &mut Net, from: ServerId, to: u16, ms: u32) {
+    let message = Message::RoundTrip { micros: ms.saturating_mul(1_000) };
+    let envelopes = vec![Envelope { region: RegionId(0), message }];
+    let frame = encode(&PeerFrame { heartbeat: None, envelopes }).into();
+    net.testnet.deliver(ServerId(to), LinkEvent::Frame(Link::Server(from), frame));
+}
+
+#[test]
+fn a_liar_cannot_depose_an_honest_leader_by_making_the_round_trips_of_its_mates_differ() {
+    const SLOW: Option<u64> = Some(160);
+    for round_trip_ms in [2, 30] {
+        for delays_ms in [[None; 3], [SLOW, None, None], [None, SLOW, None], [SLOW, SLOW, None]] {
+            for claims_ms in [[0; 3], [u32::MAX; 3], [0, u32::MAX, u32::MAX], [u32::MAX, 0, 0]] {
+                let net = with_a_distant_mate(1, round_trip_ms);
+                let changes = changes_when_misled(net, delays_ms, claims_ms);
+                assert_eq!(changes, 0, "{round_trip_ms} ms, {delays_ms:?}, {claims_ms:?}");
+            }
+        }
+    }
+}
+
+/// Each server is some way from a hub, and the leader is at it.
+#[test]
+fn a_liar_cannot_depose_an_honest_leader_wherever_its_mates_are() {
+    for seed in 0..30 {
+        let (mut net, mut dice) = (group(1), ChaCha8Rng::seed_from_u64(seed));
+        let mut way_ms =
+            |most: &[u64]| *most.choose(&mut dice).unwrap() * dice.random_range(1..=10);
+        let spokes =
+            [0, 1, 2, 3].map(|server| way_ms(if server == 0 { &[1] } else { &[1, 2, 12] }));
+        for (server, ours) in net.testnet.machines.iter_mut().zip(spokes) {
+            let ways = spokes.map(|theirs| Duration::from_millis(ours + theirs));
+            server.further = (0..).map(ServerId).zip(ways).collect();
+        }
+        let delays_ms = [(); 3].map(|()| Some(way_ms(&[0, 0, 30])).filter(|ms| *ms > 0));
+        let claims_ms = [(); 3].map(|()| way_ms(&[0, 10, 500]) as u32);
+        let changes = changes_when_misled(net, delays_ms, claims_ms);
+        assert_eq!(changes, 0, "{spokes:?}, {delays_ms:?}, {claims_ms:?}");
+    }
+}
+
+fn proposes_late(ms: u64) -> Filter {
+    Box::new(move |_, _, envelope| match &envelope.message {
+        Message::Vote(it) if !matches!(it.vote.kind, VoteKind::Proposal { .. }) => AT_ONCE,
+        Message::Vote(_) | Message::Outline(_) => Some(Duration::from_millis(ms)),
+        _ => AT_ONCE,
+    })
+}
+
+/// It and its accomplice say that they are near each other, as if the rest were distant and must wait.
+#[test]
+fn a_late_leader_gains_nothing_by_the_round_trip_that_it_claims() {
+    let ticks_led = |f: u8, claim_ms: Option<u32>| {
+        let (mut net, liars) = (group(f), &[LEADER, 6][..f.into()]);
+        net.run(40 * TICK);
+        meddle(&mut net, LEADER, open(), proposes_late(25));
+        (0..200).find(|_| {
+            for (liar, ms) in liars.iter().filter_map(|liar| Some((*liar, claim_ms?))) {
+                let honest = 1..=2 * u16::from(f) + 1;
+                honest.for_each(|to| claim(&mut net, ServerId(liar), to, ms));
+            }
+            net.run(TICK);
+            leader_changes(&net) > 0
+        })
+    };
+    for f in [1, 2] {
+        let usual = ticks_led(f, None).expect("it is replaced");
+        assert_eq!([0, u32::MAX].map(|ms| ticks_led(f, Some(ms))), [Some(usual); 2]);
+    }
+}
+
+#[test]
+fn a_late_leader_is_replaced_in_a_group_with_a_distant_mate() {
+    let mut net = with_a_distant_mate(1, 30);
+    net.run(40 * TICK);
+    assert_eq!(leader_changes(&net), 0);
+    meddle(&mut net, LEADER, open(), proposes_late(40));
+    net.run(20 * TICK);
+    assert_eq!(leader_changes(&net), 1);
 }
