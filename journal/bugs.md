@@ -592,7 +592,7 @@ Each open bug has a file in [`bugs/`](bugs/README.md), a test that is expected t
 ### Seeds that still fail
 
 This table is from `526e2e1` and the fixes just after it, and has not been kept up. [R30](bugs/R30-links-below-the-least.md) says what is left of R9 and L9.
-Of its last three rows, 3000000001900 and 10062000189 now pass. 1000000031835 fails as before, and in 1000000007338 a town's command now waits 3.4 s, which has not been traced.
+Of its last three rows, 3000000001900 and 10062000189 now pass. So does 1000000031835 ([L32](bugs/L32-a-long-wait-in-a-group-of-ten.md)), and 1000000007338 is R30.
 
 The 72 seeds that earlier sweeps had left failing, and eight later ones, were run again at `526e2e1`. 45 pass, which may only mean that they take another course. The other 35 failed.
 None reports a breach of the audit. The 29 of [R9](bugs/R9-replica-stays-behind.md), L9 and R13 were run again after those fixes, and the ones that pass have been taken out. The large sweeps have not been repeated.

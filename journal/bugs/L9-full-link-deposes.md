@@ -7,7 +7,7 @@
 **Cause.** That of [R9](R9-replica-stays-behind.md): every list crossed its link several times, and nothing limited the lists over all regions.
 What its mates forwarded to it then waited on that link for longer than they allow.
 
-**Fix.** That of R9. Of the six seeds that were left, 7007673, 40021530 and 40074967 still fail, on links of 16 or 17 Mbit/s. That is [R30](R30-links-below-the-least.md).
+**Fix.** That of R9. Of the six seeds that were left, 40021530 still fails, on a link of 16 Mbit/s. That is [R30](R30-links-below-the-least.md).
 
 **Cost.** See R9.
 

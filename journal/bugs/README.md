@@ -111,7 +111,11 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [L15](L15-under-the-loan.md): A leader that held up every block a little was never charged
 - [L16](L16-slow-liar-on-a-busy-machine.md): The outside check blamed a slow liar's mates on a busy machine
 - [L20](L20-many-short-lists.md): Many short lists deposed an honest leader
-- [L21](L21-quorum-left-to-a-slow-mate.md): Liars can leave the quorum to a distant mate, and the leader is blamed (**open**)
+- [L21](L21-quorum-left-to-a-slow-mate.md): Liars can leave the quorum to a distant mate, and the leader is blamed (**fixed in part**)
+- [L30](L30-batches-forwarded-again-and-again.md): Mates filled a leader's link with the same batches again and again
+- [L31](L31-forwards-to-a-mate-that-is-behind.md): A replica that was behind was kept so by what its mates forwarded
+- [L32](L32-a-long-wait-in-a-group-of-ten.md): A lying leader held a group of ten up for 2.3 s
+- [L33](L33-an-outage-before-the-first-tick.md): The simulator knew of no outage before the first tick
 
 ## Clients, the gateway and the tools
 
