@@ -18,3 +18,4 @@ The witness's round `old_disk_in_place` shows it on real processes.
 
 **Attacked.** By reading: power cuts, `trust-disk`, amendments, pauses and wrong clocks. Only a stamp that the server's own key has signed is believed, a server signs only with a number that is on its disk,
 and a new key is a new server, so no needless rejoin was found. Restarting the mates no longer rids a server of a stamp that a thief of its key has made: it needs a new key.
+A test then found that a liar can use the flushes of its stamps to hide an old disk whose clock is behind: [C31](C31-an-old-disk-behind-a-slow-clock.md).

@@ -149,3 +149,29 @@ fn a_mate_that_connects_is_shown_its_newest_stamp_at_once() {
     let mut verifier = Verifier::new(cluster.fixture.world.clone());
     assert_eq!(verifier.stamp(Party::Server(ServerId(0)), heartbeat.highest.unwrap()), Ok(()));
 }
+
+/// The server's numbers are ahead of its clock, as they are once that has been fast. On the old disk it
+/// hears only a liar at first, whose stamps it logs. So it counts on past the numbers that it has lost.
+#[test]
+fn an_old_disk_is_found_out_though_the_clock_is_behind_its_numbers() {
+    let mut cluster = Cluster::new();
+    let (world, liar) = (cluster.fixture.world.id(), ServerId(1));
+    let ahead = stamp_by(&cluster, ME, world);
+    show(&mut cluster, ahead);
+    cluster.run_ms(1_000);
+    let old = cluster.disk.files().clone();
+    assert!(cluster.run_ms(100).messages(MATE).iter().any(is_own_vote));
+    *cluster.disk.files() = old;
+    cluster.cut_off = Some(ME);
+    cluster.restart();
+    let vote = Hashed::new(Header::default()).vote(Round(0), VoteKind::Prevote);
+    for sequence in (1 << 40..).take(20) {
+        let key = &cluster.fixture.server_keys[liar.index()];
+        let seal = Seal::all(key, world, sequence, &[vote.hash()]).remove(0);
+        cluster.tell(liar, HOME, Message::Vote(SignedVote { vote, seat: Seat(1), seal }));
+        cluster.run_ms(400);
+    }
+    cluster.cut_off = None;
+    cluster.run_ms(2_000);
+    assert_eq!(cluster.took(Path::VotesForgotten), 2);
+}
