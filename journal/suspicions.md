@@ -17,6 +17,6 @@ The review of `b7cb232` ended with things that its readers suspected and had not
 | A long recording cannot be resumed in time. | True: M34. |
 | Rot in an older checkpoint is never mended. | True: S15. |
 | After a fork, the simulator would not see harm to a sound region. | True of the judge, and nothing was behind it. It now demands that every other region's chain, checkpoints and motion are sound (`check_sound_regions`). |
-| A lagging replica waits about 10 s if its requests for blocks are lost while the link stays up. | Not examined yet. |
+| A lagging replica waits about 10 s if its requests for blocks are lost while the link stays up. | True: C32. |
 
 Each name has its file in [`bugs/`](bugs/README.md).

@@ -53,7 +53,18 @@ impl Download {
         self.requester.review(now, timeout, is_reachable);
         let offset = self.next_offset(now, timeout)?;
         let source = self.requester.ask(now, timeout, offset)?;
-        Some((source, ChunkRequest { region: self.region, height: self.id.height, offset }))
+        Some((source, self.request(offset)))
+    }
+
+    /// See [`Requester::repeats`].
+    pub fn repeats(&mut self, now: Moment, timeout: Duration) -> Vec<(ServerId, ChunkRequest)> {
+        let repeats = self.requester.repeats(now, timeout).into_iter();
+        let missing = repeats.filter(|(_, offset)| !self.chunks.contains_key(offset));
+        missing.map(|(source, offset)| (source, self.request(offset))).collect()
+    }
+
+    fn request(&self, offset: u64) -> ChunkRequest {
+        ChunkRequest { region: self.region, height: self.id.height, offset }
     }
 
     /// The chunk to ask for next, if the window has room. An overdue chunk is asked of a second

@@ -19,6 +19,8 @@ use crate::*;
 const DOUBLINGS_MAX: u32 = 6;
 /// After this many timeouts we no longer reckon with an answer, however slow the link.
 const TIMEOUTS_MAX: u32 = 16;
+/// Requests that may have been lost are repeated when nothing has been sent for this many timeouts.
+const REPEAT_AFTER: u32 = 4;
 /// A slow answer is remembered for this many times as long as it took.
 const SLOW_COUNTS_FOR: u32 = 8;
 
@@ -101,6 +103,8 @@ pub struct Requester<Q = ()> {
     sources: Vec<Source<Q>>,
     /// Each honest source that has been asked is taken to be sending its answer.
     avoids_copies: bool,
+    /// When a request was last sent, or repeated.
+    last_sent: Moment,
 }
 
 impl<Q: Copy + PartialEq> Requester<Q> {
@@ -116,7 +120,8 @@ impl<Q: Copy + PartialEq> Requester<Q> {
             failed: None,
             failures: 0,
         };
-        Self { sources: sources.into_iter().map(source).collect(), avoids_copies: false }
+        let sources = sources.into_iter().map(source).collect();
+        Self { sources, avoids_copies: false, last_sent: Moment(0) }
     }
 
     /// For what the sources are nearly sure to have, and may take long to send. Once f of them
@@ -170,7 +175,19 @@ impl<Q: Copy + PartialEq> Requester<Q> {
         let timeouts = self.patience(now, timeout, server);
         self.sources[index].owed =
             Some(Owed { what, first_asked, last_asked: now, timeouts, is_given_up: false });
+        self.last_sent = now;
         Some(server)
+    }
+
+    /// The unanswered requests, if it is time to send them again. It is for a caller that cannot
+    /// afford to take silence for a slow link, since they may have been lost. A server ignores a
+    /// repeat while its answer has yet to leave, so this seldom brings a copy.
+    pub fn repeats(&mut self, now: Moment, timeout: Duration) -> Vec<(ServerId, Q)> {
+        if now < self.last_sent + timeout * REPEAT_AFTER {
+            return Vec::new();
+        }
+        self.last_sent = now;
+        self.sources.iter().filter_map(|source| Some((source.server, source.owed?.what))).collect()
     }
 
     /// How many timeouts to give a request: one, unless more than f sources have lately been slow,

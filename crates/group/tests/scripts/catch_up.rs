@@ -453,3 +453,39 @@ fn a_replica_that_is_behind_does_not_ask_a_neighbour_for_the_batches_that_its_bl
         assert_eq!(sent.any(|it| matches!(it, Message::RetransmitRequest(_))), !is_behind);
     }
 }
+
+/// `D` is behind and its group waits for it, since `A` is silent. All that `D` asks for is lost for
+/// this long, while its mates are still heard. Returns how long it then takes to catch up.
+fn ms_to_catch_up_after_losses(losing_ms: u64, by_checkpoint: bool) -> u64 {
+    let mut story = Story::group();
+    story.isolate(D);
+    story.run_ticks(60);
+    if by_checkpoint {
+        [A, B, C].into_iter().for_each(|mate| story[mate].disk.trim());
+    }
+    let hold_liar = |story: &mut Story| {
+        story.drop_held();
+        story.isolate(A);
+    };
+    hold_liar(&mut story);
+    story.hold(move |letter| match letter.message {
+        Message::Fetch { .. } => !by_checkpoint,
+        Message::FetchChunk(_) => by_checkpoint,
+        _ => false,
+    });
+    story.run_ms(losing_ms);
+    assert!(story[D].height() < CHECKPOINT_TICKS);
+    hold_liar(&mut story);
+    let mended = story.now;
+    story.run_until(|story| story[D].height() >= CHECKPOINT_TICKS);
+    (story.now - mended).as_millis() as u64
+}
+
+#[test]
+fn a_replica_whose_requests_were_lost_soon_asks_again() {
+    for by_checkpoint in [false, true] {
+        let losses = (500..8_000).step_by(500);
+        let took = Vec::from_iter(losses.map(|ms| ms_to_catch_up_after_losses(ms, by_checkpoint)));
+        assert!(took.iter().all(|ms| *ms < 1_000), "by checkpoint: {by_checkpoint}, {took:?} ms");
+    }
+}
