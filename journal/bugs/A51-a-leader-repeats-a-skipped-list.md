@@ -1,15 +1,16 @@
 # A51. A leader that had skipped blocks was deposed for repeating a list
 
-**State:** open
+**State:** fixed
 
 **How it showed.** By attacking the fix of [M83](M83-blame-for-a-skipped-list.md). A replica caught up by a checkpoint, and came to lead when the leader died.
 It was handed a list that a skipped block had held, and lost the lead. With a new list it kept it.
 
-**Cause.** A block that repeats a list is unfair, and a checkpoint does not say which lists the last blocks held. Any mate can send such a list, for 100 ticks after the checkpoint at most.
+**Cause.** A block that repeats a list is unfair, and a checkpoint did not say which lists the last blocks held. Any mate could send such a list, for 100 ticks after the checkpoint at most.
 
-**Fix.** None has been tried. If the leader left out every list that is dated no later than its checkpoint, its mates would blame it for those that no block has held.
-It has to learn the hashes of the last 100 ticks' lists, from the checkpoint or from those blocks.
+**Fix.** A checkpoint names the lists that blocks have held and that have yet to expire (`region/src/included.rs`). A replica that begins from one knows them as well as its mates do.
+M83's exception for old lists is gone, so such a replica also helps again to depose a leader that censors them.
 
-**Cost.** One more change of leader. No command takes effect twice, since regions refuse replays.
+**Cost.** The format of a checkpoint changes, and so does every genesis hash. A checkpoint has 36 bytes more for each list of the last 100 ticks, and a region keeps as much in memory.
 
-**Tests.** `a_leader_that_has_skipped_blocks_is_not_deposed_for_repeating_a_list` is expected to fail.
+**Tests.** `a_leader_that_has_skipped_blocks_is_not_deposed_for_repeating_a_list`, which was the expected failure, and `a_replica_that_begins_from_a_checkpoint_knows_which_old_lists_are_still_owed_a_place`.
+M83's test demanded that the replica forward the old list, to show that it could not tell it from a new one. It now demands that it does not.

@@ -13,4 +13,5 @@ which the leader dropped for want of room. The mate then refused the leader's bl
 
 **Tests.** `a_mate_that_proposes_in_a_later_round_uses_none_of_its_room_at_the_leader`.
 
-**Attacked.** By reading only. Nothing is judged after round 0, so a liar gains nothing. A leader that has just been deposed may have sent lists unasked, but its successor holds those and proposes them at once.
+**Attacked.** First by reading. Nothing is judged after round 0, so a liar gains nothing. A leader that has just been deposed may have sent lists unasked, but its successor holds those and proposes them at once.
+In a test with a dead leader and a distant mate, the added round trip costs no round (`a_list_that_only_the_proposer_of_round_1_has_costs_no_further_round`).

@@ -7,10 +7,10 @@
 **Cause.** A leader must leave out a list that an earlier block has held. A replica that begins from a checkpoint does not know those blocks, so to it the list was new.
 Any mate could send it such a list, and with that mate silent its vote alone deposed the leader.
 
-**Fix.** It forwards a list that is dated no later than its checkpoint once, and blames nobody for it.
+**Fix.** At first it forwarded a list that was dated no later than its checkpoint once, and blamed nobody for it. Now the checkpoint names those lists: see [A51](A51-a-leader-repeats-a-skipped-list.md).
 
-**Cost.** That replica does not help to depose a censor of such lists. They expire within 100 ticks of the checkpoint, and their clients sign new ones.
+**Cost.** That of A51.
 
 **Tests.** `an_honest_leader_is_no_censor_for_a_list_that_was_in_a_block_which_a_mate_has_skipped`.
 
-**Attacked.** A replica that comes to lead within those 100 ticks can be handed such a list, and loses the lead, which is [A51](A51-a-leader-repeats-a-skipped-list.md). By reading, no list that is dated after the checkpoint can have been in a skipped block.
+**Attacked.** With the first fix, a replica that came to lead within 100 ticks could be handed such a list, and lost the lead. That was A51. By reading, no list that is dated after the checkpoint can have been in a skipped block.

@@ -17,7 +17,8 @@ use crate::{effect::Path, message::Message, tuning::SHOWN_EVERY, turn::Turn};
 pub(crate) struct Forks {
     /// The last head from each replica of each neighbour. It is verified only if it conflicts.
     shown: BTreeMap<RegionId, BTreeMap<ServerId, Arc<Commit>>>,
-    found: BTreeSet<RegionId>,
+    /// The rosters that have forked, each by its region and its first edition.
+    found: BTreeSet<(RegionId, EditionId)>,
 }
 
 impl Forks {
@@ -92,7 +93,8 @@ impl Forks {
     /// Passes a verified fork to all who need it, once.
     pub fn spread(&mut self, turn: &mut Turn, fork: &Evidence) {
         let (region, ours) = (fork.region(), turn.me.region);
-        if (region != ours && !turn.me.neighbours().contains(&region)) || !self.found.insert(region)
+        let roster = (region, turn.me.world.edition().roster_since(region));
+        if (region != ours && !turn.me.neighbours().contains(&region)) || !self.found.insert(roster)
         {
             return;
         }

@@ -25,6 +25,9 @@ pub struct Checkpoint {
     pub retired: Vec<(EntityId, Tick)>,
     /// Refused entities that wait for their ids, which others have taken. Only colluders cause any.
     pub set_aside: Vec<Resident>,
+    /// The lists of commands that blocks have held and that have yet to expire, in the blocks' order.
+    /// Each has its last tick. Execution does not use them, but a leader must not repeat one.
+    pub included: Vec<(Hash, Tick)>,
     /// For each resident, the tick since which it has been live here without a break. Genesis has none.
     pub live_since: Vec<Tick>,
     /// The live entities, in order of id.
@@ -50,6 +53,7 @@ impl Checkpoint {
             answered: Vec::new(),
             retired: Vec::new(),
             set_aside: Vec::new(),
+            included: Vec::new(),
             live_since: Vec::new(),
             residents,
         }

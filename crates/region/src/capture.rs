@@ -45,6 +45,7 @@ impl Capture {
             answered: state.answered.sweep(tick),
             retired: state.retired.sweep(tick),
             set_aside: state.set_aside.iter().cloned().collect(),
+            included: state.included.unexpired(tick).collect(),
             live_since: Vec::new(),
             residents: Vec::new(),
         };

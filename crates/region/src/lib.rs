@@ -10,6 +10,7 @@ mod border;
 mod capture;
 mod departures;
 mod dice;
+mod included;
 mod inputs;
 mod ledger;
 mod lending;

@@ -2,6 +2,8 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use baton_protocol::testing::Fixture;
+
 use crate::{
     borders::{consumed, offer},
     harness::*,
@@ -242,4 +244,49 @@ fn the_proof_of_a_fork_is_given_to_a_mate_that_asks_for_it() {
     for (forks, borders) in [(&[EAST; 9][..], &[][..]), (&[], &[(EAST, 0); 9])] {
         assert_eq!(story.say(B, wire::want_proofs(forks, borders)), Err(ProofError::WrongContent));
     }
+}
+
+/// `EAST`'s colluders show their fork to `C` and `D` just before an amendment changes one of their seats.
+/// What those two pass on comes too late, and is refused.
+fn split_by_a_retired_proof() -> Story {
+    let mut fixture = fixture(1);
+    let colluder = fixture.world.edition().group(EAST)[3];
+    let amendment = fixture.replacement(colluder, 50);
+    let enacted = fixture.enact(fixture.bill(amendment, &[0, 1, 2]));
+    let mut story = Story::of(Box::leak(Box::new(fixture)), &[A, B, C, D]);
+    story.run_ticks(4);
+    let fork = Evidence::Fork([A, B].map(|leader| story.branch(EAST).grown(leader, 1).head()));
+    let proof = Message::Evidence(fork);
+    let late = proof.clone();
+    story.hold(move |letter| letter.message == late);
+    [C, D].into_iter().for_each(|to| story.send(colluder, to, proof.clone()).unwrap());
+    story[A].verifier.learn(enacted).unwrap();
+    assert_eq!(story.send(C, A, proof), Err(ProofError::Retired));
+    story
+}
+
+#[test]
+fn a_proof_of_a_fork_that_only_some_took_before_it_was_retired_does_not_halt_their_group() {
+    let mut story = split_by_a_retired_proof();
+    let (slice, height) = (story.branch(EAST).grown(A, 3).slice(HOME, 0), story[B].height());
+    offer(&mut story, slice.clone()).unwrap();
+    story.run_ticks(200);
+    assert!(story[B].height() > height + 200, "it is at height {}", story[B].height());
+    assert_eq!((consumed(&story), story[B].leader()), (wire::batches_of(&slice), A));
+    assert!(!is_severed(&story, C));
+}
+
+#[test]
+fn a_fork_by_a_new_roster_is_passed_on_though_the_old_one_had_forked_too() {
+    let mut story = split_by_a_retired_proof();
+    story.run_ticks(10);
+    let rival = |leader| {
+        let header = Header { leader: seat(leader), ..Fixture::header(EditionId(1), EAST, 9) };
+        Arc::new(story.fixture.certify(header))
+    };
+    let fork = Message::Evidence(Evidence::Fork([A, B].map(rival)));
+    story.send(story.server_of(EAST, 0), D, fork.clone()).unwrap();
+    assert!(story[D].told(story.server_of(EAST, 1)).any(|it| *it == fork));
+    story.run_ticks(2);
+    assert!(is_severed(&story, B));
 }

@@ -47,7 +47,7 @@ pub fn polka(block: &Block, certificate: Certificate) -> Message {
         height: block.header.height,
         value: block.header.hash(),
         certificate,
-        edition: EditionId::FIRST,
+        edition: block.header.edition,
     }
 }
 

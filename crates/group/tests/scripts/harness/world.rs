@@ -33,7 +33,8 @@ pub const COMMANDS_MAX: u32 = 10;
 pub static F1: LazyLock<Fixture> = LazyLock::new(|| fixture(1));
 pub static F2: LazyLock<Fixture> = LazyLock::new(|| fixture(2));
 
-fn fixture(f: u8) -> Fixture {
+/// A story that amends its world needs one of its own.
+pub fn fixture(f: u8) -> Fixture {
     let size = 3 * u16::from(f) + 1;
     let keys = Vec::from_iter((0..3 * size).map(|n| SecretKey::from_seed([n as u8; 32])));
     let populate = |region, bounds: Rect| {
