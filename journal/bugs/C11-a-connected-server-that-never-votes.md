@@ -1,19 +1,21 @@
 # C11. A halted group waits out the round of a server that is connected and never votes
 
-**State:** open
+**State:** fixed
 
-**How it showed.** In a script, as what is left of [C9](C9-slow-when-a-liar-relents.md). One server sends heartbeats and no votes, and a liar votes against every block. If the liar relents in the mute server's round, the group waits that round out.
-It takes more than f faults for the whole halt, and nothing is lost. A liar that plans can get the same, by withholding a vote in each round.
+**How it showed.** In a script, as what was left of [C9](C9-slow-when-a-liar-relents.md). One server sent heartbeats and no votes, and a liar voted against every block. When the liar relented in the mute server's round, the group waited that round out: up to half a minute after an hour.
 
-**Cause.** The wait for that server's proposal grows without bound.
+**Cause.** The wait for that server's proposal grew with the round, in case it was honest and slow.
 
-**Fix.** None exists while rounds follow each other. Take the same group with the mute server honest, but with a disk that takes some unknown time T to sync, and the liar never really relenting. That is only one fault, so the group must commit, which needs the slow server's vote.
-Its mates see the same in both groups until that vote comes. So for every T there must be a round in which they wait longer than T for it, whatever the liar says meanwhile, or the liar could say it in every round.
-A liar that relents at the start of that wait has already cast its votes in that round, or has no proposal to vote for. So the group takes T to go on.
-Only a second round that ran beside the waiting one could avoid that, and Tendermint's locks do not allow it.
+It was thought that no fix exists, since its mates cannot tell a mute server from a slow one until a vote comes. That is true, but they need not wait for that vote in its own round.
+A slow server's votes come in the end, for rounds that are long over. A mute server's never do.
 
-**Cost.** None.
+**Fix.** The wait for an absent proposer stays as short as an idle one, and grows by that much for each round in which it has voted late (`Stragglers` in `agreement/vote_set/waiting.rs`).
+So a vote that is too old to count is still checked, once for each round, if its seat is absent. A replica that only ever leapt after its mates would look mute, so one that has not voted for a lap prevotes for no block in the round that it leaves.
+A renewed driver therefore goes back to the round that it was in, and not just to that of its last vote.
 
-**Tests.** `a_group_with_a_connected_server_that_never_votes_goes_on_within_three_seconds_when_its_liar_relents` is expected to fail.
+A server that does keep sending late votes is waited for ever longer. That cannot be helped, since it may be honest, and its group then has had a quorum all along.
 
-**Attacked.** A second reader could not refute it. It shows that some wait must grow without bound, and not how fast, so the half minute could be traded for a slower recovery on a very slow network. A server that is honestly slow could now say so in its heartbeats, but a mute liar could say the same.
+**Cost.** One more vote from a replica that leaps a lap or more. None in recovery: with one server 4 or 10 s away and liars that never relent, the group commits as soon as it did before, to within 3%.
+
+**Tests.** `a_group_with_a_connected_server_that_never_votes_goes_on_within_three_seconds_when_its_liar_relents`, which was the expected failure.
+Against waits that are too short: `a_server_that_is_far_slower_than_an_idle_round_is_waited_for_in_the_end`, `a_replica_that_leaps_after_its_mates_without_a_vote_lets_them_hear_of_it`.

@@ -11,7 +11,7 @@ So while a seat has been absent for a lap, two waits stay as short as in round 7
 [The argument](../../docs/liveness.md#a-halt-for-want-of-a-vote) shows that an honest replica is in the end always waited for in full.
 
 A replica may now leave the wait for prevotes early while a mate uses all of it. So the wait for precommits must outgrow that one alone: the three grow by 25, 75 and 125 ms a round, where they grew by 50, 50 and 100.
-A server that is connected and never votes is still waited for: [C11](C11-a-connected-server-that-never-votes.md).
+A server that is connected and never votes was still waited for: [C11](C11-a-connected-server-that-never-votes.md).
 
 **Cost.** A halted group goes through about two rounds a second, each with its syncs, where it used to slow down. So that this does not make the full waits far longer, they grow with the square root of the round from round 64.
 A network that needs waits of more than some seconds, beyond what was measured, takes more rounds to get them. From round 2, votes for no block beyond the quorum are checked and kept.

@@ -16,7 +16,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [C8](C8-three-liars-of-ten.md): Three liars of ten hand the lead round among themselves
 - [C9](C9-slow-when-a-liar-relents.md): A halted group is slow to go on when its liar relents
 - [C10](C10-old-block-holds-up-a-resume.md): A long block that had waited out a pause held up the resume
-- [C11](C11-a-connected-server-that-never-votes.md): A halted group waits out the round of a server that is connected and never votes (**open**)
+- [C11](C11-a-connected-server-that-never-votes.md): A halted group waits out the round of a server that is connected and never votes
 - [C12](C12-a-short-list-behind-long-ones.md): A liar's refusal ended round 0 while a mate waited for a short list
 - [C13](C13-blame-without-a-probe.md): A replica blamed its leader for its own full link, without having probed
 - [C14](C14-loan-on-a-fast-clock.md): On a fast clock, a late echo used up the leader's loan several times too quickly
@@ -27,6 +27,9 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [C21](C21-ever-further-behind-with-full-blocks.md): A lying leader could fall ever further behind with full blocks (**fixed in part**)
 - [C22](C22-outsider-counted-one-height.md): The outside check of slow liars failed on an overloaded machine (**fixed in part**)
 - [C23](C23-a-slow-leader-among-overloaded-mates.md): Among overloaded mates a slow leader keeps the lead (**fixed in part**)
+- [C30](C30-a-retired-proof-of-a-fork.md): A proof of a fork that was retired on its way halted a sound group
+- [C31](C31-an-old-disk-behind-a-slow-clock.md): An old disk went unnoticed if the clock was behind its numbers
+- [C32](C32-lost-requests-for-blocks.md): A group waited for a replica whose requests for blocks were lost
 
 ## Storage and health
 
@@ -91,6 +94,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [A50](A50-a-retirement-in-a-halted-region.md): A retirement that named a halted region held up the real entity's commands
 - [A60](A60-a-forgerys-retirement-hides-the-real-entity.md): Once a forgery was retired, the real entity was said to be retired
 - [A51](A51-a-leader-repeats-a-skipped-list.md): A leader that had skipped blocks was deposed for repeating a list (**open**)
+- [A51](A51-a-leader-repeats-a-skipped-list.md): A leader that had skipped blocks was deposed for repeating a list
 
 ## Leaders
 

@@ -20,16 +20,30 @@ impl VoteSet {
     ///
     /// The wait is idle if the proposer has prevoted for no block in its own round, now or a lap ago.
     /// One that only lacked our time would have prevoted its block.
+    ///
+    /// The wait for a proposer that is absent grows only with the late votes that it sends. One that
+    /// is slow keeps sending them, and one that never votes should not hold its group up.
     pub fn proposal_timed_as(&self, me: &Member, round: Round) -> Round {
-        self.timed_as(me, round, |_| {
-            let proposer = me.proposer(self.leader, round);
+        let proposer = me.proposer(self.leader, round);
+        let timed_as = self.timed_as(me, round, |_| {
             let has_declined = |round| {
                 let nil = self.vote(round, VoteKind::Prevote, None);
                 self.votes.iter().any(|held| (held.seat, held.vote) == (proposer, nil))
             };
             // Our own proposal may have waited for our disk, so we always allow it more time.
             proposer != me.seat && (has_declined(round) || has_declined(lap_before(me, round)))
-        })
+        });
+        if proposer == me.seat || !self.is_absent(me, proposer) {
+            return timed_as;
+        }
+        timed_as.min(Round(IDLE_WAIT_AS.0.saturating_mul(1 + self.stragglers.count(proposer))))
+    }
+
+    /// Whether the height has lasted for over a lap, and we hold no vote of this seat's from the last.
+    pub fn is_absent(&self, me: &Member, seat: Seat) -> bool {
+        let lap_began = lap_before(me, self.round);
+        let is_recent = |it: &SignedVote| it.seat == seat && it.vote.round >= lap_began;
+        lap_began > Round(0) && !self.votes.iter().rev().any(is_recent)
     }
 
     /// The round whose wait for this kind of vote this one has.
@@ -88,15 +102,34 @@ pub(super) struct Returns {
 }
 
 impl Returns {
-    /// We are in `round`, and the seat has voted. It is back if we have `held` no vote of its for a lap.
-    pub fn note(&mut self, me: &Member, seat: Seat, round: Round, held: &[SignedVote]) {
-        let lap_began = lap_before(me, round);
-        let is_recent = |it: &SignedVote| it.seat == seat && it.vote.round >= lap_began;
-        if lap_began > self.last && !held.iter().rev().any(is_recent) {
+    /// We are in `round`, and a seat that was absent has voted.
+    pub fn note(&mut self, me: &Member, seat: Seat, round: Round) {
+        if lap_before(me, round) > self.last {
             let count = self.counts.entry(seat).or_default();
             if *count < RETURNS_MAX {
                 (*count, self.last) = (*count + 1, round);
             }
         }
+    }
+}
+
+/// For each seat that has voted while it was absent: in how many rounds, and the last of them.
+#[derive(Default)]
+pub(super) struct Stragglers(BTreeMap<Seat, (u32, Round)>);
+
+impl Stragglers {
+    /// A round counts once, so that repeats of an old vote show nothing.
+    pub fn is_news(&self, signed: &SignedVote) -> bool {
+        self.0.get(&signed.seat).is_none_or(|(_, last)| signed.vote.round > *last)
+    }
+
+    pub fn note(&mut self, signed: &SignedVote) {
+        if self.is_news(signed) {
+            self.0.insert(signed.seat, (self.count(signed.seat) + 1, signed.vote.round));
+        }
+    }
+
+    fn count(&self, seat: Seat) -> u32 {
+        self.0.get(&seat).map_or(0, |(count, _)| *count)
     }
 }
