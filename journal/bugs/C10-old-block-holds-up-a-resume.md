@@ -13,4 +13,5 @@ Twelve seconds later the clock reached tick 617. The region then stood still for
 
 **Tests.** `a_block_of_40_ticks_that_has_waited_out_a_pause_does_not_hold_up_the_resume`.
 
-**Attacked.** By reading only. A liar gains nothing from an old block, since it now only gets a deadline sooner, and a block with a polka is still proposed again.
+**Attacked.** First by reading. A liar gains nothing from an old block, since it now only gets a deadline sooner, and a block with a polka is still proposed again.
+A test then showed the block at every moment from 3 s before the resume until after it. It holds the region up for no longer than its 40 ticks last (`a_block_of_40_ticks_holds_up_a_resume_for_no_longer_than_it_lasts_whenever_it_is_shown`).

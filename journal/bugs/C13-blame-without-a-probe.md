@@ -12,4 +12,5 @@
 
 **Tests.** `a_leaders_own_list_is_excused_if_every_echo_is_as_late`.
 
-**Attacked.** By reading only. The probe excuses only what a quorum's echoes show, and at least one of those is honest and not the leader's, so a leader gains nothing by causing it.
+**Attacked.** First by reading. The probe excuses only what a quorum's echoes show, and at least one of those is honest and not the leader's, so a leader gains nothing by causing it.
+A test confirms it: `a_leader_that_holds_back_its_own_list_and_its_echo_is_not_excused`.

@@ -12,4 +12,5 @@
 
 **Tests.** `a_leader_whose_echo_is_late_owes_no_more_on_a_fast_clock`.
 
-**Attacked.** By reading only. On a fast clock the blocks' lengths still add up to the time that passes, so a censor is charged in full. On a slow one it is charged less, as before, and 0.8 s is then few ticks.
+**Attacked.** First by reading. On a fast clock the blocks' lengths still add up to the time that passes, so a censor is charged in full. On a slow one it is charged less, as before, and 0.8 s is then few ticks.
+In a test, such a censor lasts under a second at two and at ten times real time (`a_censor_that_withholds_its_echo_lasts_no_longer_on_a_fast_clock`).

@@ -12,4 +12,5 @@
 
 **Tests.** `a_block_whose_outline_was_asked_of_its_leader_may_leave_out_due_ticks_if_f_plus_1_prevote_it`.
 
-**Attacked.** By reading only. A leader can make mates ask, and get the one honest prevote that they need from a mate that prevotes ahead, before it judges. But stale blocks keep the region behind, which the loan is charged with whatever was excused.
+**Attacked.** First by reading. A leader can make mates ask, and get the one honest prevote that they need from a mate that prevotes ahead, before it judges. But stale blocks keep the region behind, which the loan is charged with whatever was excused.
+In a test, a leader that does so for every block is refused before it is 1.5 s behind (`a_leader_cannot_fall_ever_further_behind_by_making_a_mate_ask_for_its_outlines`).

@@ -201,3 +201,16 @@ fn a_list_that_a_mate_has_forwarded_to_the_leader_alone_is_sent_with_the_proposa
     assert!(blocks.any(|tick| tick.commands.contains(&signed.commands)));
     assert!([B, C].iter().all(|mate| story[*mate].took(Path::InputWanted) == 0));
 }
+
+/// The probe that the wait causes is echoed at once by all but the leader.
+#[test]
+fn a_leader_that_holds_back_its_own_list_and_its_echo_is_not_excused() {
+    let mut story = Story::solo(D);
+    let signed = list_of(&story, 0);
+    let block = story.branch(HOME).draft(A, naming(&signed));
+    story.hold(|letter| (letter.from, letter.to) == (A, D));
+    story.lead(&block, 0);
+    story.run_ms(60);
+    story.say(A, wire::wanted_commands(signed)).unwrap();
+    assert_eq!(story[D].signed, [nil(prevote(0, &block))]);
+}

@@ -309,3 +309,25 @@ fn a_leader_whose_echo_is_late_owes_no_more_on_a_fast_clock() {
     }
     assert_eq!(story[D].took(Path::InputForwarded), 1);
 }
+
+#[test]
+fn a_censor_that_withholds_its_echo_lasts_no_longer_on_a_fast_clock() {
+    let lasts_ms = |speed| {
+        let Follower { mut story, mut chain } = Follower::new();
+        let change = ClockChange::Speed(Speed::times(speed).unwrap());
+        let schedule = F1.world.first_schedule().changed(change, story.clocks().unix_us).unwrap();
+        let (began, schedule) = (story.now, Arc::new(schedule));
+        story[D].call(began, |replica, _| replica.follow(schedule.clone(), began));
+        story.hold(|it| matches!(it.message, Message::Echo(_)) && it.from == A);
+        // It does not expire, as a list of commands would.
+        story.say(C, Message::Rejoin(Rejoin { seat: seat(C), nonce: Hash::ZERO })).unwrap();
+        while story[D].took(Path::LeaderCensored) == 0 && (story.now - began).as_secs() < 10 {
+            let block = chain.push(A, idle());
+            story.run_until(|it| it.clocks().unix_us >= schedule.due_us(block.header.first_tick));
+            story.decide(&[A, B, C], &block);
+        }
+        (story.now - began).as_millis()
+    };
+    let [slow, fast] = [2.0, 10.0].map(lasts_ms);
+    assert!(fast <= slow && slow < 1_000, "{slow} and {fast} ms");
+}

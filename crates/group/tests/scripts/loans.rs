@@ -66,3 +66,23 @@ fn a_leader_cannot_fall_ever_further_behind_with_full_blocks() {
     assert!(lags[0].is_some(), "it keeps up, and is refused: {lags:?}");
     assert!(lags.iter().all(|lag| *lag <= Some(2 * BLOCK_TICKS_MAX)), "it leads: {lags:?}");
 }
+
+/// Each block has one tick and takes 60 ms. `D` must ask for every outline, and sees f+1 prevotes first.
+#[test]
+fn a_leader_cannot_fall_ever_further_behind_by_making_a_mate_ask_for_its_outlines() {
+    let mut story = Story::solo(D);
+    let mut chain = story.branch(HOME);
+    let is_refused = (0..1_000).any(|_| {
+        let block = chain.push(A, idle());
+        story.cast(&[A, B], prevote(0, &block));
+        story.cast(&[A], proposal(0, &block));
+        story.run_ms(5);
+        story.say(A, wire::proposed_block(&block)).unwrap();
+        story.run_ms(55);
+        story.cast(&[A, B, C], precommit(0, &block));
+        story[D].has_signed(nil(prevote(0, &block)))
+    });
+    let behind_ms = story.now.0 / 1_000 - 50 * u64::from(story[D].height());
+    assert!(story[D].height() > 10, "it was never excused");
+    assert!(is_refused && behind_ms < 1_500, "it leads at {behind_ms} ms behind");
+}

@@ -1,7 +1,13 @@
 //! Heights of many rounds, played at random. Messages are lost or late, honest replicas restart, and f
 //! liars sign anything, so that locks come and go while the votes of old rounds are dropped.
 
-use std::{cell::RefCell, collections::BTreeSet, mem, rc::Rc};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    rc::Rc,
+    sync::Arc,
+};
 
 use baton_protocol::testing::Fixture;
 
@@ -48,6 +54,9 @@ struct Storm {
     blindness: (u64, usize),
     /// The replica that is cut off.
     away: Option<ServerId>,
+    /// Whether the liars also make use of old votes. They then keep each block's outline.
+    hoards: bool,
+    outlines: BTreeMap<Hash, Arc<BlockOutline>>,
 }
 
 impl Storm {
@@ -75,6 +84,8 @@ impl Storm {
             long_height,
             blindness,
             away,
+            hoards: false,
+            outlines: BTreeMap::new(),
         }
     }
 
@@ -90,6 +101,9 @@ impl Storm {
             self.story.run_ms(20);
             self.carry_letters();
             self.note_votes().into_iter().for_each(|(voter, vote)| self.answer(voter, vote));
+            if self.hoards && self.dice.percent(20) {
+                self.use_an_old_vote();
+            }
             if self.dice.below(150) == 0 {
                 self.note_votes();
                 self.story.restart(self.dice.pick(&self.honest));
@@ -108,6 +122,11 @@ impl Storm {
 
     fn carry_letters(&mut self) {
         let mut letters = self.posted.take();
+        for letter in &letters {
+            if let Message::Outline(proposed) = &letter.message {
+                self.outlines.insert(proposed.header.hash(), proposed.clone());
+            }
+        }
         if !self.late.is_empty() && self.dice.percent(30) {
             letters.push(self.late.swap_remove(self.dice.below(self.late.len())));
         }
@@ -168,6 +187,11 @@ impl Storm {
         let mut votes = Vec::new();
         for server in &self.honest {
             self.story[*server].sent.clear();
+            let convicted = &self.story[*server].convicted;
+            assert!(
+                convicted.iter().all(|it| self.liars.contains(it)),
+                "{convicted:?} are convicted"
+            );
             let signed = mem::take(&mut self.story[*server].signed);
             votes.extend(signed.into_iter().map(|vote| (*server, vote)));
         }
@@ -204,6 +228,43 @@ impl Storm {
                 self.story.send(liar, voter, message).unwrap();
             }
         }
+    }
+
+    /// The liars show one replica something that an honest vote of this height allows, however old it
+    /// is: the vote itself, a polka or a certificate that they complete, or its block proposed again.
+    fn use_an_old_vote(&mut self) {
+        let (liar, to) = (self.dice.pick(&self.liars), self.dice.pick(&self.honest));
+        let height = Height(self.story[to].height() + 1);
+        let votes = Vec::from_iter(self.signed.iter().copied().filter(|it| it.1.height >= height));
+        if votes.is_empty() {
+            return;
+        }
+        let (voter, vote) = self.dice.pick(&votes);
+        let mut messages = vec![Message::Vote(self.story.sign(voter, vote))];
+        if let Some(proposed) = vote.value.and_then(|it| self.outlines.get(&it)).cloned() {
+            let has_signed = |it: &&ServerId| self.signed.contains(&(**it, vote));
+            let signers = self.honest.iter().filter(has_signed).chain(&self.liars).copied();
+            let signers = Vec::from_iter(BTreeSet::from_iter(signers));
+            let certificate = self.story.certificate(&signers, vote);
+            let (header, is_quorum) = (proposed.header.clone(), self.could_have_quorum(vote));
+            let Vote { edition, height, .. } = vote;
+            if is_quorum && vote.kind == VoteKind::Prevote {
+                messages.push(Message::Polka {
+                    edition,
+                    height,
+                    value: header.hash(),
+                    certificate,
+                });
+            } else if is_quorum && vote.kind == VoteKind::Precommit && self.dice.percent(20) {
+                messages.push(head(Some(Arc::new(Commit { header, certificate }))));
+            }
+            let newest = votes.iter().map(|(_, vote)| vote.round).max().unwrap();
+            let round = newest.plus(self.dice.below(2) as u32);
+            let kind = VoteKind::Proposal { polka: self.dice.percent(80).then_some(vote.round) };
+            messages.push(Message::Vote(self.story.sign(liar, Vote { round, kind, ..vote })));
+            messages.push(Message::Outline(proposed));
+        }
+        messages.into_iter().for_each(|message| self.story.send(liar, to, message).unwrap());
     }
 
     /// The liars fall silent and the links heal. Every honest replica must commit again.
@@ -249,9 +310,9 @@ impl Storm {
 }
 
 /// A replica first drops votes after four laps of the seats, and again after each two more.
-fn play(fixture: &'static Fixture, seed: u64) {
+fn play(fixture: &'static Fixture, seed: u64, hoards: bool) {
     println!("f = {}, seed {seed}", fixture.world.f());
-    let mut storm = Storm::new(fixture, seed);
+    let mut storm = Storm { hoards, ..Storm::new(fixture, seed) };
     let seats = fixture.world.group_size();
     let round = 4 * seats + storm.dice.below(5 * seats);
     storm.rage_until(round as u32);
@@ -261,6 +322,12 @@ fn play(fixture: &'static Fixture, seed: u64) {
 
 #[test]
 fn no_lock_is_broken_and_no_group_halts_in_long_heights_with_liars_and_restarts() {
-    (0..12).for_each(|seed| play(&F1, seed));
-    (0..2).for_each(|seed| play(&F2, seed));
+    (0..12).for_each(|seed| play(&F1, seed, false));
+    (0..2).for_each(|seed| play(&F2, seed, false));
+}
+
+#[test]
+fn no_lock_is_broken_and_no_group_halts_when_liars_make_use_of_old_votes() {
+    (0..8).for_each(|seed| play(&F1, seed, true));
+    play(&F2, 0, true);
 }
