@@ -16,7 +16,10 @@ A plain retirement that may have been sent before is *recalled* (`client/src/com
 An earlier fix had the player wait 200 ticks for old copies to expire. That also followed every outage, and the witness of `b7cb232` (seed 200, `--only slow_outage`) reported promise 53 broken by the delay.
 It also missed a copy that was aimed far ahead before the clock was set back, as would going on under the old number after a recall. Pinning every retirement to a sighting would never catch an entity that keeps crossing.
 
-**What is left.** A search, a watch's table and a command that gives only the id reach one of the two. The table is keyed by id in the gateway's API. A command could be refused as ambiguous only by asking every region first, so any halted region would stop all commands.
+A search notes the other regions that had the id live just as lately, and `Client::find` fails as ambiguous if one snapshot lists it in two. A watch lists the second beside its table: [A61](A61-a-watch-loses-the-real-entity.md). See also [A60](A60-a-forgerys-retirement-hides-the-real-entity.md).
+
+**What is left.** A command that gives only the id reaches one of the two, or the tombstone of one, and a search misses a holder whose region is silent or more than ten ticks behind.
+A silent region that has a forgery looks like one that has none. So the only fix is to ask every region before each answer, and then any halted region would stop all commands and searches, which the promises forbid.
 
 **Cost.** A new action, a new rejection and a new answer (`Recalled`). Four bytes for each entity, in memory and in checkpoints. A recall takes a round trip and one record in every region, and waits while any is halted, unless the retirement had applied.
 
@@ -24,7 +27,8 @@ It also missed a copy that was aimed far ahead before the clock was set back, as
 `a_retirement_of_the_forgery_leaves_the_real_entity_wherever_the_client_last_saw_that`, `a_retirement_of_the_forgery_may_be_sent_again_after_a_restart`, `a_retirement_can_say_which_of_two_entities_it_means`,
 `a_player_that_was_killed_retires_no_second_entity_with_the_same_id`, `a_retirement_that_never_left_an_earlier_run_applies_after_a_later_row`, `a_retirement_that_an_earlier_run_had_sent_retires_no_second_entity`,
 `a_retirement_is_recalled_in_one_round_trip_and_no_old_copy_applies_afterwards`, `a_recall_waits_for_every_region_and_asks_again_where_it_was_lost`, `a_recalled_retirement_never_applies_in_that_region`, `a_recall_pays_a_record_unless_its_note_lasts_as_long_already`,
-`a_halted_region_holds_up_neither_a_fresh_retirement_nor_the_news_that_it_has_applied`, `a_retirement_that_names_its_entity_takes_only_the_one_that_was_seen`. Expected to fail: `a_search_does_not_pass_off_one_of_two_entities_as_the_only_one`.
+`a_halted_region_holds_up_neither_a_fresh_retirement_nor_the_news_that_it_has_applied`, `a_retirement_that_names_its_entity_takes_only_the_one_that_was_seen`,
+`a_search_does_not_pass_off_one_of_two_entities_as_the_only_one`, `a_search_for_an_id_that_two_entities_have_names_both_regions`. Expected to fail: `a_command_that_goes_to_where_a_forgery_was_retired_still_reaches_the_real_entity`.
 
 **Attacked.** A `RetireSeen` broke the order of one client's commands for an entity: [A40](A40-a-named-retirement-out-of-order.md). By reading, `live_since` survives a checkpoint, an undone tick and a change to the entity,
 and a branch starts it at its first tick. The audit now checks the tick and hops of a `RetireSeen` too. Neither the simulator nor the outside check sends one: in the simulator that would change every existing seed's run.

@@ -93,6 +93,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [A40](A40-a-named-retirement-out-of-order.md): A retirement that named its entity did not keep its place among that entity's commands
 - [A50](A50-a-retirement-in-a-halted-region.md): A retirement that named a halted region held up the real entity's commands
 - [A60](A60-a-forgerys-retirement-hides-the-real-entity.md): Once a forgery was retired, the real entity was said to be retired
+- [A61](A61-a-watch-loses-the-real-entity.md): A watch lost the real entity when its forgery was retired
 - [A51](A51-a-leader-repeats-a-skipped-list.md): A leader that had skipped blocks was deposed for repeating a list (**open**)
 - [A51](A51-a-leader-repeats-a-skipped-list.md): A leader that had skipped blocks was deposed for repeating a list
 

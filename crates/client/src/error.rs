@@ -38,6 +38,9 @@ pub enum Error {
     NotFound(EntityId),
     #[error("entity {id} was retired in region {region}")]
     Retired { id: EntityId, region: RegionId },
+    /// Colluders have forged all but one. `tick` is that of a snapshot which lists them all.
+    #[error("at tick {tick}, {} each have an entity with the id {id}: a snapshot lists them all", named(.regions))]
+    Ambiguous { id: EntityId, regions: Vec<RegionId>, tick: Tick },
     /// More than f replicas of the region are faulty.
     #[error("what region {region} certified for tick {tick} does not fit its own past")]
     Inconsistent { region: RegionId, tick: Tick },

@@ -25,7 +25,12 @@ pub struct Listed {
 
 impl Snapshot {
     pub fn find(&self, id: EntityId) -> Option<(RegionId, &Listed)> {
-        self.regions.iter().find_map(|(region, listed)| {
+        self.find_all(id).next()
+    }
+
+    /// One entity for each region that has this id. There is more than one only with colluders.
+    pub fn find_all(&self, id: EntityId) -> impl Iterator<Item = (RegionId, &Listed)> {
+        self.regions.iter().filter_map(move |(region, listed)| {
             let first = listed.get(listed.partition_point(|listed| listed.entity.id < id))?;
             (first.entity.id == id).then_some((*region, first))
         })

@@ -110,7 +110,7 @@ impl From<baton_client::Error> for Error {
             Trimmed { .. } => Code::OutOfRange,
             NotFound(_) => Code::NotFound,
             Retired { .. } => Code::Retired,
-            Inconsistent { .. } => Code::Inconsistent,
+            Inconsistent { .. } | Ambiguous { .. } => Code::Inconsistent,
             NotRunning(Phase::NotStarted { .. }) => Code::NotStarted,
             NotRunning(Phase::Interrupted) => Code::Interrupted,
             NotRunning(_) => Code::Paused,

@@ -32,7 +32,7 @@ class Update:
     reset: bool
     """It is a whole snapshot: the first, or after falling minutes behind or a change of world."""
     set_aside: list[Entity] = field(default_factory=list)
-    """Those that wait for their ids, which colluders have given to others. None is in the table."""
+    """Those whose ids colluders have given to others too. None is in the table."""
 
 
 class Watch:

@@ -20,7 +20,11 @@ use crate::{
 impl Client {
     /// An entity is not found only if two rounds miss it. The second comes after every spawn that had
     /// been acknowledged.
-    pub(super) fn search(&self, id: EntityId, patience: &Patience) -> Result<Sighting, Error> {
+    pub(super) fn search(
+        &self,
+        id: EntityId,
+        patience: &Patience,
+    ) -> Result<(Sighting, Vec<RegionId>), Error> {
         let mut was_missed = false;
         search(patience, || {
             if mem::take(&mut was_missed) {
@@ -65,10 +69,10 @@ impl Client {
 }
 
 /// `locate` asks all servers once, and waits no longer than `patience` lasts.
-fn search(
+fn search<T>(
     patience: &Patience,
-    mut locate: impl FnMut() -> Result<Sighting, Error>,
-) -> Result<Sighting, Error> {
+    mut locate: impl FnMut() -> Result<T, Error>,
+) -> Result<T, Error> {
     let (mut pause, mut was_missed, mut doubts) = (SEARCH_PAUSE_MIN, false, Vec::new());
     loop {
         match locate() {

@@ -33,12 +33,13 @@ pub struct Handoff {
 
 impl Client {
     /// Asks where an entity is, then proves it with a snapshot. [`Error::NotFound`] and
-    /// [`Error::Retired`] come from the servers' answers, and have no proof.
+    /// [`Error::Retired`] come from the servers' answers, and have no proof. If it is seen in several
+    /// regions and the snapshot bears that out, it fails with [`Error::Ambiguous`].
     pub fn find(&self, id: EntityId, patience: impl Into<Patience>) -> Result<Found, Error> {
         let patience = &patience.into();
         let (mut has_slipped, mut bound_for) = (false, Vec::new());
         loop {
-            let sighting = self.search(id, patience)?;
+            let (sighting, rivals) = self.search(id, patience)?;
             let mut regions = vec![sighting.region];
             match sighting.presence {
                 Presence::Retired => return Err(Error::Retired { id, region: sighting.region }),
@@ -46,9 +47,13 @@ impl Client {
                 Presence::Released { to, .. } => regions.push(to),
                 Presence::Live { .. } => {}
             }
-            regions.extend(&bound_for);
+            regions.extend(bound_for.iter().chain(&rivals));
             let snapshot = self.snapshot(&regions, None, patience.left());
             let snapshot = snapshot.wait_unless_cancelled(patience)?;
+            let holders = Vec::from_iter(snapshot.find_all(id).map(|(region, _)| region));
+            if holders.len() > 1 {
+                return Err(Error::Ambiguous { id, regions: holders, tick: snapshot.tick });
+            }
             if let Some((region, listed)) = snapshot.find(id) {
                 // The neighbour may be further on, and have acknowledged a command for it there.
                 if let Some(to) = listed.crossing_to.filter(|to| !regions.contains(to)) {

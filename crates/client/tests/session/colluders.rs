@@ -92,12 +92,21 @@ fn a_retirement_of_the_forgery_may_be_sent_again_after_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "known issue A21")]
 fn a_search_does_not_pass_off_one_of_two_entities_as_the_only_one() {
     let mut bench = with_two_trucks();
     let ticket = bench.ask(|session, _| session.locate(TRUCK));
-    let news = bench.wait_for(ticket);
-    assert!(!matches!(news, News::Located(..)), "known issue A21: {news:?}");
+    let News::Located(_, seen, rivals) = bench.wait_for(ticket) else { panic!("not found") };
+    assert_eq!((seen.region, &rivals[..]), (EAST, &[WEST][..]));
+}
+
+#[test]
+#[should_panic(expected = "known issue A21")]
+fn a_command_that_goes_to_where_a_forgery_was_retired_still_reaches_the_real_entity() {
+    let mut bench = with_two_trucks();
+    let now = bench.tick();
+    bench.ask(|session, _| session.hint(TRUCK, EAST, now)).unwrap();
+    let [_, later] = [RETIRE_FORGERY, set(TRUCK)].map(|order| bench.send(order).id);
+    assert_eq!(bench.answer_to(later), Ok(Some(TRUCK)), "known issue A21");
 }
 
 /// A retirement that an earlier session had numbered at this tick.
@@ -326,7 +335,7 @@ fn an_entity_is_not_taken_for_retired_because_a_forgery_of_it_was() {
     assert_eq!(bench.answer_to(id), Ok(Some(TRUCK)));
     let ticket = bench.ask(|session, _| session.locate(TRUCK));
     let news = bench.wait_for(ticket);
-    assert!(matches!(news, News::Located(_, seen) if seen.region == MIDDLE), "{news:?}");
+    assert!(matches!(news, News::Located(_, seen, _) if seen.region == MIDDLE), "{news:?}");
     let id = bench.send(set(TRUCK)).id;
     assert_eq!(bench.answer_to(id), Ok(Some(TRUCK)));
 }

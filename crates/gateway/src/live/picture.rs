@@ -94,6 +94,15 @@ impl Picture {
         self.sheets.values().filter_map(|sheet| sheet.get(id)).max_by_key(|seen| seen.entity.hops)
     }
 
+    /// The entity's live copies in these regions' sheets.
+    pub(super) fn copies(
+        &self,
+        id: EntityId,
+        regions: impl Iterator<Item = RegionId>,
+    ) -> impl Iterator<Item = Seen<'_>> {
+        regions.filter_map(move |region| self.sheet(region)?.get(id))
+    }
+
     pub(super) fn remove(&mut self, region: RegionId) {
         self.sheets.remove(&region);
     }

@@ -1,5 +1,7 @@
 //! Our copy of a watcher's table, and what the watcher must be told so that it matches the picture.
 
+use std::collections::BTreeSet;
+
 use baton_protocol::*;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -16,6 +18,8 @@ pub struct Table {
     /// Entities that are shown as frozen, or that no sheet has. They are checked at every update,
     /// because their owner can change with no event that names them.
     unsure: Vec<EntityId>,
+    /// Ids that are live in several regions at once, which takes colluders. The table has one copy.
+    doubled: BTreeSet<EntityId>,
     /// What has changed since the watcher was last told, and where.
     touched: FxHashMap<EntityId, SmallVec<[RegionId; 4]>>,
 }
@@ -41,8 +45,8 @@ impl Table {
     pub fn new(world: &World, filter: Filter) -> Self {
         let regions = filter.regions.iter().copied();
         let cut = regions.filter(|region| filter.cuts(world.region(*region).bounds)).collect();
-        let (shown, unsure, touched) = Default::default();
-        Self { filter, cut, shown, unsure, touched }
+        let (shown, unsure, doubled, touched) = Default::default();
+        Self { filter, cut, shown, unsure, doubled, touched }
     }
 
     pub fn touch(&mut self, region: RegionId, id: EntityId) {
@@ -63,7 +67,7 @@ impl Table {
         }
         let frozen = picture.frozen(&self.filter);
         let mut candidates = std::mem::take(&mut self.touched);
-        for id in self.unsure.drain(..).chain(frozen.keys().copied()) {
+        for id in self.unsure.drain(..).chain(frozen.keys().chain(&self.doubled).copied()) {
             candidates.entry(id).or_default();
         }
 
@@ -72,8 +76,7 @@ impl Table {
         for (id, touched_in) in candidates {
             let shown = self.shown.get(&id).copied();
             let regions = touched_in.iter().copied().chain(shown.map(|shown| shown.region));
-            let live = regions.filter_map(|region| picture.sheet(region)?.get(id));
-            let newest = live.chain(frozen.get(&id).copied()).max_by_key(|seen| seen.entity.hops);
+            let newest = self.newest(picture, id, regions, frozen.get(&id).copied());
             let newest = newest.map(|seen| self.newer_beyond_the_edge(picture, seen));
             let in_doubt = || shown.is_some() && !picture.has_seen_off(id);
             let newest = newest.or_else(|| in_doubt().then(|| picture.find(id))?);
@@ -97,14 +100,42 @@ impl Table {
         (put, gone)
     }
 
+    /// The copy with the most hops, of a frozen one and those that are live in these regions. Once an
+    /// id has been live in two regions at one tick, all regions are looked at until one copy is left.
+    fn newest<'a>(
+        &mut self,
+        picture: &'a Picture,
+        id: EntityId,
+        regions: impl Iterator<Item = RegionId>,
+        frozen: Option<Seen<'a>>,
+    ) -> Option<Seen<'a>> {
+        let mut live = SmallVec::<[Seen; 2]>::from_iter(picture.copies(id, regions));
+        let mut current = live.iter().filter(|seen| seen.tick == picture.tick());
+        let is_doubled =
+            current.next().is_some_and(|first| current.any(|it| it.region != first.region));
+        if self.doubled.remove(&id) || is_doubled {
+            live = picture.copies(id, self.filter.regions.iter().copied()).collect();
+            self.doubled.extend((live.len() + usize::from(frozen.is_some()) > 1).then_some(id));
+        }
+        live.into_iter().chain(frozen).max_by_key(|seen| seen.entity.hops)
+    }
+
+    /// The live entities that pass the filter and are not in the table, since another has their id.
+    pub fn doubles<'a>(&self, picture: &'a Picture) -> Vec<Seen<'a>> {
+        let regions = self.filter.regions.iter().copied();
+        let copies = self.doubled.iter().flat_map(|id| picture.copies(*id, regions.clone()));
+        let is_shown = |seen: &Seen| self.shown.get(&seen.entity.id) == Some(&Version::of(seen));
+        let is_wanted = |seen: &Seen| seen.tick == picture.tick() && self.filter.passes(seen);
+        copies.filter(|seen| is_wanted(seen) && !is_shown(seen)).collect()
+    }
+
     /// For a stale or frozen copy, returns any newer copy that is just outside the area. If we
     /// showed the old copy, we would not notice when the new one walked in.
     fn newer_beyond_the_edge<'a>(&self, picture: &'a Picture, seen: Seen<'a>) -> Seen<'a> {
         if seen.tick == picture.tick() && seen.crossing_to.is_none() {
             return seen;
         }
-        let copies =
-            self.cut.iter().filter_map(|region| picture.sheet(*region)?.get(seen.entity.id));
+        let copies = picture.copies(seen.entity.id, self.cut.iter().copied());
         copies.chain([seen]).max_by_key(|copy| copy.entity.hops).unwrap_or(seen)
     }
 }

@@ -317,3 +317,51 @@ fn a_watcher_follows_a_release_to_the_border_and_is_told_if_it_must_stop_there()
     }
     assert!(ahead > 50 && stopped > 50, "only {ahead} ahead and {stopped} stopped");
 }
+
+/// A forgery of an entity of region 0 comes to region 1 at tick 5, and is retired at tick 10.
+#[test]
+fn a_watcher_sees_both_entities_with_one_id_and_keeps_the_one_that_is_left() {
+    let parked = |_, bounds: Rect| vec![Entity::still(Kind::Vehicle, AgencyId(0), bounds.min)];
+    let fixture = Fixture::with(2, 1, 1, parked, |_| {});
+    let (world, [west, east], id) = (&fixture.world, [0, 1].map(RegionId), EntityId(0));
+    let forgery = Entity { hops: 7, ..parked(east, world.region(east).bounds).remove(0) };
+    let events = |region, tick| match (region == east, tick) {
+        (true, 5) => {
+            let entity = Box::new(Entity { id, ..forgery.clone() });
+            vec![Event::Arrived { from: west, number: 0, entity, riders: Vec::new() }]
+        }
+        (true, 10) => vec![Event::Retired(id)],
+        _ => Vec::new(),
+    };
+    let History { blocks, .. } =
+        play_in(Fixture::with(2, 1, 1, parked, |_| {}), &mut Dice::seed_from_u64(0));
+    let (mut picture, mut changes) =
+        (Picture::default(), Table::new(world, Filter::new(world, None).unwrap()));
+    let mut table = Owners::new();
+    for tick in 1..15 {
+        let deliver = |region: RegionId| {
+            let genesis = fixture.genesis[region.index()].clone();
+            let load =
+                || Sheet::new(world, VerifiedCheckpoint::genesis(world, region, genesis).unwrap());
+            let certified = blocks[region.index()][tick as usize - 1].certified.clone();
+            let block =
+                VerifiedBlock { certified, ticks: vec![(Tick(tick), events(region, tick))] };
+            Delivery { region, sheet: (tick == 1).then(load), blocks: Ok(vec![Arc::new(block)]) }
+        };
+        let deliveries = [west, east].map(deliver).into();
+        assert_eq!(
+            picture.advance(Tick(tick), deliveries, |region, id| changes.touch(region, id)),
+            []
+        );
+        let (put, gone) = changes.take(&picture);
+        table.extend(owners(&put));
+        gone.iter().for_each(|id| _ = table.remove(id));
+        let beside = changes.doubles(&picture).into_iter().map(|seen| seen.region);
+        let shown = Vec::from_iter(table.get(&id).map(|it| it.0).into_iter().chain(beside));
+        assert_eq!(
+            shown,
+            if (5..10).contains(&tick) { vec![east, west] } else { vec![west] },
+            "at tick {tick}"
+        );
+    }
+}

@@ -170,7 +170,8 @@ impl WatchStream {
         let (mut put, mut gone) = (put.into_iter(), gone.into_iter().map(|id| id.0));
         let (tick, stale) = (run.picture.tick().0, run.stale(&self.filter));
         let cursor = Cursors::of(self.client.world()).at(Tick(tick));
-        let mut aside = run.picture.set_aside(&self.filter).into_iter();
+        let aside = [run.picture.set_aside(&self.filter), run.table.doubles(&run.picture)];
+        let mut aside = aside.concat().into_iter();
         let take_part = |rest: &mut vec::IntoIter<Seen>| {
             let part = api::take_part(rest, |seen| seen.entity.attributes.len());
             Vec::from_iter(part.iter().map(|seen| outgoing::entity(self.client.world(), seen)))

@@ -15,7 +15,7 @@ fn search(answers: &[(u16, Response)]) -> Result<Sighting, Error> {
     let ticket = bench.ask(|session, _| session.locate(TRUCK));
     answers.iter().for_each(|(server, answer)| bench.say(*server, answer));
     match bench.wait_for(ticket) {
-        News::Located(_, sighting) => Ok(*sighting),
+        News::Located(_, sighting, _) => Ok(*sighting),
         _ => Err(bench.error(ticket).expect("a failure")),
     }
 }
