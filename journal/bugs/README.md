@@ -169,6 +169,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G69](G69-cot-without-a-region.md): `/v1/cot` left out a region that it could not reach, and did not say so
 - [G70](G70-impostor-on-the-other-loopback.md): Another user could answer for `localhost` while the gateway ran
 - [G71](G71-signed-nothing.md): `baton clock sign` succeeded for an agency that cannot sign
+- [G72](G72-disks-half-made.md): Disks that were half made could not be finished
 
 ## Members and the clock
 

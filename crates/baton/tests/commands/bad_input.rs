@@ -71,3 +71,22 @@ fn a_time_that_is_too_far_off_to_count_is_not_taken_for_a_near_one() {
     // That is 2^64 microseconds and an hour.
     shell.fails("clock pause --at +18446744077309s", "out of range");
 }
+
+#[test]
+fn disks_that_were_not_all_made_are_finished_by_the_same_command() {
+    let shell = Shell::new();
+    for n in 0..4 {
+        shell.ok(&format!("enrol . --name a{n} --server 127.0.0.1:{}", shell.port() + n));
+    }
+    shell.ok("assemble a0.card.toml a1.card.toml a2.card.toml a3.card.toml --grid 1x1");
+    fs::create_dir(shell.path("data")).unwrap();
+    fs::write(shell.path("data/server-2"), "").unwrap();
+    shell.fails("init-disks", "cannot use");
+    fs::remove_file(shell.path("data/server-2")).unwrap();
+    // One that has had its disk never gets another.
+    fs::remove_dir_all(shell.path("data/server-0")).unwrap();
+    shell.ok("init-disks");
+    let has_disk = |server| shell.path(&format!("data/server-{server}")).exists();
+    assert_eq!([0, 1, 2, 3].map(has_disk), [false, true, true, true]);
+    shell.fails("init-disks", "has had a disk");
+}

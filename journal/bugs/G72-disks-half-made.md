@@ -1,0 +1,14 @@
+# G72. Disks that were half made could not be finished
+
+**State:** fixed
+
+**How it showed.** `baton init-disks` failed at the third of four servers. Once that was mended, the same command refused the first server, and advised starting on an empty folder.
+With two servers started so, the group had no quorum, and the world could not begin.
+
+**Cause.** It stopped at the first server that had had a disk.
+
+**Fix.** It makes the disks of those that have had none, and refuses only if there is no such server. No server gets a second disk.
+
+**Cost.** None.
+
+**Tests.** `disks_that_were_not_all_made_are_finished_by_the_same_command`.
