@@ -12,4 +12,4 @@
 
 **Tests.** `a_schedule_that_may_yet_get_its_receipts_is_not_said_to_have_failed`.
 
-**Attacked.** By reading: a schedule that is said to have failed is outranked at an honest server, and ranks only rise.
+**Attacked.** By reading: a schedule that is said to have failed is outranked at an honest server, and ranks only rise. But the higher one may have been built on it, which is [M90](M90-built-on-and-failed.md).

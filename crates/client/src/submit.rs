@@ -1,7 +1,7 @@
 //! Putting a signed schedule in force. It goes to every server, so that it reaches both sides of a
 //! split, and so that no server can keep it from the rest.
 //!
-//! It has failed only if it is outranked. No other refusal is final: servers that had it sooner may
+//! It has failed only if a rival has outranked it. No other refusal is final: servers that had it sooner may
 //! have signed receipts, and liars can add theirs at any time.
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -39,13 +39,14 @@ impl Submission {
         let agreement = &servers.clock.agreement;
         let holding = agreement.agencies(|held, _| held == self.rank);
         self.was_held |= holding > 0;
-        let is_outranked = |held| {
-            held > self.signed.schedule.number()
-                || agreement.agencies(|rank, _| rank > self.rank) > world.f()
-        };
+        // One of a later number may have been built on it while we heard nothing.
+        let is_rival =
+            |state: &ClockState| state.agreed(&world).number() == self.signed.schedule.number();
+        let is_outranked =
+            agreement.agencies(|rank, it| rank > self.rank && is_rival(it)) > world.f();
         let result = match self.refusal(&world) {
             _ if holding > world.f() => Ok(()),
-            Some(why @ ScheduleError::Stale { held }) if is_outranked(held) && !self.was_held => {
+            Some(why @ ScheduleError::Stale { .. }) if is_outranked && !self.was_held => {
                 Err(Error::Schedule(why))
             }
             None if now.steady < self.deadline => return None,
