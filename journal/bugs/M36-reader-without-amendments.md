@@ -8,9 +8,10 @@
 
 **Fix.** A new client holds back what servers say until each that it has dialled has told its edition or is down, and it has fetched what they offer (`client/src/introduction.rs`).
 It waits half a second for that, and again after each amendment. False offers cannot keep it from asking the honest server.
+A command is sent meanwhile, unless its tick is five minutes beyond what the world is known to have reached, and is neither answered nor refused. Three tests demand a first answer within 150 ms though one server is silent, so a client with a command gives up on a server that has taken its link
+and says nothing for 120 ms, or for as long as the link took. One that is far away takes long over its link, and is waited for.
 
-**Tried and given up.** To make commands wait too: with one silent server a first command took ten ticks, where three tests allow two. So a command ends the wait.
-Keys that destroy themselves were only thought through. A leaver that is dead when it is replaced (promise 48) destroys nothing, and a branch needs the keys of its tick's members (58).
+**Tried and given up.** Keys that destroy themselves were only thought through. A leaver that is dead when it is replaced (promise 48) destroys nothing, and a branch needs the keys of its tick's members (58).
 If every replica erased its key at each adoption, too few would be left for a quorum. That needs keys that evolve, and stops only a thief who comes afterwards, not an agency that has kept a copy or a backup.
 
 **Why the rest cannot be closed.** Take any protocol, and two worlds with one first file. A is never amended. Only a quorum Q of each group runs, and every other machine is down or cut off for as long as we like, which is no fault.
@@ -19,11 +20,11 @@ He runs the honest program on them, with commands of his own agency, and plays A
 A lease changes nothing. If Q can renew it, so can the copies. If it takes anyone else, such as the agencies' own keys, then A stops when it runs out. Nor does a longer wait, since A's silence has no end.
 So only knowledge from outside helps: the folder `amendments`, or one honest server.
 
-**Cost.** While a server is silent, a new client's first read takes half a second longer. A liar can cause that.
+**Cost.** While a server is silent, a new client's first read takes half a second longer. So does its first command while a server neither takes nor refuses a link, and 120 ms while one hangs. A liar can cause that.
 
-**Tests.** `retired_keys_that_answer_first_cannot_mislead_a_new_reader_that_reaches_one_honest_server`, `a_new_reader_waits_only_briefly_for_a_server_that_says_nothing`.
+**Tests.** `retired_keys_that_answer_first_cannot_mislead_a_new_reader_that_reaches_one_honest_server`, `retired_keys_that_answer_first_cannot_answer_or_refuse_a_new_clients_command`, `retired_keys_that_answer_first_cannot_postdate_a_new_clients_command`, `a_new_reader_waits_only_briefly_for_a_server_that_says_nothing`.
 
 Expected to fail: `retired_keys_cannot_mislead_a_reader_that_has_heard_of_no_amendment`.
 
 **Attacked.** The wait did not cover the time ([R41](R41-retired-keys-tell-the-time.md)), and held answers without limit ([R42](R42-held-answers-fill-memory.md)).
-The proof stands for a reader that hears no honest server: keys that evolve, leases and longer waits all fail on world A. It does not cover a client whose command ends the wait while an honest server is 80 ms away, which is a choice of speed, and could be closed.
+The proof stands for a reader that hears no honest server: keys that evolve, leases and longer waits all fail on world A. A command used to end the wait, though an honest server was 80 ms away.

@@ -12,4 +12,4 @@
 
 **Tests.** `a_new_reader_whose_timeout_is_short_is_told_no_time_and_not_that_of_retired_keys`.
 
-**Attacked.** By reading only, and nothing was found. Every kind of read of the time passes through the one check. A command still ends the introduction at once, which is part of [M36](M36-reader-without-amendments.md).
+**Attacked.** By reading only, and nothing was found. Every kind of read of the time passes through the one check.

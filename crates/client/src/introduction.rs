@@ -2,7 +2,8 @@
 //! holders could answer first. So what servers say is held back until every server that has been
 //! dialled has told of its edition, and any amendments have been fetched.
 //!
-//! A command ends the wait, since one server that is down must not delay it.
+//! A command may be sent meanwhile, but it is neither answered nor refused. So that a server which
+//! hangs does not delay it much, a client with a command stops waiting for a greeting that is overdue.
 
 use std::{collections::BTreeMap, mem};
 
@@ -18,6 +19,8 @@ pub(crate) struct Introduction {
     is_over: bool,
     /// Set by the first answer, so that a distant client waits no less than a near one.
     deadline: Option<Moment>,
+    /// When the wait ends, unless servers say more.
+    ends: Option<Moment>,
     /// The newest edition that we had when the deadline was set. Each amendment takes its own time.
     edition: EditionId,
     held: Vec<(ServerId, Response)>,
@@ -58,13 +61,20 @@ impl Introduction {
         if mem::replace(&mut self.edition, edition) != edition {
             self.deadline = self.deadline.map(|_| now.steady + INTRODUCTION_PATIENCE);
         }
-        let is_done = |deadline| now.steady >= deadline || servers.have_all_greeted(now);
-        self.is_over = self.is_over || has_commands || self.deadline.is_some_and(is_done);
+        if !self.is_over {
+            let needed = match servers.awaited_greetings(now).max() {
+                Some(overdue) if has_commands => overdue,
+                Some(_) => Moment::NEVER,
+                None => now.steady,
+            };
+            self.ends = self.deadline.map(|deadline| deadline.min(needed));
+            self.is_over = self.ends.is_some_and(|ends| ends <= now.steady);
+        }
         if self.is_over { mem::take(&mut self.held) } else { Vec::new() }
     }
 
     pub fn alarm(&self) -> Moment {
-        self.deadline.filter(|_| !self.is_over).unwrap_or(Moment::NEVER)
+        self.ends.filter(|_| !self.is_over).unwrap_or(Moment::NEVER)
     }
 }
 
