@@ -9,7 +9,7 @@ A resume went on from there, so the regions waited for as long as the liar had.
 
 **Fix.** Receipts now only lead to pledges, and a quorum of one group's pledges puts a schedule in force. A server pledges only while its region has not left the schedule behind, and then keeps it from doing so.
 So the blocks themselves decide: a group either confirms the schedule, or gives it up by going on. [The argument](../../docs/clock.md#when-a-schedule-is-in-force) is with the clock.
-What is left needs a group that has stood still since the schedule's time as well, and is [M60](M60-a-group-that-stood-still.md).
+What that left is [M60](M60-a-group-that-stood-still.md).
 
 **Cost.** A change takes one more flush and one more trip, and needs a group with 2f+1 servers that can vote, where any 2f+1 agencies' servers did before.
 A group in which f+1 have pledged, and the rest are down or silent about it, stops 240 ticks past the change until one more answers. `ClockNews` has a new field, and the log a new entry and a changed one.
@@ -25,5 +25,5 @@ In `servers_that_each_missed_another_change_come_to_hold_one_schedule` the deaf 
 The simulator no longer takes the clock for settled while a server in service has an open pledge, and demands that none stays open. In seed 3000000700049 a change from the storm came into force 0.9 s after the healing, when its group could vote again.
 
 **Attacked.** One agency could halt a region with a pledge that an amendment had left nobody able to follow, which is [M71](M71-a-pledge-that-nobody-can-follow.md). Losing every holder does no harm ([M73](M73-both-holders-lost.md)).
-By reading, nothing came of the horizon's edges at f = 2, of rivals, of servers in several groups, or of a resume after an outage.
+By reading, nothing came of the horizon's edges at f = 2, of rivals, of servers in several groups, or of a resume after an outage. Random storms then showed that a rival could move a horizon ([M91](M91-a-rival-moves-the-horizon.md)).
 Its changed test is [as strict](../changed-tests-exit-codes.md) as before.

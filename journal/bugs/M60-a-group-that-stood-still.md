@@ -1,20 +1,30 @@
 # M60. Kept receipts can still be used while some group stands still
 
-**State:** open
+**State:** fixed in part
 
-**How it showed.** It is what the fix of [M26](M26-receipts-kept.md) leaves. A liar has a quorum's receipts for a pause, from an earlier split. One group is off from before the pause's time, and the rest run on.
-When it comes back the liar shows it the receipts, it pledges, and the world is paused at the old tick. In a paused world a kept resume can be brought out likewise.
+**How it showed.** It is what the fix of [M26](M26-receipts-kept.md) left. A liar had a quorum's receipts for a pause, from an earlier split. Another group was off from before the pause's time, and the rest ran on.
+When it came back the liar showed it the receipts, it pledged, and a world at tick 1,020 was paused at tick 60. In a second way, the liar cut off one honest server as it pledged, and another as the region passed the first one's horizon, and kept both pledges.
 
-**Cause.** The group has not gone on without the schedule, so by its own blocks the schedule is in time.
+**Cause.** Any group could pledge on any servers' receipts, though it had never seen the schedule in time. And a pledge did not say how long it bound its signer, so two that had been given up still counted.
 
-**Fix.** None for the group as a whole is possible while one group suffices to confirm a change. It might as well have pledged in time, told a client and then lost power, and the others must then follow it however far they have run.
-Refusing by the wall clock was weighed: a server that pledged alone before the power cut would then hold up a group that needs its vote, and it cannot be freed, since the liar and a server that is away may hold a quorum with its pledge.
-Asking every group would end both, but then one group that is down would keep the clock from being changed.
+**Fix.** A group pledges only on the receipts of 2f+1 of its own servers. A pledge names its step, and a quorum must name the same one, so its honest signers hold the region at one horizon.
+Servers pledge again as the region moves on, as far as [the stairs](../../docs/clock.md#when-a-schedule-is-in-force) of others' pledges allow.
 
-By reading, there is one more way. A pledge that is given up is not taken back. So a liar who cuts off one honest server as it pledges, and another just as the region passes the first one's horizon, keeps a quorum of pledges.
+**What is left.** f+1 honest servers of one group had the schedule in time, and that group has not played past it since: it lost power, the world is paused, or the change lies far ahead. The last can undo a rival that was drafted earlier.
 
-**Cost.** None.
+**Why a group that lost power cannot be refused.** Take a pause, a group G that has it in time, and a link to the other groups that fails. By promise 41 G must stop, since a group that is cut off cannot be waited for, and by 42 a pause that was confirmed must stand.
+So the others follow G however far they have run. Now let G lose power just as one honest server X, and no other, has cast the last vote of whatever rounds there are. When it returns, one more server is down for good.
+X cannot take its vote back: the absent server and a liar may have had a quorum with it, and told a client. Nor may G wait, since it has only f servers down. So the other two must follow X, on what X can show.
+A liar who got the same messages as X can show the same, and they cannot tell the two apart. A further round only moves that moment.
 
-**Tests.** `a_group_that_was_off_is_no_way_to_bring_out_a_pause_whose_receipts_were_kept`, which is expected to fail.
+**Tried and given up.** In a pause or before a far change no such proof holds, since a group that is up could agree to drop the schedule. Refusing by the wall clock was worked through, and fails: one honest pledge and the liar's look like two honest ones,
+which must be followed, and the liar can arrange that pledge. Signed waivers fail likewise, unless they have rounds and locks. That is a second consensus, for a group that commits nothing, and was not built.
 
-**Attacked.** By reading, a server that pledges and then loses its disk is as good to a liar as one that is cut off. A server that was off alone is no use to it, since it pledges only once it has caught up.
+**Cost.** A change needs a group in which 2f+1 servers get it in time, where any 2f+1 agencies' did. An offer carries the receipts of all contacts, and is sent again twice a second and no longer with each new one. Pledges and their log entry have a new form.
+
+**Tests.** `a_group_that_was_off_is_no_way_to_bring_out_a_pause_whose_receipts_were_kept`, `pledges_that_were_given_up_one_after_another_make_no_quorum`, `servers_that_have_pledged_for_different_steps_come_to_name_one`,
+`after_any_storm_the_servers_hold_one_schedule_that_no_kept_signatures_can_change`. Three tests of M27 and M71 gave the group abroad a receipt from the liar's server at home, and now use its server abroad. One of them needs two amendments for that. Their assertions are the same.
+
+Expected to fail: `a_group_that_had_a_pause_in_time_and_was_then_off_is_no_way_to_bring_it_out`, `a_resume_whose_receipts_were_kept_cannot_be_brought_out_later_in_the_pause`, `a_planned_pause_whose_receipts_were_kept_cannot_undo_a_rival_later`.
+
+**Attacked.** By reading, a server that pledges and then loses its disk is as good to a liar as a second liar. The random storms, with f = 1 and 2, found [M91](M91-a-rival-moves-the-horizon.md).

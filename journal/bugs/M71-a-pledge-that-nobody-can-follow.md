@@ -9,7 +9,7 @@ When the new one fell silent, the region stopped at that server's horizon, and s
 
 **Fix.** When the members change, and at a start, a server brings its horizon back to what its remaining pledges allow a mate. If neither they nor its receipts would have a mate pledge, it gives the schedule up.
 
-**Cost.** A pledge that is given up so is not taken back, as in [M60](M60-a-group-that-stood-still.md).
+**Cost.** A pledge that is given up so is not taken back.
 
 **Tests.** `a_step_that_a_leavers_pledge_has_bought_does_not_halt_the_region`, `a_pledge_whose_receipts_convince_nobody_any_more_does_not_halt_the_region`.
 

@@ -192,7 +192,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M17](M17-export-wall-times.md): An export gave wrong wall times after a newly seated agency had signed a schedule
 - [M20](M20-change-interrupts.md): A change of the clock interrupted a world that was behind
 - [M21](M21-liar-behind-schedules.md): A lying leader kept the lead for as long as the clock kept changing
-- [M22](M22-far-tick.md): A tick that colluders have certified early hides an outage (**open**)
+- [M22](M22-far-tick.md): A tick that colluders have certified early hides an outage (**fixed in part**)
 - [M23](M23-refusal-not-final.md): A change of the clock that was said to have failed could still take effect
 - [M24](M24-born-ahead.md): A command for a new entity was told that no such entity existed
 - [M25](M25-resume-during-amendment.md): While seats changed hands, a resume could still go behind an acknowledged write
@@ -211,7 +211,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M41](M41-decoy-in-a-recording.md): A decoy in a recording vouched for a forged past
 - [M42](M42-forged-checkpoint-kept.md): A replica that had been set right went on offering a forged checkpoint
 - [M50](M50-learner-confirms-a-standstill.md): While seats changed hands, a running world could be called interrupted
-- [M60](M60-a-group-that-stood-still.md): Kept receipts can still be used while some group stands still (**open**)
+- [M60](M60-a-group-that-stood-still.md): Kept receipts can still be used while some group stands still (**fixed in part**)
 - [M70](M70-a-lone-witness.md): A server that alone saw the world move kept it from being resumed
 - [M71](M71-a-pledge-that-nobody-can-follow.md): After an amendment, a pledge that no mate could follow halted a region
 - [M72](M72-schedules-between-inspections.md): The simulator's judge missed schedules that came between two inspections
@@ -220,6 +220,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M81](M81-restored-before-a-hurry.md): The simulator took a clock that was about to hurry for restored
 - [M82](M82-slow-world-interrupted.md): A liar and a deaf server could interrupt a running world that was far behind
 - [M83](M83-blame-for-a-skipped-list.md): A replica that had skipped blocks blamed the leader for a list that they held
+- [M90](M90-built-on-and-failed.md): A change of the clock was said to have failed, though a later one was built on it
+- [M91](M91-a-rival-moves-the-horizon.md): Taking a lower rival freed servers from their pledges
 
 ## Recovery
 

@@ -2,10 +2,13 @@
 //!
 //! [`Receipts`] show that a schedule came in time, but a liar can hold back the last of them. So they
 //! only lead a server to pledge, which it does only while its region has not left the schedule behind.
-//! It then keeps the region from doing so. The pledges of a quorum of one group put the schedule in
-//! force, however late they come, since that group cannot have gone on without it.
+//! A pledge names a **step**, at whose end its signer holds the region. A quorum's pledges for one step
+//! put the schedule in force, however late they come, since the region cannot have passed it without.
 
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -15,31 +18,70 @@ use crate::*;
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Pledges {
     region: RegionId,
-    signatures: Receipts,
+    steps: BTreeMap<u32, Receipts>,
 }
 
 impl Pledges {
+    /// The step that receipts alone allow. A server never pledges for the one that its region is in.
+    pub const FIRST_STEP: u32 = 2;
+    /// A server that holds the schedule will never vote without it, so its pledge counts for every step.
+    const EVERY_STEP: u32 = u32::MAX;
+
     pub fn none(region: RegionId) -> Self {
-        Self { region, signatures: Receipts::default() }
+        Self { region, steps: BTreeMap::new() }
     }
 
-    pub fn by(
+    /// The pledge of a server that holds the schedule.
+    pub fn by(server: ServerId, key: &SecretKey, world: &World, what: (Hash, RegionId)) -> Self {
+        Self::for_step(server, key, world, what, Self::EVERY_STEP)
+    }
+
+    pub fn for_step(
         server: ServerId,
         key: &SecretKey,
         world: &World,
         (schedule, region): (Hash, RegionId),
+        step: u32,
     ) -> Self {
-        let signatures = Receipts::by(server, key, world, Self::subject(schedule, region));
-        Self { region, signatures }
+        let signature = Receipts::by(server, key, world, Self::subject(schedule, region, step));
+        Self { region, steps: BTreeMap::from([(step, signature)]) }
     }
 
     pub fn region(&self) -> RegionId {
         self.region
     }
 
-    /// Once they are checked, each is another agency's.
     pub fn count(&self) -> usize {
-        self.signatures.count()
+        self.steps.values().map(Receipts::count).sum()
+    }
+
+    pub fn has(&self, server: ServerId, step: u32) -> bool {
+        self.steps.get(&step).is_some_and(|it| it.is_signed_by(server))
+    }
+
+    /// The latest step that a server has pledged for.
+    pub fn last_step(&self, server: ServerId) -> Option<u32> {
+        self.steps.keys().copied().rfind(|step| self.has(server, *step))
+    }
+
+    /// A step for which a quorum of this roster has pledged.
+    pub fn agreed_step(&self, world: &World, roster: &[ServerId]) -> Option<u32> {
+        self.steps.keys().copied().find(|step| {
+            let has = |it: &&ServerId| self.has(**it, *step) || self.has(**it, Self::EVERY_STEP);
+            roster.iter().filter(has).count() >= world.quorum()
+        })
+    }
+
+    /// The latest step that these allow a server of this roster, if its own pledge is among them.
+    ///
+    /// They must make stairs: one server's pledge is for that step or a later one, another's for the step
+    /// before, and so on, down to the first step or through f+2 servers. So liars cannot take one
+    /// honest server far, and a mate that is not among the top f+1 can always add one more stair.
+    pub fn allowed_step(&self, world: &World, roster: &[ServerId]) -> u32 {
+        let mut steps = Vec::from_iter(roster.iter().filter_map(|it| self.last_step(*it)));
+        steps.sort_unstable();
+        let stairs = steps.into_iter().rev().chain([Self::FIRST_STEP - 1]).take(world.f() + 2);
+        stairs.zip(0..).map(|(step, below)| step.saturating_add(below)).fold(u32::MAX, u32::min)
     }
 
     /// As [`Receipts::gather`]. Pledges for another region are false.
@@ -49,16 +91,35 @@ impl Pledges {
         (schedule, offered): (Hash, &Self),
         counts: impl Fn(ServerId) -> bool,
     ) -> Result<u64, ProofError> {
-        let subject = Self::subject(schedule, self.region);
-        self.signatures.gather(world, (subject, &offered.signatures), counts)
+        let mut checks = 0;
+        // An honest server has trimmed them to one step, and one more for each server of two rosters.
+        for (step, signatures) in offered.steps.iter().take(2 * world.group_size() + 1) {
+            let (subject, held) = (Self::subject(schedule, self.region, *step), &mut self.steps);
+            checks +=
+                held.entry(*step).or_default().gather(world, (subject, signatures), &counts)?;
+        }
+        self.retain(|_| true);
+        Ok(checks)
+    }
+
+    /// Keeps those for this step, and each server's latest.
+    pub fn trim(&mut self, kept_step: u32) {
+        let mut seen = BTreeSet::new();
+        for (step, signatures) in self.steps.iter_mut().rev() {
+            signatures.retain(|server| seen.insert(server) || *step == kept_step);
+        }
+        self.retain(|_| true);
     }
 
     pub fn retain(&mut self, counts: impl Fn(ServerId) -> bool) {
-        self.signatures.retain(counts);
+        self.steps.retain(|_, signatures| {
+            signatures.retain(&counts);
+            signatures.count() > 0
+        });
     }
 
-    fn subject(schedule: Hash, region: RegionId) -> Hash {
-        Hash::of(Domain::SchedulePledge, &(schedule, region))
+    fn subject(schedule: Hash, region: RegionId, step: u32) -> Hash {
+        Hash::of(Domain::SchedulePledge, &(schedule, region, step))
     }
 }
 
@@ -68,8 +129,10 @@ pub struct Pledged {
     pub signed: Arc<SignedSchedule>,
     pub receipts: Receipts,
     pub pledges: Pledges,
-    /// How far the server may vote without the schedule, in steps from the first tick that it changes.
-    pub horizon_steps: u32,
+    /// The step at whose end the server holds its region.
+    pub step: u32,
+    /// If the region passes that all the same, it holds it at each further step up to this one.
+    pub last_step: u32,
 }
 
 impl Pledged {

@@ -65,12 +65,15 @@ impl ClockState {
         new: &Schedule,
         now_us: i64,
     ) -> Result<(), ScheduleError> {
-        let held = self.agreed(world).number();
+        let (agreed, held) = (self.agreed(world), self.agreed(world).number());
         match new.number().checked_sub(held) {
-            Some(1) => self.check_new(world, new, now_us),
-            Some(0) | None => Err(ScheduleError::Stale { held }),
-            Some(_) => Err(ScheduleError::SkipsNumbers { held }),
+            Some(1) => self.check_new(world, new, now_us)?,
+            Some(0) | None => return Err(ScheduleError::Stale { held }),
+            Some(_) => return Err(ScheduleError::SkipsNumbers { held }),
         }
+        // It was made from a rival of ours, or its drafter wants longer to keep it for.
+        let is_understated = new.first_change() > new.first_change_in(agreed);
+        if is_understated { Err(ScheduleError::Stale { held }) } else { Ok(()) }
     }
 
     /// The same for an agency, which must also see that the draft's date has come. Otherwise one
@@ -100,12 +103,12 @@ impl ClockState {
         };
         let stopped = agreed.stopped_at(tick);
         let next = match change {
-            ClockChange::Pause => stopped.renumbered(),
+            ClockChange::Pause => stopped,
             ClockChange::Resume(speed) if tick == agreed.base() => {
                 stopped.changed(ClockChange::Start(speed.unwrap_or(Speed::REAL)), at_us)?
             }
             _ => stopped.changed(change, at_us)?,
         };
-        Ok(Schedule { follows_outage: true, ..next })
+        Ok(Schedule { follows_outage: true, ..next.following(agreed) })
     }
 }

@@ -1,8 +1,8 @@
-//! Schedules that we have signed a receipt or a pledge for, and that are not yet in force.
+//! Schedules that we have signed a receipt for, and that are not yet in force.
 //!
-//! We pass each on with its receipts, and every receipt allows a little more lateness. So while the
-//! honest servers are connected, a schedule that one of them takes in time is taken by all, however
-//! a liar times it. One that gathers too few is forgotten, and nobody has acted on it.
+//! We pass each on with its receipts, and every agency's receipt allows a little more lateness. So one
+//! that comes at the last moment still reaches our mates in time. One that gathers too few is forgotten,
+//! and nobody has acted on it.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -10,9 +10,9 @@ use baton_protocol::*;
 
 use crate::tuning::{CLOCK_NEWS_EVERY, OFFER_LIFETIME, OFFERS_MAX};
 
-struct Offer {
-    signed: Arc<SignedSchedule>,
-    receipts: Receipts,
+pub(crate) struct Offer {
+    pub signed: Arc<SignedSchedule>,
+    pub receipts: Receipts,
     next: Moment,
     until: Moment,
 }
@@ -21,15 +21,15 @@ struct Offer {
 pub(super) struct Offers(BTreeMap<Rank, Offer>);
 
 impl Offers {
-    pub fn receipts(&self, rank: Rank) -> Option<&Receipts> {
-        self.0.get(&rank).map(|offer| &offer.receipts)
+    pub fn get(&self, rank: Rank) -> Option<&Offer> {
+        self.0.get(&rank)
     }
 
+    /// A new one is sent at once. Those who added to an old one have told their contacts themselves.
     pub fn keep(&mut self, now: Moment, signed: Arc<SignedSchedule>, receipts: Receipts) {
         let (rank, until) = (signed.schedule.rank(), now + OFFER_LIFETIME);
-        if self.receipts(rank) != Some(&receipts) {
-            self.0.insert(rank, Offer { signed, receipts, next: now, until });
-        }
+        let (next, until) = self.0.get(&rank).map_or((now, until), |it| (it.next, it.until));
+        self.0.insert(rank, Offer { signed, receipts, next, until });
         // Each took f+1 agencies' signatures.
         if self.0.len() > OFFERS_MAX {
             self.0.pop_first();

@@ -3,9 +3,9 @@
 //! Each has a **horizon**: the last tick that we vote for without it. Meanwhile we ask our mates for
 //! their pledges. So either they give them, or the region passes the horizon without us, which frees us.
 //!
-//! Horizons lie in steps after the first tick that the schedule changes, and ours is a whole step beyond
-//! where the region stood. A server may pledge one step later for each pledge that it has seen. So until
-//! the region has passed our horizon, any mate that we tell of our pledge can follow.
+//! Horizons lie in steps after the first tick that the schedule changes, and a server pledges for the step
+//! after the one that its region is in. If the region moves into that step, mates can only pledge for the
+//! next. Our pledge allows them to, and theirs allows us to do the same, so that a quorum names one step.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,9 +13,14 @@ use baton_protocol::*;
 
 use crate::tuning::{CLOCK_NEWS_EVERY, HORIZON_STEP_TICKS};
 
-/// The tick that lies so many steps after the first that `new` changes.
-pub(super) fn horizon(held: &Schedule, new: &Schedule, steps: u32) -> Tick {
-    new.first_difference(held).map_or(Tick::NEVER, |first| first.plus(steps * HORIZON_STEP_TICKS))
+/// The last tick that a pledge lets us vote for without its schedule.
+pub(crate) fn horizon(pledged: &Pledged) -> Tick {
+    pledged.signed.schedule.first_change().plus(pledged.step.saturating_mul(HORIZON_STEP_TICKS))
+}
+
+/// The step of a new schedule that a tick is in. Step 1 takes in all earlier ticks too.
+pub(crate) fn step_at(new: &Schedule, tick: Tick) -> u32 {
+    tick.since(new.first_change()).div_ceil(HORIZON_STEP_TICKS).max(1)
 }
 
 struct Open {

@@ -5,7 +5,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use baton_protocol::*;
 
-use super::{Node, clock::is_member};
+use super::Node;
+use crate::clock::pledges::{horizon, step_at};
 
 impl Node {
     /// Whether it has pledged for a schedule that is neither in force nor given up.
@@ -30,96 +31,136 @@ impl Node {
         Ok(pledges)
     }
 
-    /// Pledges in each of our groups that has not left the schedule behind. The first region of a group
-    /// stands for it, but a mate that has yet to hear of an amendment may have `heard` pledges for
-    /// another.
+    /// The step for which a quorum has pledged, which puts the schedule in force.
+    pub(super) fn agreed_step(&self, pledges: &Pledges) -> Option<u32> {
+        let mut rosters = self.open_rosters(pledges.region()).into_iter();
+        rosters.find_map(|roster| pledges.agreed_step(&self.world, roster))
+    }
+
+    fn allowed_step(&self, pledges: &Pledges) -> u32 {
+        let [older, newer] =
+            self.open_rosters(pledges.region()).map(|it| pledges.allowed_step(&self.world, it));
+        older.max(newer)
+    }
+
+    /// Whether these, once they are checked, show that the schedule came to this very group in time.
+    /// Others' receipts would not do, since a group that was off has not gone on, however late it is.
+    fn came_in_time(&self, receipts: &Receipts, pledges: &Pledges) -> bool {
+        // Mates must follow a pledge even if signers have left since. Those and the liars are no quorum.
+        let has_receipts = |it: &&[ServerId]| receipts.has_quorum_of(&self.world, it);
+        // One of f+1 who have pledged is honest, and has seen the receipts.
+        let has_pledges = |roster: &&[ServerId]| {
+            roster.iter().filter_map(|it| pledges.last_step(*it)).count() > self.world.f()
+        };
+        self.recent_rosters(pledges.region()).iter().any(has_receipts)
+            || self.open_rosters(pledges.region()).iter().any(has_pledges)
+    }
+
+    /// Pledges in each of our groups that had the schedule in time, and has not left it behind. The first
+    /// region of a group stands for it, but a mate that has yet to hear of an amendment may have `heard`
+    /// pledges for another.
     pub(super) fn pledge_everywhere(
         &mut self,
         now: Moment,
-        signed: Arc<SignedSchedule>,
-        receipts: Receipts,
+        signed: &Arc<SignedSchedule>,
+        receipts: &Receipts,
         heard: Pledges,
     ) {
         let (edition, mut groups) = (self.world.edition(), BTreeSet::new());
         let firsts = self.replicas.keys().filter(|region| groups.insert(edition.group(**region)));
-        // Our mates in those would want to see the receipts.
-        let firsts = firsts.filter(|_| receipts.count() >= self.world.quorum());
         let heard = Some(heard).filter(|it| it.count() > 0);
-        let all = Vec::from_iter(heard.into_iter().chain(firsts.copied().map(Pledges::none)));
-        let mut has_signed = false;
-        for pledges in all {
-            has_signed |= self.pledge(now, &signed, &receipts, pledges);
-        }
-        // Other groups need the receipts too.
         let rank = signed.schedule.rank();
-        if rank > self.clock.rank() && (has_signed || self.clock.offered(rank).is_some()) {
-            self.clock.offer(now, signed, receipts);
+        let firsts = firsts.filter(|region| self.clock.pledged((rank, **region)).is_none());
+        let firsts = Vec::from_iter(firsts.copied().map(Pledges::none));
+        for pledges in heard.into_iter().chain(firsts) {
+            self.pledge(now, signed, receipts, pledges);
         }
     }
 
-    /// Returns whether we have signed it just now.
+    /// Pledges for the step after the one that the region is in, unless we have, or that is too late.
     fn pledge(
         &mut self,
         now: Moment,
         signed: &Arc<SignedSchedule>,
         receipts: &Receipts,
-        mut pledges: Pledges,
-    ) -> bool {
+        pledges: Pledges,
+    ) {
         let key @ (rank, region) = (signed.schedule.rank(), pledges.region());
-        if let Some(ours) = self.clock.pledged(key) {
-            if pledges.count() > ours.pledges.count() {
-                self.clock.keep_open(Pledged { pledges, ..ours.clone() });
-            }
-            return false;
-        }
         // One that may have forgotten its votes does not know how far its region has got.
         let knows = self.replicas.get(&region).is_some_and(|it| it.replica.reach().is_some());
+        let ours = self.clock.pledged(key).cloned();
         if !knows || rank <= self.clock.rank() {
-            return false;
+            return;
         }
-        self.add_our_pledge(rank, &mut pledges);
-        let is_ahead =
-            |steps: &u32| !self.has_passed(now, region, self.clock.horizon(signed, *steps));
-        let Some(steps) = (1..=pledges.count() as u32).find(is_ahead) else { return false };
-        let (signed, receipts) = (signed.clone(), receipts.clone());
-        let pledged = Pledged { signed, receipts, pledges, horizon_steps: steps + 1 };
+        let step = self.step_of(now, region, signed).saturating_add(1);
+        let is_new = ours.as_ref().is_none_or(|it| !it.pledges.has(self.me, step));
+        let mut pledged = match ours {
+            Some(ours) if pledges.count() == 0 => ours,
+            Some(ours) => Pledged { pledges, ..ours },
+            None if self.came_in_time(receipts, &pledges) => {
+                let (signed, mut receipts) = (signed.clone(), receipts.clone());
+                receipts.retain(|it| self.recent_rosters(region).iter().any(|r| r.contains(&it)));
+                Pledged { signed, receipts, pledges, step, last_step: step }
+            }
+            None => return,
+        };
+        let with_ours = is_new.then(|| {
+            let one = Pledges::for_step(self.me, &self.key, &self.world, (rank.id(), region), step);
+            self.with_pledge(rank, pledged.pledges.clone(), &one)
+        });
+        match with_ours.filter(|it| self.allowed_step(it) >= step) {
+            Some(pledges) => self.bind(now, step, Pledged { pledges, ..pledged }),
+            None if self.clock.pledged(key).is_some() => {
+                pledged.pledges.trim(step);
+                self.clock.keep_open(pledged);
+            }
+            None => {}
+        }
+    }
+
+    /// We have just signed for this step.
+    fn bind(&mut self, now: Moment, step: u32, mut pledged: Pledged) {
+        (pledged.step, pledged.last_step) = (pledged.step.min(step), pledged.last_step.max(step));
+        pledged.pledges.trim(step);
         self.clock.keep_quiet_until(self.store.keep_pledged(pledged.clone()));
         self.unsealed.must_flush = true;
-        if pledged.pledges.count() >= self.world.quorum() {
+        if self.agreed_step(&pledged.pledges).is_some() {
             self.adopt(now, pledged.signed, pledged.pledges);
         } else {
-            self.clock.keep_open(pledged);
+            self.clock.announce(pledged);
             self.steer_replicas(now);
         }
-        true
     }
 
-    fn add_our_pledge(&mut self, rank: Rank, pledges: &mut Pledges) {
-        let (id, region) = (rank.id(), pledges.region());
-        let ours = Pledges::by(self.me, &self.key, &self.world, (id, region));
-        let pledgers = self.pledgers(region);
-        self.verifier.pledges(pledges, (id, &ours), |it| pledgers.contains(&it)).ok();
+    fn with_pledge(&mut self, rank: Rank, mut pledges: Pledges, ours: &Pledges) -> Pledges {
+        let pledgers = self.pledgers(pledges.region());
+        self.verifier.pledges(&mut pledges, (rank.id(), ours), |it| pledgers.contains(&it)).ok();
+        pledges
     }
 
-    /// Ticks that are not yet due do not count, or a world that had run past a pause could never be resumed.
-    fn has_passed(&self, now: Moment, region: RegionId, tick: Tick) -> bool {
-        let Some(hosted) = self.replicas.get(&region) else { return true };
+    /// The step of this schedule that a region is in. Ticks that are not yet due do not count, or a world
+    /// that had run past a pause could never be resumed.
+    fn step_of(&self, now: Moment, region: RegionId, signed: &SignedSchedule) -> u32 {
+        let Some(hosted) = self.replicas.get(&region) else { return u32::MAX };
         let due = self.clock.in_force().tick_at(hosted.replica.unix_us(now));
-        hosted.replica.tip().is_some_and(|tip| tip.tick.min(due) > tick)
+        let reached = hosted.replica.tip().map_or(Tick(0), |tip| tip.tick.min(due));
+        step_at(&signed.schedule, reached)
     }
 
-    fn horizon_of(&self, pledged: &Pledged) -> Tick {
-        self.clock.horizon(&pledged.signed, pledged.horizon_steps)
-    }
-
-    /// Gives up the schedules that their regions have gone on without.
+    /// Lets go of the steps that their regions have passed without us, and gives up a schedule with the last.
     pub(super) fn review_pledges(&mut self, now: Moment) {
-        let is_left =
-            |it: &&Pledged| self.has_passed(now, it.pledges.region(), self.horizon_of(it));
-        let left = self.clock.open_pledges().filter(is_left);
-        for (rank, region) in Vec::from_iter(left.map(Pledged::key)) {
-            tracing::warn!(%region, "the region has gone on without a change of the clock, which is given up");
-            self.clock.give_up((rank, region));
+        let passed = self.clock.open_pledges().filter_map(|it| {
+            let step = self.step_of(now, it.pledges.region(), &it.signed);
+            (step > it.step).then(|| Pledged { step, ..it.clone() })
+        });
+        for pledged in Vec::from_iter(passed) {
+            if pledged.step <= pledged.last_step {
+                self.clock.keep_open(pledged);
+            } else {
+                let key @ (_, region) = pledged.key();
+                tracing::warn!(%region, "the region has gone on without a change of the clock, which is given up");
+                self.clock.give_up(key);
+            }
             self.steer_replicas(now);
         }
     }
@@ -131,37 +172,45 @@ impl Node {
             let pledgers = self.pledgers(pledged.pledges.region());
             pledged.pledges.retain(|it| pledgers.contains(&it));
             // We must not hold our region where our mates can no longer follow us.
-            pledged.horizon_steps = pledged.horizon_steps.min(pledged.pledges.count() as u32 + 1);
-            let (id, mut receipts) = (pledged.signed.schedule.id(), Receipts::default());
-            self.gather_receipts(&mut receipts, (id, &pledged.receipts), true).ok();
-            if self.came_in_time(&receipts, &pledged.pledges) {
+            pledged.last_step = pledged.last_step.min(self.allowed_step(&pledged.pledges));
+            pledged.step = pledged.step.min(pledged.last_step);
+            if self.came_in_time(&pledged.receipts, &pledged.pledges) {
                 self.clock.keep_open(pledged);
             } else {
                 self.clock.give_up(pledged.key());
             }
         }
         if self.clock.state().schedule.is_some() {
-            let mut proof = self.clock.proof().clone();
+            let (mut proof, rank) = (self.clock.proof().clone(), self.clock.rank());
             let pledgers = self.pledgers(proof.region());
             proof.retain(|it| pledgers.contains(&it));
-            self.add_our_pledge(self.clock.rank(), &mut proof);
+            let ours = Pledges::by(self.me, &self.key, &self.world, (rank.id(), proof.region()));
+            let proof = self.with_pledge(rank, proof, &ours);
             self.clock.set_proof(proof);
         }
     }
 
-    /// The servers whose pledges count for a region.
-    pub(super) fn pledgers(&self, region: RegionId) -> BTreeSet<ServerId> {
+    /// The rosters that may still vote in a region. They are the same unless its seats are changing hands.
+    fn open_rosters(&self, region: RegionId) -> [&[ServerId]; 2] {
+        [self.verifier.oldest_open(region).group(region), self.world.edition().group(region)]
+    }
+
+    pub(super) fn recent_rosters(&self, region: RegionId) -> [&[ServerId]; 2] {
+        [self.world.edition().former_group(region), self.world.edition().group(region)]
+    }
+
+    /// The servers whose pledges count for a region. A leaver's do for as long as it may vote.
+    fn pledgers(&self, region: RegionId) -> BTreeSet<ServerId> {
+        let has_seat = |it| self.world.edition().hosted_by(it).next().is_some();
         let servers = self.verifier.open_servers(region);
-        servers
-            .filter(|it| *it == self.me || is_member(self.world.edition(), &self.contacts, *it))
-            .collect()
+        servers.filter(|it| *it == self.me || self.contacts.contains(it) || has_seat(*it)).collect()
     }
 
     /// The schedule in force, which ends at the nearest horizon of the region's group.
     pub(super) fn schedule_for(&self, region: RegionId) -> Arc<Schedule> {
         let (edition, in_force) = (self.world.edition(), self.clock.in_force());
         let binds = |it: &&Pledged| edition.group(it.pledges.region()) == edition.group(region);
-        let horizon = self.clock.open_pledges().filter(binds).map(|it| self.horizon_of(it)).min();
+        let horizon = self.clock.open_pledges().filter(binds).map(horizon).min();
         horizon.map_or_else(|| in_force.clone(), |tick| Arc::new(in_force.stopped_at(tick)))
     }
 

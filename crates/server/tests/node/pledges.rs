@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use baton_group::ClockNews;
-use baton_protocol::ClockChange::*;
+use baton_protocol::{ClockChange::*, testing::Fixture};
 
 use crate::{cluster::*, council::*};
 
@@ -134,9 +134,8 @@ fn a_world_whose_every_region_has_run_far_past_a_pause_can_be_resumed() {
     assert_eq!(council.last_ticks(), [None]);
 }
 
-/// Its neighbour's newest tick is not yet due, just like one that colluders have certified early.
-#[test]
-fn a_group_that_was_out_alone_catches_up_beside_one_that_has_run_far_past_a_pause() {
+/// Its newest tick is not yet due, just like one that colluders have certified early.
+fn with_a_neighbour_far_past_a_pause() -> Council {
     let mut council = Council::new();
     let pause = Request::Schedule(council.agreed(Pause, 200_000));
     (4..8).for_each(|server| council.switch_off(server));
@@ -147,20 +146,42 @@ fn a_group_that_was_out_alone_catches_up_beside_one_that_has_run_far_past_a_paus
     council.run_ms(1_000);
     council.change(Resume(None));
     council.run_ms(1_000);
-    (0..4).for_each(|server| council.switch_off(server));
-    council.run_ms(70_000);
-    (0..4).for_each(|server| council.switch_on(server));
+    council
+}
+
+fn assert_catches_up(council: &mut Council) {
     council.run_ms(10_000);
     let (home, abroad) = (council.replica(0, HOME).tick, council.replica(4, ABROAD).tick);
     let due = council.node(4).schedule().tick_at(council.unix_us());
     assert!(due.since(home) <= 1 && due < abroad, "{home} and {abroad}, with {due} due");
 }
 
+#[test]
+fn a_group_that_was_out_alone_catches_up_beside_one_that_has_run_far_past_a_pause() {
+    let mut council = with_a_neighbour_far_past_a_pause();
+    (0..4).for_each(|server| council.switch_off(server));
+    council.run_ms(70_000);
+    (0..4).for_each(|server| council.switch_on(server));
+    assert_catches_up(&mut council);
+}
+
+/// It is not restarted, so it has seen its neighbour's newest tick before.
+#[test]
+fn a_group_that_was_cut_off_catches_up_beside_one_that_has_run_far_past_a_pause() {
+    let mut council = with_a_neighbour_far_past_a_pause();
+    council.testnet.run_altering(Duration::from_secs(70), |_, to, frame| {
+        if matches!(to, Link::Server(to) if to.0 < 4) {
+            *frame = encode(&PeerFrame::default()).into();
+        }
+    });
+    assert_catches_up(&mut council);
+}
+
 /// Server 6 alone holds it, by the pledges of the liar and of server 4, which is then replaced.
 #[test]
 fn a_pause_that_one_server_holds_spreads_though_a_server_that_pledged_has_left() {
     let mut council = Council::new();
-    let news = council.with_receipts(council.agreed(Pause, 60_000_000), [LIAR, 4, 6]);
+    let news = council.with_receipts(council.agreed(Pause, 60_000_000), [5, 4, 6]);
     show(&mut council, 4, &news);
     run_informing(&mut council, 100, &[6]);
     let pledge = with_pledge(&council, &news, (5, ABROAD));
@@ -205,7 +226,7 @@ fn a_lone_holder_pledges_in_place_of_a_liar_that_has_left() {
 #[test]
 fn a_server_that_has_pledged_alone_is_followed_though_a_receipts_signer_has_left() {
     let mut council = Council::new();
-    let news = council.with_receipts(council.agreed(Pause, 60_000_000), [LIAR, 4, 6]);
+    let news = council.with_receipts(council.agreed(Pause, 60_000_000), [5, 4, 6]);
     show(&mut council, 6, &news);
     council.reseat(0);
     run_informing(&mut council, 1_000, &[]);
@@ -248,22 +269,28 @@ fn a_step_that_a_leavers_pledge_has_bought_does_not_halt_the_region() {
     }
 }
 
+/// Agency 0 gives its seat abroad to the spare, and then agency 1 gives its own to its other server.
 #[test]
 fn a_pledge_whose_receipts_convince_nobody_any_more_does_not_halt_the_region() {
     let mut council = Council::new();
-    let news = council.with_receipts(council.agreed(Pause, 30_000_000), [LIAR, 4, 6]);
+    let news = council.with_receipts(council.agreed(Pause, 30_000_000), [5, 4, 6]);
     show(&mut council, 6, &news);
-    let clauses =
-        [(HOME, 1, 5), (BORDERING, 1, 5), (ABROAD, 0, SPARE)].map(|(region, seat, to)| {
-            Clause::Reseat { region, seat: Seat(seat), server: ServerId(to) }
-        });
-    let amendment = Amendment::to(council.fixture.world.edition(), clauses.to_vec());
-    council.submit(&Request::Bill(Arc::new(council.fixture.bill(amendment, &[0, 1, 2, 3]))));
+    council.reseat(0);
     run_informing(&mut council, 1_000, &[]);
+    assert!(council.node(6).has_open_pledge());
     council.switch_on(SPARE);
+    run_informing(&mut council, 10_000, &[]);
+    let (clause, world) = (
+        Clause::Reseat { region: ABROAD, seat: Seat(1), server: ServerId(LIAR) },
+        &council.fixture.world,
+    );
+    let mut bill =
+        council.fixture.bill(Amendment::to(world.edition(), vec![clause]), &[0, 1, 2, 3]);
+    bill.closings.fill(council.fixture.certify(Fixture::header(EditionId(1), ABROAD, 200)).into());
+    council.submit(&Request::Bill(Arc::new(bill)));
     // By then it is too late for new receipts.
-    run_informing(&mut council, 36_000, &[]);
-    assert!([LIAR, 4].iter().all(|it| council.node(*it).status().replicas.is_empty()));
+    run_informing(&mut council, 26_000, &[]);
+    assert!([4, 5].iter().all(|it| council.node(*it).status().replicas.is_empty()));
     assert!(goes_on_without(&mut council, &[LIAR, 4, 5]));
 }
 
@@ -319,7 +346,6 @@ fn pledges_count_only_for_their_own_region_and_only_from_its_servers() {
 }
 
 #[test]
-#[should_panic(expected = "known issue M60")]
 fn a_group_that_was_off_is_no_way_to_bring_out_a_pause_whose_receipts_were_kept() {
     let mut council = Council::new();
     let news = kept_pause(&council);
@@ -331,5 +357,136 @@ fn a_group_that_was_off_is_no_way_to_bring_out_a_pause_whose_receipts_were_kept(
         council.run_ms(1);
     }
     let (held, reached) = (council.last_ticks(), council.replica(0, HOME).tick);
+    assert!(held == [None], "at tick {reached} it is paused at {held:?}");
+}
+
+/// The pledges that this server sends meanwhile. Only the liar gets them.
+fn overhear(council: &mut Council, ms: u64, pledger: u16) -> Pledges {
+    let mut heard = Pledges::none(HOME);
+    council.testnet.run_altering(Duration::from_millis(ms), |from, _, frame| {
+        let Ok(mut sent) = decode::<PeerFrame>(frame) else { return };
+        for it in sent.envelopes.extract_if(.., |it| matches!(it.message, Message::Clock(_))) {
+            match it.message {
+                Message::Clock(news) if from.0 == pledger && news.pledges.count() > 0 => {
+                    heard = news.pledges;
+                }
+                _ => {}
+            }
+        }
+        *frame = encode(&sent).into();
+    });
+    assert!(heard.count() > 0, "server {pledger} has not pledged");
+    heard
+}
+
+/// The region passes server 2's horizon with server 3's votes, and then server 3's with server 2's.
+#[test]
+fn pledges_that_were_given_up_one_after_another_make_no_quorum() {
+    let mut council = Council::new();
+    let mut news = kept_pause(&council);
+    show(&mut council, 2, &news);
+    let first = overhear(&mut council, 11_000, 2);
+    news = with_pledge(&council, &news, (LIAR, HOME));
+    show(&mut council, 3, &news);
+    let second = overhear(&mut council, 60_000, 3);
+    council.run_ms(5_000);
+    for kept in [first, second] {
+        news.pledges.gather(&council.fixture.world, (news.holds, &kept), |_| true).unwrap();
+    }
+    [0, 2, 3, 4].into_iter().for_each(|server| show(&mut council, server, &news));
+    council.run_ms(2_000);
+    let (held, reached) = (council.last_ticks(), council.replica(0, HOME).tick);
+    assert!(held == [None], "at tick {reached} it is paused at {held:?}");
+}
+
+/// Each pledges in another step, as the one before is freed. The liar then falls silent.
+#[test]
+fn servers_that_have_pledged_for_different_steps_come_to_name_one() {
+    let mut council = Council::new();
+    let mut news = kept_pause(&council);
+    for (server, ms) in [(2, 11_000), (3, 6_000), (0, 6_000), (2, 6_000), (3, 5_000)] {
+        show(&mut council, server, &news);
+        news.pledges = overhear(&mut council, ms, server);
+    }
+    assert_eq!(council.last_ticks(), [None]);
+    council.switch_off(LIAR);
+    council.run_ms(2_000);
+    assert_eq!(council.last_ticks(), [Some(last_tick(&news))]);
+}
+
+/// Servers 2 and 3 have missed a change of speed, and pledge for a rival that a second director drafts.
+#[test]
+fn taking_a_lower_rival_frees_no_server_from_its_pledge() {
+    let mut council = Council::new();
+    let slower = council.agreed(Speed(baton_protocol::Speed::times(0.9).unwrap()), 200_000);
+    council.submit(&Request::Schedule(slower));
+    run_informing(&mut council, 30_000, &[4, 5, 6, 7]);
+    let mut news = kept_pause(&council);
+    let pledges = [2, 3].map(|server| {
+        show(&mut council, server, &news);
+        overhear(&mut council, 100, server)
+    });
+    run_informing(&mut council, 1_000, &[]);
+    council.testnet.run_altering(Duration::from_secs(2), |from, _, frame| {
+        if let (0..4, Ok(mut sent)) = (from.0, decode::<PeerFrame>(frame)) {
+            sent.envelopes.retain(|it| !matches!(it.message, Message::Clock(_)));
+            *frame = encode(&sent).into();
+        }
+    });
+    council.run_ms(60_000);
+    let settled = council.last_ticks();
+    news = with_pledge(&council, &news, (LIAR, HOME));
+    for kept in pledges {
+        news.pledges.gather(&council.fixture.world, (news.holds, &kept), |_| true).unwrap();
+    }
+    show(&mut council, 0, &news);
+    council.run_ms(2_000);
+    assert_eq!(council.last_ticks(), settled, "it was brought out a minute later");
+}
+
+/// Servers 6 and 7 signed receipts just before their group lost power.
+#[test]
+#[should_panic(expected = "known issue M60")]
+fn a_group_that_had_a_pause_in_time_and_was_then_off_is_no_way_to_bring_it_out() {
+    let mut council = Council::new();
+    let news = council.with_receipts(council.agreed(Pause, 2_000_000), [5, 6, 7]);
+    (4..8).for_each(|server| council.switch_off(server));
+    council.run_ms(50_000);
+    (4..8).for_each(|server| council.switch_on(server));
+    for _ in 0..2_000 {
+        show(&mut council, 4, &news);
+        council.run_ms(1);
+    }
+    let (held, reached) = (council.last_ticks(), council.replica(0, HOME).tick);
     assert!(held == [None], "known issue M60: at tick {reached} it is paused at {held:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue M60")]
+fn a_resume_whose_receipts_were_kept_cannot_be_brought_out_later_in_the_pause() {
+    let mut council = Council::new();
+    council.change(Pause);
+    council.run_ms(1_000);
+    let paused = council.last_ticks();
+    let news = council.with_receipts(council.agreed(Resume(None), 2_000_000), [LIAR, 2, 3]);
+    council.run_ms(50_000);
+    show(&mut council, 0, &news);
+    council.run_ms(2_000);
+    assert!(council.last_ticks() == paused, "known issue M60: it is resumed as of 50 s ago");
+}
+
+/// Servers 2 and 3 had missed a change of speed, and signed receipts for a second director's planned pause.
+#[test]
+#[should_panic(expected = "known issue M60")]
+fn a_planned_pause_whose_receipts_were_kept_cannot_undo_a_rival_later() {
+    let mut council = Council::new();
+    let slower = council.agreed(Speed(baton_protocol::Speed::SLOWEST), 200_000);
+    council.submit(&Request::Schedule(slower));
+    run_informing(&mut council, 1_000, &[4, 5, 6, 7]);
+    let news = council.with_receipts(council.agreed(Pause, 600_000_000), [LIAR, 2, 3]);
+    council.run_ms(100_000);
+    let news = with_pledge(&council, &news, (LIAR, HOME));
+    show(&mut council, 0, &news);
+    council.run_ms(2_000);
+    assert!(council.last_ticks() == [None], "known issue M60: the change of speed is undone");
 }
