@@ -11,7 +11,8 @@ The accept queue then stayed full, and new links came up only by luck. Links tha
 An agency's servers, or its clients, are left out after four connections, until the queue is empty. A member can hide its knock from the server while it shows it to the kernel.
 So if a whole queue of nameless connections comes through the filter, half of the members are left out by lot. Another member then has one chance in three each time that the queue fills.
 
-**What is left.** A kernel that refuses the filter. Nothing else decides before `accept`, and to accept as fast as the flood comes would let a stranger take most of the server's one thread.
+**What is left.** A kernel that refuses the filter. That is not rare: Linux 7.3 was seen to refuse any filter on a TCP socket to a process without `CAP_NET_ADMIN`, which is how the service in `deploy` runs.
+That capability would let a server that is broken into change its machine's firewall, so it is not given. To accept as fast as the flood comes would let a stranger take most of the server's one thread.
 The kernel also refuses a list of more than 1,360 members, or about half as many before Linux 6.9. That is counted from its limits, and was not tried.
 
 **Cost.** Format: a server's two knocks have one tag. The knock and the TLS hello go in one packet. The flood's half-open connections need SYN cookies, which Linux has on by default.

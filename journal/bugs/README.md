@@ -62,6 +62,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [S42](S42-ok-with-a-hung-disk.md): A server whose disk had hung said that it was healthy
 - [S43](S43-rot-that-no-client-has-met.md): A rotted block was not fetched again unless a client had asked for it
 - [S44](S44-a-repaired-server-crashed-on-its-own-stamp.md): A repaired server crashed for ever on a stamp that it had made as a liar
+- [S45](S45-a-start-looked-like-a-flood.md): A server took its first few connections for a flood
 
 ## Hostile agencies and colluders
 

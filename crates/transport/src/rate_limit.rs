@@ -95,7 +95,9 @@ impl RateLimits {
     }
 
     fn balance(&self, payer: Payer, now: Moment) -> u64 {
-        (now - self.solvent_at(payer)).as_micros() as u64 * payer.share().per_mille
+        let (share, full_at_ns) = (payer.share(), self.0.get(&payer).map_or(0, |it| it.full_at_ns));
+        let spent = full_at_ns.saturating_sub(now.0 * 1_000) * share.per_mille / 1_000;
+        share.burst.saturating_sub(spent)
     }
 
     /// Whether the payer has spent most of what it could save up.
@@ -158,6 +160,16 @@ mod tests {
         for spent in spend(&[1_000, 30_000, 200_000]) {
             assert!(spent.abs_diff(allowed / 3) <= 200_000, "{spent} of {allowed}");
         }
+    }
+
+    /// The steady clock begins with the process.
+    #[test]
+    fn a_payer_has_its_whole_burst_just_after_the_start() {
+        let (mut limits, now) = (RateLimits::default(), Moment(1_000));
+        limits.charge(Payer::Listener, now, bounds::LISTENER.burst / 2);
+        assert!(!limits.is_low(Payer::Listener, now));
+        limits.charge(Payer::Listener, now, bounds::LISTENER.burst / 3);
+        assert!(limits.is_low(Payer::Listener, now));
     }
 
     #[test]

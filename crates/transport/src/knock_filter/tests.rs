@@ -55,7 +55,7 @@ impl Door {
 
     #[track_caller]
     fn require_filter(&self) {
-        const NEED: &str = "this test needs a kernel that allows socket filters (SO_ATTACH_FILTER)";
+        const NEED: &str = "this test needs a kernel that allows socket filters, or CAP_NET_ADMIN";
         assert!(self.refusal.is_none(), "{NEED}: {:?}", self.refusal);
     }
 
