@@ -30,6 +30,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [C30](C30-a-retired-proof-of-a-fork.md): A proof of a fork that was retired on its way halted a sound group
 - [C31](C31-an-old-disk-behind-a-slow-clock.md): An old disk went unnoticed if the clock was behind its numbers
 - [C32](C32-lost-requests-for-blocks.md): A group waited for a replica whose requests for blocks were lost
+- [C33](C33-framed-by-a-retired-key.md): A server that had missed an amendment convicted an honest mate for good
 
 ## Storage and health
 

@@ -33,6 +33,19 @@ impl Evidence {
         }
     }
 
+    /// Whether a proof that was once verified has since lost its worth. A server that was away during an
+    /// amendment may have taken an accusation by a key that was already retired. So a false block
+    /// stays proven only while more than f of its accusers keep their seats.
+    pub fn has_lapsed(&self, world: &World) -> bool {
+        let Self::FalseBlock { proposal, accusers } = self else { return false };
+        let Vote { edition, region, .. } = proposal.vote;
+        let Some(then) = world.edition_named(edition) else { return false };
+        let stays = |(seat, _): &&(Seat, Seal)| {
+            then.server_at(region, *seat) == world.edition().server_at(region, *seat)
+        };
+        accusers.iter().filter(stays).count() <= world.f()
+    }
+
     /// Checks the proof, and names the servers that it convicts.
     ///
     /// A false block or a fork counts only until its region's seats are changed, and is then

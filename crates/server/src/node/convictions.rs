@@ -38,6 +38,12 @@ impl Node {
         }
     }
 
+    /// Goes by the stored proofs that still stand. Call it at a start, and after an amendment.
+    pub(super) fn review_convictions(&mut self) {
+        self.store.drop_lapsed_evidence();
+        self.peers.convict_only(self.store.convictions().flat_map(|(liars, _)| liars).copied());
+    }
+
     /// Sends the next few proofs that can wait. When there are none, it shows each mate that has lied
     /// the proof against it, in case it has since been repaired. One that took itself for a clean seat
     /// would pass over the other liars in vain.

@@ -1,0 +1,16 @@
+# C33. A server that had missed an amendment convicted an honest mate for good
+
+**State:** fixed
+
+**How it showed.** In made-up time, by looking for more of [C30](C30-a-retired-proof-of-a-fork.md)'s kind. A leaver's key and one liar accused an honest proposer, before servers that did not yet know of the amendment.
+They kept the proof after they had learnt of it, listed it in their status, and passed over that mate as a leader.
+
+**Cause.** A proof of a false block is refused once its region's seats have changed, since one retired key and f liars can make one. But a server that was off during the amendment, or has an empty disk,
+learns of it only from its peers, and a liar can be quicker than they. What the server had stored by then was never looked at again.
+
+**Fix.** After an amendment, and at each start, a server drops a proof of a false block unless more than f of its accusers keep their seats (`Evidence::has_lapsed`).
+A forged one needs a leaver among them. Until it has heard of the amendment, the server still believes the proof.
+
+**Cost.** A true conviction is forgotten too if one of its f+1 accusers leaves, and that liar may lead again until it next lies. Replacing the liar itself leaves the proof standing, and a proof of equivocation never lapses.
+
+**Tests.** `a_conviction_that_rests_on_a_leavers_word_lapses_and_no_other_does`.
