@@ -299,18 +299,24 @@ impl Network {
         for late in strays {
             self.deliver(now + self.lanes[from][to].latency + late, to, event.clone());
         }
-        if !lost || (!between_servers && self.spares(now, from.max(to) - self.servers)) {
+        let client = from.max(to).checked_sub(self.servers);
+        if client.is_some_and(|client| client != ROAMER && self.spells[client].is_in_peril) {
+            delay = Duration::ZERO;
+        }
+        if !lost || client.is_some_and(|client| self.spares(now, client)) {
             self.deliver_in_order(now + delay, from, to, event);
         } else if !may_stray {
             self.close(now, from, to);
         }
     }
 
-    pub fn is_lossy(&self) -> bool {
-        self.weather.iter().any(|weather| matches!(weather.trouble, Trouble::Loss(_)))
+    /// Whether any weather could keep a client from servers that it is not cut off from.
+    pub fn hinders_clients(&self) -> bool {
+        self.weather.iter().any(|it| matches!(it.trouble, Trouble::Loss(_) | Trouble::Delay(_)))
     }
 
-    /// A client that is in peril loses no frame. So if it loses its place, it does so while connected.
+    /// No frame of a client that is in peril is lost or delayed. So if it loses its place, it does so
+    /// while connected. Delays add up, and can outlast every connection when servers keep restarting.
     pub fn note_peril(&mut self, client: usize, is_in_peril: bool) {
         self.spells[client].is_in_peril = is_in_peril;
     }
@@ -489,6 +495,25 @@ mod tests {
             arrived.iter().any(|event| matches!(event, LinkEvent::Frame(..)))
         };
         (0..60).filter(gets_through).collect()
+    }
+
+    #[test]
+    fn a_client_is_spared_delays_only_while_it_is_in_peril() {
+        let is_delayed = |client: usize, is_in_peril| {
+            let mut network = Network::new(Dice::new(0), 1, ROAMER + 1, ms(1), ms(3_000));
+            let (host, everyone) = (1 + client, Hosts::from_iter(0..=1 + ROAMER));
+            network.keep_connected(host, ServerId(0));
+            network.tend(Moment(0));
+            let (trouble, until) = (Trouble::Delay(ms(600)), Moment::NEVER);
+            let weather = Weather { from: everyone, to: everyone, both_ways: true, trouble, until };
+            network.weather.push(weather);
+            network.note_peril(client, is_in_peril);
+            network.send(Moment(0), host, Link::Server(ServerId(0)), Bytes::new());
+            let arrived = network.receive(Moment(0) + ms(50), 0);
+            !arrived.iter().any(|event| matches!(event, LinkEvent::Frame(..)))
+        };
+        let cases = [(0, false), (0, true), (ROAMER, true)];
+        assert_eq!(cases.map(|(client, peril)| is_delayed(client, peril)), [true, false, true]);
     }
 
     #[test]

@@ -286,15 +286,6 @@ fn seeds_that_once_failed_pass() {
     assert_eq!(pass(ONCE_FAILED.iter().copied()).passed, ONCE_FAILED.len() as u64);
 }
 
-/// A change can steer a seed away from its cause, so do not drop one from here without a diagnosis.
-#[test]
-#[should_panic(expected = "known issue R70")]
-fn the_seeds_that_are_not_yet_explained_pass() {
-    let seeds = [3_000_077_015_006];
-    let failing = Vec::from_iter(seeds.into_iter().filter(|seed| simulate(*seed).is_err()));
-    assert!(failing.is_empty(), "known issue R70: these seeds fail: {failing:?}");
-}
-
 /// In each, an attack fills a link that is about half as large as its world needs, or less.
 #[test]
 #[should_panic(expected = "known issue R30")]
