@@ -13,7 +13,7 @@ This took the place of the learned patience, the list of dawdlers and the rule f
 
 **Cost.** A stream that is over a second behind leaves a silent replica after half a second, where it took 20 ms if it had a budget. History that needs f+1 witnesses waits some 0.1 s for each.
 A client that is behind asks each server ten small questions a second. One race can still bring two seconds of blocks from every replica:
-on a link that is 80 or 90% full and queues without limit, a stream was up to 11 or 19 s behind before it recovered. [R20](R20-long-turns-after-a-full-link.md) remains. No format has changed.
+on a link that is 80 or 90% full and queues without limit, a stream was up to 11 or 19 s behind before it recovered. [R20](R20-long-turns-after-a-full-link.md), R60 and R61 were left, and have since been fixed. No format has changed.
 
 **Tests.** `overloaded_servers_are_not_asked_again_for_a_backlog_that_queues_on_the_link`, `a_stream_keeps_up_with_overloaded_servers_on_a_link_that_has_little_to_spare`,
 `a_stream_on_a_link_that_has_little_to_spare_keeps_up_however_often_its_servers_run`, `a_liar_that_says_it_is_far_ahead_cannot_part_a_reader_from_an_overloaded_replica`,

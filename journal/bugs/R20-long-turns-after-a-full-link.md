@@ -1,15 +1,16 @@
-# R20. After a full link, a silent replica gets a long turn
+# R20. After a full link, a silent replica got a long turn
 
-**State:** open
+**State:** fixed
 
 **How it showed.** In a test of the fix for [R12](R12-copies-in-overload.md). For 15 s every replica said that it was ahead, and no block got through. The next in turn was silent, and was left only after 8 s.
 
-**Cause.** Once more than f replicas have been too slow within 30 s, an honest one was, so the fault is taken to be the link's or the client's. Each further change then doubles a turn, and any gain on the group keeps it.
-Nothing tells the client that its link has become free. A stall in which an honest replica has precommitted a block, and f others say that they have, looks the same.
+**Cause.** Once more than f replicas have been too slow within 30 s, an honest one was, so the fault is taken to be the link's, and turns are long. Nothing told the client that its link had become free.
 
-**Fix.** None. To a client, a replica that sends nothing looks like one whose long block is still on the link. Only another request for blocks tells them apart, and on a full link that is the copy which R12 is about.
-A client could tell if the transport said how many bytes of an unfinished frame have come, though a liar could then drip those.
+**Fix.** In a long turn, after each 1.2 s in which the stream has not gained, the next replica is asked for one block (`Inquiry::trial`). On a full link that comes after the source's, and the trial ends.
+Otherwise that replica is asked for the rest. Turns no longer double: they are short or long.
+Short turns for all were tried first, and left four streams on one link up to 20 s behind.
 
-**Cost.** A stream that is already behind loses up to 8 s for each of f liars in a row, or gains only slowly for 30 s. The seats take turns, and one punctual block ends it.
+**Cost.** One copy of a block every 1.2 s while a stream loses ground, or every 6 s if blocks are long and slow.
+A liar can still keep its turn for 8 s by sending each block within a round trip of the last, and for 30 s by gaining slowly.
 
-**Tests.** Expected to fail: `a_reader_soon_leaves_a_silent_replica_though_all_have_lately_been_too_slow`.
+**Tests.** `a_reader_soon_leaves_a_silent_replica_though_all_have_lately_been_too_slow`.

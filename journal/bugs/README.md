@@ -242,7 +242,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R13](R13-slow-backlogs.md): A backlog of commands outlasted the simulator's deadline
 - [R16](R16-one-block-proves-nothing.md): After a stall, a stream asked for one block that it could not believe alone
 - [R17](R17-stalls-earn-patience.md): Two stalls in a row made a stream wait long, even with nobody asked
-- [R20](R20-long-turns-after-a-full-link.md): After a full link, a silent replica gets a long turn (**open**)
+- [R20](R20-long-turns-after-a-full-link.md): After a full link, a silent replica got a long turn
 - [R30](R30-links-below-the-least.md): An agency and its server can fill a link that is smaller than a world needs (**open**)
 - [R40](R40-simulator-cut-off-its-observer.md): The simulator cut off clients that it holds to be connected
 - [R41](R41-retired-keys-tell-the-time.md): Retired keys that answered first told a new reader the time
@@ -251,12 +251,17 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [R50](R50-a-window-that-never-grew.md): After an outage, a client's window never grew again
 - [R51](R51-asking-before-a-list-is-named.md): A liar that asked for lists early kept them out of blocks
 - [R52](R52-a-leader-understates-its-blocks.md): A leader that called its long blocks short had each sent five times
-- [R60](R60-a-stream-stays-behind.md): On a link with little to spare, a stream stays seconds behind (**open**)
-- [R61](R61-outlived-history-on-a-long-queue.md): An outlived roster's history hardly moves on a slow link with a long queue (**open**)
+- [R60](R60-a-stream-stays-behind.md): On a link with little to spare, a stream stayed seconds behind
+- [R61](R61-outlived-history-on-a-long-queue.md): An outlived roster's history hardly moved on a slow link with a long queue
 - [R62](R62-short-lists-lose-a-chase.md): With short lists, a stream of commands outran a chase
 - [R63](R63-a-paused-reader-blocks-witnesses.md): A paused reader stopped another in an outlived roster's history
 - [R64](R64-a-short-timeout-took-a-false-time.md): A new reader with a short timeout took the time from retired keys
-- [R70](R70-seeds-that-still-fail.md): A few simulator seeds fail for causes that are not all known (**open**)
+- [R70](R70-seeds-that-still-fail.md): A few simulator seeds failed for causes that were not all known
+- [R80](R80-passed-to-and-fro.md): A liar and a replica without the history stopped a reader for good
+- [R81](R81-a-second-reader-flooded-the-link.md): A reader of old blocks stopped its client's streams on a slow link
+- [R82](R82-new-blocks-waited-for-history.md): Answers and snapshots waited for another reader's history
+- [R83](R83-pieces-of-retired-keys.md): Retired keys could fill a client's memory with pieces
+- [R84](R84-delays-cut-off-the-observer.md): Delays in the simulator cut off clients that it holds to be connected
 
 ## Found from outside, and what "now" is
 

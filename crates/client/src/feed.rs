@@ -5,20 +5,21 @@
 //! So a block, whoever sent it, goes to every reader for which it is the next (P4). A block that no
 //! reader wants is dropped unchecked, and a replica that sends only those simply looks late.
 //!
-//! The readers that are furthest ahead are fed by the [`HeadSubscription`](head::HeadSubscription),
-//! which hedges. Readers that are behind it take turns on one other replica until they have caught
-//! up, so reading old blocks never delays new ones.
+//! The readers that are furthest ahead are fed by one [`Subscription`](subscription::Subscription), the
+//! head, which hedges. Readers that are behind it take turns on another, the back, until they have
+//! caught up. So reading old blocks delays new ones only by what it takes of the link.
 //!
 //! A region's summaries are read in place of its blocks, for as long as no reader needs more.
 
 mod doubts;
-mod head;
 mod hedge_budget;
 mod inquiry;
 mod lag;
+mod pace;
 mod position;
 mod region;
 mod source;
+mod subscription;
 
 use std::collections::BTreeMap;
 
@@ -81,7 +82,7 @@ impl Feeds {
         servers: &mut Servers,
     ) -> Option<CertifiedBlock> {
         let region = piece.commit.header.region;
-        if !self.feeds.contains_key(&region) {
+        if !self.feeds.get_mut(&region)?.may_hold(server, piece, servers) {
             return None;
         }
         let added = self.partial.entry(server).or_default().add(piece, servers.verifier());

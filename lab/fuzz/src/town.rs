@@ -96,6 +96,7 @@ pub fn requests() -> Vec<Request> {
         Request::Drafts,
         Request::Reach { query: 1 },
         Request::Await { region, tick: Tick(2) },
+        Request::Window { region: RegionId(1), blocks: 1 },
     ]
 }
 

@@ -58,6 +58,21 @@ impl Doubts {
         [parent, None]
     }
 
+    /// Retired keys can certify a block of any length. So no more of it is held than one frame could
+    /// bring, until an honest replica is among those that have sent it.
+    pub fn may_hold(
+        &mut self,
+        by: ServerId,
+        piece: &Piece,
+        wanted: Tick,
+        servers: &Servers,
+    ) -> bool {
+        let (world, header) = (servers.world(), &piece.commit.header);
+        world.edition().roster_age(header.region, header.edition) != RosterAge::Outlived
+            || self.witness(by, header, wanted, servers) > world.f()
+            || piece.offset < WHOLE_BLOCK_BYTES_MAX as u64
+    }
+
     /// Only a block that an honest replica has executed is kept, or a liar could fill our memory.
     fn hold(&mut self, now: Now, server: ServerId, block: Delivery, servers: &mut Servers) {
         let verified = match block.clone() {

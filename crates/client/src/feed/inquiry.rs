@@ -17,8 +17,8 @@ use crate::{
     present::{Query, RollCall},
     servers::Servers,
     tuning::{
-        ANSWERS_ALONE, ANSWERS_TOGETHER, CATCH_UP_SPEEDUP, CHANGES_REMEMBERED, ROLL_CALL_AGAIN,
-        TURN_MAX,
+        ANSWERS_ALONE, ANSWERS_TOGETHER, CATCH_UP_SPEEDUP, CHANGES_REMEMBERED, LONG_TURN,
+        ROLL_CALL_AGAIN, TRIAL_AFTER,
     },
 };
 
@@ -28,6 +28,8 @@ pub(super) struct Reading {
     pub region: RegionId,
     pub next: Tick,
     pub source: ServerId,
+    /// Whether the source has yet to send the one block that it was first asked for.
+    pub is_new: bool,
     /// The least time that a source is given, by the size of the blocks.
     pub patience: Duration,
 }
@@ -35,8 +37,7 @@ pub(super) struct Reading {
 pub(super) enum Finding {
     /// Leave the source for this replica.
     Change(ServerId),
-    /// Ask this replica as well, or again if it is the source. Too few bear it out, so it may be lying,
-    /// and the source is kept.
+    /// Ask this replica as well, or again if it is the source. It may be no better, so the source is kept.
     Try(ServerId),
 }
 
@@ -54,6 +55,8 @@ struct Debt {
     since: Moment,
     from: Tick,
     to: Tick,
+    /// How often another replica has been tried meanwhile.
+    trials: u32,
 }
 
 #[derive(Default)]
@@ -64,9 +67,13 @@ pub(super) struct Inquiry {
     has_skipped: bool,
     /// When to look at the answers and ask again.
     wake: Moment,
-    /// When sources were lately given up. After f+1 of them an honest one has been too slow, so the
+    /// When sources were lately given up as too slow. After f+1 of them an honest one has been too slow, so the
     /// fault is in the link or the client, and further changes would only cost time.
     changes: VecDeque<Moment>,
+    /// Whose turn began last and when, once the first has ended.
+    last_turn: Option<(ServerId, Moment)>,
+    /// How long the source's first block took. The next ones wait in the same queue.
+    first_wait: Duration,
 }
 
 impl Inquiry {
@@ -74,10 +81,29 @@ impl Inquiry {
         self.wake
     }
 
+    pub fn begin_turn(&mut self, now: Now, server: ServerId) {
+        self.last_turn = Some((server, now.steady));
+    }
+
+    pub fn has_changed(&self) -> bool {
+        self.last_turn.is_some()
+    }
+
+    /// Whether an honest replica has lately been too slow.
+    pub fn blames_link(&self, f: usize) -> bool {
+        self.changes.len() > f
+    }
+
     /// Forgets the answers, because the stream has another source or needs none.
     pub fn adjourn(&mut self) {
         self.witnesses.clear();
-        (self.debt, self.has_skipped) = (None, false);
+        (self.debt, self.has_skipped, self.first_wait) = (None, false, Duration::ZERO);
+    }
+
+    /// The source's time starts again, since it is only now being asked for the rest.
+    pub fn on_awaited(&mut self, now: Now) {
+        self.debt = None;
+        self.first_wait = self.last_turn.map_or(Duration::ZERO, |(_, since)| now.steady - since);
     }
 
     pub fn on_skip(&mut self) {
@@ -108,7 +134,6 @@ impl Inquiry {
 
         let world = servers.world();
         if self.has_skipped
-            && self.changes.len() <= world.f()
             && let Some(change) = self.change(now, reading, world, &allowed)
         {
             return Some(change);
@@ -121,31 +146,73 @@ impl Inquiry {
         if self.accusers() <= world.f() {
             return self.lone_claim(reading, allowed);
         }
-        if now.steady - debt.since < self.turn(reading, world.f()) {
-            return None;
+        let has_gained = self.has_gained(now, debt, reading.next, vouched, world);
+        if now.steady - debt.since < self.turn(debt, reading, world.f()) {
+            return self.trial(now, debt, reading, world, allowed).filter(|_| !has_gained);
         }
-        if self.has_gained(now, debt, reading.next, vouched, world) {
+        if has_gained {
             self.debt = None;
             self.open_debt(now, reading, vouched);
             return None;
         }
-        self.change(now, reading, world, allowed)
+        self.change(now, reading, world, allowed).inspect(|_| self.changes.push_back(now.steady))
     }
 
-    /// The seats that have the next block take turns, so that no liar can put itself forward.
+    /// Whom to ask when the source has refused or is lost, if seats are taking turns. To go back to the
+    /// best would be to go back to a liar that has just been left.
+    pub fn next_in_turn(
+        &mut self,
+        now: Now,
+        region: RegionId,
+        servers: &Servers,
+        allowed: impl Fn(ServerId) -> bool,
+    ) -> Option<ServerId> {
+        let mut seats = seats_after(self.last_turn?.0, region, servers.world());
+        let next = seats.find(|it| allowed(*it) && !servers.is_lost(now, *it))?;
+        self.begin_turn(now, next);
+        Some(next)
+    }
+
     fn change(
         &mut self,
         now: Now,
-        Reading { region, next, source, .. }: Reading,
+        reading: Reading,
         world: &World,
         allowed: impl Fn(ServerId) -> bool,
     ) -> Option<Finding> {
-        let group = world.edition().group(region);
-        let mut in_turn = group.iter().chain(group).copied().skip_while(|it| *it != source);
-        let has_next = |it| self.witnesses.get(&it).is_some_and(|it| it.reached >= Some(next));
-        let successor = in_turn.find(|it| *it != source && has_next(*it) && allowed(*it))?;
-        self.changes.push_back(now.steady);
+        let successor = self.successors(reading, world, allowed).next()?;
+        self.begin_turn(now, successor);
         Some(Finding::Change(successor))
+    }
+
+    /// A long turn is for a full link, but the link may have become free. If so, the next block comes
+    /// sooner from another replica. The source and f others include an honest one.
+    fn trial(
+        &mut self,
+        now: Now,
+        debt: Debt,
+        reading: Reading,
+        world: &World,
+        allowed: impl Fn(ServerId) -> bool,
+    ) -> Option<Finding> {
+        if now.steady - debt.since < reading.patience * TRIAL_AFTER * (debt.trials + 1) {
+            return None;
+        }
+        self.debt = Some(Debt { trials: debt.trials + 1, ..debt });
+        let mut successors = self.successors(reading, world, allowed);
+        successors.nth(debt.trials as usize % world.f().max(1)).map(Finding::Try)
+    }
+
+    /// The seats that have the next block take turns, so that no liar can put itself forward.
+    fn successors(
+        &self,
+        Reading { region, next, source, .. }: Reading,
+        world: &World,
+        allowed: impl Fn(ServerId) -> bool,
+    ) -> impl Iterator<Item = ServerId> {
+        let has_next = move |it| self.witnesses.get(&it).is_some_and(|it| it.reached >= Some(next));
+        let in_turn = seats_after(source, region, world);
+        in_turn.filter(move |it| *it != source && has_next(*it) && allowed(*it))
     }
 
     /// Takes in the answers that have come, and asks those replicas again.
@@ -179,7 +246,8 @@ impl Inquiry {
 
     fn open_debt(&mut self, now: Now, reading: Reading, vouched: Tick) -> Option<Debt> {
         if vouched >= reading.next.max(Tick(1)) {
-            self.debt = Some(Debt { since: now.steady, from: reading.next, to: vouched });
+            self.debt =
+                Some(Debt { since: now.steady, from: reading.next, to: vouched, trials: 0 });
             self.witnesses.values_mut().for_each(|witness| witness.times_ahead = 0);
         }
         self.debt
@@ -193,15 +261,19 @@ impl Inquiry {
     }
 
     /// How long a source has to pay a debt, or to gain on the group.
-    fn turn(&self, reading: Reading, f: usize) -> Duration {
-        let doublings = self.changes.len().saturating_sub(f) as u32;
-        reading.patience.saturating_mul(2u32.saturating_pow(doublings)).min(TURN_MAX)
+    fn turn(&self, debt: Debt, reading: Reading, f: usize) -> Duration {
+        // A new source's first block is behind those of the last, if they are still coming.
+        let is_queued = reading.is_new && reading.next > debt.from;
+        if is_queued || self.blames_link(f) {
+            return LONG_TURN;
+        }
+        (2 * self.first_wait).clamp(reading.patience, LONG_TURN)
     }
 
     /// A source must catch up briskly, unless that has lately proved too much for an honest one.
     fn has_gained(&self, now: Now, debt: Debt, next: Tick, vouched: Tick, world: &World) -> bool {
         let (read, committed) = (next.since(debt.from), vouched.since(debt.to));
-        if self.changes.len() > world.f() {
+        if self.blames_link(world.f()) {
             return read > committed;
         }
         let elapsed = ((now.steady - debt.since) * world.tick_hz()).as_secs() as u32;
@@ -223,4 +295,15 @@ impl Inquiry {
         witness.times_ahead = 0;
         Some(Finding::Try(*server))
     }
+}
+
+/// Each of the region's seats once, ending with this server's if it has one.
+fn seats_after(
+    server: ServerId,
+    region: RegionId,
+    world: &World,
+) -> impl Iterator<Item = ServerId> {
+    let group = world.edition().group(region);
+    let first = group.iter().position(|it| *it == server).map_or(0, |seat| seat + 1);
+    group.iter().copied().cycle().skip(first).take(group.len())
 }

@@ -1,10 +1,24 @@
 //! One replica that is being subscribed to.
+//!
+//! What a replica has sent cannot be called back, and is asked for again if the replica is left. So a
+//! backlog is asked for a window at a time, whose size follows the [`Pace`].
 
 use std::mem;
 
 use baton_protocol::*;
 
+use super::pace::Pace;
 use crate::{connection::Connection, servers::Servers};
+
+/// See [`Request::Window`].
+struct Window {
+    /// The tick that the replica sends next.
+    next: Tick,
+    /// How many blocks have come, and how many the replica has been told that it may send.
+    heard: u32,
+    allowed: u32,
+    heard_at: Option<Moment>,
+}
 
 pub(super) struct Source {
     pub server: ServerId,
@@ -14,25 +28,45 @@ pub(super) struct Source {
     is_whole: bool,
     /// Set while it is asked for only the block that holds this tick.
     awaited: Option<Tick>,
+    /// Set if it is asked for a backlog.
+    window: Option<Window>,
+    pace: Pace,
 }
 
 impl Source {
     pub fn open(server: ServerId, region: RegionId, servers: &mut Servers) -> Self {
         servers.add_load(server, 1);
-        Self { server, region, asked: None, is_whole: true, awaited: None }
+        let (asked, awaited, window, pace) = Default::default();
+        Self { server, region, asked, is_whole: true, awaited, window, pace }
+    }
+
+    /// Opens a replica that may take this one's place. It is asked for the rest only once the next block
+    /// has come, which comes behind all that is queued on the link.
+    pub fn successor(&self, server: ServerId, next: Tick, servers: &mut Servers) -> Self {
+        Self { awaited: Some(next), pace: self.pace, ..Self::open(server, self.region, servers) }
+    }
+
+    pub fn is_awaiting(&self) -> bool {
+        self.awaited.is_some()
     }
 
     /// Sends the request, once on each connection.
-    pub fn ask(&mut self, from: Option<Tick>, is_whole: bool, servers: &mut Servers) {
+    pub fn ask(&mut self, now: Now, from: Option<Tick>, is_whole: bool, servers: &mut Servers) {
         if mem::replace(&mut self.is_whole, is_whole) != is_whole && self.awaited.is_none() {
             self.renew();
         }
-        let (region, awaited) = (self.region, self.awaited);
+        let (region, awaited, asked) = (self.region, self.awaited, self.asked);
         servers.ask_once(self.server, &mut self.asked, || match awaited {
             Some(tick) => Request::Await { region, tick },
             None if is_whole => Request::Subscribe { region, from },
             None => Request::SubscribeToSummaries { region, from },
         });
+        if self.asked != asked {
+            let (present, allowed) = (servers.schedule().tick_at(now.unix_us), self.pace.window());
+            let backlog = from.filter(|from| awaited.is_none() && from.plus(allowed) < present);
+            self.window = backlog.map(|next| Window { next, heard: 0, allowed, heard_at: None });
+            self.tell_window(servers);
+        }
     }
 
     /// Asks for one block, and for the rest only once that has come.
@@ -41,10 +75,29 @@ impl Source {
         self.renew();
     }
 
-    /// Earlier blocks are still on their way from an earlier request, and are no answer.
-    pub fn on_block(&mut self, header: &Header) {
-        if self.awaited.take_if(|tick| *tick <= header.last_tick).is_some() {
-            self.renew();
+    /// A block that does not answer the request is left over from an earlier one.
+    pub fn on_block(&mut self, now: Now, header: &Header, servers: &mut Servers) {
+        let ticks = header.first_tick..=header.last_tick;
+        if self.awaited.take_if(|tick| ticks.contains(tick)).is_some() {
+            return self.renew();
+        }
+        let Some(window) = self.window.as_mut().filter(|it| ticks.contains(&it.next)) else {
+            return;
+        };
+        (window.next, window.heard) = (header.last_tick.next(), window.heard.saturating_add(1));
+        let before = window.heard_at.replace(now.steady).unwrap_or(now.steady);
+        self.pace.on_block(now.steady, now.steady - before);
+        let size = self.pace.window();
+        // It is moved on by a quarter at a time, so that there are few requests.
+        if window.allowed.saturating_sub(window.heard) <= size - size / 4 {
+            window.allowed = window.heard.saturating_add(size);
+            self.tell_window(servers);
+        }
+    }
+
+    fn tell_window(&self, servers: &mut Servers) {
+        if let Some(Window { allowed, .. }) = self.window {
+            servers.send(self.server, &Request::Window { region: self.region, blocks: allowed });
         }
     }
 

@@ -228,7 +228,6 @@ fn a_reader_that_is_behind_goes_on_with_the_only_replica_that_answers() {
 
 /// The replicas all say that they are ahead, and nothing of theirs gets through for 15 s.
 #[test]
-#[should_panic(expected = "known issue R20")]
 fn a_reader_soon_leaves_a_silent_replica_though_all_have_lately_been_too_slow() {
     let mut bench = with_history();
     bench.group(WEST).is_hidden = true;
@@ -242,5 +241,5 @@ fn a_reader_soon_leaves_a_silent_replica_though_all_have_lately_been_too_slow() 
     let soon = bench.blocks(reader).count();
     bench.run_ticks(160);
     assert!(ticks_behind(&bench, reader) <= 3, "it is never left");
-    assert!(soon > 0, "known issue R20: the reader has waited for over two seconds");
+    assert!(soon > 0, "the reader has waited for over two seconds");
 }

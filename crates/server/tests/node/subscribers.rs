@@ -46,6 +46,22 @@ fn old_blocks_are_sent_though_no_new_one_comes() {
 }
 
 #[test]
+fn a_window_holds_back_the_blocks_that_were_there_already_and_no_later_ones() {
+    let mut cluster = Cluster::new();
+    let window = |blocks| Request::Window { region: HOME, blocks };
+    cluster.request(CLIENT, subscribe(2));
+    cluster.request(CLIENT, window(2));
+    assert_eq!(cluster.run_ms(200).tick_numbers(CLIENT), ticks(2..=3));
+    cluster.request(CLIENT, window(5));
+    assert_eq!(cluster.run_ms(200).tick_numbers(CLIENT), ticks(4..=6));
+    cluster.request(CLIENT, window(7));
+    assert_eq!(cluster.run_ms(100).tick_numbers(CLIENT), ticks(7..=18));
+
+    cluster.request(CLIENT, subscribe(1));
+    assert_eq!(cluster.run_ms(100).tick_numbers(CLIENT), ticks(1..=20), "it ends with its request");
+}
+
+#[test]
 fn old_blocks_go_as_a_download_and_recent_ones_wait_until_they_have_left() {
     /// The ticks that went as ordinary frames and as heavy ones, and those that were downloads.
     #[derive(Default)]

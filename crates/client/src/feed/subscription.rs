@@ -1,5 +1,6 @@
-//! The head subscription, which brings a region's newest blocks. It uses one replica until a block
-//! is late. Then it hedges: several replicas race for a few blocks, and the fastest is kept.
+//! A subscription brings a region's blocks from one place on. It uses one replica until a block is
+//! late. Then, if it is at the head, it hedges: several replicas race for a few blocks, and the fastest
+//! is kept.
 //!
 //! A race costs copies. So there is one only while the stream is close to the clock, where no backlog
 //! can be sent twice, and within a budget. At other times an [`Inquiry`] says when to change replicas.
@@ -19,8 +20,8 @@ use crate::{
     present::RollCall,
     servers::Servers,
     tuning::{
-        CATCH_UP_SPEEDUP, CONNECT_PATIENCE, DEAD_HEAT, RACE_BLOCKS, RACE_REACH, RENEWAL,
-        UNCERTAINTY_MAX,
+        CATCH_UP_SPEEDUP, CONNECT_PATIENCE, DEAD_HEAT, RACE_BACKLOG, RACE_BLOCKS, RACE_REACH,
+        RENEWAL, UNCERTAINTY_MAX,
     },
 };
 
@@ -48,8 +49,9 @@ enum Mode {
     Stalled,
 }
 
-pub(super) struct HeadSubscription {
+pub(super) struct Subscription {
     region: RegionId,
+    may_race: bool,
     pub position: Position,
     /// The block before `position`, and when its first copy came.
     last: Option<(Delivery, Moment)>,
@@ -65,10 +67,17 @@ pub(super) struct HeadSubscription {
     inquiry: Inquiry,
 }
 
-impl HeadSubscription {
-    pub fn new(region: RegionId) -> Self {
+impl Subscription {
+    /// For the readers that are furthest on.
+    pub fn head(region: RegionId) -> Self {
+        Self { may_race: true, ..Self::back(region) }
+    }
+
+    /// For readers that are behind the head. Their speed matters less than the load that they cause.
+    pub fn back(region: RegionId) -> Self {
         Self {
             region,
+            may_race: false,
             position: Position { next: None, parent: None },
             last: None,
             requests: Vec::new(),
@@ -86,8 +95,17 @@ impl HeadSubscription {
         self.last.is_some()
     }
 
+    pub fn sources(&self) -> impl Iterator<Item = ServerId> {
+        self.requests.iter().map(|request| request.source.server)
+    }
+
     pub fn is_subscribed_at(&self, server: ServerId) -> bool {
-        self.requests.iter().any(|request| request.source.server == server)
+        self.sources().any(|source| source == server)
+    }
+
+    /// Whether it has a replica, or has left one for the next in turn.
+    pub fn is_trying_seats(&self) -> bool {
+        !self.requests.is_empty() || self.inquiry.has_changed()
     }
 
     pub fn wants(&self, server: ServerId, header: &Header) -> bool {
@@ -100,6 +118,17 @@ impl HeadSubscription {
         self.drop_where(servers, |_, _| true);
         (self.position, self.last, self.mode) = (position, None, Mode::Relying);
         self.inquiry = Inquiry::default();
+    }
+
+    /// Goes on from another place with the same replica, which has shown what it can do.
+    pub fn turn_to(&mut self, now: Now, position: Position, servers: &mut Servers) {
+        self.keep_first(now, servers);
+        let (Some(next), [request]) = (position.next, &mut self.requests[..]) else {
+            return self.move_to(position, servers);
+        };
+        request.source.await_block(next);
+        self.inquiry.begin_turn(now, request.source.server);
+        (self.position, self.last) = (position, None);
     }
 
     pub fn drop_server(&mut self, server: ServerId, servers: &mut Servers) {
@@ -117,12 +146,21 @@ impl HeadSubscription {
     }
 
     /// Notes any block that a replica has sent, even one that cannot be believed until its child comes.
-    pub fn on_heard(&mut self, server: ServerId, header: &Header) {
-        let request = self.requests.iter_mut().find(|request| request.source.server == server);
-        request.into_iter().for_each(|request| request.source.on_block(header));
-        if self.first() == Some(server) && self.position.next.is_some_and(|t| t < header.first_tick)
-        {
-            self.inquiry.on_skip();
+    pub fn on_heard(&mut self, now: Now, server: ServerId, header: &Header, servers: &mut Servers) {
+        let is_first = self.first() == Some(server);
+        let mut sources = self.requests.iter_mut().map(|request| &mut request.source);
+        let Some(source) = sources.find(|source| source.server == server) else { return };
+        let is_beyond = self.position.next.is_some_and(|next| next < header.first_tick);
+        let was_awaiting = source.is_awaiting();
+        source.on_block(now, header, servers);
+        match (was_awaiting, source.is_awaiting()) {
+            (true, false) if is_first && self.mode == Mode::Relying => {
+                // Those on trial have lost, and must not be asked for the rest as well.
+                self.drop_where(servers, |other, _| other != server);
+                self.inquiry.on_awaited(now);
+            }
+            (false, _) if is_first && is_beyond => self.inquiry.on_skip(),
+            _ => {}
         }
     }
 
@@ -192,7 +230,7 @@ impl HeadSubscription {
     }
 
     fn first(&self) -> Option<ServerId> {
-        self.requests.first().map(|request| request.source.server)
+        self.sources().next()
     }
 
     /// Keeps only one replica, which has sent the last block if any of them has.
@@ -236,19 +274,18 @@ impl HeadSubscription {
         self.inquiry.adjourn();
     }
 
-    /// Turns to other replicas if the next block is late, sends the requests, and returns when to call
-    /// again. `allowed` says which replicas may be used.
+    /// Turns to other replicas if the next block is late, and returns when to call again. `allowed` says
+    /// which replicas may be used. Call [`Self::ask`] next.
     pub fn step(
         &mut self,
         now: Now,
-        is_whole: bool,
         roll_call: &mut RollCall,
         servers: &mut Servers,
         allowed: impl Fn(ServerId) -> bool,
     ) -> Moment {
         let region = self.region;
         self.drop_where(servers, |server, servers| !servers.may_serve(now, region, server));
-        let is_close = self.behind(now, servers.schedule()) < RACE_REACH;
+        let is_close = self.may_race && self.behind(now, servers.schedule()) < RACE_REACH;
         match self.mode {
             Mode::Racing { blocks: 0, .. } if !is_close => self.stall(now),
             Mode::Racing { .. } if !is_close => self.keep_first(now, servers),
@@ -257,14 +294,19 @@ impl HeadSubscription {
         let due_by = self.due_by(now, servers.schedule());
         let may_hedge = self.mode != Mode::Relying
             || self.position.next.is_none()
-            || (is_close && !self.budget.is_used_up());
+            || (is_close
+                && !self.budget.is_used_up()
+                && !self.inquiry.blames_link(servers.world().f()));
         let distrusts = |request: &HedgedRequest| {
             servers.suspected_at(request.source.server).is_some_and(|at| at > self.chosen_at)
         };
         let is_distrusted = self.mode == Mode::Relying && self.requests.iter().any(distrusts);
         if self.requests.is_empty() {
             self.inquiry.adjourn();
-            self.enlist(now, 1, servers, &allowed);
+            let in_turn = self.inquiry.next_in_turn(now, region, servers, &allowed);
+            self.enlist(now, 1, servers, &|it| {
+                allowed(it) && in_turn.is_none_or(|only| only == it)
+            });
         } else if (may_hedge && now.steady >= due_by.max(self.grace)) || (is_distrusted && is_close)
         {
             let wanted = self.hedge(now, servers.world());
@@ -272,11 +314,15 @@ impl HeadSubscription {
         } else if !may_hedge && now.steady >= due_by {
             self.inquire(now, roll_call, servers, &allowed);
         }
-        for request in &mut self.requests {
-            request.source.ask(self.position.next, is_whole, servers);
-        }
         let was_inquiring = !may_hedge && self.inquiry.wake() > now.steady;
         due_by.max(if was_inquiring { self.inquiry.wake() } else { self.grace })
+    }
+
+    /// Sends the requests that have not gone yet.
+    pub fn ask(&mut self, now: Now, is_whole: bool, servers: &mut Servers) {
+        for request in &mut self.requests {
+            request.source.ask(now, self.position.next, is_whole, servers);
+        }
     }
 
     fn inquire(
@@ -288,18 +334,18 @@ impl HeadSubscription {
     ) {
         let (Some(next), Some(source)) = (self.position.next, self.first()) else { return };
         let region = self.region;
-        let reading = Reading { region, next, source, patience: self.budget.silence() };
+        let is_new = self.requests[0].source.is_awaiting();
+        let reading = Reading { region, next, source, is_new, patience: self.budget.silence() };
         match self.inquiry.step(now, reading, roll_call, servers, allowed) {
             Some(Finding::Change(successor)) => {
+                let source = self.requests[0].source.successor(successor, next, servers);
                 self.choose(now, None, servers);
-                // What the last one has sent comes before this block, and is then not asked for again.
-                let mut source = Source::open(successor, region, servers);
-                source.await_block(next);
                 self.requests.push(HedgedRequest::new(source));
             }
             Some(Finding::Try(server)) if server == source => self.requests[0].source.renew(),
             Some(Finding::Try(server)) if !self.is_subscribed_at(server) => {
-                self.requests.push(HedgedRequest::new(Source::open(server, region, servers)));
+                let source = self.requests[0].source.successor(server, next, servers);
+                self.requests.push(HedgedRequest::new(source));
             }
             Some(Finding::Try(_)) | None => {}
         }
@@ -341,7 +387,8 @@ impl HeadSubscription {
         allowed: &impl Fn(ServerId) -> bool,
     ) {
         self.grace = now.steady + self.lag.patience();
-        let urgent = self.has_advanced() || !self.requests.is_empty();
+        let has_backlog = self.behind(now, servers.schedule()) > RACE_BACKLOG;
+        let urgent = !self.may_race || self.has_advanced() || !self.requests.is_empty();
         while self.requests.len() < wanted
             && let Some(server) = servers
                 .choose(now, self.region, urgent, |s| allowed(s) && !self.is_subscribed_at(s))
@@ -353,7 +400,8 @@ impl HeadSubscription {
                 self.chosen_at = now.steady;
             }
             let mut source = Source::open(server, self.region, servers);
-            if let (Mode::Stalled, Some(next)) = (self.mode, self.position.next) {
+            let awaits = self.mode == Mode::Stalled || (has_backlog && !self.requests.is_empty());
+            if let Some(next) = self.position.next.filter(|_| awaits) {
                 source.await_block(next);
             }
             self.requests.push(HedgedRequest::new(source));

@@ -1,0 +1,173 @@
+//! Readers of old blocks get them, and hold up nobody who wants new ones (P4, P7).
+
+use baton_client::*;
+use baton_protocol::{testing::Fixture, *};
+
+use crate::{fake::*, members::with_outlived_history};
+
+fn with_history(ticks: u64) -> Bench {
+    let mut bench = Bench::with(row(1, Vec::new(), |_| {}), |o| o.prefer = vec![ServerId(0)]);
+    bench.run_ticks(ticks);
+    bench
+}
+
+fn subscribe_to_the_present(bench: &mut Bench) -> Ticket {
+    let now = bench.tick();
+    bench.subscribe(WEST, now.0)
+}
+
+fn worst_lag_ms(bench: &Bench, reader: Ticket) -> u64 {
+    bench.blocks(reader).map(|(_, lag)| lag).max().unwrap_or(u64::MAX)
+}
+
+/// The liar says how far it is, and sends no block. Only one replica has the history and sends it.
+#[test]
+fn a_liar_and_a_replica_that_lacks_the_history_cannot_pass_a_reader_to_and_fro() {
+    let seats = || (0..4).map(ServerId);
+    for (liar, helper) in seats().flat_map(|a| seats().map(move |b| (a, b))) {
+        for is_alone in [true, false].into_iter().filter(|_| liar != helper) {
+            let mut bench = with_history(200);
+            for server in seats().filter(|it| ![liar, helper].contains(it)) {
+                bench.servers[server.index()].oldest = Tick(100);
+            }
+            if !is_alone {
+                subscribe_to_the_present(&mut bench);
+                bench.run_ticks(10);
+            }
+            bench.set(liar, Conduct::Withhold);
+            let reader = bench.subscribe(WEST, 1);
+            bench.run_ms(3_000);
+            let read = bench.blocks(reader).count();
+            assert!(read > 200, "{read} blocks, if {liar} lies and {helper} has them ({is_alone})");
+        }
+    }
+}
+
+/// The link carries 50 blocks a second, and the world makes 20.
+#[test]
+fn old_blocks_cross_a_slow_link_once_though_another_reader_is_at_the_present() {
+    let mut bench = with_history(1_000);
+    let live = subscribe_to_the_present(&mut bench);
+    bench.run_ticks(10);
+    bench.ms_per_block = 20;
+    let old = bench.subscribe(WEST, 1);
+    bench.run_ms(150_000);
+    let behind = [live, old].map(|it| bench.blocks(it).last().unwrap().0.header().last_tick);
+    assert!(behind.iter().all(|tick| tick.plus(20) >= bench.tick()), "{behind:?}");
+}
+
+/// The history takes 20 s to come, and a server queues only a few blocks on the link.
+fn reading_a_long_history() -> (Bench, Ticket) {
+    let mut bench = with_history(4_000);
+    (bench.ms_per_block, bench.window_blocks) = (5, 8);
+    let old = bench.subscribe(WEST, 1);
+    bench.run_ticks(10);
+    (bench, old)
+}
+
+#[test]
+fn a_command_is_answered_while_its_client_is_still_reading_a_long_history() {
+    let (mut bench, old) = reading_a_long_history();
+    let order = Order::Close { region: WEST, kinds: Kinds::default() };
+    bench.ask(|session, now| session.send(now, US, order)).unwrap();
+    bench.run_ms(1_000);
+    assert_eq!(bench.answers().count(), 1);
+    bench.run_ms(40_000);
+    assert!(bench.blocks(old).count() > 4_800, "{} blocks", bench.blocks(old).count());
+}
+
+#[test]
+fn a_snapshot_does_not_wait_for_another_readers_long_history() {
+    for has_live_reader in [false, true] {
+        let (mut bench, _) = reading_a_long_history();
+        if has_live_reader {
+            bench.ask(|session, _| session.subscribe(WEST, None)).unwrap();
+            bench.run_ticks(5);
+        }
+        let ticket = bench.ask(|it, now| it.snapshot(now, &[WEST], None, TIMEOUT)).unwrap();
+        let news = bench.wait_for(ticket);
+        assert!(matches!(news, News::Snapshot(..)), "{news:?} ({has_live_reader})");
+    }
+}
+
+/// Together they take 80% of the link.
+#[test]
+fn four_streams_that_are_behind_catch_up_on_one_link_that_has_little_to_spare() {
+    let mut bench = Bench::new(row(4, Vec::new(), |_| {}));
+    bench.run_ticks(100);
+    let readers = [0, 1, 2, 3].map(|region| bench.subscribe(RegionId(region), 1));
+    bench.ms_per_block = 10;
+    bench.run_ms(120_000);
+    bench.updates.clear();
+    bench.run_ms(60_000);
+    let worst_ms = readers.map(|reader| worst_lag_ms(&bench, reader));
+    assert!(worst_ms.iter().all(|ms| *ms <= 1_000), "{worst_ms:?}");
+}
+
+/// Each round trip takes 3 s, so a window that stayed small would let the stream fall behind for good.
+#[test]
+fn a_backlog_is_read_from_servers_that_seldom_get_the_processor() {
+    let mut bench = with_history(400);
+    (bench.servers_run_every_ms, bench.ms_per_block) = (3_000, 20);
+    let reader = bench.subscribe(WEST, 1);
+    bench.run_ms(60_000);
+    let behind = bench.tick().since(Tick(bench.blocks(reader).count() as u32));
+    assert!(behind <= 100, "{behind} ticks behind");
+}
+
+/// Readers come, pause and go on while f servers misbehave, the group stalls and the link's speed
+/// changes. Then all is well but for the liars, and every reader must have every block.
+#[test]
+fn every_reader_gets_every_block_whatever_has_happened() {
+    use Conduct::*;
+    for seed in 0..20u64 {
+        let mut draws = 0u64;
+        let mut roll = |below: u64| {
+            draws += 1;
+            let hash = Hash::of(Domain::Changes, &(seed, draws));
+            u64::from(u32::from_le_bytes(encode(&hash)[..4].try_into().unwrap())) % below
+        };
+        let f = 1 + roll(2) as u8;
+        let mut bench = match roll(2) {
+            0 => with_outlived_history(f, 300),
+            _ => Bench::new(Fixture::with(1, 1, f, |_, _| Vec::new(), |_| {})),
+        };
+        bench.run_ticks(200);
+        let mut seats = bench.fixture.world.edition().group(WEST).to_vec();
+        let liars = Vec::from_iter((0..f).map(|_| seats.remove(roll(seats.len() as u64) as usize)));
+        let lies = [Withhold, Silent, Slow(300), Skip, Rewind, Forge, Mislead, Down, Honest];
+        let mut readers = Vec::new();
+        for _ in 0..30 {
+            match roll(7) {
+                0 | 1 => {
+                    let from = 1 + roll(u64::from(bench.tick().0) + 20) as u32;
+                    readers.push((bench.subscribe(WEST, from), from));
+                }
+                2 if !readers.is_empty() => {
+                    let (reader, paused) =
+                        (readers[roll(readers.len() as u64) as usize].0, roll(2));
+                    bench.ask(|session, _| session.pause(reader, paused == 0));
+                }
+                3 => bench.set(liars[roll(f.into()) as usize], lies[roll(9) as usize]),
+                4 => bench.group(WEST).is_stalled = roll(3) == 0,
+                5 => bench.ms_per_block = roll(3) * 10,
+                _ => bench.set(
+                    seats[roll(seats.len() as u64) as usize],
+                    [Down, Honest][roll(2) as usize],
+                ),
+            }
+            bench.run_ms(roll(800));
+        }
+        seats.iter().for_each(|seat| bench.set(*seat, Honest));
+        (bench.group(WEST).is_stalled, bench.ms_per_block) = (false, 0);
+        readers.iter().for_each(|(it, _)| bench.ask(|session, _| session.pause(*it, false)));
+        bench.run_ms(30_000);
+        for (reader, from) in readers {
+            let ticks = bench.blocks(reader).map(|(block, _)| block.ticks.iter().map(|it| it.0));
+            let read = Vec::from_iter(ticks.flatten().map(|tick| tick.0).filter(|it| *it >= from));
+            let end = from + read.len() as u32;
+            assert!(read.into_iter().eq(from..end), "seed {seed}: a tick is skipped or repeated");
+            assert!(Tick(end + 20) > bench.tick(), "seed {seed}: stuck at {end}");
+        }
+    }
+}
