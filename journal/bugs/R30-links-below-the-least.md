@@ -7,9 +7,9 @@ where `docs/sizing.md` demands 6.25 for each of the f faults. In the test a serv
 
 **Cause.** The bytes to each server were counted by kind. Two kinds of needless copy have been removed ([L30](L30-batches-forwarded-again-and-again.md), [L31](L31-forwards-to-a-mate-that-is-behind.md)). What is left:
 
-- A liar hoards, and its junk takes a third to three quarters of the link. A replica that is behind fetches blocks and asks for no list, so no leader's limit applies, and the blocks hold up to 1.5 MB a second (40136331, 1000000032701, 1000070018001, 1000080005007).
+- A liar hoards, and its junk takes a third to three quarters of the link. A replica that is behind fetches blocks and asks for no list, so no leader's limit applies, and the blocks hold up to 1.5 MB a second (40136331, 1000000032701, 1000080005007).
 - Two servers share 16 Mbit/s, and one that leads cannot send its mates the lists that only it was given (40021530).
-- An agency's entities cross in every tick, and their batches take two thirds of the link (1000000007338, 1000074004038). In the first, the leader's mates then each forward it a copy, and it falls behind in another region.
+- An agency's entities cross in every tick, and their batches take two thirds of the link (1000000007338, 1000080015037). In the first, the leader's mates then each forward it a copy, and it falls behind in another region.
   The town's command waits because that region needs it once the liar has been killed. The seed passes with 6.25 MB/s, and also if no batch is forwarded.
 
 **Fix.** None that costs honest agencies little. Cutting the rate of forwarding to two fifths left six seeds failing and not eight, and would let a censoring leader slow an honest agency by as much.

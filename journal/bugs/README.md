@@ -123,6 +123,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [L31](L31-forwards-to-a-mate-that-is-behind.md): A replica that was behind was kept so by what its mates forwarded
 - [L32](L32-a-long-wait-in-a-group-of-ten.md): A lying leader held a group of ten up for 2.3 s
 - [L33](L33-an-outage-before-the-first-tick.md): The simulator knew of no outage before the first tick
+- [L34](L34-a-refusal-that-no-replica-heard.md): A replica waited for chunks that its mates had refused
 
 ## Clients, the gateway and the tools
 

@@ -46,6 +46,10 @@ impl Offers {
                 self.taken = Some((download, proof));
             }
         }
+        self.taken()
+    }
+
+    pub fn taken(&mut self) -> Option<&mut Download> {
         self.taken.as_mut().map(|(download, _)| download)
     }
 

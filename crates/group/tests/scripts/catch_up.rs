@@ -386,6 +386,22 @@ fn a_replica_whose_checkpoint_no_mate_sends_asks_again_and_takes_a_newer_one() {
 }
 
 /// Or its many small fields would be more than the mate will decode, and it would blame us.
+/// Simulator seed 1000074004038, in which a replica asked for nothing for seconds at a time.
+#[test]
+fn a_mate_that_says_that_it_lacks_the_checkpoint_is_not_waited_for() {
+    let (mut story, _, chunk) = downloading();
+    let asked = |story: &Story| [B, C].map(|mate| has_asked_for(story, mate, &chunk));
+    story.say(A, Message::NoCheckpoint(chunk.request.height.next())).unwrap();
+    story.say(C, Message::NoCheckpoint(chunk.request.height)).unwrap();
+    assert_eq!(asked(&story), [false, false]);
+    story.say(A, Message::NoCheckpoint(chunk.request.height)).unwrap();
+    assert_eq!(asked(&story), [true, false]);
+    // The last may be a liar, so it also looks for a newer checkpoint.
+    let before = fetches(&story).len();
+    story.say(B, Message::NoCheckpoint(chunk.request.height)).unwrap();
+    assert_eq!((asked(&story), fetches(&story).len()), ([true, true], before + 1));
+}
+
 #[test]
 fn small_inputs_count_for_more_than_their_bytes_in_an_answer_to_a_fetch() {
     let mut story = Story::solo(D);

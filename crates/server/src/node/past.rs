@@ -53,11 +53,13 @@ impl Node {
                     *self.paths.entry(Path::PastFetched).or_default() += 1;
                 }
             }
-            Message::NoCheckpoint(height) => self.backfill.on_no_checkpoint(now, sender, height),
             message => {
                 match &message {
                     Message::Chunk(chunk) => {
                         self.backfill.on_chunk(now, from, chunk, &mut self.store);
+                    }
+                    Message::NoCheckpoint(height) => {
+                        self.backfill.on_no_checkpoint(now, sender, *height);
                     }
                     Message::FetchChunk(ChunkRequest { height, .. })
                         if !self.store.has_checkpoint(region, *height) =>
