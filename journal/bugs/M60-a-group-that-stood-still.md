@@ -11,6 +11,7 @@ When it came back the liar showed it the receipts, it pledged, and a world at ti
 Servers pledge again as the region moves on, as far as [the stairs](../../docs/clock.md#when-a-schedule-is-in-force) of others' pledges allow.
 
 **What is left.** f+1 honest servers of one group had the schedule in time, and that group has not played past it since: it lost power, the world is paused, or the change lies far ahead. The last can undo a rival that was drafted earlier.
+A group that has run past a pause, and waits for the clock, is beyond any horizon already. The clock alone frees its pledgers, so if f+1 of them go unheard for a step or two, their pledges can be kept until the clock is changed again.
 
 **Why a group that lost power cannot be refused.** Take a pause, a group G that has it in time, and a link to the other groups that fails. By promise 41 G must stop, since a group that is cut off cannot be waited for, and by 42 a pause that was confirmed must stand.
 So the others follow G however far they have run. Now let G lose power just as one honest server X, and no other, has cast the last vote of whatever rounds there are. When it returns, one more server is down for good.
@@ -19,12 +20,14 @@ A liar who got the same messages as X can show the same, and they cannot tell th
 
 **Tried and given up.** In a pause or before a far change no such proof holds, since a group that is up could agree to drop the schedule. Refusing by the wall clock was worked through, and fails: one honest pledge and the liar's look like two honest ones,
 which must be followed, and the liar can arrange that pledge. Signed waivers fail likewise, unless they have rounds and locks. That is a second consensus, for a group that commits nothing, and was not built.
+For a group that waits for the clock, counting steps by its blocks alone was weighed. Mates could then not tell its pledges from late ones once the clock had caught up, and a lone pledge would halt it.
 
 **Cost.** A change needs a group in which 2f+1 servers get it in time, where any 2f+1 agencies' did. An offer carries the receipts of all contacts, and is sent again twice a second and no longer with each new one. Pledges and their log entry have a new form.
 
 **Tests.** `a_group_that_was_off_is_no_way_to_bring_out_a_pause_whose_receipts_were_kept`, `pledges_that_were_given_up_one_after_another_make_no_quorum`, `servers_that_have_pledged_for_different_steps_come_to_name_one`,
 `after_any_storm_the_servers_hold_one_schedule_that_no_kept_signatures_can_change`. Three tests of M27 and M71 gave the group abroad a receipt from the liar's server at home, and now use its server abroad. One of them needs two amendments for that. Their assertions are the same.
 
-Expected to fail: `a_group_that_had_a_pause_in_time_and_was_then_off_is_no_way_to_bring_it_out`, `a_resume_whose_receipts_were_kept_cannot_be_brought_out_later_in_the_pause`, `a_planned_pause_whose_receipts_were_kept_cannot_undo_a_rival_later`.
+Expected to fail: `a_group_that_had_a_pause_in_time_and_was_then_off_is_no_way_to_bring_it_out`, `a_resume_whose_receipts_were_kept_cannot_be_brought_out_later_in_the_pause`, `a_planned_pause_whose_receipts_were_kept_cannot_undo_a_rival_later`,
+`pledges_of_a_group_that_is_waiting_for_the_clock_cannot_be_kept`.
 
 **Attacked.** By reading, a server that pledges and then loses its disk is as good to a liar as a second liar. The random storms, with f = 1 and 2, found [M91](M91-a-rival-moves-the-horizon.md).

@@ -363,11 +363,12 @@ fn a_group_that_was_off_is_no_way_to_bring_out_a_pause_whose_receipts_were_kept(
 /// The pledges that this server sends meanwhile. Only the liar gets them.
 fn overhear(council: &mut Council, ms: u64, pledger: u16) -> Pledges {
     let mut heard = Pledges::none(HOME);
+    let is_open = |news: &ClockNews| news.pledges.count() > 0 && news.receipts.count() > 0;
     council.testnet.run_altering(Duration::from_millis(ms), |from, _, frame| {
         let Ok(mut sent) = decode::<PeerFrame>(frame) else { return };
         for it in sent.envelopes.extract_if(.., |it| matches!(it.message, Message::Clock(_))) {
             match it.message {
-                Message::Clock(news) if from.0 == pledger && news.pledges.count() > 0 => {
+                Message::Clock(news) if from.0 == pledger && is_open(&news) => {
                     heard = news.pledges;
                 }
                 _ => {}
@@ -489,4 +490,25 @@ fn a_planned_pause_whose_receipts_were_kept_cannot_undo_a_rival_later() {
     show(&mut council, 0, &news);
     council.run_ms(2_000);
     assert!(council.last_ticks() == [None], "known issue M60: the change of speed is undone");
+}
+
+/// The clock passes their horizon, and frees them, though the region commits nothing.
+#[test]
+#[should_panic(expected = "known issue M60")]
+fn pledges_of_a_group_that_is_waiting_for_the_clock_cannot_be_kept() {
+    let mut council = with_a_neighbour_far_past_a_pause();
+    let news = council.with_receipts(council.agreed(Pause, 2_000_000), [5, 6, 7]);
+    let mut news = with_pledge(&council, &news, (5, ABROAD));
+    let pledges = [6, 7].map(|server| {
+        show(&mut council, server, &news);
+        overhear(&mut council, 100, server)
+    });
+    run_informing(&mut council, 30_000, &[]);
+    council.run_ms(230_000);
+    for kept in pledges {
+        news.pledges.gather(&council.fixture.world, (news.holds, &kept), |_| true).unwrap();
+    }
+    show(&mut council, 4, &news);
+    council.run_ms(2_000);
+    assert!(council.last_ticks() == [None], "known issue M60: it is paused as of four minutes ago");
 }
