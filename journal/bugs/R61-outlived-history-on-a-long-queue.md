@@ -15,4 +15,5 @@ In the same test with 1,000 blocks, the reader is at the present after 70 s, and
 An outlived roster's took 12 s in place of 4.5 s there, and 29 s in place of 9 s at f = 2. A link must still carry such blocks f+1 times.
 
 **Tests.** `a_reader_gets_through_the_history_of_an_outlived_roster_though_its_link_queues_all_of_it`, `a_window_holds_back_the_blocks_that_were_there_already_and_no_later_ones`,
+`a_history_that_nobody_wants_any_more_soon_leaves_a_slow_link_free` (which fails without the window; the first passes with the new turns alone),
 `a_backlog_is_read_from_servers_that_seldom_get_the_processor`, `every_reader_gets_every_block_whatever_has_happened`.

@@ -56,6 +56,21 @@ fn old_blocks_cross_a_slow_link_once_though_another_reader_is_at_the_present() {
     assert!(behind.iter().all(|tick| tick.plus(20) >= bench.tick()), "{behind:?}");
 }
 
+/// The link carries 50 blocks a second, so it would take 40 s for all of the history.
+#[test]
+fn a_history_that_nobody_wants_any_more_soon_leaves_a_slow_link_free() {
+    let mut bench = with_history(2_000);
+    bench.ms_per_block = 20;
+    let old = bench.subscribe(WEST, 1);
+    bench.run_ms(5_000);
+    bench.ask(|session, _| session.unsubscribe(old));
+    bench.run_ms(3_000);
+    let live = subscribe_to_the_present(&mut bench);
+    bench.run_ms(5_000);
+    let worst_ms = worst_lag_ms(&bench, live);
+    assert!(worst_ms <= 1_000, "a new block was {worst_ms} ms late");
+}
+
 /// The history takes 20 s to come, and a server queues only a few blocks on the link.
 fn reading_a_long_history() -> (Bench, Ticket) {
     let mut bench = with_history(4_000);
