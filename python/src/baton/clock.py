@@ -6,7 +6,14 @@ from typing import Literal
 
 import grpc
 
-from .errors import InvalidError, OutcomeUnknownError, from_call, is_gateways_word, plainly
+from .errors import (
+    InvalidError,
+    OutcomeUnknownError,
+    encoding,
+    from_call,
+    is_gateways_word,
+    plainly,
+)
 from .line import Line
 from .v1 import clock_pb2 as wire
 from .v1.gateway_pb2 import GetTimeRequest, GetWorldRequest
@@ -48,7 +55,8 @@ class Clock:
 
     def time(self, tick: int | None = None) -> Time:
         """Now, or when that tick was due."""
-        line, request = self._line, GetTimeRequest(tick=tick)
+        with encoding("tick"):
+            line, request = self._line, GetTimeRequest(tick=tick)
         with plainly(line.address):
             return _decode(line.call(lambda auth: line.stub.GetTime(request, metadata=auth)))
 
@@ -66,7 +74,9 @@ class Clock:
         """Plays some ticks of a paused world. Many may still be playing when it returns."""
         if not 0 < ticks < 1 << 32:
             raise InvalidError(f"ticks: give 1 or more, not {ticks}")
-        return self._change(wire.ClockChange(change=wire.CHANGE_STEP, ticks=ticks), None)
+        with encoding("ticks"):
+            change = wire.ClockChange(change=wire.CHANGE_STEP, ticks=ticks)
+        return self._change(change, None)
 
     def set_speed(self, speed: float, *, at: datetime | None = None) -> Time:
         """From 0.1 to `World.speed_max` times real time."""

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from typing import Literal, NamedTuple, get_args
 
-from .errors import InvalidError
+from .errors import InvalidError, encoding
 from .places import Area, LonLat, Metres, encode_area
 from .v1 import entity_pb2 as wire
 
@@ -85,9 +85,10 @@ def encode_filter(
 ) -> wire.Filter:
     if isinstance(kinds, str) or isinstance(agencies, str):
         raise InvalidError('kinds and agencies are lists, such as kinds=["vehicle"]')
-    return wire.Filter(
-        area=encode_area(area) if area else None,
-        regions=regions,
-        kinds=map(encode_kind, kinds),
-        agencies=agencies,
-    )
+    with encoding("area, regions or agencies"):
+        return wire.Filter(
+            area=encode_area(area) if area else None,
+            regions=regions,
+            kinds=map(encode_kind, kinds),
+            agencies=agencies,
+        )

@@ -85,3 +85,14 @@ def plainly(address: str) -> Iterator[None]:
         yield
     except grpc.RpcError as error:
         raise from_call(error, address) from None
+
+
+@contextmanager
+def encoding(what: str) -> Iterator[None]:
+    """Turns a value that a message cannot hold into our error."""
+    try:
+        yield
+    except InvalidError:
+        raise
+    except (TypeError, ValueError) as error:
+        raise InvalidError(f"{what}: {error}") from None

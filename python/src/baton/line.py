@@ -25,20 +25,25 @@ class Line:
     def __init__(self, channel: grpc.Channel, address: str, token: str | None) -> None:
         self._channels, self.stub, self.address = [channel], GatewayStub(channel), address
         self.auth: Metadata = _bearing(token) if token else ()
+        self._meant: Metadata = ()
 
     def close(self) -> None:
         for channel in self._channels:
             channel.close()
 
+    def keep_to(self, world: str) -> None:
+        """Has a gateway of any other world refuse each `call`. A branch's has the same tokens."""
+        self._meant = (("baton-world", world),)
+
     def call(self, request: Callable[[Metadata], T]) -> T:
         """Makes a call, and makes it again if it was refused for want of a new pass."""
         shown = self.auth
         try:
-            return request(shown)
+            return request(shown + self._meant)
         except grpc.RpcError as error:
             if not self.renew(shown, error):
                 raise
-        return request(self.auth)
+        return request(self.auth + self._meant)
 
     def renew(self, shown: Metadata, error: grpc.RpcError) -> bool:
         """Whether there is now something better to show than what was refused with this error."""
