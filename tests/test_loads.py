@@ -2,13 +2,15 @@
 
 import collections
 import random
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import baton
+import duckdb
 from baton import Metres, Receipt, Spawn
 
-from conftest import World
+from conftest import BATON, World
 
 # About 900 spawns a second.
 SMALL_BUDGET = ("--command-bytes-per-s", 192 << 10, "--patch-bytes-per-s", 0)
@@ -65,3 +67,25 @@ def test_ten_gateways_of_one_agency_do_as_well_as_one(make_world):
         outcomes, p99_s = steer_through(world, count, ids)
         print(f"{count} gateways: p99 {1000 * p99_s:.0f} ms")
         assert outcomes == {"applied": 12_000}
+
+
+def load_parquet(folder, columns, compression="snappy"):
+    """What `baton init` says of a file with one row."""
+    file = folder / f"{compression}.parquet"
+    row = f"select 'person' as kind, 10 as x_m, 10 as y_m, {columns}"
+    duckdb.sql(f"copy ({row}) to '{file}' (compression {compression})")
+    init = [BATON, "init", folder / compression, "--load", f"agency-0={file}"]
+    return subprocess.run(init, capture_output=True, text=True).stderr
+
+
+def test_parquet_that_is_compressed_in_another_way_is_told_what_to_use(tmp_path):
+    for compression in ("uncompressed", "snappy", "zstd"):
+        assert load_parquet(tmp_path, "'Ann' as name", compression) == ""
+    for compression in ("gzip", "lz4", "brotli"):
+        assert "with snappy or zstd" in load_parquet(tmp_path, "'Ann' as name", compression)
+
+
+def test_an_infinite_number_in_parquet_is_not_taken_for_an_empty_cell(tmp_path):
+    never = "'coast' as plan, 0 as heading_deg, 1 as speed_mps, 'inf'::double as depart_s"
+    assert "row 1: depart_s: must be a number" in load_parquet(tmp_path, never)
+    assert load_parquet(tmp_path, "'nan'::double as depart_s") == ""

@@ -2,6 +2,7 @@
 //! file, keys, and the cards that agencies exchange.
 
 mod card;
+mod csv_file;
 mod draft;
 mod file;
 mod folder;
@@ -20,6 +21,7 @@ mod toml_file;
 mod world_file;
 
 pub use card::*;
+pub use csv_file::*;
 pub use draft::*;
 pub use file::{FileError, NewFile, Readers, UNFINISHED};
 pub use folder::*;

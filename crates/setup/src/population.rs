@@ -4,7 +4,7 @@ use std::path::Path;
 
 use baton_protocol::Point;
 
-use crate::{FileError, Projection, millimetres};
+use crate::{CsvFile, CsvRow, FileError, Projection, millimetres};
 
 /// Some people at one place: a house, a census block, a cell of a raster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,24 +15,20 @@ pub struct Settlement {
 
 /// Reads the columns `x_m` and `y_m`, or `lon` and `lat`; and `people`, if there is one.
 pub fn read_population(path: &Path, projection: &Projection) -> Result<Vec<Settlement>, FileError> {
-    let unreadable = |error: csv::Error| FileError::new(path, error);
-    let mut reader =
-        csv::ReaderBuilder::new().trim(csv::Trim::All).from_path(path).map_err(unreadable)?;
-    let names = reader.headers().map_err(unreadable)?.clone();
+    let file = CsvFile::read(path)?;
+    let (names, rows) = file.table()?;
     let column = |name: &str| names.iter().position(|other| other == name);
     let degrees = column("lon").zip(column("lat"));
     let Some((east, north)) = degrees.or(column("x_m").zip(column("y_m"))) else {
         let problem = "the first line must name the columns x_m and y_m, or lon and lat";
-        return Err(FileError { line: Some(1), ..FileError::new(path, problem) });
+        return Err(file.error_at(1, problem));
     };
     let people = column("people");
 
-    let settlement = |row: csv::Result<csv::StringRecord>| {
-        let row = row.map_err(unreadable)?;
+    let settlement = |CsvRow { line, cells: row }| {
         let wrong = |key: &str, problem: &str| FileError {
-            line: row.position().map(|position| position.line() as usize),
             key: Some(key.to_owned()),
-            ..FileError::new(path, problem)
+            ..file.error_at(line, problem)
         };
         let number = |n: usize| row[n].parse().map_err(|_| wrong(&names[n], "must be a number"));
         let count =
@@ -48,5 +44,5 @@ pub fn read_population(path: &Path, projection: &Projection) -> Result<Vec<Settl
         })?;
         Ok(Settlement { at, people: people.map_or(Ok(1), count)? })
     };
-    reader.records().map(settlement).collect()
+    rows.map(|row| row.and_then(settlement)).collect()
 }

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use baton_protocol::*;
-use baton_setup::FileError;
+use baton_setup::{CsvFile, CsvRow, FileError};
 use clap::Parser;
 
 use crate::{order::Verb, parse::When};
@@ -35,26 +35,18 @@ struct Typed {
 
 /// Reads the columns `number`, `time` and `command`; and `cue` and `description`, if there are any.
 pub fn read_list(path: &Path, world: &World, agency: AgencyId) -> Result<Vec<Inject>, FileError> {
-    let line_of = |at: Option<&csv::Position>| at.map(|at| at.line() as usize);
-    let unreadable = |error: csv::Error| FileError {
-        line: line_of(error.position()),
-        ..FileError::new(path, error)
-    };
-    let mut reader =
-        csv::ReaderBuilder::new().trim(csv::Trim::All).from_path(path).map_err(unreadable)?;
-    let names = reader.headers().map_err(unreadable)?.clone();
+    let file = CsvFile::read(path)?;
+    let (names, rows) = file.table()?;
     let column = |name: &str| names.iter().position(|other| other.eq_ignore_ascii_case(name));
     if ["number", "time", "command"].into_iter().any(|name| column(name).is_none()) {
         let problem = "the first line must name the columns number, time and command";
-        return Err(FileError { line: Some(1), ..FileError::new(path, problem) });
+        return Err(file.error_at(1, problem));
     }
     let mut list = List { world, agency, rows: Vec::new() };
-    for record in reader.records() {
-        let record = record.map_err(unreadable)?;
-        let line = line_of(record.position());
-        let row = list.read_row(line, |name| column(name).map_or("", |at| &record[at]));
-        let wrong = |problem| FileError { line, ..FileError::new(path, format!("{problem:#}")) };
-        list.rows.push(row.map_err(wrong)?);
+    for row in rows {
+        let CsvRow { line, cells } = row?;
+        let row = list.read_row(Some(line), |name| column(name).map_or("", |at| &cells[at]));
+        list.rows.push(row.map_err(|problem| file.error_at(line, &format!("{problem:#}")))?);
     }
     Ok(list.rows)
 }

@@ -5,9 +5,12 @@ use std::{fs::File, path::Path};
 use baton_setup::{Feature, FileError};
 use geo_traits::{CoordTrait, GeometryTrait, GeometryType, LineStringTrait, PointTrait};
 use parquet::{
-    basic::ConvertedType,
+    basic::{Compression, ConvertedType},
     errors::ParquetError,
-    file::reader::{FileReader, SerializedFileReader},
+    file::{
+        metadata::ParquetMetaData,
+        reader::{FileReader, SerializedFileReader},
+    },
     record::{Field, Row},
     schema::types::{Type, TypePtr},
 };
@@ -20,6 +23,7 @@ pub fn read(
 ) -> Result<(), FileError> {
     let file = File::open(path).map_err(|error| FileError::new(path, error))?;
     let file = SerializedFileReader::new(file).map_err(|error| FileError::new(path, error))?;
+    check_compression(file.metadata()).map_err(|problem| FileError::new(path, problem))?;
     let columns = known_columns(file.metadata().file_metadata().schema());
     let rows = columns.and_then(|columns| file.get_row_iter(Some(columns)));
     rows.map_err(|error| FileError::new(path, error))?.zip(1_u64..).try_for_each(|(row, number)| {
@@ -28,6 +32,19 @@ pub fn read(
             key: Some(format!("row {number}")),
             ..FileError::new(path, problem)
         })
+    })
+}
+
+/// The program is built with only these ways to decompress.
+fn check_compression(file: &ParquetMetaData) -> Result<(), String> {
+    let chunks = file.row_groups().iter().flat_map(|group| group.columns());
+    let mut read = chunks.filter(|it| Feature::COLUMNS.contains(&&*it.column_path().string()));
+    read.try_for_each(|chunk| match chunk.compression() {
+        Compression::UNCOMPRESSED | Compression::SNAPPY | Compression::ZSTD(_) => Ok(()),
+        _ => {
+            Err("its compression is not supported: write it with snappy or zstd, or with none"
+                .into())
+        }
     })
 }
 
@@ -60,7 +77,10 @@ fn feature(row: Row) -> Result<Feature, String> {
             Field::Bytes(bytes) => hex::encode(bytes.data()).into(),
             Field::Str(text) => text.into(),
             // Every kind of number prints as one. NaN is how pandas leaves a cell empty.
-            other => other.to_string().parse::<f64>().map_or(Value::Bool(false), Value::from),
+            other => {
+                let number = other.to_string().parse::<f64>().ok().filter(|it| !it.is_infinite());
+                number.map_or(Value::Bool(false), Value::from)
+            }
         };
         feature.properties.insert(column, value);
     }

@@ -34,8 +34,10 @@ pub fn read_geojson(
     mut take: impl FnMut(Feature) -> Result<(), String>,
 ) -> Result<(), FileError> {
     let text = read_text(path)?;
+    // Some Windows tools begin a file with a byte order mark.
+    let text = text.trim_start_matches('\u{feff}');
     let wrong = |line, problem| FileError { line: Some(line), ..FileError::new(path, problem) };
-    let Collection { features } = serde_json::from_str(&text).map_err(|error| {
+    let Collection { features } = serde_json::from_str(text).map_err(|error| {
         wrong(error.line(), format!("is not a FeatureCollection: {}", without_place(&error)))
     })?;
     let (mut line, mut counted) = (1, 0);

@@ -1,0 +1,13 @@
+# G78. A Parquet load took infinity for an empty cell
+
+**State:** fixed
+
+**How it showed.** An entity whose `depart_s` was infinite, as for one that never leaves, was loaded to leave at once. And a file that was compressed with gzip, LZ4 or Brotli got "row 1: Disabled feature at compile time".
+
+**Cause.** Every number that JSON cannot hold became null, though only NaN stands for an empty cell. The other message was the library's.
+
+**Fix.** An infinite number is refused with its column and row. A file with another compression is told to use Snappy or Zstandard.
+
+**Cost.** None.
+
+**Tests.** `test_an_infinite_number_in_parquet_is_not_taken_for_an_empty_cell`, `test_parquet_that_is_compressed_in_another_way_is_told_what_to_use`.
