@@ -13,3 +13,5 @@ part. It now also notices a cut that lies just beyond the last tick that it beli
 **Cost.** A recording with a fork in its blocks needs `--to`.
 
 **Tests.** `an_export_does_not_take_a_spoilt_block_for_the_end_of_its_recording`.
+
+**Attacked.** Real recordings all exported: one still being written, one with a halted region, one whose recorder was killed, and the same once resumed.

@@ -14,3 +14,5 @@ brings a snapshot. `try_all` cancels its call however it ends. Commands that the
 **Cost.** None.
 
 **Tests.** `test_a_watch_that_is_read_again_after_a_ctrl_c_has_lost_nothing`, `test_a_ctrl_c_ends_the_call_that_would_send_the_rest_of_a_load`.
+
+**Attacked.** By reading an interruption at each line of the watch. Ten watches also kept tables that matched snapshots through eight restarts of their gateway.

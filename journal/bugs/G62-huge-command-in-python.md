@@ -13,3 +13,5 @@ gateway, alone.
 **Cost.** None.
 
 **Tests.** `test_a_huge_command_is_invalid_and_leaves_no_other_in_doubt`.
+
+**Attacked.** By reading only. Nothing was found.

@@ -12,3 +12,5 @@ nothing. A kill or a power cut at that moment does the same, and a service would
 **Cost.** None. Such a death leaves an empty file whose name begins with `.unfinished-`.
 
 **Tests.** `a_recorder_that_dies_at_its_first_write_can_be_run_again`.
+
+**Attacked.** By reading only: the lock is held before the file has its name, so two recorders cannot both begin.

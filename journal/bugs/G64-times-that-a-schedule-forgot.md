@@ -13,3 +13,5 @@ for one that its schedule has forgotten.
 **Cost.** A few bytes of memory for each span that is dropped.
 
 **Tests.** `ticks_that_the_newest_schedule_has_forgotten_are_dated_by_an_older_one_or_not_at_all`.
+
+**Attacked.** By reading only: ticks in a gap between recorded schedules get no time, and the base of a newer schedule is dated by the older one.

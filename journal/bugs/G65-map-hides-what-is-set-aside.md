@@ -13,3 +13,5 @@ sample they take at most half, so they can neither be hidden by a crowd nor hide
 **Cost.** `/v1/view` has a sixth state, and may then have an id twice.
 
 **Tests.** `the_maps_view_has_an_entity_that_is_set_aside_after_its_forgery`, `test_an_entity_that_is_set_aside_is_drawn_apart_and_counted`.
+
+**Attacked.** By reading only: the arithmetic of the sample cannot go below zero at any limit.

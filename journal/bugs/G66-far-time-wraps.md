@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `a_time_that_is_too_far_off_to_count_is_not_taken_for_a_near_one`.
+
+**Attacked.** By reading only. Nothing was found.

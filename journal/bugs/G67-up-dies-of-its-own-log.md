@@ -12,3 +12,5 @@ terminal that has gone does the same.
 **Cost.** None.
 
 **Tests.** `up_keeps_its_other_servers_though_it_cannot_tell_of_one_that_has_ended`.
+
+**Attacked.** By reading only. Nothing was found.

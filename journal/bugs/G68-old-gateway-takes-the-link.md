@@ -12,3 +12,5 @@ found no token, until the next restart.
 **Cost.** None.
 
 **Tests.** `test_a_gateway_that_is_slow_to_stop_leaves_the_next_ones_link`.
+
+**Attacked.** By reading, and by restarts with SIGTERM and SIGKILL on one port under load. Nothing was found.

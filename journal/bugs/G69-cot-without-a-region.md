@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `test_cursor_on_target_over_http_names_the_regions_that_it_cannot_reach`.
+
+**Attacked.** By reading only. The attribute is well-formed XML, and the streams that TAK reads have no `<events>` and are unchanged. The witness does not read `/v1/cot`.

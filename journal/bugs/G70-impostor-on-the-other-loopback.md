@@ -12,3 +12,5 @@ Any tool that tries `::1` first would have sent it the token, and the documents'
 **Cost.** Two gateways without TLS cannot share a port, one on each address.
 
 **Tests.** `test_nobody_else_can_answer_for_localhost_while_a_gateway_runs`.
+
+**Attacked.** A real gateway was started with and without IPv6, on each loopback address, on port 0, on `0.0.0.0`, beside another and after another. Each started, or was refused plainly.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `an_agency_with_no_seat_is_told_that_it_has_not_signed`.
+
+**Attacked.** By reading only. Nothing was found.

@@ -12,3 +12,6 @@ With two servers started so, the group had no quorum, and the world could not be
 **Cost.** None.
 
 **Tests.** `disks_that_were_not_all_made_are_finished_by_the_same_command`.
+
+**Attacked.** It let the plain command give a new disk to a server that had begun on an empty folder and voted, and an unmarked disk still stopped it: see [G74](G74-a-voter-with-no-mark.md).
+A server that an amendment has added gets no vote from it.

@@ -173,6 +173,13 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [G70](G70-impostor-on-the-other-loopback.md): Another user could answer for `localhost` while the gateway ran
 - [G71](G71-signed-nothing.md): `baton clock sign` succeeded for an agency that cannot sign
 - [G72](G72-disks-half-made.md): Disks that were half made could not be finished
+- [G73](G73-python-commands-a-branch.md): A Python connection to a parent sent its commands to a branch
+- [G74](G74-a-voter-with-no-mark.md): `init-disks` gave a new disk to a server that had voted
+- [G75](G75-rows-swallowed-by-a-quote.md): An open quotation mark silently dropped rows of an event list
+- [G76](G76-interrupted-init.md): An interrupted `baton init` could not be run again
+- [G77](G77-past-the-pole.md): A world could reach past the pole
+- [G78](G78-parquet-loads.md): A Parquet load took infinity for an empty cell
+- [G79](G79-negative-numbers-in-python.md): Python raised a plain `ValueError` for a negative tick or region
 
 ## Members and the clock
 

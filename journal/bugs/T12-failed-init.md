@@ -13,4 +13,4 @@
 
 **Tests.** `a_failed_init_deletes_nothing_that_it_did_not_make`.
 
-**Attacked.** Read again. A killed `baton init` leaves its unfinished folder, which the next refuses and does not delete.
+**Attacked.** Read again. A killed `baton init` leaves its unfinished folder, which the next refused: see [G76](G76-interrupted-init.md).

@@ -170,6 +170,10 @@ impl Draft<'_> {
             regions: plans,
         };
         let world = World::new(charter).context("that does not make a world")?;
+        ensure!(
+            Projection::new(world.origin()).has_room_for(world.bounds().max),
+            "from that --origin, the world would reach past the pole or over half way round it"
+        );
         folder.write_world(&world)?;
         Ok(world)
     }

@@ -61,6 +61,15 @@ impl Monitor {
         Watched { node, monitor: self, next_reading: Moment(0) }
     }
 
+    /// Blocks until a reading shows a replica that votes.
+    pub fn await_voting(&self) {
+        let votes =
+            |it: &Reading| it.status.replicas.iter().any(|it| it.standing == Standing::Voting);
+        while !self.board().newest.as_deref().is_some_and(votes) {
+            thread::sleep(READ_EVERY / 4);
+        }
+    }
+
     fn page(&self, path: &str) -> Page {
         match path {
             "/healthz" => match self.confirm_health().map(|it| it.phase(&self.world)) {

@@ -26,6 +26,7 @@ pub struct OwnServer {
     pub id: ServerId,
     pub key: SecretKey,
     pub data: PathBuf,
+    pub folder: WorldFolder,
 }
 
 impl ServerPaths {
@@ -39,14 +40,21 @@ impl ServerPaths {
                 world.name()
             );
         };
-        Ok(OwnServer { world, id, key, data: self.data.unwrap_or_else(|| folder.data_folder(id)) })
+        let data = self.data.unwrap_or_else(|| folder.data_folder(id));
+        Ok(OwnServer { world, id, key, data, folder })
     }
 }
 
 impl OwnServer {
     pub fn in_folder(world: &Arc<World>, folder: &WorldFolder, id: ServerId) -> Result<Self> {
         let key = folder.read_key(world, Party::Server(id))?;
-        Ok(Self { world: world.clone(), id, key, data: folder.data_folder(id) })
+        Ok(Self {
+            world: world.clone(),
+            id,
+            key,
+            data: folder.data_folder(id),
+            folder: folder.clone(),
+        })
     }
 
     pub fn name(&self) -> ServerView {

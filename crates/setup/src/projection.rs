@@ -44,6 +44,12 @@ impl Projection {
         [wrapped(self.origin[0] + metres(point.x) / east), self.origin[1] + metres(point.y) / north]
     }
 
+    /// Whether each place of a world of this size has a longitude and latitude that lead back to it.
+    pub fn has_room_for(&self, size: Point) -> bool {
+        let [east, north] = self.metres_per_degree;
+        metres(size.x) / east < 180.0 && self.origin[1] + metres(size.y) / north <= 90.0
+    }
+
     /// Metres from the origin, however far.
     pub fn east_north(&self, [longitude, latitude]: [f64; 2]) -> [f64; 2] {
         let [east, north] = self.metres_per_degree;

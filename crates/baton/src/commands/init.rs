@@ -3,7 +3,8 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    path::PathBuf,
+    io,
+    path::{Path, PathBuf},
     process::ExitCode,
     sync::Arc,
 };
@@ -64,13 +65,17 @@ impl Init {
         let servers = self.servers.unwrap_or(agencies);
         let room = self.port.checked_add(servers.saturating_sub(1)).is_some();
         ensure!(room, "there are not {servers} ports from {} on", self.port);
-        let folder = new_folder(&self.folder)?;
+        sweep_unfinished(&self.folder)?;
+        new_folder(&self.folder)?;
         let owners = Vec::from_iter((0..servers).map(|server| AgencyId(server % agencies)));
         let draft = self.blueprint.draft(&owners, self.population)?;
 
         // The files are made in a folder of their own, so that a failure deletes nothing else.
         fs::create_dir_all(&self.folder).with_context(|| self.folder.display().to_string())?;
         let unfinished = TempDir::with_prefix_in(UNFINISHED, &self.folder)?;
+        let in_use = File::open(&unfinished)?;
+        // Where there are no locks, nothing is swept either.
+        _ = in_use.lock();
         let staged = WorldFolder::new(unfinished.path());
         let enrol = |agency: u16| {
             let name = format!("agency-{agency}").parse().expect("a plain name");
@@ -83,13 +88,13 @@ impl Init {
         if !self.load.is_empty() {
             world = self.load_into(&world, &staged)?;
         }
+        for server in world.edition().server_ids() {
+            init_disk(&OwnServer::in_folder(&world, &staged, server)?)?;
+        }
         for entry in fs::read_dir(&unfinished)?.collect::<Result<Vec<_>, _>>()? {
             fs::rename(entry.path(), self.folder.join(entry.file_name()))?;
         }
         File::open(&self.folder)?.sync_all()?;
-        for server in world.edition().server_ids() {
-            init_disk(&OwnServer::in_folder(&world, &folder, server)?, &folder)?;
-        }
         self.output.show(&WorldView::new(&world))?;
         Ok(ExitCode::SUCCESS)
     }
@@ -108,4 +113,16 @@ impl Init {
         }
         loads.install(loads.make_genesis(world)?, folder)
     }
+}
+
+/// Deletes what a run that was killed has left, if the folder has nothing else.
+fn sweep_unfinished(folder: &Path) -> Result<()> {
+    let entries = fs::read_dir(folder).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+    let Ok([left]) = entries.as_deref() else { return Ok(()) };
+    let is_staged =
+        left.file_name().to_string_lossy().starts_with(UNFINISHED) && left.file_type()?.is_dir();
+    if is_staged && File::open(left.path())?.try_lock().is_ok() {
+        fs::remove_dir_all(left.path()).with_context(|| left.path().display().to_string())?;
+    }
+    Ok(())
 }

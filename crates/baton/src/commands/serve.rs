@@ -7,6 +7,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
+    thread,
 };
 
 use anyhow::{Context, Result};
@@ -15,7 +16,12 @@ use baton_server::{Config, Node, SEGMENT_BYTES};
 use baton_transport::{Endpoint, now};
 use signal_hook::consts::SIGXFSZ;
 
-use crate::{monitor::Monitor, output::say, own_server::ServerPaths, stop};
+use crate::{
+    monitor::Monitor,
+    output::say,
+    own_server::{OwnServer, ServerPaths},
+    stop,
+};
 
 /// Run one server, until SIGTERM or Ctrl-C
 #[derive(clap::Args)]
@@ -74,11 +80,28 @@ impl Serve {
         if let Some(address) = metrics {
             say(format!("its metrics are at http://{address}/metrics"))?;
         }
+        mark_disk_at_first_vote(&server, monitor.clone())?;
         baton_server::serve(monitor.watch(node), endpoint, &stopping)
             .with_context(|| format!("{name} failed"))?;
         tracing::info!("{name} has stopped");
         Ok(ExitCode::SUCCESS)
     }
+}
+
+/// A server that began on an empty folder has no mark, so `baton init-disks` would replace its disk.
+/// It gets none before it votes, so that an operator who has forgotten that command can still run it.
+fn mark_disk_at_first_vote(server: &OwnServer, monitor: Monitor) -> Result<()> {
+    let (world, folder, id) = (server.world.clone(), server.folder.clone(), server.id);
+    if folder.own_servers(&world).contains(&id) && matches!(folder.disk_made(&world, id), Ok(None))
+    {
+        thread::Builder::new().name("mark".into()).spawn(move || {
+            monitor.await_voting();
+            if let Err(error) = folder.mark_disk(&world, id) {
+                tracing::warn!(%error, "`baton init-disks` cannot tell that this server has voted");
+            }
+        })?;
+    }
+    Ok(())
 }
 
 /// Where to listen in order to be reached at `address`, which may be a router's and not ours.

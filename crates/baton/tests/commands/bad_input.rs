@@ -1,8 +1,12 @@
 //! Each mistake gets a plain message and a non-zero exit.
 
-use std::{fs, net::TcpListener};
+use std::{fs, net::TcpListener, path::PathBuf, process::Command};
 
-use crate::{shell::Shell, world::with_world};
+use crate::{
+    servers::Servers,
+    shell::{Shell, eventually},
+    world::with_world,
+};
 
 #[test]
 fn a_world_that_cannot_be_made_leaves_nothing_behind() {
@@ -74,11 +78,7 @@ fn a_time_that_is_too_far_off_to_count_is_not_taken_for_a_near_one() {
 
 #[test]
 fn disks_that_were_not_all_made_are_finished_by_the_same_command() {
-    let shell = Shell::new();
-    for n in 0..4 {
-        shell.ok(&format!("enrol . --name a{n} --server 127.0.0.1:{}", shell.port() + n));
-    }
-    shell.ok("assemble a0.card.toml a1.card.toml a2.card.toml a3.card.toml --grid 1x1");
+    let shell = assembled("");
     fs::create_dir(shell.path("data")).unwrap();
     fs::write(shell.path("data/server-2"), "").unwrap();
     shell.fails("init-disks", "cannot use");
@@ -89,4 +89,91 @@ fn disks_that_were_not_all_made_are_finished_by_the_same_command() {
     let has_disk = |server| shell.path(&format!("data/server-{server}")).exists();
     assert_eq!([0, 1, 2, 3].map(has_disk), [false, true, true, true]);
     shell.fails("init-disks", "has had a disk");
+}
+
+fn assembled(options: &str) -> Shell {
+    let shell = Shell::new();
+    for n in 0..4 {
+        shell.ok(&format!("enrol . --name agency-{n} --server 127.0.0.1:{}", shell.port() + n));
+    }
+    let cards = [0, 1, 2, 3].map(|n| format!("agency-{n}.card.toml")).join(" ");
+    shell.ok(&format!("assemble {cards} --grid 1x1 {options}"));
+    shell
+}
+
+fn disk_marks(shell: &Shell) -> Vec<PathBuf> {
+    let keys = fs::read_dir(shell.path("keys")).unwrap().map(|entry| entry.unwrap().path());
+    keys.filter(|path| path.to_string_lossy().contains(".disk-made-for-")).collect()
+}
+
+#[test]
+fn a_server_that_began_on_an_empty_folder_and_has_voted_gets_no_new_disk() {
+    let shell = assembled("--start now --outage 3600");
+    (0..3).for_each(|server| _ = shell.ok(&format!("init-disks --server {server}")));
+    let mut servers = Servers::start(&shell, 4);
+    eventually(|| (disk_marks(&shell).len() == 4).then_some(()));
+    servers.lose_disks(&[3]);
+    shell.fails("init-disks", "has had a disk");
+    assert!(!shell.path("data/server-3").exists());
+}
+
+#[test]
+fn a_disk_that_was_made_and_not_marked_does_not_hold_up_the_others() {
+    let shell = assembled("");
+    shell.ok("init-disks --server 0");
+    fs::remove_file(&disk_marks(&shell)[0]).unwrap();
+    shell.fails("init-disks", "has been initialised already");
+    assert_eq!(disk_marks(&shell).len(), 3);
+}
+
+#[test]
+fn an_init_that_is_interrupted_can_be_run_again_and_one_that_is_at_work_is_left_alone() {
+    let shell = Shell::new();
+    // It waits for someone to write to this, with the keys and the world file made.
+    assert!(Command::new("mkfifo").arg(shell.path("slow.geojson")).status().unwrap().success());
+    let first = shell.start("init w --load agency-0=slow.geojson");
+    let _writer = fs::File::options().write(true).open(shell.path("slow.geojson")).unwrap();
+    shell.fails("init w", "is not empty");
+    assert!(!first.end("KILL").success());
+    shell.ok("init w");
+    let mut made = fs::read_dir(shell.path("w")).unwrap().map(|it| it.unwrap().file_name());
+    assert!(made.all(|name| !name.to_string_lossy().starts_with('.')));
+}
+
+#[test]
+fn a_world_may_not_reach_past_the_pole_or_round_it() {
+    let shell = Shell::new();
+    shell.fails("init w --origin 0,85 --size 1000x600000", "past the pole");
+    shell.fails("init w --origin 0,-85 --size 1900000x1000", "half way round");
+    shell.ok("init w --origin 0,85 --size 1700000x500000");
+}
+
+#[test]
+fn an_open_quotation_mark_does_not_swallow_the_rows_below_it() {
+    let shell = with_world("");
+    let write = |descriptions: [&str; 2]| {
+        let rows = [1, 2].map(|n| format!("{n},5,close 0 fire,{}\n", descriptions[n - 1]));
+        let list = format!("number,time,command,description\n{}", rows.concat());
+        fs::write(shell.path("e.csv"), list).unwrap();
+    };
+    for second in ["Rain", "\"Rain\""] {
+        write(["\"Wind", second]);
+        shell.fails("inject e.csv --report", "e.csv:2: a quotation mark is not closed");
+    }
+    write(["\"Wind,\nand a \"\"gale\"\"\"", "2\" of rain"]);
+    assert_eq!(shell.json("inject e.csv --report")["rows"][1]["description"], "2\" of rain");
+}
+
+#[test]
+fn files_from_windows_are_read_and_their_bad_rows_named_by_the_right_line() {
+    let shell = with_world("");
+    let write = |name, lines: &[&str]| {
+        fs::write(shell.path(name), format!("\u{feff}{}\r\n", lines.join("\r\n"))).unwrap();
+    };
+    write("e.csv", &["number,time,command", "1,5,close 0 fire", "", "2,soon,close 0 fire"]);
+    shell.fails("inject e.csv --report", "e.csv:4: time");
+    write("p.csv", &["x_m,y_m", "1,2", "3,north"]);
+    shell.fails("init w --population-file p.csv", "p.csv:3: y_m");
+    write("none.geojson", &[r#"{"features": []}"#]);
+    shell.ok("init w --load agency-0=none.geojson");
 }
