@@ -216,6 +216,29 @@ fn rot_that_compaction_or_a_mate_meets_is_fetched_again() {
     }
 }
 
+/// One bad sector holds many blocks, and a reader gives up on this server at the first.
+#[test]
+fn blocks_that_have_rotted_side_by_side_are_all_fetched_again() {
+    let compaction: fn(&mut Rig) = |rig| rig.run(2 * OVERDUE_STEPS, &[EAST]);
+    let mate: fn(&mut Rig) = |rig| assert_eq!(rig.store.decided(WEST, Height(29)), None);
+    let client: fn(&mut Rig) = |rig| assert!(rig.store.block(WEST, Height(30)).is_none());
+    for meet in [compaction, mate, client] {
+        let mut rig = halted(300);
+        for height in 29..=31 {
+            let extent = rig.store.index.regions[&WEST].blocks[&Height(height)];
+            rig.rot(&segment_name(extent.place.segment), extent.place.offset as usize + 8);
+        }
+        meet(&mut rig);
+        for height in (29..=31).rev() {
+            assert!(rig.store.lacks_history(WEST), "{height}");
+            assert_eq!(rig.store.missing_parent(WEST), Some(rig.header(WEST, height + 1).parent));
+            let commit = rig.commit_of(WEST, height);
+            rig.store.append_past(CertifiedBlock { commit, changes: noise(300).into() });
+        }
+        rig.assert_west_is_whole();
+    }
+}
+
 #[test]
 fn a_block_that_cannot_be_read_stops_the_server_and_is_not_dropped() {
     let mut rig = halted(300);
