@@ -21,3 +21,6 @@ The kernel also refuses a list of more than 1,360 members, or about half as many
 also be accepted and heard. `a_flood_from_where_two_agencies_have_proven_keys_does_not_keep_servers_out`, `a_flood_with_a_members_knock_does_not_keep_another_out`,
 `a_member_that_hides_its_knock_from_the_server_does_not_keep_another_out_for_long`. `only_the_knocks_of_those_who_have_not_filled_the_queue_are_heard_and_only_until_it_is_empty` replaces
 `only_the_address_that_filled_the_queue_is_ignored_and_only_until_it_is_empty`. Expected to fail: `a_flood_that_the_kernel_refuses_to_filter_does_not_keep_a_peer_out`.
+
+**Attacked.** A stranger could pass the filter, which is [S46](S46-a-syn-that-ends-a-handshake.md). The tests of the filter failed for a user to whom the kernel refuses it: they now say that they are skipped,
+except in CI. A second reader found them as strict as those that they replace. Whoever has copied a knock from the wire can have that agency left out, as `knock.rs` allows.

@@ -64,6 +64,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [S43](S43-rot-that-no-client-has-met.md): A rotted block was not fetched again unless a client had asked for it
 - [S44](S44-a-repaired-server-crashed-on-its-own-stamp.md): A repaired server crashed for ever on a stamp that it had made as a liar
 - [S45](S45-a-start-looked-like-a-flood.md): A server took its first few connections for a flood
+- [S46](S46-a-syn-that-ends-a-handshake.md): A stranger could pass the filter of knocks, and so have every member left out
+- [S47](S47-rot-side-by-side.md): Blocks that had rotted side by side were not fetched again
 
 ## Hostile agencies and colluders
 

@@ -12,3 +12,5 @@ The same went for a peer behind a router, and for any client. They got in only b
 **Cost.** That of A23.
 
 **Tests.** `a_flood_from_more_addresses_than_can_be_listed_does_not_keep_a_peer_out`, which no longer tells the filter the peer's address. The old filter fails it.
+
+**Attacked.** With A23: see there.

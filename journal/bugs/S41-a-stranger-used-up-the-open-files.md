@@ -13,3 +13,6 @@ By the bounds on connections, one agency could do that to every server whose har
 **Cost.** One more system call for each connection. Under a low limit, an agency with many clients loses some.
 
 **Tests.** `a_stranger_cannot_stop_a_server_by_using_up_its_open_files`.
+
+**Attacked.** `an_agency_that_holds_the_open_files_gives_them_up_and_costs_no_other_a_link` shows that a greedy agency makes way for other agencies and for a peer.
+Strangers count as one more holder, so where the limit is too low for all, they can take an equal share from the agencies that hold the most.

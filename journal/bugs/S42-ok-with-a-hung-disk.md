@@ -13,3 +13,5 @@ A disk that hangs in a pause shows only once something is to be written.
 **Cost.** Format: one more field in a status.
 
 **Tests.** `a_server_whose_sync_hangs_does_not_say_that_it_can_be_counted_on`.
+
+**Attacked.** By reading. The trouble ends with each sync, so a slow disk has it only while one sync has lasted two seconds. A hang on the server's own thread fails `/healthz` by the age of its reading.

@@ -12,3 +12,5 @@ Mates keep a server's highest stamp for good, so no restart and no new disk woul
 **Cost.** Such a stamp hides the server's later ones, so mates cannot show that server an old disk. A key that has been in other hands should be changed in any case.
 
 **Tests.** `a_repaired_server_gets_over_any_stamp_that_it_made_while_it_was_tampered_with`.
+
+**Attacked.** By reading. A leap from just below 2^63 overflows nothing, and the numbers that follow it are never taken for forgotten.

@@ -112,20 +112,21 @@ mod kernel {
         // Offsets count from the TCP header. A load from beyond the packet's end drops the packet.
         const HEADER_LENGTH: u32 = 12;
         const FLAGS: u32 = 13;
-        const SYN: u32 = 2;
+        const SYN: u32 = 0x02;
+        const ACK: u32 = 0x10;
         let op = |code| move |operand| SockFilter::new(code, 0, 0, operand);
         let (load_byte, load_word_after_x, load_number) = (op(0x30), op(0x40), op(0x00));
         let (and, shift_right, copy_to_x) = (op(0x54), op(0x74), op(0x07)(0));
         let (store, recall_to_x, skip) = (op(0x02), op(0x61), op(0x05));
         let (pass, drop) = (|| op(0x06)(u32::MAX), || op(0x06)(0));
-        let unless_any_bit_skip = |bits, count| SockFilter::new(0x45, 0, count, bits);
         let unless_equal_skip = |value, count| SockFilter::new(0x15, 0, count, value);
         let unless_equal_to_x_skip = |count| SockFilter::new(0x1d, 0, count, 0);
 
         let mut program = vec![
-            // A SYN is answered, but puts nothing in the queue.
+            // A SYN is answered, but puts nothing in the queue. With an ACK it could.
             load_byte(FLAGS),
-            unless_any_bit_skip(SYN, 1),
+            and(SYN | ACK),
+            unless_equal_skip(SYN, 1),
             pass(),
             // Put the second word in X, and the first in the accumulator.
             load_byte(HEADER_LENGTH),

@@ -1,3 +1,6 @@
+#[path = "../../tests/support/privileges.rs"]
+mod privileges;
+
 use std::{
     io::{Read, Write},
     net::{self, SocketAddr},
@@ -6,7 +9,8 @@ use std::{
 };
 
 use baton_protocol::AgencyId;
-use socket2::{Domain, Socket, Type};
+use privileges::{can_filter, is_given};
+use socket2::{Domain, Protocol, Socket, Type};
 
 use super::*;
 
@@ -55,8 +59,7 @@ impl Door {
 
     #[track_caller]
     fn require_filter(&self) {
-        const NEED: &str = "this test needs a kernel that allows socket filters, or CAP_NET_ADMIN";
-        assert!(self.refusal.is_none(), "{NEED}: {:?}", self.refusal);
+        assert!(self.refusal.is_none(), "the kernel refused the filter: {:?}", self.refusal);
     }
 
     /// Whether a connection that begins with these bytes is accepted, and can then go on.
@@ -111,6 +114,9 @@ impl Door {
 
 #[test]
 fn only_the_knocks_of_those_who_have_not_filled_the_queue_are_heard_and_only_until_it_is_empty() {
+    if !can_filter() {
+        return;
+    }
     for address in ["127.0.0.1:0", "[::1]:0"] {
         let mut door = match Door::at(address.parse().unwrap(), 300) {
             // Some machines have no IPv6.
@@ -138,34 +144,93 @@ fn only_the_knocks_of_those_who_have_not_filled_the_queue_are_heard_and_only_unt
     }
 }
 
-fn a_peer_gets_in(from: impl Iterator<Item = [u8; 4]> + Clone, first: &Knock) -> bool {
-    let mut door = Door::new(2);
-    let gets_in = door.admits_a_peer(from, first);
-    door.require_filter();
-    gets_in
+#[track_caller]
+fn assert_a_peer_gets_in(from: impl Iterator<Item = [u8; 4]> + Clone, first: &Knock) {
+    if can_filter() {
+        let (mut door, addresses) = (Door::new(2), from.clone().count());
+        let gets_in = door.admits_a_peer(from, first);
+        door.require_filter();
+        assert!(gets_in, "a flood from {addresses} addresses keeps the queue full");
+    }
 }
 
 #[test]
 fn a_flood_from_more_addresses_than_can_be_listed_does_not_keep_a_peer_out() {
     for count in [1, 1_001, 60_001_u16] {
         let address = |n: u16| [127, 1, (n >> 8) as u8, n as u8];
-        assert!(a_peer_gets_in((1..=count).map(address), &STRANGER), "{count}");
+        assert_a_peer_gets_in((1..=count).map(address), &STRANGER);
     }
 }
 
 #[test]
 fn a_flood_from_an_address_that_members_share_does_not_keep_them_out() {
-    assert!(a_peer_gets_in([PEER].into_iter(), &STRANGER), "the queue stays full");
+    assert_a_peer_gets_in([PEER].into_iter(), &STRANGER);
 }
 
 #[test]
 fn a_flood_with_a_members_knock_does_not_keep_another_out() {
-    assert!(a_peer_gets_in([PEER].into_iter(), &knock(HOSTILE)), "the queue stays full");
+    assert_a_peer_gets_in([PEER].into_iter(), &knock(HOSTILE));
+}
+
+/// The packet with which a dialler may answer this SYN-ACK by sending its SYN again, with an ACK and
+/// two bytes. Linux takes that for the end of the handshake.
+fn syn_with_ack(packet: &[u8]) -> Vec<u8> {
+    let (addresses, theirs) = (&packet[12..20], &packet[20..]);
+    let number = |at, plus| {
+        u32::from_be_bytes(*theirs[at..].first_chunk().unwrap()).wrapping_add_signed(plus)
+    };
+    let ports = [theirs[2], theirs[3], theirs[0], theirs[1]];
+    let (length_flags_and_window, checksum_and_pointer) = ([0x50, 0x12, 4, 0], [0; 4]);
+    let (sequence, ack) = (number(8, -1).to_be_bytes(), number(4, 1).to_be_bytes());
+    let mut ours = [ports, sequence, ack, length_flags_and_window, checksum_and_pointer].concat();
+    ours.extend(b"hi");
+    let summed = [addresses, &[0, 6, 0, ours.len() as u8], &ours].concat();
+    let sum: u32 = summed.as_chunks().0.iter().map(|it| u32::from(u16::from_be_bytes(*it))).sum();
+    ours[16..18].copy_from_slice(&(!(sum % 0xffff) as u16).to_be_bytes());
+    ours
+}
+
+/// Such connections would have every member left out by lot, for as long as they kept coming.
+#[test]
+fn a_stranger_cannot_finish_its_handshake_with_a_packet_that_is_also_a_syn() {
+    let raw = Socket::new(Domain::IPV4, Type::RAW, Some(Protocol::TCP));
+    if !(can_filter() && is_given(raw.is_ok(), "CAP_NET_RAW")) {
+        return;
+    }
+    let (mut raw, mut door) = (raw.unwrap(), Door::new(2));
+    (0..CONNECTIONS_MAX).for_each(|_| door.note_late(&STRANGER));
+    door.require_filter();
+    let (from, to) = (SocketAddr::from(([127, 2, 0, 1], 0)), door.listener.local_addr().unwrap());
+    let stranger = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    raw.bind(&from.into()).and(raw.set_read_timeout(Some(LONG))).unwrap();
+    stranger.bind(&from.into()).and(stranger.connect(&to.into())).unwrap();
+    // A raw socket hears all the machine's TCP until it is bound.
+    let mut packet = [0; 40];
+    while packet[16..20] != [127, 2, 0, 1] || packet[20..22] != to.port().to_be_bytes() {
+        raw.read_exact(&mut packet).unwrap();
+    }
+    let gets_in = |door: &Door, patience| {
+        raw.send_to(&syn_with_ack(&packet), &SocketAddr::from((PEER, 0)).into()).unwrap();
+        let began = Instant::now();
+        while began.elapsed() < patience {
+            thread::sleep(Duration::from_millis(1));
+            if door.listener.accept().is_ok() {
+                return true;
+            }
+        }
+        false
+    };
+    assert!(!gets_in(&door, SHORT), "it has come through the filter");
+    door.filter.note_queue_empty(&door.listener);
+    assert!(gets_in(&door, LONG));
 }
 
 /// Each time that the queue fills, the honest member has one chance in three.
 #[test]
 fn a_member_that_hides_its_knock_from_the_server_does_not_keep_another_out_for_long() {
+    if !can_filter() {
+        return;
+    }
     let gets_in = |_| {
         let mut door = Door::new(2);
         let is_stopped = (0..64).any(|_| {
