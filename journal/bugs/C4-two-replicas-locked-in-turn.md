@@ -24,3 +24,4 @@ From round 2, a replica may fetch a block that is never proposed again.
 `two_liars_cannot_keep_a_group_of_seven_from_committing_by_locking_two_replicas_in_turn`, `a_polka_whose_block_nobody_has_does_not_hide_the_one_before`
 
 **Attacked.** In random long heights at f = 1 to 3 (see [C6](C6-a-halt-takes-ever-more.md)), replicas missed each other's polkas and locked on different blocks. Every group committed once the links had healed.
+Since drivers are renewed, the first test commits after 32 rounds even without the fix. `a_late_lock_is_taken_up_within_a_lap` is the same attack, and fails without it.

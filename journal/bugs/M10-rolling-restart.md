@@ -13,3 +13,4 @@
 **Tests.** `restarts_one_at_a_time_are_no_outage_in_a_world_that_is_behind`, `one_agency_cannot_end_an_interruption_by_saying_that_the_world_moves`.
 
 **Attacked.** Restarting all the servers at once still interrupted such a world, which is M28.
+Since that fix a short restart needs no witnesses, so `long_absences_one_at_a_time_are_no_outage_in_a_world_that_is_behind` tests them.

@@ -13,3 +13,4 @@
 **Tests.** `a_search_follows_an_old_departure_to_a_far_group`, `a_command_is_not_kept_astray_by_an_old_departure`.
 
 **Attacked.** By reading only. A false release can make a search wait for a silent group, but never beyond its 2 s.
+A new client's first search now waits for the far group in any case, so the first test searches twice.

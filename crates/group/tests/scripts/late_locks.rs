@@ -60,8 +60,7 @@ fn lock_late(story: &mut Story, round: u32, victim: ServerId) -> bool {
     goes_on
 }
 
-#[test]
-fn two_liars_cannot_keep_a_group_of_seven_from_committing_by_locking_two_replicas_in_turn() {
+fn assert_commits_within(laps: u32) {
     let mut story = Story::of(&F2, &HONEST);
     // `B` is cut off for two rounds. The others see a polka in round 0, but too late to lock.
     story.isolate(B);
@@ -77,7 +76,7 @@ fn two_liars_cannot_keep_a_group_of_seven_from_committing_by_locking_two_replica
     story.drop_held();
 
     // From now on no message is lost or late. `B` refuses the rounds of `D` to `G`, and `G` refuses `B`'s.
-    for lap in 0..6 {
+    for lap in 0..laps {
         let has_committed = !lock_late(&mut story, 7 * lap + 2, B)
             || !reaches(&mut story, 7 * lap + 6, VoteKind::Precommit)
             || !lock_late(&mut story, 7 * lap + 7, G)
@@ -87,5 +86,17 @@ fn two_liars_cannot_keep_a_group_of_seven_from_committing_by_locking_two_replica
         }
     }
     assert_eq!(story[D].convicted, []);
-    panic!("nothing was committed in 43 rounds, which took {} s", story.now.0 / 1_000_000);
+    let (rounds, seconds) = (7 * laps + 1, story.now.0 / 1_000_000);
+    panic!("nothing was committed in {rounds} rounds, which took {seconds} s");
+}
+
+#[test]
+fn two_liars_cannot_keep_a_group_of_seven_from_committing_by_locking_two_replicas_in_turn() {
+    assert_commits_within(6);
+}
+
+/// A driver is renewed after some laps, and forgets its block. The group must not have to wait for that.
+#[test]
+fn a_late_lock_is_taken_up_within_a_lap() {
+    assert_commits_within(1);
 }
