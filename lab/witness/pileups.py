@@ -13,6 +13,7 @@ from .hardships import LIES, await_health, founders, lying
 from .world import OUTAGE_S
 
 FIRST_SEED = 50_000  # lower seeds keep the plans that they drew before these rounds existed
+ANYONES_LIES = ["replay", "forge", "mislead"]  # the others take a leader
 
 
 def lie_through_a_disturbance(stage, rng):
@@ -90,7 +91,7 @@ def lie_with_a_retired_key(stage, rng):
     down = rng.choice(stage.world.servers[1:])
     stage.record.add("fault", what="kill", name=down.name)
     down.kill()
-    with lying(stage, leaver, rng.choice(LIES), is_alone=True, world=world.name):
+    with lying(stage, leaver, rng.choice(ANYONES_LIES), is_alone=True, world=world.name):
         time.sleep(8)
     down.start()
 
