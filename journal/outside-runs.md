@@ -145,3 +145,23 @@ With the recall that replaced that wait, the same run holds every promise.
 
 The outsider's test failed once at `fc0e41c`, with "the warm-up is over already". The whole virtual machine had been suspended between the making of a world and its start.
 The kernel's log shows that, and the clients of another world logged a step of 23.4 s in the clock at the same moment. No promise was judged, and nothing was changed.
+
+## Tried by hand, on real processes
+
+| commit | promises | what was done | result |
+| --- | --- | --- | --- |
+| 6650d50 | 37, 53, 55 | Four servers, a recorder and a player shared a `tmpfs` that was filled three times under load, and the servers were restarted while it was full. | Held. The recorder and the player stopped with 2. Running servers went on in space that they had reserved, and stopped with 2 at a start. All 1,535 acknowledged commands and 299 rows applied once. |
+| 6650d50 | 64 | With `--entities-max 3`, one agency spawned and drove a fourth vehicle into a region. | Held. The spawn was rejected, and the other waited until there was room. Another agency's vehicle crossed meanwhile. |
+| 6650d50 | 50, 67 | Drafts that change two seats of a group, or give an agency two. Reads with another world's file and keys. | Held. All were refused. The drafts were refused by the command, so the servers' own check was not reached. |
+| c99285a | 53, 54 | The player was killed 59 times in 1,100 rows, 300 of them retirements of moving aircraft, through freezes, kills, pauses and outages. | Held. Each applied once, and each retirement at the tick reported. |
+| c99285a | 53, 54 | The player was down for 4,500 or 13,500 ticks with a retirement under way that had or had not applied, with and without a recording. | Held in all eight cases. |
+| 1e0329c | 56 to 59 | A world and three generations of branches, each amended and played through kills, with riders, closures and one event list. | Held. Each branch and each Parquet export had the entities of its tick, and every row applied once. |
+
+## What no outside check tests
+
+- **Not at all:** 62 (a busy machine makes honest leaders late) and 65 (after a fork there is no one history to replay). Simulated time and the drills cover them.
+- **Only by hand, above:** 50's limits on seats, 64's quota of entities, 67's other world, a real full disk, Parquet, and a branch that runs for more than 3 s.
+- **In part:** 6 (no invalid entity in a batch), 11 (only the drill's imitation of a power cut), 17 (runs are shorter than five minutes), 44 (no agency attacks the clock),
+  51 (one retired key, and not a roster's worth), 56 (no forged recording), 61 (no stampede) and 63 (that a group goes on, and not the shares).
+- **Bugs whose kind of fault neither checker plays:** colluders and ids that two entities have, small or full links, an impostor on a gateway's port, failing syncs,
+  schedules that a liar keeps back, changes of the clock that are planned with `--at`, and a dishonest clerk at the making of a world.
