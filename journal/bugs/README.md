@@ -326,3 +326,4 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [W31](W31-a-fifth-exit-code.md): An unknown outcome looked like a crash to existing scripts
 - [W40](W40-witness-hurried-a-history.md): The witness took a server that was fetching its history for one that had not rejoined
 - [W41](W41-witness-ignored-cursors.md): The witness passed a gateway that never went on from a cursor
+- [W42](W42-witness-spell-in-an-outage.md): The witness demanded ticks of a world that was rightly interrupted

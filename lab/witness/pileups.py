@@ -32,7 +32,8 @@ def lie_through_an_amendment(stage, rng):
     leaver = liar if liar.number and rng.random() < 0.4 else leaver
     stage.calm.wait()
     with lying(stage, liar, rng.choice(LIES)):
-        operations.begin_to_replace(stage, leaver)
+        # `submit` twice waits out its timeout for a server that is silent.
+        operations.begin_to_replace(stage, leaver, options="--timeout 3")
         time.sleep(6)
     operations.await_whole(stage)
     leaver.retire()

@@ -23,8 +23,16 @@ SPELL_S = 8
 @contextlib.contextmanager
 def spell(stage, what):
     """Waits for the round's disturbance to end, and for the regions to be on time again."""
+
+    def runs():
+        # After an outage the regions may finish one block, and then rightly wait to be resumed.
+        return (
+            stage.ticks_everywhere()
+            and stage.operate("clock --timeout 2").value.get("state") == "running"
+        )
+
     stage.calm.wait()
-    stage.eventually(30, f"ticks in every region with {what}", stage.ticks_everywhere)
+    stage.eventually(30, f"ticks in every region with {what}", runs)
     since = stage.record.now()
     yield
     time.sleep(max(0, since + SPELL_S - stage.record.now()))

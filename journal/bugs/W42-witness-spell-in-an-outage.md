@@ -1,0 +1,16 @@
+# W42. The witness demanded ticks of a world that was rightly interrupted
+
+**State:** fixed
+
+**How it showed.** Seed 50717 reported promise 29 broken in every region, after all servers had been down for 11 s with `outage_s` at 8.
+
+**Cause.** A spell began once every region had a new tick. Each had only finished the block that it was in, tick 947, and then waited to be resumed, as promise 45 says.
+
+**Fix.** A spell also waits until `baton clock` says that the world runs. An interruption is judged as everywhere else, and then resumed. The spell's length and demands are the same.
+
+The same run reported 30 broken, since `baton amend submit --no-wait` took 20 s while a server lied by being silent. Every region was on time, and the amendment was enacted after 10 s.
+The command waits its whole timeout for that server, twice. That round now gives it `--timeout 3`, and the bound stays.
+
+**Cost.** A spell begins later by one call of `baton clock`.
+
+**Tests.** Seed 50717. The self-test's `stand_still_in_a_spell` still shows that the check can fail.
