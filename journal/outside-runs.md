@@ -136,6 +136,46 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | c800f46 | witness | 40604 | `--seconds 180` | held, 10 rounds |
 | c800f46 | witness | 30604 | `--seconds 180` | held, 10 rounds |
 | c800f46 | witness | 20604 | `--seconds 180` | held, 8 rounds |
+| 6650d50 | the witness of b7cb232 | 9801 | `--seconds 150` | held, 15 rounds |
+| 6650d50 | witness | 40701 | `--seconds 180` | held, 10 rounds |
+| 6650d50 | witness | 30701 | `--seconds 180` | held, 11 rounds |
+| 6650d50 | outsider | 9701 | `--duration 60` | held |
+| 6650d50 | witness | 50002 | `--seconds 110`, with `--only` for 5 kinds of round, mostly new ones | **broke 53**: a `retire` row that an outage had overtaken was still in the wait of [A21](bugs/A21-an-id-that-two-entities-have.md), which c99285a removed. Also **the witness's error** (9): its new check of named retirements overlooked that a vehicle may be released in the tick that retires its rider |
+| 6650d50 | witness | 50000 | `--seconds 110`, with `--only` for 6 kinds of round, mostly new ones | held, 9 rounds |
+| 6650d50 | witness | 20701 | `--seconds 180` | held, 11 rounds |
+| 6650d50 | witness | 10701 | `--seconds 180` | **the witness's error** (9), in the same new check. With that mended, this record holds, 10 rounds |
+| 6650d50 | witness | 50003 | `--seconds 150`, with `--only` for 5 kinds of round, mostly new ones | held, 8 rounds |
+| 6650d50 | witness | 40702 | `--seconds 180` | held, 9 rounds |
+| 6650d50 | witness | 50701 | `--seconds 180` | held, 9 rounds |
+| 6650d50 | the witness of b7cb232 | 9802 | `--seconds 150` | held, 8 rounds |
+| 6650d50 | witness | 30702 | `--seconds 180` | held, 11 rounds |
+| c99285a | the witness of b7cb232 | 200 | `--seconds 100 --only slow_outage --only none` | held, 6 rounds |
+| c99285a | witness | 50002 | `--seconds 110`, with `--only` for 5 kinds of round, mostly new ones | held, 7 rounds |
+| c99285a | witness | 50702 | `--seconds 180` | held, 11 rounds |
+| c99285a | outsider | 9702 | `--duration 60` | held |
+| c99285a | witness | 50005 | `--seconds 140`, with `--only` for 5 kinds of round, mostly new ones | held, 10 rounds |
+| c99285a | witness | 20702 | `--seconds 180` | held, 12 rounds |
+| c99285a | witness | 50004 | `--seconds 150`, with `--only` for 4 kinds of round, mostly new ones | held, 9 rounds |
+| c99285a | witness | 50703 | `--seconds 180` | held, 10 rounds |
+| c99285a | witness | 10702 | `--seconds 180` | held, 12 rounds |
+| 1e0329c | witness | 50006 | `--seconds 100 --only lie_with_a_retired_key --only empty_disk_in_a_pause --only nothing` | held, 9 rounds |
+| 1e0329c | witness | 40601 | `--seconds 180` | held, 10 rounds |
+| 1e0329c | witness | 50714 | `--seconds 180`, with `--only` for 6 kinds of round, mostly new ones | held, 9 rounds |
+| 1e0329c | the witness of b7cb232 | 9803 | `--seconds 150` | held, 14 rounds |
+| 1e0329c | witness | 50715 | `--seconds 180 --crowd 1000` | held, 10 rounds |
+| 1e0329c | outsider | 9703 | `--duration 60` | held |
+| 1e0329c | witness | 30703 | `--seconds 180` | held, 9 rounds |
+| 51e3926 | the witness of b7cb232 | 9804 | `--seconds 150` | held, 11 rounds |
+| 51e3926 | witness | 50716 | `--seconds 180`, with `--only` for 6 kinds of round, mostly new ones | held, 9 rounds |
+| 51e3926 | witness | 20704 | `--seconds 180` | held, 11 rounds |
+| 51e3926 | witness | 50717 | `--seconds 180` | **the witness's errors** (29 and 30): [W42](bugs/W42-witness-spell-in-an-outage.md) |
+| 51e3926 | outsider | 9704 | `--duration 60` | held |
+| 51e3926 | witness | 10704 | `--seconds 180` | held, 9 rounds |
+| 5e632f5 | the witness of b7cb232 | 9805 | `--seconds 150` | held, 11 rounds |
+| 5e632f5 | witness | 50717 | `--seconds 180` | held, 7 rounds |
+| 5e632f5 | witness | 40704 | `--seconds 180` | held, 11 rounds |
+| 5e632f5 | witness | 50718 | `--seconds 180`, with `--only` for 6 kinds of round, mostly new ones | held, 12 rounds |
+| 5e632f5 | outsider | 9705 | `--duration 60` | held |
 
 An author of fixes also ran the witness of `b7cb232` on `c800f46`, less the fix of A50. Seeds 72, 7701, 7705, 9701, 9702, 9704 and 9705 held.
 Seed 200, with `--seconds 100 --only slow_outage --only none`, **reported 53 broken**: the run ended while a `retire` row was in the wait that [A21](bugs/A21-an-id-that-two-entities-have.md) added.

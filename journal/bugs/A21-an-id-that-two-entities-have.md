@@ -31,4 +31,4 @@ A silent region that has a forgery looks like one that has none. So the only fix
 `a_search_does_not_pass_off_one_of_two_entities_as_the_only_one`, `a_search_for_an_id_that_two_entities_have_names_both_regions`. Expected to fail: `a_command_that_goes_to_where_a_forgery_was_retired_still_reaches_the_real_entity`.
 
 **Attacked.** A `RetireSeen` broke the order of one client's commands for an entity: [A40](A40-a-named-retirement-out-of-order.md). By reading, `live_since` survives a checkpoint, an undone tick and a change to the entity,
-and a branch starts it at its first tick. The audit now checks the tick and hops of a `RetireSeen` too. Neither the simulator nor the outside check sends one: in the simulator that would change every existing seed's run.
+and a branch starts it at its first tick. The audit now checks the tick and hops of a `RetireSeen` too. The witness sends them and checks both answers. The simulator does not, since that would change every existing seed's run.
