@@ -80,6 +80,27 @@ fn a_leader_is_not_blamed_for_more_signatures_than_it_will_check_for_one_followe
     assert_eq!((1..4).map(|server| group.took(server, Path::LeaderCensored)).sum::<u64>(), 0);
 }
 
+/// Each takes the leader 40 microseconds to check, out of the share that also pays for our batches.
+#[test]
+fn a_follower_passes_on_few_of_one_agencys_signatures_however_many_it_is_given() {
+    let (mut group, mut passed_on) = (Group::new(Fixture::grid(1, 1, 1)), 0);
+    for _ in 0..80 {
+        for _ in 0..40 {
+            let own = group.sign(3, group.present().next(), 1);
+            group.submit(1, own);
+        }
+        group.testnet.run_for(crate::group::TICK, |from, to, frame| {
+            if (from, to) == (ServerId(1), Link::Server(ServerId(0))) {
+                let sent = decode::<baton_server::PeerFrame>(frame).unwrap().envelopes;
+                passed_on +=
+                    sent.iter().filter(|it| matches!(it.message, Message::Commands(_))).count();
+            }
+        });
+    }
+    // That is a hundredth of a core, for four seconds.
+    assert!((100..1_000).contains(&passed_on), "{passed_on} of 3,200");
+}
+
 #[test]
 fn a_list_that_its_client_has_overtaken_is_kept_until_it_expires() {
     for (age, dropped) in
