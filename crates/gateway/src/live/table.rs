@@ -18,8 +18,9 @@ pub struct Table {
     /// Entities that are shown as frozen, or that no sheet has. They are checked at every update,
     /// because their owner can change with no event that names them.
     unsure: Vec<EntityId>,
-    /// Ids that are live in several regions at once, which takes colluders. The table has one copy.
-    doubled: BTreeSet<EntityId>,
+    /// The live copies of ids that have several. The table has one, and each of the others is either
+    /// in a stale region or the work of colluders. So it is looked at whenever its region is current.
+    doubled: BTreeSet<(EntityId, RegionId)>,
     /// What has changed since the watcher was last told, and where.
     touched: FxHashMap<EntityId, SmallVec<[RegionId; 4]>>,
 }
@@ -67,7 +68,12 @@ impl Table {
         }
         let frozen = picture.frozen(&self.filter);
         let mut candidates = std::mem::take(&mut self.touched);
-        for id in self.unsure.drain(..).chain(frozen.keys().chain(&self.doubled).copied()) {
+        let is_current = |(_, region): &(EntityId, RegionId)| {
+            picture.sheet(*region).is_some_and(|sheet| sheet.tick() == picture.tick())
+        };
+        let doubled = BTreeSet::from_iter(self.doubled.extract_if(.., is_current));
+        let again = frozen.keys().copied().chain(doubled.iter().map(|(id, _)| *id));
+        for id in self.unsure.drain(..).chain(again) {
             candidates.entry(id).or_default();
         }
 
@@ -76,6 +82,8 @@ impl Table {
         for (id, touched_in) in candidates {
             let shown = self.shown.get(&id).copied();
             let regions = touched_in.iter().copied().chain(shown.map(|shown| shown.region));
+            let doubled_in = doubled.range((id, RegionId(0))..=(id, RegionId(u16::MAX)));
+            let regions = regions.chain(doubled_in.map(|(_, region)| *region));
             let newest = self.newest(picture, id, regions, frozen.get(&id).copied());
             let newest = newest.map(|seen| self.newer_beyond_the_edge(picture, seen));
             let in_doubt = || shown.is_some() && !picture.has_seen_off(id);
@@ -100,8 +108,8 @@ impl Table {
         (put, gone)
     }
 
-    /// The copy with the most hops, of a frozen one and those that are live in these regions. Once an
-    /// id has been live in two regions at one tick, all regions are looked at until one copy is left.
+    /// The copy with the most hops, of a frozen one and those that are live in these regions. If there
+    /// are several, the live ones are noted.
     fn newest<'a>(
         &mut self,
         picture: &'a Picture,
@@ -109,21 +117,18 @@ impl Table {
         regions: impl Iterator<Item = RegionId>,
         frozen: Option<Seen<'a>>,
     ) -> Option<Seen<'a>> {
-        let mut live = SmallVec::<[Seen; 2]>::from_iter(picture.copies(id, regions));
-        let mut current = live.iter().filter(|seen| seen.tick == picture.tick());
-        let is_doubled =
-            current.next().is_some_and(|first| current.any(|it| it.region != first.region));
-        if self.doubled.remove(&id) || is_doubled {
-            live = picture.copies(id, self.filter.regions.iter().copied()).collect();
-            self.doubled.extend((live.len() + usize::from(frozen.is_some()) > 1).then_some(id));
+        let live = SmallVec::<[Seen; 2]>::from_iter(picture.copies(id, regions));
+        let mut all = live.iter().chain(&frozen);
+        if all.next().is_some_and(|first| all.any(|it| it.region != first.region)) {
+            self.doubled.extend(live.iter().map(|seen| (id, seen.region)));
         }
         live.into_iter().chain(frozen).max_by_key(|seen| seen.entity.hops)
     }
 
     /// The live entities that pass the filter and are not in the table, since another has their id.
     pub fn doubles<'a>(&self, picture: &'a Picture) -> Vec<Seen<'a>> {
-        let regions = self.filter.regions.iter().copied();
-        let copies = self.doubled.iter().flat_map(|id| picture.copies(*id, regions.clone()));
+        let copies =
+            self.doubled.iter().filter_map(|(id, region)| picture.sheet(*region)?.get(*id));
         let is_shown = |seen: &Seen| self.shown.get(&seen.entity.id) == Some(&Version::of(seen));
         let is_wanted = |seen: &Seen| seen.tick == picture.tick() && self.filter.passes(seen);
         copies.filter(|seen| is_wanted(seen) && !is_shown(seen)).collect()

@@ -146,6 +146,7 @@ fn watch(
         let (put, gone) = changes.take(&picture);
         table.extend(owners(&put));
         gone.iter().for_each(|id| assert!(table.remove(id).is_some()));
+        assert!(changes.doubles(&picture).is_empty(), "an honest world has no second copy");
         check(&picture, &table);
     }
 }
@@ -318,9 +319,9 @@ fn a_watcher_follows_a_release_to_the_border_and_is_told_if_it_must_stop_there()
     assert!(ahead > 50 && stopped > 50, "only {ahead} ahead and {stopped} stopped");
 }
 
-/// A forgery of an entity of region 0 comes to region 1 at tick 5, and is retired at tick 10.
-#[test]
-fn a_watcher_sees_both_entities_with_one_id_and_keeps_the_one_that_is_left() {
+/// A forgery of an entity of region 0 comes to region 1 at tick 5, and is retired at tick 10. Gives the
+/// regions that a watcher is shown for their id at each tick from 1 to 14, the table's first.
+fn watch_a_forgery(is_heard: impl Fn(RegionId, u32) -> bool) -> Vec<Vec<RegionId>> {
     let parked = |_, bounds: Rect| vec![Entity::still(Kind::Vehicle, AgencyId(0), bounds.min)];
     let fixture = Fixture::with(2, 1, 1, parked, |_| {});
     let (world, [west, east], id) = (&fixture.world, [0, 1].map(RegionId), EntityId(0));
@@ -337,16 +338,21 @@ fn a_watcher_sees_both_entities_with_one_id_and_keeps_the_one_that_is_left() {
         play_in(Fixture::with(2, 1, 1, parked, |_| {}), &mut Dice::seed_from_u64(0));
     let (mut picture, mut changes) =
         (Picture::default(), Table::new(world, Filter::new(world, None).unwrap()));
-    let mut table = Owners::new();
+    let (mut table, mut heard_to, mut shown) = (Owners::new(), [0; 2], Vec::new());
     for tick in 1..15 {
         let deliver = |region: RegionId| {
             let genesis = fixture.genesis[region.index()].clone();
             let load =
                 || Sheet::new(world, VerifiedCheckpoint::genesis(world, region, genesis).unwrap());
-            let certified = blocks[region.index()][tick as usize - 1].certified.clone();
-            let block =
-                VerifiedBlock { certified, ticks: vec![(Tick(tick), events(region, tick))] };
-            Delivery { region, sheet: (tick == 1).then(load), blocks: Ok(vec![Arc::new(block)]) }
+            let block = |tick: u32| {
+                let certified = blocks[region.index()][tick as usize - 1].certified.clone();
+                let ticks = vec![(Tick(tick), events(region, tick))];
+                Arc::new(VerifiedBlock { certified, ticks })
+            };
+            let from = heard_to[region.index()];
+            heard_to[region.index()] = if is_heard(region, tick) { tick } else { from };
+            let blocks = Ok((from + 1..=heard_to[region.index()]).map(block).collect());
+            Delivery { region, sheet: (tick == 1).then(load), blocks }
         };
         let deliveries = [west, east].map(deliver).into();
         assert_eq!(
@@ -357,11 +363,28 @@ fn a_watcher_sees_both_entities_with_one_id_and_keeps_the_one_that_is_left() {
         table.extend(owners(&put));
         gone.iter().for_each(|id| _ = table.remove(id));
         let beside = changes.doubles(&picture).into_iter().map(|seen| seen.region);
-        let shown = Vec::from_iter(table.get(&id).map(|it| it.0).into_iter().chain(beside));
-        assert_eq!(
-            shown,
-            if (5..10).contains(&tick) { vec![east, west] } else { vec![west] },
-            "at tick {tick}"
-        );
+        shown.push(Vec::from_iter(table.get(&id).map(|it| it.0).into_iter().chain(beside)));
+    }
+    shown
+}
+
+#[test]
+fn a_watcher_sees_both_entities_with_one_id_and_keeps_the_one_that_is_left() {
+    let [west, east] = [0, 1].map(RegionId);
+    for (shown, tick) in watch_a_forgery(|_, _| true).into_iter().zip(1..) {
+        let expected = if (5..10).contains(&tick) { vec![east, west] } else { vec![west] };
+        assert_eq!(shown, expected, "at tick {tick}");
+    }
+}
+
+#[test]
+fn a_watcher_keeps_the_real_entity_though_a_region_was_stale_when_its_forgery_came() {
+    let [west, east] = [0, 1].map(RegionId);
+    for (late, until) in [(west, 7), (west, 12), (east, 7), (east, 12)] {
+        let is_heard = |region, tick| region != late || !(4..until).contains(&tick);
+        for (shown, tick) in watch_a_forgery(is_heard).into_iter().zip(1..).skip(until as usize) {
+            let expected = if tick < 10 { vec![east, west] } else { vec![west] };
+            assert_eq!(shown, expected, "at tick {tick}, with {late} stale until {until}");
+        }
     }
 }
