@@ -14,3 +14,5 @@ A command that goes to the forgery's region without a search, or whose search do
 **Cost.** If a server is silent, a command that has to search for a retired entity is rejected a quarter of a second later.
 
 **Tests.** `an_entity_is_not_taken_for_retired_because_a_forgery_of_it_was`.
+
+**Attacked.** One liar could undo it by the ticks that it gave: [A64](A64-a-liars-ticks-hide-the-real-entity.md). It cannot add a rival, which takes an honest witness.

@@ -57,6 +57,30 @@ fn a_liar_cannot_postdate_a_true_sighting() {
     assert_eq!(search(&[(1, saw(&[HERE])), (2, late)]), Ok(HERE));
 }
 
+/// The entity is live in the west, and a forgery of it has been retired in the middle.
+#[test]
+fn a_liar_cannot_pass_an_entity_off_as_retired_by_the_ticks_that_it_gives() {
+    let retired = Sighting { region: MIDDLE, presence: Presence::Retired, ..HERE };
+    let truth = saw(&[HERE, retired]);
+    let lies = [
+        [Sighting { tick: Tick(0), ..HERE }, retired],
+        [HERE, Sighting { tick: Tick::NEVER, ..retired }],
+    ];
+    for lie in lies {
+        let found = search(&[(1, saw(&lie)), (2, truth.clone()), (3, truth.clone())]);
+        assert_eq!(found.map(|it| (it.region, it.presence)), Ok((WEST, HERE.presence)));
+    }
+}
+
+/// One replica of the west is far behind, and a liar agrees with it.
+#[test]
+fn a_liar_cannot_pass_a_retired_entity_off_as_live_by_the_ticks_that_it_gives() {
+    let retired = Sighting { region: MIDDLE, tick: Tick(200), presence: Presence::Retired };
+    let lie = saw(&[Sighting { tick: Tick::NEVER, ..HERE }, Sighting { tick: Tick(0), ..retired }]);
+    let found = search(&[(1, lie), (2, saw(&[HERE, retired])), (3, saw(&[retired]))]);
+    assert_eq!(found.map(|it| it.presence), Ok(Presence::Retired));
+}
+
 #[test]
 fn the_latest_stage_of_a_life_wins_in_whichever_order_they_are_told() {
     let life = [
