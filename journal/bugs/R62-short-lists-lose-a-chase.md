@@ -16,3 +16,7 @@ nothing is chased, each crossing costs a round trip as it always has, and 66 of 
 
 **Tests.** `a_stream_of_commands_keeps_up_with_a_chased_entity_though_lists_are_short`, `a_stream_of_commands_keeps_up_with_a_chased_entity_on_a_slow_uplink_with_small_quotas`,
 `a_chase_is_not_starved_by_a_backlog_for_another_entity` (which a first version of the fix failed), `commands_apply_once_and_in_order_up_to_the_first_retirement_that_does`.
+
+**Attacked.** In 300 chases round a corner, with regions that halt, fall silent or drop lists, every command applied once and in order (`commands_apply_once_and_in_order_round_a_corner_whose_regions_halt` keeps 20).
+With lists of 8 and 700 ms, an entity that crosses every two or three seconds takes only 10 or 15 commands a second, so a faster stream's backlog grows without end. Promise 16 holds all the same,
+since the queue never goes more than 15 ticks without progress. The slow-uplink test fails if any one of the three parts of the fix is taken out.
