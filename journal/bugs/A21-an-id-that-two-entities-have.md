@@ -11,7 +11,7 @@ and takes only one that has been since that tick. Region and hops alone were tri
 The command goes to that region alone, which remembers its answer like a spawn's.
 
 A plain retirement that may have been sent before is *recalled* (`client/src/commands/recalls.rs`): each region voids all its copies for good, unless the id has been retired there since. When all have agreed, the player issues a new command.
-`Session::send_numbered` does this for every caller, and `send_fresh` is for a first sending. Every region must be heard, since a silent one that has retired a forgery looks like one that has never seen the id.
+`Session::send_again` does this for every caller. Every region that may have a copy must be heard, since a silent one that has retired a forgery looks like one that has never seen the id.
 
 An earlier fix had the player wait 200 ticks for old copies to expire. That also followed every outage, and the witness of `b7cb232` (seed 200, `--only slow_outage`) reported promise 53 broken by the delay.
 It also missed a copy that was aimed far ahead before the clock was set back, as would going on under the old number after a recall. Pinning every retirement to a sighting would never catch an entity that keeps crossing.
@@ -21,7 +21,7 @@ A search notes the other regions that had the id live just as lately, and `Clien
 **What is left.** A command that gives only the id reaches one of the two, or the tombstone of one, and a search misses a holder whose region is silent or more than ten ticks behind.
 A silent region that has a forgery looks like one that has none. So the only fix is to ask every region before each answer, and then any halted region would stop all commands and searches, which the promises forbid.
 
-**Cost.** A new action, a new rejection and a new answer (`Recalled`). Four bytes for each entity, in memory and in checkpoints. A recall takes a round trip and one record in every region, and waits while any is halted, unless the retirement had applied.
+**Cost.** A new action, a new rejection and a new answer (`Recalled`). Four bytes for each entity, in memory and in checkpoints. A recall takes a round trip and one record in each region that is asked, and waits while one of those is halted. The player asks only those that it had sent to.
 
 **Tests.** `a_retirement_that_is_meant_for_a_forgery_does_not_take_the_entity_that_is_restored`, `a_retirement_that_is_meant_for_a_forgery_does_not_take_an_entity_with_the_same_hops`,
 `a_retirement_of_the_forgery_leaves_the_real_entity_wherever_the_client_last_saw_that`, `a_retirement_of_the_forgery_may_be_sent_again_after_a_restart`, `a_retirement_can_say_which_of_two_entities_it_means`,
@@ -32,3 +32,6 @@ A silent region that has a forgery looks like one that has none. So the only fix
 
 **Attacked.** A `RetireSeen` broke the order of one client's commands for an entity: [A40](A40-a-named-retirement-out-of-order.md). By reading, `live_since` survives a checkpoint, an undone tick and a change to the entity,
 and a branch starts it at its first tick. The audit now checks the tick and hops of a `RetireSeen` too. The witness sends them and checks both answers. The simulator does not, since that would change every existing seed's run.
+The recall broke honest use twice: [A62](A62-a-numbered-retirement-never-applies.md) and [A63](A63-a-halted-region-holds-up-a-recall.md). By reading, `Recalled` is never false: a region's note outlasts every list that could hold a valid copy,
+its tombstone outlasts the command, checkpoints keep both, and a recall costs only its own agency's records. In 200 searches for an entity that circled a corner, with far and lying servers, no snapshot listed it twice, so none could be ambiguous.
+Both tests of an ambiguous search fail without their fix.

@@ -98,6 +98,10 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [A50](A50-a-retirement-in-a-halted-region.md): A retirement that named a halted region held up the real entity's commands
 - [A60](A60-a-forgerys-retirement-hides-the-real-entity.md): Once a forgery was retired, the real entity was said to be retired
 - [A61](A61-a-watch-loses-the-real-entity.md): A watch lost the real entity when its forgery was retired
+- [A62](A62-a-numbered-retirement-never-applies.md): A retirement that its sender had numbered never applied
+- [A63](A63-a-halted-region-holds-up-a-recall.md): Any halted region held up a `retire` row after a restart
+- [A64](A64-a-liars-ticks-hide-the-real-entity.md): One liar's ticks made a retired forgery hide the real entity again
+- [A65](A65-a-stale-watch-loses-the-real-entity.md): A watch still lost the real entity if a region was stale when its forgery came
 - [A51](A51-a-leader-repeats-a-skipped-list.md): A leader that had skipped blocks was deposed for repeating a list (**open**)
 - [A51](A51-a-leader-repeats-a-skipped-list.md): A leader that had skipped blocks was deposed for repeating a list
 

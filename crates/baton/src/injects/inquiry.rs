@@ -18,10 +18,12 @@ pub fn may_hide_success(rejection: Rejection) -> bool {
 }
 
 /// The answer that counts, if any copy had one by tick `until`. It fails if a block that might hold
-/// it is neither in the recording nor kept by the servers.
+/// it is neither in the recording nor kept by the servers. `permits` are the only regions that it may
+/// have gone to, if they are known.
 pub fn find_answer(
     client: &Client,
     Issued { id, command }: &Issued,
+    permits: Option<&[RegionId]>,
     until: Tick,
     recording: Option<&Path>,
 ) -> Result<Option<Finding>> {
@@ -35,6 +37,7 @@ pub fn find_answer(
     };
     // By region, the first tick that is still to be read.
     let regions = world.region_ids().filter(|region| only.is_none_or(|only| only == *region));
+    let regions = regions.filter(|region| permits.is_none_or(|permits| permits.contains(region)));
     let mut unread = BTreeMap::from_iter(regions.map(|region| (region, command.valid_from)));
 
     let mut verifier = Verifier::new(world.clone());

@@ -47,11 +47,14 @@ enum Line {
         world: Hash,
         client: ClientId,
     },
-    /// `signed` is the encoded [`Command`], in hex.
+    /// `signed` is the encoded [`Command`], in hex. If it may go only to some regions, the line has
+    /// them, and is written again for each new one.
     Sent {
         row: String,
         command: String,
         signed: String,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        regions: Vec<RegionId>,
     },
     Ended {
         row: String,
@@ -59,11 +62,20 @@ enum Line {
     },
 }
 
+impl Line {
+    fn sent(row: &str, written: &str, command: &Command, regions: Vec<RegionId>) -> Self {
+        let signed = hex::encode(encode(command));
+        Self::Sent { row: row.into(), command: written.into(), signed, regions }
+    }
+}
+
 #[derive(Default)]
 pub struct History {
     pub client: Option<ClientId>,
     /// By row: its command as written, and the last that was sent for it.
     pub sent: BTreeMap<String, (String, Command)>,
+    /// By command number, the only regions that it may have gone to. Any other may have gone anywhere.
+    pub permits: BTreeMap<u64, Vec<RegionId>>,
     pub fates: BTreeMap<String, Fate>,
 }
 
@@ -84,8 +96,10 @@ impl History {
                 ensure!(world == ours, "this journal is of another world");
                 self.client = Some(client);
             }
-            Line::Sent { row, command, signed } => {
-                self.sent.insert(row, (command, decode(&hex::decode(signed)?)?));
+            Line::Sent { row, command: written, signed, regions } => {
+                let command: Command = decode(&hex::decode(signed)?)?;
+                self.permits.extend((!regions.is_empty()).then_some((command.number, regions)));
+                self.sent.insert(row, (written, command));
             }
             Line::Ended { row, fate } => _ = self.fates.insert(row, fate),
         }
@@ -146,8 +160,19 @@ impl Journal {
 
     /// The command may leave once this has returned.
     pub fn send(&mut self, row: &str, written: &str, command: &Command) -> Result<()> {
-        let signed = hex::encode(encode(command));
-        self.write(Line::Sent { row: row.into(), command: written.into(), signed })
+        self.write(Line::sent(row, written, command, Vec::new()))
+    }
+
+    /// As [`Self::send`], but it may go only to this region and to those that were permitted before.
+    pub fn permit(
+        &mut self,
+        row: &str,
+        written: &str,
+        command: &Command,
+        region: RegionId,
+    ) -> Result<()> {
+        let before = self.history.permits.get(&command.number).into_iter().flatten().copied();
+        self.write(Line::sent(row, written, command, before.chain([region]).collect()))
     }
 
     pub fn end(&mut self, row: &str, fate: Fate) -> Result<()> {
@@ -188,7 +213,8 @@ pub fn inherit(
 ) -> Result<()> {
     let first = branch.first_tick();
     for Agency { name, .. } in branch.edition().agencies() {
-        let History { client, sent, mut fates } = History::read(parent, &old.injects_folder(name))?;
+        let History { client, sent, mut fates, .. } =
+            History::read(parent, &old.injects_folder(name))?;
         if client.is_none() {
             continue;
         }

@@ -1,9 +1,9 @@
 //! Recalling a retirement that an earlier session may have sent.
 //!
-//! Nobody knows where its copies went. If colluders have given its id to two entities, a new copy
-//! could retire one and an old copy the other. So it is not sent again. Every region is asked
-//! instead never to carry it out, and agrees unless an entity with that id has been retired there
-//! already. Once all have agreed, it never took effect and never will.
+//! If colluders have given its id to two entities, a new copy could retire one and an old copy the
+//! other. So it is not sent again. Every region that may have a copy is asked instead never to carry
+//! it out, and agrees unless an entity with that id has been retired there already. Once all have
+//! agreed, it never took effect and never will.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,8 +23,8 @@ struct Recall {
 pub(super) struct Recalls(BTreeMap<CommandId, Recall>);
 
 impl Recalls {
-    pub fn add(&mut self, id: CommandId, retirement: Command, world: &World) {
-        let unheard = world.region_ids().map(|region| (region, retirement.valid_from)).collect();
+    pub fn add(&mut self, id: CommandId, retirement: Command, regions: Vec<RegionId>) {
+        let unheard = regions.into_iter().map(|region| (region, retirement.valid_from)).collect();
         self.0.insert(id, Recall { command: retirement.recall(), unheard, asked: BTreeSet::new() });
     }
 

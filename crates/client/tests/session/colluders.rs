@@ -76,7 +76,7 @@ fn retirements_across_a_restart(order: Order) -> usize {
     bench.group(EAST).offer(Hashed::new(earlier), 0);
     bench.run_until(|bench| retirements(bench) > 0);
     let issued = Issued { id: CommandId { agency: US, client, number: 1 }, command };
-    bench.ask(|session, now| session.send_numbered(now, issued)).unwrap();
+    bench.ask(|session, now| session.send_again(now, issued)).unwrap();
     bench.finish();
     retirements(&bench)
 }
@@ -128,7 +128,7 @@ fn a_retirement_is_recalled_in_one_round_trip_and_no_old_copy_applies_afterwards
     let list = vec![issued.command.clone()];
     let old = Commands { region: EAST, agency: US, client: ClientId(4), tick: Tick(400), list };
     bench.group(EAST).offer(Hashed::new(old), 0);
-    bench.ask(|session, now| session.send_numbered(now, issued)).unwrap();
+    bench.ask(|session, now| session.send_again(now, issued)).unwrap();
     assert!(bench.finish() < 5);
     assert!(is_recalled(&bench));
     let id = bench.send(RETIRE).id;
@@ -142,7 +142,7 @@ fn a_recall_waits_for_every_region_and_asks_again_where_it_was_lost() {
     let mut bench = with_two_trucks();
     let issued = old_retirement(&bench);
     bench.group(EAST).drops_commands = true;
-    bench.ask(|session, now| session.send_numbered(now, issued)).unwrap();
+    bench.ask(|session, now| session.send_again(now, issued)).unwrap();
     bench.run_ticks(250);
     assert!(!is_recalled(&bench), "the east could still carry it out");
     bench.group(EAST).drops_commands = false;
@@ -158,10 +158,67 @@ fn a_halted_region_holds_up_neither_a_fresh_retirement_nor_the_news_that_it_has_
     let first = old_retirement(&bench);
     let (id, command) = (CommandId { number: 2, ..first.id }, first.command.clone());
     let second = Issued { id, command: Command { number: 2, ..command } };
-    bench.ask(|session, now| session.send_fresh(now, first.clone())).unwrap();
+    bench.ask(|session, now| session.send_numbered(now, first.clone())).unwrap();
     assert_eq!(bench.answer_to(first.id), Ok(Some(TRUCK)));
-    bench.ask(|session, now| session.send_numbered(now, second)).unwrap();
+    bench.ask(|session, now| session.send_again(now, second)).unwrap();
     assert_eq!(bench.answer_to(id), Err(Rejection::Retired));
+}
+
+/// Permits whatever region the command asks for until it has ended, and gives those regions.
+fn permit_all(bench: &mut Bench, id: CommandId) -> Vec<RegionId> {
+    let (mut permits, start) = (Vec::new(), bench.tick());
+    while bench.ask(|session, _| session.unresolved()) > 0 {
+        assert!(bench.tick().since(start) < COMMANDS_LIFETIME_TICKS, "it is still unanswered");
+        let lists = bench.requests.iter().filter_map(|(_, request)| match request {
+            Request::Commands(lists) => Some(lists),
+            _ => None,
+        });
+        assert!(lists.flatten().all(|it| permits.contains(&it.commands.region)), "no permit");
+        let awaited = bench.ask(|session, _| session.awaited_permit(id));
+        bench.run_ms(70);
+        awaited.into_iter().for_each(|region| bench.ask(|session, _| session.permit(id, region)));
+        permits.extend(awaited);
+    }
+    permits
+}
+
+#[test]
+fn a_retirement_goes_only_where_it_is_permitted_and_still_catches_its_entity() {
+    for (leg_m, uplink_ms) in [1, 2, 3, 5].into_iter().flat_map(|m| [(m, 1), (m, 60), (m, 160)]) {
+        let patrol = Plan::Patrol(at(100 - leg_m), at(100 + leg_m));
+        let mut bench = Bench::new(row(3, vec![vehicle(99, 20, patrol)], |_| {}));
+        bench.uplink_ms = uplink_ms;
+        bench.run_ticks(30);
+        let issued = old_retirement(&bench);
+        bench.ask(|session, now| session.send_by_permit(now, issued.clone(), &[])).unwrap();
+        assert!(!permit_all(&mut bench, issued.id).contains(&EAST));
+        bench.assert_applied(&[issued.id]);
+    }
+}
+
+#[test]
+fn a_retirement_asks_for_no_permit_to_a_halted_region_that_its_entity_has_left() {
+    let mut bench = Bench::new(row(3, vec![vehicle(90, 50, Plan::Goto(at(150)))], |_| {}));
+    bench.run_ticks(60);
+    bench.group(WEST).is_stalled = true;
+    bench.run_ticks(10);
+    let issued = old_retirement(&bench);
+    bench.ask(|session, now| session.send_by_permit(now, issued.clone(), &[])).unwrap();
+    assert_eq!(permit_all(&mut bench, issued.id), [MIDDLE]);
+    bench.assert_applied(&[issued.id]);
+}
+
+#[test]
+fn a_recall_waits_for_the_regions_that_were_permitted_and_for_no_other() {
+    let mut bench = with_two_trucks();
+    let issued = old_retirement(&bench);
+    (bench.group(MIDDLE).is_stalled, bench.group(EAST).is_stalled) = (true, true);
+    bench.ask(|session, now| session.send_by_permit(now, issued, &[WEST, EAST])).unwrap();
+    bench.run_ticks(50);
+    assert!(!is_recalled(&bench), "the east could still carry it out");
+    bench.group(EAST).is_stalled = false;
+    bench.finish();
+    assert!(is_recalled(&bench));
 }
 
 #[test]

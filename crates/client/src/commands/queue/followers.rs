@@ -48,7 +48,7 @@ impl Queue {
             let after = Some(self.pending[index - 1].command.number);
             let follower @ Pending { command, .. } = &self.pending[index];
             let may_go = |&(region, aim): &(RegionId, Tick)| {
-                aim >= command.valid_from && !self.is_out_of_turn(command, region, aim)
+                aim >= command.valid_from && !self.is_barred(follower, region, aim)
             };
             let must_wait = follower.is_given_up
                 || command.order.is_retirement()
