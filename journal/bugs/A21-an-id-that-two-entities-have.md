@@ -34,4 +34,4 @@ A silent region that has a forgery looks like one that has none. So the only fix
 and a branch starts it at its first tick. The audit now checks the tick and hops of a `RetireSeen` too. The witness sends them and checks both answers. The simulator does not, since that would change every existing seed's run.
 The recall broke honest use twice: [A62](A62-a-numbered-retirement-never-applies.md) and [A63](A63-a-halted-region-holds-up-a-recall.md). By reading, `Recalled` is never false: a region's note outlasts every list that could hold a valid copy,
 its tombstone outlasts the command, checkpoints keep both, and a recall costs only its own agency's records. In 200 searches for an entity that circled a corner, with far and lying servers, no snapshot listed it twice, so none could be ambiguous.
-Both tests of an ambiguous search fail without their fix.
+`a_search_does_not_pass_off_one_of_two_entities_as_the_only_one` once forbade any sighting, and now requires that both regions are named, which is as strict. It and the test of `baton where` fail without their fix.
