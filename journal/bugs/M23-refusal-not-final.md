@@ -6,10 +6,10 @@
 
 **Cause.** f of those may lie. Servers that had it sooner may have signed receipts, and one that is behind refuses it now and signs later.
 
-**Fix.** A submission has failed only if f+1 agencies hold a schedule that outranks it, and nobody was seen to hold it. Otherwise its outcome is unknown, with the servers' reason.
+**Fix.** The outcome of a submission that is refused is unknown, with the servers' reason. At first it still counted as failed if f+1 agencies held a schedule that outranked it.
 
 **Cost.** A schedule that is signed in time and reaches the servers too late ends as unknown.
 
 **Tests.** `a_schedule_that_may_yet_get_its_receipts_is_not_said_to_have_failed`.
 
-**Attacked.** By reading: a schedule that is said to have failed is outranked at an honest server, and ranks only rise. But the higher one may have been built on it, which is [M90](M90-built-on-and-failed.md).
+**Attacked.** By reading: a schedule that is said to have failed is outranked at an honest server, and ranks only rise. But the higher one may have been built on it, which is [M90](M90-built-on-and-failed.md) and [M92](M92-lost-on-one-side.md).

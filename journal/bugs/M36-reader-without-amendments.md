@@ -28,3 +28,4 @@ Expected to fail: `retired_keys_cannot_mislead_a_reader_that_has_heard_of_no_ame
 
 **Attacked.** The wait did not cover the time ([R41](R41-retired-keys-tell-the-time.md)), and held answers without limit ([R42](R42-held-answers-fill-memory.md)).
 The proof stands for a reader that hears no honest server: keys that evolve, leases and longer waits all fail on world A. A command used to end the wait, though an honest server was 80 ms away.
+In a world older than five minutes a first command is sent only after the wait. Beside a dead server it is answered within 270 ms if that one hangs, and 650 ms if its machine is off: `a_new_client_of_an_old_world_waits_only_briefly_for_a_server_that_is_dead`.

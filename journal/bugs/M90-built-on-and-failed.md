@@ -7,9 +7,11 @@ The client sends its change again, is refused, and says that the clock is unchan
 
 **Cause.** A refusal that named a later number counted as final ([M23](M23-refusal-not-final.md)). But each schedule repeats the one that it was made from.
 
-**Fix.** A submission has failed only if f+1 agencies hold a rival of the same number and a higher rank. After a later number its outcome is unknown, as it already was for a draft that waits to be countersigned.
+**Fix.** After a later number the outcome of a submission is unknown, as it already was for a draft that waits to be countersigned.
 
 **Cost.** A change that two others overtake between its signing and its arrival ends as unknown. A stale draft is still refused before it is signed.
 
-**Tests.** `a_change_has_failed_if_a_rival_has_won_but_not_if_a_later_one_was_built_on_it`.
-The last line of `one_server_can_neither_refuse_a_schedule_nor_confirm_it` demanded the wrong answer, and now demands "unknown". The new test demands the failure where it is true.
+**Tests.** `a_change_that_may_have_been_in_force_unheard_is_not_said_to_have_failed`.
+The last line of `one_server_can_neither_refuse_a_schedule_nor_confirm_it` demanded the wrong answer, and now demands "unknown".
+
+**Attacked.** That changed line is as strict as before. A rival of the same number still counted as a failure, which was [M92](M92-lost-on-one-side.md).

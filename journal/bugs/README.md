@@ -238,6 +238,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [M83](M83-blame-for-a-skipped-list.md): A replica that had skipped blocks blamed the leader for a list that they held
 - [M90](M90-built-on-and-failed.md): A change of the clock was said to have failed, though a later one was built on it
 - [M91](M91-a-rival-moves-the-horizon.md): Taking a lower rival freed servers from their pledges
+- [M92](M92-lost-on-one-side.md): A change of the clock that had lost on one side of a split was said to have failed
 
 ## Recovery
 

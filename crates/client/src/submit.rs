@@ -1,8 +1,8 @@
 //! Putting a signed schedule in force. It goes to every server, so that it reaches both sides of a
 //! split, and so that no server can keep it from the rest.
 //!
-//! It has failed only if a rival has outranked it. No other refusal is final: servers that had it sooner may
-//! have signed receipts, and liars can add theirs at any time.
+//! No refusal is final. Servers that had it sooner may have signed receipts, to which liars can add
+//! theirs. Even if a rival has outranked it, ticks may have been played by it, or the next built on it.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -20,8 +20,6 @@ struct Submission {
     deadline: Moment,
     sent: BTreeMap<ServerId, Option<Connection>>,
     refusals: BTreeMap<ServerId, ScheduleError>,
-    /// Some server has said that it holds it, so it may have been in force for a while.
-    was_held: bool,
 }
 
 impl Submission {
@@ -36,19 +34,9 @@ impl Submission {
                 && !self.refusals.contains_key(&server)
                 && !servers.is_lost(now, server);
         }
-        let agreement = &servers.clock.agreement;
-        let holding = agreement.agencies(|held, _| held == self.rank);
-        self.was_held |= holding > 0;
-        // One of a later number may have been built on it while we heard nothing.
-        let is_rival =
-            |state: &ClockState| state.agreed(&world).number() == self.signed.schedule.number();
-        let is_outranked =
-            agreement.agencies(|rank, it| rank > self.rank && is_rival(it)) > world.f();
+        let holding = servers.clock.agreement.agencies(|held, _| held == self.rank);
         let result = match self.refusal(&world) {
             _ if holding > world.f() => Ok(()),
-            Some(why @ ScheduleError::Stale { .. }) if is_outranked && !self.was_held => {
-                Err(Error::Schedule(why))
-            }
             None if now.steady < self.deadline => return None,
             why => Err(Error::ScheduleUnconfirmed { holding, why }),
         };
@@ -75,7 +63,7 @@ pub(crate) struct Submissions(Vec<Submission>);
 impl Submissions {
     pub fn add(&mut self, ticket: Ticket, signed: Arc<SignedSchedule>, deadline: Moment) {
         let (rank, sent, refusals) = (signed.schedule.rank(), BTreeMap::new(), BTreeMap::new());
-        self.0.push(Submission { ticket, signed, rank, deadline, sent, refusals, was_held: false });
+        self.0.push(Submission { ticket, signed, rank, deadline, sent, refusals });
     }
 
     pub fn on_refusal(&mut self, server: ServerId, id: Hash, why: ScheduleError) {
