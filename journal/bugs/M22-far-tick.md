@@ -20,3 +20,4 @@ so the returning servers get the same bytes in both runs, and must do the same. 
 Expected to fail: `colluders_who_keep_showing_a_tick_that_they_have_certified_early_hide_no_outage`.
 
 **Attacked.** A reader tried to refute the proof, and could not. f+1 colluders cannot sign blocks alone, but as f+1 witnesses they set their honest mates going, who then sign with them.
+A second reader planted both halves of the fix as bugs, and the tests caught them. Ignoring a host's early proof makes the expected failure pass, and leaves both neighbours of a group that is ahead interrupted. By reading, a third group is set going by its neighbours' word that they move.

@@ -18,9 +18,12 @@ So the others follow G however far they have run. Now let G lose power just as o
 X cannot take its vote back: the absent server and a liar may have had a quorum with it, and told a client. Nor may G wait, since it has only f servers down. So the other two must follow X, on what X can show.
 A liar who got the same messages as X can show the same, and they cannot tell the two apart. A further round only moves that moment.
 
-**Tried and given up.** In a pause or before a far change no such proof holds, since a group that is up could agree to drop the schedule. Refusing by the wall clock was worked through, and fails: one honest pledge and the liar's look like two honest ones,
-which must be followed, and the liar can arrange that pledge. Signed waivers fail likewise, unless they have rounds and locks. That is a second consensus, for a group that commits nothing, and was not built.
-For a group that waits for the clock, counting steps by its blocks alone was weighed. Mates could then not tell its pledges from late ones once the clock had caught up, and a lone pledge would halt it.
+**Tried and given up.** For the other three no such proof holds, since a group that is up could agree to drop the schedule. A rule for each was built and run. Each broke something else, and the test that showed it is kept.
+
+- In a pause, a server refused by the wall clock, with six seconds more for each pledge that it saw, unless it saw f+1. The expected failure passed. But a liar who gets one honest pledge in time adds its own whenever it likes, and the two look like two honest ones:
+  `a_lone_pledge_for_a_resume_is_settled_as_soon_as_it_is_heard`. Signed waivers would fail likewise, unless they had rounds and locks. That is a second consensus, for a group that commits nothing, and was not built.
+- Before a far change, a server refused a rival of a schedule that it had played by for a step, unless it saw f+1 pledges. The expected failure passed, and a lone pledge halted the region for good: `a_lone_pledge_for_a_planned_rival_does_not_halt_the_region`.
+- While the clock ran, steps were counted by blocks alone, so that a group which is ahead did not pledge. A liar can put every group ahead, and nobody could then pause: `a_world_whose_every_region_is_waiting_for_the_clock_can_be_paused`.
 
 **Cost.** A change needs a group in which 2f+1 servers get it in time, where any 2f+1 agencies' did. An offer carries the receipts of all contacts, and is sent again twice a second and no longer with each new one. Pledges and their log entry have a new form.
 
@@ -31,3 +34,6 @@ Expected to fail: `a_group_that_had_a_pause_in_time_and_was_then_off_is_no_way_t
 `pledges_of_a_group_that_is_waiting_for_the_clock_cannot_be_kept`.
 
 **Attacked.** By reading, a server that pledges and then loses its disk is as good to a liar as a second liar. The random storms, with f = 1 and 2, found [M91](M91-a-rival-moves-the-horizon.md).
+A second reader ran 450 more storms, in which liars also pledge for single steps and seats change five times as often, and found nothing. Honest changes go through with f servers dead in every group: `with_f_servers_dead_in_every_group_distant_ones_take_each_change_at_the_highest_speed`.
+The changed tests are as strict as before. Two planted bugs survived, so one has a second edit, and `another_groups_pledges_bind_no_server_that_lacks_the_receipts` one more assertion.
+The proof stands if a pause that has stopped the connected regions may not be taken back. Otherwise a change could wait for every group's pledges, and the clock could not be changed while one group is down.

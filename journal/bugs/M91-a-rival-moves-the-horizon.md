@@ -12,3 +12,5 @@ So the pledgers stay bound, their mates follow them, and the higher rival wins a
 **Cost.** A schedule has one more field, in logs, recordings and draft files too. A draft that was made from a schedule which has since lost to a rival is refused as stale, unless the two agree up to its change.
 
 **Tests.** `taking_a_lower_rival_frees_no_server_from_its_pledge`, `nobody_signs_a_draft_that_names_a_later_tick_than_the_first_that_it_changes`, and that seed of `after_any_storm_the_servers_hold_one_schedule_that_no_kept_signatures_can_change`.
+
+**Attacked.** By reading, no honest draft names a later tick than it changes, also after an outage or with 1,024 spans, and one that names an earlier tick only shortens its own life. The storms of M60 found nothing more.

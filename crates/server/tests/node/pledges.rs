@@ -325,6 +325,7 @@ fn another_groups_pledges_bind_no_server_that_lacks_the_receipts() {
     council.switch_off(5);
     council.run_ms(30_000);
     assert_eq!(council.replica(6, ABROAD).tick, council.replica(0, HOME).tick);
+    assert_eq!(council.last_ticks(), [None]);
 }
 
 #[test]
@@ -443,6 +444,85 @@ fn taking_a_lower_rival_frees_no_server_from_its_pledge() {
     show(&mut council, 0, &news);
     council.run_ms(2_000);
     assert_eq!(council.last_ticks(), settled, "it was brought out a minute later");
+}
+
+/// Every server that is left is needed, and the director reaches only one of them.
+#[test]
+fn with_f_servers_dead_in_every_group_distant_ones_take_each_change_at_the_highest_speed() {
+    let fastest = baton_protocol::Speed::times(10.0).unwrap();
+    for (f, one_way_ms) in [(1, 30), (1, 200), (2, 100)] {
+        let mut council = Council::bearing(f, |charter| charter.limits.speed_max = 10);
+        let (f, size) = (u16::from(f), 3 * u16::from(f) + 1);
+        (1..=f).flat_map(|it| [it, size + it]).for_each(|server| council.switch_off(server));
+        council.testnet.one_way = Duration::from_millis(one_way_ms);
+        for change in [Speed(fastest), Pause, Step(300), Resume(None), Pause] {
+            let signed = council.agreed(change, 2_000_000);
+            let frame = encode(&Request::Schedule(signed.clone()));
+            council.testnet.deliver(ServerId(0), LinkEvent::Frame(CLIENT, frame.into()));
+            council.run_ms(4_000);
+            for node in (0..2 * size).filter(|it| council.is_on(*it)).map(|it| council.node(it)) {
+                let holds = node.clock().schedule.as_ref() == Some(&signed);
+                assert!(holds && !node.has_open_pledge(), "{change:?}, {f}, {one_way_ms} ms");
+            }
+        }
+    }
+}
+
+/// In a pause no block frees a server. If its mates did not follow it, the liar could add to its pledge at any time.
+#[test]
+fn a_lone_pledge_for_a_resume_is_settled_as_soon_as_it_is_heard() {
+    let mut council = Council::new();
+    council.change(Pause);
+    council.run_ms(1_000);
+    let news = council.with_receipts(council.agreed(Resume(None), 2_000_000), [LIAR, 2, 3]);
+    show(&mut council, 2, &news);
+    let pledges = overhear(&mut council, 15_000, 2);
+    council.switch_off(LIAR);
+    council.run_ms(30_000);
+    let settled = council.last_ticks();
+    let mut news = with_pledge(&council, &news, (LIAR, HOME));
+    news.pledges.gather(&council.fixture.world, (news.holds, &pledges), |_| true).unwrap();
+    show(&mut council, 0, &news);
+    council.run_ms(2_000);
+    assert_eq!(council.last_ticks(), settled, "it was brought out half a minute after the split");
+}
+
+/// Server 2 pledges before it hears of a change of speed, which the others have long held when they hear it.
+#[test]
+fn a_lone_pledge_for_a_planned_rival_does_not_halt_the_region() {
+    let mut council = Council::new();
+    let slower = council.agreed(Speed(baton_protocol::Speed::times(0.9).unwrap()), 200_000);
+    council.submit(&Request::Schedule(slower));
+    run_informing(&mut council, 1_000, &[4, 5, 6, 7]);
+    let news = council.with_receipts(council.agreed(Pause, 60_000_000), [LIAR, 2, 3]);
+    show(&mut council, 2, &news);
+    overhear(&mut council, 30_000, 2);
+    run_informing(&mut council, 1_000, &[2]);
+    council.testnet.run_altering(Duration::from_secs(2), |from, _, frame| {
+        if let (2, Ok(mut sent)) = (from.0, decode::<PeerFrame>(frame)) {
+            sent.envelopes.retain(|it| !matches!(it.message, Message::Clock(_)));
+            *frame = encode(&sent).into();
+        }
+    });
+    council.switch_off(LIAR);
+    council.run_ms(80_000);
+    let due = council.node(0).schedule().tick_at(council.unix_us());
+    let reached = council.replica(0, HOME).tick;
+    assert!(due.since(reached) <= 1 && !council.node(2).has_open_pledge(), "{reached} of {due}");
+}
+
+#[test]
+fn a_world_whose_every_region_is_waiting_for_the_clock_can_be_paused() {
+    let mut council = Council::new();
+    let news = with_pledge(&council, &kept_pause(&council), (LIAR, HOME));
+    council.run_ms(13_000);
+    show(&mut council, 3, &news);
+    council.run_ms(1_000);
+    for (change, number) in [(Resume(None), 2), (Pause, 3)] {
+        council.change(change);
+        council.run_ms(1_000);
+        assert_eq!(council.node(0).schedule().number(), number);
+    }
 }
 
 /// Servers 6 and 7 signed receipts just before their group lost power.
