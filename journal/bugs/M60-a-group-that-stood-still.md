@@ -38,5 +38,5 @@ Expected to fail: `a_group_that_had_a_pause_in_time_and_was_then_off_is_no_way_t
 
 **Attacked.** By reading, a server that pledges and then loses its disk is as good to a liar as a second liar. The random storms, with f = 1 and 2, found [M91](M91-a-rival-moves-the-horizon.md).
 A second reader ran 450 more storms, in which liars also pledge for single steps and seats change five times as often, and found nothing. Honest changes go through with f servers dead in every group: `with_f_servers_dead_in_every_group_distant_ones_take_each_change_at_the_highest_speed`.
-The changed tests are as strict as before. Two planted bugs survived, so one has a second edit, and `another_groups_pledges_bind_no_server_that_lacks_the_receipts` one more assertion.
+A pledge is on disk before it leaves: `no_power_cut_takes_back_a_pledge_that_a_mate_has_heard_of`. The changed tests are as strict as before. Two planted bugs survived, so one has a second edit, and `another_groups_pledges_bind_no_server_that_lacks_the_receipts` one more assertion.
 The proof stands if a pause that has stopped the connected regions may not be taken back. Otherwise a change could wait for every group's pledges, and the clock could not be changed while one group is down.

@@ -1,9 +1,13 @@
 //! The second round of a change of the clock: what becomes of a schedule that has its receipts.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use baton_group::ClockNews;
 use baton_protocol::{ClockChange::*, testing::Fixture};
+use baton_server::testing::{CachedDisk, Sent, at};
 
 use crate::{cluster::*, council::*};
 
@@ -56,6 +60,34 @@ fn two_pledges_hold_their_region_back_through_a_power_cut_until_a_third_server_h
     council.switch_off(LIAR);
     council.run_ms(2_000);
     assert_eq!(council.last_ticks(), [Some(last_tick(&news))]);
+}
+
+/// Its disk is slow, and it loses power just as its pledge leaves.
+#[test]
+fn no_power_cut_takes_back_a_pledge_that_a_mate_has_heard_of() {
+    let (mut council, disk) = (Council::new(), Arc::new(CachedDisk::default()));
+    disk.is_slow.store(true, Ordering::Relaxed);
+    council.switch_off(2);
+    for copy in [&disk.cache, &disk.durable] {
+        copy.files().clone_from(&council.disk(2).files());
+    }
+    council.switch_on_with(2, disk.clone());
+    council.run_ms(1_000);
+    let news = kept_pause(&council);
+    show(&mut council, 2, &news);
+    // It is stepped by hand, since the test's network finishes every sync before a frame leaves.
+    let (now, mut sent) = (at(&council.fixture.world, council.testnet.now), Sent::default());
+    let is_pledge =
+        |it: &Envelope| matches!(&it.message, Message::Clock(news) if news.pledges.count() > 0);
+    let has_left = (0..5).any(|_| {
+        council.testnet.machines[2].step(now, &mut sent).unwrap();
+        let mut frames = sent.0.iter().filter_map(|(_, frame)| decode::<PeerFrame>(frame).ok());
+        frames.any(|it| it.envelopes.iter().any(is_pledge))
+    });
+    assert!(has_left);
+    council.switch_off(2);
+    council.switch_on_with(2, disk.after_power_loss());
+    assert!(council.node(2).has_open_pledge());
 }
 
 #[test]
