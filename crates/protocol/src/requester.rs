@@ -181,9 +181,10 @@ impl<Q: Copy + PartialEq> Requester<Q> {
 
     /// The unanswered requests, if it is time to send them again. It is for a caller that cannot
     /// afford to take silence for a slow link, since they may have been lost. A server ignores a
-    /// repeat while its answer has yet to leave, so this seldom brings a copy.
+    /// repeat while its answer has yet to leave. But the end of an answer may wait in the queue of a
+    /// slow link, so nothing is repeated sooner than answers have lately been coming.
     pub fn repeats(&mut self, now: Moment, timeout: Duration) -> Vec<(ServerId, Q)> {
-        if now < self.last_sent + timeout * REPEAT_AFTER {
+        if now < self.last_sent + timeout * self.slowness(now, timeout).max(REPEAT_AFTER) {
             return Vec::new();
         }
         self.last_sent = now;
@@ -193,18 +194,26 @@ impl<Q: Copy + PartialEq> Requester<Q> {
     /// How many timeouts to give a request: one, unless more than f sources have lately been slow,
     /// or with this one would be sending us answers that are late.
     fn patience(&self, now: Moment, timeout: Duration, to: ServerId) -> u32 {
-        let f = (self.sources.len() / 3).max(1);
-        let mut slow = Vec::from_iter(self.sources.iter().map(|source| source.slow(now)));
-        slow.sort();
-        let honest = slow.iter().nth_back(f).copied().unwrap_or_default();
-        let measured = (2 * honest).as_micros() / timeout.as_micros().max(1);
         let is_sending = |it: &&Source<Q>| {
             let is_overdue = it.owed.is_some_and(|owed| now >= owed.last_asked + timeout);
             it.server == to || (is_overdue && it.sending(now, timeout).is_some())
         };
         let copies =
             if self.avoids_copies { self.sources.iter().filter(is_sending).count() } else { 0 };
-        measured.max(4_u128.pow(copies.saturating_sub(f) as u32)).min(TIMEOUTS_MAX.into()) as u32
+        let for_copies = 4_u32.saturating_pow(copies.saturating_sub(self.f()) as u32);
+        self.slowness(now, timeout).max(for_copies).min(TIMEOUTS_MAX)
+    }
+
+    /// In timeouts, twice as long as more than f sources have lately taken to answer.
+    fn slowness(&self, now: Moment, timeout: Duration) -> u32 {
+        let mut slow = Vec::from_iter(self.sources.iter().map(|source| source.slow(now)));
+        slow.sort();
+        let honest = slow.iter().nth_back(self.f()).copied().unwrap_or_default();
+        ((2 * honest).as_micros() / timeout.as_micros().max(1)).try_into().unwrap_or(u32::MAX)
+    }
+
+    fn f(&self) -> usize {
+        (self.sources.len() / 3).max(1)
     }
 
     /// For one request at a time: the source to ask now, if none is awaited.

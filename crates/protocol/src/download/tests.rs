@@ -206,3 +206,46 @@ fn a_download_that_only_f_sources_feed_is_starved_and_goes_on() {
     assert!(run.finish(&[late, late, SILENT]).is_some());
     assert!(!run.download.is_starved(1));
 }
+
+/// Downloads over one link that takes `chunk_ms` for a chunk, and that the sources share. The network
+/// holds a chunk's worth from each, and a source ignores a request whose answer has yet to get that far.
+/// The first source is silent. Returns the milliseconds that it takes.
+fn ms_over_a_slow_link(sources: u16, chunk_ms: u32, repeats: bool) -> u64 {
+    let mut run = Run::new(CHUNKS, sources);
+    let mut sending = BTreeMap::<ServerId, Vec<(ChunkRequest, f64)>>::new();
+    for ms in (0..2_000_000).step_by(10) {
+        run.now = Moment(1_000 * ms);
+        let mut requests = Vec::from_iter(std::iter::from_fn(|| run.ask()));
+        if repeats {
+            requests.extend(run.download.repeats(run.now, TIMEOUT));
+        }
+        for (source, request) in requests.into_iter().filter(|(source, _)| source.0 > 0) {
+            let (answers, mut end) = (sending.entry(source).or_default(), 0.0);
+            let is_on_its_way = answers.iter().any(|(answered, left)| {
+                end += left;
+                *answered == request && end > 1.0
+            });
+            answers.extend((!is_on_its_way).then_some((request, 1.0)));
+        }
+        sending.retain(|_, answers| !answers.is_empty());
+        let share = 10.0 / f64::from(chunk_ms) / sending.len() as f64;
+        for (source, answers) in &mut sending {
+            answers[0].1 -= share;
+            if answers[0].1 <= 0.0 {
+                let chunk = chunk_of(&run.bytes, answers.remove(0).0).unwrap();
+                if run.give(source.0, &chunk).unwrap().is_some() {
+                    return ms;
+                }
+            }
+        }
+    }
+    panic!("it never ends");
+}
+
+#[test]
+fn repeats_do_not_fill_a_slow_link_with_copies() {
+    for (sources, chunk_ms) in [(3, 1_500), (3, 3_000), (3, 8_000), (6, 1_500)] {
+        let [without, with] = [false, true].map(|it| ms_over_a_slow_link(sources, chunk_ms, it));
+        assert!(with < without * 5 / 4, "{sources}, {chunk_ms} ms: {with} ms, and not {without}");
+    }
+}
