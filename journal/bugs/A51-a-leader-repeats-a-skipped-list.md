@@ -14,3 +14,6 @@ M83's exception for old lists is gone, so such a replica also helps again to dep
 
 **Tests.** `a_leader_that_has_skipped_blocks_is_not_deposed_for_repeating_a_list`, which was the expected failure, and `a_replica_that_begins_from_a_checkpoint_knows_which_old_lists_are_still_owed_a_place`.
 M83's test demanded that the replica forward the old list, to show that it could not tell it from a new one. It now demands that it does not.
+
+**Attacked.** The first test had come to pass without the fix, because the deposed leader was back within a lap. It now looks at every block, and both tests fail without the fix.
+With lists that expire out of order, a replica that began from a checkpoint vouches for the same later ones as its mates (`a_replica_that_has_skipped_blocks_names_the_same_lists_in_its_checkpoints_as_its_mates`).

@@ -19,3 +19,6 @@ A server that does keep sending late votes is waited for ever longer. That canno
 
 **Tests.** `a_group_with_a_connected_server_that_never_votes_goes_on_within_three_seconds_when_its_liar_relents`, which was the expected failure.
 Against waits that are too short: `a_server_that_is_far_slower_than_an_idle_round_is_waited_for_in_the_end`, `a_replica_that_leaps_after_its_mates_without_a_vote_lets_them_hear_of_it`.
+
+**Attacked.** In 340 further random heights with liars and restarts nobody voted twice or broke a lock. The new prevote is cast only where the log has none, and a prevote that was cast ahead is in that log.
+Nor did liars keep the waits short: at random distances of up to 12 s, 45 groups with f = 1, ten with f = 2 and two with f = 3 committed no later than with full waits. One, with every link 12 s long, had not committed after two hours either way.

@@ -12,4 +12,4 @@
 
 **Tests.** `after_the_clock_is_set_back_no_list_is_aimed_at_a_tick_that_its_region_was_seen_to_play`.
 
-**Attacked.** By reading only. The tick that is kept comes from a certified block, or from the word of 2f+1 replicas that it is trimmed, so f liars cannot move it. An outage gives ticks other times and undoes none, so it stays true.
+**Attacked.** With a replica that lies in four ways, in each seat (`a_liar_cannot_move_the_tick_that_is_aimed_at_after_the_clock_is_set_back`). The tick that is kept comes from a certified block, or from the word of 2f+1 replicas that it is trimmed, so f liars cannot move it. An outage gives ticks other times and undoes none, so it stays true.

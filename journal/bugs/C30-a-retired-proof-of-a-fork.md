@@ -15,3 +15,6 @@ A replica also passed on only the first fork of each region, ever. It now does s
 **Cost.** None. The border stays open, as it does for a proof that comes a moment later.
 
 **Tests.** `a_proof_of_a_fork_that_only_some_took_before_it_was_retired_does_not_halt_their_group`, `a_fork_by_a_new_roster_is_passed_on_though_the_old_one_had_forked_too`.
+
+**Attacked.** With a rival branch and restarts: the reopened inbox begins where the committed state says, so no batch is taken twice (`a_border_that_is_read_again_takes_no_batch_a_second_time`).
+Replicas need not drop a proof at the same moment, since a mempool is no part of the agreed state.

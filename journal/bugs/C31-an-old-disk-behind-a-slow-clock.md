@@ -14,3 +14,6 @@ W3 let a liar bring that about, since each new stamp of a mate's is logged and f
 **Cost.** None. Each such start puts the numbers up to 72 minutes further ahead of the clock, as being shown a stamp from the future already did.
 
 **Tests.** `an_old_disk_is_found_out_though_the_clock_is_behind_its_numbers`.
+
+**Attacked.** A crash loop with the clock behind forgets no votes, and five restarts do not hide an old disk (`a_crash_loop_with_the_clock_behind_forgets_nothing_and_hides_no_old_disk`).
+No stamp takes the numbers far past 2^63, so it would take 2^31 starts to overflow them.

@@ -14,3 +14,5 @@ A mate ignores a repeat while its answer has yet to leave. While the group goes 
 **Cost.** In a group that is held up, an answer that has left its sender and takes over four timeouts to arrive may be sent again.
 
 **Tests.** `a_replica_whose_requests_were_lost_soon_asks_again`.
+
+**Attacked.** On a slow link with a long queue the repeats did bring copies. That was [C34](C34-repeats-on-a-slow-link.md).

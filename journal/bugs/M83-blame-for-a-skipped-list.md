@@ -14,3 +14,4 @@ Any mate could send it such a list, and with that mate silent its vote alone dep
 **Tests.** `an_honest_leader_is_no_censor_for_a_list_that_was_in_a_block_which_a_mate_has_skipped`.
 
 **Attacked.** With the first fix, a replica that came to lead within 100 ticks could be handed such a list, and lost the lead. That was A51. By reading, no list that is dated after the checkpoint can have been in a skipped block.
+A second reader found the changed test as strict: it still demands that nobody is blamed, and fails if the checkpoint's lists are ignored.

@@ -31,6 +31,7 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [C31](C31-an-old-disk-behind-a-slow-clock.md): An old disk went unnoticed if the clock was behind its numbers
 - [C32](C32-lost-requests-for-blocks.md): A group waited for a replica whose requests for blocks were lost
 - [C33](C33-framed-by-a-retired-key.md): A server that had missed an amendment convicted an honest mate for good
+- [C34](C34-repeats-on-a-slow-link.md): Repeated requests filled a slow link with copies
 
 ## Storage and health
 

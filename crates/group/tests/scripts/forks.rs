@@ -248,12 +248,13 @@ fn the_proof_of_a_fork_is_given_to_a_mate_that_asks_for_it() {
 
 /// `EAST`'s colluders show their fork to `C` and `D` just before an amendment changes one of their seats.
 /// What those two pass on comes too late, and is refused.
-fn split_by_a_retired_proof() -> Story {
+fn split_by_a_retired_proof(before: impl FnOnce(&mut Story)) -> Story {
     let mut fixture = fixture(1);
     let colluder = fixture.world.edition().group(EAST)[3];
     let amendment = fixture.replacement(colluder, 50);
     let enacted = fixture.enact(fixture.bill(amendment, &[0, 1, 2]));
     let mut story = Story::of(Box::leak(Box::new(fixture)), &[A, B, C, D]);
+    before(&mut story);
     story.run_ticks(4);
     let fork = Evidence::Fork([A, B].map(|leader| story.branch(EAST).grown(leader, 1).head()));
     let proof = Message::Evidence(fork);
@@ -267,7 +268,7 @@ fn split_by_a_retired_proof() -> Story {
 
 #[test]
 fn a_proof_of_a_fork_that_only_some_took_before_it_was_retired_does_not_halt_their_group() {
-    let mut story = split_by_a_retired_proof();
+    let mut story = split_by_a_retired_proof(|_| {});
     let (slice, height) = (story.branch(EAST).grown(A, 3).slice(HOME, 0), story[B].height());
     offer(&mut story, slice.clone()).unwrap();
     story.run_ticks(200);
@@ -278,7 +279,7 @@ fn a_proof_of_a_fork_that_only_some_took_before_it_was_retired_does_not_halt_the
 
 #[test]
 fn a_fork_by_a_new_roster_is_passed_on_though_the_old_one_had_forked_too() {
-    let mut story = split_by_a_retired_proof();
+    let mut story = split_by_a_retired_proof(|_| {});
     story.run_ticks(10);
     let rival = |leader| {
         let header = Header { leader: seat(leader), ..Fixture::header(EditionId(1), EAST, 9) };
@@ -289,4 +290,22 @@ fn a_fork_by_a_new_roster_is_passed_on_though_the_old_one_had_forked_too() {
     assert!(story[D].told(story.server_of(EAST, 1)).any(|it| *it == fork));
     story.run_ticks(2);
     assert!(is_severed(&story, B));
+}
+
+#[test]
+fn a_border_that_is_read_again_takes_no_batch_a_second_time() {
+    let mut story = split_by_a_retired_proof(|story| {
+        offer(story, story.branch(EAST).grown(A, 2).slice(HOME, 0)).unwrap();
+    });
+    let slice_of = |story: &Story, leader| story.branch(EAST).grown(leader, 3).slice(HOME, 0);
+    let batches = wire::batches_of(&slice_of(&story, A));
+    assert_eq!(consumed(&story), batches[..2]);
+    for leader in [B, A, B] {
+        let slice = slice_of(&story, leader);
+        offer(&mut story, slice).unwrap();
+        story.run_ticks(5);
+        story.restart(C);
+    }
+    story.run_ticks(20);
+    assert_eq!(consumed(&story), batches);
 }

@@ -175,3 +175,29 @@ fn an_old_disk_is_found_out_though_the_clock_is_behind_its_numbers() {
     cluster.run_ms(2_000);
     assert_eq!(cluster.took(Path::VotesForgotten), 2);
 }
+
+/// Each of these starts skips numbers, and some end before they have synced anything.
+#[test]
+fn a_crash_loop_with_the_clock_behind_forgets_nothing_and_hides_no_old_disk() {
+    let mut cluster = Cluster::new();
+    let ahead = stamp_by(&cluster, ME, cluster.fixture.world.id());
+    show(&mut cluster, ahead);
+    cluster.run_ms(1_000);
+    for ms in [0, 1, 2, 5, 20, 60, 300, 1_000].repeat(3) {
+        cluster.restart();
+        cluster.run_ms(ms);
+        assert_eq!(cluster.took(Path::VotesForgotten), 0, "after {ms} ms");
+    }
+    let old = cluster.disk.files().clone();
+    cluster.cut_off = Some(ServerId(1));
+    assert!(cluster.run_ms(1_000).messages(MATE).iter().any(is_own_vote));
+    *cluster.disk.files() = old;
+    cluster.cut_off = Some(ME);
+    for _ in 0..5 {
+        cluster.restart();
+        cluster.run_ms(500);
+    }
+    cluster.cut_off = None;
+    cluster.run_ms(2_000);
+    assert_eq!(cluster.took(Path::VotesForgotten), 2);
+}

@@ -1,0 +1,15 @@
+# C34. Repeated requests filled a slow link with copies
+
+**State:** fixed
+
+**How it showed.** By attacking the fix of [C32](C32-lost-requests-for-blocks.md), in a model of one slow link. A chunk took three or six timeouts, and the network held a chunk's worth from each mate.
+With the repeats a download took nearly twice as long, and with a longer queue five times. Its group was waiting for it, since only then are requests repeated.
+
+**Cause.** A mate ignores a repeat only while its answer has yet to leave. What waits in the network's queues has left, so it was sent again, and the copies made the next answer late too.
+
+**Fix.** Nothing is repeated sooner than twice the time that more than f mates have lately taken to answer (`Requester::slowness`). One of those is honest, so liars cannot put the repeats off.
+
+**Cost.** After a spell of slow answers a lost request is repeated later, though never later than before C32.
+Copies can still come until f+1 mates have answered once. In the model that cost under 20% in a group of four, but up to half in a group of seven, and more with a queue of several chunks.
+
+**Tests.** `repeats_do_not_fill_a_slow_link_with_copies`.
