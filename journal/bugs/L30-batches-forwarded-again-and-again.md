@@ -8,9 +8,11 @@ In both an agency's entities crossed a border in every tick, and the leader's li
 **Cause.** When a block left out an overdue batch, each mate forwarded its whole inbox, with all that it had forwarded before. So a leader that was n batches behind was sent n batches by each of 3f mates at every block,
 and fell further behind by that. One mate had seven seconds of such copies queued for it.
 
-**Fix.** A mate forwards only the batches that have just become overdue, each once in a term. If that copy is lost with a link, the leader asks the neighbour, as it does for any gap in a stream.
+**Fix.** A mate forwards only the batches that have just become overdue, each once in a term. If that copy is lost with a link, the next shows the leader the gap, and it asks the neighbour.
 Batches that one slice cannot hold used to count as forwarded though they were never sent, and now wait their turn.
 
 **Cost.** None. A leader that lacks a batch is still sent one copy by each mate, which is part of [R30](R30-links-below-the-least.md).
 
 **Tests.** `each_batch_is_passed_on_once_however_many_pile_up_behind_it`. Both seeds are in `seeds_that_once_failed_pass`.
+
+**Attacked.** A second reader lost the copies of a stream's last batch, which then stayed out ([L36](L36-a-last-batch-forwarded-in-vain.md)). A leader that lacks a batch is blamed no sooner than before, since the second copy used to leave only with the refusal.

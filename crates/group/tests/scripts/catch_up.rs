@@ -385,7 +385,6 @@ fn a_replica_whose_checkpoint_no_mate_sends_asks_again_and_takes_a_newer_one() {
     assert!(story[D].stands_on(chain.block(2 * CHECKPOINT_TICKS)));
 }
 
-/// Or its many small fields would be more than the mate will decode, and it would blame us.
 /// Simulator seed 1000074004038, in which a replica asked for nothing for seconds at a time.
 #[test]
 fn a_mate_that_says_that_it_lacks_the_checkpoint_is_not_waited_for() {
@@ -402,6 +401,7 @@ fn a_mate_that_says_that_it_lacks_the_checkpoint_is_not_waited_for() {
     assert_eq!((asked(&story), fetches(&story).len()), ([true, true], before + 1));
 }
 
+/// Or its many small fields would be more than the mate will decode, and it would blame us.
 #[test]
 fn small_inputs_count_for_more_than_their_bytes_in_an_answer_to_a_fetch() {
     let mut story = Story::solo(D);

@@ -142,6 +142,21 @@ fn each_batch_is_passed_on_once_however_many_pile_up_behind_it() {
     }
 }
 
+/// No neighbour reminds anybody of a batch that holds no release.
+#[test]
+fn a_batch_that_one_mate_alone_has_is_committed_though_its_forwarded_copies_were_lost() {
+    let mut story = Story::group();
+    story.run_ticks(40);
+    story.hold(|it| matches!(it.message, Message::StreamSlice(_)));
+    let slice = Branch::new(&F1, EAST).grown(A, 1).slice(HOME, 0);
+    story.send(C, D, wire::slice(slice)).unwrap();
+    story.run_until(|story| story[D].took(Path::InputForwarded) > 0);
+    story.drop_held();
+    story.run_ticks(20);
+    assert!(story[D].inputs().iter().any(|tick| !tick.batches.is_empty()));
+    assert_eq!((story[D].leader(), story[D].took(Path::InputForwarded)), (A, 2));
+}
+
 /// Simulator seeds 10001102352 and 1000070010016, in which those copies kept it behind.
 #[test]
 fn a_mate_that_is_behind_is_forwarded_nothing_until_it_votes_again() {
