@@ -13,3 +13,5 @@ With [L30](L30-batches-forwarded-again-and-again.md), 7 of 22 seeds that had sho
 **Cost.** A mate that has just caught up may have to ask the leader for a list that it would have been forwarded.
 
 **Tests.** `a_mate_that_is_behind_is_forwarded_nothing_until_it_votes_again`.
+
+**Attacked.** By reading only. Whoever a censor keeps from voting, the f+1 honest replicas that commit its blocks are sent the input and refuse together. A vote for the last height of all overflows nothing, and only gets its sender the copies.

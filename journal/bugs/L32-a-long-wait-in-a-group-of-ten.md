@@ -14,3 +14,5 @@ The wait still grows with the group, and is 2.3 s at f = 4.
 
 **Tests.** `a_leader_that_names_a_list_and_never_sends_it_holds_a_group_of_ten_up_for_under_two_seconds`, and for an honest leader `long_lists_for_several_regions_at_once_do_not_depose_the_leader_of_a_group_of_ten`.
 The seed is in `seeds_that_once_failed_pass`.
+
+**Attacked.** By reading only: the burst, the wait for a list and the assumed receipt all come from one function of f, and the smaller burst is still above an honest mate's.

@@ -12,3 +12,6 @@ The judge measured an outage from the newest tick that a client had been shown, 
 **Cost.** None.
 
 **Tests.** The seed is in `seeds_that_once_failed_pass`.
+
+**Attacked.** A second reader agrees. A world with no tick is excused only once its first is `outage_s` overdue, and only in a run whose clock may be disputed, as for any later tick.
+The same change made `check_sound_regions` stricter, and the words that it looks for are those of the audit.

@@ -13,3 +13,5 @@ It gives a silent mate ever longer, since the chunk may be on its way over a slo
 **Cost.** None.
 
 **Tests.** `a_mate_that_says_that_it_lacks_the_checkpoint_is_not_waited_for`. The seed passes now, and so does 1000070018001.
+
+**Attacked.** By reading, and with the tests of slow disks and unwritten checkpoints. A mate that is still writing a checkpoint does not refuse it, one that has refused is asked again after its back-off, and a refusal counts only from a mate that was asked.

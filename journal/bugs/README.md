@@ -131,6 +131,8 @@ Bugs from before `b7cb232` are together in [bugs.md](../bugs.md).
 - [L32](L32-a-long-wait-in-a-group-of-ten.md): A lying leader held a group of ten up for 2.3 s
 - [L33](L33-an-outage-before-the-first-tick.md): The simulator knew of no outage before the first tick
 - [L34](L34-a-refusal-that-no-replica-heard.md): A replica waited for chunks that its mates had refused
+- [L35](L35-a-refusal-outran-a-distant-vote.md): One liar's vote for no block outran a distant mate's vote
+- [L36](L36-a-last-batch-forwarded-in-vain.md): A stream's last batch stayed out if its forwarded copies were lost
 
 ## Clients, the gateway and the tools
 

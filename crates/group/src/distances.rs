@@ -80,6 +80,16 @@ impl Distances {
     }
 }
 
+/// How much longer than ours the round trip is to the furthest mate that a leader may need. It leaves out
+/// the leader and f-1 others, so a leader that lies and its accomplices cannot raise it.
+pub(crate) fn beyond_ours(turn: &Turn, leader: Seat) -> Duration {
+    let helpers = turn.me.mates.iter().filter(|mate| **mate != turn.me.server_at(leader));
+    let mut all = Vec::from_iter(helpers.filter_map(|mate| round_trip_to(turn, *mate)));
+    all.sort();
+    let furthest = all.iter().nth_back(turn.me.world.f() - 1).copied().unwrap_or_default();
+    unless_alike(turn, furthest).saturating_sub(turn.timeouts.round_trip())
+}
+
 fn round_trip_to(turn: &Turn, mate: ServerId) -> Option<Duration> {
     turn.peers.round_trip(mate).filter(|_| turn.timeouts.is_reachable(mate))
 }

@@ -95,6 +95,63 @@ fn two_liars_cannot_depose_an_honest_leader_by_leaving_the_quorum_to_a_distant_m
     assert_eq!(changes_with_a_distant_mate(2), 0, "known issue L21: honest leaders were deposed");
 }
 
+/// The last server's votes of these kinds are for no block, and it shows nobody a certificate. Its agency
+/// gives no commands, for which mates would be waited for.
+fn changes_when_refused(mut net: Net, kinds: &[VoteKind]) -> u64 {
+    net.run(40 * TICK);
+    let Net { fixture, testnet, .. } = &mut net;
+    testnet.run_altering(200 * TICK, |from, _, bytes| {
+        if from != ServerId(3) {
+            return;
+        }
+        let mut frame: PeerFrame = decode(bytes).unwrap();
+        frame.envelopes.retain_mut(|envelope| match &mut envelope.message {
+            Message::Vote(signed) if signed.seat == Seat(3) => {
+                if kinds.contains(&signed.vote.kind) {
+                    *signed = fixture.sign(Seat(3), Vote { value: None, ..signed.vote });
+                }
+                true
+            }
+            message => matches!(message, Message::Echo(_) | Message::RoundTrip { .. }),
+        });
+        *bytes = encode(&frame).into();
+    });
+    let tick = net.node(WITNESS).status().replicas[0].tick;
+    assert!(net.present().since(tick) < 20, "the region has fallen behind");
+    leader_changes(&net)
+}
+
+#[test]
+fn a_liar_cannot_end_the_round_before_the_vote_of_a_distant_mate_can_come() {
+    use VoteKind::{Precommit, Prevote};
+    let changes = [2, 30].map(|round_trip_ms| {
+        [&[Prevote, Precommit][..], &[Precommit]]
+            .map(|kinds| changes_when_refused(with_a_distant_mate(1, round_trip_ms), kinds))
+    });
+    assert_eq!(changes, [[0; 2]; 2]);
+}
+
+/// They vote as they should. But the leader plans for the distant mate, and the others do not allow for that.
+#[test]
+#[should_panic(expected = "known issue L21")]
+fn two_liars_cannot_depose_an_honest_leader_by_telling_it_alone_that_they_are_distant() {
+    let mut net = with_a_distant_mate(2, 30);
+    net.run(40 * TICK);
+    for liar in [5, 6] {
+        let says: Filter = Box::new(|_, _, envelope| {
+            AT_ONCE.filter(|_| !matches!(envelope.message, Message::RoundTrip { .. }))
+        });
+        meddle(&mut net, liar, open(), says);
+    }
+    for _ in 0..300 {
+        [5, 6].map(ServerId).into_iter().for_each(|liar| claim(&mut net, liar, LEADER, u32::MAX));
+        let list = net.sign(5, RegionId(0), net.present().next(), padding(1));
+        net.submit(WITNESS, &list);
+        net.run(TICK);
+    }
+    assert_eq!(leader_changes(&net), 0, "known issue L21: honest leaders were deposed");
+}
+
 /// The liar's frames take so long to each honest server, and it tells each the round trip that it has chosen
 /// for it. Its agency gives commands to the witness alone, which must forward them.
 fn changes_when_misled(mut net: Net, delays_ms: [Option<u64>; 3], claims_ms: [u32; 3]) -> u64 {
