@@ -12,7 +12,7 @@ The commander had no block of that region for 29 s, in a world that keeps 2.5 s.
 **Cost.** None to the system. A client that clings to a delayed replica is no longer caught by losing its place, which the client's own tests cover.
 A reader can still lose its place if all of `keep_ticks` pass within the 400 ms for which it leaves alone replicas that were catching up. That takes a fast clock and a history of a few dozen ticks.
 
-**Tests.** `a_client_is_spared_delays_only_while_it_is_in_peril`. Seed 3000077015006 is in `seeds_that_once_failed_pass`, though any change may steer such a storm elsewhere.
+**Tests.** `a_client_is_spared_delays_only_while_it_is_in_peril`. Every change steers such storms elsewhere, so the seeds prove little.
 
-**Attacked.** A second reader finds the change justified: no client can keep its place over a round trip that is longer than history is kept. It does excuse seed 3000077015006, which fails without it, while the other seed passes either way.
+**Attacked.** A second reader finds the change justified: no client can keep its place over a round trip that is longer than history is kept. But it did not settle seed 3000077015006, which failed again after the next change to the servers, so R70 is open again. The other seed passes either way.
 A client that is stuck by its own fault still fails. One that clings to a delayed replica is now left to `a_bad_replica_delays_one_block_a_little_and_is_left` and the tests of trickles.
