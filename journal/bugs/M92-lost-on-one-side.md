@@ -13,3 +13,7 @@ A second director had meanwhile built a pause on the change. That outranked the 
 
 **Tests.** `a_change_that_has_lost_on_one_side_of_a_split_is_not_said_to_have_failed`.
 `a_change_that_may_have_been_in_force_unheard_is_not_said_to_have_failed` was `a_change_has_failed_if_a_rival_has_won_but_not_if_a_later_one_was_built_on_it`. Its case of a rival demanded a failure, though the client had heard nothing for two seconds, in which the change may have been in force. It now demands "unknown".
+
+**Attacked.** A second reader agrees that the old test was wrong. In its two silent seconds the change may have had its pledges, and a second director's next schedule may rest on it, so "nothing changed" was more than the client could know (promise 43).
+The new test has the same story, and demands one exact error in both cases. No promise says that a loser must be told that it has failed: 43 speaks only of a change that is refused, and 16 of commands.
+The witness takes exit codes 1 and 3 of `baton clock` alike, as "not in force".
