@@ -12,6 +12,8 @@ In 3000077015006 a reader is told, truly, that a tick is no longer kept. That wo
 Yet the reader also missed several such spells on links with no delay. It leaves a replica that was catching up alone for up to 400 ms, which is the likely reason.
 
 **Fix.** See those bugs. R84's was meant for the last seed, which passed with it only until the next change to the servers.
+Two more were tried, from the moment of peril on: the simulator remembers the peril, and the client asks every 50 ms. The seed fails with either alone and passes with both.
+They were not kept, since every client would then ask a replica that is catching up eight times as often, and one seed is too little to show that this is enough.
 
 **Cost.** None.
 
