@@ -89,3 +89,10 @@ def test_an_infinite_number_in_parquet_is_not_taken_for_an_empty_cell(tmp_path):
     never = "'coast' as plan, 0 as heading_deg, 1 as speed_mps, 'inf'::double as depart_s"
     assert "row 1: depart_s: must be a number" in load_parquet(tmp_path, never)
     assert load_parquet(tmp_path, "'nan'::double as depart_s") == ""
+
+
+def test_a_name_that_parquet_holds_as_bytes_is_loaded_as_its_text(tmp_path):
+    """Some writers do not mark a column of text as such."""
+    assert "row 1: name: must be text" in load_parquet(tmp_path, "from_hex('ff') as name", "zstd")
+    assert load_parquet(tmp_path, "encode('Zoë Smith') as name") == ""
+    assert "Zoë Smith".encode() in (tmp_path / "snappy" / "agency-0.load").read_bytes()

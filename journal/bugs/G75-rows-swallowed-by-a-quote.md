@@ -7,8 +7,10 @@ Also, in a list or a population file with Windows line breaks or blank lines, a 
 
 **Cause.** The CSV reader lets a quoted cell run to the end of the file, and gives a row the line on which the row before it ended.
 
-**Fix.** Both kinds of file are read by `CsvFile`. It refuses a row of several lines with an odd number of quotation marks, and counts lines from the row's first character. GeoJSON may begin with the mark.
+**Fix.** Both kinds of file are read by `CsvFile`. It refuses a cell of several lines whose quotation mark is not closed, and counts lines from the row's first character. GeoJSON may begin with the mark.
 
-**Cost.** A row of several lines must quote every cell that has a quotation mark, as spreadsheets do.
+**Cost.** None.
 
 **Tests.** `an_open_quotation_mark_does_not_swallow_the_rows_below_it`, `files_from_windows_are_read_and_their_bad_rows_named_by_the_right_line`.
+
+**Attacked.** A second stray mark hid the first, and the rule has been replaced: [G81](G81-two-stray-quotation-marks.md). Both tests fail without the fix.

@@ -47,29 +47,43 @@ impl CsvFile {
         FileError { line: Some(line), ..FileError::new(&self.path, problem) }
     }
 
+    /// Those with only empty cells are left out: a spreadsheet writes a blank line as `,,`.
     fn rows(&self) -> impl Iterator<Item = Result<CsvRow, FileError>> {
-        let mut reader =
-            ReaderBuilder::new().has_headers(false).flexible(true).from_reader(&self.bytes[..]);
-        iter::from_fn(move || {
-            let (start, mut record) = (reader.position().clone(), ByteRecord::new());
+        let bytes = &self.bytes[..];
+        let mut reader = ReaderBuilder::new().has_headers(false).flexible(true).from_reader(bytes);
+        let (mut line, mut counted) = (1, 0);
+        let rows = iter::from_fn(move || {
+            let (after_last, mut record) = (reader.position().byte() as usize, ByteRecord::new());
             let is_row = reader.read_byte_record(&mut record).expect("it is read from memory");
-            let written = &self.bytes[start.byte() as usize..reader.position().byte() as usize];
-            is_row.then(|| self.row(start.line() as usize, written, record))
-        })
+            let blank = bytes[after_last..].iter().take_while(|it| b"\r\n".contains(it)).count();
+            let (start, end) = (after_last + blank, reader.position().byte() as usize);
+            line += line_breaks(&bytes[counted..start]);
+            counted = start;
+            is_row.then(|| self.row(line, &bytes[start..end], record))
+        });
+        rows.filter(|row| !row.as_ref().is_ok_and(|row| row.cells.iter().all(str::is_empty)))
     }
 
-    /// `written` begins on `line`, with any blank lines and the end of a Windows line break.
     fn row(&self, line: usize, written: &[u8], record: ByteRecord) -> Result<CsvRow, FileError> {
-        let count = |bytes: &[u8], wanted| bytes.iter().filter(|it| **it == wanted).count();
-        let blank = written.iter().take_while(|it| b"\r\n".contains(it)).count();
-        let line = line + count(&written[..blank], b'\n');
-        // The reader would take the rows below for a part of this cell.
-        if written.trim_ascii().contains(&b'\n') && count(written, b'"') % 2 == 1 {
-            return Err(self.error_at(line, "a quotation mark is not closed"));
-        }
         let cells = StringRecord::from_byte_record(record);
         let mut cells = cells.map_err(|_| self.error_at(line, "is not UTF-8 text"))?;
         cells.trim();
+        // The reader lets an open quotation mark run on over the rows below, to the next mark or the end.
+        if cells.iter().any(|cell| cell.contains(['\r', '\n']) && !is_quoted(cell, written)) {
+            return Err(self.error_at(line, "a quotation mark is not closed"));
+        }
         Ok(CsvRow { line, cells })
     }
+}
+
+/// A line may end with either character, or with both.
+fn line_breaks(bytes: &[u8]) -> usize {
+    let ends = bytes.iter().filter(|it| b"\r\n".contains(it)).count();
+    ends - bytes.windows(2).filter(|pair| pair == b"\r\n").count()
+}
+
+/// Whether the row has all of this cell's text, and then a mark that closes it.
+fn is_quoted(cell: &str, written: &[u8]) -> bool {
+    let (written, text) = (String::from_utf8_lossy(written), cell.replace('"', "\"\""));
+    written.split(&text).skip(1).any(|rest| rest.trim_start().starts_with('"'))
 }

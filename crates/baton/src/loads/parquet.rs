@@ -74,7 +74,9 @@ fn feature(row: Row) -> Result<Feature, String> {
                 continue;
             }
             Field::Null => continue,
-            Field::Bytes(bytes) => hex::encode(bytes.data()).into(),
+            Field::Bytes(bytes) if column == "attributes" => hex::encode(bytes.data()).into(),
+            // Some writers do not mark a column of text as such.
+            Field::Bytes(bytes) => bytes.as_utf8().map_or(Value::Bool(false), Value::from),
             Field::Str(text) => text.into(),
             // Every kind of number prints as one. NaN is how pandas leaves a cell empty.
             other => {
